@@ -1,0 +1,105 @@
+//! Everything that DDL has made. A version is stored whole, and never changes.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshet_protocol::{CatalogVersion, Epoch, TableId, ViewId};
+use serde::{Deserialize, Serialize};
+
+use crate::{Column, Graph, Plan};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Catalog {
+    pub version: CatalogVersion,
+    pub tables: BTreeMap<TableId, Table>,
+    pub views: BTreeMap<ViewId, View>,
+    /// Materialized views that are gone, so that a subscriber who comes back is told. Only the latest are kept.
+    pub dropped: Vec<Dropped>,
+    /// The first epoch of earlier versions, as far as anything here refers to them. A version can't know its own.
+    pub epochs: BTreeMap<CatalogVersion, Epoch>,
+    /// The next table or view gets this number.
+    pub next_id: u32,
+    /// The dataflow once the newest build has ended.
+    pub graph: Graph,
+    /// The newest build.
+    pub build: Option<Build>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    pub name: String,
+    pub columns: Vec<Column>,
+    /// `None` for an append-only table.
+    pub key: Option<Vec<usize>>,
+    /// The columns that refuse NULL, the key's among them.
+    pub required: Vec<usize>,
+    pub watermark: Option<Watermark>,
+    pub retention: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Watermark {
+    pub column: usize,
+    pub delay: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    pub name: String,
+    /// Its query, as written.
+    pub sql: String,
+    pub columns: Vec<Column>,
+    /// The tables and views that its SQL names.
+    pub reads: Vec<Relation>,
+    pub created: CatalogVersion,
+    /// `None` for a view that only names a query.
+    pub materialized: Option<Materialized>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Materialized {
+    pub plan: Plan,
+    /// The columns that identify a row: none if there is at most one, `None` if the view is a bag.
+    pub key: Option<Vec<usize>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Relation {
+    Table(TableId),
+    View(ViewId),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Dropped {
+    pub id: ViewId,
+    pub name: String,
+    pub created: CatalogVersion,
+    pub dropped: CatalogVersion,
+}
+
+/// New views, while they are fed the data that came before them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Build {
+    pub version: CatalogVersion,
+    /// The dataflow to run until the build ends: the older views as they were, and the new ones on nodes of their own.
+    /// At its end a node that [`Catalog::graph`] also has keeps its state, though its inputs may change to older
+    /// nodes that by then hold the same; the others go.
+    pub graph: Graph,
+}
+
+impl Catalog {
+    pub fn find(&self, name: &str) -> Option<Relation> {
+        let table = || self.tables.iter().find(|(_, table)| table.name == name).map(|(id, _)| Relation::Table(*id));
+        let view = || self.views.iter().find(|(_, view)| view.name == name).map(|(id, _)| Relation::View(*id));
+        table().or_else(view)
+    }
+
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a catalog is plain data")
+    }
+
+    /// No bytes are the empty catalog.
+    pub fn decode(bytes: &[u8]) -> Result<Catalog, postcard::Error> {
+        if bytes.is_empty() { Ok(Catalog::default()) } else { postcard::from_bytes(bytes) }
+    }
+}

@@ -1,0 +1,16 @@
+//! Queries as plain data, after binding and before execution.
+//!
+//! SQL becomes one [`Plan`] for each view; sharing folds all plans into one [`Graph`]; the [`Catalog`] holds both and is
+//! what gateways and workers read from the store. Nothing here evaluates anything, and nothing depends on Arrow.
+
+mod catalog;
+mod expr;
+mod graph;
+mod op;
+mod types;
+
+pub use catalog::*;
+pub use expr::*;
+pub use graph::*;
+pub use op::*;
+pub use types::*;

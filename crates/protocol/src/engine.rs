@@ -1,0 +1,99 @@
+//! What a worker needs of the thing that computes. The dataflow implements it, and so does the simulator's model.
+//!
+//! The engine knows nothing of sockets, the store or faults, and the worker nothing of rows or SQL. The worker calls
+//! in this order, and an engine may assert it:
+//! - [`Engine::restart`], then [`Engine::load`] for what is missing, then epochs from the checkpoint's successor on.
+//! - Each level sees epochs in order, and each epoch its levels in order. Level 0 of a later epoch may run before
+//!   deeper levels of an earlier one.
+//! - An epoch whose `catalog` or `built` differs from its predecessor's, or that has a build step, begins only when all
+//!   earlier epochs have finished.
+
+use bytes::Bytes;
+
+use crate::results::{Question, Reply};
+use crate::work::Work;
+use crate::{CatalogVersion, Epoch, Level, Owners, Rank, ViewId, Vnode};
+
+pub trait Engine: Send {
+    /// Starts a generation. Forgets all open epochs and undoes the finished ones after `layout.checkpoint`. Of the
+    /// vnodes, only those in `keep` survive; any that is owned now but not kept starts empty.
+    ///
+    /// A kept vnode is either one that was owned, or a guest: one that was loaded without being owned. Guests take no
+    /// part in any epoch or answer until a layout makes them owned.
+    fn restart(&mut self, layout: Layout, keep: &[Vnode]);
+
+    /// Makes this catalog the one for the epochs that begin from now on. After a restart it is called before anything
+    /// else, with the catalog of the checkpoint or of a later epoch. Empty bytes are the empty catalog.
+    fn set_catalog(&mut self, catalog: Bytes) -> Result<(), Halt>;
+
+    /// Runs level 0. `slices` are the blocks of [`Work::all_inputs`], in that order.
+    fn begin(&mut self, work: &Work, slices: Vec<Bytes>) -> Result<Step, Halt>;
+
+    /// Runs a deeper level on what all workers, this one included, sent to it. The payloads come in any order.
+    fn resume(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) -> Result<Step, Halt>;
+
+    /// Describes owned vnodes as of the finished epoch `upto`, although later epochs may have run: those in `whole`
+    /// in full, and all others by what changed after `after`. A vnode with nothing to say is left out.
+    fn save(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode]) -> Vec<(Vnode, Bytes)>;
+
+    /// Applies what [`Engine::save`] gave for a vnode, oldest first, on top of its state or, if `fresh`, of nothing.
+    /// An owned vnode is loaded only before the generation's first epoch, a guest at any time.
+    fn load(&mut self, vnode: Vnode, fresh: bool, sections: Vec<Bytes>) -> Result<(), Halt>;
+
+    /// No restart, save or question will refer to an epoch before this one, but for [`Question::Changes`].
+    fn forget(&mut self, before: Epoch);
+
+    /// Answers for the owned vnodes. The epoch asked about has finished.
+    fn answer(&mut self, question: &Question) -> Reply;
+
+    /// About how many bytes [`Engine::save`] would give for the whole vnode.
+    fn size(&self, vnode: Vnode) -> u64;
+
+    /// Called a few times a second.
+    fn meter(&mut self) -> Meter;
+}
+
+/// Who holds what, in one generation.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Layout {
+    pub me: Rank,
+    pub members: usize,
+    pub owners: Owners,
+    pub checkpoint: Epoch,
+    /// Views that must not be computed in any epoch of this generation, nor those that read them. Their state goes,
+    /// and any question about them is answered with a failure.
+    pub stopped: Vec<ViewId>,
+    /// As [`Work::built`] of the epoch after the checkpoint.
+    pub built: CatalogVersion,
+}
+
+/// What comes after a level. All members agree on which it is.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Step {
+    /// The payload for each rank, to be run by the next level. An empty one is not delivered.
+    Send(Vec<Bytes>),
+    /// The epoch has finished. `late_rows` counts those among this worker's live inputs.
+    ///
+    /// An epoch may skip the exchange altogether by finishing at level 0, which then counts as passing all levels
+    /// once the earlier epochs have. Otherwise all epochs between two changes of the dataflow have equally many.
+    Done { late_rows: u64 },
+}
+
+/// The engine can't go on in this generation.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Halt {
+    /// These views would take the worker past its memory budget.
+    OutOfMemory(Vec<ViewId>),
+    /// Bytes that passed their checksum make no sense.
+    Malformed(String),
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Meter {
+    /// State, undo records and open epochs.
+    pub bytes: u64,
+    /// The view that holds the most state, and how much. Shared state is divided among its views.
+    pub largest: Option<(ViewId, u64)>,
+    /// The views that took the most time since the last call, in microseconds.
+    pub costliest: Vec<(ViewId, u32)>,
+}

@@ -1,0 +1,130 @@
+//! Between a gateway and the coordinator.
+//!
+//! A request is sent at most once. If the connection ends before its answer, the outcome is unknown.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::status::Status;
+use crate::work::{Operation, Slice};
+use crate::{Address, CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name, TableId, Timestamp};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Request {
+    /// First on a connection, then a few times a second. `visible` is the newest epoch that the gateway has published.
+    Hello {
+        name: Name,
+        visible: Epoch,
+    },
+    /// Batches whose rows are durable in a segment. Each gets a [`Notice::Verdicts`] entry, by its ticket.
+    Offer(Vec<(Ticket, Batch)>),
+    Alter(Ticket, CatalogChange),
+    /// Has a worker hand over its vnodes and exit. The verdict is `Applied` once it has been told, or `Unknown`.
+    Drain(Ticket, Name),
+}
+
+/// Pairs a verdict with its request, on one connection.
+pub type Ticket = u64;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Batch {
+    pub table: TableId,
+    pub operation: Operation,
+    pub sequence: Option<Sequence>,
+    /// In row order. There may be none.
+    pub slices: Vec<Slice>,
+    /// The greatest value of the table's watermark column, among those that may move the watermark.
+    pub newest: Option<Timestamp>,
+}
+
+/// A batch's place in its producer's stream. It applies only if `first` follows the last applied batch's `last`.
+/// Over HTTP both are `seq`; a source with offsets of its own covers a range of them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sequence {
+    pub producer: Arc<str>,
+    pub first: u64,
+    pub last: u64,
+}
+
+/// The catalog is opaque to the coordinator. This is all that it must know of a new version.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CatalogChange {
+    /// The version that was changed. If it is no longer the newest, the verdict is `Conflict`.
+    pub base: CatalogVersion,
+    pub extent: Extent,
+    /// Every table of the new version.
+    pub tables: Vec<TableRules>,
+    pub build: BuildChange,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum BuildChange {
+    /// A build that is running goes on.
+    Keep,
+    /// There are new views, which read these tables, directly or through older views. One build runs at a time: while
+    /// another does, the verdict is `Conflict`.
+    Start {
+        /// The append-only tables whose retained inputs are to be fed again.
+        replay: Vec<TableId>,
+        /// The tables behind the keyed tables and older views that are read. Their size paces the build.
+        scan: Vec<TableId>,
+    },
+    /// The views of the running build were all dropped.
+    Cancel,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TableRules {
+    pub id: TableId,
+    /// How long its inputs are kept for later views: zero for a keyed table, `None` for ever.
+    pub retention: Option<Duration>,
+    /// How far its watermark trails its newest row.
+    pub watermark_delay: Option<Duration>,
+}
+
+/// Sent only after a log entry that follows the decision is durable, so a deposed leader can send none.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Verdict {
+    Applied(Epoch),
+    /// With the epoch of the producer's newest batch.
+    Duplicate(Epoch),
+    Gap {
+        expected: u64,
+    },
+    /// No such table, or no such worker.
+    Unknown,
+    Conflict,
+    /// It waited too long for room in an epoch, and was not applied.
+    Overloaded,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Notice {
+    Verdicts(Vec<(Ticket, Verdict)>),
+    /// Consecutive sealed epochs. The first notice on a connection goes back a few minutes, and may be empty.
+    Sealed(Vec<Sealed>),
+    /// Whom to ask for results: on connecting, and for each new generation.
+    Members {
+        generation: Generation,
+        addresses: Vec<Address>,
+    },
+    /// On connecting, after `Sealed`, and then a few times a second. It doubles as the leader's sign of life.
+    Status(Arc<Status>),
+    /// The owner of each vnode, as an index into `names`, since `epoch`: on connecting, and for each new generation.
+    Placement {
+        epoch: Epoch,
+        names: Vec<Name>,
+        owners: crate::Owners,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sealed {
+    pub epoch: Epoch,
+    pub time: Timestamp,
+    pub catalog: CatalogRef,
+    /// The views of catalog versions up to this one are exact at this epoch; later ones are still being built.
+    pub ready: CatalogVersion,
+}

@@ -1,0 +1,105 @@
+//! One type and one word for each thing that is counted or named.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+macro_rules! number {
+    ($(#[$doc:meta])* $name:ident($repr:ty)) => {
+        $(#[$doc])*
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub struct $name(pub $repr);
+
+        impl $name {
+            #[must_use]
+            pub fn next(self) -> Self {
+                Self(self.0 + 1)
+            }
+        }
+
+        impl fmt::Display for $name {
+            fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+                self.0.fmt(f)
+            }
+        }
+    };
+}
+
+number! {
+    /// A slice of the input, decided by one log entry. The first is 1; 0 stands for "before any input".
+    Epoch(u64)
+}
+number! {
+    /// One coordinator's tenure. It fences all earlier ones.
+    Term(u64)
+}
+number! {
+    /// A span during which members and placement stay fixed. Each starts from a checkpoint.
+    Generation(u64)
+}
+number! {
+    /// A worker's position among the members of one generation.
+    Rank(u16)
+}
+number! {
+    /// The operators between two shuffles. Level 0 reads the input.
+    Level(u8)
+}
+number! {
+    /// The unit of placement: a share of every operator's keys.
+    Vnode(u16)
+}
+number! {
+    /// Never reused, even if the table's name is.
+    TableId(u32)
+}
+number! {
+    /// Never reused, even if the view's name is.
+    ViewId(u32)
+}
+number! {
+    /// Counts changes of the catalog. Version 0 is the empty one, which is not stored.
+    CatalogVersion(u64)
+}
+
+/// How many vnodes are placed on workers.
+pub const VNODES: usize = 4096;
+
+impl Vnode {
+    /// Not placed: every member holds an equal copy. It is for the little state that must be everywhere.
+    pub const SHARED: Vnode = Vnode(VNODES as u16);
+
+    /// The placed vnodes, without [`Vnode::SHARED`].
+    pub fn all() -> impl Iterator<Item = Vnode> {
+        (0..VNODES as u16).map(Vnode)
+    }
+
+    pub fn index(self) -> usize {
+        usize::from(self.0)
+    }
+}
+
+impl Rank {
+    pub fn index(self) -> usize {
+        usize::from(self.0)
+    }
+}
+
+/// A node's `--name`.
+pub type Name = Arc<str>;
+
+/// A `HOST:PORT` that peers dial.
+pub type Address = Arc<str>;
+
+/// The owner of each placed vnode.
+pub type Owners = Arc<[Rank]>;
+
+/// The other end of a connection.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Peer {
+    /// We call it. Sending dials it whenever there is no connection.
+    Dialed(Address),
+    /// It called us. The number is not reused, and what is sent after the connection closed is dropped.
+    Accepted(u64),
+}

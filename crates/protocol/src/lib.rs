@@ -1,0 +1,40 @@
+//! The vocabulary of a Freshet cluster: its names, what it stores, and what its nodes say to each other.
+//!
+//! Everything here is plain data. Rows, state and the catalog pass through as opaque bytes, so that the protocol
+//! crates build, and can be simulated, without Arrow or DataFusion.
+
+pub mod control;
+pub mod engine;
+pub mod gateway;
+mod ids;
+mod objects;
+pub mod peer;
+pub mod results;
+pub mod status;
+mod time;
+pub mod work;
+
+pub use ids::*;
+pub use objects::*;
+pub use time::*;
+
+use serde::{Deserialize, Serialize};
+
+/// Everything that one node can send to another, by who is talking to whom.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Message {
+    /// Worker to coordinator.
+    Report(control::Report),
+    /// Coordinator to worker.
+    Order(Term, control::Order),
+    /// Gateway to coordinator.
+    Request(gateway::Request),
+    /// Coordinator to gateway.
+    Notice(Term, gateway::Notice),
+    /// Worker to worker.
+    Exchange(peer::Envelope),
+    /// Gateway to worker.
+    Query(results::Query),
+    /// Worker to gateway.
+    Answer(results::Answer),
+}

@@ -1,0 +1,64 @@
+//! Names for what lies in the store, apart from the control log.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CatalogVersion, Epoch};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Kind {
+    /// Batches of input, written by a gateway.
+    Segment,
+    /// One version of the catalog, written by a gateway.
+    Catalog,
+    /// One worker's part of a checkpoint.
+    State,
+    /// The inputs of a run of old epochs, written by the coordinator.
+    History,
+}
+
+impl Kind {
+    pub fn folder(self) -> &'static str {
+        match self {
+            Kind::Segment => "segments",
+            Kind::Catalog => "catalogs",
+            Kind::State => "state",
+            Kind::History => "history",
+        }
+    }
+}
+
+/// An object that is written once and never changes. It counts only when a log entry names it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct ObjectKey {
+    pub kind: Kind,
+    /// The newest epoch that its writer knew. The log refuses to name an object that is too old, which is what makes
+    /// it safe to collect one that it has not named.
+    pub born: Epoch,
+    /// Random, so that no two writers collide.
+    pub nonce: u64,
+}
+
+impl fmt::Display for ObjectKey {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}/{:016}-{:016x}", self.kind.folder(), self.born.0, self.nonce)
+    }
+}
+
+/// One block of an object. A block has its own checksum, so it can be read alone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Extent {
+    pub object: ObjectKey,
+    pub offset: u64,
+    pub len: u32,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogRef {
+    pub version: CatalogVersion,
+    /// `None` for version 0.
+    pub extent: Option<Extent>,
+    /// The first epoch that runs under it.
+    pub since: Epoch,
+}

@@ -1,0 +1,74 @@
+//! How a gateway gets results from the workers.
+//!
+//! Workers hold nothing on a gateway's behalf: it asks every member of one generation the same question, and the
+//! answers together cover every vnode. Since epochs are deterministic, a complete set of answers is right even if the
+//! generation has ended meanwhile; answers of different generations are never mixed.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Generation, TableId, ViewId, Vnode};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Query {
+    pub id: u64,
+    pub generation: Generation,
+    pub question: Question,
+}
+
+/// A worker answers once it has finished the epoch asked for, however long that takes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Question {
+    /// What changed in these views (sorted) in each epoch of `after + 1 ..= upto`.
+    Changes { views: Vec<ViewId>, after: Epoch, upto: Epoch },
+    /// A page of the rows at `epoch`: whole vnodes, from `from` upwards.
+    Contents { source: Source, epoch: Epoch, from: Vnode },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Source {
+    View(ViewId),
+    /// A keyed table.
+    Table(TableId),
+    /// The late rows of an append-only table.
+    Late(TableId),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Answer {
+    pub id: u64,
+    /// The newest epoch that this worker has finished, so that a gateway that is behind can ask for more at once.
+    pub done: Epoch,
+    pub reply: Reply,
+}
+
+/// `rows` are everywhere whole rows with signed counts (`freshet_rows::Changes`), and may be concatenated.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Reply {
+    /// Each change is net within its epoch. `failures` holds those of the views asked for that have failed by `upto`
+    /// and whose failure this worker keeps.
+    Changes { changes: Vec<Change>, failures: Vec<Failure> },
+    /// `next` is where the following page starts. `failure` is set by the worker that keeps the view's failure.
+    Contents { rows: Bytes, next: Option<Vnode>, failure: Option<Failure> },
+    /// That is no longer retained. Ask about a later epoch.
+    TooOld,
+    /// This worker has left that generation. Ask the members of the next.
+    Superseded,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Change {
+    pub epoch: Epoch,
+    pub view: ViewId,
+    pub rows: Bytes,
+}
+
+/// A view has no answer from `epoch` on.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Failure {
+    pub view: ViewId,
+    pub epoch: Epoch,
+    /// The interface's error code, such as `division_by_zero`.
+    pub code: String,
+    pub message: String,
+}

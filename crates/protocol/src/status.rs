@@ -1,0 +1,108 @@
+//! The cluster as the coordinator sees it. Field names are those of `GET /v1/status`.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CatalogVersion, Epoch, Name, TableId, ViewId};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub state: ClusterState,
+    pub sealed_epoch: Epoch,
+    /// The newest epoch that every worker has finished.
+    pub computed_epoch: Epoch,
+    pub checkpoint_epoch: Epoch,
+    pub late_rows: u64,
+    /// Rows sealed since the cluster was made.
+    pub ingested_rows: u64,
+    /// Rows that are acknowledged but not yet computed.
+    pub backlog_rows: u64,
+    pub coordinator: Name,
+    pub coordinator_usage: Usage,
+    pub workers: Vec<WorkerStatus>,
+    /// The latest, oldest first.
+    pub rebalances: Vec<Rebalance>,
+    pub build: Option<BuildStatus>,
+    /// What holds ingestion back, if anything does.
+    pub bottleneck: Option<String>,
+    /// What an operator should look at, such as a damaged object by its name.
+    pub problems: Vec<String>,
+    /// The views that were stopped because they outgrew the workers' memory.
+    pub stopped_views: Vec<ViewId>,
+    /// The costliest views lately, in cores.
+    pub view_costs: Vec<(ViewId, f32)>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ClusterState {
+    #[default]
+    Starting,
+    Healthy,
+    Rebalancing,
+    Recovering,
+    Overloaded,
+    Unavailable,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WorkerStatus {
+    pub name: Name,
+    pub state: WorkerState,
+    pub vnodes: u16,
+    pub weight: f64,
+    /// The share of its time that it lately spent computing.
+    pub busy: f32,
+    pub state_bytes: u64,
+    pub usage: Usage,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum WorkerState {
+    Joining,
+    Active,
+    Slow,
+    Draining,
+    Down,
+}
+
+/// What one process has used since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Usage {
+    pub cpu_ms: u64,
+    /// Resident now.
+    pub memory_bytes: u64,
+    pub store_reads: u64,
+    pub store_writes: u64,
+    pub store_bytes_written: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rebalance {
+    pub epoch: Epoch,
+    pub cause: Cause,
+    pub worker: Name,
+    pub vnodes_moved: u16,
+    pub bytes_moved: u64,
+    pub duration_ms: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    Join,
+    Leave,
+    Crash,
+    Slow,
+    Recovered,
+    Skew,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BuildStatus {
+    pub version: CatalogVersion,
+    /// From 0 to 1.
+    pub progress: f32,
+    /// The first epoch that the new views cover of each table that is fed again.
+    pub covers: Vec<(TableId, Epoch)>,
+}

@@ -1,0 +1,73 @@
+//! What an epoch consists of. Every view at an epoch is a pure function of this, for that epoch and all before it.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{CatalogRef, CatalogVersion, Epoch, Extent, TableId, Timestamp};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Operation {
+    /// Appends to an append-only table, replaces by key in a keyed one.
+    Insert,
+    Delete,
+}
+
+/// A run of rows from one batch, small enough to be one worker's unit of reading.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slice {
+    pub extent: Extent,
+    pub rows: u32,
+}
+
+/// A slice, as the log sealed it into an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Input {
+    pub table: TableId,
+    pub operation: Operation,
+    pub slice: Slice,
+    /// How many rows of the epoch come before it. Of two rows with one key, the later wins.
+    pub position: u64,
+    /// The table's watermark in the epoch that sealed it. Rows behind it are late.
+    pub watermark: Option<Timestamp>,
+}
+
+/// One epoch's share of feeding old data to new views. Over the steps of a build, every retained input from before its
+/// catalog version, and every vnode, comes exactly once.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BuildStep {
+    /// The catalog version that started the build. Its first epoch has the first step; later ones may have none.
+    pub version: CatalogVersion,
+    /// Inputs of earlier epochs to append-only tables, in no particular order.
+    pub inputs: Vec<Input>,
+    /// The vnodes whose contents, in keyed tables and older views, are fed now. Those below were fed before.
+    pub vnodes: Range<u16>,
+    /// With this step the new views are complete: they are exact at this epoch and from then on.
+    pub last: bool,
+}
+
+/// An epoch. The log holds all its inputs; a worker is sent only those that it is to read.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Work {
+    pub epoch: Epoch,
+    /// The value of `now()`. It never decreases.
+    pub time: Timestamp,
+    pub catalog: CatalogRef,
+    /// Of each table that has one. They come from earlier epochs' rows, and never decrease.
+    pub watermarks: Vec<(TableId, Timestamp)>,
+    pub inputs: Vec<Input>,
+    /// No worker has any input in this epoch.
+    pub quiet: bool,
+    /// Present in every epoch from a build's first to its last, if need be with nothing to feed.
+    pub build: Option<BuildStep>,
+    /// The newest catalog version whose build, if it had one, ended before this epoch. While a build runs, this is the
+    /// version before the one that started it.
+    pub built: CatalogVersion,
+}
+
+impl Work {
+    /// The live inputs, then the build's.
+    pub fn all_inputs(&self) -> impl Iterator<Item = &Input> {
+        self.inputs.iter().chain(self.build.iter().flat_map(|step| &step.inputs))
+    }
+}
