@@ -1,0 +1,62 @@
+//! What a statement asks for, once its names and types are known.
+
+use freshet_plan::{Column, Plan, SortKey, Type, Value};
+use freshet_protocol::work::Operation;
+use freshet_protocol::{TableId, ViewId};
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Command {
+    /// DDL, which [`crate::define`] applies.
+    Define,
+    Select(Select),
+    Write(Write),
+    Explain(Explain),
+    /// `SHOW name`, in lower case.
+    Show(String),
+    /// `SET`, `BEGIN`, `COMMIT` and their like. Drivers send them, and they change nothing.
+    Nothing,
+}
+
+/// A query to run once. Its plan reads only materialized views and keyed tables.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Select {
+    /// Yields `columns`, and after them any that are only there for `order`.
+    pub plan: Plan,
+    pub columns: Vec<Column>,
+    /// How to sort the plan's rows. Every key is one of its columns.
+    pub order: Vec<SortKey>,
+}
+
+/// `INSERT`, `UPDATE` or `DELETE`: run the plan like a [`Select`]'s, and ingest its rows as one batch.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Write {
+    pub table: TableId,
+    pub operation: Operation,
+    /// Yields all of the table's columns, in their types. NOT NULL is still to be checked.
+    /// For a plain `INSERT .. VALUES` it is one `Op::Values`, with the rows in the order written.
+    pub plan: Plan,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Explain {
+    /// The plan of a query, an operator a line.
+    Text(String),
+    /// `EXPLAIN MATERIALIZED VIEW name` asks for the view's part of the shared dataflow.
+    View(ViewId),
+}
+
+/// The value of a `$n`.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Parameter {
+    /// Takes its type from where it stands, as a quoted literal does. `None` is NULL.
+    Unknown(Option<String>),
+    Typed(Value, Type),
+}
+
+/// What a statement takes and gives, whatever its parameters' values.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Description {
+    pub parameters: Vec<Type>,
+    /// Empty unless it is a query.
+    pub columns: Vec<Column>,
+}

@@ -1,0 +1,67 @@
+//! Why a statement is refused, in PostgreSQL's terms.
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+/// Always the statement's fault: sending it again unchanged gives the same error.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    pub condition: Condition,
+    pub message: String,
+    pub hint: Option<String>,
+}
+
+/// One of PostgreSQL's error conditions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Condition {
+    /// Such as `undefined_table`.
+    pub code: &'static str,
+    /// Such as `42P01`.
+    pub sqlstate: &'static str,
+}
+
+macro_rules! conditions {
+    ($($name:ident $sqlstate:literal $code:literal,)*) => {
+        impl Condition {
+            $(pub const $name: Self = Self { code: $code, sqlstate: $sqlstate };)*
+        }
+    };
+}
+
+conditions! {
+    UNSUPPORTED "0A000" "feature_not_supported",
+    INVALID_PARAMETER "22023" "invalid_parameter_value",
+    DEPENDENT_OBJECTS "2BP01" "dependent_objects_still_exist",
+    SYNTAX "42601" "syntax_error",
+    DUPLICATE_COLUMN "42701" "duplicate_column",
+    AMBIGUOUS_COLUMN "42702" "ambiguous_column",
+    UNDEFINED_COLUMN "42703" "undefined_column",
+    UNDEFINED_OBJECT "42704" "undefined_object",
+    DUPLICATE_ALIAS "42712" "duplicate_alias",
+    GROUPING "42803" "grouping_error",
+    DATATYPE_MISMATCH "42804" "datatype_mismatch",
+    WRONG_OBJECT_TYPE "42809" "wrong_object_type",
+    UNDEFINED_FUNCTION "42883" "undefined_function",
+    UNDEFINED_TABLE "42P01" "undefined_table",
+    UNDEFINED_PARAMETER "42P02" "undefined_parameter",
+    DUPLICATE_TABLE "42P07" "duplicate_table",
+    INVALID_COLUMN_REFERENCE "42P10" "invalid_column_reference",
+    INVALID_TABLE_DEFINITION "42P16" "invalid_table_definition",
+    WINDOWING "42P20" "windowing_error",
+    TOO_COMPLEX "54001" "statement_too_complex",
+}
+
+impl Error {
+    pub fn new(condition: Condition, message: impl Into<String>) -> Self {
+        Self { condition, message: message.into(), hint: None }
+    }
+
+    #[must_use]
+    pub fn hint(self, hint: impl Into<String>) -> Self {
+        Self { hint: Some(hint.into()), ..self }
+    }
+
+    pub(crate) fn unsupported(what: impl std::fmt::Display) -> Self {
+        Self::new(Condition::UNSUPPORTED, format!("{what} is not supported"))
+    }
+}
