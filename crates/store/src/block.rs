@@ -1,0 +1,71 @@
+//! The envelope of all stored bytes: `format u8, length u32, checksum u64, lz4 payload`, little-endian.
+
+use bytes::Bytes;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const FORMAT: u8 = 1;
+const HEADER_BYTES: usize = 13;
+/// No lz4 input grows more than this, so a larger claimed length is refused before it is allocated.
+const EXPANSION_MAX: usize = 256;
+
+/// Bytes that are compressed and checksummed, but not yet placed.
+pub struct Block(Vec<u8>);
+
+impl Block {
+    pub fn pack(bytes: &[u8]) -> Block {
+        let length = u32::try_from(bytes.len()).expect("a block is under 4 GiB");
+        let mut packed = vec![0; HEADER_BYTES + lz4_flex::block::get_maximum_output_size(bytes.len())];
+        let size = lz4_flex::block::compress_into(bytes, &mut packed[HEADER_BYTES..]).expect("it has room");
+        packed.truncate(HEADER_BYTES + size);
+        let checksum = xxh3_64_with_seed(&packed[HEADER_BYTES..], length.into());
+        packed[0] = FORMAT;
+        packed[1..5].copy_from_slice(&length.to_le_bytes());
+        packed[5..HEADER_BYTES].copy_from_slice(&checksum.to_le_bytes());
+        Block(packed)
+    }
+
+    /// As stored.
+    pub fn size(&self) -> usize {
+        self.0.len()
+    }
+
+    /// Ties the checksum to a place, so that an intact block in the wrong place is damage too.
+    pub(crate) fn place(mut self, path: &str, offset: u64) -> Vec<u8> {
+        let place = xxh3_64_with_seed(path.as_bytes(), offset).to_le_bytes();
+        self.0[5..HEADER_BYTES].iter_mut().zip(place).for_each(|(byte, mask)| *byte ^= mask);
+        self.0
+    }
+
+    /// The bytes that were packed and stored at this place, or what is wrong.
+    pub fn unpack(stored: &[u8], path: &str, offset: u64) -> Result<Bytes, &'static str> {
+        let (header, payload) = stored.split_first_chunk::<HEADER_BYTES>().ok_or("it is cut short")?;
+        let [format, l0, l1, l2, l3, checksum @ ..] = *header;
+        if format != FORMAT {
+            return Err("its format is not one that this version of Freshet writes");
+        }
+        let length = u32::from_le_bytes([l0, l1, l2, l3]);
+        let expected = xxh3_64_with_seed(payload, length.into()) ^ xxh3_64_with_seed(path.as_bytes(), offset);
+        if u64::from_le_bytes(checksum) != expected || length as usize > payload.len() * EXPANSION_MAX {
+            return Err("its checksum is wrong");
+        }
+        lz4_flex::block::decompress(payload, length as usize).map(Bytes::from).map_err(|_| "it does not decompress")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn any_flipped_bit_cut_or_move_is_noticed() {
+        let stored = Block::pack(b"freight freight freight").place("a", 7);
+        assert_eq!(Block::unpack(&stored, "a", 7).unwrap(), &b"freight freight freight"[..]);
+        assert!(Block::unpack(&stored, "b", 7).is_err() && Block::unpack(&stored, "a", 8).is_err());
+        for bit in 0..stored.len() * 8 {
+            let mut damaged = stored.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            assert!(Block::unpack(&damaged, "a", 7).is_err());
+            assert!(Block::unpack(&stored[..bit / 8], "a", 7).is_err());
+        }
+    }
+}

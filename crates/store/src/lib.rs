@@ -1,0 +1,82 @@
+//! The cluster's only durable state: a directory or an S3 bucket.
+//!
+//! - Every stored byte is inside a [`Block`], whose checksum also covers where it belongs. Damage is an error that
+//!   names the object, never data.
+//! - A request that fails or dawdles is repeated until it succeeds, so the only errors are those that waiting can't
+//!   cure. Drop the future to give up, and ask [`Store::trouble`] why it takes so long.
+//! - A write that was given up may still land, at any later time.
+
+mod block;
+mod named;
+mod objects;
+mod open;
+mod persist;
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
+
+use freshet_protocol::status::Usage;
+use object_store::ObjectStore;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+pub use block::Block;
+pub use named::LeaderHint;
+pub use objects::Object;
+pub use open::OpenError;
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+pub enum StoreError {
+    #[error("the object {0} is missing from the store; restore it from a backup")]
+    Missing(String),
+    #[error("the object {path} is damaged ({reason}); restore it from a backup")]
+    Damaged { path: String, reason: &'static str },
+}
+
+#[derive(Clone)]
+pub struct Store(Arc<Shared>);
+
+struct Shared {
+    backend: Arc<dyn ObjectStore>,
+    random: Mutex<SmallRng>,
+    reads: persist::Lane,
+    writes: persist::Lane,
+    bytes_written: AtomicU64,
+}
+
+impl Store {
+    /// Over any backend, unchecked. The seed must differ between processes, since it names their objects.
+    pub fn over(backend: Arc<dyn ObjectStore>, seed: u64) -> Store {
+        Store::new(backend, seed, true)
+    }
+
+    fn new(backend: Arc<dyn ObjectStore>, seed: u64, hedged: bool) -> Store {
+        Store(Arc::new(Shared {
+            backend,
+            random: Mutex::new(SmallRng::seed_from_u64(seed)),
+            reads: persist::Lane::new(hedged),
+            writes: persist::Lane::new(hedged),
+            bytes_written: AtomicU64::new(0),
+        }))
+    }
+
+    /// A number that no other process draws.
+    pub fn nonce(&self) -> u64 {
+        self.0.random.lock().expect("drawing can't panic").random()
+    }
+
+    /// The latest error, unless a request of its kind has succeeded since.
+    pub fn trouble(&self) -> Option<String> {
+        self.0.writes.trouble().or_else(|| self.0.reads.trouble())
+    }
+
+    /// This process's requests so far. The other figures are left zero.
+    pub fn usage(&self) -> Usage {
+        Usage {
+            store_reads: self.0.reads.requests(),
+            store_writes: self.0.writes.requests(),
+            store_bytes_written: self.0.bytes_written.load(Relaxed),
+            ..Usage::default()
+        }
+    }
+}

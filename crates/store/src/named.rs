@@ -1,0 +1,106 @@
+//! Small objects with well-known names, each one serialized value: log entries, snapshots and the leader's address.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use freshet_protocol::{Address, Name, Term};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use object_store::{ObjectStoreExt, PutMode, PutPayload};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::{Block, Store, StoreError};
+
+const LEADER: &str = "leader";
+/// A listing may be long; it counts as slow only after the time that this many bytes would take.
+const LISTING_BYTES: usize = 200_000_000;
+
+/// Where the leader was last known to be. It may be stale: only the log says who leads.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct LeaderHint {
+    pub term: Term,
+    pub name: Name,
+    pub address: Address,
+}
+
+fn encode(path: &str, value: &impl Serialize) -> Bytes {
+    Block::pack(&postcard::to_stdvec(value).expect("stored values are plain data")).place(path, 0).into()
+}
+
+impl Store {
+    pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, StoreError> {
+        let Some(stored) = self.get_bytes(path).await else { return Ok(None) };
+        Block::unpack(&stored, path, 0)
+            .and_then(|bytes| postcard::from_bytes(&bytes).map_err(|_| "its contents make no sense"))
+            .map(Some)
+            .map_err(|reason| StoreError::Damaged { path: path.to_owned(), reason })
+    }
+
+    async fn get_bytes(&self, path: &str) -> Option<Bytes> {
+        let path = Path::from(path);
+        let request = || async {
+            match self.0.backend.get(&path).await {
+                Ok(found) => found.bytes().await.map(Some),
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                Err(error) => Err(error),
+            }
+        };
+        self.0.reads.persist(0, request).await
+    }
+
+    pub async fn set(&self, path: &str, value: &impl Serialize) {
+        self.write(path, encode(path, value)).await;
+    }
+
+    /// Creates the object unless it exists, and says whether it now holds this value. An earlier attempt that landed
+    /// although it seemed to fail is recognised by its bytes, so rival writers' values must differ.
+    pub async fn create(&self, path: &str, value: &impl Serialize) -> bool {
+        let bytes = encode(path, value);
+        self.create_bytes(path, &bytes).await || self.get_bytes(path).await.is_some_and(|found| found == bytes)
+    }
+
+    /// Whether the store said that this request made the object.
+    pub(crate) async fn create_bytes(&self, path: &str, bytes: &Bytes) -> bool {
+        let path = Path::from(path);
+        self.0.bytes_written.fetch_add(bytes.len() as u64, Relaxed);
+        let request = || async {
+            match self.0.backend.put_opts(&path, PutPayload::from(bytes.clone()), PutMode::Create.into()).await {
+                Ok(_) => Ok(true),
+                // S3 says the same of a race that nobody has won yet, so look before believing it.
+                Err(object_store::Error::AlreadyExists { .. }) => self.0.backend.head(&path).await.map(|_| false),
+                Err(error) => Err(error),
+            }
+        };
+        self.0.writes.persist(bytes.len(), request).await
+    }
+
+    /// The names in a folder, sorted.
+    pub async fn list(&self, folder: &str) -> Vec<String> {
+        let folder = Path::from(folder);
+        let request = || self.0.backend.list(Some(&folder)).try_collect::<Vec<_>>();
+        let found = self.0.reads.persist(LISTING_BYTES, request).await;
+        let mut names: Vec<_> = found.iter().filter_map(|meta| meta.location.filename().map(String::from)).collect();
+        names.sort_unstable();
+        names
+    }
+
+    /// Makes one attempt. What is left is garbage that the next collection finds again.
+    pub async fn delete(&self, paths: Vec<String>) {
+        let paths = stream::iter(paths).map(|path| Ok(Path::from(path))).boxed();
+        let failed = self.0.backend.delete_stream(paths).filter(|outcome| std::future::ready(outcome.is_err()));
+        let failed = failed.count().await;
+        if failed > 0 {
+            tracing::debug!(failed, "some objects were not deleted");
+        }
+    }
+
+    /// A damaged hint is as good as none, since the leader rewrites it.
+    pub async fn leader(&self) -> Option<LeaderHint> {
+        self.get(LEADER).await.ok().flatten()
+    }
+
+    pub async fn set_leader(&self, hint: &LeaderHint) {
+        self.set(LEADER, hint).await;
+    }
+}

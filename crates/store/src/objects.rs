@@ -1,0 +1,147 @@
+//! Objects that are written once under a fresh key, and read block by block.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::Relaxed;
+
+use bytes::Bytes;
+use freshet_protocol::{Epoch, Extent, Kind, ObjectKey};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use object_store::{GetOptions, ObjectStoreExt, PutPayload};
+
+use crate::{Block, Store, StoreError};
+
+/// Blocks this close are read in one request, since a request costs more than the bytes between them.
+const GAP_BYTES_MAX: u64 = 128 * 1024;
+/// Keeps a request's unpacking to a few milliseconds, and spreads a large read over several connections.
+const REQUEST_BYTES_MAX: u64 = 4 * 1024 * 1024;
+/// Requests in flight for one call of [`Store::read`].
+const REQUESTS_MAX: usize = 32;
+
+/// An object in the making.
+pub struct Object {
+    key: ObjectKey,
+    blocks: Vec<Bytes>,
+    size: u64,
+}
+
+impl Object {
+    pub fn key(&self) -> ObjectKey {
+        self.key
+    }
+
+    pub fn size(&self) -> u64 {
+        self.size
+    }
+
+    pub fn push(&mut self, block: Block) -> Extent {
+        let extent = Extent { object: self.key, offset: self.size, len: block.size() as u32 };
+        self.size += u64::from(extent.len);
+        self.blocks.push(block.place(&self.key.to_string(), extent.offset).into());
+        extent
+    }
+}
+
+/// One ranged read, and the positions of the extents that it serves.
+struct Request {
+    object: ObjectKey,
+    range: Range<u64>,
+    serves: Vec<usize>,
+}
+
+fn coalesce(extents: &[Extent]) -> Vec<Request> {
+    let mut order: Vec<usize> = (0..extents.len()).collect();
+    order.sort_unstable_by_key(|&i| extents[i]);
+    let mut requests: Vec<Request> = Vec::new();
+    for i in order {
+        let Extent { object, offset, len } = extents[i];
+        let end = offset.saturating_add(len.into());
+        match requests.last_mut() {
+            Some(last)
+                if last.object == object
+                    && offset.saturating_sub(last.range.end) <= GAP_BYTES_MAX
+                    && end - last.range.start <= REQUEST_BYTES_MAX =>
+            {
+                last.range.end = last.range.end.max(end);
+                last.serves.push(i);
+            }
+            _ => requests.push(Request { object, range: offset..end, serves: vec![i] }),
+        }
+    }
+    requests
+}
+
+impl Store {
+    /// Starts an object under a fresh key. See [`ObjectKey::born`].
+    pub fn object(&self, kind: Kind, born: Epoch) -> Object {
+        Object { key: ObjectKey { kind, born, nonce: self.nonce() }, blocks: Vec::new(), size: 0 }
+    }
+
+    /// Returns once the object is durable.
+    pub async fn put(&self, object: Object) {
+        // One buffer is one write; a checkpoint's thousands of blocks would each be a system call.
+        self.write(&object.key.to_string(), Bytes::from(object.blocks.concat())).await;
+    }
+
+    pub(crate) async fn write(&self, path: &str, bytes: Bytes) {
+        let path = Path::from(path);
+        self.0.bytes_written.fetch_add(bytes.len() as u64, Relaxed);
+        self.0.writes.persist(bytes.len(), || self.0.backend.put(&path, PutPayload::from(bytes.clone()))).await;
+    }
+
+    /// The unpacked blocks, in the order asked for.
+    pub async fn read(&self, extents: &[Extent]) -> Result<Vec<Bytes>, StoreError> {
+        let mut blocks = vec![Bytes::new(); extents.len()];
+        let mut replies = stream::iter(coalesce(extents))
+            .map(|request| async move {
+                let path = request.object.to_string();
+                let bytes = self.read_range(&path, request.range.clone()).await?;
+                Ok::<_, StoreError>((request, path, bytes))
+            })
+            .buffer_unordered(REQUESTS_MAX);
+        while let Some((request, path, bytes)) = replies.try_next().await? {
+            for i in request.serves {
+                let start = (extents[i].offset - request.range.start) as usize;
+                let stored = bytes.get(start..start + extents[i].len as usize).unwrap_or_default();
+                blocks[i] = Block::unpack(stored, &path, extents[i].offset)
+                    .map_err(|reason| StoreError::Damaged { path: path.clone(), reason })?;
+            }
+            // Lets heartbeats through while a large read is unpacked.
+            if bytes.len() as u64 > REQUEST_BYTES_MAX / 4 {
+                tokio::task::yield_now().await;
+            }
+        }
+        Ok(blocks)
+    }
+
+    pub async fn read_one(&self, extent: Extent) -> Result<Bytes, StoreError> {
+        Ok(self.read(&[extent]).await?.remove(0))
+    }
+
+    /// Fewer bytes than asked for if the object is too short.
+    async fn read_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
+        let (backend, path) = (&self.0.backend, Path::from(name));
+        let request = || async {
+            let options = GetOptions { range: Some(range.clone().into()), ..GetOptions::default() };
+            match backend.get_opts(&path, options).await {
+                Ok(found) => found.bytes().await.map(Some),
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                // A range beyond the end looks like any other failure, but retrying it would never end.
+                Err(error) => match backend.head(&path).await {
+                    Ok(meta) if meta.size <= range.start || range.is_empty() => Ok(Some(Bytes::new())),
+                    _ => Err(error),
+                },
+            }
+        };
+        let bytes = self.0.reads.persist((range.end - range.start) as usize, request).await;
+        bytes.ok_or_else(|| StoreError::Missing(name.to_owned()))
+    }
+
+    pub async fn list_objects(&self, kind: Kind) -> Vec<ObjectKey> {
+        let parse = |name: &String| {
+            let (born, nonce) = name.split_once('-')?;
+            Some(ObjectKey { kind, born: Epoch(born.parse().ok()?), nonce: u64::from_str_radix(nonce, 16).ok()? })
+        };
+        self.list(kind.folder()).await.iter().filter_map(parse).collect()
+    }
+}

@@ -1,0 +1,97 @@
+//! Opens `--store`, and makes sure that it is Freshet's and fit for the log.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::TryStreamExt;
+use object_store::aws::AmazonS3Builder;
+use object_store::local::LocalFileSystem;
+use object_store::prefix::PrefixStore;
+use object_store::{ObjectStore, RetryConfig};
+use tokio::time::timeout;
+
+use crate::{Store, StoreError};
+
+/// The first object in every store. It holds the cluster's secret.
+const CLUSTER: &str = "cluster";
+const PROBE: &str = "probe";
+/// A store that fails for this long at start is more likely misconfigured than unwell.
+const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("can't use {location} as a store: {reason}. Give a directory, or s3://bucket/prefix with AWS_* set")]
+    Unusable { location: String, reason: String },
+    #[error(
+        "{0} holds files that are not Freshet's. Give an empty directory or prefix, or an existing cluster's store"
+    )]
+    Foreign(String),
+    #[error("{0} ignores conditional creates (If-None-Match: *), on which Freshet's log depends. Use another service")]
+    Unconditional(String),
+    #[error(transparent)]
+    Damaged(#[from] StoreError),
+}
+
+fn bucket(location: &str) -> Result<Arc<dyn ObjectStore>, String> {
+    let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
+    let plain = ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"]
+        .iter()
+        .any(|name| std::env::var(name).is_ok_and(|endpoint| endpoint.starts_with("http://")));
+    let builder = AmazonS3Builder::from_env()
+        .with_bucket_name(bucket)
+        // Retries are ours, so that they are counted and hedged.
+        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+    let builder = if plain { builder.with_allow_http(true) } else { builder };
+    Ok(Arc::new(PrefixStore::new(builder.build().map_err(|error| error.to_string())?, prefix)))
+}
+
+fn directory(location: &str) -> Result<Arc<dyn ObjectStore>, String> {
+    if location.contains("://") {
+        return Err("only s3:// is known".to_owned());
+    }
+    std::fs::create_dir_all(location).map_err(|error| error.to_string())?;
+    Ok(Arc::new(LocalFileSystem::new_with_prefix(location).map_err(|error| error.to_string())?.with_fsync(true)))
+}
+
+impl Store {
+    /// An empty store becomes a new cluster's.
+    pub async fn open(location: &str) -> Result<Store, OpenError> {
+        let unusable = |reason| OpenError::Unusable { location: location.to_owned(), reason };
+        // A disk is not hedged: a second attempt could see the first one's file before it is synced.
+        let store = match location.strip_prefix("s3://") {
+            Some(rest) => Store::new(bucket(rest).map_err(unusable)?, rand::random(), true),
+            None => Store::new(directory(location).map_err(unusable)?, rand::random(), false),
+        };
+        match timeout(OPEN_TIMEOUT, store.claim(location)).await {
+            Ok(outcome) => outcome.map(|()| store),
+            Err(_) => Err(unusable(store.trouble().unwrap_or_else(|| "it does not answer".to_owned()))),
+        }
+    }
+
+    async fn claim(&self, location: &str) -> Result<(), OpenError> {
+        if self.get::<[u8; 32]>(CLUSTER).await?.is_some() {
+            return Ok(());
+        }
+        let any = || async { self.0.backend.list(None).try_next().await };
+        // Another node may be starting too. It writes the marker first, so look for that again after the listing.
+        if self.0.reads.persist(0, any).await.is_none() {
+            self.create(CLUSTER, &rand::random::<[u8; 32]>()).await;
+        }
+        self.get::<[u8; 32]>(CLUSTER).await?.map(drop).ok_or_else(|| OpenError::Foreign(location.to_owned()))
+    }
+
+    /// Known to whoever can read the store, and so to exactly the cluster's nodes.
+    pub async fn secret(&self) -> Result<[u8; 32], StoreError> {
+        self.get(CLUSTER).await?.ok_or_else(|| StoreError::Missing(CLUSTER.to_owned()))
+    }
+
+    /// Checks that a second create of one object fails. Whoever writes the log does this first.
+    pub async fn probe(&self, location: &str) -> Result<(), OpenError> {
+        let bytes = Bytes::from_static(b"freshet");
+        if self.create_bytes(PROBE, &bytes).await && self.create_bytes(PROBE, &bytes).await {
+            return Err(OpenError::Unconditional(location.to_owned()));
+        }
+        Ok(())
+    }
+}

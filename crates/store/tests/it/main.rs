@@ -1,0 +1,48 @@
+use freshet_protocol::{Epoch, Kind};
+use freshet_store::{Block, OpenError, Store, StoreError};
+
+async fn open() -> (tempfile::TempDir, Store) {
+    let folder = tempfile::tempdir().unwrap();
+    let store = Store::open(folder.path().to_str().unwrap()).await.unwrap();
+    (folder, store)
+}
+
+#[tokio::test]
+async fn blocks_come_back_in_the_order_asked_for() {
+    let (_folder, store) = open().await;
+    let mut object = store.object(Kind::Segment, Epoch(3));
+    let [a, b, c] = [&b"a"[..], b"", b"ccc"].map(|bytes| object.push(Block::pack(bytes)));
+    store.put(object).await;
+    assert_eq!(store.read(&[c, a, b, c]).await.unwrap(), [&b"ccc"[..], b"a", b"", b"ccc"]);
+    assert_eq!(store.list_objects(Kind::Segment).await, [a.object]);
+}
+
+#[tokio::test]
+async fn a_cut_or_missing_object_is_named() {
+    let (folder, store) = open().await;
+    let mut object = store.object(Kind::State, Epoch(3));
+    let [_, last] = [b"first", b"other"].map(|bytes| object.push(Block::pack(bytes)));
+    store.put(object).await;
+    let (name, file) = (last.object.to_string(), folder.path().join(last.object.to_string()));
+    std::fs::write(&file, b"cut").unwrap();
+    assert!(matches!(store.read_one(last).await, Err(StoreError::Damaged { path, .. }) if path == name));
+    std::fs::remove_file(&file).unwrap();
+    assert_eq!(store.read_one(last).await, Err(StoreError::Missing(name)));
+}
+
+#[tokio::test]
+async fn one_create_wins_and_a_repeat_knows_its_own() {
+    let (_folder, store) = open().await;
+    store.probe("here").await.unwrap();
+    assert!(store.create("log/1", &"mine").await);
+    assert!(!store.create("log/1", &"theirs").await);
+    assert!(store.create("log/1", &"mine").await);
+}
+
+#[tokio::test]
+async fn a_foreign_folder_is_refused_and_left_alone() {
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("thesis.tex"), "precious").unwrap();
+    assert!(matches!(Store::open(folder.path().to_str().unwrap()).await, Err(OpenError::Foreign(_))));
+    assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 1);
+}
