@@ -1,0 +1,148 @@
+//! The real transport: one task for each connection, which always reads, whatever it has to write.
+
+use std::collections::HashMap;
+use std::io;
+use std::task::{Context, Poll, ready};
+use std::time::Duration;
+
+use freshet_protocol::{Message, Peer};
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::task::AbortHandle;
+use tokio::time::timeout;
+
+use crate::{Event, Transport, wire};
+
+/// Messages waiting for one peer. Bulk data is bounded by credits or asked for, so only a peer that has long stopped
+/// reading gets here, and it is disconnected.
+const OUTGOING_MESSAGES_MAX: usize = 16 * 1024;
+/// Messages read but not yet handled, over all connections. When full, reading pauses.
+const INCOMING_MESSAGES_MAX: usize = 1024;
+/// For dialing and greeting, so that a silent stranger holds no socket.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// Accepting fails when files run out, which takes a moment to pass.
+const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
+
+/// Tells a connection from earlier ones to the same peer.
+type Serial = u64;
+
+enum Incoming {
+    Accepted(TcpStream),
+    Event(Serial, Event),
+}
+
+struct Connection {
+    serial: Serial,
+    queue: mpsc::Sender<Message>,
+    task: AbortHandle,
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.task.abort();
+    }
+}
+
+pub struct Tcp {
+    secret: [u8; 32],
+    connections: HashMap<Peer, Connection>,
+    last_serial: Serial,
+    incoming: mpsc::Receiver<Incoming>,
+    to_incoming: mpsc::Sender<Incoming>,
+    /// Peers that were disconnected for not reading, and have not been reported yet.
+    overflowed: Vec<Peer>,
+}
+
+impl Tcp {
+    pub fn new(listener: Option<TcpListener>, secret: [u8; 32]) -> Tcp {
+        let (to_incoming, incoming) = mpsc::channel(INCOMING_MESSAGES_MAX);
+        if let Some(listener) = listener {
+            tokio::spawn(accept(listener, to_incoming.clone()));
+        }
+        Tcp { secret, connections: HashMap::new(), last_serial: 0, incoming, to_incoming, overflowed: Vec::new() }
+    }
+
+    fn open(&mut self, peer: Peer, stream: impl Future<Output = io::Result<TcpStream>> + Send + 'static) {
+        self.last_serial += 1;
+        let (serial, secret, incoming, other) = (self.last_serial, self.secret, self.to_incoming.clone(), peer.clone());
+        let (queue, mut outgoing) = mpsc::channel(OUTGOING_MESSAGES_MAX);
+        let task = tokio::spawn(async move {
+            let carry = async {
+                let stream = timeout(CONNECT_TIMEOUT, async { wire::greet(stream.await?, &secret).await }).await??;
+                let (reader, writer) = tokio::io::split(stream);
+                let mut reader = wire::Reader::new(reader);
+                let read = async {
+                    loop {
+                        let event = Event::Message(other.clone(), reader.next().await?);
+                        incoming.send(Incoming::Event(serial, event)).await.map_err(io::Error::other)?;
+                    }
+                };
+                tokio::select! {
+                    outcome = wire::write_all(writer, &mut outgoing) => outcome,
+                    outcome = read => outcome,
+                }
+            };
+            if let Err(error) = carry.await {
+                tracing::debug!(peer = ?other, %error, "connection ended");
+            }
+            _ = incoming.send(Incoming::Event(serial, Event::Closed(other))).await;
+        });
+        self.connections.insert(peer, Connection { serial, queue, task: task.abort_handle() });
+    }
+}
+
+async fn accept(listener: TcpListener, incoming: mpsc::Sender<Incoming>) {
+    loop {
+        match listener.accept().await {
+            Ok((stream, _)) => {
+                if incoming.send(Incoming::Accepted(stream)).await.is_err() {
+                    return;
+                }
+            }
+            Err(error) => {
+                tracing::warn!(%error, "can't accept a connection");
+                tokio::time::sleep(ACCEPT_BACKOFF).await;
+            }
+        }
+    }
+}
+
+impl Transport for Tcp {
+    fn send(&mut self, peer: &Peer, message: Message) {
+        if self.overflowed.contains(peer) {
+            return;
+        }
+        if let (Peer::Dialed(address), false) = (peer, self.connections.contains_key(peer)) {
+            self.open(peer.clone(), TcpStream::connect(address.to_string()));
+        }
+        let Some(connection) = self.connections.get(peer) else { return };
+        if let Err(mpsc::error::TrySendError::Full(_)) = connection.queue.try_send(message) {
+            self.close(peer);
+            self.overflowed.push(peer.clone());
+        }
+    }
+
+    fn close(&mut self, peer: &Peer) {
+        self.connections.remove(peer);
+    }
+
+    fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<Event> {
+        if let Some(peer) = self.overflowed.pop() {
+            return Poll::Ready(Event::Closed(peer));
+        }
+        loop {
+            match ready!(self.incoming.poll_recv(cx)).expect("we hold a sender") {
+                Incoming::Accepted(stream) => self.open(Peer::Accepted(self.last_serial + 1), async { Ok(stream) }),
+                Incoming::Event(serial, event) => {
+                    let (Event::Message(peer, _) | Event::Closed(peer)) = &event;
+                    if self.connections.get(peer).is_some_and(|connection| connection.serial == serial) {
+                        if let Event::Closed(peer) = &event {
+                            self.connections.remove(peer);
+                        }
+                        return Poll::Ready(event);
+                    }
+                }
+            }
+        }
+    }
+}

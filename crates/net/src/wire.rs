@@ -1,0 +1,92 @@
+//! One connection: a greeting each way, then messages, each a little-endian `u32` length and its postcard encoding.
+
+use std::io;
+use std::time::Duration;
+
+use bytes::{Buf, BytesMut};
+use freshet_protocol::Message;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc;
+
+/// Changes whenever a message's encoding does.
+const PROTOCOL: &[u8; 8] = b"freshet1";
+/// The largest messages are pages of results, each at least one whole vnode.
+const MESSAGE_BYTES_MAX: usize = 1 << 30;
+/// Small messages that are ready together go out in one write of about this size.
+const WRITE_BYTES: usize = 256 * 1024;
+/// A buffer starts this small, since a worker may have a hundred connections that carry little.
+const READ_BYTES: usize = 4 * 1024;
+/// A connection whose other end has vanished is closed by the kernel after about twice this.
+const KEEPALIVE: Duration = Duration::from_secs(10);
+
+fn invalid(what: &str) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, what)
+}
+
+/// Makes sure that the other end is a node of this cluster and version.
+pub async fn greet(mut stream: TcpStream, secret: &[u8; 32]) -> io::Result<TcpStream> {
+    stream.set_nodelay(true)?;
+    let keepalive = socket2::TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 10);
+    socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
+    let ours = [*PROTOCOL, xxhash_rust::xxh3::xxh3_64(secret).to_le_bytes()].concat();
+    stream.write_all(&ours).await?;
+    let mut theirs = vec![0; ours.len()];
+    stream.read_exact(&mut theirs).await?;
+    if theirs == ours { Ok(stream) } else { Err(invalid("the peer is not a node of this cluster and version")) }
+}
+
+pub struct Reader<R> {
+    stream: R,
+    buffer: BytesMut,
+}
+
+impl<R: AsyncRead + Unpin> Reader<R> {
+    pub fn new(stream: R) -> Self {
+        Reader { stream, buffer: BytesMut::new() }
+    }
+
+    pub async fn next(&mut self) -> io::Result<Message> {
+        self.fill(4).await?;
+        let length = self.buffer.get_u32_le() as usize;
+        if length > MESSAGE_BYTES_MAX {
+            return Err(invalid("a message is too long"));
+        }
+        self.fill(length).await?;
+        let message = postcard::from_bytes(&self.buffer[..length]).map_err(|_| invalid("a message is malformed"));
+        self.buffer.advance(length);
+        message
+    }
+
+    async fn fill(&mut self, bytes: usize) -> io::Result<()> {
+        while self.buffer.len() < bytes {
+            // Grows with what has come, not with what is claimed.
+            self.buffer.reserve((bytes - self.buffer.len()).clamp(READ_BYTES, WRITE_BYTES));
+            if self.stream.read_buf(&mut self.buffer).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Until the queue is closed and empty.
+pub async fn write_all(mut stream: impl AsyncWrite + Unpin, queue: &mut mpsc::Receiver<Message>) -> io::Result<()> {
+    let mut buffer = Vec::new();
+    while let Some(first) = queue.recv().await {
+        let mut next = Some(first);
+        while let Some(message) = next {
+            let start = buffer.len();
+            buffer.extend_from_slice(&[0; 4]);
+            postcard::to_io(&message, &mut buffer).expect("messages are plain data");
+            let length = u32::try_from(buffer.len() - start - 4).map_err(|_| invalid("a message is too long"))?;
+            buffer[start..start + 4].copy_from_slice(&length.to_le_bytes());
+            next = if buffer.len() < WRITE_BYTES { queue.try_recv().ok() } else { None };
+        }
+        stream.write_all(&buffer).await?;
+        stream.flush().await?;
+        buffer.clear();
+        buffer.shrink_to(2 * WRITE_BYTES);
+    }
+    Ok(())
+}
