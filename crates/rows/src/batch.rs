@@ -1,5 +1,13 @@
-use arrow::array::ArrayRef;
+use arrow::array::{ArrayRef, AsArray, BooleanArray, Int64Array, UInt32Array};
 use arrow::buffer::ScalarBuffer;
+use arrow::compute::{FilterBuilder, take};
+use arrow::datatypes::Int64Type;
+use freshet_plan::{Type, Value};
+
+use crate::{array_of, value_at};
+
+/// Operators cut their output at about this many rows: enough to hide the cost of a call, few enough to stay in cache.
+pub const BATCH_ROWS_MAX: usize = 4096;
 
 /// A change to a bag of rows: row `i` is added `counts[i]` times, or removed if that is negative.
 #[derive(Clone, Debug)]
@@ -9,11 +17,62 @@ pub struct Batch {
 }
 
 impl Batch {
+    pub fn new(columns: Vec<ArrayRef>, counts: impl Into<ScalarBuffer<i64>>) -> Self {
+        let counts = counts.into();
+        debug_assert!(columns.iter().all(|column| column.len() == counts.len()));
+        Self { columns, counts }
+    }
+
+    /// Adds each of `len` rows once.
+    pub fn inserts(columns: Vec<ArrayRef>, len: usize) -> Self {
+        Self::new(columns, vec![1; len])
+    }
+
+    pub fn from_values(types: &[Type], rows: &[(Vec<Value>, i64)]) -> Self {
+        let column = |(index, ty): (usize, &Type)| array_of(*ty, rows.iter().map(|(row, _)| &row[index]));
+        Self::new(types.iter().enumerate().map(column).collect(), rows.iter().map(|row| row.1).collect::<Vec<_>>())
+    }
+
+    pub fn to_values(&self) -> Vec<(Vec<Value>, i64)> {
+        let row = |index| self.columns.iter().map(|column| value_at(column, index)).collect();
+        self.counts.iter().enumerate().map(|(index, count)| (row(index), *count)).collect()
+    }
+
     pub fn len(&self) -> usize {
         self.counts.len()
     }
 
     pub fn is_empty(&self) -> bool {
         self.counts.is_empty()
+    }
+
+    /// The rows for which `keep` is true, and not NULL.
+    #[must_use]
+    pub fn filter(&self, keep: &BooleanArray) -> Batch {
+        let predicate = FilterBuilder::new(keep).optimize().build();
+        if predicate.count() == self.len() {
+            return self.clone();
+        }
+        let counts = predicate.filter(&Int64Array::new(self.counts.clone(), None)).expect("one flag a row");
+        let columns = self.columns.iter().map(|column| predicate.filter(column).expect("one flag a row"));
+        Self::new(columns.collect(), counts.as_primitive::<Int64Type>().values().clone())
+    }
+
+    /// The rows at these positions, which may repeat.
+    #[must_use]
+    pub fn take(&self, rows: Vec<u32>) -> Batch {
+        let counts: Vec<i64> = rows.iter().map(|row| self.counts[*row as usize]).collect();
+        let rows = UInt32Array::from(rows);
+        let columns = self.columns.iter().map(|column| take(column, &rows, None).expect("a column under 2 GiB"));
+        Self::new(columns.collect(), counts)
+    }
+
+    /// Its rows in runs of at most [`BATCH_ROWS_MAX`], without copying.
+    pub fn chunks(&self) -> impl Iterator<Item = Batch> {
+        (0..self.len()).step_by(BATCH_ROWS_MAX).map(|start| {
+            let len = BATCH_ROWS_MAX.min(self.len() - start);
+            let columns = self.columns.iter().map(|column| column.slice(start, len));
+            Self::new(columns.collect(), self.counts.slice(start, len))
+        })
     }
 }

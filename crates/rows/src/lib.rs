@@ -1,5 +1,28 @@
 //! Rows with signed counts: as columns to compute on, and as bytes to hash, order, send and keep.
+//!
+//! - [`Batch`] is the columnar form, and [`Codec`] turns its columns into bytes and back.
+//! - [`Changes`] is a run of encoded rows with their counts, which is how results travel.
+//! - [`vnode_of`] places an encoded key.
+//! - [`encode_slice`] is how input lies in the store.
 
 mod batch;
+mod changes;
+mod codec;
+mod field;
+mod hash;
+mod slice;
+mod values;
+pub mod varint;
 
-pub use batch::Batch;
+pub use batch::{BATCH_ROWS_MAX, Batch};
+pub use changes::Changes;
+pub use codec::{Codec, Rows};
+pub use field::Field;
+pub use hash::{key_hash, vnode_of, vnode_of_hash};
+pub use slice::{decode_slice, encode_slice};
+pub use values::{array_of, data_type, value_at};
+
+/// Bytes from outside that are not what they should be.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed rows: {0}")]
+pub struct Malformed(pub String);

@@ -1,0 +1,92 @@
+//! Encoded rows with signed counts, one after another: a row's length, its bytes, its count.
+//! There is no header, so two runs joined end to end are a run.
+
+use bytes::Bytes;
+
+use crate::{Batch, Codec, Malformed, varint};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Changes(Vec<u8>);
+
+impl Changes {
+    /// Checks the framing of bytes from outside.
+    pub fn parse(bytes: &[u8]) -> Result<Changes, Malformed> {
+        let mut rest = bytes;
+        while !rest.is_empty() {
+            take_change(&mut rest).ok_or_else(|| Malformed("a change is cut short".into()))?;
+        }
+        Ok(Changes(bytes.to_vec()))
+    }
+
+    /// The rows and counts in bytes that came from [`Changes::as_bytes`], without copying them.
+    pub fn read(mut bytes: &[u8]) -> impl Iterator<Item = (&[u8], i64)> + Clone {
+        std::iter::from_fn(move || take_change(&mut bytes))
+    }
+
+    pub fn from_batch(codec: &Codec, batch: &Batch) -> Changes {
+        codec.encode(&batch.columns, batch.len()).iter().zip(batch.counts.iter().copied()).collect()
+    }
+
+    #[inline]
+    pub fn push(&mut self, row: &[u8], count: i64) {
+        varint::put_bytes(&mut self.0, row);
+        varint::put_signed(&mut self.0, count);
+    }
+
+    pub fn append(&mut self, other: &Changes) {
+        self.0.extend_from_slice(&other.0);
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], i64)> + Clone {
+        Self::read(&self.0)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn as_bytes(&self) -> &[u8] {
+        &self.0
+    }
+
+    pub fn into_bytes(self) -> Bytes {
+        self.0.into()
+    }
+
+    /// The net change: each row once, in order, and none with a count of zero.
+    #[must_use]
+    pub fn consolidate(&self) -> Changes {
+        Self::net(self.iter())
+    }
+
+    /// As [`Changes::consolidate`], of rows from anywhere.
+    pub fn net<'a>(changes: impl IntoIterator<Item = (&'a [u8], i64)>) -> Changes {
+        let mut changes: Vec<_> = changes.into_iter().collect();
+        changes.sort_unstable_by_key(|(row, _)| *row);
+        let sums = changes.chunk_by(|a, b| a.0 == b.0).map(|run| (run[0].0, run.iter().map(|(_, count)| count).sum()));
+        sums.filter(|(_, count)| *count != 0).collect()
+    }
+
+    pub fn to_batch(&self, codec: &Codec) -> Batch {
+        codec.batch(self.iter())
+    }
+}
+
+#[inline]
+fn take_change<'a>(bytes: &mut &'a [u8]) -> Option<(&'a [u8], i64)> {
+    Some((varint::take_bytes(bytes)?, varint::take_signed(bytes)?))
+}
+
+impl<'a> Extend<(&'a [u8], i64)> for Changes {
+    fn extend<I: IntoIterator<Item = (&'a [u8], i64)>>(&mut self, changes: I) {
+        changes.into_iter().for_each(|(row, count)| self.push(row, count));
+    }
+}
+
+impl<'a> FromIterator<(&'a [u8], i64)> for Changes {
+    fn from_iter<I: IntoIterator<Item = (&'a [u8], i64)>>(changes: I) -> Self {
+        let mut all = Changes::default();
+        all.extend(changes);
+        all
+    }
+}

@@ -1,0 +1,146 @@
+//! Rows to columns, a column at a time, and single fields to values.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, GenericByteArray, PrimitiveArray};
+use arrow::buffer::{NullBuffer, OffsetBuffer};
+use arrow::datatypes::*;
+use freshet_plan::{Type, Value};
+
+use super::scalar::*;
+use crate::values::uuids;
+use crate::{Field, data_type};
+
+/// Takes one field off the front of each row.
+pub fn column(field: Field, rows: &mut [&[u8]]) -> ArrayRef {
+    let mask = field.mask();
+    match field.ty {
+        Type::Bool => {
+            let (flags, nulls) = take_each(field, rows, |row| take_int(row, mask) != 0);
+            Arc::new(BooleanArray::new(flags.into(), nulls))
+        }
+        Type::Int2 => primitive::<Int16Type>(field, rows, |row| take_int(row, mask) as i16),
+        Type::Int4 => primitive::<Int32Type>(field, rows, |row| take_int(row, mask) as i32),
+        Type::Int8 => primitive::<Int64Type>(field, rows, |row| take_int(row, mask)),
+        Type::Date => primitive::<Date32Type>(field, rows, |row| take_int(row, mask) as i32),
+        Type::Time => primitive::<Time64MicrosecondType>(field, rows, |row| take_int(row, mask)),
+        Type::Timestamp | Type::TimestampTz => {
+            primitive::<TimestampMicrosecondType>(field, rows, |row| take_int(row, mask))
+        }
+        Type::Numeric { .. } => primitive::<Decimal128Type>(field, rows, |row| take_wide(row, mask)),
+        Type::Float4 => primitive::<Float32Type>(field, rows, |row| take_float(row, mask) as f32),
+        Type::Float8 => primitive::<Float64Type>(field, rows, |row| take_float(row, mask)),
+        Type::Text => strings::<Utf8Type>(field, rows, take_text),
+        Type::Bytea => strings::<BinaryType>(field, rows, take_bytea),
+        Type::Uuid => uuids(rows.iter_mut().map(|row| (!field.take_null(row)).then(|| take_fixed::<16>(row, mask)))),
+        Type::Interval => {
+            primitive::<IntervalMonthDayNanoType>(field, rows, |row| take_interval(row, mask, field.canonical))
+        }
+    }
+}
+
+fn take_each<T: Default>(
+    field: Field,
+    rows: &mut [&[u8]],
+    mut take: impl FnMut(&mut &[u8]) -> T,
+) -> (Vec<T>, Option<NullBuffer>) {
+    let len = rows.len();
+    let mut validity = None;
+    let values = rows.iter_mut().enumerate().map(|(index, row)| {
+        if !field.take_null(row) {
+            return take(row);
+        }
+        let all_valid = || {
+            let mut bits = BooleanBufferBuilder::new(len);
+            bits.append_n(len, true);
+            bits
+        };
+        validity.get_or_insert_with(all_valid).set_bit(index, false);
+        T::default()
+    });
+    (values.collect(), validity.map(|mut bits| bits.finish().into()))
+}
+
+fn primitive<T: ArrowPrimitiveType>(
+    field: Field,
+    rows: &mut [&[u8]],
+    take: impl Fn(&mut &[u8]) -> T::Native,
+) -> ArrayRef {
+    let (values, nulls) = take_each(field, rows, take);
+    Arc::new(PrimitiveArray::<T>::new(values.into(), nulls).with_data_type(data_type(field.ty)))
+}
+
+fn strings<T: ByteArrayType<Offset = i32>>(
+    field: Field,
+    rows: &mut [&[u8]],
+    take: impl Fn(&mut &[u8], u8, &mut Vec<u8>),
+) -> ArrayRef {
+    let mut bytes = Vec::with_capacity(rows.len() * 8);
+    let (lengths, nulls) = take_each(field, rows, |row| {
+        let start = bytes.len();
+        take(row, field.mask(), &mut bytes);
+        bytes.len() - start
+    });
+    Arc::new(GenericByteArray::<T>::new(OffsetBuffer::from_lengths(lengths), bytes.into(), nulls))
+}
+
+impl Field {
+    /// Whether the field at the front of these bytes is NULL.
+    #[inline(always)]
+    pub fn is_null(self, bytes: &[u8]) -> bool {
+        bytes[0] == self.null()
+    }
+
+    #[inline(always)]
+    fn take_null(self, bytes: &mut &[u8]) -> bool {
+        let null = self.is_null(bytes);
+        if null {
+            *bytes = &bytes[1..];
+        }
+        null
+    }
+
+    /// The length of the field at the front of these bytes.
+    #[inline]
+    pub fn len(self, bytes: &[u8]) -> usize {
+        match self.ty {
+            _ if self.is_null(bytes) => 1,
+            Type::Float4 | Type::Float8 => 9,
+            Type::Uuid => 17,
+            Type::Text => text_len(bytes, self.mask()) + 1,
+            Type::Bytea | Type::Interval => {
+                let mut rest = bytes;
+                self.take_value(&mut rest);
+                bytes.len() - rest.len()
+            }
+            _ => 1 + int_tail(bytes[0] ^ self.mask()),
+        }
+    }
+
+    /// Decodes the field at the front of these bytes, and leaves them at what follows.
+    #[inline]
+    pub fn take_value(self, bytes: &mut &[u8]) -> Value {
+        let mask = self.mask();
+        let mut string = Vec::new();
+        match self.ty {
+            _ if self.take_null(bytes) => Value::Null,
+            Type::Bool => Value::Bool(take_int(bytes, mask) != 0),
+            Type::Numeric { .. } => Value::Numeric(take_wide(bytes, mask)),
+            Type::Float4 | Type::Float8 => Value::Float(take_float(bytes, mask).to_bits()),
+            Type::Text => {
+                take_text(bytes, mask, &mut string);
+                Value::Text(String::from_utf8(string).expect("text was encoded"))
+            }
+            Type::Bytea => {
+                take_bytea(bytes, mask, &mut string);
+                Value::Bytes(string)
+            }
+            Type::Uuid => Value::Bytes(take_fixed::<16>(bytes, mask).to_vec()),
+            Type::Interval => {
+                let IntervalMonthDayNano { months, days, nanoseconds } = take_interval(bytes, mask, self.canonical);
+                Value::Interval { months, days, micros: nanoseconds / 1000 }
+            }
+            _ => Value::Int(take_int(bytes, mask)),
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Columns to rows, a column at a time.
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::datatypes::*;
+use freshet_plan::Type;
+
+use super::scalar::*;
+use super::{Rows, Span};
+use crate::Field;
+
+/// Empty rows, each with room for its fields.
+pub fn allocate(fields: &[Field], columns: &[ArrayRef], len: usize) -> Rows {
+    let mut spans = vec![Span { start: 0, end: fields.iter().map(|field| room(field.ty)).sum() }; len];
+    for (field, column) in fields.iter().zip(columns) {
+        assert_eq!(column.len(), len, "columns of one length");
+        let (offsets, expansion) = match field.ty {
+            Type::Text => (column.as_string::<i32>().offsets(), 1),
+            Type::Bytea => (column.as_binary::<i32>().offsets(), 2),
+            _ => continue,
+        };
+        spans.iter_mut().zip(offsets.lengths()).for_each(|(span, len)| span.end += len * expansion);
+    }
+    let mut total = 0;
+    for span in &mut spans {
+        let room = span.end;
+        *span = Span { start: total, end: total };
+        total += room;
+    }
+    Rows { bytes: vec![0; total], spans }
+}
+
+/// What a field may need apart from the bytes of its string.
+fn room(ty: Type) -> usize {
+    match ty {
+        Type::Text => 1,
+        Type::Bytea => 3,
+        Type::Numeric { .. } | Type::Uuid => 17,
+        Type::Interval => 17 + 9 + 9,
+        _ => 9,
+    }
+}
+
+/// Adds one field to each row.
+pub fn column(field: Field, array: &dyn Array, rows: &mut Rows) {
+    macro_rules! each {
+        ($values:expr, $put:expr) => {
+            put_each(field, array, rows, $values, $put)
+        };
+    }
+    let canonical = field.canonical;
+    match field.ty {
+        Type::Bool => each!(array.as_boolean().values().iter().map(i64::from), put_int),
+        Type::Int2 => each!(natives::<Int16Type>(array).map(i64::from), put_int),
+        Type::Int4 => each!(natives::<Int32Type>(array).map(i64::from), put_int),
+        Type::Int8 => each!(natives::<Int64Type>(array), put_int),
+        Type::Date => each!(natives::<Date32Type>(array).map(i64::from), put_int),
+        Type::Time => each!(natives::<Time64MicrosecondType>(array), put_int),
+        Type::Timestamp | Type::TimestampTz => each!(natives::<TimestampMicrosecondType>(array), put_int),
+        Type::Numeric { .. } => each!(natives::<Decimal128Type>(array), put_wide),
+        Type::Float4 => each!(natives::<Float32Type>(array), |out, value| put_float(out, value.into(), canonical)),
+        Type::Float8 => each!(natives::<Float64Type>(array), |out, value| put_float(out, value, canonical)),
+        Type::Text => {
+            let strings = array.as_string::<i32>();
+            each!(slices(strings.value_offsets(), strings.value_data()), put_text);
+        }
+        Type::Bytea => {
+            let strings = array.as_binary::<i32>();
+            each!(slices(strings.value_offsets(), strings.value_data()), put_bytea);
+        }
+        Type::Uuid => each!(array.as_fixed_size_binary().value_data().chunks_exact(16), put_fixed),
+        Type::Interval => {
+            each!(natives::<IntervalMonthDayNanoType>(array), |out, value| put_interval(out, value, canonical));
+        }
+    }
+}
+
+fn natives<T: ArrowPrimitiveType>(array: &dyn Array) -> impl Iterator<Item = T::Native> {
+    array.as_primitive::<T>().values().iter().copied()
+}
+
+fn slices<'a>(offsets: &'a [i32], bytes: &'a [u8]) -> impl Iterator<Item = &'a [u8]> {
+    offsets.windows(2).map(|ends| &bytes[ends[0] as usize..ends[1] as usize])
+}
+
+fn put_each<T>(
+    field: Field,
+    array: &dyn Array,
+    rows: &mut Rows,
+    values: impl Iterator<Item = T>,
+    put: impl Fn(&mut [u8], T) -> usize,
+) {
+    let nulls = array.nulls().filter(|nulls| nulls.null_count() > 0);
+    for (row, (span, value)) in rows.spans.iter_mut().zip(values).enumerate() {
+        let out = &mut rows.bytes[span.end..];
+        if nulls.is_some_and(|nulls| nulls.is_null(row)) {
+            out[0] = field.null();
+            span.end += 1;
+            continue;
+        }
+        let len = put(out, value);
+        if field.descending {
+            out[..len].iter_mut().for_each(|byte| *byte = !*byte);
+        }
+        span.end += len;
+    }
+}

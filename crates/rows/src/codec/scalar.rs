@@ -1,0 +1,169 @@
+//! The bytes of one value that is not NULL.
+//!
+//! | type | bytes |
+//! | --- | --- |
+//! | boolean, integer, numeric, date, time | 0 to 221 in one byte; else a byte for sign and length, then big-endian |
+//! | float | [`PRESENT`], then the bits, flipped so that they sort; there is one NaN, above all |
+//! | text | each byte plus 2, which UTF-8 leaves room for, then [`TEXT_END`] |
+//! | bytea | [`PRESENT`], the bytes with each 0 as 0 255, then 0 0 |
+//! | UUID | [`PRESENT`], the bytes |
+//! | interval | its length in microseconds; then, unless canonical, its months and days |
+//!
+//! A `put` writes in ascending order and says how many bytes count. A `take` undoes `mask` and advances its input.
+
+use arrow::datatypes::IntervalMonthDayNano;
+
+/// The first byte of an integer is this plus the integer, if it is small. Below are negative ones, longest first.
+const SMALL_BASE: u8 = 0x11;
+const SMALL_MAX: u8 = 221;
+/// Plus the length, for a large integer.
+const LARGE_BASE: u8 = SMALL_BASE + SMALL_MAX;
+const PRESENT: u8 = 0x01;
+const TEXT_END: u8 = 0x01;
+const TEXT_SHIFT: u8 = 2;
+const DAY_MICROS: i128 = 86_400_000_000;
+
+#[inline(always)]
+fn int_head(negative: bool, len: usize) -> u8 {
+    if negative { SMALL_BASE - len as u8 } else { LARGE_BASE + len as u8 }
+}
+
+/// How many bytes follow an integer's first.
+#[inline(always)]
+pub fn int_tail(head: u8) -> usize {
+    usize::from(SMALL_BASE.saturating_sub(head) + head.saturating_sub(LARGE_BASE))
+}
+
+/// Needs 9 bytes of room, whatever the value.
+#[inline(always)]
+pub fn put_int(out: &mut [u8], value: i64) -> usize {
+    let out = &mut out[..9];
+    let len = 8 - ((value ^ (value >> 63)) | 1).leading_zeros() as usize / 8;
+    let small = value as u64 <= SMALL_MAX.into();
+    out[0] = if small { SMALL_BASE + value as u8 } else { int_head(value < 0, len) };
+    out[1..].copy_from_slice(&(value << (64 - 8 * len)).to_be_bytes());
+    if small { 1 } else { 1 + len }
+}
+
+#[inline(always)]
+pub fn take_int(bytes: &mut &[u8], mask: u8) -> i64 {
+    let head = bytes[0] ^ mask;
+    let (tail, rest) = bytes[1..].split_at(int_tail(head));
+    *bytes = rest;
+    if tail.is_empty() {
+        return (head - SMALL_BASE).into();
+    }
+    tail.iter().fold(-i64::from(head < SMALL_BASE), |value, byte| value << 8 | i64::from(byte ^ mask))
+}
+
+/// The same bytes as [`put_int`] where both apply. Needs 17 bytes of room.
+#[inline]
+pub fn put_wide(out: &mut [u8], value: i128) -> usize {
+    if let Ok(narrow) = i64::try_from(value) {
+        return put_int(out, narrow);
+    }
+    let len = 16 - (value ^ (value >> 127)).leading_zeros() as usize / 8;
+    out[0] = int_head(value < 0, len);
+    out[1..=len].copy_from_slice(&value.to_be_bytes()[16 - len..]);
+    1 + len
+}
+
+#[inline]
+pub fn take_wide(bytes: &mut &[u8], mask: u8) -> i128 {
+    let head = bytes[0] ^ mask;
+    if int_tail(head) < 8 {
+        return take_int(bytes, mask).into();
+    }
+    let (tail, rest) = bytes[1..].split_at(int_tail(head));
+    *bytes = rest;
+    tail.iter().fold(-i128::from(head < SMALL_BASE), |value, byte| value << 8 | i128::from(byte ^ mask))
+}
+
+#[inline(always)]
+pub fn put_fixed(out: &mut [u8], bytes: &[u8]) -> usize {
+    out[0] = PRESENT;
+    out[1..=bytes.len()].copy_from_slice(bytes);
+    1 + bytes.len()
+}
+
+#[inline(always)]
+pub fn take_fixed<const N: usize>(bytes: &mut &[u8], mask: u8) -> [u8; N] {
+    let (value, rest) = bytes[1..].split_first_chunk::<N>().expect("a whole field");
+    *bytes = rest;
+    value.map(|byte| byte ^ mask)
+}
+
+#[inline(always)]
+pub fn put_float(out: &mut [u8], value: f64, canonical: bool) -> usize {
+    const NAN: u64 = 0x7ff8 << 48;
+    // Adding zero turns -0 into 0 and changes nothing else.
+    let bits = if value.is_nan() { NAN } else { (if canonical { value + 0.0 } else { value }).to_bits() };
+    put_fixed(out, &(if bits >> 63 == 1 { !bits } else { bits | 1 << 63 }).to_be_bytes())
+}
+
+#[inline(always)]
+pub fn take_float(bytes: &mut &[u8], mask: u8) -> f64 {
+    let bits = u64::from_be_bytes(take_fixed(bytes, mask));
+    f64::from_bits(if bits >> 63 == 1 { bits ^ 1 << 63 } else { !bits })
+}
+
+#[inline(always)]
+pub fn put_text(out: &mut [u8], text: &[u8]) -> usize {
+    out[text.len()] = TEXT_END;
+    out.iter_mut().zip(text).for_each(|(out, byte)| *out = byte + TEXT_SHIFT);
+    text.len() + 1
+}
+
+/// Without its end.
+#[inline(always)]
+pub fn text_len(bytes: &[u8], mask: u8) -> usize {
+    bytes.iter().position(|byte| *byte == TEXT_END ^ mask).expect("a whole field")
+}
+
+#[inline(always)]
+pub fn take_text(bytes: &mut &[u8], mask: u8, text: &mut Vec<u8>) {
+    let len = text_len(bytes, mask);
+    text.extend(bytes[..len].iter().map(|byte| (byte ^ mask).wrapping_sub(TEXT_SHIFT)));
+    *bytes = &bytes[len + 1..];
+}
+
+pub fn put_bytea(out: &mut [u8], bytea: &[u8]) -> usize {
+    let escaped = bytea.iter().flat_map(|byte| [*byte, 0xff].into_iter().take(if *byte == 0 { 2 } else { 1 }));
+    [PRESENT].into_iter().chain(escaped).chain([0, 0]).zip(out).map(|(byte, out)| *out = byte).count()
+}
+
+pub fn take_bytea(bytes: &mut &[u8], mask: u8, bytea: &mut Vec<u8>) {
+    let mut next = || bytes.split_off_first().expect("a whole field") ^ mask;
+    next();
+    loop {
+        match next() {
+            0 if next() == 0 => return,
+            byte => bytea.push(byte),
+        }
+    }
+}
+
+pub fn put_interval(out: &mut [u8], value: IntervalMonthDayNano, canonical: bool) -> usize {
+    let days = i128::from(value.months) * 30 + i128::from(value.days);
+    let mut len = put_wide(out, days * DAY_MICROS + i128::from(value.nanoseconds / 1000));
+    if !canonical {
+        len += put_int(&mut out[len..], value.months.into());
+        len += put_int(&mut out[len..], value.days.into());
+    }
+    len
+}
+
+pub fn take_interval(bytes: &mut &[u8], mask: u8, canonical: bool) -> IntervalMonthDayNano {
+    let length = take_wide(bytes, mask);
+    let (months, days) = if canonical {
+        // As the difference of two timestamps has it: without months, unless the days would overflow.
+        let fit = |number: i128| number.clamp(i32::MIN.into(), i32::MAX.into());
+        let days = length / DAY_MICROS;
+        let months = if fit(days) == days { 0 } else { fit(days / 30) };
+        (months, fit(days - months * 30))
+    } else {
+        (take_int(bytes, mask).into(), take_int(bytes, mask).into())
+    };
+    let micros = length - (months * 30 + days) * DAY_MICROS;
+    IntervalMonthDayNano::new(months as i32, days as i32, (micros * 1000) as i64)
+}
