@@ -1,0 +1,162 @@
+//! Requests to a cluster's gateways. A client stays with one gateway until that fails it, and then turns to the next.
+
+use std::{
+    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    time::Duration,
+};
+
+use reqwest::{Method, RequestBuilder, Response, Url};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+
+use crate::{Column, Epoch, Error, Placement, Row, Status};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// The status is answered during faults too, so a gateway that is silent for this long is itself at fault.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Debug)]
+pub struct Client {
+    http: reqwest::Client,
+    gateways: Vec<Url>,
+    token: Option<String>,
+    current: AtomicUsize,
+}
+
+/// The answer to SQL.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rows {
+    pub epoch: Epoch,
+    pub columns: Vec<Column>,
+    pub rows: Vec<Row>,
+}
+
+impl Client {
+    /// Each gateway is `HOST:PORT` or a URL. Nothing is connected yet.
+    pub fn new(gateways: &[impl AsRef<str>], token: Option<String>) -> Result<Client, Error> {
+        let parse = |address: &str| {
+            let scheme = if address.contains("://") { "" } else { "http://" };
+            let url = Url::parse(&format!("{scheme}{address}")).ok();
+            url.filter(|url| matches!(url.scheme(), "http" | "https")).ok_or_else(|| Error::Address(address.to_owned()))
+        };
+        let gateways = gateways.iter().map(|address| parse(address.as_ref())).collect::<Result<Vec<_>, _>>()?;
+        let first = gateways.first().ok_or_else(|| Error::Address(String::new()))?;
+        let mut http = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).no_proxy();
+        if gateways.iter().all(|url| url.scheme() == "http") {
+            // Loading the system's certificates is slow, and fails on a machine that has none.
+            http = http.tls_certs_only([]);
+        }
+        let http = http.build().map_err(|error| Error::unavailable(first, &error))?;
+        Ok(Client { http, gateways, token, current: AtomicUsize::new(0) })
+    }
+
+    /// A client of the same cluster that starts with the gateway at `index`, modulo their number.
+    pub fn preferring(&self, index: usize) -> Client {
+        let Client { http, gateways, token, .. } = self;
+        Client { http: http.clone(), gateways: gateways.clone(), token: token.clone(), current: index.into() }
+    }
+
+    /// One client for each gateway, which never turns to another.
+    pub fn each_gateway(&self) -> impl Iterator<Item = Client> {
+        self.gateways.iter().map(|url| Client { gateways: vec![url.clone()], ..self.clone() })
+    }
+
+    pub fn gateways(&self) -> &[Url] {
+        &self.gateways
+    }
+
+    pub fn token(&self) -> Option<&str> {
+        self.token.as_deref()
+    }
+
+    /// Runs statements, once: they may not be safe to repeat.
+    pub async fn sql(&self, statements: &str) -> Result<Rows, Error> {
+        self.json(Method::POST, &["sql"], &[], |request| request.body(statements.to_owned())).await
+    }
+
+    /// Runs a `SELECT` at `min_epoch` or later, on the first gateway that is available.
+    pub async fn select(&self, query: &str, min_epoch: Epoch) -> Result<Rows, Error> {
+        let parameters = [("min_epoch", min_epoch.to_string())];
+        self.any_gateway(|| self.json(Method::POST, &["sql"], &parameters, |request| request.body(query.to_owned())))
+            .await
+    }
+
+    pub async fn status(&self) -> Result<Status, Error> {
+        self.any_gateway(|| self.json(Method::GET, &["status"], &[], |request| request.timeout(STATUS_TIMEOUT))).await
+    }
+
+    pub async fn placement(&self) -> Result<Placement, Error> {
+        self.any_gateway(|| self.json(Method::GET, &["placement"], &[], |request| request.timeout(STATUS_TIMEOUT)))
+            .await
+    }
+
+    /// Asks a worker to hand over its vnodes and leave. Returns without waiting for that.
+    pub async fn drain(&self, worker: &str) -> Result<(), Error> {
+        let path = ["workers", worker, "drain"];
+        self.any_gateway(|| self.send(Method::POST, &path, &[], |request| request)).await.map(drop)
+    }
+
+    async fn any_gateway<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, Error>
+    where
+        F: Future<Output = Result<T, Error>>,
+    {
+        for _ in 1..self.gateways.len() {
+            match attempt().await {
+                Err(Error::Unavailable { .. }) => {}
+                answer => return answer,
+            }
+        }
+        attempt().await
+    }
+
+    pub(crate) async fn json<T: DeserializeOwned>(
+        &self,
+        method: Method,
+        path: &[&str],
+        parameters: &[(&str, String)],
+        finish: impl FnOnce(RequestBuilder) -> RequestBuilder,
+    ) -> Result<T, Error> {
+        let reply = self.send(method, path, parameters, finish).await?;
+        let url = reply.url().clone();
+        let body = reply.bytes().await.map_err(|error| Error::unavailable(&url, &error))?;
+        Ok(serde_json::from_slice(&body)?)
+    }
+
+    pub(crate) async fn send(
+        &self,
+        method: Method,
+        path: &[&str],
+        parameters: &[(&str, String)],
+        finish: impl FnOnce(RequestBuilder) -> RequestBuilder,
+    ) -> Result<Response, Error> {
+        let current = self.current.load(Relaxed);
+        let mut url = self.gateways[current % self.gateways.len()].clone();
+        url.path_segments_mut().expect("an HTTP URL has a path").pop_if_empty().push("v1").extend(path);
+        if !parameters.is_empty() {
+            url.query_pairs_mut().extend_pairs(parameters);
+        }
+        let mut request = self.http.request(method, url.clone());
+        if let Some(token) = &self.token {
+            request = request.bearer_auth(token);
+        }
+        let error = match finish(request).send().await {
+            Ok(reply) if reply.status().is_success() => return Ok(reply),
+            Ok(reply) => Error::from_reply(reply).await,
+            Err(error) => Error::unavailable(&url, &error),
+        };
+        if matches!(error, Error::Unavailable { .. }) {
+            // Requests that fail together move on by one gateway, not by one each.
+            let _ = self.current.compare_exchange(current, current + 1, Relaxed, Relaxed);
+        }
+        Err(error)
+    }
+
+    pub(crate) fn turn_to_next_gateway(&self) {
+        self.current.fetch_add(1, Relaxed);
+    }
+}
+
+impl Clone for Client {
+    fn clone(&self) -> Client {
+        self.preferring(self.current.load(Relaxed))
+    }
+}

@@ -1,0 +1,64 @@
+//! Failures, grouped by the caller's next move.
+
+use std::{fmt, time::Duration};
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{0:?} is not a gateway's address\nhint: Give HOST:PORT, or a URL such as https://HOST:PORT.")]
+    Address(String),
+    /// The request is wrong, and sending it again will not help.
+    #[error("{refusal}")]
+    Refused { status: u16, refusal: Refusal },
+    /// Nothing was applied. Try again after the pause.
+    #[error("the cluster is overloaded\nhint: Try again in {} s.", retry_after.as_secs())]
+    Overloaded { retry_after: Duration },
+    /// The outcome is unknown. Try again, on any gateway.
+    #[error("{gateway} is unavailable: {reason}\nhint: Is a cluster running there? `freshet up` starts one.")]
+    Unavailable { gateway: String, reason: String },
+    #[error("the gateway's answer can't be read: {0}\nhint: Check that the address is that of a Freshet gateway.")]
+    Malformed(#[from] serde_json::Error),
+}
+
+/// The body of an error reply.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Refusal {
+    pub code: String,
+    pub message: String,
+    pub hint: Option<String>,
+}
+
+impl fmt::Display for Refusal {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}", self.message)?;
+        self.hint.iter().filter(|hint| !hint.is_empty()).try_for_each(|hint| write!(f, "\nhint: {hint}"))
+    }
+}
+
+impl Error {
+    pub(crate) fn unavailable(gateway: &reqwest::Url, error: &dyn std::error::Error) -> Error {
+        let cause = std::iter::successors(Some(error), |error| error.source()).last().unwrap_or(error);
+        Error::Unavailable { gateway: gateway.authority().to_owned(), reason: cause.to_string() }
+    }
+
+    /// Classifies a reply that is not a success.
+    pub(crate) async fn from_reply(reply: reqwest::Response) -> Error {
+        #[derive(Deserialize)]
+        struct Body {
+            error: Refusal,
+        }
+        let (status, gateway) = (reply.status(), reply.url().authority().to_owned());
+        let seconds = reply.headers().get("retry-after").and_then(|value| value.to_str().ok()?.parse().ok());
+        let refusal = match serde_json::from_slice::<Body>(&reply.bytes().await.unwrap_or_default()) {
+            Ok(body) => body.error,
+            Err(_) => Refusal { message: status.to_string(), ..Refusal::default() },
+        };
+        match status.as_u16() {
+            429 => Error::Overloaded { retry_after: Duration::from_secs(seconds.unwrap_or(1)) },
+            502..=504 => Error::Unavailable { gateway, reason: refusal.message },
+            status => Error::Refused { status, refusal },
+        }
+    }
+}

@@ -1,0 +1,24 @@
+//! A Rust client of the public HTTP interface. It knows nothing of the engine's insides.
+//!
+//! - [`Client`] runs SQL and reads the status, through whichever gateway answers.
+//! - [`Producer`] numbers its batches, so that sending one again is always safe.
+//! - [`Subscription`] follows views across interruptions, and [`Replica`] holds what it has delivered.
+
+mod client;
+mod error;
+mod message;
+mod producer;
+mod replica;
+mod status;
+mod subscription;
+
+pub use client::{Client, Rows};
+pub use error::{Error, Refusal};
+pub use message::{Column, Delta, Message, Row, Snapshot};
+pub use producer::{Ack, Batch, Format, Producer};
+pub use replica::{Breach, Replica, View};
+pub use status::{Placement, Rebalance, Status, Usage, WorkerStatus};
+pub use subscription::Subscription;
+
+/// A position in the stream. A view at an epoch is its query over the batches of all epochs up to it.
+pub type Epoch = u64;

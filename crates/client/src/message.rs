@@ -1,0 +1,62 @@
+//! What a subscriber receives.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Refusal};
+
+pub type Row = Vec<serde_json::Value>;
+
+/// Each message holds whole epochs of all the views named. `lag_ms` is how long ago its epoch was sealed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Message {
+    Snapshot { epoch: Epoch, lag_ms: u64, views: BTreeMap<String, Snapshot> },
+    Delta { after: Epoch, epoch: Epoch, lag_ms: u64, views: BTreeMap<String, Delta> },
+    Progress { epoch: Epoch, lag_ms: u64 },
+    End { epoch: Epoch, reason: String, error: Option<Refusal> },
+}
+
+impl Message {
+    pub fn epoch(&self) -> Epoch {
+        let (Message::Snapshot { epoch, .. }
+        | Message::Delta { epoch, .. }
+        | Message::Progress { epoch, .. }
+        | Message::End { epoch, .. }) = self;
+        *epoch
+    }
+
+    pub fn lag_ms(&self) -> Option<u64> {
+        match self {
+            Message::Snapshot { lag_ms, .. } | Message::Delta { lag_ms, .. } | Message::Progress { lag_ms, .. } => {
+                Some(*lag_ms)
+            }
+            Message::End { .. } => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Column {
+    pub name: String,
+    /// As PostgreSQL names it.
+    #[serde(rename = "type")]
+    pub type_name: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Snapshot {
+    pub columns: Vec<Column>,
+    /// The columns that identify a row. Without any the view is a bag.
+    pub key: Option<Vec<usize>>,
+    pub rows: Vec<Row>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Delta {
+    pub put: Vec<Row>,
+    /// Keys, or whole rows of a bag.
+    pub delete: Vec<Row>,
+}

@@ -1,0 +1,126 @@
+//! A client's copy of some views. It is strict: a message that does not fit what is held is a [`Breach`].
+
+use std::collections::{BTreeMap, btree_map::Entry};
+
+use crate::{Column, Delta, Epoch, Message, Row, Snapshot};
+
+/// A message that the interface rules out.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("{0}")]
+pub struct Breach(pub String);
+
+#[derive(Clone, Debug, Default)]
+pub struct Replica {
+    epoch: Option<Epoch>,
+    views: BTreeMap<String, View>,
+}
+
+#[derive(Clone, Debug)]
+pub struct View {
+    pub columns: Vec<Column>,
+    key: Option<Vec<usize>>,
+    /// Each row and its number of copies, by its key as JSON.
+    rows: BTreeMap<String, (Row, usize)>,
+}
+
+impl Replica {
+    /// The epoch that is held, once a snapshot has come.
+    pub fn epoch(&self) -> Option<Epoch> {
+        self.epoch
+    }
+
+    pub fn views(&self) -> &BTreeMap<String, View> {
+        &self.views
+    }
+
+    pub fn apply(&mut self, message: &Message) -> Result<(), Breach> {
+        match (message, self.epoch) {
+            (Message::End { .. }, _) => return Ok(()),
+            (_, Some(held)) if message.epoch() < held => {
+                return Err(Breach(format!("epoch {} came after epoch {held}", message.epoch())));
+            }
+            (Message::Snapshot { views, .. }, _) => {
+                let views = views.iter().map(|(name, view)| Ok((name.clone(), View::new(view).map_err(within(name))?)));
+                self.views = views.collect::<Result<_, Breach>>()?;
+            }
+            (_, None) => return Err(Breach("the stream does not begin with a snapshot".into())),
+            (Message::Progress { .. }, Some(_)) => {}
+            (Message::Delta { after, epoch, views, .. }, Some(held)) => {
+                if *after != held || epoch == after {
+                    return Err(Breach(format!("a delta from epoch {after} to {epoch} came at epoch {held}")));
+                }
+                if views.is_empty() {
+                    return Err(Breach(format!("the delta of epoch {epoch} is empty")));
+                }
+                for (name, delta) in views {
+                    let view = self.views.get_mut(name).ok_or_else(|| "it was not in the snapshot".to_owned());
+                    view.and_then(|view| view.apply(delta)).map_err(within(name))?;
+                }
+            }
+        }
+        self.epoch = Some(message.epoch());
+        Ok(())
+    }
+}
+
+fn within(view: &str) -> impl Fn(String) -> Breach {
+    move |what| Breach(format!("view {view}: {what}"))
+}
+
+impl View {
+    /// In no particular order.
+    pub fn rows(&self) -> impl Iterator<Item = &Row> {
+        self.rows.values().flat_map(|(row, copies)| std::iter::repeat_n(row, *copies))
+    }
+
+    fn new(snapshot: &Snapshot) -> Result<View, String> {
+        let mut view = View { columns: snapshot.columns.clone(), key: snapshot.key.clone(), rows: BTreeMap::new() };
+        snapshot.rows.iter().try_for_each(|row| view.put(row))?;
+        if view.rows().count() != snapshot.rows.len() {
+            return Err("two rows of the snapshot have the same key".into());
+        }
+        Ok(view)
+    }
+
+    fn apply(&mut self, delta: &Delta) -> Result<(), String> {
+        if delta.put.is_empty() && delta.delete.is_empty() {
+            return Err("its delta is empty".into());
+        }
+        let deleted: Vec<Row> = delta.delete.iter().map(|key| self.delete(key)).collect::<Result<_, _>>()?;
+        let deleted: std::collections::HashSet<&Row> = deleted.iter().collect();
+        if let Some(row) = delta.put.iter().find(|row| deleted.contains(row)) {
+            return Err(format!("{} is deleted and put back", json(row)));
+        }
+        delta.put.iter().try_for_each(|row| self.put(row))
+    }
+
+    fn delete(&mut self, key: &Row) -> Result<Row, String> {
+        match self.rows.entry(json(key)) {
+            Entry::Vacant(entry) => Err(format!("{} is deleted but not held", entry.key())),
+            Entry::Occupied(entry) if entry.get().1 == 1 => Ok(entry.remove().0),
+            Entry::Occupied(mut entry) => {
+                entry.get_mut().1 -= 1;
+                Ok(entry.get().0.clone())
+            }
+        }
+    }
+
+    fn put(&mut self, row: &Row) -> Result<(), String> {
+        if row.len() != self.columns.len() {
+            return Err(format!("{} does not have {} columns", json(row), self.columns.len()));
+        }
+        let Some(key) = &self.key else {
+            self.rows.entry(json(row)).or_insert_with(|| (row.clone(), 0)).1 += 1;
+            return Ok(());
+        };
+        let key: Vec<_> = key.iter().map(|&column| row.get(column)).collect();
+        match self.rows.insert(json(&key), (row.clone(), 1)) {
+            Some((old, _)) if old == *row => Err(format!("{} is put but already held", json(row))),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn json(values: &impl serde::Serialize) -> String {
+    serde_json::to_string(values).expect("JSON values can be written")
+}

@@ -1,0 +1,119 @@
+//! A stream of messages that outlives its connections: after an interruption it resumes on the next gateway.
+
+use std::time::Duration;
+
+use reqwest::{Method, Response};
+
+use crate::{Client, Epoch, Error, Message};
+
+const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+/// A gateway sends something every second. One that is silent for this much longer is taken for lost.
+const SILENCE_MAX: Duration = Duration::from_secs(3);
+/// The first message may wait for a snapshot, or for the gateway to reach `after`.
+const FIRST_MESSAGE_WAIT_MAX: Duration = Duration::from_secs(10);
+
+#[derive(Debug)]
+pub struct Subscription {
+    client: Client,
+    views: String,
+    filters: Vec<(String, String)>,
+    every: Option<Duration>,
+    after: Option<Epoch>,
+    connection: Option<Connection>,
+}
+
+#[derive(Debug)]
+struct Connection {
+    reply: Response,
+    received: Vec<u8>,
+    /// How much of `received` is known to hold no end of line.
+    searched: usize,
+    patience: Duration,
+}
+
+impl Subscription {
+    pub fn new(client: Client, views: &[impl AsRef<str>]) -> Subscription {
+        let views = views.iter().map(AsRef::as_ref).collect::<Vec<_>>().join(",");
+        Subscription { client, views, filters: Vec::new(), every: None, after: None, connection: None }
+    }
+
+    /// Continues from an epoch that the caller already holds.
+    pub fn after(mut self, epoch: Option<Epoch>) -> Subscription {
+        self.after = epoch;
+        self
+    }
+
+    /// Asks for at most one message in each period.
+    pub fn every(mut self, period: Option<Duration>) -> Subscription {
+        self.every = period;
+        self
+    }
+
+    /// Keeps only the rows with this value in this column.
+    pub fn filter(mut self, column: &str, value: &str) -> Subscription {
+        self.filters.push((format!("filter.{column}"), value.to_owned()));
+        self
+    }
+
+    /// Hangs up. The next message comes from the next gateway.
+    pub fn interrupt(&mut self) {
+        self.connection = None;
+        self.client.turn_to_next_gateway();
+    }
+
+    /// Waits for as long as the cluster is away. Nothing follows a [`Message::End`]. Safe to cancel.
+    pub async fn next(&mut self) -> Result<Message, Error> {
+        loop {
+            let Some(connection) = &mut self.connection else {
+                self.connect().await?;
+                continue;
+            };
+            match connection.next_line().await {
+                Some(line) => {
+                    connection.patience = SILENCE_MAX + self.every.unwrap_or_default();
+                    let message: Message = serde_json::from_slice(&line)?;
+                    self.after = Some(message.epoch());
+                    return Ok(message);
+                }
+                None => {
+                    self.interrupt();
+                    tokio::time::sleep(RECONNECT_PAUSE).await;
+                }
+            }
+        }
+    }
+
+    /// Makes one attempt, and fails only if another would be in vain.
+    async fn connect(&mut self) -> Result<(), Error> {
+        let mut parameters = vec![("views", self.views.clone())];
+        parameters.extend(self.after.map(|epoch| ("after", epoch.to_string())));
+        parameters.extend(self.every.map(|period| ("every_ms", period.as_millis().to_string())));
+        parameters.extend(self.filters.iter().map(|(name, value)| (name.as_str(), value.clone())));
+        let request = self.client.send(Method::GET, &["subscribe"], &parameters, |request| request);
+        match tokio::time::timeout(FIRST_MESSAGE_WAIT_MAX, request).await {
+            Ok(Ok(reply)) => {
+                let patience = FIRST_MESSAGE_WAIT_MAX + self.every.unwrap_or_default();
+                self.connection = Some(Connection { reply, received: Vec::new(), searched: 0, patience });
+            }
+            Ok(Err(Error::Unavailable { .. } | Error::Overloaded { .. })) => tokio::time::sleep(RECONNECT_PAUSE).await,
+            Ok(Err(error)) => return Err(error),
+            Err(_) => self.client.turn_to_next_gateway(),
+        }
+        Ok(())
+    }
+}
+
+impl Connection {
+    /// `None` is an interruption.
+    async fn next_line(&mut self) -> Option<Vec<u8>> {
+        loop {
+            if let Some(end) = self.received[self.searched..].iter().position(|&byte| byte == b'\n') {
+                let length = std::mem::take(&mut self.searched) + end + 1;
+                return Some(self.received.drain(..length).collect());
+            }
+            self.searched = self.received.len();
+            let chunk = tokio::time::timeout(self.patience, self.reply.chunk()).await.ok()?.ok()??;
+            self.received.extend_from_slice(&chunk);
+        }
+    }
+}
