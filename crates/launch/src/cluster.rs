@@ -1,0 +1,280 @@
+//! Starts nodes by name, on loopback. A name's first letter is its role (`c1`, `w3`, `g2`), and it keeps its address.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    net::{Ipv4Addr, SocketAddr, TcpListener},
+    path::PathBuf,
+    process::{Command, ExitStatus, Stdio},
+    sync::{
+        LazyLock,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, bail};
+use freshet_client::{Client, Status};
+use rustix::process::Signal;
+
+use crate::process::{Process, Spawner};
+
+const SETTLE_WAIT_MAX: Duration = Duration::from_secs(90);
+const POLL_PAUSE: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    Coordinator,
+    Worker,
+    Gateway,
+}
+
+impl Role {
+    fn command(self) -> &'static str {
+        match self {
+            Role::Coordinator => "coordinator",
+            Role::Worker => "worker",
+            Role::Gateway => "gateway",
+        }
+    }
+}
+
+/// What to start.
+#[derive(Clone, Debug)]
+pub struct Layout {
+    /// The `freshet` binary.
+    pub binary: PathBuf,
+    pub store: String,
+    /// Gets a file for each node.
+    pub logs: PathBuf,
+    pub coordinators: usize,
+    pub workers: usize,
+    pub gateways: usize,
+    /// For each worker.
+    pub threads: usize,
+    /// The first gateway's HTTP address. Without it, a free port is taken, as for all other nodes.
+    pub listen: Option<SocketAddr>,
+    /// For every node. Each flag of a node is also a variable.
+    pub environment: Vec<(String, String)>,
+    /// More flags for the first gateway.
+    pub gateway_flags: Vec<String>,
+}
+
+impl Layout {
+    /// One node of each role, with the store and the logs under `directory`.
+    pub fn new(binary: impl Into<PathBuf>, directory: &std::path::Path) -> Layout {
+        Layout {
+            binary: binary.into(),
+            store: directory.join("store").display().to_string(),
+            logs: directory.join("logs"),
+            coordinators: 1,
+            workers: 1,
+            gateways: 1,
+            threads: 1,
+            listen: None,
+            environment: Vec::new(),
+            gateway_flags: Vec::new(),
+        }
+    }
+}
+
+struct Node {
+    role: Role,
+    address: SocketAddr,
+    process: Option<Process>,
+    /// It was asked to leave, so its exit is no surprise.
+    leaving: bool,
+}
+
+pub struct Cluster {
+    layout: Layout,
+    nodes: BTreeMap<String, Node>,
+    spawner: Spawner,
+}
+
+impl Cluster {
+    /// Starts the nodes and waits until they have [settled](Cluster::settle).
+    pub async fn start(layout: Layout) -> Result<Cluster> {
+        fs::create_dir_all(&layout.logs).with_context(|| format!("can't create {}", layout.logs.display()))?;
+        let roles = [
+            (Role::Coordinator, layout.coordinators),
+            (Role::Worker, layout.workers),
+            (Role::Gateway, layout.gateways),
+        ];
+        let mut cluster = Cluster { layout, nodes: BTreeMap::new(), spawner: Spawner::new() };
+        for role in roles.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count)) {
+            cluster.add(role)?;
+        }
+        cluster.settle().await?;
+        Ok(cluster)
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    /// Of all gateways, whether they run now or not.
+    pub fn client(&self) -> Client {
+        let gateways = self.nodes.values().filter(|node| node.role == Role::Gateway);
+        let addresses: Vec<_> = gateways.map(|node| node.address.to_string()).collect();
+        Client::new(&addresses, None).expect("a cluster has a gateway")
+    }
+
+    /// The nodes that have been started, and neither killed nor asked to leave since.
+    pub fn running(&self, role: Role) -> Vec<String> {
+        let running =
+            self.nodes.iter().filter(|(_, node)| node.role == role && node.process.is_some() && !node.leaving);
+        running.map(|(name, _)| name.clone()).collect()
+    }
+
+    pub fn process_ids(&self) -> impl Iterator<Item = (&str, u32)> {
+        self.nodes.iter().filter_map(|(name, node)| Some((name.as_str(), node.process.as_ref()?.id())))
+    }
+
+    /// Starts a node under a new name, and returns that.
+    pub fn add(&mut self, role: Role) -> Result<String> {
+        let number = 1 + self.nodes.values().filter(|node| node.role == role).count();
+        let name = format!("{}{number}", &role.command()[..1]);
+        let address = self.layout.listen.filter(|_| name == "g1").map_or_else(free_address, Ok)?;
+        self.nodes.insert(name.clone(), Node { role, address, process: None, leaving: false });
+        self.restart(&name)?;
+        Ok(name)
+    }
+
+    /// Starts a node again under its old name, after killing it if it still runs.
+    pub fn restart(&mut self, name: &str) -> Result<()> {
+        self.kill(name)?;
+        let (layout, log) = (&self.layout, self.log_path(name));
+        let node = self.nodes.get_mut(name).expect("it was just killed");
+        let log = File::options().create(true).append(true).open(log)?;
+        let mut command = Command::new(&layout.binary);
+        command.arg(node.role.command()).args(["--store", &layout.store, "--name", name]);
+        command.args(["--listen", &node.address.to_string()]).envs(layout.environment.iter().cloned());
+        if node.role == Role::Worker {
+            command.args(["--threads", &layout.threads.to_string()]);
+        } else if name == "g1" {
+            command.args(&layout.gateway_flags);
+        }
+        command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
+        let process = self.spawner.spawn(command).with_context(|| format!("can't run {}", layout.binary.display()))?;
+        (node.process, node.leaving) = (Some(process), false);
+        Ok(())
+    }
+
+    /// SIGKILL.
+    pub fn kill(&mut self, name: &str) -> Result<()> {
+        self.node(name).map(|node| node.process = None)
+    }
+
+    /// Kills all nodes at the same moment, and returns the names of those that ran.
+    pub fn kill_all(&mut self) -> Vec<String> {
+        let staying = [Role::Coordinator, Role::Worker, Role::Gateway].map(|role| self.running(role)).concat();
+        let mut processes: Vec<_> = self.nodes.values_mut().filter_map(|node| node.process.take()).collect();
+        processes.iter_mut().for_each(|process| process.signal(Signal::KILL));
+        staying
+    }
+
+    /// SIGTERM: the node hands over its work and exits.
+    pub fn drain(&mut self, name: &str) -> Result<()> {
+        self.resume(name)?;
+        self.process(name)?.signal(Signal::TERM);
+        self.node(name).map(|node| node.leaving = true)
+    }
+
+    pub fn pause(&mut self, name: &str) -> Result<()> {
+        self.process(name).map(|process| process.signal(Signal::STOP))
+    }
+
+    pub fn slow(&mut self, name: &str, factor: u32) -> Result<()> {
+        self.process(name).map(|process| process.slow(factor))
+    }
+
+    /// Ends a pause or a slowing.
+    pub fn resume(&mut self, name: &str) -> Result<()> {
+        self.process(name).map(|process| process.signal(Signal::CONT))
+    }
+
+    /// Waits for a node to exit by itself.
+    pub async fn exited(&mut self, name: &str) -> Result<ExitStatus> {
+        loop {
+            if let Some(status) = self.process(name)?.exit_status() {
+                return self.kill(name).map(|()| status);
+            }
+            tokio::time::sleep(POLL_PAUSE).await;
+        }
+    }
+
+    /// Fails, with its last words, if a node has ended without being asked to. It is reported only once.
+    pub fn check_alive(&mut self) -> Result<()> {
+        let death = self.nodes.iter_mut().find_map(|(name, node)| {
+            let status = node.process.as_mut()?.exit_status()?;
+            (!node.leaving || !status.success()).then(|| (name.clone(), status))
+        });
+        let Some((name, status)) = death else { return Ok(()) };
+        self.kill(&name)?;
+        let log = fs::read_to_string(self.log_path(&name)).unwrap_or_default();
+        let lines: Vec<_> = log.lines().collect();
+        bail!("{name} ended ({status}):\n{}", lines[lines.len().saturating_sub(5)..].join("\n"))
+    }
+
+    /// Waits until every running gateway says that the cluster is healthy, with all running workers at work.
+    pub async fn settle(&mut self) -> Result<Status> {
+        let deadline = Instant::now() + SETTLE_WAIT_MAX;
+        loop {
+            self.check_alive()?;
+            match self.settled().await {
+                Ok(status) => return Ok(status),
+                Err(error) if Instant::now() > deadline => {
+                    bail!("the cluster did not settle: {error}\nhint: See the logs in {}.", self.layout.logs.display())
+                }
+                Err(_) => tokio::time::sleep(POLL_PAUSE).await,
+            }
+        }
+    }
+
+    async fn settled(&self) -> Result<Status> {
+        let mut last = None;
+        for gateway in self.running(Role::Gateway) {
+            let status = Client::new(&[self.nodes[&gateway].address.to_string()], None)?.status().await?;
+            let holders = status.workers.iter().filter(|worker| worker.vnodes > 0 && worker.state == "active");
+            let mut holders: Vec<_> = holders.map(|worker| worker.name.clone()).collect();
+            holders.sort();
+            if status.state != "healthy" || holders != self.running(Role::Worker) {
+                bail!("{gateway} says that it is {}, with these workers active: {}", status.state, holders.join(" "));
+            }
+            last = Some(status);
+        }
+        last.context("no gateway is running")
+    }
+
+    fn log_path(&self, name: &str) -> PathBuf {
+        self.layout.logs.join(format!("{name}.log"))
+    }
+
+    fn node(&mut self, name: &str) -> Result<&mut Node> {
+        self.nodes.get_mut(name).with_context(|| format!("there is no node {name}"))
+    }
+
+    fn process(&mut self, name: &str) -> Result<&mut Process> {
+        self.node(name)?.process.as_mut().with_context(|| format!("{name} is not running"))
+    }
+}
+
+impl Drop for Cluster {
+    /// Whatever was acknowledged is durable, so there is nothing to gain from leaving gracefully.
+    fn drop(&mut self) {
+        self.kill_all();
+    }
+}
+
+/// A loopback port that is free now, and that this process has not handed out lately. It is below the ephemeral range,
+/// so that no client takes it while its node is down.
+pub fn free_address() -> Result<SocketAddr> {
+    const FIRST: u32 = 10_000;
+    const COUNT: u32 = 22_000;
+    static NEXT: LazyLock<AtomicU32> = LazyLock::new(|| rand::random_range(0..COUNT).into());
+    (0..COUNT)
+        .map(|_| SocketAddr::from((Ipv4Addr::LOCALHOST, (FIRST + NEXT.fetch_add(1, Relaxed) % COUNT) as u16)))
+        .find(|address| TcpListener::bind(address).is_ok())
+        .context("no loopback port is free")
+}

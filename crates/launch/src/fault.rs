@@ -1,0 +1,107 @@
+//! Scripted faults, written like `30s:kill:w2`.
+
+use std::{fmt, str::FromStr, time::Duration};
+
+use anyhow::{Context, Result, bail};
+
+use crate::{Cluster, Role};
+
+const SLOW_FACTOR: u32 = 5;
+
+/// Something that happens to a cluster. A node is given by its name, or as `leader`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Fault {
+    /// A new worker.
+    Join,
+    Drain(String),
+    Kill(String),
+    Restart(String),
+    Pause(String),
+    /// The node runs a fifth of the time.
+    Slow(String),
+    Resume(String),
+    /// Kills all nodes at once, and starts them again.
+    Blackout,
+}
+
+/// A fault, and how long after the start it happens.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Step {
+    pub at: Duration,
+    pub fault: Fault,
+}
+
+impl Cluster {
+    pub async fn inflict(&mut self, fault: &Fault) -> Result<()> {
+        match fault {
+            Fault::Join => self.add(Role::Worker).map(drop),
+            Fault::Drain(node) => self.drain(&self.resolve(node).await?),
+            Fault::Kill(node) => self.kill(&self.resolve(node).await?),
+            Fault::Restart(node) => self.restart(&self.resolve(node).await?),
+            Fault::Pause(node) => self.pause(&self.resolve(node).await?),
+            Fault::Slow(node) => self.slow(&self.resolve(node).await?, SLOW_FACTOR),
+            Fault::Resume(node) => self.resume(&self.resolve(node).await?),
+            Fault::Blackout => self.kill_all().iter().try_for_each(|name| self.restart(name)),
+        }
+    }
+
+    /// Inflicts each step's fault at its time. Fails as soon as a node dies unasked, and otherwise never returns.
+    pub async fn play(&mut self, script: &[Step], start: tokio::time::Instant) -> anyhow::Error {
+        const WATCH_PAUSE: Duration = Duration::from_millis(20);
+        let mut script = script.to_vec();
+        script.sort_by_key(|step| step.at);
+        let mut script = script.into_iter().peekable();
+        loop {
+            let outcome = match script.next_if(|step| start + step.at <= tokio::time::Instant::now()) {
+                Some(step) => self.inflict(&step.fault).await.with_context(|| format!("can't {}", step.fault)),
+                None => self.check_alive(),
+            };
+            match outcome {
+                Ok(()) => tokio::time::sleep(WATCH_PAUSE).await,
+                Err(error) => return error,
+            }
+        }
+    }
+
+    async fn resolve(&self, node: &str) -> Result<String> {
+        match node {
+            "leader" => self.client().status().await?.coordinator.context("there is no leader"),
+            name => Ok(name.to_owned()),
+        }
+    }
+}
+
+impl FromStr for Step {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Step> {
+        let words: Vec<_> = text.split(':').collect();
+        let fault = match words[1..] {
+            ["join"] => Fault::Join,
+            ["drain", node] => Fault::Drain(node.into()),
+            ["kill", node] => Fault::Kill(node.into()),
+            ["restart", node] => Fault::Restart(node.into()),
+            ["pause", node] => Fault::Pause(node.into()),
+            ["slow", node] => Fault::Slow(node.into()),
+            ["resume", node] => Fault::Resume(node.into()),
+            ["blackout"] => Fault::Blackout,
+            _ => bail!("expected TIME:join, TIME:blackout or TIME:drain|kill|restart|pause|slow|resume:NODE"),
+        };
+        Ok(Step { at: humantime::parse_duration(words[0])?, fault })
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Fault::Join => write!(f, "join"),
+            Fault::Drain(node) => write!(f, "drain {node}"),
+            Fault::Kill(node) => write!(f, "kill {node}"),
+            Fault::Restart(node) => write!(f, "restart {node}"),
+            Fault::Pause(node) => write!(f, "pause {node}"),
+            Fault::Slow(node) => write!(f, "slow {node}"),
+            Fault::Resume(node) => write!(f, "resume {node}"),
+            Fault::Blackout => write!(f, "blackout"),
+        }
+    }
+}

@@ -1,0 +1,10 @@
+//! A cluster of real processes on this machine, for `freshet up`, the demo, benchmarks and tests.
+//!
+//! No process outlives its [`Cluster`]: dropping it ends them all, and on Linux so does the death of this process.
+
+mod cluster;
+mod fault;
+mod process;
+
+pub use cluster::{Cluster, Layout, Role, free_address};
+pub use fault::{Fault, Step};

@@ -1,0 +1,99 @@
+//! Child processes that die with their parent, and can be frozen or slowed.
+
+use std::{
+    io,
+    os::unix::process::CommandExt,
+    process::{Child, Command, ExitStatus},
+    sync::mpsc::{self, RecvTimeoutError},
+    thread::{self, JoinHandle},
+    time::Duration,
+};
+
+use rustix::process::{Pid, Signal, kill_process};
+
+/// A slowed process runs once in each period.
+const THROTTLE_PERIOD: Duration = Duration::from_millis(100);
+
+/// Linux ties a child's life to the *thread* that started it, so all are started from one that outlives them.
+pub struct Spawner(mpsc::SyncSender<(Command, mpsc::SyncSender<io::Result<Child>>)>);
+
+impl Spawner {
+    pub fn new() -> Spawner {
+        let (orders, inbox) = mpsc::sync_channel::<(Command, mpsc::SyncSender<_>)>(0);
+        thread::spawn(move || inbox.into_iter().try_for_each(|(mut command, reply)| reply.send(command.spawn())));
+        Spawner(orders)
+    }
+
+    pub fn spawn(&self, mut command: Command) -> io::Result<Process> {
+        // In a group of its own, so that Ctrl-C reaches only the parent.
+        command.process_group(0);
+        #[cfg(target_os = "linux")]
+        {
+            use rustix::process::{getpid, getppid, set_parent_process_death_signal};
+            let parent = getpid();
+            let die_with_parent = move || {
+                set_parent_process_death_signal(Some(Signal::KILL))?;
+                if getppid() == Some(parent) { Ok(()) } else { Err(io::ErrorKind::Interrupted.into()) }
+            };
+            // SAFETY: the closure makes two system calls, and neither allocates nor locks.
+            unsafe { command.pre_exec(die_with_parent) };
+        }
+        let (reply, answer) = mpsc::sync_channel(1);
+        self.0.send((command, reply)).expect("the spawner's thread lives as long as the spawner");
+        Ok(Process { child: answer.recv().expect("the spawner answers")?, throttle: None })
+    }
+}
+
+pub struct Process {
+    child: Child,
+    /// Ends when its sender is dropped. It is ended before the child is reaped, so it never signals a reused id.
+    throttle: Option<(mpsc::SyncSender<()>, JoinHandle<()>)>,
+}
+
+impl Process {
+    pub fn id(&self) -> u32 {
+        self.child.id()
+    }
+
+    /// Also ends any slowing.
+    pub fn signal(&mut self, signal: Signal) {
+        self.unthrottle();
+        if self.exit_status().is_none() {
+            let _ = kill_process(Pid::from_child(&self.child), signal);
+        }
+    }
+
+    /// Lets the process run for only one part in `factor` of the time.
+    pub fn slow(&mut self, factor: u32) {
+        self.unthrottle();
+        let (pid, running) = (Pid::from_child(&self.child), THROTTLE_PERIOD / factor);
+        let (stop, stopped) = mpsc::sync_channel(0);
+        let thread = thread::spawn(move || {
+            while stopped.recv_timeout(running) == Err(RecvTimeoutError::Timeout) {
+                let _ = kill_process(pid, Signal::STOP);
+                let _ = stopped.recv_timeout(THROTTLE_PERIOD - running);
+                let _ = kill_process(pid, Signal::CONT);
+            }
+        });
+        self.throttle = Some((stop, thread));
+    }
+
+    /// `None` while it runs, or is being slowed.
+    pub fn exit_status(&mut self) -> Option<ExitStatus> {
+        if self.throttle.is_some() { None } else { self.child.try_wait().ok().flatten() }
+    }
+
+    fn unthrottle(&mut self) {
+        if let Some((stop, thread)) = self.throttle.take() {
+            drop(stop);
+            let _ = thread.join();
+        }
+    }
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.signal(Signal::KILL);
+        let _ = self.child.wait();
+    }
+}
