@@ -1,1 +1,88 @@
-fn main() {}
+//! The `freshet` binary: one module a subcommand, each with its `Flags` and a `run`.
+
+mod drain;
+mod gateways;
+mod ingest;
+mod process;
+mod sql;
+mod status;
+mod table;
+mod up;
+mod watch;
+
+use std::process::ExitCode;
+
+use clap::{Arg, CommandFactory, FromArgMatches, Parser, Subcommand};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// Keeps many standing SQL queries exact and fresh.
+#[derive(Parser)]
+#[command(name = "freshet", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    logs: process::LogFlags,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a whole cluster on this machine
+    Up(up::Flags),
+    /// Run SQL statements
+    Sql(sql::Flags),
+    /// Send rows from a file or from standard input to a table
+    Ingest(ingest::Flags),
+    /// Show views as they change
+    Watch(watch::Flags),
+    /// Show the cluster's state, its workers and the latest rebalances
+    Status(status::Flags),
+    /// Have a worker hand over its vnodes and leave
+    Drain(drain::Flags),
+    /// Print a shell's completion script
+    Completions { shell: clap_complete::Shell },
+}
+
+impl Command {
+    async fn run(self) -> anyhow::Result<()> {
+        match self {
+            Command::Up(flags) => up::run(flags).await,
+            Command::Sql(flags) => sql::run(flags).await,
+            Command::Ingest(flags) => ingest::run(flags).await,
+            Command::Watch(flags) => watch::run(flags).await,
+            Command::Status(flags) => status::run(flags).await,
+            Command::Drain(flags) => drain::run(flags).await,
+            Command::Completions { shell } => {
+                let mut script = Vec::new();
+                clap_complete::generate(shell, &mut Cli::command(), "freshet", &mut script);
+                process::print(String::from_utf8_lossy(&script))
+            }
+        }
+    }
+}
+
+/// Lets `FRESHET_SOME_FLAG` stand for every `--some-flag`.
+fn with_environment(command: clap::Command) -> clap::Command {
+    let with_variable = |flag: Arg| match flag.get_long().filter(|_| flag.get_env().is_none()) {
+        Some(name) => {
+            let variable = format!("FRESHET_{}", name.to_uppercase().replace('-', "_"));
+            flag.env(variable).hide_env_values(true)
+        }
+        None => flag,
+    };
+    command.mut_args(with_variable).mut_subcommands(with_environment)
+}
+
+fn main() -> ExitCode {
+    let cli =
+        Cli::from_arg_matches(&with_environment(Cli::command()).get_matches()).unwrap_or_else(|error| error.exit());
+    match process::run(&cli.logs, cli.command.run()) {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error:#}");
+            ExitCode::FAILURE
+        }
+    }
+}

@@ -1,0 +1,61 @@
+//! What every command needs of its process: logs, limits, a runtime, signals and standard output.
+
+use std::io::{self, IsTerminal, Write};
+
+use anyhow::{Context, Result};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::signal::unix::{SignalKind, signal};
+use tracing_subscriber::EnvFilter;
+
+#[derive(clap::Args)]
+#[command(next_help_heading = "Logs")]
+pub struct LogFlags {
+    /// What to log: a level, or a filter such as `warn,freshet_worker=debug`
+    #[arg(long, global = true, default_value = "info", value_name = "FILTER")]
+    log: String,
+    /// Log one JSON object a line
+    #[arg(long, global = true)]
+    log_json: bool,
+}
+
+pub fn run(logs: &LogFlags, command: impl Future<Output = Result<()>>) -> Result<()> {
+    let filter = EnvFilter::try_new(&logs.log).context("--log is not a filter")?;
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    match logs.log_json {
+        true => logger.json().flatten_event(true).init(),
+        false => logger.with_ansi(io::stderr().is_terminal()).init(),
+    }
+    raise_open_file_limit();
+    let runtime = tokio::runtime::Runtime::new()?;
+    let outcome = runtime.block_on(command);
+    // A blocked read of standard input, or a long computation, must not hold up the exit.
+    runtime.shutdown_background();
+    outcome
+}
+
+/// Every subscriber and every peer is an open file, and the usual soft limit is 1,024.
+fn raise_open_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    if let Err(error) = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum }) {
+        tracing::debug!(%error, "the limit on open files stays as it is");
+    }
+}
+
+/// Resolves at the first SIGINT or SIGTERM after this call.
+pub fn stop_requested() -> Result<impl Future<Output = ()> + Send + 'static> {
+    let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
+    Ok(async move {
+        tokio::select! {
+            _ = interrupt.recv() => {}
+            _ = terminate.recv() => {}
+        }
+    })
+}
+
+/// Prints a line. If nobody reads any more, as after `| head`, the process ends quietly.
+pub fn print(line: impl std::fmt::Display) -> Result<()> {
+    match writeln!(io::stdout(), "{line}") {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(0),
+        outcome => Ok(outcome?),
+    }
+}

@@ -1,0 +1,48 @@
+//! `freshet sql`: runs statements and prints the last one's rows.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+
+use crate::{gateways, process::print, table};
+
+#[derive(clap::Args)]
+pub struct Flags {
+    /// The statements. Without them or --file, they are read from standard input
+    statements: Option<String>,
+    /// Read the statements from a file
+    #[arg(long, short, conflicts_with = "statements")]
+    file: Option<PathBuf>,
+    /// Wait until a SELECT can include this epoch
+    #[arg(long)]
+    min_epoch: Option<u64>,
+    /// Print the reply as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    gateways: gateways::Flags,
+}
+
+pub async fn run(flags: Flags) -> Result<()> {
+    let statements = match (flags.statements, flags.file) {
+        (Some(statements), _) => statements,
+        (_, Some(file)) => std::fs::read_to_string(&file).with_context(|| format!("can't read {}", file.display()))?,
+        (None, None) => std::io::read_to_string(std::io::stdin()).context("can't read standard input")?,
+    };
+    let client = flags.gateways.client()?;
+    // Statements are sent only once, so find a gateway that answers first.
+    client.status().await?;
+    let reply = match flags.min_epoch {
+        Some(epoch) => client.select(&statements, epoch).await?,
+        None => client.sql(&statements).await?,
+    };
+    if flags.json {
+        print(serde_json::to_string(&reply)?)
+    } else if reply.columns.is_empty() {
+        print(format_args!("done at epoch {}", reply.epoch))
+    } else {
+        let (count, plural) = (reply.rows.len(), if reply.rows.len() == 1 { "" } else { "s" });
+        print(table::rows(&reply.columns, &reply.rows))?;
+        print(format_args!("({count} row{plural} at epoch {})", reply.epoch))
+    }
+}

@@ -1,0 +1,60 @@
+//! `freshet status`: the cluster at a glance.
+
+use anyhow::Result;
+use indicatif::HumanBytes;
+
+use crate::{gateways, process::print, table};
+
+const REBALANCES_SHOWN: usize = 10;
+
+#[derive(clap::Args)]
+pub struct Flags {
+    /// Print everything, as JSON
+    #[arg(long)]
+    json: bool,
+    #[command(flatten)]
+    gateways: gateways::Flags,
+}
+
+pub async fn run(flags: Flags) -> Result<()> {
+    let status = flags.gateways.client()?.status().await?;
+    if flags.json {
+        return print(serde_json::to_string(&status)?);
+    }
+    let leader = status.coordinator.as_deref().filter(|name| !name.is_empty()).unwrap_or("nobody");
+    print(format_args!("{}, {} ms behind, led by {leader}", status.state, status.lag_ms))?;
+    let (sealed, visible, saved) = (status.sealed_epoch, status.visible_epoch, status.checkpoint_epoch);
+    print(format_args!("epochs: {sealed} sealed, {visible} visible, {saved} checkpointed"))?;
+    print(format_args!("rows: {} ingested, {} late", status.ingested_rows, status.late_rows))?;
+    status.bottleneck.iter().try_for_each(|bottleneck| print(format_args!("bottleneck: {bottleneck}")))?;
+    status.problems.iter().try_for_each(|problem| print(format_args!("problem: {problem}")))?;
+
+    let workers = status.workers.iter().map(|worker| {
+        vec![
+            worker.name.clone(),
+            worker.state.clone(),
+            worker.vnodes.to_string(),
+            format!("{:.2}", worker.weight),
+            format!("{:.0}%", worker.busy * 100.0),
+            HumanBytes(worker.usage.memory_bytes).to_string(),
+        ]
+    });
+    let headings = ["worker", "state", "vnodes", "weight", "busy", "memory"];
+    print(format_args!("\n{}", table::grid(headings, workers, |column| column >= 2)))?;
+
+    if status.rebalances.is_empty() {
+        return Ok(());
+    }
+    let rebalances = status.rebalances.iter().rev().take(REBALANCES_SHOWN).map(|rebalance| {
+        vec![
+            rebalance.cause.clone(),
+            rebalance.worker.clone(),
+            rebalance.epoch.to_string(),
+            rebalance.vnodes_moved.to_string(),
+            HumanBytes(rebalance.bytes_moved).to_string(),
+            format!("{} ms", rebalance.duration_ms),
+        ]
+    });
+    let headings = ["rebalance", "worker", "epoch", "vnodes", "moved", "took"];
+    print(format_args!("\n{}", table::grid(headings, rebalances, |column| column >= 2)))
+}
