@@ -23,6 +23,8 @@ pub enum Request {
     Alter(Ticket, CatalogChange),
     /// Has a worker hand over its vnodes and exit. The verdict is `Applied` once it has been told, or `Unknown`.
     Drain(Ticket, Name),
+    /// The verdict is `Applied` with the newest sealed epoch, and follows that epoch's [`Notice::Sealed`].
+    Sync(Ticket),
 }
 
 /// Pairs a verdict with its request, on one connection.

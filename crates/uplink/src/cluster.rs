@@ -1,0 +1,73 @@
+//! What a gateway knows of its cluster: the sum of the coordinators' notices.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_protocol::gateway::Sealed;
+use freshet_protocol::status::Status;
+use freshet_protocol::{Epoch, Name, Owners};
+use tokio::time::Instant;
+
+/// Several minutes' worth, which outlasts the deltas that workers retain.
+const SEALED_EPOCHS_MAX: usize = 16_384;
+/// A leader speaks several times a second, so after this its last status says nothing about the present.
+const STATUS_AGE_MAX: Duration = Duration::from_millis(2500);
+
+#[derive(Debug, Default)]
+pub struct Cluster {
+    /// There is a gap wherever this gateway was away for longer than a coordinator remembers.
+    sealed: BTreeMap<Epoch, Sealed>,
+    status: Option<(Arc<Status>, Instant)>,
+    pub placement: Option<Arc<Placement>>,
+}
+
+#[derive(Debug)]
+pub struct Placement {
+    /// Since when it holds.
+    pub epoch: Epoch,
+    /// By rank.
+    pub names: Vec<Name>,
+    pub owners: Owners,
+}
+
+impl Cluster {
+    pub fn newest(&self) -> Option<Sealed> {
+        self.sealed.values().next_back().copied()
+    }
+
+    /// `None` until a coordinator has been heard, and 0 if it has sealed nothing yet.
+    pub fn sealed_epoch(&self) -> Option<Epoch> {
+        self.newest().map(|sealed| sealed.epoch).or(self.status().map(|status| status.sealed_epoch))
+    }
+
+    /// That epoch, or the nearest earlier one that is known.
+    pub fn at_or_before(&self, epoch: Epoch) -> Option<Sealed> {
+        self.sealed.range(..=epoch).next_back().map(|(_, sealed)| *sealed)
+    }
+
+    /// That epoch, or the nearest later one that is known.
+    pub fn at_or_after(&self, epoch: Epoch) -> Option<Sealed> {
+        self.sealed.range(epoch..).next().map(|(_, sealed)| *sealed)
+    }
+
+    /// The last one heard, however old.
+    pub fn status(&self) -> Option<&Arc<Status>> {
+        self.status.as_ref().map(|(status, _)| status)
+    }
+
+    pub fn has_leader(&self) -> bool {
+        self.status.as_ref().is_some_and(|(_, heard)| heard.elapsed() < STATUS_AGE_MAX)
+    }
+
+    pub(crate) fn add_sealed(&mut self, epochs: Vec<Sealed>) {
+        self.sealed.extend(epochs.into_iter().map(|sealed| (sealed.epoch, sealed)));
+        while self.sealed.len() > SEALED_EPOCHS_MAX {
+            self.sealed.pop_first();
+        }
+    }
+
+    pub(crate) fn set_status(&mut self, status: Arc<Status>) {
+        self.status = Some((status, Instant::now()));
+    }
+}

@@ -1,0 +1,194 @@
+//! A gateway's connection to the cluster: batches and catalog changes go up, verdicts and results come down.
+//!
+//! [`connect`] gives one future, which owns the connections, and an [`Uplink`] handle to share. Rows and the catalog
+//! pass through as opaque bytes.
+//!
+//! - A request is sent to a coordinator at most once. If its verdict does not come, the caller hears
+//!   [`Unanswered::Unknown`] and decides what to do.
+//! - Batches are offered in the order in which they were handed in, and only once their segment is durable.
+//! - A question's answers all come from one generation, one from each member.
+
+mod cluster;
+mod contents;
+mod node;
+mod questions;
+mod requests;
+mod room;
+mod segments;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_net::{Clock, Network};
+use freshet_protocol::gateway::{BuildChange, CatalogChange, Request, TableRules, Ticket, Verdict};
+use freshet_protocol::results::{Answer, Question, Source};
+use freshet_protocol::{CatalogVersion, Epoch, Generation, Kind, Name, Rank};
+use freshet_store::{Block, Store};
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::timeout;
+
+pub use cluster::{Cluster, Placement};
+pub use contents::{Contents, Unread};
+pub use room::Room;
+pub use segments::Upload;
+
+use node::Command;
+use questions::Audience;
+
+/// Longer than a coordinator holds a batch back, so it passes only when the store or the leader hangs.
+const VERDICT_WAIT_MAX: Duration = Duration::from_secs(20);
+
+/// Why a request has no verdict.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Unanswered {
+    #[error("the gateway's ingest buffer is full")]
+    Full,
+    #[error("no coordinator can be reached")]
+    NoLeader,
+    #[error("the coordinator or the store did not answer, so the outcome is unknown")]
+    Unknown,
+}
+
+/// One answer from each member of a generation, by rank.
+#[derive(Debug)]
+pub struct Answers {
+    pub generation: Generation,
+    pub answers: Vec<Answer>,
+}
+
+#[derive(Clone)]
+pub struct Uplink {
+    /// Bounded by its senders: each waits for its reply, and a batch also holds a [`Room`].
+    commands: mpsc::UnboundedSender<Command>,
+    cluster: watch::Receiver<Cluster>,
+    buffer: Arc<room::Buffer>,
+    store: Store,
+    clock: Clock,
+}
+
+/// Nothing happens unless the future runs. It ends when the last handle is dropped.
+pub fn connect(name: Name, store: Store, network: Network, clock: Clock) -> (Uplink, impl Future<Output = ()> + Send) {
+    let (commands, inbox) = mpsc::unbounded_channel();
+    let (publisher, cluster) = watch::channel(Cluster::default());
+    let node = node::Node::new(name, store.clone(), network, publisher);
+    (Uplink { commands, cluster, buffer: Arc::default(), store, clock }, node.run(inbox))
+}
+
+impl Uplink {
+    pub fn store(&self) -> &Store {
+        &self.store
+    }
+
+    pub fn clock(&self) -> Clock {
+        self.clock
+    }
+
+    /// The latest that the coordinator has said. Holding it blocks the uplink.
+    pub fn cluster(&self) -> watch::Ref<'_, Cluster> {
+        self.cluster.borrow()
+    }
+
+    /// Waits until there is something to pick from what the coordinator has said.
+    pub async fn until<T>(&self, mut pick: impl FnMut(&Cluster) -> Option<T>) -> T {
+        let mut cluster = self.cluster.clone();
+        loop {
+            if let Some(picked) = pick(&cluster.borrow_and_update()) {
+                return picked;
+            }
+            or_never(cluster.changed().await).await;
+        }
+    }
+
+    /// Waits for a batch's share of the ingest buffer. Take it before the batch is read, and it bounds that too.
+    pub async fn admit(&self, producer: Name, bytes: usize) -> Result<Room, Unanswered> {
+        self.buffer.admit(producer, bytes).await
+    }
+
+    /// Bytes of batches that have been admitted and have no verdict yet.
+    pub fn buffered_bytes(&self) -> usize {
+        self.buffer.held()
+    }
+
+    /// Makes the batch durable and offers it. Its place in line is taken by the call, not by the first poll.
+    pub fn ingest(&self, upload: Upload, room: Room) -> impl Future<Output = Result<Verdict, Unanswered>> + use<> {
+        let (reply, verdict) = oneshot::channel();
+        self.command(Command::Ingest(upload, requests::Waiter { reply, _room: Some(room) }));
+        await_verdict(verdict)
+    }
+
+    /// Stores a catalog, and makes it the successor of `base` unless that has one.
+    pub async fn alter(
+        &self,
+        base: CatalogVersion,
+        catalog: Block,
+        tables: Vec<TableRules>,
+        build: BuildChange,
+    ) -> Result<Verdict, Unanswered> {
+        let stored = async {
+            let mut object = self.store.object(Kind::Catalog, self.until(Cluster::sealed_epoch).await);
+            let extent = object.push(catalog);
+            self.store.put(object).await;
+            extent
+        };
+        let extent = timeout(VERDICT_WAIT_MAX, stored).await.map_err(|_| Unanswered::Unknown)?;
+        self.request(move |ticket| Request::Alter(ticket, CatalogChange { base, extent, tables, build })).await
+    }
+
+    pub async fn drain(&self, worker: Name) -> Result<Verdict, Unanswered> {
+        self.request(move |ticket| Request::Drain(ticket, worker)).await
+    }
+
+    /// Afterwards [`Uplink::cluster`] knows every epoch that any gateway had acknowledged before the call.
+    pub async fn sync(&self) -> Result<(), Unanswered> {
+        self.request(Request::Sync).await.map(drop)
+    }
+
+    /// Tells the coordinator the newest epoch that this gateway has published.
+    pub fn published(&self, epoch: Epoch) {
+        self.command(Command::Published(epoch));
+    }
+
+    /// Asks every worker, for as long as it takes, through any fault. No answer is `Superseded`.
+    pub async fn ask(&self, question: Question) -> Answers {
+        or_never(self.inquire(question, Audience::Everyone).await).await
+    }
+
+    /// Asks one member. `None` if its generation ends first.
+    async fn ask_member(&self, generation: Generation, rank: Rank, question: Question) -> Option<Answer> {
+        self.inquire(question, Audience::Member(generation, rank)).await.ok()?.answers.pop()
+    }
+
+    /// Reads all rows of a view or table at one epoch.
+    pub fn contents(&self, source: Source, epoch: Epoch) -> Contents {
+        Contents::new(self.clone(), source, epoch)
+    }
+
+    fn inquire(&self, question: Question, audience: Audience) -> oneshot::Receiver<Answers> {
+        let (reply, answers) = oneshot::channel();
+        self.command(Command::Ask(question, audience, reply));
+        answers
+    }
+
+    async fn request(&self, request: impl FnOnce(Ticket) -> Request + Send + 'static) -> Result<Verdict, Unanswered> {
+        let (reply, verdict) = oneshot::channel();
+        self.command(Command::Request(Box::new(request), requests::Waiter { reply, _room: None }));
+        await_verdict(verdict).await
+    }
+
+    /// If the node has ended, the command's reply channel closes, which its caller notices.
+    fn command(&self, command: Command) {
+        self.commands.send(command).ok();
+    }
+}
+
+async fn await_verdict(verdict: oneshot::Receiver<Result<Verdict, Unanswered>>) -> Result<Verdict, Unanswered> {
+    timeout(VERDICT_WAIT_MAX, verdict).await.ok().and_then(Result::ok).unwrap_or(Err(Unanswered::Unknown))
+}
+
+/// A channel from the node closes only when the process is going down, and then there is nothing to tell a caller.
+async fn or_never<T, E>(result: Result<T, E>) -> T {
+    match result.ok() {
+        Some(value) => value,
+        None => std::future::pending().await,
+    }
+}

@@ -1,0 +1,168 @@
+//! The uplink's one future: it owns the connections and the timers, and drives the state machines.
+
+use std::time::Duration;
+
+use freshet_net::{Event, LeaderLink, LinkEvent, Network};
+use freshet_protocol::gateway::{Notice, Request};
+use freshet_protocol::results::Question;
+use freshet_protocol::{Epoch, Message, Name, Peer};
+use freshet_store::Store;
+use tokio::sync::{mpsc, oneshot, watch};
+use tokio::time::{Instant, sleep_until};
+
+use crate::questions::{Action, Audience, Questions};
+use crate::requests::{MakeRequest, Requests, Unsent, Waiter};
+use crate::segments::Segments;
+use crate::{Answers, Cluster, Placement, Upload};
+
+/// Between greetings to the leader, and between attempts to ask a worker that could not be asked.
+const TICK: Duration = Duration::from_millis(100);
+
+pub(crate) enum Command {
+    Ingest(Upload, Waiter),
+    Request(MakeRequest, Waiter),
+    Ask(Question, Audience, oneshot::Sender<Answers>),
+    Published(Epoch),
+}
+
+pub(crate) struct Node {
+    name: Name,
+    network: Network,
+    link: LeaderLink,
+    /// The other end of the link has shown that it leads. Until then requests stay here, where their outcome is known.
+    greeted: bool,
+    visible: Epoch,
+    cluster: watch::Sender<Cluster>,
+    segments: Segments,
+    requests: Requests,
+    questions: Questions,
+}
+
+impl Node {
+    pub fn new(name: Name, store: Store, network: Network, cluster: watch::Sender<Cluster>) -> Node {
+        Node {
+            name,
+            network,
+            link: LeaderLink::new(store.clone()),
+            greeted: false,
+            visible: Epoch(0),
+            cluster,
+            segments: Segments::new(store),
+            requests: Requests::default(),
+            questions: Questions::default(),
+        }
+    }
+
+    pub async fn run(mut self, mut commands: mpsc::UnboundedReceiver<Command>) {
+        let mut next_tick = Instant::now();
+        let mut timer = std::pin::pin!(sleep_until(next_tick));
+        loop {
+            tokio::select! {
+                biased;
+                () = &mut timer => {}
+                Some(batches) = self.segments.durable() => {
+                    for (batch, waiter) in batches {
+                        self.requests.push(Unsent::Offer(batch), waiter, Instant::now());
+                    }
+                }
+                command = commands.recv() => match command {
+                    Some(command) => self.obey(command),
+                    None => return,
+                },
+                event = self.link.recv(&mut self.network) => self.hear(event),
+            }
+            let now = Instant::now();
+            if now >= next_tick {
+                next_tick = now + TICK;
+                self.tick(now);
+            }
+            let wake = self.act(now).map_or(next_tick, |due| due.min(next_tick));
+            if wake != timer.deadline() {
+                timer.as_mut().reset(wake);
+            }
+        }
+    }
+
+    fn obey(&mut self, command: Command) {
+        match command {
+            Command::Ingest(upload, waiter) => self.segments.push(upload, waiter, Instant::now()),
+            Command::Request(make, waiter) => self.requests.push(Unsent::Other(make), waiter, Instant::now()),
+            Command::Ask(question, audience, reply) => self.questions.ask(question, audience, reply),
+            Command::Published(epoch) => self.visible = epoch,
+        }
+    }
+
+    fn hear(&mut self, event: LinkEvent) {
+        match event {
+            LinkEvent::Connecting | LinkEvent::Lost => {
+                if std::mem::take(&mut self.greeted) {
+                    tracing::info!("lost the connection to the coordinator");
+                }
+                self.requests.abandon_sent();
+                self.greet();
+            }
+            LinkEvent::Leader(Message::Notice(_, notice)) => self.note(notice),
+            LinkEvent::Other(Event::Message(Peer::Dialed(from), Message::Answer(answer))) => {
+                self.questions.answered(&from, answer);
+            }
+            LinkEvent::Other(Event::Closed(Peer::Dialed(address))) => self.questions.closed(&address),
+            LinkEvent::Leader(_) | LinkEvent::Other(_) => {}
+        }
+    }
+
+    fn note(&mut self, notice: Notice) {
+        match notice {
+            Notice::Verdicts(verdicts) => {
+                verdicts.into_iter().for_each(|(ticket, verdict)| self.requests.settle(ticket, verdict));
+            }
+            Notice::Sealed(epochs) => self.cluster.send_modify(|cluster| cluster.add_sealed(epochs)),
+            Notice::Members { generation, addresses } => self.questions.set_members(generation, addresses),
+            Notice::Status(status) => {
+                if !std::mem::replace(&mut self.greeted, true) {
+                    tracing::info!(coordinator = %status.coordinator, "connected");
+                }
+                self.cluster.send_modify(|cluster| cluster.set_status(status));
+            }
+            Notice::Placement { epoch, names, owners } => {
+                self.cluster.send_modify(|cluster| cluster.placement = Some(Placement { epoch, names, owners }.into()));
+            }
+        }
+    }
+
+    fn greet(&mut self) {
+        let hello = Request::Hello { name: self.name.clone(), visible: self.visible };
+        self.link.send(&mut self.network, Message::Request(hello));
+    }
+
+    fn tick(&mut self, now: Instant) {
+        self.greet();
+        self.requests.expire(now);
+        if self.born().is_none() {
+            self.segments.expire(now);
+        }
+        let computed = self.cluster.borrow().status().map_or(Epoch(0), |status| status.computed_epoch);
+        self.questions.tick(computed, now);
+    }
+
+    /// The epoch to name a new segment by. There is none without a leader, since the log refuses a stale one.
+    fn born(&self) -> Option<Epoch> {
+        let cluster = self.cluster.borrow();
+        cluster.sealed_epoch().filter(|_| self.greeted && cluster.has_leader())
+    }
+
+    /// Does what the last event made possible. Returns when the next segment is due.
+    fn act(&mut self, now: Instant) -> Option<Instant> {
+        for action in self.questions.actions() {
+            match action {
+                Action::Send(to, query) => self.network.send(&Peer::Dialed(to), Message::Query(query)),
+                Action::Close(address) => self.network.close(&Peer::Dialed(address)),
+            }
+        }
+        let born = self.born()?;
+        for request in self.requests.flush() {
+            self.link.send(&mut self.network, Message::Request(request));
+        }
+        self.segments.start(born, now);
+        self.segments.deadline()
+    }
+}

@@ -1,0 +1,204 @@
+//! Collects the workers' answers to questions. A pure state machine.
+//!
+//! Asking is harmless, so every mishap has one cure, which is to ask again: one member after a closed connection or
+//! `Superseded`, and all of them, under a new id, in a new generation. An answer that is overdue although its epoch
+//! has been computed means that the connection is dead without our having been told, so it is made anew.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use freshet_protocol::results::{Answer, Query, Question, Reply};
+use freshet_protocol::{Address, Epoch, Generation, Rank};
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use crate::Answers;
+
+/// It doubles each time that it runs out, so an answer that is merely large gets through in the end.
+const PATIENCE: Duration = Duration::from_secs(2);
+const PATIENCE_MAX: Duration = Duration::from_secs(32);
+
+#[derive(Clone, Copy, Debug)]
+pub(crate) enum Audience {
+    /// The members of whichever generation is the newest.
+    Everyone,
+    Member(Generation, Rank),
+}
+
+#[derive(Debug, PartialEq)]
+pub(crate) enum Action {
+    Send(Address, Query),
+    Close(Address),
+}
+
+struct Inquiry {
+    question: Question,
+    audience: Audience,
+    reply: oneshot::Sender<Answers>,
+    answers: BTreeMap<Rank, Answer>,
+    /// Asked, on a connection that still stands as far as we know.
+    awaited: BTreeSet<Rank>,
+    /// To be asked at the next tick.
+    unasked: BTreeSet<Rank>,
+    /// Since when the answers could have been here.
+    answerable: Option<Instant>,
+    patience: Duration,
+}
+
+#[derive(Default)]
+pub(crate) struct Questions {
+    generation: Generation,
+    members: Vec<Address>,
+    ranks: BTreeMap<Address, Rank>,
+    open: BTreeMap<u64, Inquiry>,
+    last_id: u64,
+    actions: Vec<Action>,
+}
+
+impl Questions {
+    pub fn actions(&mut self) -> Vec<Action> {
+        std::mem::take(&mut self.actions)
+    }
+
+    pub fn ask(&mut self, question: Question, audience: Audience, reply: oneshot::Sender<Answers>) {
+        let unasked = match audience {
+            Audience::Everyone => self.ranks.values().copied().collect(),
+            Audience::Member(generation, rank) if generation == self.generation => [rank].into(),
+            Audience::Member(..) => return,
+        };
+        let (answers, awaited) = Default::default();
+        let inquiry =
+            Inquiry { question, audience, reply, answers, awaited, unasked, answerable: None, patience: PATIENCE };
+        self.last_id += 1;
+        self.open.insert(self.last_id, inquiry);
+        self.send_unasked(self.last_id);
+    }
+
+    pub fn set_members(&mut self, generation: Generation, members: Vec<Address>) {
+        if generation < self.generation || generation == self.generation && !self.members.is_empty() {
+            return;
+        }
+        let ranks: BTreeMap<_, _> = members.iter().cloned().zip((0..).map(Rank)).collect();
+        let gone = self.members.drain(..).filter(|address| !ranks.contains_key(address));
+        self.actions.extend(gone.map(Action::Close));
+        (self.generation, self.members, self.ranks) = (generation, members, ranks);
+        for inquiry in std::mem::take(&mut self.open).into_values() {
+            self.ask(inquiry.question, inquiry.audience, inquiry.reply);
+        }
+    }
+
+    pub fn answered(&mut self, from: &Address, answer: Answer) {
+        let id = answer.id;
+        let (Some(inquiry), Some(&rank)) = (self.open.get_mut(&id), self.ranks.get(from)) else { return };
+        if !inquiry.awaited.remove(&rank) {
+            return;
+        }
+        if answer.reply == Reply::Superseded {
+            inquiry.unasked.insert(rank);
+            return;
+        }
+        inquiry.answers.insert(rank, answer);
+        if inquiry.awaited.is_empty() && inquiry.unasked.is_empty() {
+            let Inquiry { reply, answers, .. } = self.open.remove(&id).expect("it was just there");
+            reply.send(Answers { generation: self.generation, answers: answers.into_values().collect() }).ok();
+        }
+    }
+
+    pub fn closed(&mut self, address: &Address) {
+        let Some(&rank) = self.ranks.get(address) else { return };
+        for inquiry in self.open.values_mut() {
+            if inquiry.awaited.remove(&rank) {
+                inquiry.unasked.insert(rank);
+            }
+        }
+    }
+
+    /// `computed` is the newest epoch that every worker is said to have finished.
+    pub fn tick(&mut self, computed: Epoch, now: Instant) {
+        self.open.retain(|_, inquiry| !inquiry.reply.is_closed());
+        let overdue: BTreeSet<Rank> = self.open.values_mut().flat_map(|open| open.overdue(computed, now)).collect();
+        for rank in overdue {
+            let address = self.members[rank.index()].clone();
+            self.closed(&address);
+            self.actions.push(Action::Close(address));
+        }
+        for id in self.open.keys().copied().collect::<Vec<_>>() {
+            self.send_unasked(id);
+        }
+    }
+
+    fn send_unasked(&mut self, id: u64) {
+        let inquiry = self.open.get_mut(&id).expect("only open inquiries are sent");
+        while let Some(rank) = inquiry.unasked.pop_first() {
+            let query = Query { id, generation: self.generation, question: inquiry.question.clone() };
+            self.actions.push(Action::Send(self.members[rank.index()].clone(), query));
+            inquiry.awaited.insert(rank);
+        }
+    }
+}
+
+impl Inquiry {
+    fn overdue(&mut self, computed: Epoch, now: Instant) -> Vec<Rank> {
+        let (Question::Changes { upto: epoch, .. } | Question::Contents { epoch, .. }) = self.question;
+        if epoch > computed || now < *self.answerable.get_or_insert(now) + self.patience {
+            return Vec::new();
+        }
+        (self.answerable, self.patience) = (Some(now), PATIENCE_MAX.min(self.patience * 2));
+        self.awaited.iter().copied().collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn asking() -> (Questions, oneshot::Receiver<Answers>) {
+        let (mut questions, (reply, answers)) = (Questions::default(), oneshot::channel());
+        let question = Question::Changes { views: Vec::new(), after: Epoch(4), upto: Epoch(5) };
+        questions.ask(question, Audience::Everyone, reply);
+        questions.set_members(Generation(1), vec!["a".into(), "b".into()]);
+        (questions, answers)
+    }
+
+    fn actions(questions: &mut Questions) -> Vec<String> {
+        let describe = |action| match action {
+            Action::Send(to, query) => format!("ask {to} {}", query.id),
+            Action::Close(address) => format!("close {address}"),
+        };
+        questions.actions().into_iter().map(describe).collect()
+    }
+
+    fn answer(questions: &mut Questions, from: &str, id: u64, reply: Reply) {
+        questions.answered(&from.into(), Answer { id, done: Epoch(5), reply });
+    }
+
+    #[test]
+    fn answers_of_two_generations_are_never_mixed() {
+        let (mut questions, mut answers) = asking();
+        assert_eq!(actions(&mut questions), ["ask a 2", "ask b 2"]);
+        answer(&mut questions, "a", 2, Reply::TooOld);
+        questions.set_members(Generation(2), vec!["b".into(), "c".into()]);
+        assert_eq!(actions(&mut questions), ["close a", "ask b 3", "ask c 3"]);
+        answer(&mut questions, "b", 2, Reply::TooOld);
+        answer(&mut questions, "c", 3, Reply::TooOld);
+        assert!(answers.try_recv().is_err());
+        answer(&mut questions, "b", 3, Reply::TooOld);
+        assert_eq!(answers.try_recv().unwrap().generation, Generation(2));
+    }
+
+    #[test]
+    fn a_member_is_asked_again_after_a_refusal_a_closed_connection_or_a_lost_answer() {
+        let ((mut questions, _answers), now) = (asking(), Instant::now());
+        questions.actions();
+        answer(&mut questions, "a", 2, Reply::Superseded);
+        questions.closed(&"b".into());
+        questions.tick(Epoch(4), now);
+        assert_eq!(actions(&mut questions), ["ask a 2", "ask b 2"]);
+        answer(&mut questions, "a", 2, Reply::TooOld);
+        questions.tick(Epoch(4), now + PATIENCE_MAX);
+        questions.tick(Epoch(5), now + PATIENCE_MAX);
+        assert!(questions.actions().is_empty(), "an answer is not overdue before its epoch is computed");
+        questions.tick(Epoch(5), now + PATIENCE_MAX + PATIENCE);
+        assert_eq!(actions(&mut questions), ["close b", "ask b 2"]);
+    }
+}

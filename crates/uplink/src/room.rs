@@ -1,0 +1,154 @@
+//! The bound on batches that a gateway has taken on and that have no verdict yet.
+//!
+//! While the buffer is full, room that comes free goes to the waiting producer that holds the least. So one that floods
+//! the gateway waits, and is refused, before one that sends a batch at a time.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use freshet_protocol::Name;
+use tokio::sync::oneshot;
+use tokio::time::timeout;
+
+use crate::Unanswered;
+
+/// A few of the largest batches, or two seconds of 2M events a second as Arrow.
+const BUFFER_BYTES_MAX: usize = 256 * 1024 * 1024;
+/// What even an empty batch costs, which bounds how many there can be.
+const BATCH_BYTES_MIN: usize = 8 * 1024;
+/// Up to this long a full buffer shows as a slower acknowledgement, and then as a refusal.
+const ADMISSION_WAIT_MAX: Duration = Duration::from_secs(2);
+/// Any more are refused at once.
+const WAITERS_MAX: usize = 1024;
+
+#[derive(Default)]
+pub(crate) struct Buffer(Mutex<Ledger>);
+
+#[derive(Default)]
+struct Ledger {
+    total: usize,
+    held: BTreeMap<Name, usize>,
+    /// Oldest first.
+    waiters: Vec<Waiter>,
+}
+
+struct Waiter {
+    producer: Name,
+    bytes: usize,
+    grant: oneshot::Sender<Room>,
+}
+
+/// One batch's share of the buffer, given back when it is dropped.
+pub struct Room {
+    buffer: Arc<Buffer>,
+    producer: Name,
+    bytes: usize,
+}
+
+impl Buffer {
+    pub async fn admit(self: &Arc<Self>, producer: Name, bytes: usize) -> Result<Room, Unanswered> {
+        let (grant, room) = oneshot::channel();
+        {
+            let mut ledger = self.ledger();
+            if ledger.waiters.len() >= WAITERS_MAX {
+                ledger.waiters.retain(|waiter| !waiter.grant.is_closed());
+            }
+            if ledger.waiters.len() >= WAITERS_MAX {
+                return Err(Unanswered::Full);
+            }
+            ledger.waiters.push(Waiter { producer, bytes: bytes.clamp(BATCH_BYTES_MIN, BUFFER_BYTES_MAX), grant });
+        }
+        self.grant();
+        timeout(ADMISSION_WAIT_MAX, room).await.ok().and_then(Result::ok).ok_or(Unanswered::Full)
+    }
+
+    pub fn held(&self) -> usize {
+        self.ledger().total
+    }
+
+    fn grant(self: &Arc<Self>) {
+        // The lock is let go before each send, since a room that nobody takes is dropped, which takes the lock.
+        let next = || self.ledger().admit_neediest();
+        while let Some(Waiter { producer, bytes, grant }) = next() {
+            grant.send(Room { buffer: self.clone(), producer, bytes }).ok();
+        }
+    }
+
+    fn ledger(&self) -> MutexGuard<'_, Ledger> {
+        self.0.lock().expect("the ledger's arithmetic does not panic")
+    }
+}
+
+impl Ledger {
+    /// Nobody overtakes the neediest, or small batches would starve a large one.
+    fn admit_neediest(&mut self) -> Option<Waiter> {
+        self.waiters.retain(|waiter| !waiter.grant.is_closed());
+        let held = |waiter: &Waiter| self.held.get(&waiter.producer).copied().unwrap_or(0);
+        let (index, waiter) = self.waiters.iter().enumerate().min_by_key(|(_, waiter)| held(waiter))?;
+        if self.total + waiter.bytes > BUFFER_BYTES_MAX {
+            return None;
+        }
+        let waiter = self.waiters.remove(index);
+        self.adjust(&waiter.producer, 0, waiter.bytes);
+        Some(waiter)
+    }
+
+    fn adjust(&mut self, producer: &Name, from: usize, to: usize) {
+        self.total = self.total - from + to;
+        let held = self.held.entry(producer.clone()).or_default();
+        *held = *held - from + to;
+        if *held == 0 {
+            self.held.remove(producer);
+        }
+    }
+}
+
+impl Room {
+    /// For a batch whose size was not known in advance. It does not wait, since two that did could deadlock.
+    pub fn grow_to(&mut self, bytes: usize) -> Result<(), Unanswered> {
+        if bytes > self.bytes {
+            let mut ledger = self.buffer.ledger();
+            if ledger.total - self.bytes + bytes > BUFFER_BYTES_MAX {
+                return Err(Unanswered::Full);
+            }
+            ledger.adjust(&self.producer, self.bytes, bytes);
+            self.bytes = bytes;
+        }
+        Ok(())
+    }
+}
+
+impl Drop for Room {
+    fn drop(&mut self) {
+        self.buffer.ledger().adjust(&self.producer, self.bytes, 0);
+        self.buffer.grant();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::poll;
+
+    use super::*;
+
+    const QUARTER: usize = BUFFER_BYTES_MAX / 4;
+
+    #[tokio::test(start_paused = true)]
+    async fn room_goes_to_the_producer_that_holds_the_least_and_the_other_is_refused() {
+        let buffer = Arc::<Buffer>::default();
+        let mut rooms = Vec::new();
+        for _ in 0..4 {
+            rooms.push(buffer.admit("flood".into(), QUARTER).await.unwrap());
+        }
+        let mut flood = Box::pin(buffer.admit("flood".into(), QUARTER));
+        let mut modest = Box::pin(buffer.admit("modest".into(), QUARTER));
+        assert!(poll!(&mut flood).is_pending() && poll!(&mut modest).is_pending());
+        rooms.pop();
+        let mut room = modest.await.unwrap();
+        assert_eq!(room.grow_to(QUARTER + 1), Err(Unanswered::Full));
+        assert_eq!(flood.await.err(), Some(Unanswered::Full));
+        drop((rooms, room));
+        assert_eq!(buffer.held(), 0);
+    }
+}

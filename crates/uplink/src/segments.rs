@@ -1,0 +1,112 @@
+//! Packs batches into segments and writes them to the store.
+//!
+//! A batch that finds the uplink idle is written at once. Under load, segments start at a fixed pace and grow instead,
+//! which bounds the store's requests a second. Several are in flight, but they come out in the order they went in.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use freshet_protocol::gateway::{Batch, Sequence};
+use freshet_protocol::work::{Operation, Slice};
+use freshet_protocol::{Epoch, Kind, TableId, Timestamp};
+use freshet_store::{Block, Object, Store};
+use futures::future::BoxFuture;
+use futures::stream::FuturesOrdered;
+use futures::{FutureExt, StreamExt};
+use tokio::time::Instant;
+
+use crate::Unanswered;
+use crate::requests::{LEADER_WAIT_MAX, Waiter};
+
+/// The longest that a batch lingers, and so at most 50 writes a second unless the segments are full.
+const SEGMENT_INTERVAL: Duration = Duration::from_millis(20);
+/// A segment is closed at this size. It may exceed it by one batch.
+const SEGMENT_BYTES_FULL: usize = 8 * 1024 * 1024;
+/// Enough to keep the pace against a store that takes 300 ms a write. Beyond it, batches wait.
+const SEGMENTS_IN_FLIGHT_MAX: usize = 16;
+
+/// A validated batch, not yet stored.
+pub struct Upload {
+    pub table: TableId,
+    pub operation: Operation,
+    pub sequence: Option<Sequence>,
+    /// Each with its number of rows.
+    pub slices: Vec<(Block, u32)>,
+    /// See [`Batch::newest`].
+    pub newest: Option<Timestamp>,
+}
+
+impl Upload {
+    fn bytes(&self) -> usize {
+        self.slices.iter().map(|(block, _)| block.size()).sum()
+    }
+
+    fn place(self, segment: &mut Object) -> Batch {
+        let Upload { table, operation, sequence, slices, newest } = self;
+        let slices = slices.into_iter().map(|(block, rows)| Slice { extent: segment.push(block), rows }).collect();
+        Batch { table, operation, sequence, slices, newest }
+    }
+}
+
+pub(crate) struct Segments {
+    store: Store,
+    waiting: VecDeque<(Upload, Waiter, Instant)>,
+    waiting_bytes: usize,
+    next_start: Instant,
+    in_flight: FuturesOrdered<BoxFuture<'static, Vec<(Batch, Waiter)>>>,
+}
+
+impl Segments {
+    pub fn new(store: Store) -> Segments {
+        let (waiting, in_flight) = Default::default();
+        Segments { store, waiting, waiting_bytes: 0, next_start: Instant::now(), in_flight }
+    }
+
+    pub fn push(&mut self, upload: Upload, waiter: Waiter, now: Instant) {
+        self.waiting_bytes += upload.bytes();
+        self.waiting.push_back((upload, waiter, now));
+    }
+
+    /// When [`Segments::start`] will next have something to do.
+    pub fn deadline(&self) -> Option<Instant> {
+        (!self.waiting.is_empty() && self.in_flight.len() < SEGMENTS_IN_FLIGHT_MAX).then_some(self.next_start)
+    }
+
+    /// Starts the writes that are due.
+    pub fn start(&mut self, born: Epoch, now: Instant) {
+        while self.deadline().is_some_and(|due| due <= now || self.waiting_bytes >= SEGMENT_BYTES_FULL) {
+            let (mut segment, mut batches) = (self.store.object(Kind::Segment, born), Vec::new());
+            while segment.size() < SEGMENT_BYTES_FULL as u64
+                && let Some((upload, waiter, _)) = self.waiting.pop_front()
+            {
+                self.waiting_bytes -= upload.bytes();
+                if !waiter.reply.is_closed() {
+                    batches.push((upload.place(&mut segment), waiter));
+                }
+            }
+            let store = self.store.clone();
+            let write = async move {
+                if segment.size() > 0 {
+                    store.put(segment).await;
+                }
+                batches
+            };
+            self.in_flight.push_back(write.boxed());
+            self.next_start = now + SEGMENT_INTERVAL;
+        }
+    }
+
+    /// The batches of the oldest segment, once it is durable. `None` if there is none in flight. Safe to cancel.
+    pub async fn durable(&mut self) -> Option<Vec<(Batch, Waiter)>> {
+        self.in_flight.next().await
+    }
+
+    /// Turns away the batches that have waited too long for there to be a leader.
+    pub fn expire(&mut self, now: Instant) {
+        while let Some((upload, waiter, _)) = self.waiting.pop_front_if(|(_, _, since)| now > *since + LEADER_WAIT_MAX)
+        {
+            self.waiting_bytes -= upload.bytes();
+            waiter.tell(Err(Unanswered::NoLeader));
+        }
+    }
+}
