@@ -1,0 +1,25 @@
+//! All that operators remember between epochs, as bytes. This is the one place that knows undo and checkpoints.
+//!
+//! A node has a few [`Tables`], each a [`Map`] or an [`Index`], and each cut into one shard for every vnode that has
+//! any of its keys. Every change is also written to the table's journal, under its epoch and with enough to invert it.
+//! From the journals [`State`] steps back to a checkpoint, describes what changed between two epochs, and reads a table
+//! as it was. So an operator that keeps nothing else needs no thought for faults or moves.
+
+mod entries;
+mod index;
+mod journal;
+mod key;
+mod map;
+mod record;
+mod run;
+mod section;
+mod shard;
+mod state;
+mod table;
+mod tree;
+
+pub use index::{Index, Rows};
+pub use key::{Key, PREFETCH_KEYS};
+pub use map::{Map, Update};
+pub use record::Malformed;
+pub use state::{SLOTS, State, Tables};

@@ -1,0 +1,88 @@
+//! A few rows with their counts, in order and back to back. No count is zero and no row is there twice.
+
+use std::ops::Bound;
+
+use crate::record::{Reader, write_bytes, write_signed};
+
+/// A run of several rows is split when it outgrows this. Runs are searched linearly and copied when they change.
+pub(crate) const RUN_BYTES_MAX: usize = 512;
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Run<'a>(pub &'a [u8]);
+
+impl<'a> Run<'a> {
+    /// Cuts it before the first row that is not `before`.
+    #[inline]
+    pub fn split(self, mut before: impl FnMut(&[u8]) -> bool) -> (Run<'a>, Run<'a>) {
+        let (mut rest, mut ahead) = (self, self);
+        while ahead.next().is_some_and(|(row, _)| before(row)) {
+            rest = ahead;
+        }
+        (Run(&self.0[..self.0.len() - rest.0.len()]), rest)
+    }
+
+    #[inline]
+    pub fn within(self, from: Bound<&[u8]>, to: Bound<&[u8]>) -> Run<'a> {
+        let rest = match from {
+            Bound::Unbounded => self,
+            Bound::Included(from) => self.split(|row| row < from).1,
+            Bound::Excluded(from) => self.split(|row| row <= from).1,
+        };
+        match to {
+            Bound::Unbounded => rest,
+            Bound::Included(to) => rest.split(|row| row <= to).0,
+            Bound::Excluded(to) => rest.split(|row| row < to).0,
+        }
+    }
+
+    /// Makes `out` this run with `count` more of `row`, and returns the row's new count.
+    #[inline]
+    pub fn add(self, row: &[u8], mut count: i64, out: &mut Vec<u8>) -> i64 {
+        let (before, mut after) = self.split(|other| other < row);
+        let mut ahead = after;
+        if let Some((_, old)) = ahead.next().filter(|(other, _)| *other == row) {
+            count = count.wrapping_add(old);
+            after = ahead;
+        }
+        out.clear();
+        out.extend_from_slice(before.0);
+        if count != 0 {
+            write_bytes(out, row);
+            write_signed(out, count);
+        }
+        out.extend_from_slice(after.0);
+        count
+    }
+
+    #[inline]
+    pub fn is_too_long(self) -> bool {
+        self.0.len() > RUN_BYTES_MAX && self.take(2).count() == 2
+    }
+}
+
+impl<'a> Iterator for Run<'a> {
+    type Item = (&'a [u8], i64);
+
+    #[inline]
+    fn next(&mut self) -> Option<Self::Item> {
+        let mut input = Reader(self.0);
+        let item = (input.bytes()?, input.signed()?);
+        self.0 = input.0;
+        Some(item)
+    }
+}
+
+impl DoubleEndedIterator for Run<'_> {
+    /// Rows can only be parsed forwards, which is affordable because runs are short.
+    fn next_back(&mut self) -> Option<Self::Item> {
+        let mut ahead = *self;
+        loop {
+            let start = self.0.len() - ahead.0.len();
+            let item = ahead.next()?;
+            if ahead.0.is_empty() {
+                self.0 = &self.0[..start];
+                return Some(item);
+            }
+        }
+    }
+}

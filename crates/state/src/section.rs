@@ -1,0 +1,128 @@
+//! Saving and loading. A section describes one vnode, as records to be applied in order.
+//!
+//! It consists of [`Record`]s and of two markers: `TABLE node kind slot` says which table the next records are for, and
+//! `RESERVE keys bytes` how much is about to come. A whole vnode is its present contents followed by the inverses of
+//! whatever happened after the epoch wanted, so saving never has to wait for epochs in flight. Sections concatenate.
+
+use bytes::Bytes;
+use freshet_plan::NodeId;
+use freshet_protocol::{Epoch, VNODES, Vnode};
+
+use crate::record::{Malformed, Reader, Record, tag, write_unsigned};
+use crate::shard::Shard;
+use crate::state::{SLOTS, State, flags};
+use crate::table::Kind;
+
+type TableName = (NodeId, Kind, u8);
+
+#[derive(Clone, Default)]
+struct Section {
+    bytes: Vec<u8>,
+    table: Option<TableName>,
+}
+
+impl Section {
+    /// Where to write this table's next record.
+    #[inline]
+    fn of(&mut self, table: TableName) -> &mut Vec<u8> {
+        if self.table.replace(table) != Some(table) {
+            let (node, kind, slot) = table;
+            self.bytes.push(tag::TABLE);
+            write_unsigned(&mut self.bytes, node.0.into());
+            self.bytes.extend([kind as u8, slot]);
+        }
+        &mut self.bytes
+    }
+}
+
+impl State {
+    /// Describes the owned vnodes, [`Vnode::SHARED`] among them, as of `upto`: those in `whole` in full, and the others
+    /// by what changed after `after`. A vnode with nothing to say is left out.
+    pub fn save(&self, after: Epoch, upto: Epoch, whole: &[Vnode]) -> Vec<(Vnode, Bytes)> {
+        let whole: Vec<_> = whole.iter().copied().filter(|vnode| self.vnodes.owned[vnode.index()]).collect();
+        let is_whole = flags(&whole);
+        let mut sections = vec![Section::default(); VNODES + 1];
+        whole.iter().for_each(|vnode| sections[vnode.index()].bytes.reserve(self.size(*vnode) as usize));
+        for (id, node) in self.nodes.iter().filter(|(_, node)| node.dropped.is_none_or(|dropped| dropped > upto)) {
+            for (kind, slot, table) in node.tables() {
+                let name = (*id, kind, slot);
+                for change in table.journal.between(after, upto).filter(|change| !is_whole[change.vnode.index()]) {
+                    sections[change.vnode.index()].of(name).extend_from_slice(change.forward);
+                }
+                if whole.is_empty() {
+                    continue;
+                }
+                for (vnode, shard) in table.shards.iter() {
+                    if is_whole[vnode.index()] && shard.entries.len() > 0 {
+                        dump(shard, kind, sections[vnode.index()].of(name));
+                    }
+                }
+                let later: Vec<_> = table.journal.after(upto).filter(|change| is_whole[change.vnode.index()]).collect();
+                later.iter().rev().for_each(|change| change.inverse.write(sections[change.vnode.index()].of(name)));
+            }
+        }
+        let sections = (0..).map(Vnode).zip(sections).filter(|(_, section)| !section.bytes.is_empty());
+        sections.map(|(vnode, section)| (vnode, section.bytes.into())).collect()
+    }
+
+    /// Applies a vnode's sections, oldest first, on top of its state or, if `fresh`, of nothing. Loading is not
+    /// journaled. After an error the vnode holds part of them.
+    pub fn load(&mut self, vnode: Vnode, fresh: bool, sections: &[Bytes]) -> Result<(), Malformed> {
+        if fresh && self.size(vnode) > 0 {
+            for node in self.nodes.values() {
+                node.tables().for_each(|(_, _, mut table)| table.clear(&self.vnodes, vnode));
+            }
+        }
+        for section in sections {
+            let mut input = Reader(section);
+            while !input.0.is_empty() {
+                let (node, kind, slot) = read_name(&mut input).ok_or(Malformed("it names no table"))?;
+                let mut table = self.nodes.entry(node).or_default().table(kind, slot);
+                let applied = table.change(&self.vnodes, vnode, |shard, _, scratch| {
+                    apply_records(&mut input, kind, vnode, shard, scratch)
+                });
+                applied.ok_or(Malformed("a record is cut short, or does not suit its table"))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+fn dump(shard: &Shard, kind: Kind, out: &mut Vec<u8>) {
+    out.push(tag::RESERVE);
+    write_unsigned(out, shard.entries.len() as u64);
+    write_unsigned(out, shard.entries.size() as u64);
+    for (key, value) in shard.entries.iter() {
+        match kind {
+            Kind::Map => Record::Set { key, value: Some(value) }.write(out),
+            Kind::Index => {
+                shard.rows(key, value).iter().for_each(|(row, count)| Record::Add { key, row, count }.write(out))
+            }
+        }
+    }
+}
+
+fn read_name(input: &mut Reader) -> Option<TableName> {
+    input.byte().filter(|byte| *byte == tag::TABLE)?;
+    let node = NodeId(input.unsigned()?.try_into().ok()?);
+    let kind = *[Kind::Map, Kind::Index].get(usize::from(input.byte()?))?;
+    Some((node, kind, input.byte().filter(|slot| *slot < SLOTS)?))
+}
+
+/// Reads up to the next table's name.
+fn apply_records(input: &mut Reader, kind: Kind, vnode: Vnode, shard: &mut Shard, scratch: &mut Vec<u8>) -> Option<()> {
+    while let Some(&tag) = input.0.first().filter(|tag| **tag != tag::TABLE) {
+        if tag == tag::RESERVE {
+            input.byte();
+            // Only hints, so they are trusted no further than the section's own length.
+            let (keys, bytes) = (input.unsigned()? as usize, input.unsigned()? as usize);
+            let bytes = bytes.min(2 * input.0.len());
+            shard.entries.reserve(keys.min(input.0.len()), bytes + bytes / 8);
+        } else if (tag == tag::ADD) == (kind == Kind::Index) {
+            shard.apply(vnode, Record::read(input)?, scratch);
+        } else {
+            return None;
+        }
+    }
+    Some(())
+}

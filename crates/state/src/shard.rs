@@ -1,0 +1,196 @@
+//! One vnode's part of one table, and the lazy array of those parts.
+
+use freshet_protocol::{VNODES, Vnode};
+use hashbrown::HashMap;
+
+use crate::entries::Entries;
+use crate::index::Rows;
+use crate::key::Key;
+use crate::record::Record;
+use crate::run::Run;
+use crate::tree::Tree;
+
+/// In an index an entry's value is the run of the key's rows, or else empty, and then the rows are in a tree.
+#[derive(Default)]
+#[repr(align(64))]
+pub(crate) struct Shard {
+    pub entries: Entries,
+    trees: Option<Box<Trees>>,
+}
+
+#[derive(Default)]
+struct Trees {
+    by_key: HashMap<Box<[u8]>, Tree>,
+    weight: Weight,
+}
+
+/// How large something is.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Weight {
+    /// About how many bytes it would take to save.
+    pub size: usize,
+    /// How many bytes of memory it holds.
+    pub footprint: usize,
+}
+
+impl Weight {
+    #[inline]
+    pub fn adjust(&mut self, before: Weight, after: Weight) {
+        self.size = self.size + after.size - before.size;
+        self.footprint = self.footprint + after.footprint - before.footprint;
+    }
+
+    fn of(tree: &Tree) -> Self {
+        Self { size: tree.size(), footprint: tree.footprint() }
+    }
+}
+
+impl Shard {
+    #[inline]
+    pub fn weight(&self) -> Weight {
+        let trees = self.trees.as_ref().map_or(Weight::default(), |trees| trees.weight);
+        Weight { size: self.entries.size() + trees.size, footprint: self.entries.footprint() + trees.footprint }
+    }
+
+    /// The rows of the index entry with this key and value.
+    #[inline]
+    pub fn rows<'a>(&'a self, key: &[u8], value: &'a [u8]) -> Rows<'a> {
+        let tree = self.trees.as_ref().filter(|_| value.is_empty()).map(|trees| &trees.by_key[key]);
+        Rows { run: Run(value), tree }
+    }
+
+    /// Adds to an index, and returns the row's new count.
+    #[inline]
+    pub fn add(&mut self, key: Key, row: &[u8], count: i64, scratch: &mut Vec<u8>) -> i64 {
+        let (found, run) = self.entries.find(key).unzip();
+        if run.is_some_and(<[u8]>::is_empty) {
+            let trees = self.trees.as_mut().expect("an empty entry stands for a tree");
+            let tree = trees.by_key.get_mut(key.bytes).expect("an empty entry stands for a tree");
+            let before = Weight::of(tree);
+            let count = tree.add(row, count, scratch);
+            trees.weight.adjust(before, Weight::of(tree));
+            if tree.is_empty() {
+                trees.by_key.remove(key.bytes);
+                self.entries.set(key, found, None);
+            }
+            return count;
+        }
+        let count = Run(run.unwrap_or_default()).add(row, count, scratch);
+        if Run(scratch).is_too_long() {
+            let (trees, tree) = (self.trees.get_or_insert_default(), Tree::new(Run(scratch)));
+            trees.weight.adjust(Weight::default(), Weight::of(&tree));
+            trees.by_key.insert(key.bytes.into(), tree);
+            self.entries.set(key, found, Some(&[]));
+        } else {
+            self.entries.set(key, found, Some(&scratch[..]).filter(|run| !run.is_empty()));
+        }
+        count
+    }
+
+    #[inline]
+    pub fn apply(&mut self, vnode: Vnode, record: Record, scratch: &mut Vec<u8>) {
+        match record {
+            Record::Set { key, value } => {
+                let key = Key::new(vnode, key);
+                let found = self.entries.find(key).map(|(found, _)| found);
+                self.entries.set(key, found, value);
+            }
+            Record::Add { key, row, count } => {
+                self.add(Key::new(vnode, key), row, count, scratch);
+            }
+        }
+    }
+
+    /// Removes an index's rows that sort below the bound, under every key.
+    pub fn remove_below(&mut self, bound: &[u8]) {
+        if let Some(Trees { by_key, weight }) = self.trees.as_deref_mut() {
+            by_key.retain(|_, tree| {
+                let before = Weight::of(tree);
+                tree.remove_below(bound);
+                weight.adjust(before, Weight::of(tree));
+                !tree.is_empty()
+            });
+        }
+        let in_tree = |key: &[u8]| self.trees.as_ref().is_some_and(|trees| trees.by_key.contains_key(key));
+        if self.entries.iter().any(|(key, run)| Run(run).next().map_or_else(|| !in_tree(key), |(row, _)| row < bound)) {
+            self.entries.rebuild(self.entries.size() / 8, |key, run| {
+                let rest = Run(run).split(|row| row < bound).1.0;
+                (!rest.is_empty() || (run.is_empty() && in_tree(key))).then_some(rest)
+            });
+        }
+    }
+}
+
+const PAGE_VNODES: usize = 64;
+
+/// A table's shards. A vnode that never had a key takes no room.
+pub(crate) struct Shards {
+    /// For each page of vnodes, one more than its position in `places`, or zero.
+    pages: [u8; VNODES / PAGE_VNODES + 1],
+    /// For each vnode of a page, one more than its position in `shards`, or zero.
+    places: Vec<[u16; PAGE_VNODES]>,
+    shards: Vec<Shard>,
+    /// Of each shard.
+    vnodes: Vec<Vnode>,
+}
+
+impl Default for Shards {
+    fn default() -> Self {
+        Self { pages: [0; _], places: Vec::new(), shards: Vec::new(), vnodes: Vec::new() }
+    }
+}
+
+impl Shards {
+    #[inline]
+    fn position(&self, vnode: Vnode) -> Option<usize> {
+        let page = usize::from(self.pages[vnode.index() / PAGE_VNODES]).checked_sub(1)?;
+        usize::from(self.places[page][vnode.index() % PAGE_VNODES]).checked_sub(1)
+    }
+
+    #[inline]
+    pub fn get(&self, vnode: Vnode) -> Option<&Shard> {
+        self.position(vnode).map(|position| &self.shards[position])
+    }
+
+    #[inline]
+    pub fn get_or_insert(&mut self, vnode: Vnode) -> &mut Shard {
+        let position = self.position(vnode).unwrap_or_else(|| self.insert(vnode));
+        &mut self.shards[position]
+    }
+
+    #[cold]
+    fn insert(&mut self, vnode: Vnode) -> usize {
+        let page = &mut self.pages[vnode.index() / PAGE_VNODES];
+        if *page == 0 {
+            self.places.push([0; PAGE_VNODES]);
+            *page = self.places.len() as u8;
+        }
+        self.shards.push(Shard::default());
+        self.vnodes.push(vnode);
+        self.places[usize::from(*page) - 1][vnode.index() % PAGE_VNODES] = self.shards.len() as u16;
+        self.shards.len() - 1
+    }
+
+    /// Those that have a shard, in no particular order.
+    pub fn vnodes(&self) -> &[Vnode] {
+        &self.vnodes
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (Vnode, &Shard)> {
+        self.vnodes.iter().copied().zip(&self.shards)
+    }
+
+    /// The bytes that it holds apart from what the shards allocate.
+    pub fn footprint(&self) -> usize {
+        self.shards.capacity() * size_of::<Shard>() + size_of_val(&*self.places)
+    }
+
+    pub fn prefetch(&self, keys: &[Key]) {
+        for key in keys {
+            self.get(key.vnode).inspect(|shard| shard.entries.prefetch_bucket(key.hash));
+        }
+        for key in keys {
+            self.get(key.vnode).inspect(|shard| shard.entries.prefetch_entry(key.hash));
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! Every table of one worker thread.
+
+use std::cell::{OnceCell, RefCell, RefMut};
+use std::collections::BTreeMap;
+
+use freshet_plan::NodeId;
+use freshet_protocol::{Epoch, VNODES, Vnode};
+
+use crate::table::{Kind, Table, Vnodes};
+use crate::{Index, Map};
+
+/// How many maps a node may have, and how many indexes.
+pub const SLOTS: u8 = 8;
+
+/// A new one is empty and owns every vnode.
+#[derive(Default)]
+pub struct State {
+    pub(crate) nodes: BTreeMap<NodeId, Node>,
+    pub(crate) vnodes: Vnodes,
+}
+
+#[derive(Default)]
+pub(crate) struct Node {
+    /// By kind, then by slot.
+    tables: [[OnceCell<Box<RefCell<Table>>>; SLOTS as usize]; 2],
+    /// The first epoch without it. Its tables stay for as long as an earlier one can be returned to.
+    pub dropped: Option<Epoch>,
+}
+
+impl Node {
+    pub fn table(&self, kind: Kind, slot: u8) -> RefMut<'_, Table> {
+        self.tables[kind as usize][usize::from(slot)].get_or_init(Box::default).borrow_mut()
+    }
+
+    /// Those that were ever opened.
+    pub fn tables(&self) -> impl Iterator<Item = (Kind, u8, RefMut<'_, Table>)> {
+        [Kind::Map, Kind::Index].into_iter().zip(&self.tables).flat_map(|(kind, tables)| {
+            tables.iter().zip(0..).filter_map(move |(table, slot)| Some((kind, slot, table.get()?.borrow_mut())))
+        })
+    }
+}
+
+/// One node's tables. What is changed through them is journaled under one epoch.
+///
+/// Any number may be open at once, but each only once. A map and an index with the same slot are different tables.
+#[derive(Clone, Copy)]
+pub struct Tables<'a> {
+    node: &'a Node,
+    vnodes: &'a Vnodes,
+    epoch: Epoch,
+}
+
+impl<'a> Tables<'a> {
+    pub fn map(&self, slot: u8) -> Map<'a> {
+        Map { table: self.node.table(Kind::Map, slot), vnodes: self.vnodes, epoch: self.epoch }
+    }
+
+    pub fn index(&self, slot: u8) -> Index<'a> {
+        Index { table: self.node.table(Kind::Index, slot), vnodes: self.vnodes, epoch: self.epoch }
+    }
+
+    /// Whether the vnode is owned here. [`Vnode::SHARED`] always is.
+    pub fn owns(&self, vnode: Vnode) -> bool {
+        self.vnodes.owned[vnode.index()]
+    }
+}
+
+impl State {
+    /// A table must see its epochs in order if it is changed in them. For reading alone the epoch is irrelevant.
+    pub fn tables(&mut self, node: NodeId, epoch: Epoch) -> Tables<'_> {
+        Tables { node: self.nodes.entry(node).or_default(), vnodes: &self.vnodes, epoch }
+    }
+
+    /// Steps back to `checkpoint` and empties all vnodes but those in `keep`, be it [`Vnode::SHARED`]. Those that are
+    /// kept but not `owned` are guests: they can be loaded, but no scan or save sees them.
+    pub fn restart(&mut self, checkpoint: Epoch, keep: &[Vnode], owned: impl Fn(Vnode) -> bool) {
+        let kept = flags(keep);
+        Vnode::all().for_each(|vnode| self.vnodes.owned[vnode.index()] = owned(vnode));
+        for node in self.nodes.values_mut() {
+            node.dropped.take_if(|dropped| *dropped > checkpoint);
+            for (_, _, mut table) in node.tables() {
+                table.undo(&self.vnodes, checkpoint);
+                table.retain(&self.vnodes, |vnode| kept[vnode.index()]);
+            }
+        }
+    }
+
+    /// From `epoch` on, only the `live` nodes exist. The others' memory is freed once that can't be undone.
+    ///
+    /// Older sections may bring a dropped node back, so this is due in a generation's first epoch too.
+    pub fn retain_nodes(&mut self, epoch: Epoch, live: impl Fn(NodeId) -> bool) {
+        for (_, node) in self.nodes.iter_mut().filter(|(id, _)| !live(**id)) {
+            node.dropped.get_or_insert(epoch);
+        }
+    }
+
+    /// Frees a node's tables at once and for good: neither a restart nor a save brings them back.
+    pub fn discard_node(&mut self, node: NodeId) {
+        if let Some(node) = self.nodes.remove(&node) {
+            node.tables().for_each(|(_, _, mut table)| table.retain(&self.vnodes, |_| false));
+        }
+    }
+
+    /// No restart, save or scan will refer to an epoch before this one.
+    pub fn forget(&mut self, before: Epoch) {
+        let gone = self.nodes.iter().filter(|(_, node)| node.dropped.is_some_and(|dropped| dropped <= before));
+        let gone: Vec<_> = gone.map(|(id, _)| *id).collect();
+        gone.into_iter().for_each(|node| self.discard_node(node));
+        self.nodes.values().flat_map(Node::tables).for_each(|(_, _, mut table)| table.forget(&self.vnodes, before));
+    }
+
+    /// About how many bytes it takes to save the whole vnode.
+    pub fn size(&self, vnode: Vnode) -> u64 {
+        self.vnodes.sizes[vnode.index()].get() as u64
+    }
+
+    /// The memory that each node holds, journals included.
+    pub fn footprints(&self) -> impl Iterator<Item = (NodeId, u64)> {
+        self.nodes.iter().map(|(id, node)| (*id, node.tables().map(|(_, _, table)| table.footprint() as u64).sum()))
+    }
+}
+
+/// For each vnode, whether it is one of these.
+pub(crate) fn flags(vnodes: &[Vnode]) -> Vec<bool> {
+    let mut flags = vec![false; VNODES + 1];
+    vnodes.iter().for_each(|vnode| flags[vnode.index()] = true);
+    flags
+}

@@ -1,0 +1,4 @@
+//! Random histories of a [`freshet_state::State`], compared with ordinary collections.
+
+mod history;
+mod model;
