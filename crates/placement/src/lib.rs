@@ -1,0 +1,90 @@
+//! Decides which worker holds each vnode: straws choose, quotas balance.
+//!
+//! Weights give each worker a quota of vnodes. A worker over its quota gives up the vnodes for which it drew the
+//! shortest straws, and each free vnode goes to the longest straw that has room.
+//! - Workers of equal weight hold equally many vnodes, give or take one.
+//! - When one worker joins, leaves or changes its weight, vnodes move only to it or only from it.
+//! - The result depends on names, weights and the previous table alone. All arithmetic is on integers.
+
+mod quota;
+mod skew;
+mod straw;
+
+use std::collections::BTreeMap;
+
+use freshet_protocol::{Name, Rank, VNODES, Vnode};
+
+use crate::quota::Quotas;
+pub use crate::skew::swaps;
+use crate::straw::Drawer;
+
+/// A worker that can be given vnodes.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Candidate {
+    pub name: Name,
+    /// In thousandths of a thread. Never zero.
+    pub weight: u32,
+}
+
+/// The owner of each vnode, as an index into `after`, which must not be empty.
+///
+/// `before` is the previous table, of indexes into `before_names`. It is empty for a new cluster.
+pub fn place(before_names: &[Name], before: &[Rank], after: &[Candidate]) -> Vec<Rank> {
+    assert!(before.is_empty() || before.len() == VNODES, "a table has an owner for every vnode");
+    let ranks: BTreeMap<&Name, Rank> = after.iter().zip(0..).map(|(worker, rank)| (&worker.name, Rank(rank))).collect();
+    assert_eq!(ranks.len(), after.len(), "candidates have distinct names");
+    let staying: Vec<Option<Rank>> = before_names.iter().map(|name| ranks.get(name).copied()).collect();
+
+    let drawers: Vec<Drawer> = after.iter().map(Drawer::new).collect();
+    let held = Vnode::all().zip(before).filter_map(|(vnode, owner)| Some((vnode, staying[owner.index()]?)));
+    settle(&drawers, &longest_first(&drawers, held), None)
+}
+
+/// Who would get each vnode from [`place`] if its owner alone left. `None` if there is nobody else.
+pub fn heirs(owners: &[Rank], members: &[Candidate]) -> Vec<Option<Rank>> {
+    let mut heirs = vec![None; VNODES];
+    if members.len() < 2 {
+        return heirs;
+    }
+    let drawers: Vec<Drawer> = members.iter().map(Drawer::new).collect();
+    let held = longest_first(&drawers, Vnode::all().zip(owners.iter().copied()));
+    for leaver in (0..members.len() as u16).map(Rank) {
+        let after = settle(&drawers, &held, Some(leaver));
+        for vnode in (0..VNODES).filter(|&vnode| owners[vnode] == leaver) {
+            heirs[vnode] = Some(after[vnode]);
+        }
+    }
+    heirs
+}
+
+/// Orders holdings by their holder's straw, so that those left over when a quota is full are the shortest.
+fn longest_first(drawers: &[Drawer], held: impl Iterator<Item = (Vnode, Rank)>) -> Vec<(Vnode, Rank)> {
+    let mut held: Vec<_> = held.collect();
+    held.sort_by_cached_key(|&(vnode, holder)| std::cmp::Reverse(drawers[holder.index()].draw(vnode)));
+    held
+}
+
+/// Lets holders keep what their quotas allow, then deals out the rest.
+fn settle(drawers: &[Drawer], held: &[(Vnode, Rank)], leaver: Option<Rank>) -> Vec<Rank> {
+    let ranks = || (0..drawers.len() as u16).map(Rank);
+    let weight = |rank: Rank| if Some(rank) == leaver { 0 } else { drawers[rank.index()].weight };
+    let mut quotas = Quotas::new(&ranks().map(weight).collect::<Vec<_>>());
+
+    let mut kept = vec![None; VNODES];
+    for &(vnode, holder) in held {
+        if quotas.has_room(holder) {
+            quotas.fill(holder);
+            kept[vnode.index()] = Some(holder);
+        }
+    }
+
+    let mut takers: Vec<Rank> = ranks().collect();
+    let mut deal = |vnode: Vnode| {
+        takers.retain(|&rank| quotas.has_room(rank));
+        let winner = takers.iter().copied().max_by_key(|rank| drawers[rank.index()].draw(vnode));
+        let winner = winner.expect("the quotas add up to the number of vnodes");
+        quotas.fill(winner);
+        winner
+    };
+    Vnode::all().zip(kept).map(|(vnode, holder)| holder.unwrap_or_else(|| deal(vnode))).collect()
+}

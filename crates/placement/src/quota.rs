@@ -1,0 +1,78 @@
+//! How many vnodes each worker may hold.
+//!
+//! Vnodes are apportioned by D'Hondt's method: each goes to the worker that would then have the fewest for its weight.
+//! That keeps the busiest worker, who sets the pace of every epoch, as idle as can be. And unlike rounding the shares,
+//! it never moves a vnode between two workers because a third came or went.
+//!
+//! Ties are left open: the places that several workers deserve equally go to those who fill them first.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use freshet_protocol::{Rank, VNODES};
+
+pub struct Quotas {
+    /// The places that each worker is sure of, and has not filled.
+    room: Vec<u32>,
+    /// Whether it may also take one of the `contested` places.
+    contends: Vec<bool>,
+    contested: u32,
+}
+
+impl Quotas {
+    /// A worker of weight zero gets nothing.
+    pub fn new(weights: &[u32]) -> Self {
+        let total: u64 = weights.iter().copied().map(u64::from).sum();
+        assert!(total > 0, "vnodes need a worker to hold them");
+        // Exact enough that different ratios of a count to a 32-bit weight never compare equal.
+        let load = |count: u32, worker: usize| (u128::from(count) << 64).checked_div(u128::from(weights[worker]));
+
+        // The method gives nobody less than its share rounded down, so only the remainder is dealt one by one.
+        let mut room: Vec<u32> = weights.iter().map(|&w| (VNODES as u64 * u64::from(w) / total) as u32).collect();
+        let bid = |room: &[u32], worker: usize| Some(Reverse((load(room[worker] + 1, worker)?, worker)));
+        let mut bids: BinaryHeap<_> = (0..room.len()).filter_map(|worker| bid(&room, worker)).collect();
+
+        let mut contends = vec![false; room.len()];
+        let mut left = VNODES - room.iter().sum::<u32>() as usize;
+        while left > 0 {
+            let lowest = pop_lowest(&mut bids);
+            if lowest.len() > left {
+                lowest.into_iter().for_each(|worker| contends[worker] = true);
+                break;
+            }
+            left -= lowest.len();
+            for worker in lowest {
+                room[worker] += 1;
+                bids.extend(bid(&room, worker));
+            }
+        }
+        Self { room, contends, contested: left as u32 }
+    }
+
+    pub fn has_room(&self, worker: Rank) -> bool {
+        self.room[worker.index()] > 0 || (self.contends[worker.index()] && self.contested > 0)
+    }
+
+    pub fn fill(&mut self, worker: Rank) {
+        debug_assert!(self.has_room(worker));
+        if self.room[worker.index()] > 0 {
+            self.room[worker.index()] -= 1;
+        } else {
+            self.contends[worker.index()] = false;
+            self.contested -= 1;
+        }
+    }
+}
+
+/// Removes all the workers that tie for the lowest bid.
+fn pop_lowest(bids: &mut BinaryHeap<Reverse<(u128, usize)>>) -> Vec<usize> {
+    let Reverse((lowest, _)) = *bids.peek().expect("every worker with a weight has a bid");
+    let mut workers = Vec::new();
+    while let Some(&Reverse((bid, worker))) = bids.peek()
+        && bid == lowest
+    {
+        bids.pop();
+        workers.push(worker);
+    }
+    workers
+}
