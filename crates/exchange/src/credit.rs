@@ -1,0 +1,212 @@
+//! The receiver's accounts: how many bytes each sender may send, within one budget for all of them.
+//!
+//! A *channel* is one level's traffic on one link. Its counts are cumulative payload bytes.
+//! - A channel's limit is always at least its reserve ahead of the bytes that were freed. Nobody else can use that
+//!   reserve, so no channel ever waits for another.
+//! - What goes beyond is a loan. Loans are made only for bytes that a sender says it has waiting, so they are used at
+//!   once and never need to be recalled. Together they stay within [`Budget::lendable`].
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_protocol::{Level, Rank};
+
+use crate::frame::Grant;
+use crate::route::{Link, Route};
+
+/// The most bytes that a worker holds for others, or for epochs whose turn has not come. When they are used up, senders
+/// wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Budget {
+    /// Divided among the channels, though each gets at least one byte. It is the credit that senders start with, so
+    /// all members must agree on it.
+    pub reserved: u64,
+    /// Lent to the channels that have a backlog.
+    pub lendable: u64,
+}
+
+impl Default for Budget {
+    /// An ordinary level fits in the reserves: 1.8 MB a channel among 4 workers, 110 kB among 300.
+    fn default() -> Self {
+        Self { reserved: 64 * 1024 * 1024, lendable: 64 * 1024 * 1024 }
+    }
+}
+
+impl Budget {
+    /// The reserve of each channel of a level. All 256 levels need one, but few dataflows have more than eight.
+    pub(crate) fn reserve(&self, route: &Route, level: Level) -> u64 {
+        let parts = match level.0 {
+            0..8 => 12,
+            8..24 => 64,
+            24.. => 232 * 12,
+        };
+        (self.reserved / route.inbound_max().max(1) as u64 / parts).max(1)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Channel {
+    pub peer: Rank,
+    pub level: Level,
+    pub hop: u8,
+}
+
+impl Channel {
+    pub fn new(link: Link, level: Level) -> Self {
+        Self { peer: link.peer, level, hop: link.hop }
+    }
+
+    pub fn link(self) -> Link {
+        Link { hop: self.hop, peer: self.peer }
+    }
+}
+
+#[derive(Debug, Default)]
+struct Account {
+    reserve: u64,
+    received: u64,
+    /// Of those, the bytes that were passed on or given to the engine.
+    released: u64,
+    /// All bytes up to here go straight to the engine, including those that have not come yet.
+    exempt: u64,
+    /// What the sender would have sent by now, had it the credit.
+    wanted: u64,
+    limit: u64,
+    /// The limit as the sender knows it.
+    granted: u64,
+}
+
+impl Account {
+    /// The limit without a loan.
+    fn floor(&self) -> u64 {
+        self.released.max(self.exempt).saturating_add(self.reserve)
+    }
+
+    fn loan(&self) -> u64 {
+        self.limit - self.floor()
+    }
+
+    /// Whether the grant is worth a frame of its own: it ends the sender's wait, or is large and soon needed.
+    fn is_urgent(&self) -> bool {
+        let half = self.reserve.div_ceil(2);
+        let ends_wait = self.granted < self.wanted && self.wanted <= self.limit;
+        ends_wait || (self.limit - self.granted >= half && self.granted.saturating_sub(self.wanted) < half)
+    }
+}
+
+pub(crate) struct Ledger {
+    budget: Budget,
+    route: Route,
+    accounts: BTreeMap<Channel, Account>,
+    lent: u64,
+    held: u64,
+    /// The channels that have a loan or want one.
+    borrowers: BTreeSet<Channel>,
+    /// A borrower's account has changed since the last [`Ledger::lend`].
+    should_lend: bool,
+    /// The channels whose limit has risen since their last grant.
+    ungranted: BTreeSet<Channel>,
+    urgent: BTreeSet<Rank>,
+}
+
+impl Ledger {
+    pub fn new(budget: Budget, route: Route) -> Self {
+        let (borrowers, ungranted, urgent) = Default::default();
+        let accounts = BTreeMap::new();
+        Self { budget, route, accounts, lent: 0, held: 0, borrowers, should_lend: false, ungranted, urgent }
+    }
+
+    /// The bytes that were received and not released.
+    pub fn held(&self) -> u64 {
+        self.held
+    }
+
+    /// How many more bytes the sender has been allowed.
+    pub fn available(&self, channel: Channel) -> u64 {
+        let reserve = || self.budget.reserve(&self.route, channel.level);
+        self.accounts.get(&channel).map_or_else(reserve, |account| account.granted - account.received)
+    }
+
+    pub fn receive(&mut self, channel: Channel, bytes: u64, backlog: u64) {
+        self.held += bytes;
+        self.update(channel, |account| {
+            account.received += bytes;
+            account.wanted = account.received.saturating_add(backlog);
+        });
+    }
+
+    pub fn release(&mut self, channel: Channel, bytes: u64) {
+        self.held -= bytes;
+        self.update(channel, |account| account.released += bytes);
+    }
+
+    /// The sender's whole backlog will go straight to the engine, so it can come without a loan.
+    pub fn exempt_backlog(&mut self, channel: Channel) {
+        self.update(channel, |account| account.exempt = account.exempt.max(account.wanted));
+    }
+
+    /// Lends what is free, to no borrower more than an equal share. Returns the channels that are still short.
+    pub fn lend(&mut self) -> Vec<Channel> {
+        if !self.should_lend {
+            return Vec::new();
+        }
+        // A lone borrower gets half, so that the next one finds something left.
+        let share = self.budget.lendable / self.borrowers.len().max(2) as u64;
+        let mut short = Vec::new();
+        for channel in self.borrowers.clone() {
+            let free = self.budget.lendable - self.lent;
+            self.update(channel, |account| {
+                let needed = account.wanted.saturating_sub(account.limit);
+                account.limit += needed.min(free).min(share.saturating_sub(account.loan()));
+                if account.limit < account.wanted {
+                    short.push(channel);
+                }
+            });
+        }
+        self.should_lend = false;
+        short
+    }
+
+    /// A peer whose grants can't wait for a frame to ride on.
+    pub fn urgent_peer(&self) -> Option<Rank> {
+        self.urgent.first().copied()
+    }
+
+    /// All that `peer` has not been told yet.
+    pub fn grants(&mut self, peer: Rank) -> Vec<Grant> {
+        self.urgent.remove(&peer);
+        let channels =
+            Channel { peer, level: Level(0), hop: 0 }..Channel { peer: peer.next(), level: Level(0), hop: 0 };
+        let grant = |channel: Channel| {
+            let account = self.accounts.get_mut(&channel).expect("only an account can rise");
+            account.granted = account.limit;
+            Grant { level: channel.level, hop: channel.hop, limit: account.limit }
+        };
+        self.ungranted.extract_if(channels, |_| true).map(grant).collect()
+    }
+
+    /// Changes an account, and brings all that follows from it up to date.
+    fn update(&mut self, channel: Channel, change: impl FnOnce(&mut Account)) {
+        let account = self.accounts.entry(channel).or_insert_with(|| {
+            let reserve = self.budget.reserve(&self.route, channel.level);
+            Account { reserve, limit: reserve, granted: reserve, ..Account::default() }
+        });
+        self.lent -= account.loan();
+        change(account);
+        account.limit = account.limit.max(account.floor());
+        self.lent += account.loan();
+        assert!(self.lent <= self.budget.lendable, "credit ledger overdrawn by {channel:?}: {account:?}");
+
+        if account.loan() > 0 || account.wanted > account.limit {
+            self.borrowers.insert(channel);
+            self.should_lend = true;
+        } else {
+            self.should_lend |= self.borrowers.remove(&channel);
+        }
+        if account.limit > account.granted {
+            self.ungranted.insert(channel);
+        }
+        if account.is_urgent() {
+            self.urgent.insert(channel.peer);
+        }
+    }
+}

@@ -1,0 +1,290 @@
+//! Ties the route, the credits and the open shuffles together.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use freshet_protocol::{Epoch, Level, Rank};
+
+use crate::ExchangeError;
+use crate::credit::{Budget, Channel, Ledger};
+use crate::frame::{self, Cargo, FRAME_BYTES_MAX, Header, Label, Rest};
+use crate::parcel::{Allowance, Piece};
+use crate::route::{Link, Route};
+use crate::shuffle::Shuffle;
+
+/// How many epochs a peer may open at one level. Barriers need no credit, so only this bounds them. It is far more
+/// than the coordinator admits, and a frame beyond it is an error.
+const OPEN_EPOCHS_MAX: usize = 4096;
+
+/// One worker's end of all shuffles of one generation.
+pub struct Exchange {
+    me: Rank,
+    route: Route,
+    budget: Budget,
+    inbound: Vec<Link>,
+    outbound: Vec<Link>,
+    levels: BTreeMap<Level, Lane>,
+    ledger: Ledger,
+    allowances: BTreeMap<Channel, Allowance>,
+    /// The inbound channels that are in the middle of an epoch.
+    unfinished: BTreeMap<Channel, Epoch>,
+    /// The outbound channels that may have a frame to send.
+    stirred: BTreeSet<Channel>,
+    queued: u64,
+}
+
+/// The epochs that are open at one level.
+#[derive(Default)]
+struct Lane {
+    shuffles: BTreeMap<Epoch, Shuffle>,
+    /// The newest that this worker has sent.
+    sent: Epoch,
+}
+
+impl Lane {
+    fn due(&self) -> Option<Epoch> {
+        self.shuffles.iter().find(|(_, shuffle)| shuffle.sent && !shuffle.taken).map(|(&epoch, _)| epoch)
+    }
+}
+
+impl Exchange {
+    pub fn new(me: Rank, route: Route, budget: Budget) -> Self {
+        assert!(me.index() < route.members(), "rank {me} is not on {route:?}");
+        let sorted = |links: BTreeSet<Link>| links.into_iter().collect();
+        Self {
+            me,
+            route,
+            budget,
+            inbound: sorted(route.inbound(me).collect()),
+            outbound: sorted(route.outbound(me).collect()),
+            levels: BTreeMap::new(),
+            ledger: Ledger::new(budget, route),
+            allowances: BTreeMap::new(),
+            unfinished: BTreeMap::new(),
+            stirred: BTreeSet::new(),
+            queued: 0,
+        }
+    }
+
+    /// Makes this worker's whole contribution to a level of an epoch: a payload for each rank, its own included.
+    ///
+    /// All members send the same epochs at each level, in rising order.
+    pub fn send(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) {
+        assert_eq!(payloads.len(), self.route.members(), "there is a payload for each rank");
+        let lane = self.levels.entry(level).or_default();
+        assert!(epoch > lane.sent, "epoch {epoch} follows {} at level {level}", lane.sent);
+        lane.sent = epoch;
+        self.shuffle(epoch, level).sent = true;
+        for (bytes, rank) in payloads.into_iter().zip(0..).filter(|(bytes, _)| !bytes.is_empty()) {
+            self.forward(epoch, level, 0, Piece { origin: self.me, destination: Rank(rank), bytes, charged_to: None });
+        }
+        self.stir(level, 0);
+        if self.levels[&level].due() == Some(epoch) {
+            self.admit(epoch, level);
+        }
+    }
+
+    /// Takes in a frame that `from`'s [`Exchange::poll_frame`] gave for this worker.
+    pub fn receive(&mut self, from: Rank, frame: Bytes) -> Result<(), ExchangeError> {
+        let (Header { grants, cargo }, body) = frame::decode(&frame)?;
+        if grants.iter().any(|grant| self.outbound.binary_search(&Link { hop: grant.hop, peer: from }).is_err()) {
+            return Err(ExchangeError::Misrouted);
+        }
+        if let Some(cargo) = cargo {
+            let channel = Channel { peer: from, level: cargo.level, hop: cargo.hop };
+            self.check(channel, &cargo, body.len() as u64)?;
+            self.unload(channel, cargo, body);
+        }
+        for grant in grants {
+            let channel = Channel { peer: from, level: grant.level, hop: grant.hop };
+            if let Some(allowance) = self.allowances.get_mut(&channel) {
+                allowance.raise(grant.limit);
+                self.stirred.insert(channel);
+            }
+        }
+        Ok(())
+    }
+
+    /// The next frame to put on the network. Call it until it gives `None`, after any `send`, `receive` or `take`.
+    pub fn poll_frame(&mut self) -> Option<(Rank, Bytes)> {
+        loop {
+            while let Some(&channel) = self.stirred.first() {
+                if let Some((cargo, pieces)) = self.load(channel) {
+                    let header = Header { grants: self.ledger.grants(channel.peer), cargo: Some(cargo) };
+                    return Some((channel.peer, frame::encode(&header, &pieces)));
+                }
+                self.stirred.remove(&channel);
+            }
+            for channel in self.ledger.lend() {
+                self.press(channel);
+            }
+            if self.stirred.is_empty() {
+                let peer = self.ledger.urgent_peer()?;
+                return Some((peer, frame::encode(&Header { grants: self.ledger.grants(peer), cargo: None }, &[])));
+            }
+        }
+    }
+
+    /// The non-empty payloads for this worker, in the order of their senders, once all have come.
+    pub fn take(&mut self, epoch: Epoch, level: Level) -> Option<Vec<Bytes>> {
+        let lane = self.levels.get_mut(&level).filter(|lane| lane.due() == Some(epoch))?;
+        let shuffle = lane.shuffles.get_mut(&epoch).filter(|shuffle| shuffle.has_all_for(self.route.hops()))?;
+        let payloads = shuffle.take();
+        if shuffle.is_over() {
+            lane.shuffles.remove(&epoch);
+        }
+        if let Some(next) = lane.due() {
+            self.admit(next, level);
+        }
+        Some(payloads)
+    }
+
+    /// The bytes that wait to be sent, this worker's own and relayed ones. Stop opening epochs when they are many.
+    pub fn queued_bytes(&self) -> u64 {
+        self.queued
+    }
+
+    /// The bytes that count against the [`Budget`].
+    pub fn held_bytes(&self) -> u64 {
+        self.ledger.held()
+    }
+
+    /// The peers whose barrier or credit holds up the oldest level that this worker has sent.
+    pub fn waiting_for(&self) -> Vec<Rank> {
+        let oldest_of_each = self.levels.iter().filter_map(|(&level, lane)| {
+            lane.shuffles.iter().filter(|(_, shuffle)| shuffle.sent).find_map(|(&epoch, shuffle)| {
+                let is_spent = |link| self.allowances.get(&Channel::new(link, level)).is_some_and(Allowance::is_spent);
+                let blocked = shuffle.parcels.iter().filter(|&(&link, parcel)| parcel.bytes() > 0 && is_spent(link));
+                let peers: BTreeSet<Rank> = shuffle.laggards().chain(blocked.map(|(link, _)| link.peer)).collect();
+                (!peers.is_empty()).then_some((epoch, level, peers))
+            })
+        });
+        oldest_of_each.min().map_or_else(Vec::new, |(_, _, peers)| peers.into_iter().collect())
+    }
+
+    fn shuffle(&mut self, epoch: Epoch, level: Level) -> &mut Shuffle {
+        let shuffles = &mut self.levels.entry(level).or_default().shuffles;
+        shuffles.entry(epoch).or_insert_with(|| Shuffle::new(&self.inbound, &self.outbound))
+    }
+
+    /// Has `poll_frame` look at a level's outbound channels, from `hop` on.
+    fn stir(&mut self, level: Level, hop: u8) {
+        self.stirred.extend(self.outbound.iter().filter(|link| link.hop >= hop).map(|&link| Channel::new(link, level)));
+    }
+
+    /// The first link on the way to `destination` from `hop` on. `None` if bytes for it would stay here.
+    fn onward(&self, destination: Rank, hop: u8) -> Option<Link> {
+        let links = (hop..self.route.hops()).map(|hop| Link { hop, peer: self.route.next(self.me, destination, hop) });
+        links.into_iter().find(|link| link.peer != self.me)
+    }
+
+    fn check(&self, channel: Channel, cargo: &Cargo, bytes: u64) -> Result<(), ExchangeError> {
+        let &Cargo { epoch, level, hop, .. } = cargo;
+        let is_on_route = |label: &Label| {
+            label.origin.max(label.destination).index() < self.route.members()
+                && (0..=hop).fold(label.origin, |at, hop| self.route.next(at, label.destination, hop)) == self.me
+        };
+        if self.inbound.binary_search(&channel.link()).is_err() || !cargo.labels.iter().all(is_on_route) {
+            return Err(ExchangeError::Misrouted);
+        }
+        let is_expected = self.levels.get(&level).is_none_or(|lane| match lane.shuffles.get(&epoch) {
+            Some(shuffle) => shuffle.awaits(channel.link()),
+            None => epoch > lane.sent && lane.shuffles.len() < OPEN_EPOCHS_MAX,
+        });
+        if !is_expected || self.unfinished.get(&channel).is_some_and(|&unfinished| unfinished != epoch) {
+            return Err(ExchangeError::OutOfOrder { epoch, level });
+        }
+        let available = self.ledger.available(channel);
+        if bytes > available { Err(ExchangeError::CreditExceeded { bytes, available }) } else { Ok(()) }
+    }
+
+    fn unload(&mut self, channel: Channel, Cargo { epoch, level, hop, labels, rest }: Cargo, mut body: Bytes) {
+        match rest {
+            Rest::Barrier => {
+                self.unfinished.remove(&channel);
+                self.ledger.receive(channel, body.len() as u64, 0);
+                if self.shuffle(epoch, level).close(channel.link()) {
+                    self.stir(level, hop + 1);
+                }
+            }
+            Rest::Backlog(backlog) => {
+                self.unfinished.insert(channel, epoch);
+                self.ledger.receive(channel, body.len() as u64, backlog);
+            }
+        }
+        let is_due = self.levels.get(&level).and_then(Lane::due) == Some(epoch);
+        if is_due && rest != Rest::Barrier && hop + 1 == self.route.hops() {
+            self.ledger.exempt_backlog(channel);
+        }
+        for Label { origin, destination, len } in labels {
+            let mut piece =
+                Piece { origin, destination, bytes: body.split_to(len as usize), charged_to: Some(channel) };
+            if is_due && destination == self.me {
+                piece.charged_to = None;
+                self.ledger.release(channel, piece.len());
+            }
+            self.forward(epoch, level, hop + 1, piece);
+        }
+    }
+
+    /// Queues a piece for its next link, or keeps it if it has arrived.
+    fn forward(&mut self, epoch: Epoch, level: Level, hop: u8, piece: Piece) {
+        let Some(link) = self.onward(piece.destination, hop) else {
+            return self.shuffle(epoch, level).keep(piece);
+        };
+        self.queued += piece.len();
+        let shuffle = self.shuffle(epoch, level);
+        let parcel = shuffle.parcels.get_mut(&link).expect("a barrier leaves only after all that it stands for");
+        parcel.push(piece);
+        if shuffle.pressed || parcel.bytes() >= FRAME_BYTES_MAX {
+            self.stirred.insert(Channel::new(link, level));
+        }
+    }
+
+    /// An epoch has become due: its bytes for this worker, here or yet to come, no longer count against the budget.
+    fn admit(&mut self, epoch: Epoch, level: Level) {
+        let shuffle = self.levels.get_mut(&level).and_then(|lane| lane.shuffles.get_mut(&epoch));
+        shuffle.expect("a due epoch is open").release_arrived(&mut self.ledger);
+        for (&channel, &unfinished) in &self.unfinished {
+            if (unfinished, channel.level, channel.hop + 1) == (epoch, level, self.route.hops()) {
+                self.ledger.exempt_backlog(channel);
+            }
+        }
+    }
+
+    /// A sender is short of credit that its relayed bytes occupy, so they can't wait for its barrier.
+    fn press(&mut self, channel: Channel) {
+        let epoch = self.unfinished[&channel];
+        if !std::mem::replace(&mut self.shuffle(epoch, channel.level).pressed, true) {
+            self.stir(channel.level, 1);
+        }
+    }
+
+    /// The next cargo for an outbound channel, from the oldest epoch whose barrier it has not carried.
+    fn load(&mut self, channel: Channel) -> Option<(Cargo, Vec<Bytes>)> {
+        let (Channel { level, hop, .. }, link) = (channel, channel.link());
+        let shuffles = &mut self.levels.get_mut(&level)?.shuffles;
+        let (&epoch, shuffle) = shuffles.iter_mut().find(|(_, shuffle)| shuffle.parcels.contains_key(&link))?;
+        let complete = shuffle.has_all_for(hop);
+        let parcel = shuffle.parcels.get_mut(&link)?;
+        if !complete && !shuffle.pressed && parcel.bytes() < FRAME_BYTES_MAX {
+            return None;
+        }
+        let fresh = || Allowance::new(self.budget.reserve(&self.route, level));
+        let (pieces, rest) = self.allowances.entry(channel).or_insert_with(fresh).spend(parcel, complete)?;
+        if rest == Rest::Barrier {
+            shuffle.parcels.remove(&link);
+            if shuffle.is_over() {
+                shuffles.remove(&epoch);
+            }
+        }
+        for piece in &pieces {
+            self.queued -= piece.len();
+            if let Some(source) = piece.charged_to {
+                self.ledger.release(source, piece.len());
+            }
+        }
+        let labels = pieces.iter().map(Piece::label).collect();
+        Some((Cargo { epoch, level, hop, labels, rest }, pieces.into_iter().map(|piece| piece.bytes).collect()))
+    }
+}

@@ -1,0 +1,69 @@
+//! The exchange's encoding: a small header, then the bytes of its pieces back to back.
+
+use bytes::Bytes;
+use freshet_protocol::{Epoch, Level, Rank};
+use serde::{Deserialize, Serialize};
+
+use crate::ExchangeError;
+
+/// The most payload bytes in one frame, so that whatever shares the connection never waits long behind it.
+pub const FRAME_BYTES_MAX: u64 = 1024 * 1024;
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Header {
+    pub grants: Vec<Grant>,
+    pub cargo: Option<Cargo>,
+}
+
+/// Allows the frame's receiver to have sent `limit` payload bytes in all on one channel.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Grant {
+    pub level: Level,
+    pub hop: u8,
+    pub limit: u64,
+}
+
+/// A part of what crosses one link for one level of one epoch.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Cargo {
+    pub epoch: Epoch,
+    pub level: Level,
+    pub hop: u8,
+    pub labels: Vec<Label>,
+    pub rest: Rest,
+}
+
+/// What follows a cargo in its epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Rest {
+    /// Nothing.
+    Barrier,
+    /// At least this many bytes, for which the sender asks credit.
+    Backlog(u64),
+}
+
+/// Describes a run of bytes from the payload that `origin` has for `destination`.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Label {
+    pub origin: Rank,
+    pub destination: Rank,
+    pub len: u32,
+}
+
+pub fn encode(header: &Header, pieces: &[Bytes]) -> Bytes {
+    let mut frame = postcard::to_stdvec(header).expect("a header is plain data");
+    frame.reserve_exact(pieces.iter().map(Bytes::len).sum());
+    pieces.iter().for_each(|piece| frame.extend_from_slice(piece));
+    frame.into()
+}
+
+/// The header, and a body that is exactly as long as its labels say.
+pub fn decode(frame: &Bytes) -> Result<(Header, Bytes), ExchangeError> {
+    let (header, body) = postcard::take_from_bytes::<Header>(frame).map_err(|_| ExchangeError::Malformed)?;
+    let labels = || header.cargo.iter().flat_map(|cargo| &cargo.labels);
+    let labelled: u64 = labels().map(|label| u64::from(label.len)).sum();
+    if labelled != body.len() as u64 || labels().any(|label| label.len == 0) {
+        return Err(ExchangeError::Malformed);
+    }
+    Ok((header, frame.slice(frame.len() - body.len()..)))
+}

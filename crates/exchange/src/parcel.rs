@@ -1,0 +1,98 @@
+//! The sender's side of a channel: bytes that wait, and the credit to send them.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use freshet_protocol::Rank;
+
+use crate::credit::Channel;
+use crate::frame::{FRAME_BYTES_MAX, Label, Rest};
+
+/// A run of bytes from the payload that `origin` has for `destination`. A payload's pieces share one path, so they
+/// stay in order.
+pub struct Piece {
+    pub origin: Rank,
+    pub destination: Rank,
+    pub bytes: Bytes,
+    /// The channel whose credit it occupies here. `None` for this worker's own.
+    pub charged_to: Option<Channel>,
+}
+
+impl Piece {
+    pub fn len(&self) -> u64 {
+        self.bytes.len() as u64
+    }
+
+    pub fn label(&self) -> Label {
+        Label { origin: self.origin, destination: self.destination, len: self.bytes.len() as u32 }
+    }
+}
+
+/// What is still to cross one link for one level of one epoch.
+#[derive(Default)]
+pub struct Parcel {
+    pieces: VecDeque<Piece>,
+    bytes: u64,
+}
+
+impl Parcel {
+    pub fn bytes(&self) -> u64 {
+        self.bytes
+    }
+
+    pub fn push(&mut self, piece: Piece) {
+        self.bytes += piece.len();
+        self.pieces.push_back(piece);
+    }
+
+    /// Removes the first `bytes`, cutting a piece if need be: so any credit at all makes progress.
+    fn split_to(&mut self, mut bytes: u64) -> Vec<Piece> {
+        self.bytes -= bytes;
+        let mut front = Vec::new();
+        while bytes > 0 {
+            let piece = self.pieces.front_mut().expect("a parcel has the bytes that it counts");
+            let len = bytes.min(piece.len());
+            front.push(Piece { bytes: piece.bytes.split_to(len as usize), ..*piece });
+            self.pieces.pop_front_if(|piece| piece.bytes.is_empty());
+            bytes -= len;
+        }
+        front
+    }
+}
+
+/// A sender's credit on one channel, in cumulative payload bytes.
+pub struct Allowance {
+    sent: u64,
+    limit: u64,
+    /// What the receiver knows that we want to have sent.
+    asked: u64,
+}
+
+impl Allowance {
+    pub fn new(reserve: u64) -> Self {
+        Self { sent: 0, limit: reserve, asked: 0 }
+    }
+
+    pub fn raise(&mut self, limit: u64) {
+        self.limit = self.limit.max(limit);
+    }
+
+    pub fn is_spent(&self) -> bool {
+        self.sent == self.limit
+    }
+
+    /// The next frame's worth of `parcel`, which is `complete` if nothing will be added to it. `None` if there is
+    /// nothing to tell the receiver: no bytes, no barrier, and no need for credit that it has not heard of.
+    pub fn spend(&mut self, parcel: &mut Parcel, complete: bool) -> Option<(Vec<Piece>, Rest)> {
+        let bytes = parcel.bytes.min(self.limit - self.sent).min(FRAME_BYTES_MAX);
+        let is_last = complete && bytes == parcel.bytes;
+        let must_ask = parcel.bytes > 0 && self.asked <= self.sent;
+        if bytes == 0 && !is_last && !must_ask {
+            return None;
+        }
+        let pieces = parcel.split_to(bytes);
+        self.sent += bytes;
+        self.asked = self.sent + parcel.bytes;
+        Some((pieces, if is_last { Rest::Barrier } else { Rest::Backlog(parcel.bytes) }))
+    }
+}

@@ -1,0 +1,4 @@
+mod cluster;
+mod cost;
+mod flow;
+mod hostile;
