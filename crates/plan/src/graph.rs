@@ -5,11 +5,22 @@ use std::collections::BTreeMap;
 use freshet_protocol::ViewId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Op, Type};
+use crate::{Aggregate, AggregateFunction, Expr, Op, Type};
 
 /// Names a node and its state for as long as it lives. Never reused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u32);
+
+impl NodeId {
+    /// Hands out this id, and moves on to the next.
+    pub fn take(&mut self) -> NodeId {
+        std::mem::replace(self, NodeId(self.0 + 1))
+    }
+}
+
+/// A hash of what a relation contains, however it is computed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Fingerprint(pub u128);
 
 /// One of a node's outputs. Only a node that serves several views at once has more than one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -21,6 +32,10 @@ pub struct Stream {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Graph {
     pub nodes: BTreeMap<NodeId, Node>,
+    /// Of the nodes that later views may share.
+    pub contents: BTreeMap<NodeId, Fingerprint>,
+    /// No node so far has had this id, or a greater one.
+    pub next: NodeId,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -34,6 +49,74 @@ pub struct Node {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Task {
     Op(Op),
+    /// Filters and projects its input in many ways at once, with an output for each.
+    Select(Vec<Selection>),
+    /// Pre-aggregates its input in many ways at once, with an output for each.
+    Partials(Vec<Partial>),
+    /// Adds up outputs of [`Task::Partials`], and yields the aggregate's rows.
+    Totals(Totals),
     /// Keeps a view's rows, recent changes and errors, and yields its net changes.
     Sink(ViewId),
+    /// During a build, yields its one input as if all that it ever held arrived only now, a step at a time. The input is
+    /// an [`Op::Table`], an [`Op::Late`] or an older view's sink.
+    Gate,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Selection {
+    /// A row passes if all are true. If one is false or NULL, the row can't make another fail.
+    pub filter: Vec<Expr>,
+    pub columns: Vec<Expr>,
+}
+
+impl Selection {
+    pub fn types(&self) -> Vec<Type> {
+        self.columns.iter().map(|column| column.ty).collect()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Partial {
+    /// As [`Selection::filter`].
+    pub filter: Vec<Expr>,
+    /// No call is `distinct`.
+    pub aggregate: Aggregate,
+    /// As [`Totals::append_only`].
+    pub append_only: bool,
+}
+
+impl Partial {
+    /// A row is a record that only the aggregate's [`Task::Totals`] can read.
+    pub const TYPES: [Type; 1] = [Type::Bytea];
+}
+
+/// An [`Aggregate`] without its expressions. It has no row for no input, even without a group.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Totals {
+    pub group: Vec<Type>,
+    pub calls: Vec<TotalsCall>,
+    /// No input row is ever retracted, so of a minimum nothing need be kept but itself.
+    pub append_only: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TotalsCall {
+    pub function: AggregateFunction,
+    pub arg: Option<Type>,
+    pub ty: Type,
+}
+
+impl Totals {
+    pub fn of(aggregate: &Aggregate, append_only: bool) -> Self {
+        let calls = aggregate.calls.iter().map(|call| TotalsCall {
+            function: call.function.clone(),
+            arg: call.arg.as_ref().map(|arg| arg.ty),
+            ty: call.ty,
+        });
+        Self { group: aggregate.group.iter().map(|expr| expr.ty).collect(), calls: calls.collect(), append_only }
+    }
+
+    pub fn types(&self) -> Vec<Type> {
+        self.group.iter().copied().chain(self.calls.iter().map(|call| call.ty)).collect()
+    }
 }

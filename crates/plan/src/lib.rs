@@ -8,6 +8,7 @@ mod expr;
 mod graph;
 mod op;
 mod types;
+mod visit;
 
 pub use catalog::*;
 pub use expr::*;

@@ -1,0 +1,52 @@
+//! The expressions inside operators, for those who rewrite them.
+
+use crate::{Aggregate, AggregateCall, AggregateFunction, Bound, Expr, Frame, Window, WindowCall};
+
+impl Aggregate {
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        self.group.iter().chain(self.calls.iter().flat_map(AggregateCall::exprs))
+    }
+
+    pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        self.group.iter_mut().chain(self.calls.iter_mut().flat_map(AggregateCall::exprs_mut))
+    }
+}
+
+impl AggregateCall {
+    pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        let order = if let AggregateFunction::StringAgg { order, .. } = &self.function { &order[..] } else { &[] };
+        self.arg.iter().chain(&self.filter).chain(order.iter().map(|key| &key.expr))
+    }
+
+    pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        let order =
+            if let AggregateFunction::StringAgg { order, .. } = &mut self.function { &mut order[..] } else { &mut [] };
+        self.arg.iter_mut().chain(&mut self.filter).chain(order.iter_mut().map(|key| &mut key.expr))
+    }
+}
+
+impl Window {
+    pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
+        let mut exprs: Vec<_> =
+            self.partition.iter_mut().chain(self.order.iter_mut().map(|key| &mut key.expr)).collect();
+        for call in &mut self.calls {
+            match call {
+                WindowCall::RowNumber | WindowCall::Rank | WindowCall::DenseRank => {}
+                WindowCall::Shift { arg, default, .. } => exprs.extend([arg, default]),
+                WindowCall::FirstValue(arg, frame) | WindowCall::LastValue(arg, frame) => {
+                    exprs.extend(frame.exprs_mut().chain([arg]));
+                }
+                WindowCall::Aggregate(call, frame) => exprs.extend(call.exprs_mut().chain(frame.exprs_mut())),
+            }
+        }
+        exprs
+    }
+}
+
+impl Frame {
+    fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
+        [&mut self.start, &mut self.end]
+            .into_iter()
+            .filter_map(|bound| if let Bound::Range(expr) = bound { Some(expr) } else { None })
+    }
+}

@@ -1,0 +1,121 @@
+//! A graph with its filters, projections and pre-aggregations on the edges, where they are easy to add and remove.
+//!
+//! Only nodes have state and lasting ids. [`fuse`] makes one stateless operator of all edges of a kind that leave a
+//! node, whenever their views were created, and [`split`] undoes that.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_plan::{Graph, Node, NodeId, Partial, Selection, Stream, Task, Type};
+use indexmap::IndexSet;
+
+pub type Circuit = BTreeMap<NodeId, Part<NodeId>>;
+
+/// A node with one output.
+#[derive(Clone, Debug)]
+pub struct Part<Id> {
+    pub task: Task,
+    pub inputs: Vec<Edge<Id>>,
+    pub types: Vec<Type>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Edge<Id> {
+    pub from: Id,
+    pub via: Via,
+}
+
+#[derive(Clone, Debug)]
+pub enum Via {
+    Whole,
+    Select(Selection),
+    Partial(Partial),
+}
+
+impl<Id: Copy> Part<Id> {
+    pub fn renamed<New>(&self, mut id: impl FnMut(Id) -> New) -> Part<New> {
+        let inputs = self.inputs.iter().map(|edge| Edge { from: id(edge.from), via: edge.via.clone() }).collect();
+        Part { task: self.task.clone(), inputs, types: self.types.clone() }
+    }
+}
+
+/// These nodes and all that they read.
+pub fn upstream(roots: impl IntoIterator<Item = NodeId>, circuit: &Circuit) -> BTreeSet<NodeId> {
+    let mut found = BTreeSet::new();
+    let mut unvisited: Vec<NodeId> = roots.into_iter().collect();
+    while let Some(id) = unvisited.pop() {
+        if found.insert(id) {
+            unvisited.extend(circuit[&id].inputs.iter().map(|edge| edge.from));
+        }
+    }
+    found
+}
+
+/// Removes all that the roots do not read.
+pub fn prune(circuit: &mut Circuit, is_root: impl Fn(NodeId, &Task) -> bool) {
+    let roots = circuit.iter().filter(|(id, part)| is_root(**id, &part.task)).map(|(id, _)| *id);
+    let kept = upstream(roots, circuit);
+    circuit.retain(|id, _| kept.contains(id));
+}
+
+pub fn fuse(circuit: &Circuit, next: &mut NodeId) -> Graph {
+    let mut selects = Fusion::default();
+    let mut partials = Fusion::default();
+    let mut nodes = BTreeMap::new();
+    for (&id, part) in circuit {
+        let inputs = part.inputs.iter().map(|edge| match &edge.via {
+            Via::Whole => Stream { node: edge.from, output: 0 },
+            Via::Select(selection) => selects.add(edge.from, selection, next),
+            Via::Partial(partial) => partials.add(edge.from, partial, next),
+        });
+        nodes.insert(id, Node { task: part.task.clone(), inputs: inputs.collect(), outputs: vec![part.types.clone()] });
+    }
+    nodes.extend(selects.into_nodes(Task::Select, Selection::types));
+    nodes.extend(partials.into_nodes(Task::Partials, |_| Partial::TYPES.to_vec()));
+    Graph { nodes, contents: BTreeMap::new(), next: *next }
+}
+
+pub fn split(graph: &Graph) -> Circuit {
+    let edge = |stream: &Stream| {
+        let (node, output) = (&graph.nodes[&stream.node], stream.output as usize);
+        match &node.task {
+            Task::Select(members) => Edge { from: node.inputs[0].node, via: Via::Select(members[output].clone()) },
+            Task::Partials(members) => Edge { from: node.inputs[0].node, via: Via::Partial(members[output].clone()) },
+            _ => Edge { from: stream.node, via: Via::Whole },
+        }
+    };
+    let part = |node: &Node| Part {
+        task: node.task.clone(),
+        inputs: node.inputs.iter().map(edge).collect(),
+        types: node.outputs[0].clone(),
+    };
+    let parts = graph.nodes.iter().filter(|(_, node)| !matches!(node.task, Task::Select(_) | Task::Partials(_)));
+    parts.map(|(id, node)| (*id, part(node))).collect()
+}
+
+/// The fused node after each node, and its members.
+struct Fusion<'a, Member>(BTreeMap<NodeId, (NodeId, IndexSet<&'a Member>)>);
+
+impl<Member> Default for Fusion<'_, Member> {
+    fn default() -> Self {
+        Self(BTreeMap::new())
+    }
+}
+
+impl<'a, Member: Clone + Eq + std::hash::Hash> Fusion<'a, Member> {
+    fn add(&mut self, from: NodeId, member: &'a Member, next: &mut NodeId) -> Stream {
+        let (node, members) = self.0.entry(from).or_insert_with(|| (next.take(), IndexSet::new()));
+        Stream { node: *node, output: members.insert_full(member).0 as u32 }
+    }
+
+    fn into_nodes(
+        self,
+        task: fn(Vec<Member>) -> Task,
+        types: fn(&Member) -> Vec<Type>,
+    ) -> impl Iterator<Item = (NodeId, Node)> {
+        self.0.into_iter().map(move |(from, (id, members))| {
+            let outputs = members.iter().copied().map(types).collect();
+            let task = task(members.into_iter().cloned().collect());
+            (id, Node { task, inputs: vec![Stream { node: from, output: 0 }], outputs })
+        })
+    }
+}

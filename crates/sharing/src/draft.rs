@@ -1,0 +1,135 @@
+//! Turns sources into nodes, and the names of columns back into positions.
+
+use std::collections::HashMap;
+
+use freshet_plan::{Expr, Fingerprint, Join, JoinKey, JoinKind, Op, Partial, Selection, Task, Totals, Type};
+use indexmap::IndexMap;
+
+use crate::circuit::{Edge, Part, Via};
+use crate::demand::{Read, Shape, shapes};
+use crate::sources::{Columns, Conjuncts, Name, Query, Source, Sources, aliased, fingerprint};
+
+/// Nodes by their contents, each after its inputs. Two nodes with the same contents have the same state, whatever
+/// their inputs are.
+pub type Draft = IndexMap<Fingerprint, Part<Fingerprint>>;
+
+pub fn draft(sources: &Sources) -> Draft {
+    let mut drafter = Drafter { sources, shapes: shapes(sources), taps: HashMap::new(), draft: Draft::new() };
+    for (&contents, source) in &sources.sources {
+        let tap = drafter.source(contents, source);
+        drafter.taps.insert(contents, tap);
+    }
+    drafter.draft
+}
+
+/// Where a source, or a lookup, can be read.
+struct Tap {
+    node: Fingerprint,
+    columns: Vec<(Name, Type)>,
+    /// Conjuncts that its readers need not check.
+    holds: Conjuncts,
+}
+
+impl Tap {
+    fn place(&self, expr: &Expr) -> Expr {
+        expr.remap(&|name| position(&self.columns, name))
+    }
+
+    fn filter(&self, read: &Read) -> Vec<Expr> {
+        read.rows.filter.difference(&self.holds).map(|conjunct| self.place(conjunct)).collect()
+    }
+}
+
+struct Drafter<'a> {
+    sources: &'a Sources,
+    shapes: HashMap<Fingerprint, Shape>,
+    taps: HashMap<Fingerprint, Tap>,
+    draft: Draft,
+}
+
+impl Drafter<'_> {
+    fn source(&mut self, contents: Fingerprint, source: &Source) -> Tap {
+        let (node, part) = match source {
+            Source::Join(_) => return self.join(contents),
+            Source::Step { op, inputs, types, .. } => {
+                // Views of any age read one node of a table. It is their own nodes that hold different ranges of it.
+                let node = if matches!(op, Op::Table(_) | Op::Late(_)) { fingerprint(op) } else { contents };
+                let inputs = inputs.iter().map(|input| self.query(input)).collect();
+                (node, Part { task: Task::Op(op.clone()), inputs, types: types.clone() })
+            }
+            Source::Sink(view, input) => {
+                (contents, Part { task: Task::Sink(*view), inputs: vec![self.query(input)], types: input.types() })
+            }
+            Source::Aggregate { parts, append_only } => {
+                let mut inputs = Vec::new();
+                for (rows, part) in parts {
+                    let read = Read::new(rows, part.exprs());
+                    let tap = self.tap(&read);
+                    let mut aggregate = part.clone();
+                    aggregate.exprs_mut().for_each(|expr| *expr = tap.place(expr));
+                    let partial = Partial { filter: tap.filter(&read), aggregate, append_only: *append_only };
+                    inputs.push(Edge { from: tap.node, via: Via::Partial(partial) });
+                }
+                let totals = Totals::of(&parts[0].1, *append_only);
+                (contents, Part { types: totals.types(), task: Task::Totals(totals), inputs })
+            }
+        };
+        let columns = part.types.iter().copied().enumerate().collect();
+        self.draft.insert(node, part);
+        Tap { node, columns, holds: Conjuncts::new() }
+    }
+
+    fn join(&mut self, name: Fingerprint) -> Tap {
+        let shape = self.shapes.remove(&name).expect("each join that is read has a shape");
+        let listed = |columns: &Columns| columns.iter().map(|(name, ty)| (*name, *ty)).collect::<Vec<_>>();
+        let (left, right) = (listed(&shape.left.columns), listed(&shape.right.columns));
+        let inputs = [(&shape.left, &left), (&shape.right, &right)].map(|(read, columns)| {
+            self.select(read, &columns.iter().map(|&(name, ty)| Expr::column(name, ty)).collect::<Vec<_>>())
+        });
+        let place = |key: &JoinKey| JoinKey {
+            left: key.left.remap(&|name| position(&left, name)),
+            right: key.right.remap(&|name| position(&right, name)),
+            ..*key
+        };
+        let keys = shape.keys.iter().map(place).collect();
+
+        let mut columns = left.clone();
+        columns.extend(right.iter().map(|&(inner, ty)| (aliased(shape.alias, inner), ty)));
+        let condition = shape.condition.as_ref().map(|condition| condition.remap(&|name| position(&columns, name)));
+        if matches!(shape.kind, JoinKind::Semi | JoinKind::Anti) {
+            columns.truncate(left.len());
+        }
+        let node = fingerprint(&shape);
+        let task = Task::Op(Op::Join(Join { kind: shape.kind, keys, condition }));
+        self.draft
+            .insert(node, Part { task, inputs: inputs.into(), types: columns.iter().map(|column| column.1).collect() });
+        Tap { node, columns, holds: shape.holds }
+    }
+
+    fn query(&mut self, query: &Query) -> Edge<Fingerprint> {
+        self.select(&Read::new(&query.rows, &query.columns), &query.columns)
+    }
+
+    fn select(&mut self, read: &Read, columns: &[Expr]) -> Edge<Fingerprint> {
+        let tap = self.tap(read);
+        let selection =
+            Selection { filter: tap.filter(read), columns: columns.iter().map(|expr| tap.place(expr)).collect() };
+        let is_whole = selection.filter.is_empty()
+            && selection.columns.iter().map(Expr::as_column).eq((0..tap.columns.len()).map(Some));
+        Edge { from: tap.node, via: if is_whole { Via::Whole } else { Via::Select(selection) } }
+    }
+
+    fn tap(&mut self, read: &Read) -> &Tap {
+        let lookup = read.last_lookup(self.sources).and_then(|index| self.sources.lookups.get_index(index));
+        let name = lookup.map_or(read.rows.source, |(alias, _)| *alias);
+        if !self.taps.contains_key(&name) {
+            let tap = self.join(name);
+            self.taps.insert(name, tap);
+        }
+        &self.taps[&name]
+    }
+}
+
+fn position(columns: &[(Name, Type)], name: Name) -> usize {
+    columns.iter().position(|column| column.0 == name).expect("a join keeps what its readers need")
+}

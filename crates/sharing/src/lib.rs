@@ -1,0 +1,37 @@
+//! Folds the plans of all views into one [`Graph`], so that common work is done once.
+//!
+//! Views pass through these modules in turn:
+//! 1. `normalize` rewrites each plan, by itself, over `sources`: relations named by a fingerprint of their contents.
+//! 2. `demand` decides which rows and columns each join must keep to serve all its readers.
+//! 3. `draft` turns the sources into a `circuit` of nodes, with filters and pre-aggregations on its edges.
+//! 4. `update` gives each node the id of an older one with the same contents, or has it built.
+//! 5. `circuit` fuses the edges that leave one node into one operator, which shares predicates and groupings.
+//!
+//! Sharing never changes an answer, nor whether a view fails: only step 1 moves an expression that can fail, and it
+//! does not know what other views there are.
+
+mod circuit;
+mod demand;
+mod draft;
+mod explain;
+mod normalize;
+mod predicates;
+mod sources;
+mod update;
+
+use freshet_plan::{Catalog, Graph, NodeId, Plan, Stream};
+
+pub use explain::explain;
+pub use update::update;
+
+/// The graph of one query by itself, and the stream of its result. Tables and views stay leaves, for the caller to feed.
+pub fn lower(plan: &Plan) -> (Graph, Stream) {
+    let catalog = Catalog::default();
+    let mut sources = sources::Sources::default();
+    let result = normalize::query(&mut sources, &catalog, plan);
+    let draft = draft::draft(&sources);
+    let id = |contents| NodeId(draft.get_index_of(&contents).expect("a node of the draft") as u32);
+    let circuit = draft.iter().map(|(contents, part)| (id(*contents), part.renamed(id))).collect();
+    let graph = circuit::fuse(&circuit, &mut NodeId(draft.len() as u32));
+    (graph, Stream { node: id(result), output: 0 })
+}

@@ -1,0 +1,81 @@
+//! Splits an aggregate into parts, none of which has a DISTINCT call.
+//!
+//! `count(DISTINCT x)` becomes `count(x)` over the distinct pairs of group and `x`. Those pairs are a source like any
+//! other: views share them, and they spread over all workers however few the groups are.
+
+use std::collections::BTreeMap;
+
+use freshet_plan::{Aggregate, AggregateCall, AggregateFunction, Expr, Op, Plan, Type};
+
+use super::{Needed, Normalizer};
+use crate::predicates::{conjuncts, null, truth};
+use crate::sources::{Query, Rows, Source};
+
+impl Normalizer<'_> {
+    pub(super) fn aggregate(&mut self, aggregate: &Aggregate, plan: &Plan, needed: &Needed) -> Query {
+        let width = aggregate.group.len();
+        let calls = needed.range(width..).map(|position| aggregate.calls[position - width].clone()).collect();
+        let mut aggregate = Aggregate { group: aggregate.group.clone(), calls };
+        let input = self.normalize(&plan.inputs[0], &aggregate.exprs().flat_map(Expr::columns).collect());
+        aggregate.exprs_mut().for_each(|expr| *expr = input.inline(expr));
+        let source = self.totals(&input.rows, aggregate);
+        Query::of(source, &plan.types, (0..width).chain(needed.range(width..).copied()))
+    }
+
+    fn totals(&mut self, rows: &Rows, mut aggregate: Aggregate) -> freshet_plan::Fingerprint {
+        use AggregateFunction::{BoolAnd, BoolOr, Max, Min};
+        let mut distinct: BTreeMap<(Expr, Option<Expr>), Vec<usize>> = BTreeMap::new();
+        for (index, call) in aggregate.calls.iter_mut().enumerate() {
+            if std::mem::take(&mut call.distinct) && !matches!(call.function, Min | Max | BoolAnd | BoolOr) {
+                let arg = call.arg.clone().expect("DISTINCT has an argument");
+                distinct.entry((arg, call.filter.clone())).or_default().push(index);
+            }
+        }
+        let is_plain = |index: usize| distinct.values().all(|calls| !calls.contains(&index));
+
+        let mut parts = Vec::new();
+        // Some part must see every row, or groups would go missing.
+        if (0..aggregate.calls.len()).any(is_plain) || distinct.keys().all(|(_, filter)| filter.is_some()) {
+            parts.push((rows.clone(), only(&aggregate, is_plain)));
+        }
+        for ((arg, filter), calls) in &distinct {
+            let mut rows = rows.clone();
+            rows.filter.extend(filter.iter().flat_map(conjuncts));
+            parts.push(self.distinct_part(&rows, arg, only(&aggregate, |index| calls.contains(&index)), calls));
+        }
+        if aggregate.group.is_empty() {
+            // A row that no call counts, so that there is a result even for no input.
+            parts.push((self.leaf(&Op::Values(vec![Vec::new()]), &[]).rows, only(&aggregate, |_| false)));
+        }
+
+        let append_only = self.sources.is_append_only(rows, aggregate.exprs());
+        self.sources.add(Source::Aggregate { parts, append_only }, append_only && aggregate.calls.is_empty())
+    }
+
+    fn distinct_part(&mut self, rows: &Rows, arg: &Expr, mut part: Aggregate, calls: &[usize]) -> (Rows, Aggregate) {
+        let group: Vec<Expr> = part.group.iter().chain([arg]).cloned().collect();
+        let types: Vec<Type> = group.iter().map(|expr| expr.ty).collect();
+        let mut pairs = Query::of(self.totals(rows, Aggregate { group, calls: Vec::new() }), &types, 0..types.len());
+        let value = pairs.columns.pop().expect("the argument");
+        part.group = pairs.columns;
+        for &index in calls {
+            part.calls[index].filter = None;
+            // With DISTINCT, a call can be ordered by nothing but its argument.
+            part.calls[index].exprs_mut().for_each(|expr| *expr = value.clone());
+        }
+        (pairs.rows, part)
+    }
+}
+
+/// The aggregate with all but some of its calls seeing no rows.
+fn only(aggregate: &Aggregate, is_kept: impl Fn(usize) -> bool) -> Aggregate {
+    let call = |(index, call): (usize, &AggregateCall)| {
+        let mut call = call.clone();
+        if !is_kept(index) {
+            call.exprs_mut().for_each(|expr| *expr = null(expr.ty));
+            call.filter = Some(truth(false));
+        }
+        call
+    };
+    Aggregate { group: aggregate.group.clone(), calls: aggregate.calls.iter().enumerate().map(call).collect() }
+}

@@ -1,0 +1,114 @@
+//! Rewrites one plan as a [`Query`]: a filter and expressions over a source that other views are likely to read too.
+//!
+//! Filters and projections rise as far as they can, and unused columns go. As in PostgreSQL, an expression is then
+//! evaluated only for the rows that need it, and only these can make it fail.
+
+mod aggregate;
+mod join;
+mod step;
+
+use std::collections::BTreeSet;
+
+use freshet_plan::{Catalog, Expr, ExprKind, Fingerprint, Op, Plan, Type, View};
+use freshet_protocol::{CatalogVersion, ViewId};
+
+use crate::predicates::{conjuncts, null};
+use crate::sources::{Conjuncts, Query, Rows, Source, Sources};
+
+/// A larger expression is computed once instead of being copied into its readers, where it could grow exponentially.
+const INLINED_SIZE_MAX: usize = 200;
+
+/// Positions among a plan's columns.
+type Needed = BTreeSet<usize>;
+
+/// Adds a materialized view, after the views that it reads.
+pub fn view(sources: &mut Sources, catalog: &Catalog, id: ViewId, view: &View) {
+    let plan = &view.materialized.as_ref().expect("a materialized view").plan;
+    let query = Normalizer { sources, catalog, version: view.created }.whole(plan);
+    sources.add(Source::Sink(id, query), false);
+}
+
+pub fn query(sources: &mut Sources, catalog: &Catalog, plan: &Plan) -> Fingerprint {
+    let mut normalizer = Normalizer { sources, catalog, version: catalog.version };
+    let query = normalizer.whole(plan);
+    normalizer.fence(query).rows.source
+}
+
+struct Normalizer<'a> {
+    sources: &'a mut Sources,
+    catalog: &'a Catalog,
+    version: CatalogVersion,
+}
+
+impl Normalizer<'_> {
+    fn whole(&mut self, plan: &Plan) -> Query {
+        self.normalize(plan, &(0..plan.types.len()).collect())
+    }
+
+    /// The result has all of the plan's columns, but those that are not needed are NULL.
+    fn normalize(&mut self, plan: &Plan, needed: &Needed) -> Query {
+        let mut query = match &plan.op {
+            Op::Table(_) | Op::Late(_) | Op::View(_) | Op::Values(_) | Op::Now => self.leaf(&plan.op, &plan.types),
+            Op::Filter(predicate) => {
+                let mut query = self.normalize(&plan.inputs[0], &(needed | &predicate.columns()));
+                let predicate = query.inline(predicate);
+                query.rows.filter.extend(conjuncts(&predicate));
+                query
+            }
+            Op::Project(exprs) => {
+                let read = needed.iter().flat_map(|&column| exprs[column].columns()).collect();
+                let input = self.normalize(&plan.inputs[0], &read);
+                Query { columns: exprs.iter().map(|expr| input.inline(expr)).collect(), rows: input.rows }
+            }
+            Op::Join(join) => self.join(join, &plan.inputs[0], &plan.inputs[1], needed),
+            Op::Aggregate(aggregate) => self.aggregate(aggregate, plan, needed),
+            Op::Union | Op::Series { .. } | Op::TopN(_) | Op::Window(_) => self.step(plan, needed),
+        };
+        for (position, column) in query.columns.iter_mut().enumerate() {
+            if !needed.contains(&position) {
+                *column = null(column.ty);
+            }
+        }
+        if query.columns.iter().any(|column| size(column) > INLINED_SIZE_MAX) { self.fence(query) } else { query }
+    }
+
+    fn leaf(&mut self, op: &Op, types: &[Type]) -> Query {
+        let table = if let Op::Table(id) | Op::Late(id) = op { self.catalog.tables.get(id) } else { None };
+        let append_only = table.is_some_and(|table| table.key.is_none()) || matches!(op, Op::Values(_));
+        let since = table.and_then(|table| table.retention).map(|_| self.version);
+        let source = Source::Step { op: op.clone(), inputs: Vec::new(), types: types.to_vec(), since };
+        Query::of(self.sources.add(source, append_only), types, 0..types.len())
+    }
+
+    /// The same query, computed by a node of its own so that nothing moves into or out of it.
+    fn fence(&mut self, query: Query) -> Query {
+        let types = query.types();
+        let append_only = self.sources.is_append_only(&query.rows, &query.columns);
+        let source = Source::Step { op: Op::Union, inputs: vec![query], types: types.clone(), since: None };
+        Query::of(self.sources.add(source, append_only), &types, 0..types.len())
+    }
+}
+
+impl Query {
+    /// All rows of a source whose columns are, in order, the `kept` ones of `types`.
+    fn of(source: Fingerprint, types: &[Type], kept: impl IntoIterator<Item = usize>) -> Self {
+        let mut columns: Vec<Expr> = types.iter().copied().map(null).collect();
+        for (name, position) in kept.into_iter().enumerate() {
+            columns[position] = Expr::column(name, types[position]);
+        }
+        Self { rows: Rows { source, filter: Conjuncts::new() }, columns }
+    }
+
+    /// An expression over its columns, as one over its source.
+    fn inline(&self, expr: &Expr) -> Expr {
+        expr.substitute(&|position, _| self.columns[position].clone())
+    }
+
+    pub fn types(&self) -> Vec<Type> {
+        self.columns.iter().map(|column| column.ty).collect()
+    }
+}
+
+fn size(expr: &Expr) -> usize {
+    if let ExprKind::Call(_, args) = &expr.kind { 1 + args.iter().map(size).sum::<usize>() } else { 1 }
+}

@@ -1,0 +1,45 @@
+//! Operators that filters do not pass. They lose the columns that this one view does not need, and gain none for the
+//! sake of other views, since ties break on the whole row.
+
+use freshet_plan::{Expr, Op, Plan};
+
+use super::{Needed, Normalizer};
+use crate::sources::{Query, Source};
+
+impl Normalizer<'_> {
+    pub(super) fn step(&mut self, plan: &Plan, needed: &Needed) -> Query {
+        let width = plan.inputs.first().map_or(plan.types.len(), |input| input.types.len());
+        let mut op = plan.op.clone();
+        let mut added: Vec<usize> = (width..plan.types.len()).collect();
+        if let Op::Window(window) = &mut op {
+            added.retain(|position| needed.contains(position));
+            window.calls = added.iter().map(|position| window.calls[position - width].clone()).collect();
+        }
+
+        let mut kept: Needed = needed.range(..width).copied().collect();
+        kept.extend(exprs(&mut op).into_iter().flat_map(|expr| expr.columns()));
+        for expr in exprs(&mut op) {
+            *expr = expr.remap(&|position| kept.range(..position).count());
+        }
+        let narrow = |input| {
+            let Query { rows, columns } = self.normalize(input, &kept);
+            Query { rows, columns: kept.iter().map(|&position| columns[position].clone()).collect() }
+        };
+        let inputs: Vec<Query> = plan.inputs.iter().map(narrow).collect();
+
+        let append_only = matches!(op, Op::Union | Op::Series { .. })
+            && inputs.iter().all(|input| self.sources.is_append_only(&input.rows, &input.columns));
+        let outputs = kept.iter().copied().chain(added);
+        let types = outputs.clone().map(|position| plan.types[position]).collect();
+        Query::of(self.sources.add(Source::Step { op, inputs, types, since: None }, append_only), &plan.types, outputs)
+    }
+}
+
+fn exprs(op: &mut Op) -> Vec<&mut Expr> {
+    match op {
+        Op::Series { start, stop, step } => vec![start, stop, step],
+        Op::TopN(top) => top.partition.iter_mut().chain(top.order.iter_mut().map(|key| &mut key.expr)).collect(),
+        Op::Window(window) => window.exprs_mut(),
+        _ => Vec::new(),
+    }
+}

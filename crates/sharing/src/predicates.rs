@@ -1,0 +1,82 @@
+//! Small facts about conditions.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_plan::{Comparison, Expr, ExprKind, Function, Type, Value};
+
+use crate::sources::Conjuncts;
+
+/// With more readers than this, the OR of their filters lets most rows pass, and is not worth its evaluation.
+const ALTERNATIVES_MAX: usize = 8;
+
+pub fn null(ty: Type) -> Expr {
+    Expr::literal(Value::Null, ty)
+}
+
+pub fn truth(value: bool) -> Expr {
+    Expr::literal(Value::Bool(value), Type::Bool)
+}
+
+pub fn not(expr: Expr) -> Expr {
+    Expr::call(Function::Not, vec![expr], Type::Bool)
+}
+
+pub fn is_not_null(expr: Expr) -> Expr {
+    not(Expr::call(Function::IsNull, vec![expr], Type::Bool))
+}
+
+pub fn all(conjuncts: impl IntoIterator<Item = Expr>) -> Expr {
+    Expr::all(conjuncts.into_iter().collect()).unwrap_or_else(|| truth(true))
+}
+
+pub fn conjuncts(expr: &Expr) -> Conjuncts {
+    expr.conjuncts().into_iter().filter(|conjunct| **conjunct != truth(true)).cloned().collect()
+}
+
+/// What every row satisfies that passes any of these filters. It includes the conjuncts that they have in common.
+pub fn implied(filters: &BTreeSet<Conjuncts>) -> Conjuncts {
+    let Some(first) = filters.first() else { return Conjuncts::new() };
+    let mut implied: Conjuncts =
+        first.iter().filter(|conjunct| filters.iter().all(|filter| filter.contains(conjunct))).cloned().collect();
+    let rests: Vec<Vec<Expr>> = filters.iter().map(|filter| filter.difference(&implied).cloned().collect()).collect();
+    if rests.iter().any(Vec::is_empty) {
+        return implied;
+    }
+    if rests.len() <= ALTERNATIVES_MAX {
+        implied.insert(Expr::call(Function::Or, rests.into_iter().map(all).collect(), Type::Bool));
+    } else {
+        implied.extend(in_lists(&rests));
+    }
+    implied
+}
+
+/// For each expression that all filters pin to constants, that it is among those constants.
+fn in_lists(filters: &[Vec<Expr>]) -> impl Iterator<Item = Expr> {
+    let mut pinned: BTreeMap<&Expr, (usize, BTreeSet<&Expr>)> = BTreeMap::new();
+    for filter in filters {
+        for (term, constants) in filter.iter().filter_map(pin).collect::<BTreeMap<_, _>>() {
+            let (pinned_by, list) = pinned.entry(term).or_default();
+            *pinned_by += 1;
+            list.extend(constants);
+        }
+    }
+    pinned.into_iter().filter(|(_, (pinned_by, _))| *pinned_by == filters.len()).map(|(term, (_, list))| {
+        Expr::call(Function::In, std::iter::once(term).chain(list).cloned().collect(), Type::Bool)
+    })
+}
+
+fn pin(conjunct: &Expr) -> Option<(&Expr, &[Expr])> {
+    let ExprKind::Call(Function::Compare(Comparison::Eq) | Function::In, args) = &conjunct.kind else { return None };
+    args.split_first().filter(|(_, constants)| constants.iter().all(|arg| matches!(arg.kind, ExprKind::Literal(_))))
+}
+
+pub fn can_fail(expr: &Expr) -> bool {
+    let ExprKind::Call(function, args) = &expr.kind else { return false };
+    let is_total = match function {
+        Function::Add | Function::Subtract => args[1].ty == Type::Interval && args[1].columns().is_empty(),
+        Function::Cast => args[0].ty <= expr.ty && expr.ty <= Type::Float8,
+        Function::Multiply | Function::Divide | Function::Modulo | Function::Negate | Function::Named(_) => false,
+        _ => true,
+    };
+    !is_total || args.iter().any(can_fail)
+}
