@@ -1,0 +1,19 @@
+//! Tidewater, the reference workload: a freight company's trucks, port gates and shipments.
+//!
+//! Every event is a pure function of a seed and its sequence number, so any producer can make any slice of the stream
+//! and a checker can make it again. Start at [`Fleet`] for the events and [`Mix`] for the SQL. The engine must never
+//! depend on this crate, except in its tests.
+
+mod batches;
+mod bi;
+mod dimensions;
+mod encode;
+mod fleet;
+mod mix;
+mod random;
+pub mod standard;
+
+pub use batches::{Share, Table};
+pub use encode::{to_arrow, to_csv, to_ndjson};
+pub use fleet::{CARGO, Event, Fleet, KINDS, Move, Ping, REGIONS, STATUSES, Shipment, sizes, time};
+pub use mix::{Mix, View};
