@@ -1,0 +1,119 @@
+//! Arithmetic on numbers. Nothing wraps, and no finite float becomes infinite or zero unnoticed.
+
+use freshet_plan::Expr;
+
+use super::{Builtin, greatest_scale};
+use crate::decimal::{QUOTIENT_SCALE, scale_of};
+use crate::eval::kernel::{Float4, Float8, Int2, Int4, Int8, Numeric};
+use crate::{Code, Decimal, Error, Result};
+
+pub(crate) trait Integer: Sized {
+    const OUT_OF_RANGE: &str;
+
+    #[inline]
+    fn narrow(wide: impl TryInto<Self>) -> Result<Self> {
+        checked(wide.try_into().ok())
+    }
+}
+
+#[inline]
+fn checked<T: Integer>(result: Option<T>) -> Result<T> {
+    result.ok_or_else(|| Code::OutOfRange.error(T::OUT_OF_RANGE))
+}
+
+#[inline]
+fn divisor<T: Default + PartialEq>(value: T) -> Result<T> {
+    if value == T::default() { Err(Error::division_by_zero()) } else { Ok(value) }
+}
+
+macro_rules! integers {
+    ($($table:ident: $ty:ty, $native:ty, $out_of_range:literal;)*) => {$(
+        impl Integer for $native {
+            const OUT_OF_RANGE: &str = $out_of_range;
+        }
+
+        pub(super) const $table: &[Builtin] = builtins! {
+            partial "+"(a: $ty, b: $ty) -> $ty = checked(a.checked_add(b))?;
+            partial "-"(a: $ty, b: $ty) -> $ty = checked(a.checked_sub(b))?;
+            partial "*"(a: $ty, b: $ty) -> $ty = checked(a.checked_mul(b))?;
+            partial "/"(a: $ty, b: $ty) -> $ty = checked(a.checked_div(divisor(b)?))?;
+            partial "%"(a: $ty, b: $ty) -> $ty = a.wrapping_rem(divisor(b)?);
+            partial "-"(a: $ty) -> $ty = checked(a.checked_neg())?;
+            partial "abs"(a: $ty) -> $ty = checked(a.checked_abs())?;
+            total "&"(a: $ty, b: $ty) -> $ty = a & b;
+            total "|"(a: $ty, b: $ty) -> $ty = a | b;
+            total "#"(a: $ty, b: $ty) -> $ty = a ^ b;
+            total "~"(a: $ty) -> $ty = !a;
+            total "<<"(a: $ty, bits: Int4) -> $ty = a.wrapping_shl(bits as u32);
+            total ">>"(a: $ty, bits: Int4) -> $ty = a.wrapping_shr(bits as u32);
+        };
+    )*};
+}
+
+integers! {
+    INT2: Int2, i16, "smallint out of range";
+    INT4: Int4, i32, "integer out of range";
+    INT8: Int8, i64, "bigint out of range";
+}
+
+/// Fails if the result is infinite although no operand is.
+#[inline]
+pub(super) fn no_overflow<T: Into<f64> + Copy, const N: usize>(result: T, operands: [T; N]) -> Result<T> {
+    let is_infinite = |value: T| value.into().is_infinite();
+    Code::OutOfRange
+        .unless(!is_infinite(result) || operands.into_iter().any(is_infinite), "value out of range: overflow")?;
+    Ok(result)
+}
+
+/// Fails as well if the result is zero although no operand is zero or infinite.
+#[inline]
+pub(super) fn in_range<T: Into<f64> + Copy, const N: usize>(result: T, operands: [T; N]) -> Result<T> {
+    let explains_zero = |value: T| value.into() == 0.0 || value.into().is_infinite();
+    Code::OutOfRange
+        .unless(result.into() != 0.0 || operands.into_iter().any(explains_zero), "value out of range: underflow")?;
+    no_overflow(result, operands)
+}
+
+pub(crate) fn narrow_float(value: f64) -> Result<f32> {
+    in_range(f64::from(value as f32), [value]).map(|narrowed| narrowed as f32)
+}
+
+macro_rules! floats {
+    ($($table:ident: $ty:ty;)*) => {$(
+        pub(super) const $table: &[Builtin] = builtins! {
+            partial "+"(a: $ty, b: $ty) -> $ty = no_overflow(a + b, [a, b])?;
+            partial "-"(a: $ty, b: $ty) -> $ty = no_overflow(a - b, [a, b])?;
+            partial "*"(a: $ty, b: $ty) -> $ty = in_range(a * b, [a, b])?;
+            partial "/"(a: $ty, b: $ty) -> $ty = if a.is_nan() { a } else { in_range(a / divisor(b)?, [a, b])? };
+            total "-"(a: $ty) -> $ty = -a;
+            total "abs"(a: $ty) -> $ty = a.abs();
+        };
+    )*};
+}
+
+floats! {
+    FLOAT4: Float4;
+    FLOAT8: Float8;
+}
+
+pub(super) const NUMERIC: &[Builtin] = builtins! {
+    partial "+"(a: Numeric, b: Numeric) -> Numeric = a.plus(b)?;
+    partial "-"(a: Numeric, b: Numeric) -> Numeric = a.plus(b.negated())?;
+    partial "*"(a: Numeric, b: Numeric) -> Numeric[|args| product_scale(scale_of(args[0].ty), scale_of(args[1].ty))] =
+        a.multiply(b, product_scale(a.scale, b.scale))?;
+    partial "/"(a: Numeric, b: Numeric) -> Numeric[quotient_scale] = a.divide(b, QUOTIENT_SCALE.max(a.scale).max(b.scale))?;
+    partial "%"(a: Numeric, b: Numeric) -> Numeric = a.divide_whole(b)?.1;
+    partial "div"(a: Numeric, b: Numeric) -> Numeric[|_| 0] = a.divide_whole(b)?.0;
+    total "-"(a: Numeric) -> Numeric = a.negated();
+    total "abs"(a: Numeric) -> Numeric = Decimal { units: a.units.abs(), ..a };
+};
+
+/// Exact up to a quotient's scale. Beyond that, more places would crowd out the digits before the point.
+#[inline]
+fn product_scale(a: u8, b: u8) -> u8 {
+    (a + b).min(QUOTIENT_SCALE).max(a).max(b)
+}
+
+pub(super) fn quotient_scale(args: &[Expr]) -> u8 {
+    greatest_scale(args).max(QUOTIENT_SCALE)
+}

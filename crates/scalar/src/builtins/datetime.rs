@@ -1,0 +1,90 @@
+//! Arithmetic and functions on dates, times, timestamps and intervals.
+
+use super::{Builtin, Field};
+use crate::calendar::{self, Civil, DAY, HOUR, MINUTE, SECOND};
+use crate::eval::kernel::{Date, Float8, Int4, Interval, Numeric, Parsed, Time, Timestamp};
+use crate::{Code, Interval as Span, Result};
+
+pub(super) const OPERATORS: &[Builtin] = builtins! {
+    partial "+"(at: Timestamp, span: Interval) -> Timestamp = span.after(at)?;
+    partial "+"(span: Interval, at: Timestamp) -> Timestamp = span.after(at)?;
+    partial "-"(at: Timestamp, span: Interval) -> Timestamp = span.negated()?.after(at)?;
+    total "-"(a: Timestamp, b: Timestamp) -> Interval = Span::from_micros(a - b);
+
+    partial "+"(day: Date, days: Int4) -> Date = calendar::date(day + i64::from(days))?;
+    partial "+"(days: Int4, day: Date) -> Date = calendar::date(day + i64::from(days))?;
+    partial "-"(day: Date, days: Int4) -> Date = calendar::date(day - i64::from(days))?;
+    total "-"(a: Date, b: Date) -> Int4 = (a - b) as i32;
+    partial "+"(day: Date, span: Interval) -> Timestamp = span.after(day * DAY)?;
+    partial "+"(span: Interval, day: Date) -> Timestamp = span.after(day * DAY)?;
+    partial "-"(day: Date, span: Interval) -> Timestamp = span.negated()?.after(day * DAY)?;
+    partial "+"(day: Date, time: Time) -> Timestamp = calendar::timestamp(day * DAY + time)?;
+    partial "+"(time: Time, day: Date) -> Timestamp = calendar::timestamp(day * DAY + time)?;
+
+    total "+"(time: Time, span: Interval) -> Time = (time + span.micros).rem_euclid(DAY);
+    total "+"(span: Interval, time: Time) -> Time = (time + span.micros).rem_euclid(DAY);
+    total "-"(time: Time, span: Interval) -> Time = (time - span.micros).rem_euclid(DAY);
+    total "-"(a: Time, b: Time) -> Interval = Span { months: 0, days: 0, micros: a - b };
+
+    partial "+"(a: Interval, b: Interval) -> Interval = a.plus(b)?;
+    partial "-"(a: Interval, b: Interval) -> Interval = a.plus(b.negated()?)?;
+    partial "-"(span: Interval) -> Interval = span.negated()?;
+    partial "*"(span: Interval, factor: Float8) -> Interval = span.multiply(factor)?;
+    partial "*"(factor: Float8, span: Interval) -> Interval = span.multiply(factor)?;
+    partial "/"(span: Interval, divisor: Float8) -> Interval = span.divide(divisor)?;
+};
+
+pub(super) const FUNCTIONS: &[Builtin] = builtins! {
+    partial "extract"(field: Parsed<Field>, at: Timestamp) -> Numeric[|_| 6] = field.of_timestamp(at)?;
+    partial "extract"(field: Parsed<Field>, day: Date) -> Numeric[|_| 0] = field.of_date(day)?;
+    partial "extract"(field: Parsed<Field>, time: Time) -> Numeric[|_| 6] = field.of_time(time)?;
+    partial "extract"(field: Parsed<Field>, span: Interval) -> Numeric[|_| 6] = field.of_interval(span)?;
+    partial "date_trunc"(field: Parsed<Field>, at: Timestamp) -> Timestamp = field.truncate(at)?;
+    partial "date_trunc"(field: Parsed<Field>, span: Interval) -> Interval = field.truncate_interval(span)?;
+    partial "date_bin"(stride: Interval, at: Timestamp, origin: Timestamp) -> Timestamp = bin(stride, at, origin)?;
+
+    partial "age"(later: Timestamp, earlier: Timestamp) -> Interval = Span::age(later, earlier)?;
+    partial "justify_hours"(span: Interval) -> Interval = span.justify_hours()?;
+    partial "justify_days"(span: Interval) -> Interval = span.justify_days()?;
+    partial "justify_interval"(span: Interval) -> Interval = span.justify()?;
+
+    partial "to_timestamp"(seconds: Float8) -> Timestamp = calendar::timestamp(micros(seconds))?;
+    partial "make_date"(year: Int4, month: Int4, day: Int4) -> Date = make_date(year, month, day)? as i32;
+    partial "make_time"(hour: Int4, minute: Int4, second: Float8) -> Time = make_time(hour, minute, second)?;
+    partial "make_timestamp"(year: Int4, month: Int4, day: Int4, hour: Int4, minute: Int4, second: Float8) -> Timestamp =
+        calendar::timestamp(make_date(year, month, day)? * DAY + make_time(hour, minute, second)?)?;
+    partial "make_interval"(years: Int4, months: Int4, weeks: Int4, days: Int4, hours: Int4, minutes: Int4, seconds: Float8) -> Interval =
+        Span::new(
+            i64::from(years) * 12 + i64::from(months),
+            i64::from(weeks) * 7 + i64::from(days),
+            (i64::from(hours) * HOUR + i64::from(minutes) * MINUTE).saturating_add(micros(seconds)),
+        )?;
+};
+
+#[inline]
+fn bin(stride: Span, at: i64, origin: i64) -> Result<i64> {
+    Code::NotSupported
+        .unless(stride.months == 0, "timestamps cannot be binned into intervals containing months or years")?;
+    Code::DatetimeOverflow.unless(stride.span() > 0, "stride must be greater than zero")?;
+    let stride = i64::try_from(stride.span()).map_err(|_| crate::interval::overflow())?;
+    calendar::timestamp(at.saturating_sub((at - origin).rem_euclid(stride)))
+}
+
+/// Out of any range if they are not a number.
+fn micros(seconds: f64) -> i64 {
+    let fraction = (seconds.fract() * 1e6).round_ties_even() as i64;
+    if seconds.is_nan() { i64::MAX } else { (seconds as i64).saturating_mul(SECOND).saturating_add(fraction) }
+}
+
+pub(super) fn make_date(year: i32, month: i32, day: i32) -> Result<i64> {
+    let out_of_range =
+        || Code::DatetimeOverflow.error(format!("date field value out of range: {year}-{month:02}-{day:02}"));
+    Civil::new(year.into(), month.into(), day.into()).map(Civil::days).ok_or_else(out_of_range)
+}
+
+pub(super) fn make_time(hour: i32, minute: i32, second: f64) -> Result<i64> {
+    let time = (i64::from(hour) * HOUR + i64::from(minute) * MINUTE).saturating_add(micros(second));
+    let exists = hour >= 0 && (0..60).contains(&minute) && (0.0..=60.0).contains(&second) && time <= DAY;
+    Code::DatetimeOverflow.unless(exists, "time field value out of range")?;
+    Ok(time)
+}

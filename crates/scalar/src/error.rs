@@ -1,0 +1,86 @@
+//! What can go wrong in typing or evaluating an expression, in PostgreSQL's terms.
+
+use std::borrow::Cow;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+/// The message depends only on the expression and the row. The common ones allocate nothing, because a `CASE` that
+/// guards a division still computes it.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    pub code: Code,
+    pub message: Cow<'static, str>,
+}
+
+macro_rules! codes {
+    ($($variant:ident $name:literal $sqlstate:literal,)*) => {
+        /// PostgreSQL's error conditions.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        pub enum Code {
+            $($variant,)*
+        }
+
+        impl Code {
+            /// The condition's name, such as `division_by_zero`.
+            pub fn name(self) -> &'static str {
+                match self {
+                    $(Self::$variant => $name,)*
+                }
+            }
+
+            pub fn sqlstate(self) -> &'static str {
+                match self {
+                    $(Self::$variant => $sqlstate,)*
+                }
+            }
+        }
+    };
+}
+
+codes! {
+    CannotCoerce "cannot_coerce" "42846",
+    DatatypeMismatch "datatype_mismatch" "42804",
+    DatetimeOverflow "datetime_field_overflow" "22008",
+    DivisionByZero "division_by_zero" "22012",
+    InvalidDatetime "invalid_datetime_format" "22007",
+    InvalidEscape "invalid_escape_sequence" "22025",
+    InvalidLogarithm "invalid_argument_for_logarithm" "2201E",
+    InvalidParameter "invalid_parameter_value" "22023",
+    InvalidPower "invalid_argument_for_power_function" "2201F",
+    InvalidRegex "invalid_regular_expression" "2201B",
+    InvalidText "invalid_text_representation" "22P02",
+    InvalidWidthBucket "invalid_argument_for_width_bucket_function" "2201G",
+    LimitExceeded "program_limit_exceeded" "54000",
+    NotSupported "feature_not_supported" "0A000",
+    OutOfRange "numeric_value_out_of_range" "22003",
+    Substring "substring_error" "22011",
+    UndefinedFunction "undefined_function" "42883",
+}
+
+impl Code {
+    pub fn error(self, message: impl Into<Cow<'static, str>>) -> Error {
+        Error { code: self, message: message.into() }
+    }
+
+    /// Fails with this code unless `holds`.
+    #[inline]
+    pub(crate) fn unless(self, holds: bool, message: &'static str) -> Result<()> {
+        if holds { Ok(()) } else { Err(self.error(message)) }
+    }
+}
+
+impl Error {
+    pub fn division_by_zero() -> Self {
+        Code::DivisionByZero.error("division by zero")
+    }
+}
+
+/// Some text from outside, quoted and cut to a length that suits a message.
+pub(crate) fn quoted(text: &str) -> String {
+    const CHARS_MAX: usize = 64;
+    match text.char_indices().nth(CHARS_MAX) {
+        Some((end, _)) => format!("\"{}...\"", &text[..end]),
+        None => format!("\"{text}\""),
+    }
+}

@@ -1,0 +1,98 @@
+//! Casts. Which of them are allowed is the business of `typing`.
+
+use freshet_plan::Type;
+use freshet_rows::value_at;
+
+use super::Operand;
+use super::kernel::{
+    Bool, Call, Date, Float4, Float8, Int2, Int4, Int8, Interval, Numeric, Param, Text, Time, Timestamp,
+};
+use crate::builtins::{Integer, narrow_float};
+use crate::calendar::{self, DAY};
+use crate::decimal::{DIGITS_MAX, scale_of};
+use crate::{Decimal, Result, parse, print};
+
+pub(super) fn can_fail(from: Type, to: Type) -> bool {
+    let whole_digits = |ty| match ty {
+        Type::Int2 => Some(5),
+        Type::Int4 => Some(10),
+        Type::Int8 => Some(19),
+        Type::Numeric { precision, scale } => Some(precision.saturating_sub(scale)),
+        _ => None,
+    };
+    match (from, to) {
+        (_, Type::Text) | (Type::Bool, _) => false,
+        (Type::Text, _) | (Type::Float8, Type::Float4) => true,
+        (Type::Numeric { .. } | Type::Float4 | Type::Float8, Type::Int2 | Type::Int4 | Type::Int8) => true,
+        (_, Type::Int2 | Type::Int4 | Type::Int8 | Type::Numeric { .. }) => {
+            scale_of(from) > scale_of(to)
+                || whole_digits(from).unwrap_or(DIGITS_MAX + 1) > whole_digits(to).unwrap_or(0)
+        }
+        _ => false,
+    }
+}
+
+pub(super) fn cast(call: &Call) -> Operand {
+    let arg = &call.args[0];
+    macro_rules! each {
+        (|$value:ident: $param:ty| $body:expr) => {{
+            let read = <$param>::reader(arg, call.memo);
+            call.rows(|row| read(row).and_then(|$value| Ok($body)))
+        }};
+    }
+    let same = || Operand::new(arg.expanded(call.len), call.ty);
+    match (arg.ty, call.ty) {
+        (from, to) if from == to => same(),
+        (Type::Bool, Type::Text) => each!(|value: Bool| if value { "true" } else { "false" }),
+        (Type::Bool, _) => each!(|value: Bool| i32::from(value)),
+        (from, Type::Text) => call.rows(|row| Ok(print(&value_at(&arg.array, row & arg.mask()), from))),
+        (Type::Text, to) => each!(|text: Text| parse(text, to)?),
+        (Type::Int2, _) => from_integer(call, Int2::reader(arg, call.memo)),
+        (Type::Int4, _) => from_integer(call, Int4::reader(arg, call.memo)),
+        (Type::Int8, _) => from_integer(call, Int8::reader(arg, call.memo)),
+        (Type::Float4, _) => from_float(call, Float4::reader(arg, call.memo), f32::DIGITS),
+        (Type::Float8, _) => from_float(call, Float8::reader(arg, call.memo), f64::DIGITS),
+        (Type::Numeric { .. }, Type::Int2) => each!(|value: Numeric| i16::narrow(value.rescale(0)?.units)?),
+        (Type::Numeric { .. }, Type::Int4) => each!(|value: Numeric| i32::narrow(value.rescale(0)?.units)?),
+        (Type::Numeric { .. }, Type::Int8) => each!(|value: Numeric| i64::narrow(value.rescale(0)?.units)?),
+        (Type::Numeric { .. }, Type::Float4) => each!(|value: Numeric| value.to_f64() as f32),
+        (Type::Numeric { .. }, Type::Float8) => each!(|value: Numeric| value.to_f64()),
+        (Type::Numeric { scale: a, .. }, Type::Numeric { scale: b, .. }) if a == b && !can_fail(arg.ty, call.ty) => {
+            same()
+        }
+        (Type::Numeric { .. }, _) => each!(|value: Numeric| value),
+        (Type::Date, _) => each!(|days: Date| days * DAY),
+        (Type::Time, _) => each!(|micros: Time| crate::Interval { months: 0, days: 0, micros }),
+        (Type::Interval, _) => each!(|interval: Interval| interval.micros.rem_euclid(DAY)),
+        (_, Type::Date) => each!(|micros: Timestamp| calendar::split(micros).0 as i32),
+        (_, Type::Time) => each!(|micros: Timestamp| calendar::split(micros).1),
+        (_, Type::Timestamp | Type::TimestampTz) => same(),
+        (from, to) => unreachable!("no cast from {from:?} to {to:?}"),
+    }
+}
+
+fn from_integer<T: Into<i64>>(call: &Call, read: impl Fn(usize) -> Result<T>) -> Operand {
+    let read = |row| read(row).map(Into::<i64>::into);
+    match call.ty {
+        Type::Bool => call.rows(|row| Ok(read(row)? != 0)),
+        Type::Int2 => call.rows(|row| i16::narrow(read(row)?)),
+        Type::Int4 => call.rows(|row| i32::narrow(read(row)?)),
+        Type::Int8 => call.rows(read),
+        Type::Float4 => call.rows(|row| Ok(read(row)? as f32)),
+        Type::Float8 => call.rows(|row| Ok(read(row)? as f64)),
+        _ => call.rows(|row| read(row).map(Decimal::integer)),
+    }
+}
+
+fn from_float<T: Into<f64>>(call: &Call, read: impl Fn(usize) -> Result<T>, digits: u32) -> Operand {
+    let read = |row| read(row).map(Into::<f64>::into);
+    let whole = |row| read(row).map(|value| if value.is_nan() { i128::MAX } else { value.round_ties_even() as i128 });
+    match call.ty {
+        Type::Int2 => call.rows(|row| i16::narrow(whole(row)?)),
+        Type::Int4 => call.rows(|row| i32::narrow(whole(row)?)),
+        Type::Int8 => call.rows(|row| i64::narrow(whole(row)?)),
+        Type::Float4 => call.rows(|row| narrow_float(read(row)?)),
+        Type::Float8 => call.rows(read),
+        ty => call.rows(|row| Decimal::from_float(read(row)?, digits, scale_of(ty))),
+    }
+}

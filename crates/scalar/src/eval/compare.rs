@@ -1,0 +1,153 @@
+//! Comparisons and tests, none of which can fail.
+//!
+//! Arrow's kernels order every type as PostgreSQL does but two: floats, where the zeros are equal and NaN is above all
+//! else, and intervals, which compare by their length.
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Datum, PrimitiveArray};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::compute::kernels::{boolean, cmp};
+use arrow::datatypes::{
+    ArrowPrimitiveType, DataType, Decimal128Type, Float32Type, Float64Type, Int16Type, Int32Type, Int64Type,
+    IntervalMonthDayNanoType,
+};
+use arrow::error::ArrowError;
+use foldhash::HashSet;
+use freshet_plan::{Comparison, Expr, ExprKind, Type, Value};
+
+use super::Operand;
+use crate::Interval;
+
+type Kernel = fn(&dyn Datum, &dyn Datum) -> Result<BooleanArray, ArrowError>;
+
+pub(super) fn compare(comparison: Comparison, left: &Operand, right: &Operand, len: usize) -> BooleanArray {
+    let kernel = match comparison {
+        Comparison::Eq => cmp::eq,
+        Comparison::NotEq => cmp::neq,
+        Comparison::Lt => cmp::lt,
+        Comparison::LtEq => cmp::lt_eq,
+        Comparison::Gt => cmp::gt,
+        Comparison::GtEq => cmp::gt_eq,
+    };
+    apply(kernel, left, right, len)
+}
+
+fn apply(kernel: Kernel, left: &Operand, right: &Operand, len: usize) -> BooleanArray {
+    let (left, right) = (in_arrow_order(left), in_arrow_order(right));
+    let result =
+        if left.is_constant && right.is_constant { kernel(&left.expanded(len), &right) } else { kernel(&left, &right) };
+    result.unwrap_or_else(|error| panic!("{:?} and {:?} do not compare: {error}", left.ty, right.ty))
+}
+
+fn in_arrow_order(operand: &Operand) -> Operand {
+    fn map<From: ArrowPrimitiveType, To: ArrowPrimitiveType>(
+        array: &ArrayRef,
+        f: impl Fn(From::Native) -> To::Native,
+    ) -> ArrayRef {
+        std::sync::Arc::new(array.as_primitive::<From>().unary::<_, To>(f))
+    }
+    // Adding zero makes a negative zero positive.
+    let array = match operand.ty {
+        Type::Float4 => {
+            map::<Float32Type, Float32Type>(&operand.array, |x| if x.is_nan() { f32::NAN } else { x + 0.0 })
+        }
+        Type::Float8 => {
+            map::<Float64Type, Float64Type>(&operand.array, |x| if x.is_nan() { f64::NAN } else { x + 0.0 })
+        }
+        Type::Interval => map::<IntervalMonthDayNanoType, Decimal128Type>(&operand.array, |x| Interval::from(x).span()),
+        _ => operand.array.clone(),
+    };
+    Operand { is_constant: operand.is_constant, ..Operand::new(array, operand.ty) }
+}
+
+pub(super) fn is_not_distinct(args: Vec<Operand>, len: usize) -> Operand {
+    Operand::boolean(apply(cmp::not_distinct, &args[0], &args[1], len)).inherit(args)
+}
+
+pub(super) fn not(args: Vec<Operand>, len: usize) -> Operand {
+    Operand::boolean(boolean::not(args[0].expanded(len).as_boolean()).expect("it can't fail")).inherit(args)
+}
+
+pub(super) fn is_null(args: Vec<Operand>, len: usize) -> Operand {
+    Operand::boolean(boolean::is_null(&args[0].expanded(len)).expect("it can't fail")).inherit(args)
+}
+
+pub(super) fn is_in(args: Vec<Operand>, len: usize) -> Operand {
+    let matches = args[1..].iter().map(|item| Operand::boolean(compare(Comparison::Eq, &args[0], item, len)));
+    super::choice::any(matches.collect(), len).inherit(args)
+}
+
+/// An `IN` list of literals, in a form that takes one lookup a row.
+pub(super) struct Constants {
+    members: Members,
+    has_null: bool,
+}
+
+enum Members {
+    /// Whether each integer from `least` on is a member. The last is not, and stands for all outside the range.
+    Dense {
+        least: i64,
+        present: Vec<bool>,
+    },
+    Integers(HashSet<i64>),
+    Texts(HashSet<String>),
+}
+
+/// The widest range of integers that gets a table, which should stay in the first-level cache.
+const DENSE_RANGE_MAX: u64 = 4096;
+
+impl Constants {
+    /// `None` unless all are literals, of an integer type or text.
+    pub fn new(list: &[Expr]) -> Option<Self> {
+        let (mut integers, mut texts, mut has_null) = (HashSet::default(), HashSet::default(), false);
+        for item in list {
+            match (&item.kind, item.ty) {
+                (ExprKind::Literal(Value::Int(value)), Type::Int2 | Type::Int4 | Type::Int8) => {
+                    _ = integers.insert(*value)
+                }
+                (ExprKind::Literal(Value::Text(text)), _) => _ = texts.insert(text.clone()),
+                (ExprKind::Literal(Value::Null), _) => has_null = true,
+                _ => return None,
+            }
+        }
+        let members = match integers.iter().min().zip(integers.iter().max()) {
+            Some((&least, &greatest)) if greatest.abs_diff(least) < DENSE_RANGE_MAX => {
+                let present = (least..=greatest).map(|value| integers.contains(&value)).chain([false]).collect();
+                Members::Dense { least, present }
+            }
+            Some(_) => Members::Integers(integers),
+            None if texts.is_empty() => return None,
+            None => Members::Texts(texts),
+        };
+        Some(Self { members, has_null })
+    }
+
+    pub fn contain(&self, array: &ArrayRef) -> BooleanArray {
+        let found = match &self.members {
+            Members::Dense { least, present } => {
+                test_integers(array, |value| present[(value.wrapping_sub(*least) as usize).min(present.len() - 1)])
+            }
+            Members::Integers(integers) => test_integers(array, |value| integers.contains(&value)),
+            Members::Texts(texts) => {
+                let array = array.as_string::<i32>();
+                BooleanBuffer::collect_bool(array.len(), |row| texts.contains(array.value(row)))
+            }
+        };
+        // With a NULL in the list, what is not found is unknown.
+        let known = self.has_null.then(|| NullBuffer::new(found.clone()));
+        BooleanArray::new(found, NullBuffer::union(array.nulls(), known.as_ref()))
+    }
+}
+
+fn test_integers(array: &ArrayRef, test: impl Fn(i64) -> bool) -> BooleanBuffer {
+    fn each<T: ArrowPrimitiveType<Native: Into<i64>>>(
+        array: &PrimitiveArray<T>,
+        test: impl Fn(i64) -> bool,
+    ) -> BooleanBuffer {
+        BooleanArray::from_unary(array, |value| test(value.into())).into_parts().0
+    }
+    match array.data_type() {
+        DataType::Int16 => each(array.as_primitive::<Int16Type>(), test),
+        DataType::Int32 => each(array.as_primitive::<Int32Type>(), test),
+        _ => each(array.as_primitive::<Int64Type>(), test),
+    }
+}

@@ -1,0 +1,97 @@
+//! What can be known of an expression without its rows.
+
+use freshet_plan::{Expr, ExprKind, Function, Type, Value};
+
+use super::{cast, constant};
+use crate::builtins;
+
+/// Computes the parts that read no column, and simplifies around them. A constant part that fails is left as it is,
+/// so that it fails only the rows that reach it.
+pub fn fold(expr: Expr) -> Expr {
+    let ExprKind::Call(function, args) = expr.kind else { return expr };
+    let (mut args, ty): (Vec<_>, _) = (args.into_iter().map(fold).collect(), expr.ty);
+    let is = |arg: &Expr, value: Value| matches!(&arg.kind, ExprKind::Literal(literal) if *literal == value);
+    match function {
+        Function::And | Function::Or => {
+            let decisive = function == Function::Or;
+            if args.iter().any(|arg| is(arg, Value::Bool(decisive))) {
+                return Expr::literal(Value::Bool(decisive), ty);
+            }
+            args.retain(|arg| !is(arg, Value::Bool(!decisive)));
+            if args.len() <= 1 {
+                return args.pop().unwrap_or(Expr::literal(Value::Bool(!decisive), ty));
+            }
+        }
+        Function::Case => {
+            args = live_branches(args);
+            if args.len() == 1 {
+                return args.remove(0);
+            }
+        }
+        Function::Coalesce => {
+            args.retain(|arg| !is(arg, Value::Null));
+            args.truncate(args.iter().position(is_literal).map_or(args.len(), |last| last + 1));
+            if args.len() <= 1 {
+                return args.pop().unwrap_or(Expr::literal(Value::Null, ty));
+            }
+        }
+        Function::Cast if args[0].ty == ty => return args.remove(0),
+        _ if is_strict(&function, &args) && args.iter().any(|arg| is(arg, Value::Null)) => {
+            return Expr::literal(Value::Null, ty);
+        }
+        _ => {}
+    }
+    let is_constant = args.iter().all(is_literal);
+    let call = Expr::call(function, args, ty);
+    match is_constant.then(|| constant(&call)) {
+        Some(Ok(value)) => Expr::literal(value, ty),
+        _ => call,
+    }
+}
+
+fn is_literal(expr: &Expr) -> bool {
+    matches!(expr.kind, ExprKind::Literal(_))
+}
+
+fn is_strict(function: &Function, args: &[Expr]) -> bool {
+    matches!(function, Function::Compare(_)) || builtins::find(function, args).is_some()
+}
+
+/// The arguments of a `CASE`, without the branches that are never taken.
+fn live_branches(args: Vec<Expr>) -> Vec<Expr> {
+    let (mut live, mut args) = (Vec::new(), args.into_iter());
+    while let Some(condition) = args.next() {
+        match (&condition.kind, args.next()) {
+            (_, None) => live.push(condition),
+            (ExprKind::Literal(Value::Bool(true)), Some(result)) => return [live, vec![result]].concat(),
+            (ExprKind::Literal(_), Some(_)) => {}
+            (_, Some(result)) => live.extend([condition, result]),
+        }
+    }
+    live
+}
+
+/// Whether some row might make it fail. If not, it may be evaluated on rows that the query would never show it.
+pub fn can_fail(expr: &Expr) -> bool {
+    let ExprKind::Call(function, args) = &expr.kind else { return false };
+    let itself = match (function, &args[..]) {
+        (Function::Cast, [arg]) => cast::can_fail(arg.ty, expr.ty),
+        (Function::Divide | Function::Modulo, [_, Expr { kind: ExprKind::Literal(Value::Int(1..)), .. }]) => false,
+        (Function::Named(name), [first, second]) if let Some(known) = fails_by_constant(name, first, second) => known,
+        _ => builtins::find(function, args).is_some_and(|builtin| builtin.can_fail),
+    };
+    itself || args.iter().any(can_fail)
+}
+
+/// For the functions that fail only by their pattern or field: whether this one, being constant, makes them.
+fn fails_by_constant(name: &str, first: &Expr, second: &Expr) -> Option<bool> {
+    let sample = |ty| Expr::literal(if ty == Type::Text { Value::Text(String::new()) } else { Value::Int(0) }, ty);
+    let (args, ty) = match name {
+        "like" | "ilike" | "~" | "~*" if is_literal(second) => (vec![sample(first.ty), second.clone()], Type::Bool),
+        "date_trunc" | "extract" if is_literal(first) && second.ty != Type::Interval => {
+            (vec![first.clone(), sample(second.ty)], if name == "extract" { crate::QUOTIENT } else { second.ty })
+        }
+        _ => return None,
+    };
+    Some(constant(&Expr::call(Function::Named(name.to_owned()), args, ty)).is_err())
+}

@@ -1,0 +1,163 @@
+//! How a function written for one row reads its arguments from columns.
+//!
+//! Each kind of parameter is a marker type that makes a reader, a closure from a row to a plain Rust value. Readers
+//! and the function's body inline into one loop, in [`Call::rows`].
+
+use std::any::Any;
+use std::borrow::Cow;
+use std::marker::PhantomData;
+use std::str::FromStr;
+use std::sync::OnceLock;
+
+use arrow::array::{Array, AsArray};
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::{
+    ArrowPrimitiveType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int16Type, Int32Type, Int64Type,
+    IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
+};
+use freshet_plan::Type;
+
+use super::output::Output;
+use super::{Operand, RowFailure};
+use crate::decimal::{numeric, scale_of};
+use crate::{Decimal, Error, Result};
+
+pub(crate) type Kernel = fn(&Call) -> Operand;
+
+/// A call's [`Parsed`] argument, if that is constant.
+pub(crate) type Memo = OnceLock<Box<dyn Any + Send + Sync>>;
+
+pub(crate) struct Call<'a> {
+    pub args: &'a [Operand],
+    /// Of the result.
+    pub ty: Type,
+    pub len: usize,
+    pub memo: &'a Memo,
+}
+
+impl Call<'_> {
+    /// Computes each row in which no argument is NULL. The others are NULL.
+    #[inline]
+    pub fn rows<R: Output>(&self, compute: impl Fn(usize) -> Result<R>) -> Operand {
+        let skipped = self.nulls();
+        let mut builder = R::builder(self.len);
+        let (mut failures, mut null_rows) = (Vec::new(), Vec::new());
+        for row in 0..self.len {
+            if skipped.as_ref().is_none_or(|skipped| skipped.is_valid(row)) {
+                match compute(row).and_then(|value| value.add_to(&mut builder, self.ty)) {
+                    Ok(true) => continue,
+                    Ok(false) => {}
+                    Err(error) => failures.push(RowFailure { row, error }),
+                }
+                null_rows.push(row);
+            }
+            R::skip(&mut builder);
+        }
+        let nulls = NullBuffer::union(skipped.as_ref(), null_at(&null_rows, self.len).as_ref());
+        Operand { failures, ..Operand::new(R::finish(builder, self.ty, nulls), self.ty) }
+    }
+
+    fn nulls(&self) -> Option<NullBuffer> {
+        self.args.iter().filter(|arg| arg.array.null_count() > 0).fold(None, |nulls, arg| {
+            if arg.is_constant {
+                Some(NullBuffer::new_null(self.len))
+            } else {
+                NullBuffer::union(nulls.as_ref(), arg.array.nulls())
+            }
+        })
+    }
+}
+
+fn null_at(rows: &[usize], len: usize) -> Option<NullBuffer> {
+    (!rows.is_empty()).then(|| {
+        let mut valid = vec![true; len];
+        rows.iter().for_each(|row| valid[*row] = false);
+        valid.into()
+    })
+}
+
+pub(crate) trait Param {
+    const TYPE: Type;
+    type Item<'a>;
+
+    fn reader<'a>(arg: &'a Operand, memo: &'a Memo) -> impl Fn(usize) -> Result<Self::Item<'a>>;
+}
+
+#[inline]
+fn natives<T: ArrowPrimitiveType>(arg: &Operand) -> impl Fn(usize) -> T::Native {
+    let (values, mask): (&[_], _) = (arg.array.as_primitive::<T>().values(), arg.mask());
+    move |row| values[row & mask]
+}
+
+macro_rules! params {
+    ($($name:ident: $ty:expr => $item:ty, |$arg:ident| $reader:expr;)*) => {$(
+        pub(crate) struct $name;
+
+        impl Param for $name {
+            const TYPE: Type = $ty;
+            type Item<'a> = $item;
+
+            #[inline]
+            fn reader<'a>($arg: &'a Operand, _: &'a Memo) -> impl Fn(usize) -> Result<Self::Item<'a>> {
+                let read = $reader;
+                move |row| Ok(read(row))
+            }
+        }
+    )*};
+}
+
+params! {
+    Int2: Type::Int2 => i16, |arg| natives::<Int16Type>(arg);
+    Int4: Type::Int4 => i32, |arg| natives::<Int32Type>(arg);
+    Int8: Type::Int8 => i64, |arg| natives::<Int64Type>(arg);
+    Float4: Type::Float4 => f32, |arg| natives::<Float32Type>(arg);
+    Float8: Type::Float8 => f64, |arg| natives::<Float64Type>(arg);
+    Time: Type::Time => i64, |arg| natives::<Time64MicrosecondType>(arg);
+    Timestamp: Type::Timestamp => i64, |arg| natives::<TimestampMicrosecondType>(arg);
+    Date: Type::Date => i64, |arg| {
+        let days = natives::<Date32Type>(arg);
+        move |row| i64::from(days(row))
+    };
+    Numeric: numeric(0) => Decimal, |arg| {
+        let (units, scale) = (natives::<Decimal128Type>(arg), scale_of(arg.ty));
+        move |row| Decimal { units: units(row), scale }
+    };
+    Interval: Type::Interval => crate::Interval, |arg| {
+        let intervals = natives::<IntervalMonthDayNanoType>(arg);
+        move |row| crate::Interval::from(intervals(row))
+    };
+    Bool: Type::Bool => bool, |arg| {
+        let (array, mask) = (arg.array.as_boolean(), arg.mask());
+        move |row: usize| array.value(row & mask)
+    };
+    Text: Type::Text => &'a str, |arg| {
+        let (array, mask) = (arg.array.as_string::<i32>(), arg.mask());
+        move |row: usize| array.value(row & mask)
+    };
+    Bytea: Type::Bytea => &'a [u8], |arg| {
+        let (array, mask) = (arg.array.as_binary::<i32>(), arg.mask());
+        move |row: usize| array.value(row & mask)
+    };
+}
+
+/// Text that stands for something, such as a pattern. It is parsed only once if it is constant. A function may have
+/// one parameter of this kind.
+pub(crate) struct Parsed<T>(PhantomData<T>);
+
+impl<T: FromStr<Err = Error> + Clone + Send + Sync + 'static> Param for Parsed<T> {
+    const TYPE: Type = Type::Text;
+    type Item<'a> = Cow<'a, T>;
+
+    #[inline]
+    fn reader<'a>(arg: &'a Operand, memo: &'a Memo) -> impl Fn(usize) -> Result<Cow<'a, T>> {
+        let texts = arg.array.as_string::<i32>();
+        let constant = arg.is_constant.then(|| {
+            let parsed = memo.get_or_init(|| Box::new(texts.value(0).parse::<T>()));
+            parsed.downcast_ref::<Result<T>>().expect("a call has one parsed argument")
+        });
+        move |row| match constant {
+            Some(parsed) => parsed.as_ref().map(Cow::Borrowed).map_err(Error::clone),
+            None => texts.value(row).parse().map(Cow::Owned),
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! Evaluates expressions a column at a time.
+//!
+//! Every subexpression is computed for all rows, and yields its errors as a sparse list beside its values. A row that
+//! failed is NULL in the values. A call inherits its arguments' errors, except that `CASE`, `COALESCE`, `AND` and `OR`
+//! drop those of rows that did not need the argument.
+
+mod cast;
+mod choice;
+mod compare;
+mod fold;
+pub(crate) mod kernel;
+pub(crate) mod output;
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, BooleanArray, Datum, UInt32Array};
+use arrow::compute::{nullif, take};
+use freshet_plan::{Expr, ExprKind, Function, Type, Value};
+use freshet_rows::{array_of, value_at};
+
+use self::compare::Constants;
+pub use self::fold::{can_fail, fold};
+use self::kernel::{Call, Kernel, Memo};
+use crate::{Error, Result, builtins};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RowFailure {
+    pub row: usize,
+    pub error: Error,
+}
+
+/// An expression that is ready to be evaluated, by any number of threads.
+#[derive(Clone)]
+pub struct Program(Arc<Node>);
+
+impl Program {
+    /// The expression must be well typed.
+    pub fn compile(expr: &Expr) -> Self {
+        Self(Arc::new(Node::new(&fold(expr.clone()))))
+    }
+
+    /// The value of each of the `len` rows, and the rows that failed, in order. Those are NULL among the values.
+    pub fn evaluate(&self, columns: &[ArrayRef], len: usize) -> (ArrayRef, Vec<RowFailure>) {
+        let result = self.0.evaluate(columns, len);
+        (result.expanded(len), result.failures)
+    }
+}
+
+/// The value of an expression that reads no column.
+pub fn constant(expr: &Expr) -> Result<Value> {
+    let mut result = Node::new(expr).evaluate(&[], 1);
+    result.failures.pop().map_or_else(|| Ok(value_at(&result.array, 0)), |failure| Err(failure.error))
+}
+
+struct Node {
+    step: Step,
+    args: Vec<Node>,
+    ty: Type,
+}
+
+enum Step {
+    Column(usize),
+    Literal(ArrayRef),
+    /// NULL wherever an argument is.
+    Strict(Kernel, Memo),
+    InConstants(Constants),
+    Special(fn(Vec<Operand>, usize) -> Operand),
+    Compare(freshet_plan::Comparison),
+}
+
+impl Node {
+    fn new(expr: &Expr) -> Self {
+        let (step, args) = match &expr.kind {
+            ExprKind::Column(index) => (Step::Column(*index), &[][..]),
+            ExprKind::Literal(value) => (Step::Literal(array_of(expr.ty, [value])), &[][..]),
+            ExprKind::Call(Function::In, args) if let Some(constants) = Constants::new(&args[1..]) => {
+                (Step::InConstants(constants), &args[..1])
+            }
+            ExprKind::Call(function, args) => (Step::call(function, args), &args[..]),
+        };
+        Self { step, args: args.iter().map(Self::new).collect(), ty: expr.ty }
+    }
+
+    fn evaluate(&self, columns: &[ArrayRef], len: usize) -> Operand {
+        let args: Vec<_> = self.args.iter().map(|arg| arg.evaluate(columns, len)).collect();
+        match &self.step {
+            Step::Column(index) => Operand::new(columns[*index].clone(), self.ty),
+            Step::Literal(array) => Operand { is_constant: true, ..Operand::new(array.clone(), self.ty) },
+            Step::Strict(kernel, memo) => kernel(&Call { args: &args, ty: self.ty, len, memo }).inherit(args),
+            Step::InConstants(constants) => Operand::boolean(constants.contain(&args[0].expanded(len))).inherit(args),
+            Step::Compare(comparison) => {
+                Operand::boolean(compare::compare(*comparison, &args[0], &args[1], len)).inherit(args)
+            }
+            Step::Special(evaluate) => evaluate(args, len),
+        }
+    }
+}
+
+impl Step {
+    fn call(function: &Function, args: &[Expr]) -> Self {
+        Self::Special(match function {
+            Function::And => choice::all,
+            Function::Or => choice::any,
+            Function::Not => compare::not,
+            Function::IsNull => compare::is_null,
+            Function::IsNotDistinctFrom => compare::is_not_distinct,
+            Function::In => compare::is_in,
+            Function::Case => choice::case,
+            Function::Coalesce => choice::coalesce,
+            Function::Named(name) if name == "greatest" => choice::greatest,
+            Function::Named(name) if name == "least" => choice::least,
+            Function::Named(name) if name == "nullif" => choice::null_if,
+            Function::Compare(comparison) => return Self::Compare(*comparison),
+            Function::Cast => return Self::Strict(cast::cast, Memo::new()),
+            _ => {
+                let builtin = builtins::find(function, args).unwrap_or_else(|| panic!("no {function:?} of {args:?}"));
+                return Self::Strict(builtin.kernel, Memo::new());
+            }
+        })
+    }
+}
+
+/// What a subexpression yielded.
+pub(crate) struct Operand {
+    array: ArrayRef,
+    ty: Type,
+    /// The array has one value, which stands for every row. Only a literal is like that.
+    is_constant: bool,
+    /// In order of rows, and one for each at most.
+    failures: Vec<RowFailure>,
+}
+
+impl Operand {
+    fn new(array: ArrayRef, ty: Type) -> Self {
+        Self { array, ty, is_constant: false, failures: Vec::new() }
+    }
+
+    fn boolean(array: BooleanArray) -> Self {
+        Self::new(Arc::new(array), Type::Bool)
+    }
+
+    /// Turns a row into a position in the array, without a branch.
+    fn mask(&self) -> usize {
+        if self.is_constant { 0 } else { usize::MAX }
+    }
+
+    /// With a value for each row.
+    fn expanded(&self, len: usize) -> ArrayRef {
+        if self.is_constant && len != 1 {
+            take(&self.array, &UInt32Array::from(vec![0; len]), None).expect("a batch of a literal fits an array")
+        } else {
+            self.array.clone()
+        }
+    }
+
+    /// Fails in the rows in which an argument did. The earliest argument's error wins, and its own comes last.
+    fn inherit(mut self, args: Vec<Operand>) -> Self {
+        if args.iter().all(|arg| arg.failures.is_empty()) {
+            return self;
+        }
+        self.failures = args.into_iter().flat_map(|arg| arg.failures).chain(self.failures).collect();
+        self.failures.sort_by_key(|failure| failure.row);
+        self.failures.dedup_by_key(|failure| failure.row);
+        let mut failed = vec![false; self.array.len()];
+        self.failures.iter().for_each(|failure| failed[failure.row] = true);
+        self.array = nullif(&self.array, &failed.into()).expect("both have a value for each row");
+        self
+    }
+}
+
+impl Datum for Operand {
+    fn get(&self) -> (&dyn Array, bool) {
+        (&self.array, self.is_constant)
+    }
+}

@@ -1,0 +1,186 @@
+//! How the results of a function written for one row become a column.
+
+use std::borrow::Cow;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BinaryArray, BooleanArray, BooleanBufferBuilder, PrimitiveArray, StringArray};
+use arrow::buffer::{NullBuffer, OffsetBuffer};
+use arrow::datatypes::{
+    ArrowPrimitiveType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int16Type, Int32Type, Int64Type,
+    IntervalMonthDayNano, IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
+};
+use freshet_plan::{Type, Value};
+use freshet_rows::{array_of, data_type};
+
+use crate::{Code, Decimal, Interval, Result};
+
+pub(crate) trait Output: Sized {
+    type Builder;
+
+    fn builder(len: usize) -> Self::Builder;
+
+    /// Adds nothing if it fails, nor if it returns `false` for NULL.
+    fn add_to(self, builder: &mut Self::Builder, ty: Type) -> Result<bool>;
+
+    /// Adds something to stand in a NULL's place.
+    fn skip(builder: &mut Self::Builder);
+
+    fn finish(builder: Self::Builder, ty: Type, nulls: Option<NullBuffer>) -> ArrayRef;
+}
+
+fn primitives<T: ArrowPrimitiveType>(values: Vec<T::Native>, ty: Type, nulls: Option<NullBuffer>) -> ArrayRef {
+    Arc::new(PrimitiveArray::<T>::new(values.into(), nulls).with_data_type(data_type(ty)))
+}
+
+macro_rules! fixed_width {
+    ($($output:ty => $native:ty, |$value:ident, $ty:pat_param| $convert:expr, { $($case:pat => $arrow:ty),* })*) => {$(
+        impl Output for $output {
+            type Builder = Vec<$native>;
+
+            fn builder(len: usize) -> Self::Builder {
+                Vec::with_capacity(len)
+            }
+
+            #[inline]
+            fn add_to(self, builder: &mut Self::Builder, $ty: Type) -> Result<bool> {
+                let $value = self;
+                builder.push($convert);
+                Ok(true)
+            }
+
+            #[inline]
+            fn skip(builder: &mut Self::Builder) {
+                builder.push(Default::default());
+            }
+
+            fn finish(builder: Self::Builder, ty: Type, nulls: Option<NullBuffer>) -> ArrayRef {
+                match ty {
+                    $($case => primitives::<$arrow>(builder, ty, nulls),)*
+                }
+            }
+        }
+    )*};
+}
+
+fixed_width! {
+    i16 => i16, |value, _| value, { _ => Int16Type }
+    i32 => i32, |value, _| value, { Type::Date => Date32Type, _ => Int32Type }
+    i64 => i64, |value, _| value, { Type::Int8 => Int64Type, Type::Time => Time64MicrosecondType, _ => TimestampMicrosecondType }
+    f32 => f32, |value, _| value, { _ => Float32Type }
+    f64 => f64, |value, _| value, { _ => Float64Type }
+    Decimal => i128, |value, ty| units(value, ty)?, { _ => Decimal128Type }
+    Interval => IntervalMonthDayNano, |value, _| value.into(), { _ => IntervalMonthDayNanoType }
+}
+
+#[inline]
+fn units(value: Decimal, ty: Type) -> Result<i128> {
+    let Type::Numeric { precision, scale } = ty else { unreachable!("a decimal is no {ty:?}") };
+    value.fit(precision, scale)
+}
+
+impl Output for bool {
+    type Builder = BooleanBufferBuilder;
+
+    fn builder(len: usize) -> Self::Builder {
+        BooleanBufferBuilder::new(len)
+    }
+
+    #[inline]
+    fn add_to(self, builder: &mut Self::Builder, _: Type) -> Result<bool> {
+        builder.append(self);
+        Ok(true)
+    }
+
+    fn skip(builder: &mut Self::Builder) {
+        builder.append(false);
+    }
+
+    fn finish(mut builder: Self::Builder, _: Type, nulls: Option<NullBuffer>) -> ArrayRef {
+        Arc::new(BooleanArray::new(builder.finish(), nulls))
+    }
+}
+
+/// The text of one column of one batch. This is the one limit whose failure depends on a row's neighbours; it keeps
+/// a query from exhausting memory, or the 32 bits of Arrow's offsets.
+const COLUMN_BYTES_MAX: usize = 1 << 30;
+
+pub(crate) struct Strings {
+    offsets: Vec<i32>,
+    bytes: Vec<u8>,
+}
+
+macro_rules! variable_width {
+    ($($output:ty => $array:ty),*) => {$(
+        impl Output for $output {
+            type Builder = Strings;
+
+            fn builder(len: usize) -> Strings {
+                let mut offsets = Vec::with_capacity(len + 1);
+                offsets.push(0);
+                Strings { offsets, bytes: Vec::new() }
+            }
+
+            #[inline]
+            fn add_to(self, builder: &mut Strings, _: Type) -> Result<bool> {
+                Code::LimitExceeded.unless(builder.bytes.len() + self.len() <= COLUMN_BYTES_MAX, "too much text in one batch")?;
+                builder.bytes.extend_from_slice(AsRef::<[u8]>::as_ref(&self[..]));
+                Self::skip(builder);
+                Ok(true)
+            }
+
+            #[inline]
+            fn skip(builder: &mut Strings) {
+                builder.offsets.push(builder.bytes.len() as i32);
+            }
+
+            fn finish(builder: Strings, _: Type, nulls: Option<NullBuffer>) -> ArrayRef {
+                Arc::new(<$array>::new(OffsetBuffer::new(builder.offsets.into()), builder.bytes.into(), nulls))
+            }
+        }
+    )*};
+}
+
+variable_width!(&str => StringArray, String => StringArray, Cow<'_, str> => StringArray, Vec<u8> => BinaryArray);
+
+impl<T: Output> Output for Option<T> {
+    type Builder = T::Builder;
+
+    fn builder(len: usize) -> Self::Builder {
+        T::builder(len)
+    }
+
+    #[inline]
+    fn add_to(self, builder: &mut Self::Builder, ty: Type) -> Result<bool> {
+        self.map_or(Ok(false), |value| value.add_to(builder, ty))
+    }
+
+    fn skip(builder: &mut Self::Builder) {
+        T::skip(builder);
+    }
+
+    fn finish(builder: Self::Builder, ty: Type, nulls: Option<NullBuffer>) -> ArrayRef {
+        T::finish(builder, ty, nulls)
+    }
+}
+
+/// For results of any type, at the price of speed.
+impl Output for Value {
+    type Builder = Vec<Value>;
+
+    fn builder(len: usize) -> Self::Builder {
+        Vec::with_capacity(len)
+    }
+
+    fn add_to(self, builder: &mut Self::Builder, _: Type) -> Result<bool> {
+        builder.push(self);
+        Ok(true)
+    }
+
+    fn skip(builder: &mut Self::Builder) {
+        builder.push(Value::Null);
+    }
+
+    fn finish(builder: Self::Builder, ty: Type, _: Option<NullBuffer>) -> ArrayRef {
+        array_of(ty, &builder)
+    }
+}

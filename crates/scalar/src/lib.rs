@@ -1,0 +1,24 @@
+//! PostgreSQL's scalar expressions: how they are typed, and what they evaluate to.
+//!
+//! A binder builds expressions with [`resolve`], [`binary`] and their kin, which make every coercion an explicit cast.
+//! A [`Program`] evaluates one over Arrow columns. A row's result, be it a value or an error, depends on that row
+//! alone, so the row that retracts it yields the same again.
+
+mod builtins;
+pub mod calendar;
+mod decimal;
+mod error;
+mod eval;
+mod interval;
+pub mod text;
+mod typing;
+
+pub use decimal::{Decimal, QUOTIENT};
+pub use error::{Code, Error, Result};
+pub use eval::{Program, RowFailure, can_fail, constant, fold};
+pub use interval::Interval;
+pub use text::{parse, print, type_name};
+pub use typing::{
+    assign, binary, case, cast, cast_to_numeric, coerce, common_type, comparable, in_list, number, resolve, unary,
+    unify,
+};

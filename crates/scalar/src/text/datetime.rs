@@ -1,0 +1,199 @@
+//! Dates, times and timestamps as ISO 8601 text.
+
+use freshet_plan::Type;
+
+use super::invalid;
+use crate::calendar::{self, Civil, DAY, HOUR, MINUTE, SECOND};
+use crate::error::quoted;
+use crate::{Code, Error, Result};
+
+/// A time of day after the date is ignored.
+pub fn date(text: &str) -> Result<i32> {
+    calendar::date(moment(text, Type::Date)?.days)
+}
+
+/// A date before the time, and a zone after it, are ignored.
+pub fn time(text: &str) -> Result<i64> {
+    let mut cursor = Cursor(text.trim_ascii().as_bytes());
+    match cursor.clock().filter(|_| cursor.zone().is_some()) {
+        Some(clock) => clock.micros().ok_or_else(|| field_overflow(text)),
+        None => Ok(moment(text, Type::Time)?.time),
+    }
+}
+
+/// A zone is ignored, as in PostgreSQL.
+#[inline]
+pub fn timestamp(text: &str) -> Result<i64> {
+    let Moment { days, time, .. } = moment(text, Type::Timestamp)?;
+    calendar::timestamp(days * DAY + time)
+}
+
+#[inline]
+pub fn timestamptz(text: &str) -> Result<i64> {
+    let Moment { days, time, offset } = moment(text, Type::TimestampTz)?;
+    calendar::timestamp(days * DAY + time - offset)
+}
+
+struct Moment {
+    days: i64,
+    time: i64,
+    /// Of its zone, east of Greenwich.
+    offset: i64,
+}
+
+#[derive(Default)]
+struct Clock {
+    hour: i64,
+    minute: i64,
+    second: i64,
+    fraction: i64,
+}
+
+impl Clock {
+    /// A leap second and `24:00` are allowed.
+    #[inline]
+    fn micros(&self) -> Option<i64> {
+        let micros = self.hour * HOUR + self.minute * MINUTE + self.second * SECOND + self.fraction;
+        (self.minute < 60 && self.second <= 60 && micros <= DAY).then_some(micros)
+    }
+}
+
+fn field_overflow(text: &str) -> Error {
+    Code::DatetimeOverflow.error(format!("date/time field value out of range: {}", quoted(text)))
+}
+
+#[inline]
+fn moment(text: &str, ty: Type) -> Result<Moment> {
+    let mut cursor = Cursor(text.trim_ascii().as_bytes());
+    let mut fields = || {
+        let date = cursor.date()?;
+        let clock = match cursor.0 {
+            [b'T' | b't' | b' ', rest @ ..] => {
+                cursor.0 = rest.trim_ascii_start();
+                cursor.clock()?
+            }
+            _ => Clock::default(),
+        };
+        Some((date, clock, cursor.zone()?))
+    };
+    match fields() {
+        Some(((year, month, day), clock, offset)) => match (Civil::new(year, month, day), clock.micros()) {
+            (Some(civil), Some(time)) => Ok(Moment { days: civil.days(), time, offset }),
+            _ => Err(field_overflow(text)),
+        },
+        None if text.eq_ignore_ascii_case("epoch") => Ok(Moment { days: 0, time: 0, offset: 0 }),
+        None => Err(invalid(text, ty)),
+    }
+}
+
+/// The text that is still to be read.
+struct Cursor<'a>(&'a [u8]);
+
+impl Cursor<'_> {
+    #[inline]
+    fn eat(&mut self, byte: u8) -> bool {
+        self.0.split_first().filter(|(first, _)| **first == byte).map(|(_, rest)| self.0 = rest).is_some()
+    }
+
+    /// A number of `least` to `most` digits.
+    #[inline]
+    fn number(&mut self, least: usize, most: usize) -> Option<i64> {
+        let (mut value, mut length) = (0, 0);
+        while length < most
+            && let Some(digit @ b'0'..=b'9') = self.0.get(length)
+        {
+            value = value * 10 + i64::from(digit - b'0');
+            length += 1;
+        }
+        self.0 = &self.0[length..];
+        (length >= least).then_some(value)
+    }
+
+    #[inline]
+    fn date(&mut self) -> Option<(i64, i64, i64)> {
+        let year = self.number(4, 8)?;
+        let Some(&separator @ (b'-' | b'/')) = self.0.first() else {
+            return (year >= 10_000_000).then_some((year / 10_000, year / 100 % 100, year % 100));
+        };
+        let mut field = || self.eat(separator).then(|| self.number(1, 2))?;
+        Some((year, field()?, field()?))
+    }
+
+    #[inline]
+    fn clock(&mut self) -> Option<Clock> {
+        let hour = self.number(1, 2)?;
+        let minute = self.eat(b':').then(|| self.number(1, 2))??;
+        let second = if self.eat(b':') { self.number(1, 2)? } else { 0 };
+        let fraction = if self.eat(b'.') { self.fraction()? } else { 0 };
+        Some(Clock { hour, minute, second, fraction })
+    }
+
+    /// In microseconds, rounded half to even.
+    #[inline]
+    fn fraction(&mut self) -> Option<i64> {
+        const NANOS_IN_LAST_DIGIT: [i64; 10] =
+            [0, 100_000_000, 10_000_000, 1_000_000, 100_000, 10_000, 1000, 100, 10, 1];
+        let before = self.0.len();
+        let nanos = self.number(1, 9)? * NANOS_IN_LAST_DIGIT[before - self.0.len()];
+        while self.number(1, 9).is_some() {}
+        Some((nanos + 499 + nanos / 1000 % 2) / 1000)
+    }
+
+    /// Reads to the end.
+    #[inline]
+    fn zone(&mut self) -> Option<i64> {
+        let (sign, rest) = match self.0.trim_ascii_start() {
+            [] | b"Z" | b"z" | b"UTC" | b"utc" | b"GMT" => return Some(0),
+            [b'+', rest @ ..] => (1, rest),
+            [b'-', rest @ ..] => (-1, rest),
+            _ => return None,
+        };
+        self.0 = rest;
+        let hours = self.number(1, 2)?;
+        let minutes = if self.eat(b':') || !self.0.is_empty() { self.number(2, 2)? } else { 0 };
+        (self.0.is_empty() && hours < 16 && minutes < 60).then_some(sign * (hours * HOUR + minutes * MINUTE))
+    }
+}
+
+fn digits<const N: usize>(mut value: i64) -> [u8; N] {
+    let mut digits = [b'0'; N];
+    for digit in digits.iter_mut().rev() {
+        *digit += (value % 10).unsigned_abs() as u8;
+        value /= 10;
+    }
+    digits
+}
+
+pub fn write_date(days: i64, out: &mut Vec<u8>) {
+    let Civil { year, month, day } = Civil::from_days(days);
+    out.extend_from_slice(&digits::<5>(year)[usize::from(year < 10_000)..]);
+    for field in [month, day] {
+        let [tens, ones] = digits(field);
+        out.extend_from_slice(&[b'-', tens, ones]);
+    }
+}
+
+pub fn write_time(micros: i64, out: &mut Vec<u8>) {
+    out.extend_from_slice(&digits::<2>(micros / HOUR));
+    write_minutes_and_seconds(micros % HOUR, out);
+}
+
+/// With as much of a fraction as is not zero.
+pub(super) fn write_minutes_and_seconds(micros: i64, out: &mut Vec<u8>) {
+    for field in [micros / MINUTE, micros / SECOND % 60] {
+        let [tens, ones] = digits(field);
+        out.extend_from_slice(&[b':', tens, ones]);
+    }
+    let fraction = digits::<6>(micros % SECOND);
+    if let Some(last) = fraction.iter().rposition(|digit| *digit != b'0') {
+        out.push(b'.');
+        out.extend_from_slice(&fraction[..=last]);
+    }
+}
+
+pub fn write_timestamp(micros: i64, separator: u8, out: &mut Vec<u8>) {
+    let (days, time) = calendar::split(micros);
+    write_date(days, out);
+    out.push(separator);
+    write_time(time, out);
+}

@@ -1,0 +1,153 @@
+//! Values as text, the way PostgreSQL reads and prints them with ISO dates and the time zone UTC.
+
+mod datetime;
+mod interval;
+mod number;
+
+use std::fmt::Write;
+
+pub use datetime::{date, time, timestamp, timestamptz, write_date, write_time, write_timestamp};
+use freshet_plan::{Type, Value};
+pub use interval::interval;
+pub use number::{decimal, float4, float8, integer};
+
+use crate::decimal::DIGITS_MAX;
+use crate::error::quoted;
+use crate::{Code, Decimal, Error, Interval, Result};
+
+/// The name that PostgreSQL's catalog gives the type.
+pub fn type_name(ty: Type) -> String {
+    match ty {
+        Type::Numeric { precision, scale } if precision < DIGITS_MAX => format!("numeric({precision},{scale})"),
+        _ => family_name(ty).to_owned(),
+    }
+}
+
+pub(crate) fn family_name(ty: Type) -> &'static str {
+    match ty {
+        Type::Bool => "boolean",
+        Type::Int2 => "smallint",
+        Type::Int4 => "integer",
+        Type::Int8 => "bigint",
+        Type::Float4 => "real",
+        Type::Float8 => "double precision",
+        Type::Numeric { .. } => "numeric",
+        Type::Text => "text",
+        Type::Bytea => "bytea",
+        Type::Uuid => "uuid",
+        Type::Date => "date",
+        Type::Time => "time without time zone",
+        Type::Timestamp => "timestamp without time zone",
+        Type::TimestampTz => "timestamp with time zone",
+        Type::Interval => "interval",
+    }
+}
+
+pub fn parse(text: &str, ty: Type) -> Result<Value> {
+    Ok(match ty {
+        Type::Bool => Value::Bool(boolean(text)?),
+        Type::Int2 => Value::Int(integer::<i16>(text, ty)?.into()),
+        Type::Int4 => Value::Int(integer::<i32>(text, ty)?.into()),
+        Type::Int8 => Value::Int(integer(text, ty)?),
+        Type::Float4 => Value::Float(f64::from(float4(text)?).to_bits()),
+        Type::Float8 => Value::Float(float8(text)?.to_bits()),
+        Type::Numeric { precision, scale } => Value::Numeric(decimal(text, Some(scale))?.fit(precision, scale)?),
+        Type::Text => Value::Text(text.to_owned()),
+        Type::Bytea => Value::Bytes(bytea(text)?),
+        Type::Uuid => Value::Bytes(uuid(text)?.to_vec()),
+        Type::Date => Value::Int(date(text)?.into()),
+        Type::Time => Value::Int(time(text)?),
+        Type::Timestamp => Value::Int(timestamp(text)?),
+        Type::TimestampTz => Value::Int(timestamptz(text)?),
+        Type::Interval => {
+            let Interval { months, days, micros } = interval(text)?;
+            Value::Interval { months, days, micros }
+        }
+    })
+}
+
+/// As PostgreSQL sends it to a client. NULL, which has no text, prints as `NULL`.
+pub fn print(value: &Value, ty: Type) -> String {
+    let ascii = |write: &dyn Fn(&mut Vec<u8>)| {
+        let mut bytes = Vec::new();
+        write(&mut bytes);
+        String::from_utf8(bytes).expect("dates and times are ASCII")
+    };
+    match (value, ty) {
+        (Value::Null, _) => "NULL".to_owned(),
+        (Value::Bool(value), _) => if *value { "t" } else { "f" }.to_owned(),
+        (Value::Int(days), Type::Date) => ascii(&|out| write_date(*days, out)),
+        (Value::Int(micros), Type::Time) => ascii(&|out| write_time(*micros, out)),
+        (Value::Int(micros), Type::Timestamp) => ascii(&|out| write_timestamp(*micros, b' ', out)),
+        (Value::Int(micros), Type::TimestampTz) => ascii(&|out| write_timestamp(*micros, b' ', out)) + "+00",
+        (Value::Int(value), _) => value.to_string(),
+        (Value::Float(bits), Type::Float4) => number::print_float(f64::from_bits(*bits) as f32, f32::DIGITS),
+        (Value::Float(bits), _) => number::print_float(f64::from_bits(*bits), f64::DIGITS),
+        (Value::Numeric(units), _) => Decimal { units: *units, scale: crate::decimal::scale_of(ty) }.to_string(),
+        (Value::Text(text), _) => text.clone(),
+        (Value::Bytes(bytes), Type::Uuid) => [0..4, 4..6, 6..8, 8..10, 10..16].map(|part| hex(&bytes[part])).join("-"),
+        (Value::Bytes(bytes), _) => format!("\\x{}", hex(bytes)),
+        (&Value::Interval { months, days, micros }, _) => Interval { months, days, micros }.to_string(),
+    }
+}
+
+fn invalid(text: &str, ty: Type) -> Error {
+    let is_temporal = matches!(ty, Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval);
+    let code = if is_temporal { Code::InvalidDatetime } else { Code::InvalidText };
+    code.error(format!("invalid input syntax for type {}: {}", family_name(ty), quoted(text)))
+}
+
+pub fn boolean(text: &str) -> Result<bool> {
+    let word = text.trim_ascii();
+    let abbreviates = |full: &str| full.get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word));
+    match (
+        ["true", "yes", "on", "1"].into_iter().any(abbreviates),
+        ["false", "no", "off", "0"].into_iter().any(abbreviates),
+    ) {
+        (yes, no) if yes != no => Ok(yes),
+        _ => Err(invalid(text, Type::Bool)),
+    }
+}
+
+pub fn uuid(text: &str) -> Result<[u8; 16]> {
+    let bare = text.strip_prefix('{').and_then(|rest| rest.strip_suffix('}')).unwrap_or(text);
+    let bytes = unhex(bare.bytes().filter(|byte| *byte != b'-'));
+    bytes.and_then(|bytes| bytes.try_into().ok()).ok_or_else(|| invalid(text, Type::Uuid))
+}
+
+/// Hexadecimal after `\x`, or else the text's own bytes with `\\` and octal escapes.
+pub fn bytea(text: &str) -> Result<Vec<u8>> {
+    if let Some(digits) = text.strip_prefix("\\x") {
+        return unhex(digits.bytes()).ok_or_else(|| invalid(text, Type::Bytea));
+    }
+    let (mut bytes, mut rest) = (Vec::new(), text.as_bytes());
+    loop {
+        let (byte, after) = match rest {
+            [] => return Ok(bytes),
+            [b'\\', b'\\', after @ ..] => (b'\\', after),
+            [b'\\', a @ b'0'..=b'3', b @ b'0'..=b'7', c @ b'0'..=b'7', after @ ..] => {
+                ((a - b'0') << 6 | (b - b'0') << 3 | (c - b'0'), after)
+            }
+            [b'\\', ..] => return Err(invalid(text, Type::Bytea)),
+            [byte, after @ ..] => (*byte, after),
+        };
+        bytes.push(byte);
+        rest = after;
+    }
+}
+
+pub(crate) fn hex(bytes: &[u8]) -> String {
+    bytes.iter().fold(String::with_capacity(2 * bytes.len()), |mut text, byte| {
+        let _ = write!(text, "{byte:02x}");
+        text
+    })
+}
+
+fn unhex(digits: impl Iterator<Item = u8>) -> Option<Vec<u8>> {
+    let mut nibbles = digits.map(|digit| char::from(digit).to_digit(16));
+    let mut bytes = Vec::new();
+    while let Some(high) = nibbles.next() {
+        bytes.push((high? << 4 | nibbles.next()??) as u8);
+    }
+    Some(bytes)
+}

@@ -1,0 +1,90 @@
+//! Numbers as text.
+
+use std::fmt::{Display, LowerExp};
+use std::num::IntErrorKind;
+use std::str::FromStr;
+
+use freshet_plan::Type;
+
+use super::{family_name, invalid};
+use crate::decimal::{DIGITS_MAX, QUOTIENT, overflow, power_of_ten};
+use crate::error::quoted;
+use crate::{Code, Decimal, Error, Result};
+
+fn out_of_range(text: &str, ty: Type) -> Error {
+    Code::OutOfRange.error(format!("value {} is out of range for type {}", quoted(text), family_name(ty)))
+}
+
+/// `ty` is the SQL type that `T` holds.
+#[inline]
+pub fn integer<T: TryFrom<i64>>(text: &str, ty: Type) -> Result<T> {
+    match text.trim_ascii().parse::<i64>() {
+        Ok(value) => value.try_into().map_err(|_| out_of_range(text, ty)),
+        Err(error) if matches!(error.kind(), IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) => {
+            Err(out_of_range(text, ty))
+        }
+        Err(_) => Err(invalid(text, ty)),
+    }
+}
+
+#[inline]
+pub fn float4(text: &str) -> Result<f32> {
+    float(text, Type::Float4)
+}
+
+#[inline]
+pub fn float8(text: &str) -> Result<f64> {
+    float(text, Type::Float8)
+}
+
+#[inline]
+fn float<T: FromStr + Into<f64> + Copy>(text: &str, ty: Type) -> Result<T> {
+    let value: T = text.trim_ascii().parse().map_err(|_| invalid(text, ty))?;
+    let written_as_nonzero =
+        || text.bytes().take_while(|byte| byte | 0x20 != b'e').any(|byte| matches!(byte, b'1'..=b'9'));
+    let wide: f64 = value.into();
+    if (wide == 0.0 || wide.is_infinite()) && written_as_nonzero() { Err(out_of_range(text, ty)) } else { Ok(value) }
+}
+
+/// Rounded to `scale`, or else with as many places as are written.
+pub fn decimal(text: &str, scale: Option<u8>) -> Result<Decimal> {
+    let trimmed = text.trim_ascii();
+    let unsigned = trimmed.strip_prefix(['-', '+']).unwrap_or(trimmed);
+    let (whole, rest) = split_digits(unsigned);
+    let (fraction, rest) = rest.strip_prefix('.').map_or(("", rest), split_digits);
+    let exponent = match rest.strip_prefix(['e', 'E']) {
+        Some(exponent) => exponent.parse::<i16>().ok(),
+        None => rest.is_empty().then_some(0),
+    };
+    let written = (whole.len() + fraction.len()) as i64;
+    let exponent = exponent.filter(|_| written > 0).ok_or_else(|| invalid(text, QUOTIENT))?;
+
+    let places = fraction.len() as i64 - i64::from(exponent);
+    let scale = scale.unwrap_or(places.clamp(0, DIGITS_MAX.into()) as u8);
+    let kept = written - places + i64::from(scale);
+    let mut digits = whole.bytes().chain(fraction.bytes()).map(|digit| i128::from(digit - b'0'));
+    let mut units = 0;
+    for _ in 0..kept {
+        if units >= power_of_ten(DIGITS_MAX - 1) {
+            return Err(overflow());
+        }
+        match digits.next() {
+            None if units == 0 => break,
+            digit => units = units * 10 + digit.unwrap_or(0),
+        }
+    }
+    units += i128::from(kept >= 0 && digits.next().is_some_and(|digit| digit >= 5));
+    Ok(Decimal { units: if trimmed.starts_with('-') { -units } else { units }, scale })
+}
+
+pub(super) fn split_digits(text: &str) -> (&str, &str) {
+    text.split_at(text.bytes().take_while(u8::is_ascii_digit).count())
+}
+
+/// The shortest text that reads back the same, with an exponent once it has more than `digits` before the point.
+pub(super) fn print_float<T: Display + LowerExp>(value: T, digits: u32) -> String {
+    let scientific = format!("{value:e}");
+    let Some((mantissa, exponent)) = scientific.split_once('e') else { return scientific.replace("inf", "Infinity") };
+    let exponent: i32 = exponent.parse().expect("an exponent is an integer");
+    if (-4..digits as i32).contains(&exponent) { value.to_string() } else { format!("{mantissa}e{exponent:+03}") }
+}

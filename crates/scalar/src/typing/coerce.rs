@@ -1,0 +1,182 @@
+//! Which types become which, and in what context.
+
+use freshet_plan::{Expr, ExprKind, Function, Type, Value};
+
+use crate::decimal::{DIGITS_MAX, numeric, scale_of};
+use crate::text::{self, family_name};
+use crate::{Code, QUOTIENT, Result, constant};
+
+/// Where a cast is allowed. Each context also allows those of the contexts before it.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+enum Context {
+    Implicit,
+    Assignment,
+    Explicit,
+}
+
+/// A number's place in the order of implicit widening.
+pub(super) fn width(ty: Type) -> Option<u8> {
+    match ty {
+        Type::Int2 => Some(0),
+        Type::Int4 => Some(1),
+        Type::Int8 => Some(2),
+        Type::Numeric { .. } => Some(3),
+        Type::Float4 => Some(4),
+        Type::Float8 => Some(5),
+        _ => None,
+    }
+}
+
+fn context(from: Type, to: Type) -> Option<Context> {
+    use Type::*;
+    if let (Some(from), Some(to)) = (width(from), width(to)) {
+        return Some(if from <= to { Context::Implicit } else { Context::Assignment });
+    }
+    match (from, to) {
+        _ if from == to => Some(Context::Implicit),
+        (Date, Timestamp | TimestampTz) | (Timestamp, TimestampTz) | (Time, Interval) => Some(Context::Implicit),
+        (Timestamp | TimestampTz, Date | Time | Timestamp) | (Interval, Time) | (_, Text) => Some(Context::Assignment),
+        (Text, _) | (Bool, Int4) | (Int4, Bool) => Some(Context::Explicit),
+        _ => None,
+    }
+}
+
+pub(super) fn widens(from: Type, to: Type) -> bool {
+    context(from, to) == Some(Context::Implicit)
+}
+
+pub(super) fn is_literal(expr: &Expr) -> bool {
+    matches!(expr.kind, ExprKind::Literal(_))
+}
+
+pub(super) fn is_unknown(expr: &Expr) -> bool {
+    expr.ty == Type::Text && is_literal(expr)
+}
+
+/// A number as written in SQL: an `integer` if it fits one, else a `bigint`, else a `numeric`.
+pub fn number(text: &str) -> Result<Expr> {
+    if let Ok(value) = text.parse::<i64>() {
+        return Ok(Expr::literal(
+            Value::Int(value),
+            if i32::try_from(value).is_ok() { Type::Int4 } else { Type::Int8 },
+        ));
+    }
+    let decimal = text::decimal(text, None)?;
+    Ok(Expr::literal(Value::Numeric(decimal.units), numeric(decimal.scale)))
+}
+
+/// `CAST(expr AS ty)`.
+pub fn cast(expr: Expr, ty: Type) -> Result<Expr> {
+    let from = expr.ty;
+    convert(expr, ty, Context::Explicit).unwrap_or_else(|| {
+        Err(Code::CannotCoerce.error(format!("cannot cast type {} to {}", family_name(from), family_name(ty))))
+    })
+}
+
+/// `CAST(expr AS numeric)`, which keeps the places that the value has.
+pub fn cast_to_numeric(expr: Expr) -> Result<Expr> {
+    let ty = match expr.ty {
+        Type::Numeric { .. } => return Ok(expr),
+        _ => numeric_for(&expr)?,
+    };
+    cast(expr, ty)
+}
+
+fn numeric_for(expr: &Expr) -> Result<Type> {
+    Ok(match (&expr.kind, expr.ty) {
+        (ExprKind::Literal(Value::Text(text)), _) => numeric(text::decimal(text, None)?.scale),
+        (ExprKind::Literal(Value::Null), _) | (_, Type::Int2 | Type::Int4 | Type::Int8 | Type::Numeric { .. }) => {
+            numeric(scale_of(expr.ty))
+        }
+        _ => QUOTIENT,
+    })
+}
+
+/// Converts a value that is used where `ty` is expected.
+pub fn coerce(expr: Expr, ty: Type) -> Result<Expr> {
+    expect(expr, ty, Context::Implicit)
+}
+
+/// Converts a value that is stored in a column of type `ty`.
+pub fn assign(expr: Expr, ty: Type) -> Result<Expr> {
+    expect(expr, ty, Context::Assignment)
+}
+
+fn expect(expr: Expr, ty: Type, allowed: Context) -> Result<Expr> {
+    let from = expr.ty;
+    convert(expr, ty, allowed).unwrap_or_else(|| {
+        Err(Code::DatatypeMismatch.error(format!("expected type {}, not {}", family_name(ty), family_name(from))))
+    })
+}
+
+fn convert(expr: Expr, ty: Type, allowed: Context) -> Option<Result<Expr>> {
+    if expr.ty == ty {
+        return Some(Ok(expr));
+    }
+    let (literal, unknown) = (is_literal(&expr), is_unknown(&expr));
+    if !unknown && context(expr.ty, ty)? > allowed {
+        return None;
+    }
+    let cast = Expr::call(Function::Cast, vec![expr], ty);
+    Some(match literal.then(|| constant(&cast)) {
+        Some(Ok(value)) => Ok(Expr::literal(value, ty)),
+        Some(Err(error)) if unknown => Err(error),
+        _ => Ok(cast),
+    })
+}
+
+/// The type that all of these can become, as for the branches of a `CASE` or a `UNION`.
+pub fn common_type(exprs: &[Expr]) -> Result<Type> {
+    let mut known = exprs.iter().filter(|expr| !is_unknown(expr)).map(|expr| expr.ty);
+    let Some(first) = known.next() else { return Ok(Type::Text) };
+    let ty = known.try_fold(first, |a, b| match (widens(b, a), widens(a, b)) {
+        (true, _) => Ok(a),
+        (_, true) => Ok(b),
+        _ => Err(Code::DatatypeMismatch.error(format!(
+            "types {} and {} cannot be matched",
+            family_name(a),
+            family_name(b)
+        ))),
+    })?;
+    if !matches!(ty, Type::Numeric { .. }) || exprs.iter().all(|expr| expr.ty == ty) {
+        return Ok(ty);
+    }
+    exprs.iter().try_fold(numeric(0), |widest, expr| Ok(widest.max(numeric_for(expr)?)))
+}
+
+/// Converts all of these to their [`common_type`].
+pub fn unify(exprs: Vec<Expr>) -> Result<Vec<Expr>> {
+    let ty = common_type(&exprs)?;
+    exprs.into_iter().map(|expr| coerce(expr, ty)).collect()
+}
+
+/// Converts two values to a type in which they compare. Where there is a choice, a column is left as it is.
+pub fn comparable(left: Expr, right: Expr) -> Result<(Expr, Expr)> {
+    if let Some(right) = exactly_as(&right, left.ty).filter(|_| !is_unknown(&left)) {
+        return Ok((left, right));
+    }
+    if let Some(left) = exactly_as(&left, right.ty).filter(|_| !is_unknown(&right)) {
+        return Ok((left, right));
+    }
+    let pair = [left, right];
+    let ty = match (common_type(&pair)?, pair.each_ref().map(|expr| expr.ty)) {
+        // The two hold the same in UTC, and the zoned side is nearly always computed from `now()`.
+        (_, [Type::Timestamp, Type::TimestampTz] | [Type::TimestampTz, Type::Timestamp]) => Type::Timestamp,
+        (Type::Float4, [a, b]) if a != b && !pair.iter().any(is_unknown) => Type::Float8,
+        (ty, _) => ty,
+    };
+    let [left, right] = pair;
+    Ok((cast(left, ty)?, cast(right, ty)?))
+}
+
+/// A literal as the equal value of another exact type, if there is one.
+pub(super) fn exactly_as(literal: &Expr, ty: Type) -> Option<Expr> {
+    let is_exact = |ty| width(ty).is_some_and(|width| Some(width) <= self::width(numeric(DIGITS_MAX)));
+    let is_instant = |ty| matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz);
+    let related = is_exact(literal.ty) && is_exact(ty) || is_instant(literal.ty) && is_instant(ty);
+    if !(is_literal(literal) && related) {
+        return None;
+    }
+    let converted = cast(literal.clone(), ty).ok().filter(is_literal)?;
+    (cast(converted.clone(), literal.ty).ok()? == *literal).then_some(converted)
+}

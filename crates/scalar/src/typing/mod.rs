@@ -1,0 +1,13 @@
+//! PostgreSQL's typing rules: which function a name means, and which casts its arguments need.
+//!
+//! A text literal, NULL included, plays the part of PostgreSQL's `unknown`: it is read as whatever type its context
+//! asks for. Casts of literals are carried out at once, so a column is compared with a constant of its own type.
+
+mod coerce;
+mod functions;
+mod operators;
+mod overload;
+
+pub use coerce::{assign, cast, cast_to_numeric, coerce, common_type, comparable, number, unify};
+pub use functions::{case, in_list, resolve};
+pub use operators::{binary, unary};

@@ -1,0 +1,64 @@
+//! Chooses among the builtins of one name.
+
+use freshet_plan::{Expr, Function, Type};
+
+use super::coerce::{cast_to_numeric, coerce, is_unknown, widens};
+use crate::builtins::{self, Builtin, takes};
+use crate::text::family_name;
+use crate::{Code, Error, Result};
+
+/// Calls the overload that needs the fewest and mildest conversions; of equals, the first in its table.
+pub(super) fn call(function: Function, args: Vec<Expr>) -> Result<Expr> {
+    let name = builtins::name_of(&function);
+    let candidates = builtins::named(name).filter(|builtin| builtin.params.len() == args.len());
+    let Some((_, builtin)) =
+        candidates.filter_map(|builtin| Some((cost(builtin, &args)?, builtin))).min_by_key(|(cost, _)| *cost)
+    else {
+        return Err(undefined(name, &args));
+    };
+    let convert = |(arg, &param): (Expr, &Type)| match param {
+        _ if takes(param, arg.ty) => Ok(arg),
+        Type::Numeric { .. } => cast_to_numeric(arg),
+        Type::Timestamp if arg.ty == Type::Date => coerce(arg, Type::TimestampTz),
+        _ => coerce(arg, param),
+    };
+    let args = args.into_iter().zip(builtin.params).map(convert).collect::<Result<Vec<_>>>()?;
+    let ty = builtin.result_type(&args);
+    Ok(Expr::call(function, args, ty))
+}
+
+/// Compared field by field.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+struct Cost {
+    conversions: usize,
+    /// Literals of unknown type that are read neither as text nor as another argument's type.
+    guesses: usize,
+    /// Conversions and guesses to a type that is not its category's favourite.
+    unpreferred: usize,
+}
+
+fn cost(builtin: &Builtin, args: &[Expr]) -> Option<Cost> {
+    let mut cost = Cost::default();
+    for (arg, &param) in args.iter().zip(builtin.params) {
+        if takes(param, arg.ty) {
+            continue;
+        } else if is_unknown(arg) {
+            cost.guesses += usize::from(!args.iter().any(|other| takes(param, other.ty)));
+        } else if widens(arg.ty, param) {
+            cost.conversions += 1;
+        } else {
+            return None;
+        }
+        cost.unpreferred += usize::from(!matches!(param, Type::Float8 | Type::Timestamp | Type::Interval));
+    }
+    Some(cost)
+}
+
+pub(super) fn undefined(name: &str, args: &[Expr]) -> Error {
+    let types: Vec<_> = args.iter().map(|arg| if is_unknown(arg) { "unknown" } else { family_name(arg.ty) }).collect();
+    Code::UndefinedFunction.error(match types[..] {
+        _ if name.contains(char::is_alphabetic) => format!("function {name}({}) does not exist", types.join(", ")),
+        [left, right] => format!("operator does not exist: {left} {name} {right}"),
+        _ => format!("operator does not exist: {name} {}", types.join(" ")),
+    })
+}
