@@ -1,0 +1,98 @@
+//! Builds one column from values given as text.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, BinaryBuilder, BooleanBuilder, Date32Builder, Decimal128Builder, FixedSizeBinaryBuilder, Float32Builder,
+    Float64Builder, Int16Builder, Int32Builder, Int64Builder, IntervalMonthDayNanoBuilder, StringBuilder,
+    Time64MicrosecondBuilder, TimestampMicrosecondBuilder,
+};
+use freshet_plan::Type;
+use freshet_rows::data_type;
+use freshet_scalar::{Result, text};
+
+macro_rules! builders {
+    ($($variant:ident($builder:ty) = $new:expr;)*) => {
+        enum Values {
+            $($variant($builder),)*
+        }
+
+        impl Builder {
+            pub fn new(ty: Type) -> Self {
+                let values = match ty {
+                    $(Type::$variant { .. } => Values::$variant($new(ty)),)*
+                };
+                Self { ty, values }
+            }
+
+            #[inline]
+            pub fn push_null(&mut self) {
+                match &mut self.values {
+                    $(Values::$variant(values) => values.append_null(),)*
+                }
+            }
+
+            /// Takes the values so far.
+            pub fn finish(&mut self) -> ArrayRef {
+                match &mut self.values {
+                    $(Values::$variant(values) => Arc::new(values.finish()),)*
+                }
+            }
+        }
+    };
+}
+
+builders! {
+    Bool(BooleanBuilder) = empty;
+    Int2(Int16Builder) = empty;
+    Int4(Int32Builder) = empty;
+    Int8(Int64Builder) = empty;
+    Float4(Float32Builder) = empty;
+    Float8(Float64Builder) = empty;
+    Numeric(Decimal128Builder) = |ty| Decimal128Builder::new().with_data_type(data_type(ty));
+    Text(StringBuilder) = empty;
+    Bytea(BinaryBuilder) = empty;
+    Uuid(FixedSizeBinaryBuilder) = |_| FixedSizeBinaryBuilder::new(16);
+    Date(Date32Builder) = empty;
+    Time(Time64MicrosecondBuilder) = empty;
+    Timestamp(TimestampMicrosecondBuilder) = empty;
+    TimestampTz(TimestampMicrosecondBuilder) = empty;
+    Interval(IntervalMonthDayNanoBuilder) = empty;
+}
+
+fn empty<B: Default>(_: Type) -> B {
+    B::default()
+}
+
+pub(crate) struct Builder {
+    ty: Type,
+    values: Values,
+}
+
+impl Builder {
+    /// Reads the text as PostgreSQL would.
+    #[inline]
+    pub fn push(&mut self, value: &str) -> Result<()> {
+        match &mut self.values {
+            Values::Bool(values) => values.append_value(text::boolean(value)?),
+            Values::Int2(values) => values.append_value(text::integer(value, self.ty)?),
+            Values::Int4(values) => values.append_value(text::integer(value, self.ty)?),
+            Values::Int8(values) => values.append_value(text::integer(value, self.ty)?),
+            Values::Float4(values) => values.append_value(text::float4(value)?),
+            Values::Float8(values) => values.append_value(text::float8(value)?),
+            Values::Numeric(values) => {
+                let Type::Numeric { precision, scale } = self.ty else { unreachable!("the builder follows the type") };
+                values.append_value(text::decimal(value, Some(scale))?.fit(precision, scale)?);
+            }
+            Values::Text(values) => values.append_value(value),
+            Values::Bytea(values) => values.append_value(text::bytea(value)?),
+            Values::Uuid(values) => values.append_value(text::uuid(value)?).expect("a UUID has 16 bytes"),
+            Values::Date(values) => values.append_value(text::date(value)?),
+            Values::Time(values) => values.append_value(text::time(value)?),
+            Values::Timestamp(values) => values.append_value(text::timestamp(value)?),
+            Values::TimestampTz(values) => values.append_value(text::timestamptz(value)?),
+            Values::Interval(values) => values.append_value(text::interval(value)?.into()),
+        }
+        Ok(())
+    }
+}

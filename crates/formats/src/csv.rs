@@ -1,0 +1,111 @@
+//! CSV with a header, as in RFC 4180. An empty field is NULL unless it is quoted, which general readers can't tell.
+
+use std::borrow::Cow;
+
+use crate::RowError;
+use crate::target::Target;
+
+/// The fields of a header. A table can't have nearly so many columns.
+const FIELDS_MAX: usize = 1 << 16;
+
+pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
+    let mut reader = Reader { rest: body.trim_ascii_start() };
+    if reader.rest.is_empty() {
+        return Ok(());
+    }
+    let names = reader.header().map_err(|reason| RowError::batch(format!("in the header: {reason}")))?;
+    let columns = target.columns(names.iter().map(|name| name.trim()))?;
+    while !reader.rest.is_empty() {
+        // With one column a blank line is a NULL. With more it can't be a row.
+        if columns.len() > 1 && reader.line_break() {
+            continue;
+        }
+        for (position, &column) in columns.iter().enumerate() {
+            let field = reader.field().map_err(|reason| target.error(0, column, reason))?;
+            if let (Some(column), Some(text)) = (column, &field.text) {
+                target.set(column, text)?;
+            }
+            match (field.ends_row, columns.get(position + 1)) {
+                (true, Some(&missing)) => {
+                    return Err(target.error(0, missing, "the row has fewer fields than the header"));
+                }
+                (false, None) => return Err(target.error(0, None, "the row has more fields than the header")),
+                _ => {}
+            }
+        }
+        target.end_row()?;
+    }
+    Ok(())
+}
+
+struct Reader<'a> {
+    rest: &'a [u8],
+}
+
+struct Field<'a> {
+    text: Option<Cow<'a, str>>,
+    ends_row: bool,
+}
+
+impl<'a> Reader<'a> {
+    fn header(&mut self) -> Result<Vec<Cow<'a, str>>, &'static str> {
+        let mut names = Vec::new();
+        while names.len() < FIELDS_MAX {
+            let Field { text, ends_row } = self.field()?;
+            names.push(text.unwrap_or_default());
+            if ends_row {
+                return Ok(names);
+            }
+        }
+        Err("there are too many fields")
+    }
+
+    #[inline]
+    fn line_break(&mut self) -> bool {
+        let ([b'\r', b'\n', rest @ ..] | [b'\n' | b'\r', rest @ ..]) = self.rest else { return false };
+        self.rest = rest;
+        true
+    }
+
+    /// Reads a field and what ends it.
+    #[inline]
+    fn field(&mut self) -> Result<Field<'a>, &'static str> {
+        let text = if self.rest.starts_with(b"\"") { Some(self.quoted()?) } else { self.bare()?.map(Cow::Borrowed) };
+        if let Some(rest) = self.rest.strip_prefix(b",") {
+            self.rest = rest;
+            Ok(Field { text, ends_row: false })
+        } else if self.line_break() || self.rest.is_empty() {
+            Ok(Field { text, ends_row: true })
+        } else {
+            Err("there is text after the closing quote")
+        }
+    }
+
+    #[inline]
+    fn bare(&mut self) -> Result<Option<&'a str>, &'static str> {
+        let end = memchr::memchr3(b',', b'\n', b'\r', self.rest).unwrap_or(self.rest.len());
+        let (bytes, rest) = self.rest.split_at(end);
+        self.rest = rest;
+        (end > 0).then(|| utf8(bytes)).transpose()
+    }
+
+    fn quoted(&mut self) -> Result<Cow<'a, str>, &'static str> {
+        let inside = &self.rest[1..];
+        let mut end = 0;
+        loop {
+            end += memchr::memchr(b'"', &inside[end..]).ok_or("the quote is never closed")?;
+            if inside.get(end + 1) != Some(&b'"') {
+                break;
+            }
+            end += 2;
+        }
+        self.rest = &inside[end + 1..];
+        let text = utf8(&inside[..end])?;
+        Ok(if text.contains('"') { text.replace("\"\"", "\"").into() } else { text.into() })
+    }
+}
+
+#[inline]
+fn utf8(bytes: &[u8]) -> Result<&str, &'static str> {
+    str::from_utf8(bytes).map_err(|_| "the text is not UTF-8")
+}

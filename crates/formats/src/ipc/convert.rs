@@ -1,0 +1,148 @@
+//! Turns whatever Arrow type a client chose into the column's own.
+//!
+//! Arrow's cast is used where it is known to be right and every value survives it. All else goes through text, value
+//! by value, which gives the answers of the other formats and finds the row to blame.
+
+use arrow::array::{Array, ArrayRef, AsArray, make_array, new_null_array};
+use arrow::compute::{cast, take};
+use arrow::datatypes::{
+    DataType, Date32Type, Decimal128Type, IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
+};
+use arrow::error::ArrowError;
+use arrow::util::display::{ArrayFormatter, FormatOptions};
+use freshet_plan::Type;
+use freshet_rows::data_type;
+use freshet_scalar::{calendar, type_name};
+
+use super::malformed;
+use crate::RowError;
+use crate::builder::Builder;
+use crate::target::Target;
+
+pub(super) fn is_readable(ty: &DataType) -> bool {
+    match ty {
+        DataType::Dictionary(_, values) => !matches!(**values, DataType::Dictionary(..)) && is_readable(values),
+        DataType::FixedSizeBinary(width) => *width > 0,
+        _ => ty.is_primitive() || ty.is_string() || is_binary(ty) || matches!(ty, DataType::Null | DataType::Boolean),
+    }
+}
+
+fn is_binary(ty: &DataType) -> bool {
+    matches!(ty, DataType::Binary | DataType::LargeBinary | DataType::BinaryView | DataType::FixedSizeBinary(_))
+}
+
+pub(super) fn convert(array: ArrayRef, column: usize, ty: Type, target: &mut Target) -> Result<ArrayRef, RowError> {
+    target.reserve(expansion(&array))?;
+    let array = plain(array).map_err(malformed)?;
+    if array.logical_null_count() == array.len() {
+        return Ok(new_null_array(&data_type(ty), array.len()));
+    }
+    match cast_whole(&array, ty).filter(|converted| is_in_range(converted, ty)) {
+        Some(converted) => Ok(converted),
+        None => through_text(&array, ty).map_err(|(row, reason)| target.error(row, Some(column), reason)),
+    }
+}
+
+/// The bytes of the strings of a dictionary or of views, where many rows can share one.
+fn expansion(array: &dyn Array) -> usize {
+    fn lengths(values: &dyn Array, rows: impl Iterator<Item = usize>) -> usize {
+        match values.data_type() {
+            DataType::Utf8 => sum(rows, values.as_string::<i32>(), |array, row| array.value(row).len()),
+            DataType::LargeUtf8 => sum(rows, values.as_string::<i64>(), |array, row| array.value(row).len()),
+            DataType::Utf8View => sum(rows, values.as_string_view(), |array, row| array.value(row).len()),
+            DataType::Binary => sum(rows, values.as_binary::<i32>(), |array, row| array.value(row).len()),
+            DataType::LargeBinary => sum(rows, values.as_binary::<i64>(), |array, row| array.value(row).len()),
+            DataType::BinaryView => sum(rows, values.as_binary_view(), |array, row| array.value(row).len()),
+            DataType::FixedSizeBinary(width) => rows.count() * *width as usize,
+            _ => 0,
+        }
+    }
+    fn sum<A>(rows: impl Iterator<Item = usize>, array: &A, length: impl Fn(&A, usize) -> usize) -> usize {
+        rows.map(|row| length(array, row)).sum()
+    }
+    match array.as_any_dictionary_opt() {
+        Some(dictionary) if dictionary.values().is_empty() => lengths(dictionary.values(), std::iter::empty()),
+        Some(dictionary) => lengths(dictionary.values(), dictionary.normalized_keys().into_iter()),
+        None if matches!(array.data_type(), DataType::Utf8View | DataType::BinaryView) => {
+            lengths(array, 0..array.len())
+        }
+        None => 0,
+    }
+}
+
+/// Without a dictionary or a time zone. A zoned timestamp already counts from UTC.
+fn plain(array: ArrayRef) -> Result<ArrayRef, ArrowError> {
+    match (array.as_any_dictionary_opt(), array.data_type()) {
+        (_, DataType::Dictionary(..)) if array.null_count() == array.len() => {
+            Ok(new_null_array(&DataType::Null, array.len()))
+        }
+        (Some(dictionary), _) => plain(take(dictionary.values(), dictionary.keys(), None)?),
+        (_, DataType::Timestamp(unit, Some(_))) => {
+            array.to_data().into_builder().data_type(DataType::Timestamp(*unit, None)).build().map(make_array)
+        }
+        _ => Ok(array),
+    }
+}
+
+fn cast_whole(array: &ArrayRef, ty: Type) -> Option<ArrayRef> {
+    let (from, to) = (array.data_type(), data_type(ty));
+    let is_safe = match ty {
+        _ if *from == to => return Some(array.clone()),
+        Type::Int2 | Type::Int4 | Type::Int8 => from.is_integer() || from.is_floating(),
+        Type::Float4 | Type::Float8 => from.is_integer() || from.is_floating(),
+        Type::Numeric { scale, .. } => {
+            from.is_integer() || matches!(from, DataType::Decimal128(_, own) if *own as u8 == scale)
+        }
+        Type::Text | Type::Bytea => is_binary(from) || from.is_string() && ty == Type::Text,
+        Type::Timestamp | Type::TimestampTz => matches!(from, DataType::Timestamp(..)),
+        Type::Interval => matches!(from, DataType::Duration(_) | DataType::Interval(_)),
+        _ => false,
+    };
+    // A value that does not fit becomes NULL, but a float loses its fraction or range silently.
+    let converted = is_safe.then(|| cast(array, &to).ok())??;
+    let is_exact = || !from.is_floating() || cast(&converted, from).is_ok_and(|back| *back == **array);
+    (converted.null_count() == array.null_count() && is_exact()).then_some(converted)
+}
+
+/// Whether all values are ones that the type can have, which is fewer than its array can hold.
+fn is_in_range(array: &ArrayRef, ty: Type) -> bool {
+    fn all<T: arrow::datatypes::ArrowPrimitiveType>(array: &ArrayRef, test: impl Fn(T::Native) -> bool) -> bool {
+        let array = array.as_primitive::<T>();
+        array.values().iter().all(|value| test(*value)) || array.iter().flatten().all(test)
+    }
+    match ty {
+        Type::Numeric { precision, .. } => {
+            let limit = 10_u128.pow(precision.into());
+            all::<Decimal128Type>(array, |units| units.unsigned_abs() < limit)
+        }
+        Type::Date => all::<Date32Type>(array, |days| calendar::date(days.into()).is_ok()),
+        Type::Time => all::<Time64MicrosecondType>(array, |micros| (0..=calendar::DAY).contains(&micros)),
+        Type::Timestamp | Type::TimestampTz => {
+            all::<TimestampMicrosecondType>(array, |micros| calendar::timestamp(micros).is_ok())
+        }
+        Type::Interval => all::<IntervalMonthDayNanoType>(array, |interval| interval.nanoseconds % 1000 == 0),
+        _ => true,
+    }
+}
+
+/// Fails with a row, from 0, and the reason.
+fn through_text(array: &ArrayRef, ty: Type) -> Result<ArrayRef, (usize, String)> {
+    if is_binary(array.data_type()) && ty != Type::Uuid {
+        let culprit =
+            (0..array.len()).find(|&row| array.is_valid(row) && cast_whole(&array.slice(row, 1), ty).is_none());
+        return Err((culprit.unwrap_or(0), format!("these bytes are not valid as {}", type_name(ty))));
+    }
+    let options = FormatOptions::new().with_display_error(false);
+    let formatter = ArrayFormatter::try_new(array, &options).map_err(|error| (0, error.to_string()))?;
+    let (mut builder, mut text) = (Builder::new(ty), String::new());
+    for row in 0..array.len() {
+        if array.is_null(row) {
+            builder.push_null();
+            continue;
+        }
+        text.clear();
+        formatter.value(row).write(&mut text).map_err(|error| (row, error.to_string()))?;
+        builder.push(&text).map_err(|error| (row, error.to_string()))?;
+    }
+    Ok(builder.finish())
+}

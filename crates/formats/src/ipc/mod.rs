@@ -1,0 +1,143 @@
+//! Arrow's streaming format.
+//!
+//! Arrow's own stream reader believes the sizes that a stream declares. So we cut the stream into messages ourselves,
+//! account for what each will take, and only then let Arrow decode it.
+
+mod convert;
+
+use std::collections::HashMap;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, new_null_array};
+use arrow::buffer::Buffer;
+use arrow::datatypes::SchemaRef;
+use arrow::ipc::reader::{read_dictionary, read_record_batch};
+use arrow::ipc::{self, Message};
+use freshet_rows::data_type;
+
+use crate::RowError;
+use crate::target::Target;
+
+/// What an array costs apart from its values. Counting it bounds a stream of many tiny batches.
+const ARRAY_BYTES: usize = 256;
+
+fn malformed(reason: impl std::fmt::Display) -> RowError {
+    RowError::batch(format!("not a valid Arrow stream: {reason}"))
+}
+
+pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
+    // Arrow validates what it decodes, but asserts some of it. A target that saw a panic is never used again.
+    catch_unwind(AssertUnwindSafe(|| read_messages(body, target)))
+        .unwrap_or_else(|_| Err(malformed("its buffers contradict its schema")))
+}
+
+fn read_messages(mut rest: &[u8], target: &mut Target) -> Result<(), RowError> {
+    let Some((first, _)) = next_message(&mut rest)? else { return Ok(()) };
+    let schema = first.header_as_schema().ok_or_else(|| malformed("it does not start with a schema"))?;
+    if !schema.endianness().equals_to_target_endianness() {
+        return Err(malformed("it is big-endian"));
+    }
+    let mut stream = Stream::new(Arc::new(ipc::convert::try_fb_to_schema(schema).map_err(malformed)?), target)?;
+    while let Some((message, body)) = next_message(&mut rest)? {
+        stream.read(message, body, target)?;
+    }
+    if rest.is_empty() { Ok(()) } else { Err(malformed("there are bytes after its end")) }
+}
+
+/// A message and its body, or `None` at the end of the stream.
+fn next_message<'a>(rest: &mut &'a [u8]) -> Result<Option<(Message<'a>, &'a [u8])>, RowError> {
+    if rest.is_empty() {
+        return Ok(None);
+    }
+    // Streams from before Arrow 0.15 lack this marker.
+    *rest = rest.strip_prefix(&[0xff; 4]).unwrap_or(rest);
+    let mut take = |length: usize| rest.split_off(..length).ok_or_else(|| malformed("it is cut short"));
+    let length = u32::from_le_bytes(take(4)?.try_into().expect("it has four bytes"));
+    if length == 0 {
+        return Ok(None);
+    }
+    let message =
+        ipc::root_as_message(take(length as usize)?).map_err(|_| malformed("a message's header is corrupt"))?;
+    Ok(Some((message, take(message.bodyLength() as usize)?)))
+}
+
+struct Stream {
+    schema: SchemaRef,
+    /// The fields that name a column, and those columns.
+    fields: Vec<usize>,
+    columns: Vec<usize>,
+    dictionaries: HashMap<i64, ArrayRef>,
+}
+
+impl Stream {
+    fn new(schema: SchemaRef, target: &Target) -> Result<Self, RowError> {
+        let columns = target.columns(schema.fields().iter().map(|field| field.name().as_str()))?;
+        let (fields, columns): (Vec<_>, Vec<_>) =
+            columns.into_iter().enumerate().filter_map(|(field, column)| Some((field, column?))).unzip();
+        for (&field, &column) in fields.iter().zip(&columns) {
+            let ty = schema.field(field).data_type();
+            if !convert::is_readable(ty) {
+                return Err(RowError {
+                    row: None,
+                    ..target.error(0, Some(column), format!("can't read Arrow's {ty}"))
+                });
+            }
+        }
+        Ok(Self { schema, fields, columns, dictionaries: HashMap::new() })
+    }
+
+    fn read(&mut self, message: Message, body: &[u8], target: &mut Target) -> Result<(), RowError> {
+        let version = message.version();
+        if let Some(dictionary) = message.header_as_dictionary_batch() {
+            reserve(dictionary.data().ok_or_else(|| malformed("a dictionary has no values"))?, body, target)?;
+            // An addition copies all that came before it.
+            let earlier = self.dictionaries.get(&dictionary.id()).filter(|_| dictionary.isDelta());
+            target.reserve(earlier.map_or(0, |earlier| earlier.get_buffer_memory_size()))?;
+            return read_dictionary(&Buffer::from(body), dictionary, &self.schema, &mut self.dictionaries, &version)
+                .map_err(malformed);
+        }
+        let batch = message.header_as_record_batch().ok_or_else(|| malformed("a message is not a batch of rows"))?;
+        reserve(batch, body, target)?;
+        target.reserve_rows(batch.length() as usize)?;
+        let (schema, projection) = (self.schema.clone(), Some(&self.fields[..]));
+        let batch = read_record_batch(&Buffer::from(body), batch, schema, &self.dictionaries, projection, &version)
+            .map_err(malformed)?;
+
+        let mut start = 0;
+        while start < batch.num_rows() {
+            let rows = target.room().min(batch.num_rows() - start);
+            let mut sources = vec![None; target.types().count()];
+            for (array, &column) in batch.columns().iter().zip(&self.columns) {
+                sources[column] = Some(array.slice(start, rows));
+            }
+            target.reserve(sources.len() * ARRAY_BYTES)?;
+            let run = sources.into_iter().zip(target.types()).enumerate().map(|(column, (source, ty))| match source {
+                Some(array) => convert::convert(array, column, ty, target),
+                None => Ok(new_null_array(&data_type(ty), rows)),
+            });
+            let run = run.collect::<Result<_, _>>()?;
+            target.extend(run, rows)?;
+            start += rows;
+        }
+        Ok(())
+    }
+}
+
+/// Checks that a batch's buffers lie in its body, and accounts for what they decompress to.
+fn reserve(batch: ipc::RecordBatch, body: &[u8], target: &mut Target) -> Result<(), RowError> {
+    for node in batch.nodes().into_iter().flatten() {
+        if !(0..=node.length()).contains(&node.null_count()) {
+            return Err(malformed("a column has more NULLs than rows"));
+        }
+        target.reserve(node.length() as usize / 8)?;
+    }
+    for buffer in batch.buffers().into_iter().flatten() {
+        let bytes = body.get(buffer.offset() as usize..).and_then(|bytes| bytes.get(..buffer.length() as usize));
+        let bytes = bytes.ok_or_else(|| malformed("a buffer lies outside its message"))?;
+        let declared =
+            bytes.first_chunk().filter(|_| batch.compression().is_some()).map(|size| i64::from_le_bytes(*size));
+        target.reserve(declared.and_then(|size| size.try_into().ok()).unwrap_or(bytes.len()))?;
+    }
+    Ok(())
+}

@@ -1,0 +1,133 @@
+//! Values as JSON. Decimals are strings, so that no client rounds them, and so are the floats that JSON lacks.
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::{
+    ArrowPrimitiveType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int16Type, Int32Type, Int64Type,
+    TimestampMicrosecondType,
+};
+use freshet_plan::{Type, Value};
+use freshet_rows::value_at;
+use freshet_scalar::{print, text};
+use serde::Serialize;
+
+/// Writes rows of some columns as JSON arrays.
+pub struct JsonRows {
+    columns: Vec<Column>,
+}
+
+type WriteRow = Box<dyn Fn(usize, &mut Vec<u8>) + Send + Sync>;
+
+struct Column {
+    nulls: Option<NullBuffer>,
+    write: WriteRow,
+}
+
+impl JsonRows {
+    pub fn new(columns: &[ArrayRef], types: &[Type]) -> Self {
+        let column = |(array, &ty): (&ArrayRef, _)| Column { nulls: array.nulls().cloned(), write: writer(array, ty) };
+        Self { columns: columns.iter().zip(types).map(column).collect() }
+    }
+
+    pub fn write_row(&self, row: usize, out: &mut Vec<u8>) {
+        write_array(self.columns.iter(), row, out);
+    }
+
+    /// Only these columns of the row, such as its key.
+    pub fn write_columns(&self, row: usize, columns: &[usize], out: &mut Vec<u8>) {
+        write_array(columns.iter().map(|&column| &self.columns[column]), row, out);
+    }
+}
+
+fn write_array<'a>(columns: impl Iterator<Item = &'a Column>, row: usize, out: &mut Vec<u8>) {
+    out.push(b'[');
+    for (position, column) in columns.enumerate() {
+        if position > 0 {
+            out.push(b',');
+        }
+        match &column.nulls {
+            Some(nulls) if nulls.is_null(row) => out.extend_from_slice(b"null"),
+            _ => (column.write)(row, out),
+        }
+    }
+    out.push(b']');
+}
+
+/// The common types are written straight from their arrays.
+fn writer(array: &ArrayRef, ty: Type) -> WriteRow {
+    fn each<T: ArrowPrimitiveType>(
+        array: &ArrayRef,
+        write: impl Fn(T::Native, &mut Vec<u8>) + Send + Sync + 'static,
+    ) -> WriteRow {
+        let values = array.as_primitive::<T>().values().clone();
+        Box::new(move |row, out| write(values[row], out))
+    }
+    match ty {
+        Type::Int2 => each::<Int16Type>(array, write_plain),
+        Type::Int4 => each::<Int32Type>(array, write_plain),
+        Type::Int8 => each::<Int64Type>(array, write_plain),
+        Type::Float4 => each::<Float32Type>(array, write_float),
+        Type::Float8 => each::<Float64Type>(array, write_float),
+        Type::Numeric { scale, .. } => {
+            each::<Decimal128Type>(array, move |units, out| write_decimal(units, scale, out))
+        }
+        Type::Date => each::<Date32Type>(array, |days, out| in_quotes(out, |out| text::write_date(days.into(), out))),
+        Type::Timestamp | Type::TimestampTz => each::<TimestampMicrosecondType>(array, write_timestamp),
+        Type::Text => {
+            let texts = array.as_string::<i32>().clone();
+            Box::new(move |row, out| write_plain(texts.value(row), out))
+        }
+        _ => {
+            let array = array.clone();
+            Box::new(move |row, out| write_value(&value_at(&array, row), ty, out))
+        }
+    }
+}
+
+pub fn write_value(value: &Value, ty: Type, out: &mut Vec<u8>) {
+    match (value, ty) {
+        (Value::Null, _) => out.extend_from_slice(b"null"),
+        (Value::Bool(value), _) => write_plain(value, out),
+        (Value::Int(value), Type::Int2 | Type::Int4 | Type::Int8) => write_plain(value, out),
+        (Value::Int(micros), Type::Timestamp | Type::TimestampTz) => write_timestamp(*micros, out),
+        (Value::Float(bits), Type::Float4) => write_float(f64::from_bits(*bits) as f32, out),
+        (Value::Float(bits), _) => write_float(f64::from_bits(*bits), out),
+        _ => write_plain(print(value, ty), out),
+    }
+}
+
+fn write_plain(value: impl Serialize, out: &mut Vec<u8>) {
+    serde_json::to_writer(out, &value).expect("a vector takes any bytes");
+}
+
+fn write_float<T: Serialize + Into<f64> + Copy>(value: T, out: &mut Vec<u8>) {
+    match value.into() {
+        wide if wide.is_finite() => write_plain(value, out),
+        f64::INFINITY => write_plain("Infinity", out),
+        f64::NEG_INFINITY => write_plain("-Infinity", out),
+        _ => write_plain("NaN", out),
+    }
+}
+
+fn write_decimal(units: i128, scale: u8, out: &mut Vec<u8>) {
+    let mut buffer = itoa::Buffer::new();
+    let digits = buffer.format(units.unsigned_abs()).as_bytes();
+    let (whole, fraction) = digits.split_at(digits.len().saturating_sub(scale.into()));
+    in_quotes(out, |out| {
+        out.extend((units < 0).then_some(b'-'));
+        out.extend_from_slice(if whole.is_empty() { b"0" } else { whole });
+        out.extend((scale > 0).then_some(b'.'));
+        out.resize(out.len() + usize::from(scale) - fraction.len(), b'0');
+        out.extend_from_slice(fraction);
+    });
+}
+
+fn write_timestamp(micros: i64, out: &mut Vec<u8>) {
+    in_quotes(out, |out| text::write_timestamp(micros, b'T', out));
+}
+
+fn in_quotes(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+    out.push(b'"');
+    write(out);
+    out.push(b'"');
+}

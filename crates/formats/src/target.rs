@@ -1,0 +1,168 @@
+//! Collects a batch for a table, whatever its format, and holds it to the table's rules and the size limit.
+
+use std::fmt::Display;
+
+use arrow::array::{Array, ArrayRef};
+use arrow::compute::concat;
+use foldhash::HashMap;
+use freshet_plan::{Table, Type};
+use freshet_protocol::work::Operation;
+use freshet_rows::data_type;
+
+use crate::builder::Builder;
+use crate::{DECODED_BYTES_MAX, PIECE_ROWS_MAX, RowError};
+
+const NULL_REFUSED: &str = "a value is required, but it is NULL or missing";
+
+/// A batch comes either value by value, or in runs of whole columns.
+pub(crate) struct Target<'a> {
+    table: &'a Table,
+    /// The columns that are read at all.
+    by_name: HashMap<&'a str, usize>,
+    required: Vec<bool>,
+    /// What a row takes, apart from the contents of its strings.
+    row_bytes: usize,
+    bytes: usize,
+    /// Complete ones, in all.
+    rows: usize,
+    pieces: Vec<Vec<ArrayRef>>,
+    /// The rows that are not in a piece yet. They are in `slots` or else in `runs`.
+    open_rows: usize,
+    slots: Vec<Slot>,
+    runs: Vec<Vec<ArrayRef>>,
+}
+
+struct Slot {
+    builder: Builder,
+    /// The last row that has its value, from 1.
+    filled: usize,
+}
+
+impl<'a> Target<'a> {
+    pub fn new(table: &'a Table, operation: Operation) -> Result<Self, RowError> {
+        let all: Vec<_> = (0..table.columns.len()).collect();
+        let (read, required) = match (operation, &table.key) {
+            (Operation::Insert, _) => (&all, &table.required),
+            (Operation::Delete, Some(key)) => (key, key),
+            (Operation::Delete, None) => return Err(RowError::batch("only a table with a primary key takes deletes")),
+        };
+        Ok(Self {
+            table,
+            by_name: read.iter().map(|&column| (&*table.columns[column].name, column)).collect(),
+            required: all.iter().map(|column| required.contains(column)).collect(),
+            row_bytes: table.columns.iter().map(|column| data_type(column.ty).primitive_width().unwrap_or(16)).sum(),
+            bytes: 0,
+            rows: 0,
+            pieces: Vec::new(),
+            open_rows: 0,
+            slots: table.columns.iter().map(|column| Slot { builder: Builder::new(column.ty), filled: 0 }).collect(),
+            runs: Vec::new(),
+        })
+    }
+
+    pub fn column(&self, name: &str) -> Option<usize> {
+        self.by_name.get(name).copied()
+    }
+
+    /// The column of each field of a header or schema.
+    pub fn columns<'n>(&self, names: impl Iterator<Item = &'n str>) -> Result<Vec<Option<usize>>, RowError> {
+        let columns: Vec<_> = names.map(|name| self.column(name)).collect();
+        let mut named = vec![false; self.slots.len()];
+        if let Some(&column) = columns.iter().flatten().find(|&&column| std::mem::replace(&mut named[column], true)) {
+            return Err(RowError { row: None, ..self.error(0, Some(column), "the header names it twice") });
+        }
+        if named.contains(&true) { Ok(columns) } else { Err(RowError::batch("the header names none of the columns")) }
+    }
+
+    pub fn types(&self) -> impl Iterator<Item = Type> + use<'a> {
+        self.table.columns.iter().map(|column| column.ty)
+    }
+
+    /// Blames the row that lies `ahead` of the complete ones.
+    #[cold]
+    pub fn error(&self, ahead: usize, column: Option<usize>, reason: impl Display) -> RowError {
+        let column = column.map(|column| self.table.columns[column].name.clone());
+        RowError { row: Some(self.rows + ahead + 1), column, reason: reason.to_string() }
+    }
+
+    /// Accounts for memory before it is allocated.
+    #[inline]
+    pub fn reserve(&mut self, bytes: usize) -> Result<(), RowError> {
+        self.bytes = self.bytes.saturating_add(bytes);
+        if self.bytes > DECODED_BYTES_MAX {
+            let limit = DECODED_BYTES_MAX >> 20;
+            return Err(RowError::batch(format!("the batch takes over {limit} MiB once decoded; send smaller ones")));
+        }
+        Ok(())
+    }
+
+    #[inline]
+    pub fn reserve_rows(&mut self, rows: usize) -> Result<(), RowError> {
+        self.reserve(rows.saturating_mul(self.row_bytes))
+    }
+
+    /// Sets a column of the current row. One that is never set is NULL.
+    #[inline]
+    pub fn set(&mut self, column: usize, text: &str) -> Result<(), RowError> {
+        let slot = &mut self.slots[column];
+        if std::mem::replace(&mut slot.filled, self.rows + 1) > self.rows {
+            return Err(self.error(0, Some(column), "it is given twice"));
+        }
+        slot.builder.push(text).map_err(|error| self.error(0, Some(column), error))
+    }
+
+    #[inline]
+    pub fn end_row(&mut self) -> Result<(), RowError> {
+        for (column, slot) in self.slots.iter_mut().enumerate().filter(|(_, slot)| slot.filled <= self.rows) {
+            if self.required[column] {
+                return Err(self.error(0, Some(column), NULL_REFUSED));
+            }
+            slot.builder.push_null();
+        }
+        self.advance(1);
+        self.reserve_rows(1)
+    }
+
+    /// How many rows the next run may have.
+    pub fn room(&self) -> usize {
+        PIECE_ROWS_MAX - self.open_rows
+    }
+
+    /// Adds a run of rows, which have been reserved.
+    pub fn extend(&mut self, columns: Vec<ArrayRef>, rows: usize) -> Result<(), RowError> {
+        let first_null = |column: usize| Some((columns[column].nulls()?.iter().position(|valid| !valid)?, column));
+        let refused = (0..columns.len()).filter(|&column| self.required[column] && columns[column].null_count() > 0);
+        if let Some((row, column)) = refused.filter_map(first_null).min() {
+            return Err(self.error(row, Some(column), NULL_REFUSED));
+        }
+        self.runs.push(columns);
+        self.advance(rows);
+        Ok(())
+    }
+
+    #[inline]
+    fn advance(&mut self, rows: usize) {
+        self.rows += rows;
+        self.open_rows += rows;
+        if self.open_rows == PIECE_ROWS_MAX {
+            self.close_piece();
+        }
+    }
+
+    fn close_piece(&mut self) {
+        let runs = std::mem::take(&mut self.runs);
+        let piece = self.slots.iter_mut().enumerate().map(|(column, slot)| {
+            let parts: Vec<_> = runs.iter().map(|run| run[column].as_ref()).collect();
+            if parts.is_empty() { slot.builder.finish() } else { concat(&parts).expect("a batch fits an array") }
+        });
+        self.pieces.push(piece.collect());
+        self.open_rows = 0;
+    }
+
+    pub fn finish(mut self) -> Vec<Vec<ArrayRef>> {
+        if self.open_rows > 0 {
+            self.close_piece();
+        }
+        self.pieces
+    }
+}
