@@ -1,0 +1,52 @@
+//! Incremental relational operators: from the changes of their inputs, the changes of their outputs.
+//!
+//! A node is either a [`Transform`], which needs no memory and runs wherever its input is, or an [`Operator`], which
+//! sends its input to the vnodes that hold its state. Neither knows of workers, faults or checkpoints.
+
+mod constant;
+mod evaluate;
+mod operator;
+mod records;
+mod series;
+mod simple;
+mod watermark;
+
+pub use evaluate::{Evaluator, Predicate};
+use freshet_plan::{Node, Op, Task, Type};
+pub use operator::*;
+pub use records::{Outbox, PayloadReader, Payloads, Record};
+pub use watermark::{Watermarks, watermark_of};
+
+/// What is known of one of a node's inputs. It holds for as long as the node lives.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Input {
+    pub types: Vec<Type>,
+    /// No count is ever negative.
+    pub append_only: bool,
+}
+
+pub enum Built {
+    Stateless(Box<dyn Transform>),
+    Stateful(Box<dyn Operator>),
+}
+
+/// Makes what computes a node. Tables, gates and sinks are not computed here but by the dataflow.
+pub fn build(node: &Node, inputs: &[Input]) -> Built {
+    match &node.task {
+        Task::Op(Op::Values(rows)) => stateful(constant::Values::new(&node.outputs[0], rows)),
+        Task::Op(Op::Now) => stateful(constant::Now),
+        Task::Op(Op::Filter(condition)) => stateless(simple::Filter(Predicate::new(condition))),
+        Task::Op(Op::Project(exprs)) => stateless(simple::Project::new(exprs)),
+        Task::Op(Op::Union) => stateless(simple::Union),
+        Task::Op(Op::Series { start, stop, step }) => stateless(series::Series::new(start, stop, step)),
+        other => unreachable!("{other:?} over {inputs:?} is not an operator"),
+    }
+}
+
+fn stateless(transform: impl Transform + 'static) -> Built {
+    Built::Stateless(Box::new(transform))
+}
+
+fn stateful(operator: impl Operator + 'static) -> Built {
+    Built::Stateful(Box::new(operator))
+}

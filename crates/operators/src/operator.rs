@@ -1,0 +1,98 @@
+//! What the dataflow and an operator promise each other.
+//!
+//! - What an epoch emits, netted, is a function of the netted input so far: not of how batches are cut, of the order of
+//!   rows or records, or of which vnodes share a worker. A row and its retraction may both come in one epoch, in either
+//!   order, and may both be emitted.
+//! - Whatever must outlive a call lives in [`Context::tables`]. An operator is made anew in each generation.
+//! - A node is called only when it has input, or as its [`Wake`] says.
+
+use freshet_protocol::{Epoch, Timestamp};
+use freshet_rows::Batch;
+use freshet_scalar::Error;
+use freshet_state::Tables;
+
+use crate::{Outbox, Record, Watermarks};
+
+/// The worker is out of memory. Pass it up at once: the epoch will be undone, so nothing need be left in order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct OverBudget;
+
+pub trait Errors {
+    /// Counts an evaluation error against the views that read `output`, or any output if that is `None`.
+    ///
+    /// An error is a row: retracting its cause must report an equal error with the opposite count. A view fails at the
+    /// first epoch in which they do not cancel.
+    fn error(&mut self, output: Option<u32>, error: &Error, count: i64);
+}
+
+pub trait Emit: Errors {
+    /// Runs what reads `output` on a batch of up to about [`freshet_rows::BATCH_ROWS_MAX`] rows. It may be empty.
+    fn emit(&mut self, output: u32, batch: Batch) -> Result<(), OverBudget>;
+}
+
+/// A node without state.
+pub trait Transform: Send {
+    fn push(&mut self, input: usize, batch: &Batch, out: &mut dyn Emit) -> Result<(), OverBudget>;
+
+    /// Ends a level in which it was pushed to. It may hold rows back until now, but no longer.
+    fn flush(&mut self, _out: &mut dyn Emit) -> Result<(), OverBudget> {
+        Ok(())
+    }
+
+    /// Of one column of an output, given those of the inputs.
+    fn watermark(&self, _output: u32, _column: usize, _inputs: &Watermarks) -> Option<i64> {
+        None
+    }
+}
+
+/// A node with state, in two halves. The sending half runs wherever its input appears, and addresses records to vnodes.
+/// The receiving half runs one level deeper than the deepest input, where those vnodes are.
+pub trait Operator: Send {
+    /// Called once, before anything else, to fill caches. All earlier epochs have finished.
+    fn start(&mut self, _tables: Tables) {}
+
+    /// The sending half. It has no state, and may run for a later epoch before an earlier one is received.
+    fn push(&mut self, input: usize, batch: &Batch, outbox: &mut Outbox);
+
+    /// Ends a level in which it was pushed to. It may hold rows back until now, but no longer.
+    fn flush(&mut self, _outbox: &mut Outbox) {}
+
+    /// The receiving half: all of an epoch's records for the vnodes owned here, in no defined order.
+    ///
+    /// It is also called without records: in the node's first epoch, in a generation's first epoch, when the graph has
+    /// changed, and as [`Operator::wake`] says.
+    fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget>;
+
+    fn wake(&self) -> Wake {
+        Wake::OnInput
+    }
+
+    /// Whether it never emits a negative count. It must not change over the node's life.
+    fn is_append_only(&self) -> bool {
+        false
+    }
+
+    /// Of one column of an output, given those of the inputs.
+    fn watermark(&self, _output: u32, _column: usize, _inputs: &Watermarks) -> Option<i64> {
+        None
+    }
+}
+
+/// When a receiving half is called although it has no records.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wake {
+    OnInput,
+    /// Also when an input has a watermark and some watermark has moved.
+    OnWatermark,
+    EveryEpoch,
+}
+
+pub struct Context<'a> {
+    pub epoch: Epoch,
+    /// The value of `now()`.
+    pub time: Timestamp,
+    /// The node's state. It also knows which vnodes are owned here.
+    pub tables: Tables<'a>,
+    /// Empty unless it asked for [`Wake::OnWatermark`].
+    pub watermarks: &'a Watermarks,
+}

@@ -1,0 +1,97 @@
+//! `generate_series` of integers, numerics or timestamps, for each row.
+
+use arrow::array::ArrayRef;
+use freshet_plan::{Expr, Function, Type, Value};
+use freshet_rows::{BATCH_ROWS_MAX, Batch, array_of, value_at};
+use freshet_scalar::{Code, Error};
+
+use crate::{Emit, Evaluator, OverBudget, Transform, Watermarks};
+
+/// The longest series of one row. Nothing can interrupt an epoch, so a mistaken bound must fail its view instead.
+const SERIES_ROWS_MAX: usize = 10_000_000;
+const DAY_MICROS: i128 = 86_400_000_000;
+
+pub struct Series {
+    bounds: Evaluator,
+    ty: Type,
+}
+
+impl Series {
+    pub fn new(start: &Expr, stop: &Expr, step: &Expr) -> Self {
+        Self { bounds: Evaluator::new([start, stop, step]), ty: start.ty }
+    }
+
+    /// Empty if any argument is NULL.
+    fn values(&self, [start, stop, step]: [Value; 3]) -> Result<impl Iterator<Item = Value>, Error> {
+        let invalid = |message: String| Code::InvalidParameter.error(message);
+        let mut series = Vec::new();
+        if let (Some(first), Some(stop), Some(stride)) = (number(&start), number(&stop), number(&step)) {
+            if stride == 0 {
+                return Err(invalid("step size cannot equal zero".into()));
+            }
+            let too_long = || invalid(format!("a series can have at most {SERIES_ROWS_MAX} values"));
+            if stop.saturating_sub(first) / stride >= SERIES_ROWS_MAX as i128 {
+                return Err(too_long());
+            }
+            let mut next = Some(first);
+            while let Some(value) = next.filter(|value| if stride > 0 { *value <= stop } else { *value >= stop }) {
+                if series.len() == SERIES_ROWS_MAX {
+                    return Err(too_long());
+                }
+                series.push(value);
+                next = match step {
+                    Value::Interval { months, .. } if months != 0 => self.add_interval(value, &step),
+                    _ => value.checked_add(stride),
+                };
+            }
+        }
+        let numeric = matches!(self.ty, Type::Numeric { .. });
+        Ok(series.into_iter().map(move |value| if numeric { Value::Numeric(value) } else { Value::Int(value as i64) }))
+    }
+
+    /// Months differ in length, so this takes the calendar.
+    fn add_interval(&self, time: i128, step: &Value) -> Option<i128> {
+        let args = vec![Expr::literal(Value::Int(time as i64), self.ty), Expr::literal(step.clone(), Type::Interval)];
+        number(&freshet_scalar::constant(&Expr::call(Function::Add, args, self.ty)).ok()?)
+    }
+}
+
+fn number(value: &Value) -> Option<i128> {
+    match *value {
+        Value::Int(int) => Some(int.into()),
+        Value::Numeric(unscaled) => Some(unscaled),
+        Value::Interval { months, days, micros } => {
+            Some((i128::from(months) * 30 + i128::from(days)) * DAY_MICROS + i128::from(micros))
+        }
+        _ => None,
+    }
+}
+
+impl Transform for Series {
+    fn push(&mut self, _input: usize, batch: &Batch, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let width = batch.columns.len();
+        let mut input = self.bounds.extend(batch, None, out);
+        let bounds: [ArrayRef; 3] = input.columns.split_off(width).try_into().expect("three were added");
+        let joined = |pairs: &mut Vec<(u32, Value)>| {
+            let mut batch = input.take(pairs.iter().map(|(row, _)| *row).collect());
+            batch.columns.push(array_of(self.ty, pairs.iter().map(|(_, value)| value)));
+            pairs.clear();
+            batch
+        };
+        let mut pairs = Vec::new();
+        for row in 0..input.len() {
+            let series = self.values(bounds.each_ref().map(|bound| value_at(bound, row)));
+            for value in series.inspect_err(|error| out.error(None, error, input.counts[row])).into_iter().flatten() {
+                pairs.push((row as u32, value));
+                if pairs.len() == BATCH_ROWS_MAX {
+                    out.emit(0, joined(&mut pairs))?;
+                }
+            }
+        }
+        out.emit(0, joined(&mut pairs))
+    }
+
+    fn watermark(&self, _output: u32, column: usize, inputs: &Watermarks) -> Option<i64> {
+        inputs.column(0, column)
+    }
+}
