@@ -1,6 +1,6 @@
 //! Where an entry lives.
 
-use std::hash::{BuildHasher, Hasher};
+use std::hash::{BuildHasher, Hash, Hasher};
 
 use foldhash::quality::FixedState;
 use freshet_protocol::Vnode;
@@ -9,7 +9,9 @@ use freshet_protocol::Vnode;
 pub const PREFETCH_KEYS: usize = 64;
 
 /// A key, hashed once for any number of probes of any table. Equal bytes in two vnodes are two keys.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+///
+/// Keys have an order, which brings equal ones together and means nothing else.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key<'a> {
     pub(crate) hash: u32,
     pub(crate) vnode: Vnode,
@@ -22,12 +24,24 @@ impl<'a> Key<'a> {
         Self { hash: hash(bytes), vnode, bytes }
     }
 
+    /// The same bytes in another vnode.
+    #[must_use]
+    pub fn at(self, vnode: Vnode) -> Self {
+        Self { vnode, ..self }
+    }
+
     pub fn vnode(self) -> Vnode {
         self.vnode
     }
 
     pub fn bytes(self) -> &'a [u8] {
         self.bytes
+    }
+}
+
+impl Hash for Key<'_> {
+    fn hash<H: Hasher>(&self, hasher: &mut H) {
+        hasher.write_u32(self.hash);
     }
 }
 

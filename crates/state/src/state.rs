@@ -10,7 +10,7 @@ use crate::table::{Kind, Table, Vnodes};
 use crate::{Index, Map};
 
 /// How many maps a node may have, and how many indexes.
-pub const SLOTS: u8 = 8;
+pub const SLOTS: u8 = 12;
 
 /// A new one is empty and owns every vnode.
 #[derive(Default)]
