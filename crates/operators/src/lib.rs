@@ -3,12 +3,16 @@
 //! A node is either a [`Transform`], which needs no memory and runs wherever its input is, or an [`Operator`], which
 //! sends its input to the vnodes that hold its state. Neither knows of workers, faults or checkpoints.
 
+mod change;
 mod constant;
 mod evaluate;
+mod join;
+mod layout;
 mod operator;
 mod records;
 mod series;
 mod simple;
+mod top;
 mod watermark;
 
 pub use evaluate::{Evaluator, Predicate};
@@ -37,6 +41,9 @@ pub fn build(node: &Node, inputs: &[Input]) -> Built {
         Task::Op(Op::Now) => stateful(constant::Now),
         Task::Op(Op::Filter(condition)) => stateless(simple::Filter(Predicate::new(condition))),
         Task::Op(Op::Project(exprs)) => stateless(simple::Project::new(exprs)),
+        Task::Op(Op::Join(join)) => stateful(join::Join::new(join, inputs)),
+        Task::Op(Op::TopN(top)) => stateful(top::Top::new(top, &inputs[0])),
+        Task::Shortlist(top) => stateful(top::Top::shortlist(top, &inputs[0])),
         Task::Op(Op::Union) => stateless(simple::Union),
         Task::Op(Op::Series { start, stop, step }) => stateless(series::Series::new(start, stop, step)),
         other => unreachable!("{other:?} over {inputs:?} is not an operator"),

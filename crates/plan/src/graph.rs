@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use freshet_protocol::ViewId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Aggregate, AggregateFunction, Expr, Op, Type};
+use crate::{Aggregate, AggregateFunction, Expr, Op, TopN, Type};
 
 /// Names a node and its state for as long as it lives. Never reused.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -55,6 +55,9 @@ pub enum Task {
     Partials(Vec<Partial>),
     /// Adds up outputs of [`Task::Partials`], and yields the aggregate's rows.
     Totals(Totals),
+    /// Yields at least those rows of its input that this top-N needs to see. It spreads each partition over many
+    /// vnodes, so that a large one does not fall to a single worker.
+    Shortlist(TopN),
     /// Keeps a view's rows, recent changes and errors, and yields its net changes.
     Sink(ViewId),
     /// During a build, yields its one input as if all that it ever held arrived only now, a step at a time. The input is

@@ -1,0 +1,114 @@
+//! The record that joins, top-Ns and windows send: so many copies of a row, under a key.
+
+use std::hash::BuildHasher;
+
+use foldhash::fast::FixedState;
+use freshet_protocol::Vnode;
+use freshet_rows::{BATCH_ROWS_MAX, Batch, varint};
+use freshet_state::Key;
+use hashbrown::HashTable;
+use hashbrown::hash_table::Entry;
+
+use crate::layout::Layout;
+use crate::{Emit, Outbox, OverBudget, Record};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Change<'a> {
+    pub key: Key<'a>,
+    pub row: &'a [u8],
+    pub count: i64,
+}
+
+/// `tag` is for an operator that sends several kinds of change.
+#[inline]
+pub fn send(outbox: &mut Outbox, vnode: Vnode, tag: u8, key: &[u8], row: &[u8], count: i64) {
+    if key.len() < 0x80 && count.unsigned_abs() < 0x40 {
+        // Each of these is a varint of one byte.
+        outbox.send(vnode, &[&[tag, ((count << 1) ^ (count >> 63)) as u8, key.len() as u8], key, row]);
+    } else {
+        let mut head = vec![tag];
+        varint::put_signed(&mut head, count);
+        varint::put(&mut head, key.len() as u64);
+        outbox.send(vnode, &[&head, key, row]);
+    }
+}
+
+impl<'a> Change<'a> {
+    /// With its tag.
+    #[inline]
+    pub fn read(record: &Record<'a>) -> (u8, Self) {
+        let mut rest = &record.bytes[1..];
+        let head = varint::take_signed(&mut rest).zip(varint::take_bytes(&mut rest));
+        let (count, key) = head.expect("the sending half wrote a change");
+        (record.bytes[0], Self { key: Key::new(record.vnode, key), row: rest, count })
+    }
+
+    /// Leaves each key's row once, with its net count, unless that is zero.
+    pub fn net(changes: &mut Vec<Self>) {
+        let hash = |change: &Self| FixedState::default().hash_one((change.key, change.row));
+        let mut firsts = HashTable::<u32>::with_capacity(changes.len());
+        for at in 0..changes.len() {
+            let change = changes[at];
+            let same =
+                |first: &u32| (changes[*first as usize].key, changes[*first as usize].row) == (change.key, change.row);
+            match firsts.entry(hash(&change), same, |first| hash(&changes[*first as usize])) {
+                Entry::Vacant(entry) => drop(entry.insert(at as u32)),
+                Entry::Occupied(first) => {
+                    changes[*first.get() as usize].count += std::mem::take(&mut changes[at].count)
+                }
+            }
+        }
+        changes.retain(|change| change.count != 0);
+    }
+
+    /// Cuts changes into those of each key, in the order of their rows and netted.
+    pub fn by_key(changes: &mut Vec<Self>) -> Vec<&[Self]> {
+        changes.sort_unstable_by(|a, b| (a.key, a.row).cmp(&(b.key, b.row)));
+        changes.dedup_by(|next, kept| {
+            let same = (next.key, next.row) == (kept.key, kept.row);
+            kept.count += if same { next.count } else { 0 };
+            same
+        });
+        changes.retain(|change| change.count != 0);
+        changes.chunk_by(|a, b| a.key == b.key).collect()
+    }
+}
+
+/// Copies of keys and rows on their way out, for when the state that held them is about to change.
+#[derive(Default)]
+pub struct Pending {
+    bytes: Vec<u8>,
+    /// Where each key starts, where its row starts, and where that ends.
+    spans: Vec<[usize; 3]>,
+    counts: Vec<i64>,
+}
+
+impl Pending {
+    #[inline]
+    pub fn push(&mut self, key: &[u8], row: &[u8], count: i64) {
+        let start = self.bytes.len();
+        self.bytes.extend_from_slice(key);
+        self.bytes.extend_from_slice(row);
+        self.spans.push([start, start + key.len(), self.bytes.len()]);
+        self.counts.push(count);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.counts.len() >= BATCH_ROWS_MAX
+    }
+
+    /// Empties it.
+    pub fn take(&mut self, layout: &Layout) -> Batch {
+        let entries = self.spans.drain(..).map(|[key, row, end]| (&self.bytes[key..row], &self.bytes[row..end]));
+        let batch = Batch::new(layout.decode(entries), std::mem::take(&mut self.counts));
+        self.bytes.clear();
+        batch
+    }
+
+    pub fn emit(&mut self, layout: &Layout, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        if self.counts.is_empty() {
+            return Ok(());
+        }
+        self.take(layout).chunks().try_for_each(|batch| out.emit(0, batch))
+    }
+}

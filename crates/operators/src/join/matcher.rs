@@ -1,0 +1,132 @@
+//! Turns the pairs that a probe finds into output.
+
+use arrow::array::{ArrayRef, new_null_array};
+use freshet_rows::{BATCH_ROWS_MAX, Batch, data_type};
+use freshet_state::{Index, Key};
+
+use super::{LEFT, Shape};
+use crate::change::{Change, Pending};
+use crate::{Emit, OverBudget};
+
+/// A change, and a row that the other side has under its key.
+#[derive(Clone, Copy)]
+pub struct Pair<'a> {
+    /// The change's position.
+    pub change: usize,
+    pub key: Key<'a>,
+    pub row: &'a [u8],
+    pub count: i64,
+}
+
+/// Works for some changes of one side.
+pub struct Matcher<'a, 'b> {
+    shape: &'a Shape,
+    side: usize,
+    changes: &'a [Change<'a>],
+    pairs: Vec<Pair<'a>>,
+    /// For each change, how many of the other side's rows it has matched.
+    matched: Vec<i64>,
+    /// The same for the other side's rows, as their counts.
+    matches: &'a mut Index<'b>,
+    /// The other side's rows that gained their first match or lost their last.
+    flipped: Pending,
+    out: &'a mut dyn Emit,
+}
+
+impl<'a, 'b> Matcher<'a, 'b> {
+    pub fn new(
+        shape: &'a Shape,
+        side: usize,
+        changes: &'a [Change<'a>],
+        matches: &'a mut Index<'b>,
+        out: &'a mut dyn Emit,
+    ) -> Self {
+        let (pairs, matched) = (Vec::with_capacity(changes.len()), vec![0; changes.len()]);
+        Self { shape, side, changes, pairs, matched, matches, flipped: Pending::default(), out }
+    }
+
+    /// Takes rows that a change may match.
+    #[inline]
+    pub fn offer(
+        &mut self,
+        change: usize,
+        key: Key<'a>,
+        mut rows: impl Iterator<Item = (&'a [u8], i64)>,
+    ) -> Result<(), OverBudget> {
+        if !self.shape.yields_pairs && self.shape.condition.is_none() {
+            self.matched[change] += i64::from(rows.next().is_some());
+            return Ok(());
+        }
+        for (row, count) in rows {
+            self.pairs.push(Pair { change, key, row, count });
+            if self.pairs.len() == BATCH_ROWS_MAX {
+                self.flush()?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns how many rows each change matched. Without a condition, only whether that is zero means anything.
+    pub fn finish(mut self) -> Result<Vec<i64>, OverBudget> {
+        self.flush()?;
+        Ok(self.matched)
+    }
+
+    fn flush(&mut self) -> Result<(), OverBudget> {
+        if self.pairs.is_empty() {
+            return Ok(());
+        }
+        let (shape, other) = (self.shape, 1 - self.side);
+        let mut batch = self.decode();
+        if let Some(condition) = &shape.condition {
+            let truth = condition.test(&batch, None, self.out);
+            let mut flags = truth.iter();
+            self.pairs.retain(|_| flags.next() == Some(Some(true)));
+            if shape.yields_pairs {
+                batch = batch.filter(&truth);
+            }
+            if let Some(alone) = shape.sides[other].alone {
+                for pair in &self.pairs {
+                    let gained = self.changes[pair.change].count;
+                    let now = self.matches.add(pair.key, pair.row, gained);
+                    let copies = alone.copies(now != 0) - alone.copies(now != gained);
+                    if copies != 0 {
+                        self.flipped.push(pair.key.bytes(), pair.row, copies * pair.count);
+                    }
+                }
+                shape.emit_alone(other, self.flipped.take(&shape.sides[other].layout), self.out)?;
+            }
+        }
+        self.pairs.drain(..).for_each(|pair| self.matched[pair.change] += pair.count);
+        if shape.yields_pairs { self.out.emit(0, batch) } else { Ok(()) }
+    }
+
+    fn decode(&self) -> Batch {
+        let changes = self.pairs.iter().map(|pair| (pair.key.bytes(), self.changes[pair.change].row));
+        let changed = self.shape.sides[self.side].layout.decode(changes);
+        let found =
+            self.shape.sides[1 - self.side].layout.decode(self.pairs.iter().map(|pair| (pair.key.bytes(), pair.row)));
+        let counts: Vec<_> =
+            self.pairs.iter().map(|pair| pair.count.wrapping_mul(self.changes[pair.change].count)).collect();
+        Batch::new(in_order(self.side, changed, found), counts)
+    }
+}
+
+fn in_order(side: usize, own: Vec<ArrayRef>, others: Vec<ArrayRef>) -> Vec<ArrayRef> {
+    if side == LEFT { [own, others].concat() } else { [others, own].concat() }
+}
+
+impl Shape {
+    /// Emits one side's rows without a partner.
+    pub fn emit_alone(&self, side: usize, mut batch: Batch, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        if batch.is_empty() {
+            return Ok(());
+        }
+        if self.yields_pairs {
+            let nulls =
+                self.sides[1 - side].types.iter().map(|ty| new_null_array(&data_type(*ty), batch.len())).collect();
+            batch.columns = in_order(side, batch.columns, nulls);
+        }
+        out.emit(0, batch)
+    }
+}

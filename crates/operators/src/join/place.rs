@@ -1,0 +1,52 @@
+//! A join is linear in each side that it does not count matches of. So that side's rows can be dealt out at will, as
+//! long as each share meets all of the other side, and the shares' outputs add up to the answer.
+
+use freshet_protocol::{VNODES, Vnode};
+use freshet_rows::key_hash;
+use freshet_state::{Index, Tables};
+
+use super::{LEFT, RIGHT};
+
+/// Over how many vnodes spread rows are dealt. A change of the replicated side has to probe each.
+const LANES: usize = 256;
+
+/// Each is a join of its own, with its own tables.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Place {
+    /// Both sides are in their key's vnode.
+    Home,
+    /// The left side is dealt over the lanes, and the right one is in [`Vnode::SHARED`].
+    LeftSpread,
+    /// The reverse.
+    RightSpread,
+}
+
+impl Place {
+    pub const ALL: [Place; 3] = [Place::Home, Place::LeftSpread, Place::RightSpread];
+
+    pub fn spreading(side: usize) -> Self {
+        if side == LEFT { Place::LeftSpread } else { Place::RightSpread }
+    }
+
+    pub fn rows<'a>(self, side: usize, tables: Tables<'a>) -> Index<'a> {
+        tables.index(4 * self as u8 + side as u8)
+    }
+
+    pub fn matches<'a>(self, side: usize, tables: Tables<'a>) -> Index<'a> {
+        tables.index(4 * self as u8 + 2 + side as u8)
+    }
+
+    /// The vnodes in which a change of this side finds the `other` side's rows, unless that is its own.
+    pub fn lanes(self, side: usize, other: &Index) -> Option<Vec<Vnode>> {
+        match (self, side) {
+            (Place::Home, _) => None,
+            (Place::LeftSpread, LEFT) | (Place::RightSpread, RIGHT) => Some(vec![Vnode::SHARED]),
+            _ => Some(other.vnodes()),
+        }
+    }
+}
+
+/// A row and its retraction get the same lane, so that they cancel in the state too.
+pub fn lane_of(key: &[u8], row: &[u8]) -> Vnode {
+    Vnode(((key_hash(key) ^ key_hash(row).rotate_left(32)) as usize % LANES * (VNODES / LANES)) as u16)
+}

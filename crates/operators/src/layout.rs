@@ -1,0 +1,83 @@
+//! How joins, top-Ns and windows spell a row: as a key, and as bytes that sort by some expressions and then by the
+//! whole row. A column that is itself one of those expressions is not spelled again.
+
+use arrow::array::ArrayRef;
+use freshet_plan::{Expr, SortKey, Type};
+use freshet_rows::{Batch, Codec, Field, Rows};
+
+use crate::{Errors, Evaluator};
+
+pub struct Layout {
+    /// The key's expressions, the order's, and the remaining columns.
+    fields: Evaluator,
+    key: Codec,
+    order: Codec,
+    row: Codec,
+    /// For each column that is kept, its position among the fields.
+    positions: Vec<usize>,
+}
+
+/// A batch in a [`Layout`], without the rows for which that failed.
+pub struct Encoded {
+    pub key_columns: Vec<ArrayRef>,
+    pub keys: Rows,
+    pub rows: Rows,
+    pub counts: arrow::buffer::ScalarBuffer<i64>,
+}
+
+impl Layout {
+    /// `kept` are the columns that decoding is to give back.
+    pub fn new(types: &[Type], key: &[Expr], order: &[SortKey], kept: impl IntoIterator<Item = usize>) -> Self {
+        let mut exprs: Vec<Expr> = key.iter().chain(order.iter().map(|sort| &sort.expr)).cloned().collect();
+        let sorted = exprs.len();
+        let position = |column: usize| {
+            // Keys are canonical, which for these types loses something.
+            let lossy = matches!(types[column], Type::Float4 | Type::Float8 | Type::Interval);
+            exprs[..sorted].iter().position(|expr| !lossy && expr.as_column() == Some(column)).unwrap_or_else(|| {
+                exprs.push(Expr::column(column, types[column]));
+                exprs.len() - 1
+            })
+        };
+        let positions = kept.into_iter().map(position).collect();
+        let order = order.iter().map(|sort| Field::sort(sort.expr.ty, sort.descending, sort.nulls_first));
+        Self {
+            key: Codec::new(key.iter().map(|expr| Field::key(expr.ty))),
+            row: Codec::new(order.clone().chain(exprs[sorted..].iter().map(|expr| Field::row(expr.ty)))),
+            order: Codec::new(order),
+            fields: Evaluator::new(&exprs),
+            positions,
+        }
+    }
+
+    /// Of the front of each row.
+    pub fn order(&self) -> &Codec {
+        &self.order
+    }
+
+    pub fn encode(&self, batch: &Batch, errors: &mut dyn Errors) -> Encoded {
+        let Batch { columns: mut key_columns, counts } = self.fields.evaluate(batch, None, errors);
+        let rows = self.row.encode(&key_columns.split_off(self.key.fields().len()), counts.len());
+        Encoded { keys: self.key.encode(&key_columns, counts.len()), key_columns, rows, counts }
+    }
+
+    /// The kept columns of these keys and rows.
+    pub fn decode<'a>(&self, entries: impl IntoIterator<Item = (&'a [u8], &'a [u8])>) -> Vec<ArrayRef> {
+        let (mut keys, mut rows): (Vec<_>, Vec<_>) = entries.into_iter().unzip();
+        let mut fields = self.key.take_columns(&mut keys);
+        fields.extend(self.row.take_columns(&mut rows));
+        self.positions.iter().map(|position| fields[*position].clone()).collect()
+    }
+}
+
+impl Encoded {
+    /// Each key, row and count.
+    pub fn iter(&self) -> impl Iterator<Item = (&[u8], &[u8], i64)> {
+        self.keys.iter().zip(self.rows.iter()).zip(&self.counts).map(|((key, row), count)| (key, row, *count))
+    }
+}
+
+/// The least bytes above all that start with `prefix`, unless there are none.
+pub fn above(prefix: &[u8]) -> Option<Vec<u8>> {
+    let last = prefix.iter().rposition(|byte| *byte < u8::MAX)?;
+    Some([&prefix[..last], &[prefix[last] + 1]].concat())
+}
