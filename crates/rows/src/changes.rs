@@ -3,19 +3,22 @@
 
 use bytes::Bytes;
 
-use crate::{Batch, Codec, Malformed, varint};
+use crate::{BATCH_ROWS_MAX, Batch, Codec, Malformed, varint};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Changes(Vec<u8>);
 
 impl Changes {
     /// Checks the framing of bytes from outside.
-    pub fn parse(bytes: &[u8]) -> Result<Changes, Malformed> {
-        let mut rest = bytes;
-        while !rest.is_empty() {
-            take_change(&mut rest).ok_or_else(|| Malformed("a change is cut short".into()))?;
+    pub fn check(mut bytes: &[u8]) -> Result<(), Malformed> {
+        while !bytes.is_empty() {
+            take_change(&mut bytes).ok_or_else(|| Malformed("a change is cut short".into()))?;
         }
-        Ok(Changes(bytes.to_vec()))
+        Ok(())
+    }
+
+    pub fn parse(bytes: &[u8]) -> Result<Changes, Malformed> {
+        Self::check(bytes).map(|()| Changes(bytes.to_vec()))
     }
 
     /// The rows and counts in bytes that came from [`Changes::as_bytes`], without copying them.
@@ -69,6 +72,12 @@ impl Changes {
 
     pub fn to_batch(&self, codec: &Codec) -> Batch {
         codec.batch(self.iter())
+    }
+
+    /// In runs of at most [`BATCH_ROWS_MAX`] rows.
+    pub fn batches(&self, codec: &Codec) -> impl Iterator<Item = Batch> {
+        let mut changes = self.iter().peekable();
+        std::iter::from_fn(move || changes.peek().is_some().then(|| codec.batch(changes.by_ref().take(BATCH_ROWS_MAX))))
     }
 }
 

@@ -29,6 +29,13 @@ macro_rules! codes {
                 }
             }
 
+            pub fn named(name: &str) -> Option<Code> {
+                match name {
+                    $($name => Some(Self::$variant),)*
+                    _ => None,
+                }
+            }
+
             pub fn sqlstate(self) -> &'static str {
                 match self {
                     $(Self::$variant => $sqlstate,)*

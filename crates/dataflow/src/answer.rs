@@ -1,0 +1,103 @@
+//! What gateways ask. Later epochs may have run, or be half run, so everything is read as of the epoch asked about.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use freshet_protocol::results::{Change, Failure, Reply, Source};
+use freshet_protocol::{Epoch, ViewId, Vnode};
+use freshet_rows::Changes;
+use freshet_state::State;
+
+use crate::bag::count_of;
+use crate::circuit::node_of;
+use crate::lane::Lane;
+use crate::ledger::Ledger;
+
+/// A page ends with the vnode that takes it past this. A gateway holds one from every worker at once.
+const PAGE_BYTES: usize = 512 << 10;
+
+pub fn changes(lanes: &mut [Lane], views: &[ViewId], after: Epoch, upto: Epoch) -> Reply {
+    let mut failures = failures(&mut lanes[0], upto, |view| views.binary_search(&view).is_ok());
+    let mut running = Vec::with_capacity(views.len());
+    for view in views {
+        match absence(&lanes[0], *view) {
+            Some(failure) => {
+                failures.entry(*view).or_insert(failure);
+            }
+            None => running.push(*view),
+        }
+    }
+    let mut changes = BTreeMap::<_, Vec<u8>>::new();
+    for lane in lanes {
+        for view in &running {
+            let Some(epochs) = lane.history.changes(*view, after, upto) else { return Reply::TooOld };
+            for (epoch, rows) in epochs {
+                changes.entry((epoch, *view)).and_modify(|all| all.extend_from_slice(&rows)).or_insert(rows);
+            }
+        }
+    }
+    let changes = changes.into_iter().map(|((epoch, view), rows)| Change { epoch, view, rows: rows.into() });
+    Reply::Changes { changes: changes.collect(), failures: failures.into_values().collect() }
+}
+
+pub fn contents(lanes: &mut [Lane], source: Source, epoch: Epoch, from: Vnode) -> Reply {
+    let exists = match source {
+        Source::View(view) => {
+            let failure = absence(&lanes[0], view)
+                .or_else(|| failures(&mut lanes[0], epoch, |other| other == view).remove(&view));
+            if failure.is_some() {
+                return Reply::Contents { rows: Default::default(), next: None, failure };
+            }
+            Ledger::open(&mut lanes[0].state, epoch).birth(view).is_some_and(|birth| birth <= epoch)
+        }
+        Source::Table(table) | Source::Late(table) => lanes[0].catalog.tables.contains_key(&table),
+    };
+    if !exists || epoch < lanes[0].oldest {
+        return Reply::TooOld;
+    }
+    let page_bytes = PAGE_BYTES / lanes.len();
+    let next = lanes.iter_mut().filter_map(|lane| page_end(&mut lane.state, source, from, page_bytes)).min();
+    let mut rows = Changes::default();
+    for lane in lanes {
+        scan(&mut lane.state, source, epoch, from..next.unwrap_or(Vnode::SHARED), &mut rows);
+    }
+    Reply::Contents { rows: rows.into_bytes(), next, failure: None }
+}
+
+/// Adds the rows that some vnodes had at an epoch.
+pub fn scan(state: &mut State, source: Source, epoch: Epoch, vnodes: Range<Vnode>, rows: &mut Changes) {
+    let visit = |_, key: &[u8], value: &[u8]| match source {
+        Source::Table(_) => rows.push(value, 1),
+        Source::View(_) | Source::Late(_) => rows.push(key, count_of(value)),
+    };
+    state.tables(node_of(source), epoch).map(0).scan_at(epoch, |vnode| vnodes.contains(&vnode), visit);
+}
+
+/// Judged by the present rows, which are about those of any epoch that can still be read.
+fn page_end(state: &mut State, source: Source, from: Vnode, page_bytes: usize) -> Option<Vnode> {
+    let (rows, mut bytes) = (state.tables(node_of(source), Epoch(0)).map(0), 0);
+    rows.vnodes().into_iter().filter(|vnode| *vnode >= from).find(|vnode| {
+        let full = bytes >= page_bytes;
+        bytes += rows.scan(*vnode).map(|(key, value)| key.len() + value.len()).sum::<usize>();
+        full
+    })
+}
+
+/// A worker keeps them in its first lane, if at all.
+pub fn failures(lane: &mut Lane, upto: Epoch, wanted: impl Fn(ViewId) -> bool) -> BTreeMap<ViewId, Failure> {
+    let ledger = Ledger::open(&mut lane.state, upto);
+    let failures = ledger.failures().filter(|failure| failure.epoch <= upto && wanted(failure.view));
+    failures.map(|failure| (failure.view, failure)).collect()
+}
+
+/// Why nothing at all can be said of a view. That must never look like "no change".
+fn absence(lane: &Lane, view: ViewId) -> Option<Failure> {
+    let (code, message) = if !lane.catalog.views.contains_key(&view) {
+        ("view_dropped", "the view was dropped")
+    } else if lane.stopped.contains(&view) {
+        ("out_of_memory", "the view, or one that it reads, needs more memory than a worker has")
+    } else {
+        return None;
+    };
+    Some(Failure { view, epoch: Epoch(0), code: code.into(), message: message.into() })
+}

@@ -1,0 +1,89 @@
+//! The rows of a view, or the late rows of a table: a map from each row to how often it occurs.
+
+use freshet_operators::{Outbox, Record};
+use freshet_plan::Type;
+use freshet_protocol::{Epoch, Vnode};
+use freshet_rows::{Batch, Codec, Rows, varint, vnode_of};
+use freshet_state::{Key, PREFETCH_KEYS, Tables, Update};
+
+/// Places a relation's rows by its key, so that a row stays in its vnode as it changes. Without one, by all columns.
+pub struct Placer {
+    columns: Vec<usize>,
+    codec: Codec,
+}
+
+impl Placer {
+    pub fn new(types: &[Type], key: Option<&[usize]>) -> Self {
+        let columns = key.map_or_else(|| (0..types.len()).collect(), <[usize]>::to_vec);
+        Self { codec: Codec::keys(&columns.iter().map(|column| types[*column]).collect::<Vec<_>>()), columns }
+    }
+
+    pub fn keys(&self, batch: &Batch) -> Rows {
+        let columns: Vec<_> = self.columns.iter().map(|column| batch.columns[*column].clone()).collect();
+        self.codec.encode(&columns, batch.len())
+    }
+
+    pub fn vnodes(&self, batch: &Batch) -> Vec<Vnode> {
+        self.keys(batch).iter().map(vnode_of).collect()
+    }
+}
+
+pub struct Bag {
+    placer: Placer,
+    codec: Codec,
+    /// The changes up to this epoch only build the view, and nobody is told of them.
+    pub silent_until: Epoch,
+}
+
+/// A row of a bag, and by how much its count changed.
+pub type Change<'a> = (Vnode, &'a [u8], i64);
+
+impl Bag {
+    pub fn new(types: &[Type], key: Option<&[usize]>) -> Self {
+        Self { placer: Placer::new(types, key), codec: Codec::rows(types), silent_until: Epoch(0) }
+    }
+
+    /// A record is a count and a row.
+    pub fn push(&self, batch: &Batch, outbox: &mut Outbox) {
+        let (rows, mut head) = (self.codec.encode(&batch.columns, batch.len()), Vec::new());
+        for ((vnode, row), count) in self.placer.vnodes(batch).into_iter().zip(rows.iter()).zip(&batch.counts) {
+            head.clear();
+            varint::put_signed(&mut head, *count);
+            outbox.send(vnode, &[&head, row]);
+        }
+    }
+
+    /// Returns the epoch's net changes, in order.
+    pub fn receive<'a>(tables: Tables, records: &[Record<'a>]) -> Vec<Change<'a>> {
+        let read = |&Record { vnode, mut bytes }: &Record<'a>| {
+            let count = varint::take_signed(&mut bytes).expect("a record starts with its count");
+            (vnode, bytes, count)
+        };
+        let mut changes: Vec<Change> = records.iter().map(read).collect();
+        changes.sort_unstable();
+        changes.dedup_by(|next, kept| {
+            let same = (next.0, next.1) == (kept.0, kept.1);
+            kept.2 += if same { next.2 } else { 0 };
+            same
+        });
+        changes.retain(|(_, _, count)| *count != 0);
+
+        let mut rows = tables.map(0);
+        for changes in changes.chunks(PREFETCH_KEYS) {
+            let keys: Vec<_> = changes.iter().map(|(vnode, row, _)| Key::new(*vnode, row)).collect();
+            rows.prefetch(&keys);
+            for (key, (_, _, change)) in keys.into_iter().zip(changes) {
+                rows.update(key, |old, new| {
+                    let count = old.map_or(0, count_of) + change;
+                    varint::put_signed(new, count);
+                    if count == 0 { Update::Remove } else { Update::Put }
+                });
+            }
+        }
+        changes
+    }
+}
+
+pub fn count_of(mut value: &[u8]) -> i64 {
+    varint::take_signed(&mut value).expect("a count was stored")
+}

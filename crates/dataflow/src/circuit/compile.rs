@@ -1,0 +1,183 @@
+//! From a catalog to a circuit.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use freshet_operators::{Built, Input};
+use freshet_plan::{Catalog, Graph, Node, NodeId, Op, Stream, Table, Task, Type};
+use freshet_protocol::engine::Halt;
+use freshet_protocol::results::Source;
+use freshet_protocol::{CatalogVersion, TableId, ViewId};
+
+use super::{Circuit, Entrance, Operators, Output, Port, Role, Vertex, node_of, select};
+use crate::bag::{Bag, Placer};
+use crate::gate::Gate;
+use crate::keyed::KeyedTable;
+
+/// The name of a vertex that has no state, gets no records and makes no errors.
+const NAMELESS: NodeId = NodeId(u32::MAX - 1);
+
+struct Compiler<'a> {
+    circuit: Circuit,
+    catalog: &'a Catalog,
+    graph: &'a Graph,
+    /// The nodes that only name a relation, and where its changes appear.
+    aliases: HashMap<NodeId, (Source, Port)>,
+}
+
+impl Circuit {
+    pub fn compile(catalog: &Arc<Catalog>, built: CatalogVersion, stopped: &BTreeSet<ViewId>) -> Result<Circuit, Halt> {
+        let (graph, nodes) = select::nodes(catalog, built, stopped);
+        let circuit = Circuit { catalog: catalog.clone(), levels: vec![Operators::default()], ..Circuit::default() };
+        let mut compiler = Compiler { circuit, catalog, graph, aliases: HashMap::default() };
+        catalog.tables.iter().for_each(|(id, table)| compiler.add_table(*id, table));
+        nodes.into_iter().for_each(|id| compiler.add_node(id));
+
+        let circuit = compiler.circuit;
+        let too_deep = circuit.vertices.iter().filter(|vertex| vertex.level >= u8::MAX.into());
+        let too_deep: Vec<_> = too_deep.filter_map(|vertex| vertex.view).collect();
+        // Stopping them is the one way to go on without them.
+        if too_deep.is_empty() { Ok(circuit) } else { Err(Halt::OutOfMemory(too_deep)) }
+    }
+}
+
+impl Compiler<'_> {
+    fn add_table(&mut self, id: TableId, table: &Table) {
+        let types: Vec<_> = table.columns.iter().map(|column| column.ty).collect();
+        let outputs = std::slice::from_ref(&types);
+        let column = table.watermark.map(|watermark| watermark.column);
+        let role = match &table.key {
+            Some(key) => Role::Stateful(Box::new(KeyedTable::new(&types, key))),
+            None => Role::Source(column.map(|column| (id, column))),
+        };
+        let keyed = table.key.is_some();
+        let vertex = self.add(node_of(Source::Table(id)), role, keyed.into(), Vec::new(), outputs);
+        let late = column.map(|column| {
+            let source = self.add(NAMELESS, Role::Source(None), 0, Vec::new(), outputs);
+            let bag = Role::Bag(Bag::new(&types, None));
+            self.add(node_of(Source::Late(id)), bag, 1, vec![Port { vertex: source, index: 0 }], &[]);
+            (column, source)
+        });
+        self.circuit.entrances.insert(id, Entrance { types, vertex, keyed, late, gates: Vec::new() });
+    }
+
+    fn add_node(&mut self, id: NodeId) {
+        let node = &self.graph.nodes[&id];
+        let inputs: Vec<_> = node.inputs.iter().map(|stream| self.port(*stream)).collect();
+        let level = inputs.iter().map(|input| self.circuit.vertices[input.vertex].level).max();
+        let deeper = level.map_or(0, |level| level + 1);
+        match node.task {
+            Task::Op(Op::Table(table)) => self.alias(id, Source::Table(table)),
+            Task::Op(Op::Late(table)) => self.alias(id, Source::Late(table)),
+            Task::Op(Op::View(view)) => self.alias(id, Source::View(view)),
+            Task::Sink(view) => {
+                let bag = Bag::new(self.types(inputs[0]), self.key(Source::View(view)));
+                let sink = self.add(node_of(Source::View(view)), Role::Bag(bag), deeper, inputs, &[]);
+                self.circuit.vertices[sink].view = Some(view);
+                self.circuit.sinks.insert(view, sink);
+                self.alias(id, Source::View(view));
+            }
+            Task::Gate => self.add_gate(id, node, inputs[0]),
+            _ => {
+                let known = node.inputs.iter().zip(&inputs);
+                let known = known.map(|(stream, port)| Input {
+                    types: self.types(*port).to_vec(),
+                    append_only: self.is_append_only(*stream),
+                });
+                let known: Vec<_> = known.collect();
+                let (role, level, append_only) = match freshet_operators::build(node, &known) {
+                    Built::Stateless(transform) => {
+                        (Role::Stateless(transform), level.unwrap_or(0), known.iter().all(|input| input.append_only))
+                    }
+                    Built::Stateful(operator) => {
+                        let append_only = operator.is_append_only();
+                        (Role::Stateful(operator), deeper, append_only)
+                    }
+                };
+                let vertex = self.add(id, role, level, inputs, &node.outputs);
+                self.circuit.vertices[vertex].append_only = append_only;
+            }
+        }
+    }
+
+    fn add_gate(&mut self, id: NodeId, node: &Node, input: Port) {
+        let (source, _) = self.aliases[&node.inputs[0].node];
+        let types = self.types(input).to_vec();
+        let logged = match source {
+            Source::Table(table) => Some(table).filter(|table| !self.circuit.entrances[table].keyed),
+            Source::Late(_) | Source::View(_) => None,
+        };
+        let gate = match logged {
+            Some(_) => Gate::Logged,
+            None => Gate::Stored { source, placer: Placer::new(&types, self.key(source)) },
+        };
+        let level = self.circuit.vertices[input.vertex].level;
+        let vertex = self.add(id, Role::Gate(gate), level, vec![input], &[types]);
+        self.circuit.vertices[vertex].gated = true;
+        self.circuit.vertices[vertex].append_only = self.is_append_only(node.inputs[0]);
+        match logged {
+            Some(table) => self.circuit.entrances.get_mut(&table).expect("it was just read").gates.push(vertex),
+            None => self.circuit.gates.push(vertex),
+        }
+    }
+
+    fn add(&mut self, node: NodeId, role: Role, level: usize, inputs: Vec<Port>, outputs: &[Vec<Type>]) -> usize {
+        let Circuit { vertices, levels, by_node, .. } = &mut self.circuit;
+        let vertex = vertices.len();
+        for (index, input) in inputs.iter().enumerate() {
+            vertices[input.vertex].outputs[input.index].readers.push(Port { vertex, index });
+        }
+        levels.resize(levels.len().max(level + 1), Operators::default());
+        if let Role::Stateful(operator) = &role {
+            levels[level].add(vertex, operator.wake());
+        }
+        by_node.insert(node, vertex);
+        vertices.push(Vertex {
+            node,
+            level,
+            outputs: outputs.iter().map(|types| Output { types: types.clone(), readers: Vec::new() }).collect(),
+            append_only: matches!(role, Role::Source(_)),
+            gated: inputs.iter().any(|input| vertices[input.vertex].gated),
+            inputs,
+            view: None,
+            role: role.into(),
+            nanos: 0.into(),
+        });
+        vertex
+    }
+
+    fn alias(&mut self, id: NodeId, source: Source) {
+        let vertex = self.circuit.by_node[&node_of(source)];
+        let port = match source {
+            Source::Table(_) => Port { vertex, index: 0 },
+            Source::Late(_) | Source::View(_) => self.circuit.vertices[vertex].inputs[0],
+        };
+        self.aliases.insert(id, (source, port));
+    }
+
+    fn port(&self, stream: Stream) -> Port {
+        match self.aliases.get(&stream.node) {
+            Some((_, port)) => *port,
+            None => Port { vertex: self.circuit.by_node[&stream.node], index: stream.output as usize },
+        }
+    }
+
+    fn types(&self, output: Port) -> &[Type] {
+        &self.circuit.vertices[output.vertex].outputs[output.index].types
+    }
+
+    /// A view never counts as append-only, so that its readers do not depend on how it is computed at the moment.
+    fn is_append_only(&self, stream: Stream) -> bool {
+        !matches!(self.aliases.get(&stream.node), Some((Source::View(_), _)))
+            && self.circuit.vertices[self.port(stream).vertex].append_only
+    }
+
+    fn key(&self, source: Source) -> Option<&[usize]> {
+        match source {
+            Source::Table(table) => self.catalog.tables[&table].key.as_deref(),
+            Source::View(view) => self.catalog.views[&view].materialized.as_ref()?.key.as_deref(),
+            Source::Late(_) => None,
+        }
+    }
+}

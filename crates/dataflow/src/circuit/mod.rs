@@ -1,0 +1,183 @@
+//! The graph, made ready to run: its nodes as vertices in topological order, each with its level and its readers.
+//!
+//! - Tables have vertices whether or not a view reads them, and the graph's table nodes are only names for those.
+//! - Whoever reads a view is wired to the input of its sink, which saves a level.
+//! - A vertex with state is one level deeper than its deepest input. Any other runs wherever its input appears.
+
+mod compile;
+mod select;
+
+use std::cell::{Cell, RefCell};
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use freshet_operators::{Operator, Transform, Wake};
+use freshet_plan::{Catalog, NodeId, Type};
+use freshet_protocol::results::Source;
+use freshet_protocol::{Epoch, TableId, ViewId};
+use freshet_state::State;
+pub use select::with_readers;
+
+use crate::bag::Bag;
+use crate::gate::Gate;
+use crate::ledger::Ledger;
+
+#[derive(Default)]
+pub struct Circuit {
+    pub catalog: Arc<Catalog>,
+    pub vertices: Vec<Vertex>,
+    pub entrances: BTreeMap<TableId, Entrance>,
+    pub gates: Vec<usize>,
+    pub sinks: BTreeMap<ViewId, usize>,
+    /// The views whose build has not ended.
+    pub unborn: BTreeSet<ViewId>,
+    /// The vertices that may be called without records, by level.
+    levels: Vec<Operators>,
+    by_node: HashMap<NodeId, usize>,
+}
+
+#[derive(Clone, Default)]
+struct Operators {
+    all: Vec<usize>,
+    on_watermark: Vec<usize>,
+    every_epoch: Vec<usize>,
+}
+
+pub struct Vertex {
+    /// Names its state and its records.
+    pub node: NodeId,
+    pub level: usize,
+    pub inputs: Vec<Port>,
+    pub outputs: Vec<Output>,
+    pub append_only: bool,
+    /// It is a gate, or reads one.
+    pub gated: bool,
+    pub view: Option<ViewId>,
+    /// A vertex calls only later ones, so this is never borrowed twice.
+    pub role: RefCell<Role>,
+    /// The time spent in it since the meter was read.
+    pub nanos: Cell<u64>,
+}
+
+pub struct Output {
+    pub types: Vec<Type>,
+    /// Each with the number of its input.
+    pub readers: Vec<Port>,
+}
+
+/// An input or an output of a vertex.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Port {
+    pub vertex: usize,
+    pub index: usize,
+}
+
+pub enum Role {
+    /// Yields the rows of slices. It names the table and the column of their watermark.
+    Source(Option<(TableId, usize)>),
+    Gate(Gate),
+    Stateless(Box<dyn Transform>),
+    Stateful(Box<dyn Operator>),
+    /// A sink, or the late rows of a table.
+    Bag(Bag),
+}
+
+/// Where a table's slices go.
+pub struct Entrance {
+    pub types: Vec<Type>,
+    /// The operator of a keyed table, or the source of an append-only one.
+    pub vertex: usize,
+    pub keyed: bool,
+    /// The column with a watermark, and the source of the rows behind it.
+    pub late: Option<(usize, usize)>,
+    /// Those that want the old inputs of an append-only table.
+    pub gates: Vec<usize>,
+}
+
+/// The name of a relation's state. The graph's own nodes stay below these.
+pub fn node_of(source: Source) -> NodeId {
+    let (kind, number) = match source {
+        Source::View(view) => (1, view.0),
+        Source::Table(table) => (2, table.0),
+        Source::Late(table) => (3, table.0),
+    };
+    NodeId(kind << 30 | number)
+}
+
+impl Circuit {
+    pub fn find(&self, node: NodeId) -> Option<usize> {
+        self.by_node.get(&node).copied()
+    }
+
+    /// The last level.
+    pub fn depth(&self) -> usize {
+        self.levels.len() - 1
+    }
+
+    pub fn follows_time(&self) -> bool {
+        self.levels.iter().any(|level| !level.every_epoch.is_empty())
+    }
+
+    /// The operators of a level that are called even without records.
+    pub fn woken(&self, level: usize, first: bool, watermarks_moved: bool) -> impl Iterator<Item = usize> {
+        let Operators { all, on_watermark, every_epoch } = &self.levels[level];
+        let lists = [(first, all), (watermarks_moved, on_watermark), (true, every_epoch)];
+        lists.into_iter().filter(|(due, _)| *due).flat_map(|(_, vertices)| vertices.iter().copied())
+    }
+
+    /// The views that depend on one output of a vertex, or on any.
+    pub fn views_after(&self, vertex: usize, output: Option<usize>) -> BTreeSet<ViewId> {
+        let readers = |vertex: usize, only: Option<usize>| {
+            let outputs = self.vertices[vertex].outputs.iter().enumerate();
+            let outputs = outputs.filter(move |(index, _)| only.is_none_or(|only| only == *index));
+            outputs.flat_map(|(_, output)| &output.readers).map(|reader| reader.vertex)
+        };
+        let mut seen = BTreeSet::from([vertex]);
+        let mut next: Vec<_> = readers(vertex, output).collect();
+        while let Some(vertex) = next.pop() {
+            if seen.insert(vertex) {
+                next.extend(readers(vertex, None));
+            }
+        }
+        seen.into_iter().filter_map(|vertex| self.vertices[vertex].view).collect()
+    }
+
+    /// Reads what a new circuit must know of the state. All earlier epochs have finished.
+    pub fn start(&mut self, state: &mut State, epoch: Epoch) {
+        for vertex in &mut self.vertices {
+            if let Role::Stateful(operator) = vertex.role.get_mut() {
+                operator.start(state.tables(vertex.node, epoch));
+            }
+        }
+        let ledger = Ledger::open(state, epoch);
+        self.unborn = self.sinks.keys().copied().filter(|view| ledger.birth(*view).is_none()).collect();
+        self.set_births(self.unborn.clone(), Epoch(u64::MAX));
+    }
+
+    /// The views that were being built are complete with this epoch. Returns them.
+    pub fn complete_build(&mut self, epoch: Epoch) -> BTreeSet<ViewId> {
+        let born = std::mem::take(&mut self.unborn);
+        self.set_births(born.clone(), epoch);
+        born
+    }
+
+    fn set_births(&mut self, views: BTreeSet<ViewId>, epoch: Epoch) {
+        for view in views {
+            if let Role::Bag(bag) = self.vertices[self.sinks[&view]].role.get_mut() {
+                bag.silent_until = epoch;
+            }
+        }
+    }
+}
+
+impl Operators {
+    fn add(&mut self, vertex: usize, wake: Wake) {
+        self.all.push(vertex);
+        match wake {
+            Wake::OnInput => {}
+            Wake::OnWatermark => self.on_watermark.push(vertex),
+            Wake::EveryEpoch => self.every_epoch.push(vertex),
+        }
+    }
+}

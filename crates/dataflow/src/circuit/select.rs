@@ -1,0 +1,54 @@
+//! Which nodes run, and in what order.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_plan::{Catalog, Graph, NodeId, Op, Relation, Task};
+use freshet_protocol::{CatalogVersion, ViewId};
+
+/// These views, and all that read them, directly or not.
+pub fn with_readers(catalog: &Catalog, views: &[ViewId]) -> BTreeSet<ViewId> {
+    let mut found: BTreeSet<_> = views.iter().copied().collect();
+    // A view is younger than those that it reads, so one pass in the order of their numbers finds all.
+    for (id, view) in catalog.views.iter().filter(|_| !views.is_empty()) {
+        if view.reads.iter().any(|read| matches!(read, Relation::View(read) if found.contains(read))) {
+            found.insert(*id);
+        }
+    }
+    found
+}
+
+/// The graph for epochs with this [`freshet_protocol::work::Work::built`], and its nodes to run, each after its inputs.
+pub fn nodes<'a>(catalog: &'a Catalog, built: CatalogVersion, stopped: &BTreeSet<ViewId>) -> (&'a Graph, Vec<NodeId>) {
+    let after_build = needed(&catalog.graph, stopped, &[]);
+    match catalog.build.as_ref().filter(|build| build.version > built) {
+        Some(build) => (&build.graph, needed(&build.graph, stopped, &after_build)),
+        None => (&catalog.graph, after_build),
+    }
+}
+
+/// What the sinks of views that are not stopped depend on, and what those nodes do that are wanted `later`.
+fn needed(graph: &Graph, stopped: &BTreeSet<ViewId>, later: &[NodeId]) -> Vec<NodeId> {
+    let sinks = graph.nodes.iter().filter_map(|(id, node)| match node.task {
+        Task::Sink(view) => Some((view, *id)),
+        _ => None,
+    });
+    let sinks: BTreeMap<_, _> = sinks.collect();
+    let running = sinks.iter().filter(|(view, _)| !stopped.contains(view)).map(|(_, sink)| sink);
+    let roots = running.chain(later.iter().filter(|id| graph.nodes.contains_key(id)));
+
+    let (mut order, mut seen) = (Vec::new(), BTreeSet::new());
+    let mut stack: Vec<_> = roots.rev().map(|id| (*id, false)).collect();
+    while let Some((id, inputs_done)) = stack.pop() {
+        if inputs_done {
+            order.push(id);
+        } else if seen.insert(id) {
+            let node = &graph.nodes[&id];
+            stack.push((id, true));
+            stack.extend(node.inputs.iter().map(|input| (input.node, false)));
+            if let Task::Op(Op::View(view)) = node.task {
+                stack.push((sinks[&view], false));
+            }
+        }
+    }
+    order
+}

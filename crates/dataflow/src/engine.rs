@@ -1,0 +1,128 @@
+//! A worker's engine: one [`Lane`] for each thread, each with a fixed share of the vnodes.
+//!
+//! Lanes share nothing and meet only in the payloads, just as workers do. So the number of threads leaves no trace in
+//! records, sections or answers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_plan::Catalog;
+use freshet_protocol::engine::{Engine, Halt, Layout, Meter, Step};
+use freshet_protocol::results::{Question, Reply};
+use freshet_protocol::work::Work;
+use freshet_protocol::{Epoch, Level, Vnode};
+
+use crate::lane::Lane;
+use crate::source::Reading;
+use crate::{answer, meter};
+
+pub struct Dataflow {
+    lanes: Vec<Lane>,
+}
+
+impl Dataflow {
+    /// `memory_budget` is in bytes, over all threads.
+    pub fn new(threads: usize, memory_budget: u64) -> Self {
+        assert!(threads > 0, "a dataflow needs a thread");
+        Self { lanes: (0..threads).map(|_| Lane::new(memory_budget / threads as u64)).collect() }
+    }
+
+    fn lane_of(&self, vnode: Vnode) -> usize {
+        vnode.index() % self.lanes.len()
+    }
+
+    /// Runs the first lane on this thread, and each other on its own.
+    fn each<T: Send>(&mut self, task: impl Fn(usize, &mut Lane) -> T + Sync) -> Vec<T> {
+        let (first, others) = self.lanes.split_first_mut().expect("there is a lane");
+        let task = &task;
+        std::thread::scope(|scope| {
+            let others: Vec<_> =
+                others.iter_mut().zip(1..).map(|(lane, i)| scope.spawn(move || task(i, lane))).collect();
+            let first = task(0, first);
+            let others = others.into_iter().map(|other| other.join().unwrap_or_else(|e| std::panic::resume_unwind(e)));
+            std::iter::once(first).chain(others).collect()
+        })
+    }
+}
+
+/// Payloads concatenate.
+fn join_steps(steps: Vec<Result<Step, Halt>>) -> Result<Step, Halt> {
+    let (mut sends, mut late) = (Vec::new(), 0);
+    for step in steps {
+        match step? {
+            Step::Send(payloads) => sends.push(payloads),
+            Step::Done { late_rows } => late += late_rows,
+        }
+    }
+    Ok(match &sends[..] {
+        [] => Step::Done { late_rows: late },
+        [_] => Step::Send(sends.remove(0)),
+        [first, ..] => {
+            let join = |rank: usize| sends.iter().map(|payloads| &payloads[rank][..]).collect::<Vec<_>>().concat();
+            Step::Send((0..first.len()).map(|rank| join(rank).into()).collect())
+        }
+    })
+}
+
+impl Engine for Dataflow {
+    fn restart(&mut self, layout: Layout, keep: &[Vnode]) {
+        let lanes = self.lanes.len();
+        self.each(|index, lane| {
+            let owns = |vnode: Vnode| layout.owners[vnode.index()] == layout.me && vnode.index() % lanes == index;
+            lane.restart(layout.clone(), Vnode::all().map(owns).chain([true]).collect(), keep);
+        });
+    }
+
+    fn set_catalog(&mut self, catalog: Bytes) -> Result<(), Halt> {
+        let catalog = Catalog::decode(&catalog).map_err(|error| Halt::Malformed(format!("the catalog: {error}")))?;
+        let catalog = Arc::new(catalog);
+        self.lanes.iter_mut().for_each(|lane| lane.set_catalog(catalog.clone()));
+        Ok(())
+    }
+
+    fn begin(&mut self, work: &Work, slices: Vec<Bytes>) -> Result<Step, Halt> {
+        assert_eq!(work.all_inputs().count(), slices.len(), "one slice an input");
+        let inputs = work.all_inputs().zip(slices).enumerate();
+        let readings: Vec<_> = inputs
+            .map(|(index, (input, bytes))| Reading { input: *input, bytes, live: index < work.inputs.len() })
+            .collect();
+        let lanes = self.lanes.len();
+        join_steps(self.each(|index, lane| lane.begin(work, readings.iter().skip(index).step_by(lanes))))
+    }
+
+    fn resume(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) -> Result<Step, Halt> {
+        join_steps(self.each(|_, lane| lane.resume(epoch, level.0.into(), &payloads)))
+    }
+
+    fn save(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode]) -> Vec<(Vnode, Bytes)> {
+        let sections: BTreeMap<_, _> =
+            self.each(|_, lane| lane.save(after, upto, whole)).into_iter().flatten().collect();
+        sections.into_iter().collect()
+    }
+
+    fn load(&mut self, vnode: Vnode, fresh: bool, sections: Vec<Bytes>) -> Result<(), Halt> {
+        let lane = self.lane_of(vnode);
+        let lanes = if vnode == Vnode::SHARED { &mut self.lanes[..] } else { &mut self.lanes[lane..=lane] };
+        lanes.iter_mut().try_for_each(|lane| lane.load(vnode, fresh, &sections))
+    }
+
+    fn forget(&mut self, before: Epoch) {
+        self.each(|_, lane| lane.forget(before));
+    }
+
+    fn answer(&mut self, question: &Question) -> Reply {
+        match question {
+            Question::Changes { views, after, upto } => answer::changes(&mut self.lanes, views, *after, *upto),
+            Question::Contents { source, epoch, from } => answer::contents(&mut self.lanes, *source, *epoch, *from),
+        }
+    }
+
+    fn size(&self, vnode: Vnode) -> u64 {
+        self.lanes[self.lane_of(vnode)].size(vnode)
+    }
+
+    fn meter(&mut self) -> Meter {
+        meter::read(&mut self.lanes)
+    }
+}

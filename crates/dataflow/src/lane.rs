@@ -1,0 +1,214 @@
+//! One thread's share of a worker: its state, its circuit and its open epochs.
+//!
+//! Every choice that members must agree on (the circuit, its levels, which epochs are skipped) follows from the
+//! catalog, the layout and the epochs of this generation alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_operators::OverBudget;
+use freshet_plan::Catalog;
+use freshet_protocol::engine::{Halt, Layout, Step};
+use freshet_protocol::work::Work;
+use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp, ViewId, Vnode};
+use freshet_state::State;
+
+use crate::circuit::{Circuit, with_readers};
+use crate::history::History;
+use crate::ledger;
+use crate::run::{Flight, Run};
+use crate::source::Reading;
+
+/// Open epochs may always hold this fraction of the memory budget. When state alone fills the rest, no epoch is to
+/// blame, and the coordinator sees that from the meter.
+const OPEN_SHARE_MIN: u64 = 4;
+
+#[derive(Default)]
+pub struct Lane {
+    pub state: State,
+    pub history: History,
+    pub catalog: Arc<Catalog>,
+    pub circuit: Circuit,
+    /// The layout's stopped views, and those that read them.
+    pub stopped: BTreeSet<ViewId>,
+    /// The oldest epoch that the state can still be read at.
+    pub oldest: Epoch,
+    /// The memory of state and history, when it was last measured.
+    pub held: u64,
+    budget: u64,
+    layout: Option<Layout>,
+    /// For each vnode, [`Vnode::SHARED`] too.
+    owned: Vec<bool>,
+    flights: BTreeMap<Epoch, Flight>,
+    previous: Option<Previous>,
+    /// The [`Work::built`] that the circuit was made for. `None` if the catalog or the layout has changed since.
+    compiled: Option<CatalogVersion>,
+}
+
+/// The last epoch that began in this generation.
+struct Previous {
+    time: Timestamp,
+    watermarks: Vec<(TableId, Timestamp)>,
+}
+
+impl Lane {
+    pub fn new(budget: u64) -> Self {
+        Self { budget, ..Self::default() }
+    }
+
+    pub fn restart(&mut self, layout: Layout, owned: Vec<bool>, keep: &[Vnode]) {
+        self.state.restart(layout.checkpoint, keep, |vnode| owned[vnode.index()]);
+        self.history.restart(layout.checkpoint, keep, &owned, layout.members);
+        self.flights.clear();
+        (self.previous, self.compiled, self.oldest) = (None, None, layout.checkpoint);
+        self.stopped = with_readers(&self.catalog, &layout.stopped);
+        (self.layout, self.owned) = (Some(layout), owned);
+    }
+
+    pub fn set_catalog(&mut self, catalog: Arc<Catalog>) {
+        self.stopped = with_readers(&catalog, self.layout.as_ref().map_or(&[], |layout| &layout.stopped));
+        // Members may differ in how often they are given one catalog, but must agree on when the circuit changes.
+        self.compiled.take_if(|_| catalog.version != self.catalog.version);
+        self.catalog = catalog;
+    }
+
+    pub fn begin<'a>(&mut self, work: &Work, readings: impl Iterator<Item = &'a Reading>) -> Result<Step, Halt> {
+        if self.open(work)? {
+            self.run(work.epoch, |run, state, _| {
+                run.feed_gates(state)?;
+                run.read(readings)
+            })?;
+            self.resume(work.epoch, 0, &[])
+        } else {
+            Ok(Step::Done { late_rows: 0 })
+        }
+    }
+
+    /// Opens an epoch, unless nothing can change in it on any member.
+    pub fn open(&mut self, work: &Work) -> Result<bool, Halt> {
+        let first = self.compiled.replace(work.built) != Some(work.built);
+        if first {
+            assert!(self.flights.is_empty(), "the circuit can change only between epochs");
+            self.circuit = Circuit::compile(&self.catalog, work.built, &self.stopped)?;
+            self.state.retain_nodes(work.epoch, |node| node == ledger::NODE || self.circuit.find(node).is_some());
+            self.circuit.start(&mut self.state, work.epoch);
+            self.measure();
+        }
+        self.history.note_time(work.epoch, work.time);
+        let previous = self.previous.replace(Previous { time: work.time, watermarks: work.watermarks.clone() });
+        let watermarks_moved = previous.as_ref().is_none_or(|previous| previous.watermarks != work.watermarks);
+        if work.quiet && work.build.is_none() && !first && !watermarks_moved && !self.circuit.follows_time() {
+            return Ok(false);
+        }
+        let mut flight = Flight::new(work, self.circuit.depth());
+        (flight.first, flight.watermarks_moved) = (first, watermarks_moved);
+        flight.previous_time = previous.map(|previous| previous.time);
+        if work.build.as_ref().is_none_or(|step| step.last) {
+            flight.births = self.circuit.complete_build(work.epoch);
+        }
+        self.flights.insert(work.epoch, flight);
+        Ok(true)
+    }
+
+    /// Does some of an open epoch's work.
+    pub fn run(
+        &mut self,
+        epoch: Epoch,
+        task: impl FnOnce(&mut Run, &mut State, &mut History) -> Result<(), Stop>,
+    ) -> Result<(), Halt> {
+        let room = self.budget.saturating_sub(self.held).max(self.budget / OPEN_SHARE_MIN);
+        let layout = self.layout.as_ref().expect("a generation has started");
+        let flight = self.flights.get_mut(&epoch).expect("the epoch is open");
+        let mut run = Run::new(&self.circuit, layout, &self.owned, flight, room);
+        task(&mut run, &mut self.state, &mut self.history).map_err(|stop| match stop {
+            Stop::OverBudget => Halt::OutOfMemory(run.culprits()),
+            Stop::Malformed(reason) => Halt::Malformed(reason),
+        })
+    }
+
+    pub fn resume(&mut self, epoch: Epoch, level: usize, payloads: &[Bytes]) -> Result<Step, Halt> {
+        self.run(epoch, |run, state, history| run.level(level, payloads, state, history))?;
+        let flight = self.flights.get_mut(&epoch).expect("the epoch is open");
+        if level < self.circuit.depth() {
+            let members = self.layout.as_ref().expect("a generation has started").members;
+            return Ok(Step::Send(flight.take_payloads(level + 1, members)));
+        }
+        let late_rows = flight.late_rows;
+        self.flights.remove(&epoch);
+        Ok(Step::Done { late_rows })
+    }
+
+    /// A section is the state's, then the history's, then the length of that in four bytes.
+    pub fn save(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode]) -> Vec<(Vnode, Bytes)> {
+        let mut parts: BTreeMap<Vnode, (Vec<u8>, Vec<u8>)> = BTreeMap::new();
+        for (vnode, state) in self.state.save(after, upto, whole) {
+            parts.entry(vnode).or_default().0 = state.into();
+        }
+        for (vnode, history) in self.history.save(after, upto, whole) {
+            parts.entry(vnode).or_default().1 = history;
+        }
+        // All copies of the shared vnode are equal, so one is saved.
+        if !self.owned[0] {
+            parts.remove(&Vnode::SHARED);
+        }
+        let section = |(mut section, history): (Vec<u8>, Vec<u8>)| {
+            section.reserve_exact(history.len() + size_of::<u32>());
+            section.extend_from_slice(&history);
+            section.extend_from_slice(&u32::try_from(history.len()).expect("a vnode under 4 GiB").to_le_bytes());
+            section.into()
+        };
+        parts.into_iter().map(|(vnode, parts)| (vnode, section(parts))).collect()
+    }
+
+    pub fn load(&mut self, vnode: Vnode, fresh: bool, sections: &[Bytes]) -> Result<(), Halt> {
+        let malformed = |reason: &dyn std::fmt::Display| Halt::Malformed(format!("vnode {vnode}: {reason}"));
+        let split = |section: &Bytes| {
+            let (parts, len) = section.split_last_chunk()?;
+            let middle = parts.len().checked_sub(u32::from_le_bytes(*len) as usize)?;
+            Some((section.slice(..middle), section.slice(middle..parts.len())))
+        };
+        let parts: Option<(Vec<_>, Vec<_>)> = sections.iter().map(split).collect();
+        let (state, history) = parts.ok_or_else(|| malformed(&"a section is cut short"))?;
+        self.state.load(vnode, fresh, &state).map_err(|error| malformed(&error))?;
+        self.history.load(vnode, fresh, &history).map_err(|error| malformed(&error))
+    }
+
+    pub fn forget(&mut self, before: Epoch) {
+        self.oldest = self.oldest.max(before);
+        self.state.forget(before);
+        self.history.forget(before);
+        self.measure();
+    }
+
+    pub fn size(&self, vnode: Vnode) -> u64 {
+        self.state.size(vnode) + self.history.size(vnode)
+    }
+
+    pub fn measure(&mut self) {
+        self.held = self.state.footprints().map(|(_, bytes)| bytes).sum::<u64>() + self.history.footprint();
+    }
+
+    /// The memory of the records that open epochs have yet to send.
+    pub fn in_flight(&self) -> u64 {
+        self.flights.values().map(Flight::bytes).sum()
+    }
+}
+
+/// Why a run ends early.
+pub enum Stop {
+    OverBudget,
+    Malformed(String),
+}
+
+impl From<OverBudget> for Stop {
+    fn from(_: OverBudget) -> Self {
+        Stop::OverBudget
+    }
+}
+
+impl From<freshet_rows::Malformed> for Stop {
+    fn from(error: freshet_rows::Malformed) -> Self {
+        Stop::Malformed(error.to_string())
+    }
+}

@@ -1,0 +1,25 @@
+//! Runs the catalog's graph over one worker's vnodes, an epoch and a level at a time.
+//!
+//! A row's way: `source` reads it from a slice; `run` pushes it through the `circuit` until it meets the sending half
+//! of an operator; the worker exchanges the payloads; the next level receives them; and in the end a `bag` keeps the
+//! view's rows, `history` its recent changes, and the `ledger` its failure. `answer` reads those three.
+//!
+//! [`Dataflow`] is the engine of a worker, [`OneShot`] runs a single query, and [`local`] is a cluster for tests.
+
+mod answer;
+mod bag;
+mod circuit;
+mod engine;
+mod gate;
+mod history;
+mod keyed;
+mod lane;
+mod ledger;
+pub mod local;
+mod meter;
+mod one_shot;
+mod run;
+mod source;
+
+pub use engine::Dataflow;
+pub use one_shot::OneShot;

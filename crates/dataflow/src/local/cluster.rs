@@ -1,0 +1,255 @@
+//! What the workers and the store do: run levels, keep checkpoints, and start generations.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use freshet_protocol::engine::{Engine, Halt, Layout, Step};
+use freshet_protocol::work::{BuildStep, Input, Work};
+use freshet_protocol::{CatalogVersion, Epoch, Level, Owners, Rank, VNODES, ViewId, Vnode};
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, SliceRandom};
+
+use super::log::Log;
+use crate::Dataflow;
+
+const OPEN_EPOCHS_MAX: usize = 4;
+
+pub struct Cluster {
+    /// By rank.
+    pub engines: Vec<Dataflow>,
+    pub stopped: Vec<ViewId>,
+    owners: Owners,
+    checkpoint: Epoch,
+    /// Of the checkpoint, oldest first.
+    sections: BTreeMap<Vnode, Vec<Bytes>>,
+    begun: Epoch,
+    open: VecDeque<Open>,
+    catalog: CatalogVersion,
+    budget: u64,
+    rng: SmallRng,
+}
+
+struct Open {
+    epoch: Epoch,
+    /// The one to run next, and what each rank gets for it.
+    level: Level,
+    payloads: Vec<Vec<Bytes>>,
+}
+
+/// An engine between two generations, and the vnodes that it has as of the checkpoint.
+type Member = (Dataflow, Vec<Vnode>);
+
+impl Cluster {
+    pub fn new(members: usize, budget: u64, rng: SmallRng, log: &Log) -> Self {
+        let (engines, stopped, sections, open) = Default::default();
+        let (owners, checkpoint, begun, catalog) = Default::default();
+        let mut cluster = Self { engines, stopped, owners, checkpoint, sections, begun, open, catalog, budget, rng };
+        cluster.crash(log, members);
+        cluster
+    }
+
+    pub fn run(&mut self, log: &Log) {
+        while self.step(log) {}
+    }
+
+    /// Runs one level of one epoch on all members, if there is any left to run.
+    pub fn step(&mut self, log: &Log) -> bool {
+        // `None` stands for the next epoch's level 0.
+        let free = |index: &usize| *index == 0 || self.open[index - 1].level > self.open[*index].level;
+        let mut choices: Vec<_> = (0..self.open.len()).filter(free).map(Some).collect();
+        if let Some([previous, next, ..]) = log.epochs.get(self.begun.0 as usize..) {
+            let waits = next.catalog != previous.catalog || next.built != previous.built || next.build.is_some();
+            choices.extend((self.open.len() < if waits { 1 } else { OPEN_EPOCHS_MAX }).then_some(None));
+        }
+        let result = match choices.choose(&mut self.rng) {
+            Some(Some(index)) => self.resume(*index),
+            Some(None) => self.begin(log),
+            None => return false,
+        };
+        match result {
+            Ok(()) => {}
+            Err(Halt::OutOfMemory(views)) => {
+                assert!(views.iter().any(|view| !self.stopped.contains(view)), "stopping {views:?} does not help");
+                self.stopped.extend(views);
+                self.crash(log, self.engines.len());
+            }
+            Err(Halt::Malformed(reason)) => panic!("{reason}"),
+        }
+        true
+    }
+
+    fn begin(&mut self, log: &Log) -> Result<(), Halt> {
+        self.begun = self.begun.next();
+        let work = &log.epochs[self.begun.0 as usize];
+        if self.catalog != work.catalog.version {
+            self.set_catalog(log, work.catalog.version);
+        }
+        let live = self.deal(&work.inputs);
+        let old = self.deal(work.build.as_ref().map_or(&[], |step| &step.inputs));
+        let steps = self.engines.iter_mut().zip(live.into_iter().zip(old)).map(|(engine, (inputs, old))| {
+            let build = work.build.clone().map(|step| BuildStep { inputs: old, ..step });
+            let work = Work { inputs, build, ..work.clone() };
+            let slices = work.all_inputs().map(|input| log.slices[input.slice.extent.offset as usize].clone());
+            engine.begin(&work, slices.collect())
+        });
+        if let Some(payloads) = exchange(steps.collect::<Result<_, _>>()?, &mut self.rng) {
+            self.open.push_back(Open { epoch: self.begun, level: Level(1), payloads });
+        }
+        Ok(())
+    }
+
+    fn deal(&mut self, inputs: &[Input]) -> Vec<Vec<Input>> {
+        let mut hands = vec![Vec::new(); self.engines.len()];
+        inputs.iter().for_each(|input| hands[self.rng.random_range(0..self.engines.len())].push(*input));
+        hands
+    }
+
+    fn resume(&mut self, index: usize) -> Result<(), Halt> {
+        let Open { epoch, level, payloads } = &mut self.open[index];
+        let members = self.engines.iter_mut().zip(std::mem::take(payloads));
+        let steps = members.map(|(engine, payloads)| engine.resume(*epoch, *level, payloads));
+        match exchange(steps.collect::<Result<_, _>>()?, &mut self.rng) {
+            Some(next) => (*level, *payloads) = (level.next(), next),
+            None => assert!(self.open.pop_front().is_some() && index == 0, "epochs finish in order"),
+        }
+        Ok(())
+    }
+
+    fn set_catalog(&mut self, log: &Log, version: CatalogVersion) {
+        self.catalog = version;
+        for engine in &mut self.engines {
+            engine.set_catalog(log.catalogs[version.0 as usize].clone()).expect("it was just encoded");
+        }
+    }
+
+    /// At any finished epoch since the last one.
+    pub fn checkpoint(&mut self) {
+        let done = self.open.front().map_or(self.begun.0, |open| open.epoch.0 - 1);
+        let upto = Epoch(self.rng.random_range(self.checkpoint.0..=done));
+        self.checkpoint_at(upto);
+    }
+
+    /// Returns the vnodes that were saved whole.
+    pub fn checkpoint_at(&mut self, upto: Epoch) -> Vec<Vnode> {
+        let share = *[0.0, 0.0, 0.5, 1.0].choose(&mut self.rng).expect("there are some");
+        let whole: Vec<_> = all_vnodes().filter(|_| self.rng.random_bool(share)).collect();
+        self.sections.retain(|vnode, _| whole.binary_search(vnode).is_err());
+        for engine in &mut self.engines {
+            for (vnode, section) in engine.save(self.checkpoint, upto, &whole) {
+                self.sections.entry(vnode).or_default().push(section);
+            }
+            engine.forget(upto);
+        }
+        self.checkpoint = upto;
+        whole
+    }
+
+    pub fn crash(&mut self, log: &Log, count: usize) {
+        let mut members = self.dissolve();
+        members.retain(|_| self.rng.random_bool(0.7));
+        members.truncate(count);
+        let owners = self.regroup(&mut members, count);
+        self.start(log, members, owners);
+    }
+
+    /// New owners load their vnodes as guests, epochs go on, and after the next checkpoint the guests catch up.
+    pub fn rebalance(&mut self, log: &Log, count: usize) {
+        let (old, mut members) = (self.engines.len(), self.dissolve());
+        let owners = self.regroup(&mut members, count);
+        let guests: Vec<_> = Vnode::all().filter(|vnode| owners[vnode.index()] != self.owners[vnode.index()]).collect();
+        let loaded: Vec<_> =
+            guests.iter().map(|vnode| self.load(&mut members[owners[vnode.index()].index()].0, *vnode, 0)).collect();
+
+        let mut joiners = members.split_off(old);
+        self.engines = members.into_iter().map(|(engine, _)| engine).collect();
+        let (stopped, steps) = (self.stopped.len(), self.rng.random_range(0..12));
+        if !(0..steps).all(|_| (self.step(log), self.stopped.len() == stopped).1) {
+            return;
+        }
+        let done = self.open.front().map_or(self.begun, |open| Epoch(open.epoch.0 - 1));
+        let whole = self.checkpoint_at(done);
+
+        members = self.dissolve();
+        members.append(&mut joiners);
+        for (vnode, loaded) in guests.into_iter().zip(loaded) {
+            let (engine, kept) = &mut members[owners[vnode.index()].index()];
+            self.load(engine, vnode, if whole.binary_search(&vnode).is_ok() { 0 } else { loaded });
+            kept.push(vnode);
+        }
+        members.truncate(count);
+        self.start(log, members, owners);
+    }
+
+    fn dissolve(&mut self) -> Vec<Member> {
+        let owned = |rank| {
+            all_vnodes().filter(|vnode| self.owners.get(vnode.index()).is_none_or(|owner| *owner == rank)).collect()
+        };
+        self.engines.drain(..).zip(0..).map(|(engine, rank)| (engine, owned(Rank(rank)))).collect()
+    }
+
+    /// Adds fresh members until there are `count`, and deals the vnodes to the first so many. Some stay where they are.
+    fn regroup(&mut self, members: &mut Vec<Member>, count: usize) -> Owners {
+        while members.len() < count {
+            let threads = if self.rng.random_bool(0.1) { 2 } else { 1 };
+            members.push((Dataflow::new(threads, self.budget), Vec::new()));
+        }
+        let mut owners: Vec<_> = (0..VNODES).map(|_| Rank(self.rng.random_range(0..count as u16))).collect();
+        for ((_, kept), rank) in members.iter().zip(0..count as u16) {
+            let staying = kept.iter().filter(|vnode| **vnode != Vnode::SHARED && self.rng.random_bool(0.5));
+            staying.for_each(|vnode| owners[vnode.index()] = Rank(rank));
+        }
+        owners.into()
+    }
+
+    fn start(&mut self, log: &Log, members: Vec<Member>, owners: Owners) {
+        (self.owners, self.begun) = (owners, self.checkpoint);
+        self.open.clear();
+        let (count, at) = (members.len(), self.checkpoint.0 as usize);
+        let next = log.epochs.get(at + 1).unwrap_or(&log.epochs[at]);
+        let mut missing = Vec::new();
+        for ((mut engine, mut kept), me) in members.into_iter().zip((0..).map(Rank)) {
+            let (owners, stopped) = (self.owners.clone(), self.stopped.clone());
+            kept.sort_unstable();
+            let mine = all_vnodes().filter(|vnode| owners.get(vnode.index()).is_none_or(|owner| *owner == me));
+            missing.push(mine.filter(|vnode| kept.binary_search(vnode).is_err()).collect::<Vec<_>>());
+            let layout = Layout { me, members: count, owners, checkpoint: self.checkpoint, stopped, built: next.built };
+            engine.restart(layout, &kept);
+            self.engines.push(engine);
+        }
+        self.set_catalog(log, log.epochs[at].catalog.version);
+        let mut engines = std::mem::take(&mut self.engines);
+        for (engine, missing) in engines.iter_mut().zip(missing) {
+            for vnode in missing {
+                self.load(engine, vnode, 0);
+            }
+        }
+        self.engines = engines;
+    }
+
+    /// Loads all but the first `loaded` sections, and returns how many there are.
+    fn load(&self, engine: &mut Dataflow, vnode: Vnode, loaded: usize) -> usize {
+        let sections = self.sections.get(&vnode).map_or(&[][..], Vec::as_slice);
+        engine.load(vnode, loaded == 0, sections[loaded..].to_vec()).expect("they were saved by an engine");
+        sections.len()
+    }
+}
+
+fn all_vnodes() -> impl Iterator<Item = Vnode> {
+    Vnode::all().chain([Vnode::SHARED])
+}
+
+/// What each rank gets for the next level, unless the epoch has finished.
+fn exchange(steps: Vec<Step>, rng: &mut SmallRng) -> Option<Vec<Vec<Bytes>>> {
+    let finished = matches!(steps[0], Step::Done { .. });
+    let mut inboxes = vec![Vec::new(); steps.len()];
+    for step in steps {
+        assert_eq!(matches!(step, Step::Done { .. }), finished, "all members agree on what comes next");
+        if let Step::Send(payloads) = step {
+            let delivered = inboxes.iter_mut().zip(payloads).filter(|(_, payload)| !payload.is_empty());
+            delivered.for_each(|(inbox, payload)| inbox.push(payload));
+        }
+    }
+    inboxes.iter_mut().for_each(|inbox| inbox.shuffle(rng));
+    (!finished).then_some(inboxes)
+}

@@ -1,0 +1,145 @@
+//! What the gateway and the coordinator decide: the catalog, and what each epoch consists of.
+
+use std::collections::BTreeMap;
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::datatypes::TimestampMicrosecondType;
+use bytes::Bytes;
+use freshet_plan::Catalog;
+use freshet_protocol::gateway::BuildChange;
+use freshet_protocol::work::{BuildStep, Input, Operation, Slice, Work};
+use freshet_protocol::{
+    CatalogRef, CatalogVersion, Epoch, Extent, Kind, ObjectKey, TableId, Timestamp, VNODES, ViewId,
+};
+use freshet_rows::encode_slice;
+use rand::Rng;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
+
+/// 2027-01-01.
+const START: Timestamp = Timestamp(1_798_761_600_000_000);
+
+pub struct Log {
+    pub catalog: Catalog,
+    pub time: Timestamp,
+    /// By epoch. The first stands for "before any input".
+    pub epochs: Vec<Work>,
+    /// By version.
+    pub catalogs: Vec<Bytes>,
+    /// By the offset of their extents.
+    pub slices: Vec<Bytes>,
+    next: Work,
+    watermarks: BTreeMap<TableId, Timestamp>,
+    build: Option<Build>,
+    rng: SmallRng,
+}
+
+/// What is left to feed.
+struct Build {
+    version: CatalogVersion,
+    inputs: Vec<Input>,
+    fed: u16,
+}
+
+impl Log {
+    pub fn new(rng: SmallRng) -> Self {
+        Self {
+            catalog: Catalog::default(),
+            time: START,
+            epochs: vec![Work::default()],
+            catalogs: vec![Bytes::new()],
+            slices: Vec::new(),
+            next: Work { epoch: Epoch(1), ..Work::default() },
+            watermarks: BTreeMap::new(),
+            build: None,
+            rng,
+        }
+    }
+
+    pub fn last(&self) -> Epoch {
+        Epoch(self.next.epoch.0 - 1)
+    }
+
+    pub fn is_building(&self) -> bool {
+        self.build.is_some()
+    }
+
+    pub fn alter(&mut self, mut catalog: Catalog, stopped: &[ViewId]) {
+        let is_new = |(id, view): (&ViewId, &freshet_plan::View)| {
+            view.materialized.is_some() && !self.catalog.views.contains_key(id)
+        };
+        if self.is_building() && catalog.views.iter().any(is_new) {
+            self.settle();
+        }
+        match freshet_sharing::update(&self.catalog, &mut catalog, self.is_building(), stopped) {
+            BuildChange::Keep => {}
+            BuildChange::Cancel => self.build = None,
+            BuildChange::Start { replay, .. } => {
+                let inputs = self.epochs.iter().flat_map(|work| &work.inputs);
+                let mut inputs: Vec<_> = inputs.filter(|input| replay.contains(&input.table)).copied().collect();
+                inputs.shuffle(&mut self.rng);
+                self.next.built = self.catalog.version;
+                self.build = Some(Build { version: catalog.version, inputs, fed: 0 });
+            }
+        }
+        self.next.catalog = CatalogRef { version: catalog.version, extent: None, since: self.next.epoch };
+        self.catalogs.push(catalog.encode().into());
+        self.catalog = catalog;
+    }
+
+    pub fn write(&mut self, table: TableId, operation: Operation, columns: &[ArrayRef]) {
+        let watermark = self.next.watermarks.iter().find(|(id, _)| *id == table).map(|(_, watermark)| *watermark);
+        let (mut start, rows) = (0, columns[0].len());
+        while start < rows {
+            let len = self.rng.random_range(1..=rows).min(rows - start);
+            let object = ObjectKey { kind: Kind::Segment, born: self.next.epoch, nonce: 0 };
+            let slice = Slice { extent: Extent { object, offset: self.slices.len() as u64, len: 0 }, rows: len as u32 };
+            let position = self.next.inputs.last().map_or(0, |last| last.position + u64::from(last.slice.rows));
+            self.next.inputs.push(Input { table, operation, slice, position, watermark });
+            self.slices
+                .push(encode_slice(&columns.iter().map(|column| column.slice(start, len)).collect::<Vec<_>>()).into());
+            start += len;
+        }
+        if let Some(rule) = self.catalog.tables[&table].watermark {
+            let newest = arrow::compute::max(columns[rule.column].as_primitive::<TimestampMicrosecondType>());
+            if let Some(reached) = newest.map(|newest| Timestamp(newest) - rule.delay) {
+                self.watermarks.entry(table).and_modify(|old| *old = reached.max(*old)).or_insert(reached);
+            }
+        }
+    }
+
+    pub fn seal(&mut self) -> Epoch {
+        if self.build.is_none() {
+            self.next.built = self.catalog.version;
+        }
+        let build = self.build_step();
+        let quiet = self.next.inputs.is_empty() && build.as_ref().is_none_or(|step| step.inputs.is_empty());
+        let work = Work { time: self.time, quiet, build, ..std::mem::take(&mut self.next) };
+        let watermarks = self.watermarks.iter().map(|(table, watermark)| (*table, *watermark)).collect();
+        self.next =
+            Work { epoch: work.epoch.next(), catalog: work.catalog, built: work.built, watermarks, ..Work::default() };
+        self.epochs.push(work);
+        self.last()
+    }
+
+    pub fn settle(&mut self) -> Epoch {
+        self.seal();
+        while self.is_building() {
+            self.seal();
+        }
+        self.last()
+    }
+
+    fn build_step(&mut self) -> Option<BuildStep> {
+        let Build { version, inputs, fed } = self.build.as_mut()?;
+        let last = self.rng.random_bool(0.4);
+        let (left, upto) = match last {
+            true => (0, VNODES as u16),
+            false => (self.rng.random_range(0..=inputs.len()), self.rng.random_range(*fed..=VNODES as u16)),
+        };
+        let step = BuildStep { version: *version, inputs: inputs.split_off(left), vnodes: *fed..upto, last };
+        *fed = upto;
+        self.build.take_if(|_| last);
+        Some(step)
+    }
+}

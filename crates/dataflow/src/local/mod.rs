@@ -1,0 +1,218 @@
+//! A whole cluster in one thread, for tests: a log, workers in lock step, checkpoints and faults, all from a seed.
+//!
+//! It uses every freedom that [`freshet_protocol::engine`] gives a worker. Slices go to any member, levels of several
+//! epochs interleave, payloads come in any order, and a build takes several steps. None of it may show in an answer.
+//!
+//! ```text
+//! local.alter(|catalog| ..);  local.write(table, Operation::Insert, &rows);
+//! local.seal();  local.shake();  local.rows(Source::View(view))
+//! ```
+
+mod cluster;
+mod log;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use arrow::array::ArrayRef;
+use freshet_plan::{Catalog, Value};
+use freshet_protocol::engine::Engine;
+use freshet_protocol::results::{Failure, Question, Reply, Source};
+use freshet_protocol::work::Operation;
+use freshet_protocol::{Epoch, TableId, Timestamp, ViewId, Vnode};
+use freshet_rows::{Changes, Codec, array_of};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use cluster::Cluster;
+use log::Log;
+
+/// How many members [`Local::shake`] may leave.
+const MEMBERS_MAX: usize = 5;
+
+pub struct Local {
+    log: Log,
+    cluster: Cluster,
+    rng: SmallRng,
+    /// What each view held when it was last read.
+    seen: BTreeMap<ViewId, (Epoch, Changes)>,
+}
+
+/// Why rows can't be had.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Unread {
+    Failed(Failure),
+    TooOld,
+}
+
+impl Local {
+    pub fn new(members: usize, seed: u64) -> Self {
+        Self::with_budget(members, seed, u64::MAX)
+    }
+
+    /// A view that takes a worker past `budget` bytes is stopped, as the coordinator would.
+    pub fn with_budget(members: usize, seed: u64, budget: u64) -> Self {
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let log = Log::new(SmallRng::from_rng(&mut rng));
+        let cluster = Cluster::new(members, budget, SmallRng::from_rng(&mut rng), &log);
+        Self { log, cluster, rng, seen: BTreeMap::new() }
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.log.catalog
+    }
+
+    /// Changes tables and views from the next epoch on. `change` gets a copy with the next version, and need not touch
+    /// the graph. New views are built over the next few epochs; if others still are, epochs are sealed until they end.
+    pub fn alter<T, E>(&mut self, change: impl FnOnce(&mut Catalog) -> Result<T, E>) -> Result<T, E> {
+        let mut catalog = self.log.catalog.clone();
+        catalog.version = catalog.version.next();
+        let result = change(&mut catalog)?;
+        // Whether a view is stopped bears on what new ones may share, and shows only once its epochs have run.
+        self.cluster.run(&self.log);
+        self.log.alter(catalog, &self.cluster.stopped);
+        Ok(result)
+    }
+
+    /// Adds a batch to the next epoch. A delete has all columns too.
+    pub fn write(&mut self, table: TableId, operation: Operation, rows: &[Vec<Value>]) {
+        let columns = self.log.catalog.tables[&table].columns.iter().enumerate();
+        let columns = columns.map(|(index, column)| array_of(column.ty, rows.iter().map(|row| &row[index])));
+        self.write_columns(table, operation, &columns.collect::<Vec<_>>());
+    }
+
+    pub fn write_columns(&mut self, table: TableId, operation: Operation, columns: &[ArrayRef]) {
+        self.log.write(table, operation, columns);
+    }
+
+    /// The `now()` of the epochs sealed from here on. It stands still unless it is moved.
+    pub fn time(&self) -> Timestamp {
+        self.log.time
+    }
+
+    pub fn pass_time(&mut self, duration: Duration) {
+        self.log.time = self.log.time + duration;
+    }
+
+    /// Ends the next epoch. It runs when something is read, or in part when the cluster is shaken.
+    pub fn seal(&mut self) -> Epoch {
+        self.log.seal()
+    }
+
+    /// Whether new views have yet to be completed by more epochs.
+    pub fn is_building(&self) -> bool {
+        self.log.is_building()
+    }
+
+    /// Seals an epoch, and more until no view is being built.
+    pub fn settle(&mut self) -> Epoch {
+        self.log.settle()
+    }
+
+    /// Runs some of the sealed epochs' levels, and then one of: nothing, a checkpoint, a move, or a crash.
+    pub fn shake(&mut self) {
+        let (log, members) = (&self.log, self.rng.random_range(1..=MEMBERS_MAX));
+        for _ in 0..self.rng.random_range(0..24) {
+            self.cluster.step(log);
+        }
+        match self.rng.random_range(0..6) {
+            0 | 1 => self.cluster.checkpoint(),
+            2 => self.cluster.rebalance(log, members),
+            3 => self.cluster.crash(log, members),
+            _ => {}
+        }
+    }
+
+    /// Runs all sealed epochs, and saves a checkpoint at the last.
+    pub fn checkpoint(&mut self) {
+        self.cluster.run(&self.log);
+        self.cluster.checkpoint_at(self.log.last());
+    }
+
+    /// Moves vnodes among this many members, by way of guests and a checkpoint.
+    pub fn rebalance(&mut self, members: usize) {
+        self.cluster.rebalance(&self.log, members);
+    }
+
+    /// Loses some members, or all, and goes on with this many from the last checkpoint.
+    pub fn crash(&mut self, members: usize) {
+        self.cluster.crash(&self.log, members);
+    }
+
+    /// The members' engines, once they have run all sealed epochs.
+    pub fn engines(&mut self) -> impl Iterator<Item = &mut impl Engine> {
+        self.cluster.run(&self.log);
+        self.cluster.engines.iter_mut()
+    }
+
+    /// The distinct rows at the last sealed epoch, in order, with their counts. A view must have been built.
+    ///
+    /// It panics unless a view's changes lead here from where it was last read.
+    pub fn rows(&mut self, source: Source) -> Result<Vec<(Vec<Value>, i64)>, Failure> {
+        let epoch = self.log.last();
+        let rows = self.contents(source, epoch).map_err(|unread| match unread {
+            Unread::Failed(failure) => failure,
+            Unread::TooOld => panic!("{source:?} does not exist at epoch {epoch}, or is still being built"),
+        })?;
+        let columns = match source {
+            Source::View(view) => {
+                self.follow(view, epoch, &rows);
+                &self.log.catalog.views[&view].columns
+            }
+            Source::Table(table) | Source::Late(table) => &self.log.catalog.tables[&table].columns,
+        };
+        let codec = Codec::rows(&columns.iter().map(|column| column.ty).collect::<Vec<_>>());
+        Ok(rows.iter().map(|(row, count)| (codec.values(row), count)).collect())
+    }
+
+    fn follow(&mut self, view: ViewId, epoch: Epoch, rows: &Changes) {
+        let Some((after, mut held)) = self.seen.insert(view, (epoch, rows.clone())) else { return };
+        if let Ok(epochs) = self.changes(view, after, epoch) {
+            epochs.values().for_each(|changes| held.append(changes));
+            assert!(held.consolidate() == *rows, "the changes of {view:?} from {after} to {epoch} miss its rows");
+        }
+    }
+
+    /// The rows at any sealed epoch, in order.
+    pub fn contents(&mut self, source: Source, epoch: Epoch) -> Result<Changes, Unread> {
+        let (mut all, mut unread) = (Changes::default(), None);
+        for engine in self.engines() {
+            let mut page = Some(Vnode(0));
+            while let Some(from) = page.take() {
+                match engine.answer(&Question::Contents { source, epoch, from }) {
+                    Reply::Contents { failure: Some(failure), .. } => return Err(Unread::Failed(failure)),
+                    Reply::Contents { rows, next, .. } => {
+                        all.extend(Changes::read(&rows));
+                        page = next;
+                    }
+                    _ => unread = Some(Unread::TooOld),
+                }
+            }
+        }
+        assert!(all.iter().all(|(_, count)| count > 0), "{source:?} has a row that was retracted but never added");
+        unread.map_or_else(|| Ok(net(&all)), Err)
+    }
+
+    /// The changes of each epoch in `after + 1 ..= upto` that has any, in order.
+    pub fn changes(&mut self, view: ViewId, after: Epoch, upto: Epoch) -> Result<BTreeMap<Epoch, Changes>, Unread> {
+        let mut epochs = BTreeMap::<Epoch, Changes>::new();
+        for engine in self.engines() {
+            let question = Question::Changes { views: vec![view], after, upto };
+            let Reply::Changes { changes, mut failures } = engine.answer(&question) else { return Err(Unread::TooOld) };
+            if let Some(failure) = failures.pop() {
+                return Err(Unread::Failed(failure));
+            }
+            changes
+                .iter()
+                .for_each(|change| epochs.entry(change.epoch).or_default().extend(Changes::read(&change.rows)));
+        }
+        Ok(epochs.iter().map(|(epoch, changes)| (*epoch, net(changes))).collect())
+    }
+}
+
+/// Sorts what the members gave, which must be net already.
+fn net(changes: &Changes) -> Changes {
+    let net = changes.consolidate();
+    assert_eq!(net.iter().count(), changes.iter().count(), "a row came twice, or with no count");
+    net
+}
