@@ -1,10 +1,13 @@
 //! Keeps a worker or gateway connected to whichever coordinator leads.
 //!
-//! The store is asked only while the leader is silent, so a healthy cluster makes no requests for this.
+//! The store is asked only while the leader is silent or unsure, so a healthy cluster makes no requests for this.
 
 use std::pin::Pin;
 use std::time::Duration;
 
+use freshet_protocol::control::Order;
+use freshet_protocol::gateway::Notice;
+use freshet_protocol::status::ClusterState;
 use freshet_protocol::{Message, Peer, Term};
 use freshet_store::{LeaderHint, Store};
 use futures::FutureExt;
@@ -36,6 +39,8 @@ pub struct LeaderLink {
     /// The highest that we have seen. Anybody with a lower one is deposed.
     term: Term,
     heard: Instant,
+    /// The leader speaks, but says that it can't write, so another may have taken over.
+    doubtful: bool,
     silence: Pin<Box<Sleep>>,
     lookup: Option<BoxFuture<'static, Option<LeaderHint>>>,
 }
@@ -43,7 +48,7 @@ pub struct LeaderLink {
 impl LeaderLink {
     pub fn new(store: Store) -> LeaderLink {
         let silence = Box::pin(sleep(Duration::ZERO));
-        LeaderLink { store, peer: None, term: Term(0), heard: Instant::now(), silence, lookup: None }
+        LeaderLink { store, peer: None, term: Term(0), heard: Instant::now(), doubtful: false, silence, lookup: None }
     }
 
     /// Whether there was a connection to send it on.
@@ -76,7 +81,7 @@ impl LeaderLink {
     }
 
     fn look_if_silent(&mut self) {
-        if self.peer.is_some() && self.heard.elapsed() < SILENCE {
+        if self.peer.is_some() && !self.doubtful && self.heard.elapsed() < SILENCE {
             self.silence = Box::pin(sleep_until(self.heard + SILENCE));
         } else {
             let store = self.store.clone();
@@ -101,6 +106,13 @@ impl LeaderLink {
             Event::Message(peer, message @ (Message::Order(term, _) | Message::Notice(term, _))) => {
                 (self.peer == Some(peer) && term >= self.term).then(|| {
                     (self.term, self.heard) = (term, Instant::now());
+                    match &message {
+                        Message::Order(_, Order::Tick { sure }) => self.doubtful = !sure,
+                        Message::Notice(_, Notice::Status(status)) => {
+                            self.doubtful = status.state == ClusterState::Unavailable;
+                        }
+                        _ => {}
+                    }
                     LinkEvent::Leader(message)
                 })
             }

@@ -1,9 +1,165 @@
 //! Between a worker and the coordinator.
+//!
+//! Reports are cumulative and orders may be repeated, so a new connection, even to a new leader, starts by saying it
+//! all again and loses nothing. Every order refers to the generation of the `Start` before it.
 
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Report {}
+use crate::status::Usage;
+use crate::work::Work;
+use crate::{Address, CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name, Owners, Rank, ViewId, Vnode};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Order {}
+pub enum Report {
+    /// First on a connection.
+    Hello(Identity, Progress),
+    /// Whenever it changes.
+    Progress(Progress),
+    /// A few times a second.
+    Heartbeat(Vitals),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Identity {
+    pub name: Name,
+    pub address: Address,
+    /// Tells this process from earlier ones of the same name.
+    pub incarnation: u64,
+    pub threads: u16,
+    pub memory_budget: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    /// What the fields up to `fault` refer to.
+    pub generation: Generation,
+    /// The newest finished epoch; `None` while the checkpoint is being loaded.
+    pub done: Option<Epoch>,
+    /// Counted since the generation began.
+    pub late_rows: u64,
+    pub saved: Option<Saved>,
+    pub fault: Option<Fault>,
+    /// The latest [`Hosting`] that is fully loaded.
+    pub hosted: Option<Round>,
+    /// State read from the store by this process.
+    pub loaded_bytes: u64,
+    pub draining: bool,
+}
+
+/// A worker's part of a checkpoint is durable.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Saved {
+    pub epoch: Epoch,
+    /// Its [`crate::index::Index`].
+    pub index: Extent,
+    /// Counted from the generation's beginning up to `epoch`.
+    pub late_rows: u64,
+}
+
+/// Why a worker can't finish this generation's epochs.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Fault {
+    /// Frames to or from these peers were lost with a connection.
+    Severed(Vec<Rank>),
+    /// These peers do not answer.
+    Unreachable(Vec<Rank>),
+    OutOfMemory(Vec<ViewId>),
+    /// It was given bytes that make no sense, and has thrown its state away.
+    Malformed(String),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Vitals {
+    pub pace: Pace,
+    /// The share of the time in which the process did not run at all.
+    pub frozen: f32,
+    pub state_bytes: u64,
+    pub largest_view: Option<(ViewId, u64)>,
+    /// In cores.
+    pub view_costs: Vec<(ViewId, f32)>,
+    /// How long the store has kept it waiting.
+    pub store_wait_ms: u32,
+    /// Such as a damaged object, by name.
+    pub problem: Option<String>,
+    pub usage: Usage,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Pace {
+    /// The share of the time spent computing.
+    pub busy: f32,
+    /// The wall time that a fixed amount of work lately took, in any unit that all workers share.
+    pub effort: f32,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Order {
+    /// Be a member of this generation. If it is the current one, only the checkpoint is news.
+    Start(Box<Assignment>),
+    /// Be no member, and drop what you owned.
+    Rest,
+    /// Epochs come in order from the checkpoint's successor on.
+    Run(Work),
+    /// Write your part of a checkpoint once this epoch has finished.
+    Save {
+        epoch: Epoch,
+        /// Whether long chains may be rewritten. Not while guests are catching up, who would have to start over.
+        compact: bool,
+    },
+    /// The log has named this part of yours in a checkpoint.
+    Committed(Extent),
+    Host(Hosting),
+    /// Behave as on SIGTERM.
+    Drain,
+    /// You hold nothing that anybody needs.
+    Exit,
+    /// A sign of life. A leader that has not been able to write lately is not `sure` that it still leads.
+    Tick {
+        sure: bool,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Assignment {
+    pub generation: Generation,
+    pub me: Rank,
+    pub members: u16,
+    /// Of the exchange's route.
+    pub hops: u8,
+    /// The members that this one talks to.
+    pub peers: Vec<(Rank, Contact)>,
+    pub owners: Owners,
+    pub stopped: Vec<ViewId>,
+    /// Where the vnodes that it owns are, [`Vnode::SHARED`] among them.
+    pub checkpoint: Sources,
+    /// Its own part of that checkpoint, if it wrote one.
+    pub part: Option<Extent>,
+    /// At the checkpoint.
+    pub catalog: CatalogRef,
+    pub built: CatalogVersion,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Contact {
+    pub address: Address,
+    pub incarnation: u64,
+}
+
+/// Where some vnodes are in one checkpoint.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Sources {
+    pub epoch: Epoch,
+    /// Each part's index, and the vnodes to look up in it. Before the first checkpoint there are none.
+    pub indexes: Vec<(Extent, Vec<Vnode>)>,
+}
+
+/// Keep copies of exactly these vnodes, which others own, as of this checkpoint.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hosting {
+    pub round: Round,
+    pub guests: Sources,
+}
+
+/// Orders the [`Hosting`]s of all leaders.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Round(pub crate::Term, pub u64);

@@ -7,6 +7,7 @@ pub mod control;
 pub mod engine;
 pub mod gateway;
 mod ids;
+pub mod index;
 mod objects;
 pub mod peer;
 pub mod results;

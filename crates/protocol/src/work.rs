@@ -66,6 +66,11 @@ pub struct Work {
 }
 
 impl Work {
+    /// The newest catalog version whose views are exact at this epoch.
+    pub fn ready(&self) -> CatalogVersion {
+        if self.build.as_ref().is_none_or(|step| step.last) { self.catalog.version } else { self.built }
+    }
+
     /// The live inputs, then the build's.
     pub fn all_inputs(&self) -> impl Iterator<Item = &Input> {
         self.inputs.iter().chain(self.build.iter().flat_map(|step| &step.inputs))

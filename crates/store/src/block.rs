@@ -24,6 +24,10 @@ impl Block {
         Block(packed)
     }
 
+    pub fn of(value: &impl serde::Serialize) -> Block {
+        Block::pack(&postcard::to_stdvec(value).expect("stored values are plain data"))
+    }
+
     /// As stored.
     pub fn size(&self) -> usize {
         self.0.len()

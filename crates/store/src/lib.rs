@@ -33,6 +33,13 @@ pub enum StoreError {
     Damaged { path: String, reason: &'static str },
 }
 
+impl StoreError {
+    /// For an object that passed its checksum, but can't be understood.
+    pub fn senseless(path: impl ToString) -> StoreError {
+        StoreError::Damaged { path: path.to_string(), reason: "its contents make no sense" }
+    }
+}
+
 #[derive(Clone)]
 pub struct Store(Arc<Shared>);
 

@@ -25,16 +25,15 @@ pub struct LeaderHint {
 }
 
 fn encode(path: &str, value: &impl Serialize) -> Bytes {
-    Block::pack(&postcard::to_stdvec(value).expect("stored values are plain data")).place(path, 0).into()
+    Block::of(value).place(path, 0).into()
 }
 
 impl Store {
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, StoreError> {
         let Some(stored) = self.get_bytes(path).await else { return Ok(None) };
-        Block::unpack(&stored, path, 0)
-            .and_then(|bytes| postcard::from_bytes(&bytes).map_err(|_| "its contents make no sense"))
-            .map(Some)
-            .map_err(|reason| StoreError::Damaged { path: path.to_owned(), reason })
+        let damaged = |reason| StoreError::Damaged { path: path.to_owned(), reason };
+        let bytes = Block::unpack(&stored, path, 0).map_err(damaged)?;
+        postcard::from_bytes(&bytes).map(Some).map_err(|_| StoreError::senseless(path))
     }
 
     async fn get_bytes(&self, path: &str) -> Option<Bytes> {

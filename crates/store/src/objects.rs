@@ -8,6 +8,7 @@ use freshet_protocol::{Epoch, Extent, Kind, ObjectKey};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStoreExt, PutPayload};
+use serde::de::DeserializeOwned;
 
 use crate::{Block, Store, StoreError};
 
@@ -116,6 +117,11 @@ impl Store {
 
     pub async fn read_one(&self, extent: Extent) -> Result<Bytes, StoreError> {
         Ok(self.read(&[extent]).await?.remove(0))
+    }
+
+    /// Reads a block that was made by [`Block::of`].
+    pub async fn read_value<T: DeserializeOwned>(&self, extent: Extent) -> Result<T, StoreError> {
+        postcard::from_bytes(&self.read_one(extent).await?).map_err(|_| StoreError::senseless(extent.object))
     }
 
     /// Fewer bytes than asked for if the object is too short.
