@@ -1,0 +1,19 @@
+use freshet_protocol::control::Pace;
+use freshet_protocol::engine::Engine;
+use freshet_protocol::status::Usage;
+use freshet_store::Store;
+
+pub type Job = Box<dyn FnOnce(&mut dyn Engine) + Send>;
+
+/// Where the engine runs: on a thread of its own in a real worker, on the simulated clock in the simulator.
+pub trait Compute: Send {
+    /// Runs the job, now or later. The next is submitted only when this one has run.
+    fn submit(&mut self, job: Job);
+
+    /// Since the last call.
+    fn pace(&mut self) -> Pace;
+
+    fn usage(&self, store: &Store) -> Usage {
+        store.usage()
+    }
+}

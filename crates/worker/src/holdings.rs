@@ -1,0 +1,106 @@
+//! Which vnodes the engine holds, and how each relates to what is in the store.
+//!
+//! A held vnode equals its chain, once the epochs that it has run since are undone. Chains only grow or are replaced,
+//! so a copy whose chain is a prefix of a checkpoint's catches up by the rest, and any other starts over.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_protocol::control::{Assignment, Saved};
+use freshet_protocol::index::Chain;
+use freshet_protocol::{Epoch, Extent, Vnode};
+
+struct Held {
+    chain: Chain,
+    /// The checkpoint that has this chain.
+    at: Epoch,
+    owned: bool,
+}
+
+/// Our part of a checkpoint that the log may or may not come to name.
+pub struct Part {
+    pub saved: Saved,
+    /// Of every owned vnode.
+    pub chains: BTreeMap<Vnode, Chain>,
+}
+
+/// How to bring one vnode to a checkpoint.
+pub struct Load {
+    pub vnode: Vnode,
+    pub chain: Chain,
+    /// How many of its sections the engine has already.
+    pub have: usize,
+}
+
+#[derive(Default)]
+pub struct Holdings {
+    held: BTreeMap<Vnode, Held>,
+    uncommitted: Option<Part>,
+}
+
+impl Holdings {
+    pub fn saved(&self) -> Option<Saved> {
+        self.uncommitted.as_ref().map(|part| part.saved)
+    }
+
+    pub fn uploaded(&mut self, part: Part) {
+        self.uncommitted = Some(part);
+    }
+
+    /// The log has named this part. Gives its epoch, unless that is old news.
+    pub fn commit(&mut self, index: Extent) -> Option<Epoch> {
+        let Part { saved, chains } = self.uncommitted.take_if(|part| part.saved.index == index)?;
+        self.held
+            .extend(chains.into_iter().map(|(vnode, chain)| (vnode, Held { chain, at: saved.epoch, owned: true })));
+        Some(saved.epoch)
+    }
+
+    /// Enters a generation, and gives the vnodes that the engine is to keep.
+    pub fn start(&mut self, assignment: &Assignment) -> Vec<Vnode> {
+        if let Some(part) = assignment.part {
+            self.commit(part);
+        }
+        self.uncommitted = None;
+        let owns = |vnode: Vnode| vnode == Vnode::SHARED || assignment.owners[vnode.index()] == assignment.me;
+        // An owned vnode has run on from its chain, and the engine can step back only to the checkpoint.
+        self.held.retain(|&vnode, held| !held.owned || owns(vnode) && held.at == assignment.checkpoint.epoch);
+        self.held.iter_mut().for_each(|(&vnode, held)| held.owned = owns(vnode));
+        let keep = self.held.keys().copied().collect();
+        for vnode in Vnode::all().chain([Vnode::SHARED]).filter(|&vnode| owns(vnode)) {
+            self.held.entry(vnode).or_insert(Held { chain: Chain::new(), at: Epoch(0), owned: true });
+        }
+        keep
+    }
+
+    /// Forgets everything. The engine's next restart keeps nothing.
+    pub fn clear(&mut self) {
+        *self = Holdings::default();
+    }
+
+    pub fn owns(&self, vnode: Vnode) -> bool {
+        self.held.get(&vnode).is_some_and(|held| held.owned)
+    }
+
+    pub fn is_at(&self, vnode: Vnode, checkpoint: Epoch) -> bool {
+        self.held.get(&vnode).is_some_and(|held| held.at == checkpoint)
+    }
+
+    pub fn plan_load(&self, vnode: Vnode, chain: Chain) -> Load {
+        let known = self.held.get(&vnode).map(|held| &held.chain).filter(|known| chain.starts_with(known));
+        Load { vnode, have: known.map_or(0, Vec::len), chain }
+    }
+
+    pub fn loaded(&mut self, load: Load, checkpoint: Epoch) {
+        let owned = self.owns(load.vnode);
+        self.held.insert(load.vnode, Held { chain: load.chain, at: checkpoint, owned });
+    }
+
+    /// Forgets the guests that are not wanted, and gives them.
+    pub fn dismiss_guests(&mut self, wanted: &BTreeSet<Vnode>) -> Vec<Vnode> {
+        let unwanted = |vnode: &Vnode, held: &mut Held| !held.owned && !wanted.contains(vnode);
+        self.held.extract_if(.., unwanted).map(|(vnode, _)| vnode).collect()
+    }
+
+    pub fn owned_chains(&self) -> BTreeMap<Vnode, Chain> {
+        self.held.iter().filter(|(_, held)| held.owned).map(|(&vnode, held)| (vnode, held.chain.clone())).collect()
+    }
+}

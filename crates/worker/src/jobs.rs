@@ -1,0 +1,214 @@
+//! Chooses the engine's next job, and acts on its outcome.
+//!
+//! In order of urgency: chores, which are short or must come first; changes that a gateway waits for; a checkpoint,
+//! which a move or a later recovery waits for; epochs; and only then snapshots and guests, which get a turn at least
+//! once an epoch so that a saturated worker still serves them.
+
+use bytes::Bytes;
+use freshet_protocol::control::Fault;
+use freshet_protocol::engine::{Engine, Halt, Layout, Meter, Step};
+use freshet_protocol::results::{Answer, Question, Reply};
+use freshet_protocol::{Epoch, Generation, Level, Message, Peer, Rank, Vnode};
+use futures::FutureExt;
+use tokio::sync::oneshot;
+use tokio::time::Instant;
+
+use crate::checkpoint::{Captured, Save};
+use crate::member::{Io, Member, Phase};
+use crate::node::Worker;
+use crate::pipeline::Runnable;
+
+pub(crate) enum Chore {
+    Restart(Layout, Vec<Vnode>),
+    Dismiss(Vec<Vnode>),
+    Meter,
+    /// An epoch has finished, so background work gets a turn.
+    Background,
+}
+
+pub(crate) enum Outcome {
+    Done(Result<(), Halt>),
+    Metered(Meter),
+    Ran(Epoch, Level, Result<Step, Halt>),
+    Captured(Captured),
+    Answered(Peer, Answer),
+}
+
+type Task = Box<dyn FnOnce(&mut dyn Engine) -> Outcome + Send>;
+
+fn task(task: impl FnOnce(&mut dyn Engine) -> Outcome + Send + 'static) -> Option<Task> {
+    Some(Box::new(task))
+}
+
+impl Worker {
+    pub(crate) fn start_job(&mut self) {
+        let task = (self.chore())
+            .or_else(|| self.answer(true))
+            .or_else(|| self.save())
+            .or_else(|| self.compute_level())
+            .or_else(|| self.background());
+        let Some(task) = task else { return };
+        let (sender, outcome) = oneshot::channel();
+        self.job = Some((self.generation, outcome));
+        self.compute.submit(Box::new(move |engine| _ = sender.send(task(engine))));
+    }
+
+    fn chore(&mut self) -> Option<Task> {
+        match self.chores.pop_front() {
+            Some(Chore::Restart(layout, keep)) => task(move |engine| {
+                engine.restart(layout, &keep);
+                Outcome::Done(Ok(()))
+            }),
+            Some(Chore::Dismiss(guests)) => task(|engine| {
+                Outcome::Done(guests.into_iter().try_for_each(|vnode| engine.load(vnode, true, Vec::new())))
+            }),
+            Some(Chore::Meter) => {
+                let forget = self.forgettable();
+                task(move |engine| {
+                    forget.into_iter().for_each(|before| engine.forget(before));
+                    Outcome::Metered(engine.meter())
+                })
+            }
+            Some(Chore::Background) => self.background().or_else(|| self.chore()),
+            None => {
+                let member = self.member.as_mut()?;
+                let Phase::Catalog(catalog) = &mut member.phase else { return None };
+                let catalog = std::mem::take(catalog);
+                member.phase = Phase::Loading;
+                task(|engine| Outcome::Done(engine.set_catalog(catalog)))
+            }
+        }
+    }
+
+    /// Keeps the epochs since the checkpoint before last, so that a gateway can read the one that it just published.
+    fn forgettable(&mut self) -> Option<Epoch> {
+        let member = self.member.as_mut().filter(|member| member.is_running())?;
+        let needed = self.questions.oldest_needed(Instant::now());
+        let before = needed.map_or(member.committed[1], |needed| needed.min(member.committed[1]));
+        (before > member.readable).then(|| {
+            member.readable = before;
+            before
+        })
+    }
+
+    /// A member whose engine can be asked about its finished epochs.
+    fn sound_member(&mut self) -> Option<&mut Member> {
+        let halted = |member: &Member| matches!(member.fault, Some(Fault::OutOfMemory(_) | Fault::Malformed(_)));
+        self.member.as_mut().filter(|member| member.is_running() && !halted(member))
+    }
+
+    fn answer(&mut self, live: bool) -> Option<Task> {
+        let (done, readable) = self.sound_member().map(|member| (member.pipeline.done(), member.readable))?;
+        let (peer, query) = self.questions.next_due(self.generation, done, live)?;
+        let mut too_old = false;
+        if let Question::Contents { epoch, .. } = query.question {
+            too_old = epoch < readable;
+            if !too_old {
+                self.questions.pin(Instant::now(), epoch);
+            }
+        }
+        task(move |engine| {
+            let reply = if too_old { Reply::TooOld } else { engine.answer(&query.question) };
+            Outcome::Answered(peer, Answer { id: query.id, done, reply })
+        })
+    }
+
+    fn save(&mut self) -> Option<Task> {
+        let sections_max = self.config.chain_sections_max;
+        let member = self.sound_member().filter(|member| member.pipeline.done() >= member.save_ordered)?;
+        let compact = member.save_pending.take()?;
+        let save = Save {
+            after: member.committed[0],
+            upto: member.save_ordered,
+            late_rows: member.pipeline.late_rows(member.save_ordered),
+            chain_sections_max: compact.then_some(sections_max),
+            with_shared: member.assignment.me == Rank(0),
+            chains: self.holdings.owned_chains(),
+        };
+        task(|engine| Outcome::Captured(save.capture(engine)))
+    }
+
+    fn compute_level(&mut self) -> Option<Task> {
+        let Member { pipeline, exchange, .. } = self.sound_member().filter(|member| member.fault.is_none())?;
+        match pipeline.next(|epoch, level| exchange.take(epoch, level))? {
+            Runnable::Begin(work, fetched) => task(move |engine| {
+                let ready = fetched.catalog.map_or(Ok(()), |catalog| engine.set_catalog(catalog));
+                Outcome::Ran(work.epoch, Level(0), ready.and_then(|()| engine.begin(&work, fetched.slices)))
+            }),
+            Runnable::Resume(epoch, level, payloads) => {
+                task(move |engine| Outcome::Ran(epoch, level, engine.resume(epoch, level, payloads)))
+            }
+        }
+    }
+
+    fn background(&mut self) -> Option<Task> {
+        self.load().or_else(|| self.answer(false))
+    }
+
+    fn load(&mut self) -> Option<Task> {
+        let loader = self.loader.as_mut()?;
+        let mut loads: Vec<(Vnode, bool, Vec<Bytes>)> = Vec::new();
+        for (load, sections) in loader.take()? {
+            debug_assert_eq!(self.holdings.owns(load.vnode), self.hosting.is_none());
+            loads.push((load.vnode, load.have == 0, sections));
+            self.progress.loaded_bytes += load.missing_bytes();
+            self.holdings.loaded(load, loader.checkpoint);
+        }
+        task(|engine| {
+            Outcome::Done(
+                loads.into_iter().try_for_each(|(vnode, fresh, sections)| engine.load(vnode, fresh, sections)),
+            )
+        })
+    }
+
+    pub(crate) fn computed(&mut self, generation: Generation, outcome: Outcome) {
+        let current = self.member.as_mut().filter(|_| generation == self.generation);
+        match (outcome, current) {
+            (Outcome::Answered(peer, answer), _) => self.network.send(&peer, Message::Answer(answer)),
+            (Outcome::Metered(meter), _) => self.note(meter),
+            (Outcome::Done(Err(Halt::Malformed(what))) | Outcome::Ran(.., Err(Halt::Malformed(what))), _) => {
+                self.discard_state(what);
+            }
+            (
+                Outcome::Done(Err(Halt::OutOfMemory(views))) | Outcome::Ran(.., Err(Halt::OutOfMemory(views))),
+                Some(member),
+            ) => member.fail(Fault::OutOfMemory(views)),
+            (Outcome::Captured(captured), Some(member)) if captured.epoch() == member.save_ordered => {
+                member.io.push(captured.upload(self.store.clone()).map(Io::Uploaded).boxed());
+            }
+            (Outcome::Ran(epoch, level, Ok(Step::Send(payloads))), Some(member)) => {
+                member.exchange.send(epoch, level.next(), payloads);
+                member.pipeline.wait_at(epoch, level.next());
+            }
+            (Outcome::Ran(epoch, _, Ok(Step::Done { late_rows })), Some(member)) => {
+                member.pipeline.finish(epoch, late_rows);
+                self.vitals.problem = None;
+                if !self.chores.iter().any(|chore| matches!(chore, Chore::Background)) {
+                    self.chores.push_back(Chore::Background);
+                }
+            }
+            (Outcome::Done(_) | Outcome::Ran(..) | Outcome::Captured(_), _) => {}
+        }
+    }
+
+    fn note(&mut self, meter: Meter) {
+        let now = Instant::now();
+        let micros = (now - std::mem::replace(&mut self.metered, now)).as_micros().max(1) as f32;
+        self.vitals.state_bytes = meter.bytes;
+        self.vitals.largest_view = meter.largest;
+        self.vitals.view_costs = meter.costliest.into_iter().map(|(view, cost)| (view, cost as f32 / micros)).collect();
+    }
+
+    /// The engine may have applied half of something, so nothing in it can be trusted.
+    fn discard_state(&mut self, what: String) {
+        self.complain(&format!("stored or received data makes no sense: {what}"));
+        self.holdings.clear();
+        self.chores = [Chore::empty_engine()].into();
+        (self.loader, self.hosting) = (None, None);
+        if let Some(member) = &mut self.member {
+            member.io.clear();
+            member.phase = Phase::Starting;
+            member.fail(Fault::Malformed(what));
+        }
+    }
+}

@@ -1,0 +1,47 @@
+//! A worker: it runs its share of each epoch, and saves, loads and serves the vnodes that it owns.
+//!
+//! It keeps nothing that matters: its state is a cache of the last checkpoint and the log. So it never asks whether it
+//! is still a member. If it is not, its peers ignore it, it finishes no further epoch, and what it had finished is right.
+//!
+//! [`run`] is one future that owns the sockets and the store, and is never held up by query work, which goes to
+//! [`Compute`] one job at a time. What to do next is decided by `pipeline` (epochs), `holdings` (state), `peers`
+//! (links) and `questions` (results), none of which does any I/O.
+
+mod checkpoint;
+mod compute;
+mod holdings;
+mod jobs;
+mod loader;
+mod member;
+mod node;
+mod orders;
+mod peers;
+mod pipeline;
+mod questions;
+mod thread;
+mod vitals;
+
+use freshet_protocol::{Address, Name};
+
+pub use compute::{Compute, Job};
+pub use node::run;
+pub use thread::ComputeThread;
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub name: Name,
+    /// What peers and gateways dial.
+    pub address: Address,
+    pub threads: u16,
+    pub memory_budget: u64,
+    pub exchange: freshet_exchange::Budget,
+    /// A vnode is saved whole once its chain has between half this many sections and this many. Longer chains write
+    /// less, and take more requests to load.
+    pub chain_sections_max: usize,
+}
+
+impl Config {
+    pub fn new(name: Name, address: Address, threads: u16, memory_budget: u64) -> Config {
+        Config { name, address, threads, memory_budget, exchange: Default::default(), chain_sections_max: 64 }
+    }
+}

@@ -1,0 +1,138 @@
+//! All that a worker knows as a member of one generation. It is dropped whole when the generation ends, and with it
+//! every read and upload on that generation's behalf.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_exchange::{Budget, Exchange, Route};
+use freshet_protocol::control::{Assignment, Fault};
+use freshet_protocol::peer::Envelope;
+use freshet_protocol::{CatalogRef, Epoch};
+use freshet_store::{Store, StoreError};
+use futures::FutureExt;
+use futures::future::{BoxFuture, try_join};
+use futures::stream::FuturesUnordered;
+
+use crate::holdings::Part;
+use crate::peers::Peers;
+use crate::pipeline::{Fetch, Fetched, Pipeline};
+
+/// How often a damaged or missing object is tried again, in case it has been restored.
+pub const DAMAGE_RETRY: Duration = Duration::from_secs(1);
+
+/// Store work that has ended.
+pub enum Io {
+    Fetched(Epoch, Fetched),
+    Unreadable(Fetch, StoreError),
+    Uploaded(Part),
+}
+
+pub enum Phase {
+    /// The checkpoint's catalog is being read.
+    Starting,
+    /// It has been, and the engine is yet to get it.
+    Catalog(Bytes),
+    Loading,
+    Running,
+}
+
+pub struct Member {
+    pub assignment: Assignment,
+    pub phase: Phase,
+    pub pipeline: Pipeline,
+    pub exchange: Exchange,
+    pub peers: Peers,
+    pub io: FuturesUnordered<BoxFuture<'static, Io>>,
+    /// The newest committed checkpoint, and the one before it.
+    pub committed: [Epoch; 2],
+    /// The oldest epoch whose contents the engine can still tell.
+    pub readable: Epoch,
+    /// The newest epoch that we were told to save.
+    pub save_ordered: Epoch,
+    /// That save is yet to begin; whether it may compact.
+    pub save_pending: Option<bool>,
+    pub fault: Option<Fault>,
+}
+
+async fn read_catalog(store: &Store, catalog: Option<CatalogRef>) -> Result<Option<Bytes>, StoreError> {
+    match catalog {
+        Some(CatalogRef { extent: Some(extent), .. }) => store.read_one(extent).await.map(Some),
+        empty => Ok(empty.map(|_| Bytes::new())),
+    }
+}
+
+impl Member {
+    pub fn new(assignment: Assignment, before: Option<&Member>, budget: Budget, store: &Store) -> Member {
+        let checkpoint = assignment.checkpoint.epoch;
+        let route = Route::new(assignment.members.into(), assignment.hops);
+        let mut member = Member {
+            phase: Phase::Starting,
+            pipeline: Pipeline::new(checkpoint, assignment.catalog.version, assignment.built),
+            exchange: Exchange::new(assignment.me, route, budget),
+            peers: Peers::new(&assignment, before.map(|member| &member.peers)),
+            io: FuturesUnordered::new(),
+            committed: [checkpoint; 2],
+            readable: checkpoint,
+            save_ordered: checkpoint,
+            save_pending: None,
+            fault: None,
+            assignment,
+        };
+        let catalog = Fetch { epoch: checkpoint, slices: Vec::new(), catalog: Some(member.assignment.catalog) };
+        member.fetch(store, catalog, Duration::ZERO);
+        member
+    }
+
+    pub fn is_running(&self) -> bool {
+        matches!(self.phase, Phase::Running)
+    }
+
+    pub fn fetch(&mut self, store: &Store, fetch: Fetch, delay: Duration) {
+        let store = store.clone();
+        let read = async move {
+            if !delay.is_zero() {
+                tokio::time::sleep(delay).await;
+            }
+            match try_join(store.read(&fetch.slices), read_catalog(&store, fetch.catalog)).await {
+                Ok((slices, catalog)) => Io::Fetched(fetch.epoch, Fetched { slices, catalog }),
+                Err(error) => Io::Unreadable(fetch, error),
+            }
+        };
+        self.io.push(read.boxed());
+    }
+
+    pub fn fetched(&mut self, epoch: Epoch, fetched: Fetched) {
+        if epoch == self.assignment.checkpoint.epoch {
+            self.phase = Phase::Catalog(fetched.catalog.expect("it was asked for"));
+        } else {
+            self.pipeline.fetched(epoch, fetched);
+        }
+    }
+
+    pub fn receive(&mut self, Envelope { from, body, .. }: Envelope) {
+        match self.peers.receive(from, body) {
+            Ok(None) => {}
+            Ok(Some(frame)) => {
+                if let Err(error) = self.exchange.receive(from, frame) {
+                    tracing::warn!(%from, %error, "a peer broke the exchange's rules");
+                    self.fail(Fault::Severed(vec![from]));
+                }
+            }
+            Err(fault) => self.fail(fault),
+        }
+    }
+
+    /// No further epoch runs in this generation. Those that have finished are still right, and still served.
+    pub fn fail(&mut self, fault: Fault) {
+        // A cut link leaves the engine sound, so a later failure of the engine itself matters more.
+        if self.fault.is_none() || matches!(fault, Fault::OutOfMemory(_) | Fault::Malformed(_)) {
+            tracing::warn!(generation = %self.assignment.generation, ?fault, "can't go on in this generation");
+            self.fault = Some(fault);
+        }
+    }
+
+    pub fn committed(&mut self, checkpoint: Epoch) {
+        self.committed = [checkpoint, self.committed[0]];
+        self.pipeline.committed(checkpoint);
+    }
+}

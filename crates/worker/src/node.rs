@@ -1,0 +1,288 @@
+//! The worker's loop: waits for anything to happen, notes it, and then starts whatever has become possible.
+
+use std::collections::VecDeque;
+use std::future::poll_fn;
+use std::pin::pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use freshet_net::{Event, LeaderLink, LinkEvent, Network};
+use freshet_protocol::control::{Hosting, Identity, Progress, Report, Round, Vitals};
+use freshet_protocol::peer::Envelope;
+use freshet_protocol::results::{Answer, Reply};
+use freshet_protocol::{Epoch, Generation, Message, Peer};
+use freshet_store::{Store, StoreError};
+use futures::future::FusedFuture;
+use futures::{FutureExt, StreamExt};
+use tokio::sync::oneshot;
+use tokio::time::{Instant, MissedTickBehavior, interval};
+
+use crate::holdings::Holdings;
+use crate::jobs::{Chore, Outcome};
+use crate::loader::Loader;
+use crate::member::{DAMAGE_RETRY, Io, Member};
+use crate::questions::Questions;
+use crate::vitals::{Pulse, TICK};
+use crate::{Compute, Config};
+
+const HEARTBEAT: Duration = Duration::from_millis(200);
+/// A worker that is asked to leave, and finds nobody to hand over to for this long, just goes: the store has it all.
+const LEADERLESS_EXIT: Duration = Duration::from_secs(5);
+/// Messages of a generation that we have not heard of yet. Peers send only their first credit's worth, and pings.
+const EARLY_MESSAGES_MAX: usize = 16 * 1024;
+
+pub(crate) struct Worker {
+    pub config: Config,
+    pub identity: Identity,
+    pub store: Store,
+    pub network: Network,
+    pub compute: Box<dyn Compute>,
+    /// The job that the engine has, and the generation for which it was started.
+    pub job: Option<(Generation, oneshot::Receiver<Outcome>)>,
+    pub chores: VecDeque<Chore>,
+    /// The newest that we were a member of, or were told to sit out.
+    pub generation: Generation,
+    pub member: Option<Member>,
+    pub early: VecDeque<Envelope>,
+    pub holdings: Holdings,
+    /// For the owned vnodes while the generation is loading, and for guests afterwards.
+    pub loader: Option<Loader>,
+    pub no_loading_until: Instant,
+    /// The newest order to host, until it is begun.
+    pub to_host: Option<Hosting>,
+    pub hosting: Option<Round>,
+    pub questions: Questions,
+    pub progress: Progress,
+    pub vitals: Vitals,
+    pub metered: Instant,
+    /// When the store last gave us something, or we last needed nothing of it.
+    pub store_served: Instant,
+    pub exit: bool,
+}
+
+enum Wake {
+    Computed(Generation, Outcome),
+    Io(Io),
+    Loaded(Result<(), StoreError>),
+}
+
+/// Lets heartbeats and frames through in the middle of a long computation, after so many bytes of it.
+pub(crate) async fn breathe(bytes: usize) {
+    if bytes > 64 * 1024 {
+        tokio::task::yield_now().await;
+    } else {
+        tokio::task::coop::consume_budget().await;
+    }
+}
+
+/// Runs a worker until it has left the cluster. It starts to leave when `shutdown` completes.
+pub async fn run(
+    config: Config,
+    store: Store,
+    network: Network,
+    compute: impl Compute + 'static,
+    shutdown: impl Future<Output = ()>,
+) {
+    let mut leader = LeaderLink::new(store.clone());
+    let mut worker = Worker::new(config, store, network, Box::new(compute));
+    let (mut pulse, mut leader_heard) = (Pulse::new(Instant::now()), Instant::now());
+    let mut reported = Progress::default();
+    let (mut shutdown, mut ticks) = (pin!(shutdown.fuse()), interval(TICK));
+    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    while !worker.exit {
+        let Worker { network, job, member, loader, holdings, .. } = &mut worker;
+        tokio::select! {
+            biased;
+            () = &mut shutdown, if !shutdown.is_terminated() => worker.progress.draining = true,
+            _ = ticks.tick() => {
+                let now = Instant::now();
+                worker.tick(now, pulse.tick(now));
+                if pulse.window(now) >= HEARTBEAT {
+                    let vitals = worker.take_vitals(now, pulse.take_frozen(now));
+                    leader.send(&mut worker.network, Message::Report(Report::Heartbeat(vitals)));
+                }
+                worker.exit |= worker.progress.draining && now - leader_heard > LEADERLESS_EXIT;
+            }
+            wake = poll_fn(|cx| poll_job(cx, job)) => worker.wake(wake),
+            event = leader.recv(network) => match event {
+                LinkEvent::Connecting => {
+                    let hello = Report::Hello(worker.identity.clone(), reported.clone());
+                    leader.send(&mut worker.network, Message::Report(hello));
+                }
+                LinkEvent::Leader(Message::Order(_, order)) => {
+                    leader_heard = Instant::now();
+                    worker.obey(order);
+                }
+                LinkEvent::Leader(_) | LinkEvent::Lost => {}
+                LinkEvent::Other(event) => worker.receive(event),
+            },
+            wake = poll_fn(|cx| poll_store(cx, member, loader, holdings)) => worker.wake(wake),
+        }
+        worker.advance();
+        if worker.progress != reported {
+            reported = worker.progress.clone();
+            leader.send(&mut worker.network, Message::Report(Report::Progress(reported.clone())));
+        }
+    }
+}
+
+fn poll_job(cx: &mut Context<'_>, job: &mut Option<(Generation, oneshot::Receiver<Outcome>)>) -> Poll<Wake> {
+    let Some((generation, outcome)) = job else { return Poll::Pending };
+    let outcome = std::task::ready!(outcome.poll_unpin(cx)).expect("the engine panicked");
+    let wake = Wake::Computed(*generation, outcome);
+    *job = None;
+    Poll::Ready(wake)
+}
+
+fn poll_store(
+    cx: &mut Context<'_>,
+    member: &mut Option<Member>,
+    loader: &mut Option<Loader>,
+    holdings: &Holdings,
+) -> Poll<Wake> {
+    if let Some(Poll::Ready(Some(io))) = member.as_mut().map(|member| member.io.poll_next_unpin(cx)) {
+        return Poll::Ready(Wake::Io(io));
+    }
+    loader.as_mut().map_or(Poll::Pending, |loader| loader.poll_progress(cx, holdings).map(Wake::Loaded))
+}
+
+impl Worker {
+    fn new(config: Config, store: Store, network: Network, compute: Box<dyn Compute>) -> Worker {
+        let Config { name, address, threads, memory_budget, .. } = config.clone();
+        let now = Instant::now();
+        Worker {
+            identity: Identity { name, address, incarnation: store.nonce(), threads, memory_budget },
+            config,
+            store,
+            network,
+            compute,
+            job: None,
+            chores: [Chore::empty_engine()].into(),
+            generation: Generation(0),
+            member: None,
+            early: VecDeque::new(),
+            holdings: Holdings::default(),
+            loader: None,
+            no_loading_until: now,
+            to_host: None,
+            hosting: None,
+            questions: Questions::default(),
+            progress: Progress::default(),
+            vitals: Vitals::default(),
+            metered: now,
+            store_served: now,
+            exit: false,
+        }
+    }
+
+    fn receive(&mut self, event: Event) {
+        match (event, &mut self.member) {
+            (Event::Message(_, Message::Exchange(envelope)), Some(member))
+                if envelope.generation == self.generation =>
+            {
+                member.receive(envelope);
+            }
+            (Event::Message(_, Message::Exchange(envelope)), _) if envelope.generation > self.generation => {
+                // A frame that is dropped here leaves a gap in the numbers, which ends its generation.
+                if self.early.len() == EARLY_MESSAGES_MAX {
+                    self.early.pop_front();
+                }
+                self.early.push_back(envelope);
+            }
+            (Event::Message(peer, Message::Query(query)), _) => self.questions.push(peer, query),
+            (Event::Closed(Peer::Dialed(address)), Some(member)) => {
+                if let Some(fault) = member.peers.closed(&address) {
+                    member.fail(fault);
+                }
+            }
+            (Event::Closed(peer), _) => self.questions.closed(&peer),
+            (Event::Message(..), _) => {}
+        }
+    }
+
+    fn wake(&mut self, wake: Wake) {
+        match wake {
+            Wake::Computed(generation, outcome) => return self.computed(generation, outcome),
+            Wake::Loaded(Ok(())) => {}
+            Wake::Loaded(Err(error)) => {
+                self.complain(&error);
+                (self.loader, self.hosting) = (None, None);
+                self.no_loading_until = Instant::now() + DAMAGE_RETRY;
+            }
+            Wake::Io(io) => {
+                let member = self.member.as_mut().expect("the work was the member's");
+                match io {
+                    Io::Fetched(epoch, fetched) => member.fetched(epoch, fetched),
+                    Io::Uploaded(part) if part.saved.epoch == member.save_ordered => self.holdings.uploaded(part),
+                    Io::Uploaded(_) => {}
+                    Io::Unreadable(fetch, error) => {
+                        member.fetch(&self.store, fetch, DAMAGE_RETRY);
+                        self.complain(&error);
+                    }
+                }
+            }
+        }
+        self.store_served = Instant::now();
+    }
+
+    /// The problem is reported until an epoch finishes again.
+    pub fn complain(&mut self, problem: &impl ToString) {
+        let problem = problem.to_string();
+        if self.vitals.problem.as_ref() != Some(&problem) {
+            tracing::error!("{problem}");
+        }
+        self.vitals.problem = Some(problem);
+    }
+
+    fn tick(&mut self, now: Instant, frozen: Duration) {
+        self.store_served += frozen;
+        let loading = self.loader.as_ref().is_some_and(Loader::is_waiting_for_store);
+        if !loading && self.member.as_ref().is_none_or(|member| member.io.is_empty()) {
+            self.store_served = now;
+        }
+        let Some(member) = &mut self.member else { return };
+        member.peers.excuse(frozen);
+        let waiting_for = if member.pipeline.is_idle() { Vec::new() } else { member.exchange.waiting_for() };
+        if let Some(fault) = member.peers.watch(now, &waiting_for) {
+            member.fail(fault);
+        }
+    }
+
+    fn take_vitals(&mut self, now: Instant, frozen: f32) -> Vitals {
+        if !self.chores.iter().any(|chore| matches!(chore, Chore::Meter)) {
+            self.chores.push_back(Chore::Meter);
+        }
+        Vitals {
+            pace: self.compute.pace(),
+            frozen,
+            store_wait_ms: (now - self.store_served).as_millis() as u32,
+            usage: self.compute.usage(&self.store),
+            ..self.vitals.clone()
+        }
+    }
+
+    fn advance(&mut self) {
+        self.direct_loader();
+        if self.job.is_none() {
+            self.start_job();
+        }
+        let oldest = if self.member.is_some() { self.generation } else { self.generation.next() };
+        while let Some((peer, query)) = self.questions.next_superseded(oldest) {
+            let answer = Answer { id: query.id, done: Epoch(0), reply: Reply::Superseded };
+            self.network.send(&peer, Message::Answer(answer));
+        }
+        let Some(member) = &mut self.member else { return };
+        while let Some(fetch) = member.pipeline.next_fetch() {
+            member.fetch(&self.store, fetch, Duration::ZERO);
+        }
+        while let Some((to, frame)) = member.exchange.poll_frame() {
+            member.peers.send(to, frame);
+        }
+        member.peers.outbox.drain(..).for_each(|(peer, message)| self.network.send(&peer, message));
+        self.progress.generation = self.generation;
+        self.progress.done = member.is_running().then(|| member.pipeline.done());
+        self.progress.late_rows = member.pipeline.late_rows(member.pipeline.done());
+        self.progress.saved = self.holdings.saved();
+        self.progress.fault.clone_from(&member.fault);
+    }
+}

@@ -1,0 +1,117 @@
+//! What the coordinator's orders do to a worker.
+
+use freshet_protocol::control::{Assignment, Order};
+use freshet_protocol::engine::Layout;
+use freshet_protocol::{CatalogVersion, Epoch, Extent, Peer, Rank, VNODES};
+use tokio::time::Instant;
+
+use crate::jobs::Chore;
+use crate::loader::Loader;
+use crate::member::{Member, Phase};
+use crate::node::Worker;
+
+impl Worker {
+    pub(crate) fn obey(&mut self, order: Order) {
+        match (order, &mut self.member) {
+            (Order::Start(assignment), _) if assignment.generation > self.generation => self.start(*assignment),
+            (Order::Start(assignment), _) => assignment.part.into_iter().for_each(|part| self.commit(part)),
+            (Order::Rest, Some(_)) => self.rest(),
+            (Order::Run(work), Some(member)) => member.pipeline.push(work),
+            (Order::Save { epoch, compact }, Some(member)) if epoch > member.save_ordered => {
+                (member.save_ordered, member.save_pending) = (epoch, Some(compact));
+            }
+            (Order::Committed(part), _) => self.commit(part),
+            (Order::Host(hosting), _) => self.to_host = Some(hosting),
+            (Order::Drain, _) => self.progress.draining = true,
+            (Order::Exit, _) => self.exit = true,
+            (Order::Rest | Order::Run(_) | Order::Save { .. } | Order::Tick { .. }, _) => {}
+        }
+    }
+
+    fn commit(&mut self, part: Extent) {
+        if let (Some(epoch), Some(member)) = (self.holdings.commit(part), &mut self.member) {
+            member.committed(epoch);
+        }
+    }
+
+    fn start(&mut self, assignment: Assignment) {
+        let Assignment { generation, me, members, built, .. } = assignment;
+        tracing::info!(%generation, members, checkpoint = %assignment.checkpoint.epoch, "starting a generation");
+        let layout = Layout {
+            me,
+            members: members.into(),
+            owners: assignment.owners.clone(),
+            checkpoint: assignment.checkpoint.epoch,
+            stopped: assignment.stopped.clone(),
+            built,
+        };
+        self.chores = [Chore::Restart(layout, self.holdings.start(&assignment))].into();
+        let mut member = Member::new(assignment, self.member.as_ref(), self.config.exchange, &self.store);
+        self.early.retain(|envelope| envelope.generation >= generation);
+        let (due, later) = self.early.drain(..).partition(|envelope| envelope.generation == generation);
+        self.early = later;
+        due.into_iter().for_each(|envelope| member.receive(envelope));
+        self.generation = generation;
+        self.replace_member(Some(member));
+    }
+
+    fn rest(&mut self) {
+        tracing::info!("no longer a member");
+        self.holdings.clear();
+        self.chores = [Chore::empty_engine()].into();
+        self.replace_member(None);
+    }
+
+    fn replace_member(&mut self, member: Option<Member>) {
+        let before = std::mem::replace(&mut self.member, member);
+        for contact in before.iter().flat_map(|before| before.peers.contacts()) {
+            // A connection that outlived its process, or a cut, would fail the next generation that uses it.
+            if !self.member.iter().flat_map(|member| member.peers.contacts()).any(|kept| kept == contact) {
+                self.network.close(&Peer::Dialed(contact.address.clone()));
+            }
+        }
+        (self.loader, self.to_host, self.hosting) = (None, None, None);
+        self.no_loading_until = Instant::now();
+    }
+
+    /// Owned vnodes come first. A guests' round is finished before the next begins, or a slow store would see none end.
+    pub(crate) fn direct_loader(&mut self) {
+        if self.job.is_none() && self.loader.take_if(|loader| loader.is_done()).is_some() {
+            match (self.hosting.take(), &mut self.member) {
+                (Some(round), _) => self.progress.hosted = Some(round),
+                (None, Some(member)) => member.phase = Phase::Running,
+                (None, None) => unreachable!("only a member loads vnodes of its own"),
+            }
+        }
+        if self.loader.is_some() || Instant::now() < self.no_loading_until {
+            return;
+        }
+        let sources = match &self.member {
+            Some(member) if matches!(member.phase, Phase::Loading) => member.assignment.checkpoint.clone(),
+            Some(member) if !member.is_running() => return,
+            _ => {
+                let Some(hosting) = self.to_host.take() else { return };
+                let wanted = hosting.guests.indexes.iter().flat_map(|(_, vnodes)| vnodes).copied().collect();
+                self.chores.push_back(Chore::Dismiss(self.holdings.dismiss_guests(&wanted)));
+                self.hosting = Some(hosting.round);
+                hosting.guests
+            }
+        };
+        self.loader = Some(Loader::new(self.store.clone(), &sources, &self.holdings));
+    }
+}
+
+impl Chore {
+    /// Restarts the engine as one that owns nothing, as a joiner's is while it hosts its future vnodes.
+    pub(crate) fn empty_engine() -> Chore {
+        let layout = Layout {
+            me: Rank(1),
+            members: 2,
+            owners: vec![Rank(0); VNODES].into(),
+            checkpoint: Epoch(0),
+            stopped: Vec::new(),
+            built: CatalogVersion(0),
+        };
+        Chore::Restart(layout, Vec::new())
+    }
+}

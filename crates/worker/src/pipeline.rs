@@ -1,0 +1,167 @@
+//! The open epochs of one generation, and which level of which may run next.
+//!
+//! - Each level sees the epochs in order, and the oldest epoch that can run goes first.
+//! - An epoch that changes the dataflow, or feeds a build, begins only when all before it have finished.
+//! - The oldest open epoch never waits for a later one, so the cluster can't deadlock on the limits here.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use freshet_protocol::work::Work;
+use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Level};
+
+/// Epochs that may have begun at once. Enough to hide the barriers' latency in a replay; each holds its records.
+const BEGUN_EPOCHS_MAX: usize = 6;
+/// Epochs whose input is read or being read. A few more than may begin, so that the store's latency is hidden too.
+const FETCHED_EPOCHS_MAX: usize = 12;
+
+/// What an epoch needs from the store.
+pub struct Fetch {
+    pub epoch: Epoch,
+    pub slices: Vec<Extent>,
+    /// If it differs from the last epoch's.
+    pub catalog: Option<CatalogRef>,
+}
+
+pub struct Fetched {
+    pub slices: Vec<Bytes>,
+    pub catalog: Option<Bytes>,
+}
+
+pub enum Runnable {
+    Begin(Work, Fetched),
+    Resume(Epoch, Level, Vec<Bytes>),
+}
+
+enum Stage {
+    Unfetched,
+    Fetching,
+    Fetched(Fetched),
+    Running(Level),
+    /// For the other members' payloads to this level.
+    Waiting(Level),
+    Finished {
+        late_rows: u64,
+    },
+}
+
+impl Stage {
+    fn has_passed(&self, level: Level) -> bool {
+        match *self {
+            Stage::Running(at) | Stage::Waiting(at) => at > level,
+            Stage::Finished { .. } => true,
+            _ => false,
+        }
+    }
+}
+
+struct Open {
+    work: Work,
+    new_catalog: bool,
+    alone: bool,
+    stage: Stage,
+}
+
+pub struct Pipeline {
+    done: Epoch,
+    open: VecDeque<Open>,
+    /// Of the newest epoch.
+    dataflow: (CatalogVersion, CatalogVersion),
+    /// The late rows of the generation so far, at each finished epoch that may yet be saved.
+    late_rows: VecDeque<(Epoch, u64)>,
+}
+
+impl Pipeline {
+    pub fn new(checkpoint: Epoch, catalog: CatalogVersion, built: CatalogVersion) -> Pipeline {
+        // Whether the checkpoint's epoch ended a build is unknown, but the first epoch runs alone anyway.
+        Pipeline { done: checkpoint, open: VecDeque::new(), dataflow: (catalog, built), late_rows: VecDeque::new() }
+    }
+
+    pub fn done(&self) -> Epoch {
+        self.done
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.open.is_empty()
+    }
+
+    pub fn late_rows(&self, upto: Epoch) -> u64 {
+        self.late_rows.iter().rev().find(|(epoch, _)| *epoch <= upto).map_or(0, |(_, rows)| *rows)
+    }
+
+    /// No earlier epoch will be saved.
+    pub fn committed(&mut self, checkpoint: Epoch) {
+        while self.late_rows.get(1).is_some_and(|(epoch, _)| *epoch <= checkpoint) {
+            self.late_rows.pop_front();
+        }
+    }
+
+    /// An epoch that it already has is ignored: a new leader repeats them.
+    pub fn push(&mut self, work: Work) {
+        if work.epoch.0 != self.done.0 + self.open.len() as u64 + 1 {
+            return;
+        }
+        let before = std::mem::replace(&mut self.dataflow, (work.catalog.version, work.built));
+        let (new_catalog, alone) = (before.0 != self.dataflow.0, before != self.dataflow || work.build.is_some());
+        self.open.push_back(Open { work, new_catalog, alone, stage: Stage::Unfetched });
+    }
+
+    pub fn next_fetch(&mut self) -> Option<Fetch> {
+        let open = self.open.iter_mut().take(FETCHED_EPOCHS_MAX).find(|open| matches!(open.stage, Stage::Unfetched))?;
+        open.stage = Stage::Fetching;
+        Some(Fetch {
+            epoch: open.work.epoch,
+            slices: open.work.all_inputs().map(|input| input.slice.extent).collect(),
+            catalog: open.new_catalog.then_some(open.work.catalog),
+        })
+    }
+
+    pub fn fetched(&mut self, epoch: Epoch, fetched: Fetched) {
+        *self.stage(epoch) = Stage::Fetched(fetched);
+    }
+
+    /// `take` gives a level's payloads once all have come.
+    pub fn next(&mut self, mut take: impl FnMut(Epoch, Level) -> Option<Vec<Bytes>>) -> Option<Runnable> {
+        for i in 0..self.open.len().min(BEGUN_EPOCHS_MAX) {
+            let in_turn = |level| self.open.range(..i).all(|earlier| earlier.stage.has_passed(level));
+            let (epoch, alone) = (self.open[i].work.epoch, self.open[i].alone);
+            match self.open[i].stage {
+                Stage::Fetched(_) if in_turn(Level(0)) && (i == 0 || !alone) => {
+                    let open = &mut self.open[i];
+                    let Stage::Fetched(fetched) = std::mem::replace(&mut open.stage, Stage::Running(Level(0))) else {
+                        unreachable!("just matched")
+                    };
+                    return Some(Runnable::Begin(open.work.clone(), fetched));
+                }
+                Stage::Waiting(level) if in_turn(level) => {
+                    if let Some(payloads) = take(epoch, level) {
+                        self.open[i].stage = Stage::Running(level);
+                        return Some(Runnable::Resume(epoch, level, payloads));
+                    }
+                }
+                _ => {}
+            }
+        }
+        None
+    }
+
+    /// The level before this one has run.
+    pub fn wait_at(&mut self, epoch: Epoch, level: Level) {
+        *self.stage(epoch) = Stage::Waiting(level);
+    }
+
+    pub fn finish(&mut self, epoch: Epoch, late_rows: u64) {
+        *self.stage(epoch) = Stage::Finished { late_rows };
+        while let Some(&Open { stage: Stage::Finished { late_rows }, .. }) = self.open.front() {
+            self.open.pop_front();
+            self.done = self.done.next();
+            if late_rows > 0 {
+                self.late_rows.push_back((self.done, self.late_rows(self.done) + late_rows));
+            }
+        }
+    }
+
+    fn stage(&mut self, epoch: Epoch) -> &mut Stage {
+        &mut self.open[(epoch.0 - self.done.0 - 1) as usize].stage
+    }
+}

@@ -1,0 +1,69 @@
+//! Gateways' questions that wait for their epoch, and the epochs that paged reads keep readable.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use freshet_protocol::results::{Query, Question};
+use freshet_protocol::{Epoch, Generation, Peer};
+use tokio::time::Instant;
+
+/// Over all gateways, each of which has only a few open. Beyond it the oldest is turned away, and asked again.
+const WAITING_MAX: usize = 4096;
+/// A reader has this long to ask for its next page.
+const PIN_IDLE: Duration = Duration::from_secs(20);
+/// A pinned epoch keeps every later undo record in memory, so no reader holds one for longer.
+const PIN_MAX: Duration = Duration::from_secs(120);
+
+struct Pin {
+    first: Instant,
+    last: Instant,
+}
+
+#[derive(Default)]
+pub struct Questions {
+    waiting: VecDeque<(Peer, Query)>,
+    pins: BTreeMap<Epoch, Pin>,
+}
+
+fn epoch(question: &Question) -> Epoch {
+    match *question {
+        Question::Changes { upto, .. } => upto,
+        Question::Contents { epoch, .. } => epoch,
+    }
+}
+
+impl Questions {
+    pub fn push(&mut self, peer: Peer, query: Query) {
+        self.waiting.push_back((peer, query));
+    }
+
+    pub fn closed(&mut self, peer: &Peer) {
+        self.waiting.retain(|(asker, _)| asker != peer);
+    }
+
+    /// One that will never be answered. `oldest` is the oldest generation that we may yet answer for.
+    pub fn next_superseded(&mut self, oldest: Generation) -> Option<(Peer, Query)> {
+        let crowded = self.waiting.len() > WAITING_MAX;
+        let position = self.waiting.iter().position(|(_, query)| crowded || query.generation < oldest)?;
+        self.waiting.remove(position)
+    }
+
+    /// One that can be answered now: about changes if `live`, otherwise about contents.
+    pub fn next_due(&mut self, generation: Generation, done: Epoch, live: bool) -> Option<(Peer, Query)> {
+        let position = self.waiting.iter().position(|(_, Query { generation: asked, question, .. })| {
+            *asked == generation && epoch(question) <= done && matches!(question, Question::Changes { .. }) == live
+        })?;
+        self.waiting.remove(position)
+    }
+
+    pub fn pin(&mut self, now: Instant, epoch: Epoch) {
+        self.pins.entry(epoch).or_insert(Pin { first: now, last: now }).last = now;
+    }
+
+    /// The oldest epoch that somebody is still reading, or waiting to.
+    pub fn oldest_needed(&mut self, now: Instant) -> Option<Epoch> {
+        self.pins.retain(|_, pin| now - pin.last < PIN_IDLE && now - pin.first < PIN_MAX);
+        let reads = self.waiting.iter().filter(|(_, query)| matches!(query.question, Question::Contents { .. }));
+        reads.map(|(_, query)| epoch(&query.question)).chain(self.pins.keys().next().copied()).min()
+    }
+}

@@ -1,0 +1,100 @@
+//! Runs the engine on a thread, and measures how fast that thread gets on.
+
+use std::hint::black_box;
+use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use freshet_net::{process_usage, thread_cpu_time};
+use freshet_protocol::control::Pace;
+use freshet_protocol::engine::Engine;
+use freshet_protocol::status::Usage;
+use freshet_store::Store;
+
+use crate::{Compute, Job};
+
+const PROBE_INTERVAL: Duration = Duration::from_millis(500);
+/// Operators recurse over expressions, whose depth the binder limits.
+const STACK_BYTES: usize = 64 * 1024 * 1024;
+
+#[derive(Default)]
+struct Tally {
+    wall: Duration,
+    cpu: Duration,
+    /// When the running job began, or was last tallied.
+    running: Option<Instant>,
+    busy: Duration,
+    /// The CPU time that the last probe took.
+    probe: Duration,
+}
+
+pub struct ComputeThread {
+    jobs: SyncSender<Job>,
+    tally: Arc<Mutex<Tally>>,
+    since: Instant,
+    /// Wall time over CPU time, of the latest jobs.
+    stretch: f32,
+}
+
+/// A fixed amount of work. Jobs vary too much to compare two workers by, and a hot vnode must not look like slowness.
+fn probe() -> Duration {
+    let before = thread_cpu_time();
+    black_box((0..50_000u64).fold(1u64, |x, i| black_box(x ^ i).wrapping_mul(0x9E37_79B9_7F4A_7C15)));
+    thread_cpu_time() - before
+}
+
+impl ComputeThread {
+    pub fn spawn(mut engine: impl Engine + 'static) -> std::io::Result<ComputeThread> {
+        let (jobs, queue) = sync_channel::<Job>(1);
+        let shared = Arc::new(Mutex::new(Tally::default()));
+        let tally = Arc::clone(&shared);
+        std::thread::Builder::new().name("engine".into()).stack_size(STACK_BYTES).spawn(move || {
+            let tally = || shared.lock().expect("tallying can't panic");
+            let mut next_probe = Instant::now();
+            loop {
+                if Instant::now() >= next_probe {
+                    let took = probe();
+                    tally().probe = took;
+                    next_probe = Instant::now() + PROBE_INTERVAL;
+                }
+                let job = match queue.recv_timeout(PROBE_INTERVAL) {
+                    Ok(job) => job,
+                    Err(RecvTimeoutError::Timeout) => continue,
+                    Err(RecvTimeoutError::Disconnected) => return,
+                };
+                let (wall, cpu) = (Instant::now(), thread_cpu_time());
+                tally().running = Some(wall);
+                job(&mut engine);
+                let mut tally = tally();
+                let untallied = tally.running.take().map(|since| since.elapsed());
+                tally.busy += untallied.unwrap_or_default();
+                tally.wall += wall.elapsed();
+                tally.cpu += thread_cpu_time() - cpu;
+            }
+        })?;
+        Ok(ComputeThread { jobs, tally, since: Instant::now(), stretch: 1.0 })
+    }
+}
+
+impl Compute for ComputeThread {
+    fn submit(&mut self, job: Job) {
+        self.jobs.send(job).expect("the engine's thread outlives the worker");
+    }
+
+    fn pace(&mut self) -> Pace {
+        let now = Instant::now();
+        let mut tally = self.tally.lock().expect("tallying can't panic");
+        let running = tally.running.as_mut().map(|since| now - std::mem::replace(since, now));
+        let busy = std::mem::take(&mut tally.busy) + running.unwrap_or_default();
+        let (wall, cpu) = (std::mem::take(&mut tally.wall), std::mem::take(&mut tally.cpu));
+        if !cpu.is_zero() {
+            self.stretch = wall.div_duration_f32(cpu);
+        }
+        let window = now - std::mem::replace(&mut self.since, now);
+        Pace { busy: busy.div_duration_f32(window).min(1.0), effort: self.stretch * tally.probe.as_secs_f32() * 1e6 }
+    }
+
+    fn usage(&self, store: &Store) -> Usage {
+        process_usage(store)
+    }
+}
