@@ -1,0 +1,44 @@
+use std::time::Duration;
+
+use freshet_protocol::{Address, Name};
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    pub name: Name,
+    /// What workers and gateways dial.
+    pub address: Address,
+    /// The least time between two epochs. They get longer by themselves while the workers are behind.
+    pub epoch_interval: Duration,
+    /// A crash costs the replay of about this much.
+    pub checkpoint_interval: Duration,
+    /// A worker that is silent for this long is given up. Being wrong costs a recovery, never an answer.
+    pub failure_timeout: Duration,
+    /// Of the exchange's route. By default it follows the size of the cluster.
+    pub hops: Option<u8>,
+    /// Whether each vnode's heir keeps a copy of it, as of the last checkpoint.
+    pub warm_copies: bool,
+    /// The log is summed up in a snapshot, and later deleted, in blocks of this many entries. It must be the same on
+    /// all of a cluster's coordinators.
+    pub log_block_entries: u64,
+    /// An object that no entry has named this many epochs after its birth never will be, and can be deleted.
+    pub orphan_epochs: u64,
+    /// Garbage is found at this interval, and deleted one interval later, when its last readers have finished.
+    pub collect_interval: Duration,
+}
+
+impl Config {
+    pub fn new(name: Name, address: Address) -> Config {
+        Config {
+            name,
+            address,
+            epoch_interval: Duration::from_millis(100),
+            checkpoint_interval: Duration::from_secs(2),
+            failure_timeout: Duration::from_secs(1),
+            hops: None,
+            warm_copies: false,
+            log_block_entries: 256,
+            orphan_epochs: 300,
+            collect_interval: Duration::from_secs(10),
+        }
+    }
+}

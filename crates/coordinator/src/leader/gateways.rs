@@ -1,0 +1,82 @@
+//! The leader's side of its conversation with the gateways.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use freshet_protocol::control::Order;
+use freshet_protocol::gateway::{Notice, Request, Verdict};
+use freshet_protocol::{Message, Peer};
+use tokio::time::Instant;
+
+use super::Leader;
+
+impl Leader {
+    pub(super) fn request(&mut self, now: Instant, peer: &Peer, request: Request) {
+        self.gateway_heard = now;
+        if self.gateways.insert(peer.clone(), now).is_none() {
+            self.welcome(now, peer);
+        }
+        let sealed = self.ledger.sealed().epoch;
+        match request {
+            Request::Hello { .. } => {}
+            Request::Offer(batches) => {
+                batches.into_iter().for_each(|(ticket, batch)| self.sealer.offer(now, (peer.clone(), ticket), batch));
+            }
+            Request::Alter(ticket, change) => self.sealer.alter((peer.clone(), ticket), change),
+            Request::Sync(ticket) => self.sealer.verdicts.push(((peer.clone(), ticket), Verdict::Applied(sealed))),
+            Request::Drain(ticket, name) => {
+                let roster = &mut self.steering.roster;
+                let running = roster.get(&name).is_some_and(|known| known.peer.is_some());
+                roster.order(&name, Order::Drain);
+                let verdict = if running { Verdict::Applied(sealed) } else { Verdict::Unknown };
+                self.sealer.verdicts.push(((peer.clone(), ticket), verdict));
+            }
+        }
+    }
+
+    fn notify<'a>(&mut self, gateways: impl IntoIterator<Item = &'a Peer>, notice: &Notice) {
+        let message = |peer: &Peer| (peer.clone(), Message::Notice(self.term, notice.clone()));
+        self.outbox.extend(gateways.into_iter().map(message));
+    }
+
+    pub(super) fn notify_all(&mut self, notice: &Notice) {
+        self.notify(&self.gateways.keys().cloned().collect::<Vec<_>>(), notice);
+    }
+
+    fn welcome(&mut self, now: Instant, peer: &Peer) {
+        self.notify([peer], &Notice::Sealed(self.ledger.recent.iter().copied().collect()));
+        self.announce_members(std::slice::from_ref(peer));
+        self.notify([peer], &Notice::Status(Arc::new(self.status(now))));
+    }
+
+    pub(super) fn announce_epoch(&mut self) {
+        self.notify_all(&Notice::Sealed(vec![self.ledger.sealed()]));
+    }
+
+    pub(super) fn announce_members(&mut self, gateways: &[Peer]) {
+        let members = Arc::clone(&self.ledger.members);
+        if members.workers.is_empty() {
+            return;
+        }
+        let (names, addresses) = members.workers.iter().map(|it| (it.name.clone(), it.address.clone())).unzip();
+        self.notify(gateways, &Notice::Members { generation: members.generation, addresses });
+        self.notify(
+            gateways,
+            &Notice::Placement { epoch: members.start.next(), names, owners: members.owners.clone() },
+        );
+    }
+
+    pub(super) fn send_status(&mut self, now: Instant) {
+        if !self.gateways.is_empty() {
+            self.notify_all(&Notice::Status(Arc::new(self.status(now))));
+        }
+    }
+
+    pub(super) fn send_verdicts(&mut self) {
+        let mut by_gateway: BTreeMap<Peer, Vec<_>> = BTreeMap::new();
+        for ((peer, ticket), verdict) in self.promised.drain(..) {
+            by_gateway.entry(peer).or_default().push((ticket, verdict));
+        }
+        by_gateway.into_iter().for_each(|(peer, verdicts)| self.notify([&peer], &Notice::Verdicts(verdicts)));
+    }
+}

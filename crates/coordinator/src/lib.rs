@@ -1,0 +1,20 @@
+//! The coordinator: it seals epochs into the log, and decides which workers compute them.
+//!
+//! Everything that matters is decided by a log entry, and takes effect only once that entry is durable. Whoever creates
+//! the next entry leads, so a deposed leader finds out before it can acknowledge, dispatch or publish anything.
+//!
+//! - `log` is the store's side: entries, the `Ledger` that they add up to, and the collection of garbage.
+//! - `leader` is the deciding side, a state machine without I/O. It asks `seal` what goes into an epoch, and `steer`
+//!   who runs it.
+//! - [`run`] connects the two to the network and the store.
+
+mod config;
+mod leader;
+mod log;
+mod node;
+mod seal;
+mod steer;
+
+pub use config::Config;
+pub use log::{Entry, Ledger};
+pub use node::run;

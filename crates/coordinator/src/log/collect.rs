@@ -1,0 +1,87 @@
+//! Deletes the objects that nobody will read again.
+//!
+//! It judges by any durable ledger, however old, and needs no leadership: what a ledger does not refer to, and is too
+//! old to be named later, no later ledger refers to either.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_protocol::index::Index;
+use freshet_protocol::{Extent, Kind, ObjectKey, TableId, Timestamp};
+use freshet_store::StoreError;
+use futures::{StreamExt, TryStreamExt, stream};
+
+use super::{Ledger, Log, Page, PageRef, history};
+
+/// Indexes read at once.
+const READS_MAX: usize = 16;
+
+pub struct Collector {
+    log: Log,
+    orphan_epochs: u64,
+    /// The segments that each page refers to, so that a page is read only once.
+    pages: BTreeMap<Extent, BTreeSet<(ObjectKey, TableId, Timestamp)>>,
+    /// Found in the last round.
+    garbage: Vec<ObjectKey>,
+}
+
+impl Collector {
+    pub fn new(log: Log, orphan_epochs: u64) -> Collector {
+        Collector { log, orphan_epochs, pages: BTreeMap::new(), garbage: Vec::new() }
+    }
+
+    /// The first half of a round. It only deletes, so it frees space also in a store that is full.
+    pub async fn collect(&mut self, ledger: &Ledger) -> Result<(), StoreError> {
+        let store = self.log.store.clone();
+        store.delete(self.garbage.drain(..).map(|key| key.to_string()).collect()).await;
+        let live = self.live(ledger).await?;
+        for kind in [Kind::Segment, Kind::Catalog, Kind::History, Kind::State] {
+            let can_still_be_named = |key: &ObjectKey| match kind {
+                Kind::State => key.born > ledger.checkpoint.epoch,
+                _ => key.born.0 + self.orphan_epochs >= ledger.sealed().epoch.0,
+            };
+            let found = store.list_objects(kind).await;
+            self.garbage.extend(found.into_iter().filter(|key| !live.contains(key) && !can_still_be_named(key)));
+        }
+        Ok(())
+    }
+
+    /// The second half: shortens the log, and gives a page of history for it to name.
+    pub async fn compact(&self, ledger: &Ledger) -> Option<PageRef> {
+        self.log.compact(ledger).await;
+        history::write_page(&self.log.store, ledger, self.log.block_entries / 2).await
+    }
+
+    async fn live(&mut self, ledger: &Ledger) -> Result<BTreeSet<ObjectKey>, StoreError> {
+        let (store, checkpoint) = (&self.log.store, &ledger.checkpoint);
+        let parts: Vec<Extent> = checkpoint.parts.iter().map(|(_, index)| *index).collect();
+        let mut live: BTreeSet<ObjectKey> = parts.iter().map(|index| index.object).collect();
+        let mut indexes = stream::iter(parts).map(|index| store.read_value::<Index>(index)).buffered(READS_MAX);
+        while let Some(index) = indexes.try_next().await? {
+            live.extend(index.objects());
+        }
+
+        let catalogs = ledger.recent.iter().map(|sealed| sealed.catalog).chain([checkpoint.catalog]);
+        let catalogs = catalogs.chain(ledger.epochs.iter().map(|work| work.catalog));
+        live.extend(catalogs.filter_map(|catalog| catalog.extent).map(|extent| extent.object));
+
+        for work in &ledger.epochs {
+            live.extend(work.all_inputs().map(|input| input.slice.extent.object));
+        }
+        let mut known = std::mem::take(&mut self.pages);
+        for page in &ledger.pages {
+            let segments = match known.remove(&page.extent) {
+                Some(segments) => segments,
+                None => segments_of(&store.read_value(page.extent).await?),
+            };
+            live.insert(page.extent.object);
+            live.extend(segments.iter().filter(|(_, table, time)| ledger.retains(*table, *time)).map(|(key, ..)| key));
+            self.pages.insert(page.extent, segments);
+        }
+        Ok(live)
+    }
+}
+
+fn segments_of(page: &Page) -> BTreeSet<(ObjectKey, TableId, Timestamp)> {
+    let inputs = page.iter().flat_map(|past| past.inputs.iter().map(|input| (input, past.time)));
+    inputs.map(|(input, time)| (input.slice.extent.object, input.table, time)).collect()
+}

@@ -1,0 +1,95 @@
+//! What a log entry says.
+
+use std::sync::Arc;
+
+use freshet_protocol::control::Identity;
+use freshet_protocol::gateway::{Sequence, TableRules};
+use freshet_protocol::status::Rebalance;
+use freshet_protocol::work::Work;
+use freshet_protocol::{
+    CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name, Owners, TableId, Term, Timestamp, ViewId,
+};
+use serde::{Deserialize, Serialize};
+
+use super::PageRef;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    pub term: Term,
+    pub leader: Name,
+    /// Drawn for each term, so that a leader recognises an entry of its own that landed although the write failed.
+    pub nonce: u64,
+    /// None, if the entry only shows that its leader is alive.
+    pub records: Vec<Record>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Record {
+    Seal(Seal),
+    Checkpoint(Arc<Checkpoint>),
+    /// A new generation. It starts from the newest checkpoint, and governs every epoch after that, replayed or new.
+    Members(Arc<Members>),
+    /// For the status, once the cluster has caught up after them.
+    Rebalanced(Vec<Rebalance>),
+    /// The inputs of old epochs have moved out of the ledger.
+    Paged(PageRef),
+}
+
+/// An epoch, and what it does to the bookkeeping.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Seal {
+    pub work: Arc<Work>,
+    /// Of the batches that it applies.
+    pub sequences: Vec<Sequence>,
+    /// Its newest event time in each table with a watermark.
+    pub newest: Vec<(TableId, Timestamp)>,
+    /// If it changes the catalog.
+    pub tables: Option<Vec<TableRules>>,
+    /// How far the build has come after it. `None` once it has ended.
+    pub build: Option<Build>,
+}
+
+/// Feeding old data to new views: first the retained inputs, then the vnodes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Build {
+    pub version: CatalogVersion,
+    /// Its first epoch, from which the new views get live input, and that epoch's time, at which retention is judged.
+    pub since: Epoch,
+    pub time: Timestamp,
+    pub replay: Vec<TableId>,
+    /// The next old input: its epoch, and its position there.
+    pub cursor: (Epoch, u64),
+    pub next_vnode: u16,
+    /// Estimates, for pacing and progress.
+    pub scan_rows: u64,
+    pub total_rows: u64,
+    pub fed_rows: u64,
+    /// The first epoch that was fed of each table.
+    pub covers: Vec<(TableId, Epoch)>,
+}
+
+/// Objects that together hold every vnode at one epoch.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Checkpoint {
+    pub epoch: Epoch,
+    pub catalog: CatalogRef,
+    pub built: CatalogVersion,
+    /// Who wrote each part, and its index.
+    pub parts: Vec<(Name, Extent)>,
+    /// Which part has each vnode. The first has the shared one.
+    pub owners: Owners,
+    pub late_rows: u64,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Members {
+    pub generation: Generation,
+    /// By rank.
+    pub workers: Vec<Identity>,
+    pub owners: Owners,
+    pub hops: u8,
+    pub stopped: Vec<ViewId>,
+    /// The checkpoint that it started from, and the late rows up to it.
+    pub start: Epoch,
+    pub late_rows: u64,
+}

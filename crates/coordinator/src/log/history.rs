@@ -1,0 +1,52 @@
+//! Old epochs' inputs, which only a build reads again. They are kept in pages in the store, so that the ledger stays
+//! small however long the history is.
+
+use std::collections::BTreeMap;
+
+use freshet_protocol::work::{Input, Work};
+use freshet_protocol::{Epoch, Extent, Kind, TableId, Timestamp};
+use freshet_store::{Block, Store};
+use serde::{Deserialize, Serialize};
+
+use super::Ledger;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PastEpoch {
+    pub epoch: Epoch,
+    pub time: Timestamp,
+    pub inputs: Vec<Input>,
+}
+
+impl From<&Work> for PastEpoch {
+    fn from(work: &Work) -> PastEpoch {
+        PastEpoch { epoch: work.epoch, time: work.time, inputs: work.inputs.clone() }
+    }
+}
+
+pub type Page = Vec<PastEpoch>;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PageRef {
+    pub extent: Extent,
+    /// Its last epoch, and that epoch's time.
+    pub last: Epoch,
+    pub time: Timestamp,
+    pub rows: Vec<(TableId, u64)>,
+}
+
+/// Stores the retained inputs of the ledger's epochs up to the checkpoint, if there are at least so many epochs.
+pub async fn write_page(store: &Store, ledger: &Ledger, epochs_min: u64) -> Option<PageRef> {
+    let past = ledger.epochs.iter().take_while(|work| work.epoch <= ledger.checkpoint.epoch);
+    let mut page: Page = past.map(|work| PastEpoch::from(&**work)).collect();
+    let (last, time) = page.last().filter(|_| page.len() as u64 >= epochs_min).map(|past| (past.epoch, past.time))?;
+    let mut rows = BTreeMap::new();
+    for past in &mut page {
+        past.inputs.retain(|input| ledger.retains(input.table, past.time));
+        past.inputs.iter().for_each(|input| *rows.entry(input.table).or_default() += u64::from(input.slice.rows));
+    }
+    page.retain(|past| !past.inputs.is_empty());
+    let mut object = store.object(Kind::History, ledger.sealed().epoch);
+    let extent = object.push(Block::of(&page));
+    store.put(object).await;
+    Some(PageRef { extent, last, time, rows: rows.into_iter().collect() })
+}

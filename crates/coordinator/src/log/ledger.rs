@@ -1,0 +1,133 @@
+//! What the log adds up to. Every coordinator that has read the same entries has the same ledger.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use freshet_protocol::gateway::{Sealed, TableRules};
+use freshet_protocol::status::Rebalance;
+use freshet_protocol::work::Work;
+use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Name, TableId, Term, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use super::{Build, Checkpoint, Entry, Members, PageRef, Record, Seal};
+
+/// Epochs whose time and catalog a gateway can still learn: longer than any subscriber can resume from.
+const RECENT_EPOCHS_MAX: usize = 2000;
+/// Listed in the status.
+const REBALANCES_MAX: usize = 64;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ledger {
+    pub next_entry: u64,
+    pub term: Term,
+    pub leader: Name,
+    pub tables: BTreeMap<TableId, Table>,
+    /// The last `seq` of each, and its epoch.
+    pub producers: BTreeMap<Arc<str>, (u64, Epoch)>,
+    pub recent: VecDeque<Sealed>,
+    /// All since the last page, and so all since the checkpoint.
+    pub epochs: VecDeque<Arc<Work>>,
+    pub pages: Vec<PageRef>,
+    pub build: Option<Build>,
+    pub checkpoint: Arc<Checkpoint>,
+    pub members: Arc<Members>,
+    pub rebalances: VecDeque<Rebalance>,
+    pub ingested_rows: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Table {
+    pub rules: TableRules,
+    pub newest: Option<Timestamp>,
+    /// Ever sealed.
+    pub rows: u64,
+}
+
+impl Table {
+    pub fn watermark(&self) -> Option<Timestamp> {
+        Some(self.newest? - self.rules.watermark_delay?)
+    }
+
+    /// Whether a view made at `now` covers an input that was sealed at `sealed`.
+    pub fn retains(&self, sealed: Timestamp, now: Timestamp) -> bool {
+        self.rules.retention.is_none_or(|retention| now.since(sealed) < retention)
+    }
+}
+
+impl Ledger {
+    /// The newest epoch.
+    pub fn sealed(&self) -> Sealed {
+        let (catalog, ready) = (CatalogRef::default(), CatalogVersion(0));
+        self.recent.back().copied().unwrap_or(Sealed { epoch: Epoch(0), time: Timestamp(0), catalog, ready })
+    }
+
+    /// Any since the checkpoint.
+    pub fn work(&self, epoch: Epoch) -> &Arc<Work> {
+        &self.epochs[(epoch.0 - self.epochs[0].epoch.0) as usize]
+    }
+
+    pub fn epochs_after(&self, epoch: Epoch) -> impl Iterator<Item = &Arc<Work>> {
+        self.epochs.range(self.epochs.partition_point(|work| work.epoch <= epoch)..)
+    }
+
+    /// Whether a view that is being built, or is yet to be made, may need this input.
+    pub fn retains(&self, table: TableId, sealed: Timestamp) -> bool {
+        let now = self.build.as_ref().map_or(self.sealed().time, |build| build.time);
+        self.tables.get(&table).is_some_and(|table| table.retains(sealed, now))
+    }
+
+    pub fn apply(&mut self, entry: &Entry) {
+        assert!(entry.term >= self.term, "entry {} goes back to term {}", self.next_entry, entry.term);
+        self.next_entry += 1;
+        self.term = entry.term;
+        self.leader.clone_from(&entry.leader);
+        for record in &entry.records {
+            match record {
+                Record::Seal(seal) => self.seal(seal),
+                Record::Checkpoint(checkpoint) => self.checkpoint.clone_from(checkpoint),
+                Record::Members(members) => self.members.clone_from(members),
+                Record::Rebalanced(rebalances) => {
+                    self.rebalances.extend(rebalances.iter().cloned());
+                    self.rebalances.drain(..self.rebalances.len().saturating_sub(REBALANCES_MAX));
+                }
+                Record::Paged(page) => {
+                    self.epochs.retain(|work| work.epoch > page.last);
+                    let mut pages = std::mem::take(&mut self.pages);
+                    pages.push(page.clone());
+                    pages.retain(|page| page.rows.iter().any(|(table, _)| self.retains(*table, page.time)));
+                    self.pages = pages;
+                }
+            }
+        }
+    }
+
+    fn seal(&mut self, Seal { work, sequences, newest, tables, build }: &Seal) {
+        assert_eq!(work.epoch, self.sealed().epoch.next(), "epochs are sealed in order");
+        if let Some(tables) = tables {
+            let table = |&rules: &TableRules| {
+                let fresh = Table { rules, newest: None, rows: 0 };
+                (rules.id, self.tables.remove(&rules.id).map_or(fresh, |table| Table { rules, ..table }))
+            };
+            self.tables = tables.iter().map(table).collect();
+        }
+        for input in &work.inputs {
+            self.ingested_rows += u64::from(input.slice.rows);
+            self.tables.entry(input.table).and_modify(|table| table.rows += u64::from(input.slice.rows));
+        }
+        for &(table, time) in newest {
+            self.tables.entry(table).and_modify(|table| table.newest = table.newest.max(Some(time)));
+        }
+        self.producers.extend(sequences.iter().map(|seq| (seq.producer.clone(), (seq.last, work.epoch))));
+        self.build.clone_from(build);
+        self.recent.push_back(Sealed {
+            epoch: work.epoch,
+            time: work.time,
+            catalog: work.catalog,
+            ready: work.ready(),
+        });
+        if self.recent.len() > RECENT_EPOCHS_MAX {
+            self.recent.pop_front();
+        }
+        self.epochs.push_back(Arc::clone(work));
+    }
+}

@@ -1,0 +1,201 @@
+//! A coordinator's life: stand by until the log falls silent, lead until somebody else writes to it, and again.
+
+use std::collections::BTreeSet;
+use std::pin::pin;
+use std::time::Duration;
+
+use freshet_net::{Clock, Event, Network};
+use freshet_protocol::status::Usage;
+use freshet_protocol::{Extent, Peer};
+use freshet_store::{LeaderHint, Store, StoreError};
+use futures::future::{BoxFuture, Fuse, FusedFuture};
+use futures::{FutureExt, pin_mut};
+use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
+
+use crate::Config;
+use crate::leader::{Leader, TICK};
+use crate::log::{Collector, Entry, Ledger, Log, Page, PageRef};
+
+/// A standby takes over when the log has not grown for this long. If the store is merely slow, the leader's write began
+/// first, and wins.
+const TAKEOVER_AFTER: Duration = Duration::from_millis(1100);
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(150);
+/// The leader's address is written again this often, in case a deposed leader's write of its own has landed late.
+const HINT_INTERVAL: Duration = Duration::from_secs(3);
+/// How often a damaged object is tried again, in case it has been restored.
+const DAMAGE_RETRY: Duration = Duration::from_secs(1);
+/// Collecting lists the whole store. However large that gets, it takes at most one part in this many of the time.
+const COLLECT_DUTY: u32 = 10;
+
+/// Runs a coordinator until `shutdown` completes. `usage` says what this process has used.
+///
+/// Fails only if the log is damaged, since without it there is nothing safe to do.
+pub async fn run(
+    config: Config,
+    store: Store,
+    network: Network,
+    clock: Clock,
+    usage: fn(&Store) -> Usage,
+    shutdown: impl Future<Output = ()>,
+) -> Result<(), StoreError> {
+    let log = Log { store, block_entries: config.log_block_entries };
+    let mut node = Node { config, log, network, clock, usage };
+    tokio::select! {
+        biased;
+        () = shutdown => Ok(()),
+        error = node.live() => error,
+    }
+}
+
+struct Node {
+    config: Config,
+    log: Log,
+    network: Network,
+    clock: Clock,
+    usage: fn(&Store) -> Usage,
+}
+
+/// Tries to become the leader whenever the log is silent. `eager` is for one that knows its predecessor to be gone.
+async fn stand_by(config: &Config, log: &Log, ledger: Option<Ledger>) -> Result<(Ledger, u64), StoreError> {
+    let (mut ledger, mut eager) = match ledger {
+        Some(ledger) => (ledger, false),
+        None => log.load().await.map(|ledger| {
+            let eager = ledger.next_entry == 0 || ledger.leader == config.name;
+            (ledger, eager)
+        })?,
+    };
+    let mut grown = Instant::now();
+    loop {
+        let asked = Instant::now();
+        if log.follow(&mut ledger).await? {
+            (grown, eager) = (Instant::now(), false);
+        } else if eager || asked - grown > TAKEOVER_AFTER {
+            let nonce = log.store.nonce();
+            let entry = Entry { term: ledger.term.next(), leader: config.name.clone(), nonce, records: Vec::new() };
+            if log.append(ledger.next_entry, &entry).await {
+                ledger.apply(&entry);
+                return Ok((ledger, nonce));
+            }
+        }
+        sleep(FOLLOW_INTERVAL).await;
+    }
+}
+
+async fn advertise(store: Store, hint: LeaderHint) {
+    loop {
+        if store.leader().await.is_none_or(|found| found.term < hint.term) {
+            store.set_leader(&hint).await;
+        }
+        sleep(HINT_INTERVAL).await;
+    }
+}
+
+type Housekept = (Collector, Result<(), StoreError>, Option<PageRef>);
+
+async fn keep_house(mut collector: Collector, ledger: Ledger, interval: Duration) -> Housekept {
+    let began = Instant::now();
+    let outcome = collector.collect(&ledger).await;
+    // Writes may never end in a full store, which needs the next round's deletes.
+    let page = tokio::time::timeout(interval.max(Duration::from_secs(10)), collector.compact(&ledger)).await;
+    tracing::debug!(took = ?began.elapsed(), "collected garbage");
+    (collector, outcome, page.ok().flatten())
+}
+
+async fn read_page(store: Store, extent: Extent) -> (Extent, Result<Page, StoreError>) {
+    let page = store.read_value(extent).await;
+    if page.is_err() {
+        sleep(DAMAGE_RETRY).await;
+    }
+    (extent, page)
+}
+
+impl Node {
+    async fn live(&mut self) -> Result<(), StoreError> {
+        let mut known = None;
+        loop {
+            let (ledger, nonce) = tokio::select! {
+                biased;
+                elected = stand_by(&self.config, &self.log, known) => elected?,
+                never = turn_away(&mut self.network) => match never {},
+            };
+            tracing::info!(term = %ledger.term, "leading");
+            known = Some(self.lead(Leader::new(self.config.clone(), Instant::now(), ledger, nonce)).await);
+            tracing::warn!("deposed; standing by");
+        }
+    }
+
+    async fn lead(&mut self, mut leader: Leader) -> Ledger {
+        let Config { name, address, collect_interval, orphan_epochs, .. } = self.config.clone();
+        let store = self.log.store.clone();
+        let mut advertising = pin!(advertise(store.clone(), LeaderHint { term: leader.ledger().term, name, address }));
+        let mut appending: Fuse<BoxFuture<Option<Entry>>> = Fuse::terminated();
+        let (housekeeping, reading) = (Fuse::terminated(), Fuse::terminated());
+        pin_mut!(housekeeping, reading);
+        let mut collector = Some(Collector::new(self.log.clone(), orphan_epochs));
+        let (mut collect_began, mut collect_at) = (Instant::now(), Instant::now() + collect_interval);
+        let (mut peers, mut ticks) = (BTreeSet::<Peer>::new(), interval(TICK));
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        loop {
+            tokio::select! {
+                biased;
+                entry = &mut appending => match entry {
+                    Some(entry) => leader.committed(Instant::now(), &entry),
+                    None => break,
+                },
+                _ = ticks.tick() => {
+                    let now = Instant::now();
+                    if leader.tick(now) {
+                        (leader.usage, leader.store_trouble) = ((self.usage)(&store), store.trouble());
+                    }
+                    if appending.is_terminated() && let Some(entry) = leader.propose(now, self.clock.now()) {
+                        let (log, number) = (self.log.clone(), leader.ledger().next_entry);
+                        appending = async move { log.append(number, &entry).await.then_some(entry) }.boxed().fuse();
+                    }
+                    if let Some(collector) = collector.take_if(|_| now >= collect_at) {
+                        collect_began = now;
+                        housekeeping.set(keep_house(collector, leader.ledger().clone(), collect_interval).fuse());
+                    }
+                    if reading.is_terminated() && let Some(extent) = leader.wanted_page() {
+                        reading.set(read_page(store.clone(), extent).fuse());
+                    }
+                }
+                () = &mut advertising => {}
+                (rested, outcome, page) = &mut housekeeping => {
+                    let rest = (collect_began.elapsed() * COLLECT_DUTY).min(collect_interval * COLLECT_DUTY);
+                    (collector, collect_at) = (Some(rested), Instant::now() + collect_interval.max(rest));
+                    leader.problem = outcome.err().map(|error| error.to_string());
+                    page.into_iter().for_each(|page| leader.page_written(page));
+                }
+                (extent, page) = &mut reading => match page {
+                    Ok(page) => leader.page_read(extent, page),
+                    Err(error) => leader.problem = Some(error.to_string()),
+                },
+                event = self.network.recv() => {
+                    let (peer, welcome) = match event {
+                        Event::Message(peer, message) => (peer.clone(), leader.receive(Instant::now(), &peer, message)),
+                        Event::Closed(peer) => (peer, false),
+                    };
+                    if welcome {
+                        peers.insert(peer);
+                    } else {
+                        self.network.close(&peer);
+                        leader.closed(&peer);
+                        peers.remove(&peer);
+                    }
+                }
+            }
+            leader.take_messages().into_iter().for_each(|(peer, message)| self.network.send(&peer, message));
+        }
+        peers.iter().for_each(|peer| self.network.close(peer));
+        leader.into_ledger()
+    }
+}
+
+/// A standby hangs up on whoever calls, who then looks for the leader again.
+async fn turn_away(network: &mut Network) -> std::convert::Infallible {
+    loop {
+        if let Event::Message(peer, _) = network.recv().await {
+            network.close(&peer);
+        }
+    }
+}

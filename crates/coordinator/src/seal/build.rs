@@ -1,0 +1,139 @@
+//! Feeds old data to new views, a step with each epoch, in steps small enough that the other views stay fresh.
+//!
+//! The steps are in the log like any other input, so a build survives a crash with no machinery of its own.
+
+use std::time::Duration;
+
+use freshet_protocol::work::{BuildStep, Input};
+use freshet_protocol::{CatalogRef, Epoch, Extent, TableId, Timestamp, VNODES};
+use tokio::time::Instant;
+
+use super::Admission;
+use crate::log::{Build, Ledger, Page, PageRef, PastEpoch};
+
+const FIRST_STEP_ROWS: u64 = 50_000;
+const STEP_ROWS_MIN: u64 = 2_000;
+/// Steps grow until an epoch with one takes about this long.
+const STEP_TIME: Duration = Duration::from_millis(400);
+
+#[derive(Default)]
+pub struct Builder {
+    step_rows: u64,
+    /// The last epoch that fed anything, until it has been computed.
+    feeding: Option<(Epoch, Instant)>,
+    page: Option<(Extent, Page)>,
+}
+
+impl Build {
+    fn needs(&self, ledger: &Ledger, table: TableId, sealed: Timestamp) -> bool {
+        self.replay.contains(&table) && ledger.tables.get(&table).is_some_and(|table| table.retains(sealed, self.time))
+    }
+
+    /// The first page that has anything yet to be fed.
+    fn next_page<'a>(&self, ledger: &'a Ledger) -> Option<&'a PageRef> {
+        let mut ahead = ledger.pages.iter().filter(|page| self.cursor.0 < self.since && page.last >= self.cursor.0);
+        ahead.find(|page| page.rows.iter().any(|(table, _)| self.needs(ledger, *table, page.time)))
+    }
+
+    /// Moves inputs from one epoch into the step, and says whether there is room for more.
+    fn feed(&mut self, ledger: &Ledger, past: &PastEpoch, step: &mut Vec<Input>, room: &mut u64) -> bool {
+        for input in past.inputs.iter().filter(|_| past.epoch < self.since) {
+            if (past.epoch, input.position) < self.cursor || !self.needs(ledger, input.table, past.time) {
+                continue;
+            }
+            if *room == 0 {
+                return false;
+            }
+            let rows = u64::from(input.slice.rows);
+            if !self.covers.iter().any(|(table, _)| *table == input.table) {
+                self.covers.push((input.table, past.epoch));
+            }
+            step.push(*input);
+            (self.cursor, self.fed_rows) = ((past.epoch, input.position + rows), self.fed_rows + rows);
+            *room = room.saturating_sub(rows);
+        }
+        true
+    }
+}
+
+impl Builder {
+    pub fn start(
+        &mut self,
+        ledger: &Ledger,
+        catalog: CatalogRef,
+        time: Timestamp,
+        replay: &[TableId],
+        scan: &[TableId],
+    ) -> Build {
+        *self = Builder::default();
+        let rows = |tables: &[TableId]| tables.iter().filter_map(|id| ledger.tables.get(id)).map(|t| t.rows).sum();
+        let scan_rows = rows(scan);
+        Build {
+            version: catalog.version,
+            since: catalog.since,
+            time,
+            replay: replay.to_vec(),
+            cursor: (Epoch(0), 0),
+            next_vnode: 0,
+            scan_rows,
+            total_rows: scan_rows + rows(replay),
+            fed_rows: 0,
+            covers: Vec::new(),
+        }
+    }
+
+    /// The page that the build is waiting for.
+    pub fn wanted_page(&self, ledger: &Ledger) -> Option<Extent> {
+        let extent = ledger.build.as_ref()?.next_page(ledger)?.extent;
+        self.page.as_ref().is_none_or(|(held, _)| *held != extent).then_some(extent)
+    }
+
+    pub fn page_read(&mut self, extent: Extent, page: Page) {
+        self.page = Some((extent, page));
+    }
+
+    /// Sizes the next step by how long the last one took.
+    pub fn observe(&mut self, now: Instant, computed: Epoch) {
+        if let Some((_, sealed)) = self.feeding.take_if(|(epoch, _)| *epoch <= computed) {
+            let factor = STEP_TIME.div_duration_f64(now - sealed).clamp(0.5, 2.0);
+            self.step_rows = ((self.step_rows as f64 * factor) as u64).max(STEP_ROWS_MIN);
+        }
+    }
+
+    /// Nothing is fed until the last step has been computed, nor to a worker that is short of memory.
+    pub fn step(&mut self, now: Instant, ledger: &Ledger, build: &mut Build, admission: &Admission) -> BuildStep {
+        let (first_vnode, mut inputs) = (build.next_vnode, Vec::new());
+        if self.feeding.is_none() && admission.short_of_memory.is_none() {
+            if self.step_rows == 0 {
+                self.step_rows = FIRST_STEP_ROWS;
+            }
+            let mut room = self.step_rows;
+            if self.feed_history(ledger, build, &mut inputs, &mut room) && room > 0 {
+                let vnodes = (room * VNODES as u64 / build.scan_rows.max(1)).clamp(1, VNODES as u64) as u16;
+                build.next_vnode = (first_vnode + vnodes).min(VNODES as u16);
+                build.fed_rows += build.scan_rows * u64::from(build.next_vnode - first_vnode) / VNODES as u64;
+                room = 0;
+            }
+            // A step that was cut short by the end of a page says nothing about how large one may be.
+            if room == 0 {
+                self.feeding = Some((ledger.sealed().epoch.next(), now));
+            }
+        }
+        let last = usize::from(build.next_vnode) == VNODES;
+        BuildStep { version: build.version, inputs, vnodes: first_vnode..build.next_vnode, last }
+    }
+
+    /// Whether all of it has been fed.
+    fn feed_history(&self, ledger: &Ledger, build: &mut Build, step: &mut Vec<Input>, room: &mut u64) -> bool {
+        while let Some(wanted) = build.next_page(ledger) {
+            let Some((_, page)) = self.page.as_ref().filter(|(extent, _)| *extent == wanted.extent) else {
+                return false;
+            };
+            if !page.iter().all(|past| build.feed(ledger, past, step, room)) {
+                return false;
+            }
+            build.cursor = (wanted.last.next(), 0);
+        }
+        ledger.epochs.iter().all(|work| build.feed(ledger, &PastEpoch::from(&**work), step, room))
+    }
+}

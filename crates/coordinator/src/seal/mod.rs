@@ -1,0 +1,212 @@
+//! Decides what goes into each epoch.
+//!
+//! It is asked only while no entry is being written, so the ledger that it sees is the one that its epoch follows.
+
+mod admission;
+mod build;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_protocol::gateway::{Batch, BuildChange, CatalogChange, Sequence, TableRules, Ticket, Verdict};
+use freshet_protocol::work::{Input, Work};
+use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, ObjectKey, Peer, TableId, Timestamp};
+use tokio::time::Instant;
+
+pub use admission::{Admission, Restraint};
+pub use build::Builder;
+
+use crate::Config;
+use crate::log::{Ledger, Seal};
+
+/// Without input, epochs still advance this often.
+const IDLE_INTERVAL: Duration = Duration::from_millis(400);
+/// While the workers are behind, input gathers into fewer, larger epochs, but for no longer than this.
+const GATHER_MAX: Duration = Duration::from_millis(800);
+/// More open epochs than this mean that the workers are behind.
+const OPEN_EPOCHS_BUSY: u64 = 3;
+/// With this many open, no empty epoch is added, or a long outage would leave a long replay of nothing.
+const OPEN_EPOCHS_MAX: u64 = 32;
+/// A batch that has waited this long for room is refused. Gateways' buffers bound how many wait.
+const OFFER_WAIT_MAX: Duration = Duration::from_secs(6);
+
+/// Whom a verdict goes to.
+pub type Asker = (Peer, Ticket);
+
+struct Offer {
+    asker: Asker,
+    batch: Batch,
+    since: Instant,
+}
+
+pub struct Sealer {
+    offers: VecDeque<Offer>,
+    changes: VecDeque<(Asker, CatalogChange)>,
+    last: Instant,
+    epoch_interval: Duration,
+    orphan_epochs: u64,
+    pub builder: Builder,
+    /// Decided, and to be sent once the next entry is durable.
+    pub verdicts: Vec<(Asker, Verdict)>,
+}
+
+/// The batches of an epoch in the making.
+#[derive(Default)]
+struct Intake {
+    inputs: Vec<Input>,
+    rows: u64,
+    sequences: BTreeMap<Arc<str>, Sequence>,
+    newest: BTreeMap<TableId, Timestamp>,
+}
+
+impl Sealer {
+    pub fn new(config: &Config, now: Instant) -> Sealer {
+        Sealer {
+            offers: VecDeque::new(),
+            changes: VecDeque::new(),
+            last: now,
+            epoch_interval: config.epoch_interval,
+            orphan_epochs: config.orphan_epochs,
+            builder: Builder::default(),
+            verdicts: Vec::new(),
+        }
+    }
+
+    pub fn offer(&mut self, now: Instant, asker: Asker, batch: Batch) {
+        self.offers.push_back(Offer { asker, batch, since: now });
+    }
+
+    pub fn alter(&mut self, asker: Asker, change: CatalogChange) {
+        self.changes.push_back((asker, change));
+    }
+
+    /// How long the oldest batch has waited.
+    pub fn waited(&self, now: Instant) -> Duration {
+        self.offers.front().map_or(Duration::ZERO, |offer| now - offer.since)
+    }
+
+    /// Whether the collector may already have taken it for an orphan.
+    pub fn is_too_old(&self, object: ObjectKey, ledger: &Ledger) -> bool {
+        object.born.0 + self.orphan_epochs < ledger.sealed().epoch.0
+    }
+
+    /// The next epoch, if it is time for one.
+    pub fn seal(&mut self, now: Instant, time: Timestamp, ledger: &Ledger, admission: &mut Admission) -> Option<Seal> {
+        while let Some(offer) = self.offers.pop_front_if(|offer| now - offer.since > OFFER_WAIT_MAX) {
+            self.verdicts.push((offer.asker, Verdict::Overloaded));
+        }
+        let before = ledger.sealed();
+        let (epoch, open) = (before.epoch.next(), before.epoch.0 - admission.computed().0);
+        let change = self.next_change(ledger, epoch);
+        let room = admission.room(now);
+        let wanted = room > 0 && !self.offers.is_empty() || ledger.build.is_some() && open == 0;
+        let interval = match (wanted, open) {
+            (true, ..OPEN_EPOCHS_BUSY) => self.epoch_interval,
+            (false, ..OPEN_EPOCHS_BUSY) => IDLE_INTERVAL.max(self.epoch_interval),
+            (false, OPEN_EPOCHS_MAX..) => Duration::MAX,
+            _ => GATHER_MAX.max(self.epoch_interval),
+        };
+        if change.is_none() && now - self.last < interval {
+            return None;
+        }
+        self.last = now;
+
+        let time = time.max(before.time);
+        let (mut catalog, mut build) = (before.catalog, ledger.build.clone());
+        if let Some(change) = &change {
+            catalog = CatalogRef { version: change.base.next(), extent: Some(change.extent), since: epoch };
+            match &change.build {
+                BuildChange::Keep => {}
+                BuildChange::Cancel => build = None,
+                BuildChange::Start { replay, scan } => {
+                    build = Some(self.builder.start(ledger, catalog, time, replay, scan));
+                }
+            }
+        }
+        let tables = change.map(|change| change.tables);
+        let intake = self.take_batches(ledger, tables.as_deref(), room);
+        let built = build.as_ref().map_or(catalog.version, |build| CatalogVersion(build.version.0 - 1));
+        let step = build.as_mut().map(|build| self.builder.step(now, ledger, build, admission));
+        let work = Work {
+            epoch,
+            time,
+            catalog,
+            watermarks: ledger.tables.iter().filter_map(|(&id, table)| Some((id, table.watermark()?))).collect(),
+            quiet: intake.inputs.is_empty() && step.is_none(),
+            inputs: intake.inputs,
+            build: step,
+            built,
+        };
+        Some(Seal {
+            build: build.filter(|_| work.build.as_ref().is_some_and(|step| !step.last)),
+            work: Arc::new(work),
+            sequences: intake.sequences.into_values().collect(),
+            newest: intake.newest.into_iter().collect(),
+            tables,
+        })
+    }
+
+    /// Backpressure never holds one back: a DROP may be the cure.
+    fn next_change(&mut self, ledger: &Ledger, epoch: Epoch) -> Option<CatalogChange> {
+        loop {
+            let (asker, change) = self.changes.pop_front()?;
+            let second_build = matches!(change.build, BuildChange::Start { .. }) && ledger.build.is_some();
+            let stale = change.base != ledger.sealed().catalog.version || self.is_too_old(change.extent.object, ledger);
+            if !second_build && !stale {
+                self.verdicts.push((asker, Verdict::Applied(epoch)));
+                return Some(change);
+            }
+            self.verdicts.push((asker, Verdict::Conflict));
+        }
+    }
+
+    /// In the order offered. A producer waits for its verdict, so that is also a turn for each.
+    fn take_batches(&mut self, ledger: &Ledger, new_tables: Option<&[TableRules]>, room: u64) -> Intake {
+        let (mut intake, epoch) = (Intake::default(), ledger.sealed().epoch.next());
+        while let Some(Offer { asker, batch, .. }) = self.offers.pop_front_if(|_| intake.rows < room) {
+            let exists = new_tables.map_or(ledger.tables.contains_key(&batch.table), |tables| {
+                tables.iter().any(|rules| rules.id == batch.table)
+            });
+            let verdict = match batch.sequence.as_ref().and_then(|sequence| intake.misplaced(sequence, ledger)) {
+                Some(verdict) => verdict,
+                None if !exists => Verdict::Unknown,
+                None if batch.slices.iter().any(|slice| self.is_too_old(slice.extent.object, ledger)) => {
+                    Verdict::Overloaded
+                }
+                None => {
+                    intake.push(batch, ledger);
+                    Verdict::Applied(epoch)
+                }
+            };
+            self.verdicts.push((asker, verdict));
+        }
+        intake
+    }
+}
+
+impl Intake {
+    /// The verdict on a batch that is not its producer's next.
+    fn misplaced(&self, sequence: &Sequence, ledger: &Ledger) -> Option<Verdict> {
+        let here = self.sequences.get(&sequence.producer).map(|newest| (newest.last, ledger.sealed().epoch.next()));
+        let (last, epoch) = here.or(ledger.producers.get(&sequence.producer).copied()).unwrap_or_default();
+        let expected = last.saturating_add(1);
+        if (1..=last).contains(&sequence.last) {
+            Some(Verdict::Duplicate(epoch))
+        } else {
+            (sequence.first != expected || sequence.last < expected).then_some(Verdict::Gap { expected })
+        }
+    }
+
+    fn push(&mut self, Batch { table, operation, sequence, slices, newest }: Batch, ledger: &Ledger) {
+        let watermark = ledger.tables.get(&table).and_then(|table| table.watermark());
+        for slice in slices {
+            self.inputs.push(Input { table, operation, slice, position: self.rows, watermark });
+            self.rows += u64::from(slice.rows);
+        }
+        if let Some(time) = newest {
+            self.newest.entry(table).and_modify(|newest| *newest = time.max(*newest)).or_insert(time);
+        }
+        self.sequences.extend(sequence.map(|sequence| (sequence.producer.clone(), sequence)));
+    }
+}

@@ -1,0 +1,223 @@
+//! Finds out whether the present generation can go on, and if not, whom the next must do without.
+//!
+//! Giving up a healthy worker is safe and costs about a second, so every rule here errs towards acting.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use freshet_protocol::control::{Fault, Identity};
+use freshet_protocol::{Generation, Name, Rank, ViewId};
+use tokio::time::Instant;
+
+use super::{Known, Roster};
+use crate::log::Members;
+
+/// A new leader gives the members this long to find it.
+const RECONNECT_GRACE: Duration = Duration::from_millis(1500);
+/// When there is no member left, workers get this long to gather before the first of them is given everything.
+const GATHER: Duration = Duration::from_millis(400);
+/// Complaints about peers are collected for this long, so that the one whom most of them name can be told.
+const HEARING: Duration = Duration::from_millis(250);
+/// A lost connection is put down to chance, unless the same worker was involved in one this recently.
+const REPEAT_OFFENCE: Duration = Duration::from_secs(30);
+/// A worker that the store has kept waiting this long, while it serves most others, is cut off from it.
+const STORE_WAIT_MAX: Duration = Duration::from_secs(3);
+/// A shortage of memory this soon after losing workers is overload, and not a view's fault.
+const SHORT_HANDED_FOR: Duration = Duration::from_secs(60);
+/// A generation that can only fail again is retried this often.
+const RETRY: Duration = Duration::from_secs(3);
+/// Batches are withheld from a worker that has used this share of its memory budget.
+const MEMORY_SHARE_MAX: f64 = 0.9;
+/// If it stays there for this long, and one view holds a third of its state, that view is stopped.
+const MEMORY_PATIENCE: Duration = Duration::from_secs(10);
+
+pub enum Diagnosis {
+    Sound,
+    /// Something is wrong, but it is too early to act, or there is nobody to act with.
+    Unclear,
+    Restart {
+        workers: Vec<Identity>,
+        stopped: Vec<ViewId>,
+        since: Instant,
+    },
+}
+
+impl Known {
+    pub fn is_short_of_memory(&self) -> bool {
+        self.vitals.state_bytes as f64 > self.identity.memory_budget as f64 * MEMORY_SHARE_MAX
+    }
+}
+
+/// What has been noticed about one generation.
+#[derive(Default)]
+struct Case {
+    generation: Generation,
+    ailing_since: Option<Instant>,
+    short_of_memory_since: Option<Instant>,
+}
+
+pub struct Doctor {
+    leading_since: Instant,
+    case: Case,
+    suspects: BTreeMap<Name, Instant>,
+    /// How many members there were before the last loss, and when that was.
+    before_loss: Option<(usize, Instant)>,
+}
+
+impl Doctor {
+    pub fn new(now: Instant) -> Doctor {
+        Doctor { leading_since: now, case: Case::default(), suspects: BTreeMap::new(), before_loss: None }
+    }
+
+    /// A closed connection is a dead process. Silence could be our own isolation.
+    pub fn is_cut_off(&self, now: Instant, roster: &Roster, members: &Members) -> bool {
+        let silent = |worker: &&Identity| match roster.get(&worker.name) {
+            Some(known) => known.peer.is_some() && now - known.heard > roster.failure_timeout * 3 / 4,
+            None => now - self.leading_since > RECONNECT_GRACE * 3 / 4,
+        };
+        2 * members.workers.iter().filter(silent).count() > members.workers.len()
+    }
+
+    pub fn examine(&mut self, now: Instant, roster: &mut Roster, members: &Members) -> Diagnosis {
+        if self.case.generation != members.generation {
+            self.case = Case { generation: members.generation, ..Case::default() };
+        }
+        let alive = |worker| roster.process(worker).is_some_and(|known| roster.is_alive(now, known));
+        let lost: Vec<Rank> = ranks(members).filter(|(_, worker)| !alive(worker)).map(|(rank, _)| rank).collect();
+        let faults = roster.progress(members).zip(0..).filter_map(|(it, rank)| Some((Rank(rank), it?.fault.clone()?)));
+        let faults: Vec<(Rank, Fault)> = faults.collect();
+        let storeless = cut_off_from_store(roster, members);
+        let hogs = self.memory_hogs(now, roster, members);
+        if !members.workers.is_empty()
+            && lost.is_empty()
+            && faults.is_empty()
+            && storeless.is_empty()
+            && hogs.is_empty()
+        {
+            self.case.ailing_since = None;
+            return Diagnosis::Sound;
+        }
+        let since = *self.case.ailing_since.get_or_insert(now);
+        let awaited = |rank: &Rank| roster.get(&members.workers[rank.index()].name).is_none();
+        if lost.iter().any(awaited) && now - self.leading_since < RECONNECT_GRACE {
+            return Diagnosis::Unclear;
+        }
+
+        // Whoever is put out while it still answers would come straight back, so that counts double.
+        let (blamed, weight, stopped) = if !lost.is_empty() || members.workers.is_empty() {
+            (lost, 1, Vec::new())
+        } else if !storeless.is_empty() {
+            (storeless, 3, Vec::new())
+        } else if let Some((blamed, stopped)) = self.judge(now, since, members, &faults, hogs) {
+            (blamed, 3, stopped)
+        } else {
+            return Diagnosis::Unclear;
+        };
+        // A process that has restarted takes its predecessor's place, so that nothing else has to move.
+        let stays = |(rank, worker): (Rank, &Identity)| {
+            let known = roster.get(&worker.name)?;
+            let restarted = known.identity != *worker && roster.is_eligible(now, known);
+            (restarted || !blamed.contains(&rank)).then(|| known.identity.clone())
+        };
+        let mut workers: Vec<Identity> = ranks(members).filter_map(stays).collect();
+        if workers.is_empty() || faults.iter().any(|(_, fault)| matches!(fault, Fault::OutOfMemory(_))) {
+            // No checkpoint can come, so newcomers can't wait for one to join at.
+            let newcomers = roster.wanted(now).into_iter().filter(|worker| !members.workers.contains(worker));
+            let newcomers: Vec<_> = newcomers.filter(|worker| !workers.contains(worker)).collect();
+            workers.extend(newcomers);
+            if workers.is_empty() {
+                // Better a worker that has just failed than none.
+                workers.extend(roster.iter().filter(|it| roster.is_alive(now, it)).map(|it| it.identity.clone()));
+            }
+            if workers.is_empty() || now - roster.changed < GATHER {
+                roster.dismiss(members, true);
+                return Diagnosis::Unclear;
+            }
+        }
+        for rank in blamed {
+            if let Some(known) = roster.get_mut(&members.workers[rank.index()].name) {
+                known.failed(now, weight);
+            }
+        }
+        if workers.len() < members.workers.len() {
+            self.before_loss = Some((members.workers.len(), now));
+        }
+        Diagnosis::Restart { workers, stopped, since }
+    }
+
+    /// Whom to put out and which views to stop, given that every member is alive. `None` to wait.
+    fn judge(
+        &mut self,
+        now: Instant,
+        since: Instant,
+        members: &Members,
+        faults: &[(Rank, Fault)],
+        mut hogs: Vec<ViewId>,
+    ) -> Option<(Vec<Rank>, Vec<ViewId>)> {
+        let (mut cuts, mut silent, mut hopeless) = (BTreeSet::new(), false, false);
+        for (rank, fault) in faults {
+            match fault {
+                Fault::Severed(peers) | Fault::Unreachable(peers) => {
+                    silent |= matches!(fault, Fault::Unreachable(_));
+                    cuts.extend(peers.iter().filter(|it| it.index() < members.workers.len()).map(|it| (*rank, *it)));
+                }
+                Fault::OutOfMemory(views) if !views.is_empty() && !self.is_short_handed(now, members) => {
+                    hogs.extend(views);
+                }
+                Fault::OutOfMemory(_) | Fault::Malformed(_) => hopeless = true,
+            }
+        }
+        if !hogs.is_empty() {
+            return Some((Vec::new(), hogs));
+        }
+        if now - since < if hopeless { RETRY } else { HEARING } {
+            return None;
+        }
+        // Of two that can't reach each other either may be at fault; the accused goes first.
+        let involvement = |rank: &Rank| -> usize {
+            cuts.iter()
+                .map(|(accuser, accused)| 2 * usize::from(accuser == rank) + 3 * usize::from(accused == rank))
+                .sum()
+        };
+        let involved: BTreeSet<Rank> = cuts.iter().flat_map(|&(accuser, accused)| [accuser, accused]).collect();
+        let suspect = involved.into_iter().max_by_key(involvement).filter(|suspect| {
+            let earlier = self.suspects.insert(members.workers[suspect.index()].name.clone(), now);
+            silent || earlier.is_some_and(|earlier| now - earlier < REPEAT_OFFENCE)
+        });
+        Some((suspect.into_iter().collect(), Vec::new()))
+    }
+
+    fn is_short_handed(&self, now: Instant, members: &Members) -> bool {
+        self.before_loss.is_some_and(|(before, lost)| members.workers.len() < before && now - lost < SHORT_HANDED_FOR)
+    }
+
+    /// The views that keep a worker at its budget, and so keep all ingestion shut.
+    fn memory_hogs(&mut self, now: Instant, roster: &Roster, members: &Members) -> Vec<ViewId> {
+        let short = members.workers.iter().filter_map(|worker| roster.process(worker));
+        let short: Vec<&Known> = short.filter(|known| known.is_short_of_memory()).collect();
+        if short.is_empty() || self.is_short_handed(now, members) {
+            self.case.short_of_memory_since = None;
+        } else if now - *self.case.short_of_memory_since.get_or_insert(now) > MEMORY_PATIENCE {
+            let hog =
+                |known: &Known| known.vitals.largest_view.filter(|(_, bytes)| 3 * bytes > known.vitals.state_bytes);
+            let hogs = short.into_iter().filter_map(hog).map(|(view, _)| view);
+            return hogs.filter(|view| !members.stopped.contains(view)).take(1).collect();
+        }
+        Vec::new()
+    }
+}
+
+fn ranks(members: &Members) -> impl Iterator<Item = (Rank, &Identity)> {
+    (0..).map(Rank).zip(&members.workers)
+}
+
+/// When the store is slow for many, nobody is to blame.
+fn cut_off_from_store(roster: &Roster, members: &Members) -> Vec<Rank> {
+    let wait = |worker| roster.process(worker).map_or(0, |known| known.vitals.store_wait_ms);
+    let waiting =
+        |limit: Duration| ranks(members).filter(move |(_, worker)| u128::from(wait(worker)) > limit.as_millis());
+    if 3 * waiting(STORE_WAIT_MAX / 3).count() > members.workers.len() {
+        return Vec::new();
+    }
+    waiting(STORE_WAIT_MAX).map(|(rank, _)| rank).collect()
+}

@@ -1,0 +1,251 @@
+//! Decides who the members are, and when they write a checkpoint.
+//!
+//! There is one way to change placement: a new generation, from a checkpoint. After a failure that is the last one, and
+//! the survivors step back to it. For a planned move the new owners first load their vnodes as guests while the epochs
+//! go on; then one more checkpoint is taken, at which nobody has to step back, and the pause is only its last changes.
+
+mod assign;
+mod failure;
+mod roster;
+mod slow;
+mod target;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_protocol::control::{Hosting, Order, Round};
+use freshet_protocol::status::{Cause, Rebalance};
+use freshet_protocol::{Epoch, Name, Term, Vnode};
+use tokio::time::Instant;
+
+pub use assign::{Shares, assignment};
+pub use roster::{Known, Roster};
+pub use target::Target;
+
+use crate::Config;
+use crate::log::{Checkpoint, Ledger, Record};
+use failure::{Diagnosis, Doctor};
+
+/// Without input a checkpoint only shortens the replay of empty epochs.
+const IDLE_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+/// A move begins once no worker has come or gone for this long, so that many become one.
+const SETTLE: Duration = Duration::from_millis(150);
+/// But it is not put off for longer than this.
+const SETTLE_MAX: Duration = Duration::from_secs(2);
+/// A move whose guests are still not loaded goes ahead without them, and its pause is longer.
+const PRELOAD_MAX: Duration = Duration::from_secs(120);
+
+struct Move {
+    target: Target,
+    began: Instant,
+    /// The first round of guests that included this move's.
+    round: Round,
+    /// The last epoch of the old generation, once the new owners are ready. No later one is dispatched.
+    last_epoch: Option<Epoch>,
+}
+
+/// A generation has begun, and has not caught up with the epochs that were sealed by then.
+pub struct CatchUp {
+    pub after_failure: bool,
+    epoch: Epoch,
+    began: Instant,
+    rebalances: Vec<Rebalance>,
+}
+
+pub struct Steering {
+    config: Config,
+    pub roster: Roster,
+    doctor: Doctor,
+    moving: Option<Move>,
+    /// Since when the members have differed from what they should be.
+    unbalanced: Option<Instant>,
+    pub catch_up: Option<CatchUp>,
+    /// The checkpoint that the members were told to write, and whether they may compact.
+    saving: Option<(Epoch, bool)>,
+    last_save: Instant,
+    guests: BTreeMap<Name, Vec<Vnode>>,
+    /// The newest round, and the newest that was for an older checkpoint than the present one.
+    rounds: [Round; 2],
+    /// The newest epoch that the members have been sent.
+    pub dispatched: Epoch,
+}
+
+impl Steering {
+    pub fn new(config: &Config, now: Instant, term: Term, ledger: &Ledger) -> Steering {
+        Steering {
+            config: config.clone(),
+            roster: Roster::new(config.failure_timeout, now),
+            doctor: Doctor::new(now),
+            moving: None,
+            unbalanced: None,
+            catch_up: None,
+            saving: None,
+            last_save: now,
+            guests: BTreeMap::new(),
+            rounds: [Round(term, 0); 2],
+            dispatched: ledger.sealed().epoch,
+        }
+    }
+
+    pub fn is_rebalancing(&self) -> bool {
+        self.moving.is_some() || self.unbalanced.is_some() || self.catch_up.is_some()
+    }
+
+    pub fn is_handing_over(&self) -> bool {
+        self.moving.as_ref().is_some_and(|moving| moving.last_epoch.is_some())
+    }
+
+    /// Whether most members are out of reach, which may well be this coordinator's own fault.
+    pub fn is_cut_off(&self, now: Instant, ledger: &Ledger) -> bool {
+        self.doctor.is_cut_off(now, &self.roster, &ledger.members)
+    }
+
+    /// What a worker that has just connected must be told about checkpoints and guests.
+    pub fn repeat_orders(&mut self, name: &Name, member: bool, ledger: &Ledger) {
+        if let Some((epoch, compact)) = self.saving.filter(|_| member) {
+            self.roster.order(name, Order::Save { epoch, compact });
+        }
+        self.send_guests(name, &ledger.checkpoint);
+    }
+
+    /// The records for the next entry. `has_input` is whether any rows have come since the last checkpoint.
+    pub fn decide(&mut self, now: Instant, ledger: &Ledger, computed: Epoch, has_input: bool) -> Vec<Record> {
+        slow::review(now, &mut self.roster);
+        let mut records = Vec::new();
+        let checkpoint = self.saving.and_then(|(epoch, _)| self.roster.checkpoint(epoch, ledger)).map(Arc::new);
+        records.extend(checkpoint.clone().map(Record::Checkpoint));
+        let checkpoint = checkpoint.unwrap_or_else(|| Arc::clone(&ledger.checkpoint));
+
+        let (target, began, after_failure) = match self.doctor.examine(now, &mut self.roster, &ledger.members) {
+            Diagnosis::Unclear => return records,
+            Diagnosis::Restart { workers, stopped, since } => {
+                (Target::new(&ledger.members, workers, stopped, |_| Cause::Crash, &self.roster), since, true)
+            }
+            Diagnosis::Sound => match self.moving.take_if(|moving| moving.last_epoch == Some(checkpoint.epoch)) {
+                Some(Move { target, began, .. }) => (target, began, false),
+                None => {
+                    if self.catch_up.as_ref().is_some_and(|catch_up| computed >= catch_up.epoch) {
+                        records.extend(self.finish_catch_up(now));
+                    } else if records.is_empty() {
+                        self.advance_move(now, ledger);
+                        self.order_save(now, ledger, has_input);
+                    }
+                    return records;
+                }
+            },
+        };
+        records.extend(self.finish_catch_up(now));
+        let (members, rebalances) = target.into_members(&ledger.members, &checkpoint, self.config.hops);
+        tracing::info!(
+            generation = %members.generation,
+            members = members.workers.len(),
+            checkpoint = %checkpoint.epoch,
+            changed = ?rebalances.iter().take(8).map(|change| (change.cause, &change.worker)).collect::<Vec<_>>(),
+            "new generation"
+        );
+        self.catch_up = Some(CatchUp { after_failure, epoch: ledger.sealed().epoch.next(), began, rebalances });
+        records.push(Record::Members(Arc::new(members)));
+        records
+    }
+
+    fn finish_catch_up(&mut self, now: Instant) -> Option<Record> {
+        let CatchUp { began, mut rebalances, .. } = self.catch_up.take()?;
+        let bytes = self.roster.take_loaded_bytes();
+        let vnodes: u64 = rebalances.iter().map(|rebalance| u64::from(rebalance.vnodes_moved)).sum();
+        for rebalance in &mut rebalances {
+            rebalance.bytes_moved = bytes * u64::from(rebalance.vnodes_moved) / vnodes.max(1);
+            rebalance.duration_ms = (now - began).as_millis() as u64;
+        }
+        Some(Record::Rebalanced(rebalances))
+    }
+
+    fn advance_move(&mut self, now: Instant, ledger: &Ledger) {
+        if self.moving.take_if(|moving| !moving.target.is_possible(now, &self.roster)).is_some() {
+            self.choose_guests(ledger);
+        }
+        match &mut self.moving {
+            Some(moving @ Move { last_epoch: None, .. }) if self.saving.is_none() => {
+                let round = moving.round.max(self.rounds[1]);
+                let loaded = |name| self.roster.get(name).is_some_and(|known| known.progress.hosted >= Some(round));
+                if moving.target.gains(&ledger.members).keys().all(loaded) || now - moving.began > PRELOAD_MAX {
+                    moving.last_epoch = Some(self.dispatched);
+                }
+            }
+            Some(_) => {}
+            None => self.consider_move(now, ledger),
+        }
+    }
+
+    fn consider_move(&mut self, now: Instant, ledger: &Ledger) {
+        let wanted = self.roster.wanted(now);
+        self.roster.dismiss(&ledger.members, wanted.is_empty());
+        if wanted.is_empty() || Target::is_met(&ledger.members, &wanted) {
+            self.unbalanced = None;
+            return;
+        }
+        let since = *self.unbalanced.get_or_insert(now);
+        if self.catch_up.is_none() && (now - self.roster.changed > SETTLE || now - since > SETTLE_MAX) {
+            let cause = |known: &Known| if known.progress.draining { Cause::Leave } else { Cause::Slow };
+            let target = Target::new(&ledger.members, wanted, Vec::new(), cause, &self.roster);
+            let round = Round(self.rounds[0].0, self.rounds[0].1 + 1);
+            self.roster.take_loaded_bytes();
+            self.moving = Some(Move { target, began: now, round, last_epoch: None });
+            self.choose_guests(ledger);
+        }
+    }
+
+    fn order_save(&mut self, now: Instant, ledger: &Ledger, has_input: bool) {
+        let interval = if has_input { self.config.checkpoint_interval } else { IDLE_CHECKPOINT_INTERVAL };
+        let due = now - self.last_save >= interval || self.is_handing_over();
+        if due && self.saving.is_none() && self.dispatched > ledger.checkpoint.epoch {
+            let (epoch, compact) = (self.dispatched, has_input && self.moving.is_none());
+            (self.saving, self.last_save) = (Some((epoch, compact)), now);
+            for worker in &ledger.members.workers {
+                self.roster.order_member(worker, Order::Save { epoch, compact });
+            }
+        }
+    }
+
+    /// A checkpoint is in the log.
+    pub fn committed(&mut self, ledger: &Ledger) {
+        self.saving = None;
+        for (name, part) in &ledger.checkpoint.parts {
+            self.roster.order(name, Order::Committed(*part));
+        }
+        self.rounds[1] = self.rounds[0];
+        self.start_round(ledger, self.guests.keys().cloned().collect());
+    }
+
+    /// A generation is in the log, and its members have been told.
+    pub fn started(&mut self, now: Instant, ledger: &Ledger) {
+        (self.moving, self.unbalanced, self.saving) = (None, None, None);
+        self.last_save = now;
+        self.choose_guests(ledger);
+    }
+
+    fn choose_guests(&mut self, ledger: &Ledger) {
+        let mut guests = self.moving.as_ref().map(|moving| moving.target.gains(&ledger.members)).unwrap_or_default();
+        if self.config.warm_copies {
+            for (name, vnodes) in target::heirs(&ledger.members) {
+                let all = guests.entry(name).or_default();
+                all.extend(vnodes);
+                all.sort_unstable();
+                all.dedup();
+            }
+        }
+        let before = std::mem::replace(&mut self.guests, guests);
+        let dismissed = before.into_keys().filter(|name| !self.guests.contains_key(name));
+        self.start_round(ledger, self.guests.keys().cloned().chain(dismissed).collect());
+    }
+
+    fn start_round(&mut self, ledger: &Ledger, hosts: Vec<Name>) {
+        self.rounds[0].1 += 1;
+        hosts.iter().for_each(|name| self.send_guests(name, &ledger.checkpoint));
+    }
+
+    fn send_guests(&mut self, name: &Name, checkpoint: &Checkpoint) {
+        let guests = checkpoint.sources(self.guests.get(name).into_iter().flatten().copied());
+        self.roster.order(name, Order::Host(Hosting { round: self.rounds[0], guests }));
+    }
+}

@@ -1,0 +1,202 @@
+//! Every worker that this leader has heard from, member or not. None of it is durable: workers say it all again.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use freshet_protocol::control::{Identity, Order, Progress, Vitals};
+use freshet_protocol::{Epoch, Name, Peer};
+use tokio::time::Instant;
+
+use super::slow::Speed;
+use crate::log::{Checkpoint, Ledger, Members};
+
+/// A worker that failed again is kept out for this long, doubled each further time, so that flapping costs little.
+const BAN_MIN: Duration = Duration::from_secs(2);
+const BAN_MAX: Duration = Duration::from_secs(60);
+/// Failures are forgiven after this long without one.
+const FORGIVE_AFTER: Duration = Duration::from_secs(120);
+/// A worker that is gone stays in the status for this long.
+const FORGET_AFTER: Duration = Duration::from_secs(300);
+
+pub struct Known {
+    pub identity: Identity,
+    pub peer: Option<Peer>,
+    pub heard: Instant,
+    pub progress: Progress,
+    pub vitals: Vitals,
+    pub speed: Speed,
+    /// How often it has been given up lately, and when last.
+    failures: Option<(u32, Instant)>,
+    /// The part of `progress.loaded_bytes` that a rebalance has been charged with.
+    charged_bytes: u64,
+}
+
+impl Known {
+    fn is_banned(&self, now: Instant) -> bool {
+        self.failures
+            .is_some_and(|(count, last)| count > 1 && now - last < (BAN_MIN * (1 << (count - 2).min(8))).min(BAN_MAX))
+    }
+
+    pub fn failed(&mut self, now: Instant, weight: u32) {
+        let recent = self.failures.filter(|(_, last)| now - *last < FORGIVE_AFTER);
+        self.failures = Some((recent.map_or(0, |(count, _)| count) + weight, now));
+    }
+}
+
+pub struct Roster {
+    pub failure_timeout: Duration,
+    workers: BTreeMap<Name, Known>,
+    names: BTreeMap<Peer, Name>,
+    /// When a worker last came, or asked to go.
+    pub changed: Instant,
+    pub outbox: Vec<(Peer, Order)>,
+}
+
+impl Roster {
+    pub fn new(failure_timeout: Duration, now: Instant) -> Roster {
+        Roster { failure_timeout, workers: BTreeMap::new(), names: BTreeMap::new(), changed: now, outbox: Vec::new() }
+    }
+
+    pub fn get(&self, name: &Name) -> Option<&Known> {
+        self.workers.get(name)
+    }
+
+    pub fn get_mut(&mut self, name: &Name) -> Option<&mut Known> {
+        self.workers.get_mut(name)
+    }
+
+    /// That very process, not a successor of the same name.
+    pub fn process(&self, identity: &Identity) -> Option<&Known> {
+        self.get(&identity.name).filter(|known| known.identity.incarnation == identity.incarnation)
+    }
+
+    /// Of the members that have begun this generation, by rank.
+    pub fn progress<'a>(&'a self, members: &'a Members) -> impl Iterator<Item = Option<&'a Progress>> {
+        let progress = |worker| self.process(worker).map(|known| &known.progress);
+        members.workers.iter().map(move |worker| progress(worker).filter(|it| it.generation == members.generation))
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Known> {
+        self.workers.values()
+    }
+
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Known> {
+        self.workers.values_mut()
+    }
+
+    pub fn is_alive(&self, now: Instant, known: &Known) -> bool {
+        known.peer.is_some() && now - known.heard < self.failure_timeout
+    }
+
+    /// Refuses a second live process of one name.
+    pub fn hello(&mut self, now: Instant, peer: Peer, identity: Identity, progress: Progress) -> bool {
+        let before = self.workers.get(&identity.name);
+        let same = before.is_some_and(|known| known.identity.incarnation == identity.incarnation);
+        if !same && before.is_some_and(|known| self.is_alive(now, known)) {
+            return false;
+        }
+        let before = self.workers.remove(&identity.name);
+        if let Some(old) = before.as_ref().and_then(|known| known.peer.as_ref()) {
+            self.names.remove(old);
+        }
+        let known = Known {
+            peer: Some(peer.clone()),
+            heard: now,
+            vitals: Vitals::default(),
+            failures: before.as_ref().and_then(|known| known.failures),
+            speed: before.filter(|_| same).map(|known| known.speed).unwrap_or_default(),
+            charged_bytes: progress.loaded_bytes,
+            progress,
+            identity,
+        };
+        self.changed = now;
+        self.names.insert(peer, known.identity.name.clone());
+        self.workers.insert(known.identity.name.clone(), known);
+        true
+    }
+
+    pub fn heard_from(&mut self, now: Instant, peer: &Peer) -> Option<&mut Known> {
+        let known = self.workers.get_mut(self.names.get(peer)?)?;
+        known.heard = now;
+        Some(known)
+    }
+
+    pub fn closed(&mut self, peer: &Peer) {
+        if let Some(known) = self.names.remove(peer).and_then(|name| self.workers.get_mut(&name)) {
+            known.peer = None;
+        }
+    }
+
+    /// We were frozen ourselves, so the silence says nothing about the workers.
+    pub fn excuse(&mut self, now: Instant, frozen: Duration) {
+        self.iter_mut().for_each(|known| known.heard = now.min(known.heard + frozen));
+    }
+
+    pub fn forget_departed(&mut self, now: Instant, members: &Members) {
+        let is_member = |name: &Name| members.workers.iter().any(|worker| worker.name == *name);
+        let gone = |known: &Known| known.progress.draining || now - known.heard > FORGET_AFTER;
+        self.workers.retain(|name, known| known.peer.is_some() || !gone(known) || is_member(name));
+    }
+
+    pub fn order(&mut self, name: &Name, order: Order) {
+        self.outbox.extend(self.workers.get(name).and_then(|known| known.peer.clone()).map(|peer| (peer, order)));
+    }
+
+    pub fn order_member(&mut self, member: &Identity, order: Order) {
+        self.outbox.extend(self.process(member).and_then(|known| known.peer.clone()).map(|peer| (peer, order)));
+    }
+
+    pub fn order_all(&mut self, order: &Order) {
+        self.outbox.extend(self.names.keys().map(|peer| (peer.clone(), order.clone())));
+    }
+
+    /// Whether it may be made a member now.
+    pub fn is_eligible(&self, now: Instant, known: &Known) -> bool {
+        self.is_alive(now, known) && !known.is_banned(now)
+    }
+
+    /// The workers that should be the members. Slow ones are better than none.
+    pub fn wanted(&self, now: Instant) -> Vec<Identity> {
+        let willing = || self.iter().filter(|known| self.is_eligible(now, known) && !known.progress.draining);
+        let any_fast = willing().any(|known| !known.speed.is_slow());
+        willing().filter(|known| !any_fast || !known.speed.is_slow()).map(|known| known.identity.clone()).collect()
+    }
+
+    /// Lets the draining workers go that hold nothing, or all of them if there is nobody to hand over to.
+    pub fn dismiss(&mut self, members: &Members, all: bool) {
+        let holds = |known: &Known| members.workers.contains(&known.identity);
+        let free = self.workers.values().filter(|known| known.progress.draining && (all || !holds(known)));
+        self.outbox.extend(free.filter_map(|known| Some((known.peer.clone()?, Order::Exit))));
+    }
+
+    /// The state that all workers have read since the last call.
+    pub fn take_loaded_bytes(&mut self) -> u64 {
+        let uncharged = |known: &mut Known| {
+            let loaded = known.progress.loaded_bytes;
+            loaded.saturating_sub(std::mem::replace(&mut known.charged_bytes, loaded))
+        };
+        self.iter_mut().map(uncharged).sum()
+    }
+
+    /// The checkpoint at this epoch, if every member has written its part.
+    pub fn checkpoint(&self, epoch: Epoch, ledger: &Ledger) -> Option<Checkpoint> {
+        let members = &ledger.members;
+        let saved = self.progress(members).map(|progress| progress?.saved.filter(|saved| saved.epoch == epoch));
+        let saved: Vec<_> = saved.collect::<Option<_>>()?;
+        Some(Checkpoint {
+            epoch,
+            catalog: ledger.work(epoch).catalog,
+            built: ledger.work(epoch).ready(),
+            parts: members.workers.iter().zip(&saved).map(|(worker, part)| (worker.name.clone(), part.index)).collect(),
+            owners: members.owners.clone(),
+            late_rows: members.late_rows + saved.iter().map(|part| part.late_rows).sum::<u64>(),
+        })
+    }
+
+    /// Those that are connected, but not members.
+    pub fn outsiders(&self, members: &Members) -> Vec<Name> {
+        let inside: BTreeSet<u64> = members.workers.iter().map(|worker| worker.incarnation).collect();
+        let outside = self.iter().filter(|known| known.peer.is_some() && !inside.contains(&known.identity.incarnation));
+        outside.map(|known| known.identity.name.clone()).collect()
+    }
+}

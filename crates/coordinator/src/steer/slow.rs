@@ -1,0 +1,76 @@
+//! Tells a slow worker from a busy one, and from noise.
+//!
+//! Every epoch waits for every member at every level, so a worker that stutters delays them all however little it owns.
+//! A slow worker therefore loses all its weight, and with it its place among the relays. It is judged by how long a
+//! fixed amount of work takes it and by how much of the time it runs at all, against its peers. Neither depends on what
+//! it owns, so a hot vnode does not count against it, and it can be seen to recover while it owns nothing.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::{Known, Roster};
+
+/// This many times slower than its peers is slow. Processors differ by up to two.
+const SLOW: f32 = 2.6;
+/// And under this is well again.
+const WELL: f32 = 1.6;
+/// It must be slow in every report for this long.
+const SLOW_FOR: Duration = Duration::from_secs(3);
+/// And then well for this long, doubled for each relapse, since some slowness only shows under load.
+const WELL_FOR: Duration = Duration::from_secs(5);
+const DOUBLINGS_MAX: u32 = 6;
+/// A worker that is less busy than this holds nobody up by computing slowly.
+const BUSY: f32 = 0.4;
+
+#[derive(Clone, Copy, Default)]
+pub struct Speed {
+    slow: bool,
+    /// Since when every report has contradicted `slow`.
+    contradicted: Option<Instant>,
+    /// How often it has been found slow.
+    spells: u32,
+}
+
+impl Speed {
+    pub fn is_slow(&self) -> bool {
+        self.slow
+    }
+
+    pub fn was_ever_slow(&self) -> bool {
+        self.spells > 0
+    }
+}
+
+fn stretch(known: &Known) -> f32 {
+    (1.0 - known.vitals.frozen).max(0.01).recip()
+}
+
+/// The better of the two middle values, so that of two workers one can be slow.
+fn median(mut values: Vec<f32>) -> Option<f32> {
+    let middle = values.len().checked_sub(1)? / 2;
+    Some(*values.select_nth_unstable_by(middle, f32::total_cmp).1)
+}
+
+pub fn review(now: Instant, roster: &mut Roster) {
+    let reporting = || roster.iter().filter(|known| roster.is_alive(now, known) && known.vitals.pace.effort > 0.0);
+    let Some(usual_effort) = median(reporting().map(|known| known.vitals.pace.effort).collect()) else { return };
+    let usual_stretch = median(reporting().map(stretch).collect()).unwrap_or(1.0);
+    let timeout = roster.failure_timeout;
+    for known in roster.iter_mut().filter(|known| now - known.heard < timeout) {
+        let pace = known.vitals.pace;
+        let effort = if pace.busy > BUSY { pace.effort / usual_effort } else { 1.0 };
+        let slowness = effort.max(stretch(known) / usual_stretch);
+        let speed = &mut known.speed;
+        let (contradicts, patience) = match speed.slow {
+            true => (slowness < WELL, WELL_FOR * (1 << (speed.spells - 1).min(DOUBLINGS_MAX))),
+            false => (slowness > SLOW, SLOW_FOR),
+        };
+        if !contradicts {
+            speed.contradicted = None;
+        } else if now - *speed.contradicted.get_or_insert(now) >= patience {
+            *speed = Speed { slow: !speed.slow, contradicted: None, spells: speed.spells + u32::from(!speed.slow) };
+            tracing::info!(worker = %known.identity.name, slow = speed.slow, slowness, "a worker's speed has changed");
+        }
+    }
+}

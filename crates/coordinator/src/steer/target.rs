@@ -1,0 +1,123 @@
+//! The members and placement that the next generation is to have, and how they differ from the present ones.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_exchange::Route;
+use freshet_placement::{Candidate, place};
+use freshet_protocol::control::Identity;
+use freshet_protocol::status::{Cause, Rebalance};
+use freshet_protocol::{Name, Owners, ViewId, Vnode};
+use tokio::time::Instant;
+
+use super::{Known, Roster};
+use crate::log::{Checkpoint, Members};
+
+pub struct Target {
+    workers: Vec<Identity>,
+    owners: Owners,
+    newly_stopped: Vec<ViewId>,
+    changes: Vec<(Cause, Name)>,
+}
+
+fn candidates(workers: &[Identity]) -> Vec<Candidate> {
+    let candidate = |it: &Identity| Candidate { name: it.name.clone(), weight: 1000 * u32::from(it.threads.max(1)) };
+    workers.iter().map(candidate).collect()
+}
+
+/// Keeps as many workers as possible at their ranks, since a worker's rank decides whom it has connections to.
+fn seat(before: &[Identity], wanted: Vec<Identity>) -> Vec<Identity> {
+    let count = wanted.len();
+    let mut unseated: BTreeMap<Name, Identity> = wanted.into_iter().map(|it| (it.name.clone(), it)).collect();
+    let seats: Vec<_> = (0..count).map(|rank| before.get(rank).and_then(|it| unseated.remove(&it.name))).collect();
+    let mut unseated = unseated.into_values();
+    seats.into_iter().filter_map(|seat| seat.or_else(|| unseated.next())).collect()
+}
+
+/// The vnodes that each member would get if their owner failed.
+pub fn heirs(members: &Members) -> BTreeMap<Name, Vec<Vnode>> {
+    let mut heirs: BTreeMap<Name, Vec<Vnode>> = BTreeMap::new();
+    for (vnode, heir) in Vnode::all().zip(freshet_placement::heirs(&members.owners, &candidates(&members.workers))) {
+        heir.into_iter()
+            .for_each(|heir| heirs.entry(members.workers[heir.index()].name.clone()).or_default().push(vnode));
+    }
+    heirs
+}
+
+impl Target {
+    /// `departure` says why a worker that is still known is left out.
+    pub fn new(
+        before: &Members,
+        wanted: Vec<Identity>,
+        newly_stopped: Vec<ViewId>,
+        departure: impl Fn(&Known) -> Cause,
+        roster: &Roster,
+    ) -> Target {
+        let workers = seat(&before.workers, wanted);
+        let names: Vec<Name> = before.workers.iter().map(|worker| worker.name.clone()).collect();
+        let owners = place(&names, &before.owners, &candidates(&workers)).into();
+        let staying: BTreeSet<u64> = workers.iter().map(|worker| worker.incarnation).collect();
+        let gone = before.workers.iter().filter(|worker| !staying.contains(&worker.incarnation));
+        let gone = gone.map(|worker| (roster.process(worker).map_or(Cause::Crash, &departure), worker.name.clone()));
+        let names: BTreeSet<Name> = names.into_iter().collect();
+        let new = workers.iter().filter(|worker| !names.contains(&worker.name)).map(|worker| {
+            let recovered = roster.process(worker).is_some_and(|known| known.speed.was_ever_slow());
+            (if recovered { Cause::Recovered } else { Cause::Join }, worker.name.clone())
+        });
+        let changes = gone.chain(new).collect();
+        Target { workers, owners, newly_stopped, changes }
+    }
+
+    pub fn is_met(members: &Members, wanted: &[Identity]) -> bool {
+        let processes = |workers: &[Identity]| workers.iter().map(|it| it.incarnation).collect::<BTreeSet<_>>();
+        processes(&members.workers) == processes(wanted)
+    }
+
+    /// Whether all its workers are still there.
+    pub fn is_possible(&self, now: Instant, roster: &Roster) -> bool {
+        self.workers.iter().all(|worker| roster.process(worker).is_some_and(|known| roster.is_alive(now, known)))
+    }
+
+    /// Each vnode that changes hands, with its old and its new owner.
+    fn moves<'a>(&'a self, before: &'a Members) -> impl Iterator<Item = (Vnode, Option<&'a Identity>, &'a Identity)> {
+        Vnode::all().filter_map(|vnode| {
+            let from = before.owners.get(vnode.index()).map(|rank| &before.workers[rank.index()]);
+            let to = &self.workers[self.owners[vnode.index()].index()];
+            from.is_none_or(|from| from.incarnation != to.incarnation).then_some((vnode, from, to))
+        })
+    }
+
+    pub fn gains(&self, before: &Members) -> BTreeMap<Name, Vec<Vnode>> {
+        let mut gains: BTreeMap<Name, Vec<Vnode>> = BTreeMap::new();
+        self.moves(before).for_each(|(vnode, _, to)| gains.entry(to.name.clone()).or_default().push(vnode));
+        gains
+    }
+
+    /// The rebalances still lack their bytes and duration.
+    pub fn into_members(self, before: &Members, start: &Checkpoint, hops: Option<u8>) -> (Members, Vec<Rebalance>) {
+        let mut moved: BTreeMap<&Name, u16> = BTreeMap::new();
+        for (_, from, to) in self.moves(before) {
+            let names = from.map(|from| &from.name).filter(|name| **name != to.name).into_iter().chain([&to.name]);
+            names.for_each(|name| *moved.entry(name).or_default() += 1);
+        }
+        let rebalance = |(cause, worker): &(Cause, Name)| Rebalance {
+            epoch: start.epoch.next(),
+            cause: *cause,
+            worker: worker.clone(),
+            vnodes_moved: moved.get(worker).copied().unwrap_or(0),
+            bytes_moved: 0,
+            duration_ms: 0,
+        };
+        let rebalances = self.changes.iter().map(rebalance).collect();
+        let stopped: BTreeSet<ViewId> = before.stopped.iter().copied().chain(self.newly_stopped).collect();
+        let members = Members {
+            generation: before.generation.next(),
+            hops: hops.unwrap_or_else(|| Route::hops_for(self.workers.len())),
+            workers: self.workers,
+            owners: self.owners,
+            stopped: stopped.into_iter().collect(),
+            start: start.epoch,
+            late_rows: start.late_rows,
+        };
+        (members, rebalances)
+    }
+}
