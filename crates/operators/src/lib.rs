@@ -3,6 +3,7 @@
 //! A node is either a [`Transform`], which needs no memory and runs wherever its input is, or an [`Operator`], which
 //! sends its input to the vnodes that hold its state. Neither knows of workers, faults or checkpoints.
 
+mod aggregate;
 mod change;
 mod constant;
 mod evaluate;
@@ -10,6 +11,7 @@ mod join;
 mod layout;
 mod operator;
 mod records;
+mod select;
 mod series;
 mod simple;
 mod top;
@@ -46,6 +48,9 @@ pub fn build(node: &Node, inputs: &[Input]) -> Built {
         Task::Shortlist(top) => stateful(top::Top::shortlist(top, &inputs[0])),
         Task::Op(Op::Union) => stateless(simple::Union),
         Task::Op(Op::Series { start, stop, step }) => stateless(series::Series::new(start, stop, step)),
+        Task::Select(members) => stateless(select::Select::new(members)),
+        Task::Partials(members) => stateless(aggregate::Partials::new(members)),
+        Task::Totals(totals) => stateful(aggregate::Totals::new(totals)),
         other => unreachable!("{other:?} over {inputs:?} is not an operator"),
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use freshet_protocol::ViewId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Aggregate, AggregateFunction, Expr, Op, TopN, Type};
+use crate::{Aggregate, AggregateCall, AggregateFunction, Expr, Op, TopN, Type};
 
 /// Names a node and its state for as long as it lives. Never reused.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -100,6 +100,8 @@ pub struct Totals {
     pub calls: Vec<TotalsCall>,
     /// No input row is ever retracted, so of a minimum nothing need be kept but itself.
     pub append_only: bool,
+    /// Goes into the choice of a group's vnode, so that many aggregates with the same few groups still spread out.
+    pub salt: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -109,16 +111,13 @@ pub struct TotalsCall {
     pub ty: Type,
 }
 
-impl Totals {
-    pub fn of(aggregate: &Aggregate, append_only: bool) -> Self {
-        let calls = aggregate.calls.iter().map(|call| TotalsCall {
-            function: call.function.clone(),
-            arg: call.arg.as_ref().map(|arg| arg.ty),
-            ty: call.ty,
-        });
-        Self { group: aggregate.group.iter().map(|expr| expr.ty).collect(), calls: calls.collect(), append_only }
+impl TotalsCall {
+    pub fn of(call: &AggregateCall) -> Self {
+        Self { function: call.function.clone(), arg: call.arg.as_ref().map(|arg| arg.ty), ty: call.ty }
     }
+}
 
+impl Totals {
     pub fn types(&self) -> Vec<Type> {
         self.group.iter().copied().chain(self.calls.iter().map(|call| call.ty)).collect()
     }

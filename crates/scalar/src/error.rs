@@ -47,6 +47,7 @@ macro_rules! codes {
 
 codes! {
     CannotCoerce "cannot_coerce" "42846",
+    Cardinality "cardinality_violation" "21000",
     DatatypeMismatch "datatype_mismatch" "42804",
     DatetimeOverflow "datetime_field_overflow" "22008",
     DivisionByZero "division_by_zero" "22012",

@@ -2,7 +2,9 @@
 
 use std::collections::HashMap;
 
-use freshet_plan::{Expr, Fingerprint, Join, JoinKey, JoinKind, Op, Partial, Selection, Task, Totals, Type};
+use freshet_plan::{
+    Expr, Fingerprint, Join, JoinKey, JoinKind, Op, Partial, Selection, Task, Totals, TotalsCall, Type,
+};
 use indexmap::IndexMap;
 
 use crate::circuit::{Edge, Part, Via};
@@ -51,11 +53,12 @@ impl Drafter<'_> {
     fn source(&mut self, contents: Fingerprint, source: &Source) -> Tap {
         let (node, part) = match source {
             Source::Join(_) => return self.join(contents),
-            Source::Step { op, inputs, types, .. } => {
+            Source::Step { task, inputs, types, .. } => {
                 // Views of any age read one node of a table. It is their own nodes that hold different ranges of it.
-                let node = if matches!(op, Op::Table(_) | Op::Late(_)) { fingerprint(op) } else { contents };
+                let node =
+                    if matches!(task, Task::Op(Op::Table(_) | Op::Late(_))) { fingerprint(task) } else { contents };
                 let inputs = inputs.iter().map(|input| self.query(input)).collect();
-                (node, Part { task: Task::Op(op.clone()), inputs, types: types.clone() })
+                (node, Part { task: task.clone(), inputs, types: types.clone() })
             }
             Source::Sink(view, input) => {
                 (contents, Part { task: Task::Sink(*view), inputs: vec![self.query(input)], types: input.types() })
@@ -70,7 +73,12 @@ impl Drafter<'_> {
                     let partial = Partial { filter: tap.filter(&read), aggregate, append_only: *append_only };
                     inputs.push(Edge { from: tap.node, via: Via::Partial(partial) });
                 }
-                let totals = Totals::of(&parts[0].1, *append_only);
+                let totals = Totals {
+                    group: parts[0].1.group.iter().map(|expr| expr.ty).collect(),
+                    calls: parts[0].1.calls.iter().map(TotalsCall::of).collect(),
+                    append_only: *append_only,
+                    salt: contents.0 as u64,
+                };
                 (contents, Part { types: totals.types(), task: Task::Totals(totals), inputs })
             }
         };

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use freshet_plan::{Aggregate, Expr, ExprKind, Fingerprint, JoinKey, JoinKind, Op, Type};
+use freshet_plan::{Aggregate, Expr, ExprKind, Fingerprint, JoinKey, JoinKind, Op, Task, Type};
 use freshet_protocol::{CatalogVersion, ViewId};
 use indexmap::IndexMap;
 use serde::Serialize;
@@ -53,7 +53,7 @@ pub struct Query {
 pub enum Source {
     /// An operator that is taken as it is. A table that forgets covers other rows for views `since` another version.
     Step {
-        op: Op,
+        task: Task,
         inputs: Vec<Query>,
         types: Vec<Type>,
         since: Option<CatalogVersion>,
@@ -102,7 +102,9 @@ pub struct Sources {
 impl Sources {
     pub fn add(&mut self, source: Source, append_only: bool) -> Fingerprint {
         let contents = match &source {
-            Source::Sink(view, _) | Source::Step { op: Op::View(view), .. } => fingerprint(&Op::View(*view)),
+            Source::Sink(view, _) | Source::Step { task: Task::Op(Op::View(view)), .. } => {
+                fingerprint(&Op::View(*view))
+            }
             _ => fingerprint(&source),
         };
         self.sources.entry(contents).or_insert(source);

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use freshet_plan::{Comparison, Expr, ExprKind, Function, JoinKey, JoinKind, Op, Plan, Type};
+use freshet_plan::{Comparison, Expr, ExprKind, Function, JoinKey, JoinKind, Op, Plan, Task, Type};
 
 use super::{Needed, Normalizer};
 use crate::predicates::{all, can_fail, conjuncts, is_not_null, not, null, truth};
@@ -79,7 +79,9 @@ impl Normalizer<'_> {
     }
 
     fn lookup(&mut self, join: &freshet_plan::Join, left: &Query, right: &Query) -> Option<Query> {
-        let Source::Step { op: Op::Table(table), .. } = &self.sources.sources[&right.rows.source] else { return None };
+        let Source::Step { task: Task::Op(Op::Table(table)), .. } = &self.sources.sources[&right.rows.source] else {
+            return None;
+        };
         let primary_key = self.catalog.tables.get(table)?.key.as_ref()?;
         let mut other_keys = inline_keys(join, left, right);
         let mut take_key = |&column: &usize| {

@@ -9,7 +9,7 @@ mod step;
 
 use std::collections::BTreeSet;
 
-use freshet_plan::{Catalog, Expr, ExprKind, Fingerprint, Op, Plan, Type, View};
+use freshet_plan::{Catalog, Expr, ExprKind, Fingerprint, Op, Plan, Task, Type, View};
 use freshet_protocol::{CatalogVersion, ViewId};
 
 use crate::predicates::{conjuncts, null};
@@ -76,15 +76,20 @@ impl Normalizer<'_> {
         let table = if let Op::Table(id) | Op::Late(id) = op { self.catalog.tables.get(id) } else { None };
         let append_only = table.is_some_and(|table| table.key.is_none()) || matches!(op, Op::Values(_));
         let since = table.and_then(|table| table.retention).map(|_| self.version);
-        let source = Source::Step { op: op.clone(), inputs: Vec::new(), types: types.to_vec(), since };
+        let source = Source::Step { task: Task::Op(op.clone()), inputs: Vec::new(), types: types.to_vec(), since };
         Query::of(self.sources.add(source, append_only), types, 0..types.len())
     }
 
     /// The same query, computed by a node of its own so that nothing moves into or out of it.
     fn fence(&mut self, query: Query) -> Query {
-        let types = query.types();
         let append_only = self.sources.is_append_only(&query.rows, &query.columns);
-        let source = Source::Step { op: Op::Union, inputs: vec![query], types: types.clone(), since: None };
+        self.through(Task::Op(Op::Union), query, append_only)
+    }
+
+    /// The output of a task that yields some of the query's rows.
+    fn through(&mut self, task: Task, query: Query, append_only: bool) -> Query {
+        let types = query.types();
+        let source = Source::Step { task, inputs: vec![query], types: types.clone(), since: None };
         Query::of(self.sources.add(source, append_only), &types, 0..types.len())
     }
 }

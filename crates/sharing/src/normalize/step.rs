@@ -1,7 +1,7 @@
 //! Operators that filters do not pass. They lose the columns that this one view does not need, and gain none for the
 //! sake of other views, since ties break on the whole row.
 
-use freshet_plan::{Expr, Op, Plan};
+use freshet_plan::{Expr, Op, Plan, Task};
 
 use super::{Needed, Normalizer};
 use crate::sources::{Query, Source};
@@ -25,13 +25,24 @@ impl Normalizer<'_> {
             let Query { rows, columns } = self.normalize(input, &kept);
             Query { rows, columns: kept.iter().map(|&position| columns[position].clone()).collect() }
         };
-        let inputs: Vec<Query> = plan.inputs.iter().map(narrow).collect();
+        let mut inputs: Vec<Query> = plan.inputs.iter().map(narrow).collect();
+        // Under retraction a top-N keeps all rows, and no one worker should have to.
+        if let Op::TopN(top) = &op
+            && top.limit.is_some_and(|limit| limit > 1 || top.partition.is_empty())
+            && !self.sources.is_append_only(&inputs[0].rows, &inputs[0].columns)
+        {
+            inputs = vec![self.through(Task::Shortlist(top.clone()), inputs.remove(0), false)];
+        }
 
         let append_only = matches!(op, Op::Union | Op::Series { .. })
             && inputs.iter().all(|input| self.sources.is_append_only(&input.rows, &input.columns));
         let outputs = kept.iter().copied().chain(added);
         let types = outputs.clone().map(|position| plan.types[position]).collect();
-        Query::of(self.sources.add(Source::Step { op, inputs, types, since: None }, append_only), &plan.types, outputs)
+        Query::of(
+            self.sources.add(Source::Step { task: Task::Op(op), inputs, types, since: None }, append_only),
+            &plan.types,
+            outputs,
+        )
     }
 }
 

@@ -1,0 +1,196 @@
+//! Numbers that are never rounded and never overflow, so that a sum does not depend on the order of its terms, and a
+//! retraction takes back just what was added. Every integer and every finite float is one.
+
+use freshet_rows::varint;
+use num_bigint::{BigInt, Sign};
+
+/// A mantissa times two to an exponent.
+#[derive(Clone, Debug)]
+pub enum Exact {
+    Small(i128, i32),
+    Big(Box<BigInt>, i32),
+}
+
+impl Exact {
+    pub const ZERO: Self = Self::Small(0, 0);
+
+    pub fn integer(value: impl Into<i128>) -> Self {
+        Self::Small(value.into(), 0)
+    }
+
+    /// The mantissa and exponent of a finite float. The mantissa is odd or zero.
+    #[inline]
+    pub fn decompose(value: f64) -> (i64, i32) {
+        let bits = value.to_bits();
+        let (biased, fraction) = ((bits >> 52) as i32 & 0x7ff, bits as i64 & ((1 << 52) - 1));
+        let mantissa = if biased == 0 { fraction } else { fraction | 1 << 52 };
+        if mantissa == 0 {
+            return (0, 0);
+        }
+        let zeros = mantissa.trailing_zeros() as i32;
+        (if value < 0.0 { -mantissa } else { mantissa } >> zeros, biased.max(1) - 1075 + zeros)
+    }
+
+    fn big(mantissa: BigInt, exponent: i32) -> Self {
+        let Some(zeros) = mantissa.trailing_zeros() else { return Self::ZERO };
+        // An integer that fits stays plain, which is the form that is quickest to add.
+        let zeros = if exponent == 0 && mantissa.bits() < 128 { 0 } else { zeros };
+        let (mantissa, exponent) = (mantissa >> zeros, exponent + zeros as i32);
+        match i128::try_from(&mantissa) {
+            Ok(small) => Self::Small(small, exponent),
+            Err(_) => Self::Big(Box::new(mantissa), exponent),
+        }
+    }
+
+    fn parts(&self) -> (BigInt, i32) {
+        match self {
+            Self::Small(mantissa, exponent) => (BigInt::from(*mantissa), *exponent),
+            Self::Big(mantissa, exponent) => ((**mantissa).clone(), *exponent),
+        }
+    }
+
+    pub fn is_zero(&self) -> bool {
+        matches!(self, Self::Small(0, _))
+    }
+
+    #[inline]
+    pub fn add(&mut self, other: &Self) {
+        if let (Self::Small(a, a_exponent), Self::Small(b, b_exponent)) = (&mut *self, other) {
+            if a_exponent == b_exponent
+                && let Some(sum) = a.checked_add(*b)
+            {
+                *a = sum;
+                return;
+            }
+            let exponent = (*a_exponent).min(*b_exponent);
+            let aligned = shifted(*a, *a_exponent - exponent).zip(shifted(*b, *b_exponent - exponent));
+            if let Some(sum) = aligned.and_then(|(a, b)| a.checked_add(b)) {
+                (*a, *a_exponent) = (sum, exponent);
+                return;
+            }
+        }
+        self.add_big(other);
+    }
+
+    #[cold]
+    fn add_big(&mut self, other: &Self) {
+        let ((a, a_exponent), (b, b_exponent)) = (self.parts(), other.parts());
+        let exponent = a_exponent.min(b_exponent);
+        *self = Self::big((a << (a_exponent - exponent)) + (b << (b_exponent - exponent)), exponent);
+    }
+
+    #[must_use]
+    pub fn times(&self, other: &Self) -> Self {
+        if let (Self::Small(a, a_exponent), Self::Small(b, b_exponent)) = (self, other)
+            && let Some(product) = a.checked_mul(*b)
+        {
+            return Self::Small(product, a_exponent + b_exponent);
+        }
+        let ((a, a_exponent), (b, b_exponent)) = (self.parts(), other.parts());
+        Self::big(a * b, a_exponent + b_exponent)
+    }
+
+    /// Of a sum of integers, if it fits.
+    #[inline]
+    pub fn to_i128(&self) -> Option<i128> {
+        if let Self::Small(mantissa, exponent) = self { shifted(*mantissa, *exponent) } else { None }
+    }
+
+    /// Of a sum of integers.
+    pub fn to_big(&self) -> BigInt {
+        let (mantissa, exponent) = self.parts();
+        mantissa << exponent
+    }
+
+    /// The nearest float to this over a divisor. It is infinite if the quotient is too large, even if this is not.
+    pub fn over(&self, divisor: f64) -> f64 {
+        let (mantissa, exponent) = match self {
+            Self::Small(mantissa, exponent) => (*mantissa, *exponent),
+            Self::Big(mantissa, exponent) => {
+                // The bits that are cut off are not all zero, and the last one that is kept stands for them.
+                let excess = mantissa.bits() - 120;
+                let leading = i128::try_from(mantissa.magnitude() >> excess).expect("120 bits") | 1;
+                (if mantissa.sign() == Sign::Minus { -leading } else { leading }, exponent + excess as i32)
+            }
+        };
+        // In thirds, as the whole power may be out of range although the result is not.
+        let thirds = [exponent / 3, exponent / 3, exponent - exponent / 3 * 2];
+        thirds.into_iter().fold(mantissa as f64 / divisor, |value, part| value * 2f64.powi(part.clamp(-1022, 1023)))
+    }
+
+    /// A plain integer of 62 bits is one even varint. An odd one gives the length of a mantissa after an exponent.
+    #[inline]
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let mut write_long = |mantissa: &[u8], exponent: i32| {
+            varint::put_signed(out, (mantissa.len() as i64) << 1 | 1);
+            varint::put_signed(out, exponent.into());
+            out.extend_from_slice(mantissa);
+        };
+        match *self {
+            Self::Small(0, _) => out.push(0),
+            Self::Small(mantissa, 0) if mantissa.unsigned_abs() < 1 << 61 => {
+                varint::put_signed(out, (mantissa as i64) << 1)
+            }
+            Self::Small(mantissa, exponent) => write_long(&mantissa.to_le_bytes(), exponent),
+            Self::Big(ref mantissa, exponent) => write_long(&mantissa.to_signed_bytes_le(), exponent),
+        }
+    }
+
+    #[inline]
+    pub fn read(bytes: &mut &[u8]) -> Self {
+        let head = varint::take_signed(bytes).expect("a number");
+        if head & 1 == 0 {
+            return Self::integer(head >> 1);
+        }
+        let exponent = varint::take_signed(bytes).expect("an exponent") as i32;
+        let mantissa = bytes.split_off(..(head >> 1) as usize).expect("a mantissa");
+        match mantissa.try_into() {
+            Ok(small) => Self::Small(i128::from_le_bytes(small), exponent),
+            Err(_) => Self::Big(Box::new(BigInt::from_signed_bytes_le(mantissa)), exponent),
+        }
+    }
+}
+
+/// To the left, unless that loses anything.
+#[inline]
+fn shifted(mantissa: i128, bits: i32) -> Option<i128> {
+    if mantissa == 0 {
+        return Some(0);
+    }
+    mantissa.checked_shl(bits.try_into().ok()?).filter(|shifted| shifted >> bits == mantissa)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sum(values: &[f64]) -> f64 {
+        let mut stored = Vec::new();
+        Exact::ZERO.write(&mut stored);
+        for value in values {
+            let (mantissa, exponent) = Exact::decompose(*value);
+            let mut sum = Exact::read(&mut &stored[..]);
+            sum.add(&Exact::Small(mantissa.into(), exponent));
+            stored.clear();
+            sum.write(&mut stored);
+        }
+        Exact::read(&mut &stored[..]).over(1.0)
+    }
+
+    #[test]
+    fn what_is_retracted_leaves_no_trace() {
+        for small in [0.1, -3.0, 5e-324, f64::MIN_POSITIVE, f64::MAX] {
+            assert_eq!(sum(&[1e300, small, f64::MAX, 1e-300, -1e300, -f64::MAX, -1e-300]), small);
+        }
+    }
+
+    #[test]
+    fn a_sum_is_rounded_once() {
+        assert_eq!(sum(&[0.1; 10]), 1.0);
+        // A tie would round to even, but the tiny term breaks it.
+        assert_eq!(sum(&[1.0, f64::EPSILON / 2.0]), 1.0);
+        assert_eq!(sum(&[1.0, f64::EPSILON / 2.0, 1e-200]), 1.0 + f64::EPSILON);
+        assert_eq!(sum(&[-1.0, -f64::EPSILON / 2.0, -1e-200]), -1.0 - f64::EPSILON);
+        assert_eq!(sum(&[f64::MAX, f64::MAX]), f64::INFINITY);
+    }
+}

@@ -1,0 +1,172 @@
+//! The sums from which counts, averages and variances are made.
+//!
+//! A lane's addends are prepared once for a chunk, whatever the number of views. Floats, too, are nearly always scaled
+//! to plain integers there, so that every aggregate runs the same short loop.
+
+use arrow::array::{Array, AsArray};
+use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, IntervalMonthDayNanoType};
+
+use super::exact::Exact;
+use super::grouping::Grouped;
+use crate::select::Column;
+
+/// What is added up over the values that are not NULL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lane {
+    /// One for each.
+    Values,
+    /// The finite ones themselves. A numeric counts in units of its last digit, and true as one.
+    Total,
+    Squares,
+    NaNs,
+    Infinities,
+    NegativeInfinities,
+    Months,
+    Days,
+    Micros,
+}
+
+/// What each row of a chunk adds, already multiplied by its count.
+pub enum Addends {
+    Zeros,
+    /// Just the counts.
+    Counts,
+    /// Each times two to this exponent.
+    Narrow(Vec<i64>, i32),
+    Wide(Vec<Exact>),
+}
+
+impl Addends {
+    pub fn new(column: &Column, lane: Lane, counts: &[i64]) -> Self {
+        let array = &column.array;
+        let weights: &[i64] = match array.nulls().filter(|nulls| nulls.null_count() > 0) {
+            Some(nulls) => &counts.iter().zip(nulls).map(|(count, valid)| count * i64::from(valid)).collect::<Vec<_>>(),
+            None if lane == Lane::Values => return Self::Counts,
+            None => counts,
+        };
+        match array.data_type() {
+            _ if lane == Lane::Values => Self::Narrow(weights.to_vec(), 0),
+            DataType::Float64 => Self::of_floats(array.as_primitive::<Float64Type>().values(), lane, weights),
+            DataType::Float32 => {
+                let floats: Vec<f64> =
+                    array.as_primitive::<Float32Type>().values().iter().map(|float| f64::from(*float)).collect();
+                Self::of_floats(&floats, lane, weights)
+            }
+            DataType::Interval(_) => {
+                let intervals = array.as_primitive::<IntervalMonthDayNanoType>().values().iter();
+                let parts = intervals.map(|interval| match lane {
+                    Lane::Months => interval.months.into(),
+                    Lane::Days => interval.days.into(),
+                    _ => interval.nanoseconds / 1000,
+                });
+                Self::of_integers(&parts.collect::<Vec<_>>(), 0, lane, weights)
+            }
+            _ => match column.ordinals() {
+                Some(integers) => Self::of_integers(integers, 0, lane, weights),
+                None => Self::wide(
+                    array.as_primitive::<Decimal128Type>().values().iter().copied().map(Exact::integer),
+                    lane,
+                    weights,
+                ),
+            },
+        }
+    }
+
+    fn of_floats(floats: &[f64], lane: Lane, weights: &[i64]) -> Self {
+        let count = |is_counted: fn(f64) -> bool| {
+            if !floats.iter().any(|float| is_counted(*float)) {
+                return Self::Zeros;
+            }
+            Self::Narrow(
+                floats.iter().zip(weights).map(|(float, weight)| i64::from(is_counted(*float)) * weight).collect(),
+                0,
+            )
+        };
+        match lane {
+            Lane::NaNs => return count(f64::is_nan),
+            Lane::Infinities => return count(|float| float == f64::INFINITY),
+            Lane::NegativeInfinities => return count(|float| float == f64::NEG_INFINITY),
+            _ => {}
+        }
+        let decompose = |(float, weight): (&f64, &i64)| {
+            Exact::decompose(if float.is_finite() && *weight != 0 { *float } else { 0.0 })
+        };
+        let parts: Vec<(i64, i32)> = floats.iter().zip(weights).map(decompose).collect();
+        let (lowest, highest) =
+            parts.iter().filter(|part| part.0 != 0).fold((i32::MAX, i32::MIN), |(lowest, highest), part| {
+                (lowest.min(part.1), highest.max(part.1 + 64 - part.0.unsigned_abs().leading_zeros() as i32))
+            });
+        if lowest > highest {
+            Self::Zeros
+        } else if highest - lowest < 64 {
+            let scaled = parts.iter().map(|(mantissa, exponent)| mantissa.wrapping_shl((exponent - lowest) as u32));
+            Self::of_integers(&scaled.collect::<Vec<_>>(), lowest, lane, weights)
+        } else {
+            Self::wide(
+                parts.iter().map(|(mantissa, exponent)| Exact::Small((*mantissa).into(), *exponent)),
+                lane,
+                weights,
+            )
+        }
+    }
+
+    fn of_integers(integers: &[i64], exponent: i32, lane: Lane, weights: &[i64]) -> Self {
+        let is_squared = lane == Lane::Squares;
+        let mut overflows = false;
+        let addends = integers.iter().zip(weights).map(|(integer, weight)| {
+            let (addend, first) = integer.overflowing_mul(*weight);
+            let (addend, second) = if is_squared { addend.overflowing_mul(*integer) } else { (addend, false) };
+            overflows |= first | second;
+            addend
+        });
+        let addends = addends.collect();
+        if overflows {
+            return Self::wide(integers.iter().map(|integer| Exact::Small((*integer).into(), exponent)), lane, weights);
+        }
+        Self::Narrow(addends, if is_squared { 2 * exponent } else { exponent })
+    }
+
+    fn wide(values: impl Iterator<Item = Exact>, lane: Lane, weights: &[i64]) -> Self {
+        let addend = |(value, weight): (Exact, &i64)| {
+            let value = if lane == Lane::Squares { value.times(&value) } else { value };
+            if *weight == 1 { value } else { value.times(&Exact::integer(*weight)) }
+        };
+        Self::Wide(values.zip(weights).map(addend).collect())
+    }
+
+    pub fn sum(&self, grouped: Grouped, counts: &[i64]) -> Sums {
+        let narrow = |addends: &[i64], exponent| {
+            let mut sums = vec![0; grouped.len];
+            grouped.pairs().for_each(|(row, group)| sums[group] += i128::from(addends[row]));
+            Sums::Narrow(sums, exponent)
+        };
+        match self {
+            Self::Zeros => Sums::Zeros,
+            Self::Counts => narrow(counts, 0),
+            Self::Narrow(addends, exponent) => narrow(addends, *exponent),
+            Self::Wide(addends) => {
+                let mut sums = vec![Exact::ZERO; grouped.len];
+                grouped.pairs().for_each(|(row, group)| sums[group].add(&addends[row]));
+                Sums::Wide(sums)
+            }
+        }
+    }
+}
+
+/// One lane's sum for each group.
+pub enum Sums {
+    Zeros,
+    Narrow(Vec<i128>, i32),
+    Wide(Vec<Exact>),
+}
+
+impl Sums {
+    #[inline]
+    pub fn write(&self, group: usize, out: &mut Vec<u8>) {
+        match self {
+            Self::Zeros => Exact::ZERO.write(out),
+            Self::Narrow(sums, exponent) => Exact::Small(sums[group], *exponent).write(out),
+            Self::Wide(sums) => sums[group].write(out),
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! GROUP BY, in two nodes. [`Partials`] boils a worker's rows down to one record for each view and group, so a hot key
+//! costs one record. [`Totals`] adds the records to one aggregate's state, and yields the rows that change.
+//!
+//! A record and a group's state have the same form: the number of rows, and then for each call what its
+//! [`Accumulation`] says. A record has the group's key in front.
+
+mod bags;
+mod exact;
+mod finish;
+mod grouping;
+mod lanes;
+mod partials;
+mod totals;
+
+use freshet_plan::{AggregateFunction, TotalsCall, Type};
+use freshet_rows::Field;
+use lanes::Lane;
+pub use partials::Partials;
+pub use totals::Totals;
+
+/// What is kept for a call. None of these depends on the order of the rows.
+enum Accumulation {
+    /// One exact number for each lane.
+    Sums(&'static [Lane]),
+    /// The least value so far, by its bytes in this field.
+    Least(Field),
+    /// Every value with its count, as these fields, the last of which is the argument. A record has the changes; the
+    /// state has only the call's result, and the values are in a table of their own.
+    Bag(Vec<Field>),
+}
+
+impl Accumulation {
+    fn of(call: &TotalsCall, append_only: bool) -> Self {
+        use AggregateFunction::*;
+        use Lane::*;
+        let Some(ty) = call.arg else { return Self::Sums(&[Values]) };
+        let is_float = matches!(ty, Type::Float4 | Type::Float8);
+        let field = |descending| Field { descending, ..Field::row(ty) };
+        match &call.function {
+            Count => Self::Sums(&[Values]),
+            Sum | Avg if is_float => Self::Sums(&[Values, Total, NaNs, Infinities, NegativeInfinities]),
+            Sum | Avg if ty == Type::Interval => Self::Sums(&[Values, Months, Days, Micros]),
+            Sum | Avg | BoolAnd | BoolOr => Self::Sums(&[Values, Total]),
+            VarPop | VarSamp | StddevPop | StddevSamp if is_float => {
+                Self::Sums(&[Values, Total, Squares, NaNs, Infinities, NegativeInfinities])
+            }
+            VarPop | VarSamp | StddevPop | StddevSamp => Self::Sums(&[Values, Total, Squares]),
+            Min | Max if append_only => Self::Least(field(call.function == Max)),
+            Min | Max | Single => Self::Bag(vec![field(call.function == Max)]),
+            Percentile { descending, .. } => Self::Bag(vec![field(*descending)]),
+            StringAgg { order, .. } => {
+                let order = order.iter().map(|key| Field::sort(key.expr.ty, key.descending, key.nulls_first));
+                Self::Bag(order.chain([field(false)]).collect())
+            }
+        }
+    }
+}

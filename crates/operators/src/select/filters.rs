@@ -1,0 +1,157 @@
+//! Finds the rows of each distinct filter.
+//!
+//! A filter starts from the condition that the index says has the fewest rows in this chunk. If they are few it tests
+//! them one by one, and otherwise it combines bitmaps, which all filters share.
+
+use std::cell::OnceCell;
+
+use arrow::array::{Array, AsArray};
+use arrow::buffer::BooleanBuffer;
+use freshet_plan::Expr;
+use freshet_scalar::can_fail;
+use indexmap::IndexMap;
+
+use super::classes::{Classes, Classifier};
+use super::conditions::{Condition, Conditions, leaves};
+use super::{Chunk, Term, Terms};
+use crate::Errors;
+
+/// Rows are tested one by one if they are fewer than one in so many.
+const SPARSENESS_MIN: usize = 8;
+
+pub struct Filters {
+    pub filters: Vec<Filter>,
+    conditions: Vec<Condition>,
+    classifiers: Vec<Classifier>,
+}
+
+pub struct Filter {
+    /// The outputs that have this filter.
+    pub members: Vec<u32>,
+    conditions: Vec<usize>,
+    /// If any of these fails in a chunk, the index can't tell which rows are errors.
+    fallible: Vec<Term>,
+    /// For that case, as they were written.
+    conjuncts: Vec<Term>,
+}
+
+impl Filters {
+    pub fn new<'a>(members: impl Iterator<Item = &'a [Expr]>, terms: &mut Terms) -> Self {
+        let mut distinct: IndexMap<&[Expr], Vec<u32>> = IndexMap::new();
+        members.zip(0..).for_each(|(filter, member)| distinct.entry(filter).or_default().push(member));
+        let mut conditions = Conditions::new(distinct.keys().copied().flatten(), terms);
+        let filter = |(filter, members): (&[Expr], _)| {
+            let fallible: Vec<Term> =
+                filter.iter().flat_map(leaves).filter(|leaf| can_fail(leaf)).map(|leaf| terms.add(leaf)).collect();
+            let conjuncts =
+                filter.iter().filter(|_| !fallible.is_empty()).map(|conjunct| terms.add(conjunct)).collect();
+            Filter { members, conditions: conditions.add(filter, terms), fallible, conjuncts }
+        };
+        let filters = distinct.into_iter().map(filter).collect();
+        let Conditions { conditions, classifiers } = conditions;
+        Self { filters, conditions: conditions.into_iter().collect(), classifiers: classifiers.into_values().collect() }
+    }
+
+    pub fn are_trivial(&self) -> bool {
+        self.conditions.is_empty()
+    }
+}
+
+/// The filters at work on one chunk.
+pub struct Matcher<'a> {
+    filters: &'a Filters,
+    chunk: &'a Chunk<'a>,
+    classes: Vec<OnceCell<Classes>>,
+    bitmaps: Vec<OnceCell<BooleanBuffer>>,
+}
+
+impl<'a> Matcher<'a> {
+    pub fn new(filters: &'a Filters, chunk: &'a Chunk<'a>) -> Self {
+        let classes = filters.classifiers.iter().map(|_| OnceCell::new()).collect();
+        Self { filters, chunk, classes, bitmaps: vec![OnceCell::new(); filters.conditions.len()] }
+    }
+
+    /// Makes `rows` those that pass, in no particular order.
+    pub fn find(&self, filter: &Filter, rows: &mut Vec<u32>, errors: &mut dyn Errors) {
+        rows.clear();
+        if filter.fallible.iter().any(|term| !self.chunk.column(*term).failures.is_empty()) {
+            return self.find_carefully(filter, rows, errors);
+        }
+        let indexed = filter.conditions.iter().filter_map(|&id| match &self.filters.conditions[id] {
+            Condition::Among(classifier, set) => Some((self.classes(*classifier).count(set), id, *classifier, set)),
+            _ => None,
+        });
+        match indexed.min_by_key(|(count, ..)| *count) {
+            Some((0, ..)) => {}
+            Some((count, first, classifier, set)) if count * SPARSENESS_MIN < self.chunk.len() => {
+                self.classes(classifier).rows(set).for_each(|slice| rows.extend_from_slice(slice));
+                filter.conditions.iter().filter(|id| **id != first).for_each(|id| self.narrow(*id, rows));
+            }
+            _ if filter.conditions.is_empty() => rows.extend(0..self.chunk.len() as u32),
+            _ => rows.extend(self.combine(&filter.conditions, |a, b| *a &= b).set_indices_u32()),
+        }
+    }
+
+    fn narrow(&self, condition: usize, rows: &mut Vec<u32>) {
+        if let Condition::Among(classifier, set) = &self.filters.conditions[condition] {
+            let classes = &self.classes(*classifier).of_row;
+            retain(rows, |row| set.contains(classes[row]));
+        } else if !rows.is_empty() {
+            let bitmap = self.bitmap(condition);
+            retain(rows, |row| bitmap.value(row));
+        }
+    }
+
+    fn find_carefully(&self, filter: &Filter, rows: &mut Vec<u32>, errors: &mut dyn Errors) {
+        let conjuncts: Vec<_> = filter.conjuncts.iter().map(|term| self.chunk.column(*term)).collect();
+        rows.extend(0..self.chunk.len() as u32);
+        for conjunct in &conjuncts {
+            let truth = conjunct.array.as_boolean();
+            retain(
+                rows,
+                |row| if truth.is_valid(row) { truth.value(row) } else { conjunct.failure(row as u32).is_some() },
+            );
+        }
+        rows.retain(|row| {
+            let Some(failure) = conjuncts.iter().find_map(|conjunct| conjunct.failure(*row)) else { return true };
+            let count = self.chunk.counts()[failure.row];
+            filter.members.iter().for_each(|member| errors.error(Some(*member), &failure.error, count));
+            false
+        });
+    }
+
+    fn classes(&self, classifier: usize) -> &Classes {
+        self.classes[classifier].get_or_init(|| self.filters.classifiers[classifier].classify(self.chunk))
+    }
+
+    fn bitmap(&self, condition: usize) -> &BooleanBuffer {
+        self.bitmaps[condition].get_or_init(|| match &self.filters.conditions[condition] {
+            Condition::Is(term, wanted) => {
+                let truth = self.chunk.column(*term).array.as_boolean();
+                let values = if *wanted { truth.values().clone() } else { !truth.values() };
+                truth.nulls().map(|nulls| &values & nulls.inner()).unwrap_or(values)
+            }
+            Condition::Among(classifier, set) => self.classes(*classifier).bitmap(set),
+            Condition::All(parts) => self.combine(parts, |a, b| *a &= b),
+            Condition::Any(parts) => self.combine(parts, |a, b| *a |= b),
+        })
+    }
+
+    fn combine(&self, conditions: &[usize], combine: fn(&mut BooleanBuffer, &BooleanBuffer)) -> BooleanBuffer {
+        let mut combined = self.bitmap(conditions[0]).clone();
+        conditions[1..].iter().for_each(|condition| combine(&mut combined, self.bitmap(*condition)));
+        combined
+    }
+}
+
+/// Without a branch, which could not be predicted.
+#[inline]
+fn retain(rows: &mut Vec<u32>, keep: impl Fn(usize) -> bool) {
+    let mut kept = 0;
+    for index in 0..rows.len() {
+        let row = rows[index];
+        rows[kept] = row;
+        kept += usize::from(keep(row as usize));
+    }
+    rows.truncate(kept);
+}
