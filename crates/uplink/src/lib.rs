@@ -109,6 +109,11 @@ impl Uplink {
         self.buffer.held()
     }
 
+    /// Whether batches are waiting for room.
+    pub fn is_full(&self) -> bool {
+        self.buffer.is_full()
+    }
+
     /// Makes the batch durable and offers it. Its place in line is taken by the call, not by the first poll.
     pub fn ingest(&self, upload: Upload, room: Room) -> impl Future<Output = Result<Verdict, Unanswered>> + use<> {
         let (reply, verdict) = oneshot::channel();

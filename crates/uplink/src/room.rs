@@ -67,6 +67,10 @@ impl Buffer {
         self.ledger().total
     }
 
+    pub fn is_full(&self) -> bool {
+        self.ledger().waiters.iter().any(|waiter| !waiter.grant.is_closed())
+    }
+
     fn grant(self: &Arc<Self>) {
         // The lock is let go before each send, since a room that nobody takes is dropped, which takes the lock.
         let next = || self.ledger().admit_neediest();

@@ -37,7 +37,8 @@ pub struct Upload {
 }
 
 impl Upload {
-    fn bytes(&self) -> usize {
+    /// As stored.
+    pub fn bytes(&self) -> usize {
         self.slices.iter().map(|(block, _)| block.size()).sum()
     }
 
