@@ -1,0 +1,100 @@
+//! The newest catalog, read from the store once for each version.
+
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use freshet_plan::{Catalog, Relation};
+use freshet_protocol::{CatalogRef, CatalogVersion, Epoch};
+use freshet_store::StoreError;
+use freshet_uplink::{Unanswered, Uplink};
+use tokio::time::timeout;
+
+use crate::{compute, lock};
+
+/// For a gateway that has just started to find its cluster, and for the store to answer.
+const CATALOG_WAIT_MAX: Duration = Duration::from_secs(5);
+
+#[derive(Debug, thiserror::Error)]
+pub enum NoCatalog {
+    #[error("the catalog can't be had, because the coordinator or the store does not answer")]
+    Unreachable,
+    #[error(transparent)]
+    Unanswered(#[from] Unanswered),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error("catalog version {0} was written by a version of Freshet that this one can't read")]
+    Unreadable(CatalogVersion),
+}
+
+#[derive(Debug, Default)]
+pub struct Version {
+    pub catalog: Catalog,
+    /// Its first epoch.
+    pub since: Epoch,
+    names: HashMap<String, Relation>,
+}
+
+impl Version {
+    fn new(catalog: Catalog, since: Epoch) -> Version {
+        let tables = catalog.tables.iter().map(|(id, table)| (table.name.clone(), Relation::Table(*id)));
+        let views = catalog.views.iter().map(|(id, view)| (view.name.clone(), Relation::View(*id)));
+        Version { names: tables.chain(views).collect(), catalog, since }
+    }
+
+    /// As [`Catalog::find`], but by an index.
+    pub fn find(&self, name: &str) -> Option<Relation> {
+        self.names.get(name).copied()
+    }
+
+    /// The first epoch of this version, or of an earlier one that it refers to.
+    pub fn epoch_of(&self, version: CatalogVersion) -> Epoch {
+        self.catalog.epochs.get(&version).copied().unwrap_or(self.since)
+    }
+}
+
+pub struct Catalogs {
+    uplink: Uplink,
+    held: Mutex<Arc<Version>>,
+    loading: tokio::sync::Mutex<()>,
+}
+
+impl Catalogs {
+    pub(crate) fn new(uplink: Uplink) -> Catalogs {
+        Catalogs { uplink, held: Mutex::default(), loading: tokio::sync::Mutex::default() }
+    }
+
+    /// The newest that this gateway has heard of.
+    pub async fn newest(&self) -> Result<Arc<Version>, NoCatalog> {
+        timeout(CATALOG_WAIT_MAX, self.load()).await.map_err(|_| NoCatalog::Unreachable)?
+    }
+
+    /// One that has all DDL that was answered before the call, on any gateway. It costs a call to the coordinator.
+    pub async fn certain(&self) -> Result<Arc<Version>, NoCatalog> {
+        self.uplink.sync().await?;
+        self.newest().await
+    }
+
+    async fn load(&self) -> Result<Arc<Version>, NoCatalog> {
+        if let Ok(held) = self.held_or_wanted().await {
+            return Ok(held);
+        }
+        let _alone = self.loading.lock().await;
+        let wanted = match self.held_or_wanted().await {
+            Ok(held) => return Ok(held),
+            Err(wanted) => wanted,
+        };
+        let extent = wanted.extent.ok_or(NoCatalog::Unreadable(wanted.version))?;
+        let bytes = self.uplink.store().read_one(extent).await?;
+        let decode = compute(bytes.len(), move || Some(Version::new(Catalog::decode(&bytes).ok()?, wanted.since)));
+        let version = Arc::new(decode.await.ok_or(NoCatalog::Unreadable(wanted.version))?);
+        *lock(&self.held) = version.clone();
+        Ok(version)
+    }
+
+    async fn held_or_wanted(&self) -> Result<Arc<Version>, CatalogRef> {
+        let wanted = self.uplink.until(|cluster| cluster.newest()).await.catalog;
+        let held = lock(&self.held).clone();
+        if held.catalog.version >= wanted.version { Ok(held) } else { Err(wanted) }
+    }
+}

@@ -1,0 +1,136 @@
+//! All that a gateway holds of one watched view, shared by its subscribers.
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use freshet_plan::{Column, Type, View};
+use freshet_protocol::results::Failure;
+use freshet_protocol::{CatalogVersion, Epoch, ViewId};
+use freshet_rows::Codec;
+use tokio::sync::{OnceCell, watch};
+use tokio::time::Instant;
+
+use crate::delta::{Deltas, Filter};
+use crate::ring::Ring;
+use crate::snapshot::Base;
+use crate::{Delta, compute, lock};
+
+/// Subscribers in step share one merge. This many leaves room for those of every `every_ms` and a few stragglers.
+const MERGES_MAX: usize = 32;
+
+/// What a view's rows look like.
+#[derive(Debug)]
+pub struct Shape {
+    pub name: String,
+    pub columns: Vec<Column>,
+    /// See [`freshet_plan::Materialized::key`].
+    pub key: Option<Vec<usize>>,
+    pub types: Vec<Type>,
+    pub codec: Codec,
+}
+
+pub(crate) struct Channel {
+    pub id: ViewId,
+    pub created: CatalogVersion,
+    pub shape: Arc<Shape>,
+    state: Mutex<State>,
+    /// Signals that a recall has finished, whatever came of it.
+    pub recalled: watch::Sender<()>,
+}
+
+pub(crate) struct State {
+    pub ring: Ring,
+    /// The view's contents at a recent epoch, or why there are none, and when that was learned.
+    pub base: Option<(Result<Arc<Base>, Failure>, Instant)>,
+    pub base_wanted: bool,
+    /// The oldest epoch that a waiting subscriber is at.
+    pub changes_wanted: Option<Epoch>,
+    /// Recalled changes are old, so they need sparing until their subscribers have had their turn.
+    pub spared_until: Instant,
+    merges: Vec<Merge>,
+}
+
+/// The net change over the epochs with changes from `first` to `last`, divided by these filter columns.
+struct Merge {
+    first: Epoch,
+    last: Epoch,
+    columns: Arc<[usize]>,
+    deltas: Arc<OnceCell<Deltas>>,
+}
+
+/// Changes taken from a ring, which stay good although it moves on.
+pub(crate) struct Pending {
+    deltas: Arc<OnceCell<Deltas>>,
+    /// Empty if the merge has been made.
+    changes: Vec<bytes::Bytes>,
+}
+
+impl Channel {
+    pub fn new(id: ViewId, view: &View, visible: Epoch) -> Channel {
+        let types: Vec<Type> = view.columns.iter().map(|column| column.ty).collect();
+        let key = view.materialized.as_ref().and_then(|materialized| materialized.key.clone());
+        let shape =
+            Shape { name: view.name.clone(), columns: view.columns.clone(), key, codec: Codec::rows(&types), types };
+        let state = State {
+            ring: Ring::new(visible),
+            base: None,
+            base_wanted: false,
+            changes_wanted: None,
+            spared_until: Instant::now(),
+            merges: Vec::new(),
+        };
+        Channel {
+            id,
+            created: view.created,
+            shape: shape.into(),
+            state: state.into(),
+            recalled: watch::Sender::new(()),
+        }
+    }
+
+    pub fn state(&self) -> MutexGuard<'_, State> {
+        lock(&self.state)
+    }
+}
+
+impl State {
+    /// The changes of `after + 1 ..= upto`, which the ring must hold, or `None` if there are none.
+    pub fn take(&mut self, after: Epoch, upto: Epoch, filter: &Filter) -> Option<Pending> {
+        let changes = self.ring.between(after, upto);
+        let (first, last) = (changes.clone().next()?.0, changes.clone().next_back()?.0);
+        let same = |merge: &&Merge| (merge.first, merge.last) == (first, last) && merge.columns == filter.columns;
+        let deltas = match self.merges.iter().rev().find(same) {
+            Some(merge) => merge.deltas.clone(),
+            None => {
+                if self.merges.len() == MERGES_MAX {
+                    self.merges.remove(0);
+                }
+                let deltas = Arc::<OnceCell<_>>::default();
+                self.merges.push(Merge { first, last, columns: filter.columns.clone(), deltas: deltas.clone() });
+                deltas
+            }
+        };
+        let changes = if deltas.initialized() { Vec::new() } else { changes.map(|(_, rows)| rows.clone()).collect() };
+        Some(Pending { deltas, changes })
+    }
+
+    /// Subscribers always go to the newest epoch shown, so nobody will want a merge that a later change has outdated.
+    pub fn forget_merges(&mut self, shown: Epoch) {
+        if !self.merges.is_empty() {
+            let latest = self.ring.latest_change(shown);
+            self.merges.retain(|merge| latest.is_some_and(|latest| merge.last >= latest));
+        }
+    }
+}
+
+impl Pending {
+    /// The net change of the rows that pass the filter, or `None` if it is empty. Only the first to ask computes it.
+    pub async fn net(self, shape: &Arc<Shape>, filter: &Filter) -> Option<Arc<Delta>> {
+        let Pending { deltas, changes } = self;
+        if !deltas.initialized() {
+            let (shape, columns) = (shape.clone(), filter.columns.clone());
+            let bytes = changes.iter().map(|rows| rows.len()).sum();
+            Box::pin(deltas.get_or_init(|| compute(bytes, move || Deltas::new(&shape, &changes, &columns)))).await;
+        }
+        deltas.get()?.get(filter)
+    }
+}

@@ -1,0 +1,152 @@
+//! From whole rows with signed counts to what a subscriber is told.
+//!
+//! Merging epochs is summing counts. A filter divides the rows by some columns before anything looks at keys, so a row
+//! that moves from one value to another is a delete for one subscriber and a put for the other.
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use foldhash::{HashMap, HashSet};
+use freshet_formats::JsonRows;
+use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec, Rows};
+use tokio::sync::OnceCell;
+
+use crate::{Shape, compute};
+
+/// Passes the rows that have these values in these columns. Without columns it passes all.
+#[derive(Debug, Default)]
+pub(crate) struct Filter {
+    /// Ascending, so that equal filters share an index.
+    pub columns: Arc<[usize]>,
+    /// Encoded as a key.
+    pub values: Box<[u8]>,
+}
+
+/// One view's net change over some epochs, as far as it passes one filter. It is never empty.
+#[derive(Debug)]
+pub struct Delta {
+    pub shape: Arc<Shape>,
+    /// Each row once.
+    pub changes: Changes,
+    json: OnceCell<Bytes>,
+    removals: OnceLock<HashMap<Box<[u8]>, i64>>,
+}
+
+/// A net change, by the values of a filter's columns.
+pub(crate) struct Deltas(HashMap<Box<[u8]>, Arc<Delta>>);
+
+impl Deltas {
+    pub fn new(shape: &Arc<Shape>, changes: &[Bytes], columns: &[usize]) -> Deltas {
+        let net = Changes::net(changes.iter().flat_map(|rows| Changes::read(rows)));
+        let groups = match columns {
+            [] if net.is_empty() => HashMap::default(),
+            [] => [(Box::default(), net)].into_iter().collect(),
+            _ => shape.divide(net.iter(), columns),
+        };
+        let delta = |changes| Delta { shape: shape.clone(), changes, json: OnceCell::new(), removals: OnceLock::new() };
+        Deltas(groups.into_iter().map(|(values, changes)| (values, Arc::new(delta(changes)))).collect())
+    }
+
+    pub fn get(&self, filter: &Filter) -> Option<Arc<Delta>> {
+        self.0.get(&filter.values).cloned()
+    }
+}
+
+impl Delta {
+    /// `"name":{"put":[..],"delete":[..]}`. Only the first to ask encodes it.
+    pub(crate) async fn json(self: &Arc<Self>) -> &Bytes {
+        if let Some(json) = self.json.get() {
+            return json;
+        }
+        let delta = self.clone();
+        Box::pin(self.json.get_or_init(|| compute(self.changes.as_bytes().len(), move || delta.encode()))).await
+    }
+
+    /// How many copies of a row it removes.
+    pub(crate) fn removes(&self, row: &[u8]) -> i64 {
+        let index = || self.changes.iter().filter(|(_, count)| *count < 0).map(|(row, n)| (row.into(), -n)).collect();
+        self.removals.get_or_init(index).get(row).copied().unwrap_or(0)
+    }
+
+    fn encode(&self) -> Bytes {
+        let shape = &*self.shape;
+        let batches = |sign: i64| shape.batches(self.changes.iter().filter(move |(_, count)| count.signum() == sign));
+        let (mut put, mut delete) = (Vec::new(), Vec::new());
+        let mut replaced = HashSet::<Box<[u8]>>::default();
+        for batch in batches(1) {
+            if let Some(key) = &shape.key {
+                replaced.extend(shape.keys(&batch, key).iter().map(Box::from));
+            }
+            shape.write_rows(&batch, &mut put);
+        }
+        for batch in batches(-1) {
+            let Some(key) = &shape.key else {
+                shape.write_rows(&batch, &mut delete);
+                continue;
+            };
+            let json = JsonRows::new(&batch.columns, &shape.types);
+            for (row, _) in shape.keys(&batch, key).iter().enumerate().filter(|(_, key)| !replaced.contains(*key)) {
+                delete.push(b',');
+                json.write_columns(row, key, &mut delete);
+            }
+        }
+        let mut json = serde_json::to_vec(&shape.name).expect("a string is JSON");
+        let mut before: &[u8] = b":{";
+        for (name, rows) in [(&b"\"put\":["[..], put), (b"\"delete\":[", delete)] {
+            if let Some((_comma, rows)) = rows.split_first() {
+                [before, name, rows, b"]"].iter().for_each(|part| json.extend_from_slice(part));
+                before = b",";
+            }
+        }
+        json.push(b'}');
+        json.into()
+    }
+}
+
+impl Shape {
+    pub(crate) fn batches<'a>(&'a self, changes: impl Iterator<Item = (&'a [u8], i64)>) -> impl Iterator<Item = Batch> {
+        let mut changes = changes.peekable();
+        std::iter::from_fn(move || {
+            changes.peek()?;
+            Some(self.codec.batch(changes.by_ref().take(BATCH_ROWS_MAX)))
+        })
+    }
+
+    /// Writes each row as often as it is added or removed, with a comma before it.
+    pub(crate) fn write_rows(&self, batch: &Batch, out: &mut Vec<u8>) {
+        let json = JsonRows::new(&batch.columns, &self.types);
+        for (row, count) in batch.counts.iter().enumerate() {
+            for _ in 0..count.unsigned_abs() {
+                out.push(b',');
+                json.write_row(row, out);
+            }
+        }
+    }
+
+    /// Groups rows by the values of some columns, encoded as a key.
+    pub(crate) fn divide<'a>(
+        &'a self,
+        changes: impl Iterator<Item = (&'a [u8], i64)> + Clone,
+        columns: &[usize],
+    ) -> HashMap<Box<[u8]>, Changes> {
+        let (mut groups, mut rows) = (HashMap::<Box<[u8]>, Changes>::default(), changes.clone());
+        for batch in self.batches(changes) {
+            for (values, (row, count)) in self.keys(&batch, columns).iter().zip(&mut rows) {
+                match groups.get_mut(values) {
+                    Some(group) => group.push(row, count),
+                    None => groups.entry(values.into()).or_default().push(row, count),
+                }
+            }
+        }
+        groups
+    }
+
+    pub(crate) fn key_codec(&self, columns: &[usize]) -> Codec {
+        Codec::keys(&columns.iter().map(|column| self.types[*column]).collect::<Vec<_>>())
+    }
+
+    fn keys(&self, batch: &Batch, columns: &[usize]) -> Rows {
+        let arrays: Vec<_> = columns.iter().map(|column| batch.columns[*column].clone()).collect();
+        self.key_codec(columns).encode(&arrays, batch.len())
+    }
+}

@@ -1,0 +1,141 @@
+//! Brings each epoch's changes from the workers to every subscriber.
+//!
+//! ```text
+//! workers --feed--> a ring for each watched view --waves--> subscriptions --> messages
+//!         --recall--^ (older changes, and contents for snapshots)
+//! ```
+//!
+//! - An epoch is published whole: once it is visible, the ring of every watched view reaches it.
+//! - The workers are asked for each watched view once, however many subscribe to it, and each delta is encoded once.
+//! - A subscription is a cursor with no queue. One that is not polled costs nothing and holds up nobody; when it is
+//!   polled again it gets one merged delta, from the workers if the ring has moved on.
+//!
+//! [`start`] gives one future, which does all the asking, and a [`Delivery`] handle to share.
+
+mod catalogs;
+mod channel;
+mod delta;
+mod feed;
+mod message;
+mod recall;
+mod ring;
+mod snapshot;
+mod subscribe;
+mod subscription;
+mod waves;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
+
+use freshet_protocol::gateway::Sealed;
+use freshet_protocol::{Epoch, Timestamp};
+use freshet_uplink::Uplink;
+use tokio::sync::watch;
+
+pub use catalogs::{Catalogs, NoCatalog, Version};
+pub use channel::Shape;
+pub use delta::Delta;
+pub use message::{Body, Json, Message, Reason};
+pub use snapshot::Snapshot;
+pub use subscribe::{Interest, Refusal};
+pub use subscription::Subscription;
+
+#[derive(Clone)]
+pub struct Delivery(Arc<Shared>);
+
+struct Shared {
+    uplink: Uplink,
+    catalogs: Catalogs,
+    channels: feed::Channels,
+    recall: recall::Recall,
+    /// The newest published epoch; epoch 0 before the first.
+    visible: watch::Sender<Sealed>,
+    waves: waves::Waves,
+    subscribers: AtomicUsize,
+}
+
+/// Nothing is published unless the future runs. It never ends.
+pub fn start(uplink: Uplink) -> (Delivery, impl Future<Output = ()> + Send) {
+    let nothing =
+        Sealed { epoch: Epoch(0), time: uplink.clock().now(), catalog: Default::default(), ready: Default::default() };
+    let (recall, wants) = recall::Recall::new();
+    let shared = Arc::new(Shared {
+        catalogs: Catalogs::new(uplink.clone()),
+        uplink,
+        channels: feed::Channels::default(),
+        recall,
+        visible: watch::Sender::new(nothing),
+        waves: waves::Waves::new(nothing),
+        subscribers: AtomicUsize::new(0),
+    });
+    let delivery = Delivery(shared.clone());
+    (delivery, async move {
+        futures::join!(feed::run(&shared), shared.waves.run(shared.visible.subscribe()), wants.serve(&shared));
+    })
+}
+
+impl Delivery {
+    pub fn catalogs(&self) -> &Catalogs {
+        &self.0.catalogs
+    }
+
+    /// The newest published epoch. Before the first it is epoch 0, as of when this gateway started.
+    pub fn visible(&self) -> Sealed {
+        self.0.visible()
+    }
+
+    /// Waits until the newest published epoch is one that will do.
+    pub async fn until_visible(&self, mut will_do: impl FnMut(&Sealed) -> bool) -> Sealed {
+        self.0.until_visible(|visible| visible.epoch > Epoch(0) && will_do(visible)).await
+    }
+
+    pub fn subscribers(&self) -> usize {
+        self.0.subscribers.load(Relaxed)
+    }
+
+    pub fn watched_views(&self) -> usize {
+        self.0.channels.len()
+    }
+}
+
+impl Shared {
+    fn visible(&self) -> Sealed {
+        *self.visible.borrow()
+    }
+
+    async fn until_visible(&self, will_do: impl FnMut(&Sealed) -> bool) -> Sealed {
+        *self.visible.subscribe().wait_for(will_do).await.expect("we hold the sender")
+    }
+
+    /// How long ago an epoch was sealed. Of one that is too old to be known, the least that it can be.
+    fn age(&self, epoch: Epoch) -> Duration {
+        let cluster = self.uplink.cluster();
+        let sealed = cluster.at_or_before(epoch).or_else(|| cluster.at_or_after(epoch));
+        sealed.map_or(Duration::ZERO, |sealed| self.since(sealed.time))
+    }
+
+    fn since(&self, time: Timestamp) -> Duration {
+        self.uplink.clock().now().since(time)
+    }
+}
+
+/// Work on more bytes of rows than this takes about a millisecond, which is too long to keep other sockets waiting.
+const INLINE_BYTES_MAX: usize = 128 * 1024;
+
+/// Runs work on so many bytes of rows: here if they are few, and otherwise on a thread of its own.
+async fn compute<T: Send + 'static>(bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+    if bytes <= INLINE_BYTES_MAX {
+        return work();
+    }
+    match tokio::task::spawn_blocking(work).await.map_err(|error| error.try_into_panic()) {
+        Ok(result) => result,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        Err(Err(_shutting_down)) => std::future::pending().await,
+    }
+}
+
+/// No code that holds one of this crate's locks can panic but by a failed assertion, after which nothing is to be trusted.
+fn lock<T>(mutex: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    mutex.lock().expect("the lock's holder did not panic")
+}

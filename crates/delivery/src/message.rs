@@ -1,0 +1,162 @@
+//! What a subscriber is told, and its JSON.
+
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use freshet_protocol::Epoch;
+use freshet_protocol::results::Failure;
+use serde_json::json;
+
+use crate::{Delta, Shape, Snapshot};
+
+/// [`Json::fill`] stops at this size, so a large message is never held whole for one client.
+const PIECE_BYTES_MAX: usize = 32 * 1024;
+
+pub struct Message {
+    pub epoch: Epoch,
+    /// How long ago the epoch was sealed.
+    pub lag: Duration,
+    pub body: Body,
+}
+
+pub enum Body {
+    /// Of every view, in the order named.
+    Snapshot(Vec<Snapshot>),
+    /// Of the views that changed.
+    Delta {
+        after: Epoch,
+        deltas: Vec<Arc<Delta>>,
+    },
+    Progress,
+    End(Reason),
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Reason {
+    ViewDropped,
+    ViewFailed(Box<Failure>),
+    Unauthorized,
+}
+
+impl From<Failure> for Reason {
+    fn from(failure: Failure) -> Reason {
+        if failure.code == "view_dropped" { Reason::ViewDropped } else { Reason::ViewFailed(failure.into()) }
+    }
+}
+
+/// A message on its way into JSON, which has no line break.
+pub struct Json {
+    message: Message,
+    begun: bool,
+    /// How many views have been begun.
+    views: usize,
+    /// A snapshot's rows are being written, and whether there has been one yet.
+    rows: Option<bool>,
+    /// Shared bytes that are still to be copied.
+    rest: Bytes,
+}
+
+impl From<Message> for Json {
+    fn from(message: Message) -> Json {
+        Json { message, begun: false, views: 0, rows: None, rest: Bytes::new() }
+    }
+}
+
+impl Json {
+    /// Appends the next piece, and tells whether it was the last. Most messages are one piece.
+    pub async fn fill(&mut self, out: &mut Vec<u8>) -> bool {
+        let limit = out.len() + PIECE_BYTES_MAX;
+        if !std::mem::replace(&mut self.begun, true) {
+            self.message.write_head(out);
+        }
+        while out.len() < limit {
+            if !self.rest.is_empty() {
+                let len = self.rest.len().min(limit - out.len());
+                out.extend_from_slice(&self.rest[..len]);
+                self.rest.advance(len);
+            } else if !self.advance(out, limit).await {
+                return true;
+            }
+        }
+        false
+    }
+
+    /// Writes the next bit of the body, or leaves it in `rest`. False once the message is closed.
+    async fn advance(&mut self, out: &mut Vec<u8>, limit: usize) -> bool {
+        let comma: &[u8] = if self.views > 0 { b"," } else { b"" };
+        match (&mut self.message.body, &mut self.rows) {
+            (Body::Progress | Body::End(_), _) => return false,
+            (Body::Delta { deltas, .. }, _) if self.views < deltas.len() => {
+                out.extend_from_slice(comma);
+                match deltas[self.views].json().await {
+                    json if out.len() + json.len() <= limit => out.extend_from_slice(json),
+                    json => self.rest = json.clone(),
+                }
+                self.views += 1;
+            }
+            (Body::Snapshot(snapshots), Some(any)) => match snapshots[self.views - 1].next_json() {
+                Some(rows) => self.rest = if std::mem::replace(any, true) { rows } else { rows.slice(1..) },
+                None => {
+                    out.extend_from_slice(b"]}");
+                    self.rows = None;
+                }
+            },
+            (Body::Snapshot(snapshots), None) if self.views < snapshots.len() => {
+                out.extend_from_slice(comma);
+                snapshots[self.views].shape.write_head(out);
+                (self.views, self.rows) = (self.views + 1, Some(false));
+            }
+            _ => {
+                out.extend_from_slice(b"}}");
+                return false;
+            }
+        }
+        true
+    }
+}
+
+impl Message {
+    /// All of it but the views.
+    fn write_head(&self, out: &mut Vec<u8>) {
+        let (epoch, lag) = (self.epoch.0, self.lag.as_millis() as u64);
+        let written = match &self.body {
+            Body::Snapshot(_) => write!(out, r#"{{"type":"snapshot","epoch":{epoch},"lag_ms":{lag},"views":{{"#),
+            Body::Delta { after, .. } => {
+                write!(out, r#"{{"type":"delta","after":{after},"epoch":{epoch},"lag_ms":{lag},"views":{{"#)
+            }
+            Body::Progress => write!(out, r#"{{"type":"progress","epoch":{epoch},"lag_ms":{lag}}}"#),
+            Body::End(reason) => write!(out, r#"{{"type":"end","epoch":{epoch},"reason":{}}}"#, reason.json()),
+        };
+        written.expect("a vector takes any write");
+    }
+}
+
+impl Reason {
+    pub fn name(&self) -> &'static str {
+        match self {
+            Reason::ViewDropped => "view_dropped",
+            Reason::ViewFailed(_) => "view_failed",
+            Reason::Unauthorized => "unauthorized",
+        }
+    }
+
+    fn json(&self) -> String {
+        let Reason::ViewFailed(failure) = self else { return json!(self.name()).to_string() };
+        let hint = "Mend the query or the data, then drop the view and create it again.";
+        let error = json!({"code": failure.code, "message": failure.message, "hint": hint});
+        format!(r#"{},"error":{error}"#, json!(self.name()))
+    }
+}
+
+impl Shape {
+    /// A snapshot's part for this view, up to its first row.
+    fn write_head(&self, out: &mut Vec<u8>) {
+        let column =
+            |column: &freshet_plan::Column| json!({"name": column.name, "type": freshet_scalar::type_name(column.ty)});
+        let (name, columns) = (json!(self.name), self.columns.iter().map(column).collect::<serde_json::Value>());
+        write!(out, r#"{name}:{{"columns":{columns},"key":{},"rows":["#, json!(self.key))
+            .expect("a vector takes any write");
+    }
+}

@@ -1,0 +1,138 @@
+//! A view's rows at one epoch, without a copy for each client.
+//!
+//! The gateway reads a view's contents once, as a *base*, and keeps them for a few seconds in their compact encoding.
+//! A snapshot at that or any later epoch is a cursor over the base and over the net change since. So views that were
+//! read at different epochs can be shown at one, and a crowd of newcomers costs the workers one question for each view.
+
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use freshet_protocol::Epoch;
+use freshet_rows::{Batch, Changes, varint};
+use tokio::sync::{OnceCell, OwnedSemaphorePermit};
+
+use crate::delta::Filter;
+use crate::{Delta, Shape, compute, lock};
+
+/// Rows encoded at a time: some tens of kilobytes, which is all that a stalled reader holds of its own.
+const CHUNK_ROWS_MAX: i64 = 1024;
+/// Each is a copy of the rows. A filter on yet other columns pushes out the oldest.
+const INDEXES_MAX: usize = 4;
+
+type Index = OnceCell<HashMap<Box<[u8]>, Bytes>>;
+
+pub(crate) struct Base {
+    pub epoch: Epoch,
+    /// Each row is in one page, once.
+    pages: Arc<[Bytes]>,
+    indexes: Mutex<Vec<(Arc<[usize]>, Arc<Index>)>>,
+    /// The unfiltered rows at some epoch, if they are only one chunk, as most are.
+    json: Mutex<Option<(Epoch, Bytes)>>,
+    _memory: Vec<OwnedSemaphorePermit>,
+}
+
+impl Base {
+    pub fn new(epoch: Epoch, pages: Vec<Bytes>, memory: Vec<OwnedSemaphorePermit>) -> Base {
+        Base { epoch, pages: pages.into(), indexes: Mutex::default(), json: Mutex::default(), _memory: memory }
+    }
+
+    async fn pages(&self, shape: &Arc<Shape>, filter: &Filter) -> Arc<[Bytes]> {
+        if filter.columns.is_empty() {
+            return self.pages.clone();
+        }
+        let (shape, pages, columns) = (shape.clone(), self.pages.clone(), filter.columns.clone());
+        let build = move || {
+            let groups = shape.divide(pages.iter().flat_map(|page| Changes::read(page)), &columns);
+            groups.into_iter().map(|(values, rows)| (values, rows.into_bytes())).collect()
+        };
+        let (index, bytes) = (self.index(&filter.columns), self.pages.iter().map(Bytes::len).sum());
+        index.get_or_init(|| compute(bytes, build)).await.get(&filter.values).cloned().into_iter().collect()
+    }
+
+    fn index(&self, columns: &Arc<[usize]>) -> Arc<Index> {
+        let mut indexes = lock(&self.indexes);
+        if let Some((_, index)) = indexes.iter().find(|(indexed, _)| indexed == columns) {
+            return index.clone();
+        }
+        if indexes.len() == INDEXES_MAX {
+            indexes.remove(0);
+        }
+        indexes.push_mut((columns.clone(), Arc::default())).1.clone()
+    }
+}
+
+/// One client's way through one view's rows.
+pub struct Snapshot {
+    pub shape: Arc<Shape>,
+    epoch: Epoch,
+    base: Arc<Base>,
+    filtered: bool,
+    pages: Arc<[Bytes]>,
+    since: Option<Arc<Delta>>,
+    /// Where the next row is. The page after the last is `since`.
+    page: usize,
+    offset: usize,
+    /// How many copies of that row have been given already.
+    given: i64,
+}
+
+impl Snapshot {
+    /// `since` is the net change from the base's epoch to this one, under the same filter.
+    pub(crate) async fn new(
+        shape: &Arc<Shape>,
+        epoch: Epoch,
+        base: Arc<Base>,
+        since: Option<Arc<Delta>>,
+        filter: &Filter,
+    ) -> Snapshot {
+        let (pages, filtered) = (base.pages(shape, filter).await, !filter.columns.is_empty());
+        Snapshot { shape: shape.clone(), epoch, base, filtered, pages, since, page: 0, offset: 0, given: 0 }
+    }
+
+    /// The next rows, in no particular order and with positive counts, or `None` after the last.
+    pub fn next_batch(&mut self) -> Option<Batch> {
+        let (mut rows, mut room) = (Vec::new(), CHUNK_ROWS_MAX);
+        while room > 0 && !self.is_finished() {
+            let page = self.pages.get(self.page);
+            let bytes = page.map(|page| &page[..]).or(self.since.as_ref().map(|since| since.changes.as_bytes()));
+            let (bytes, removals) = (bytes.unwrap_or_default(), self.since.as_ref().filter(|_| page.is_some()));
+            let mut rest = &bytes[self.offset..];
+            let Some((row, count)) = varint::take_bytes(&mut rest).zip(varint::take_signed(&mut rest)) else {
+                (self.page, self.offset) = (self.page + 1, 0);
+                continue;
+            };
+            let left = count - removals.map_or(0, |since| since.removes(row)) - self.given;
+            if left > 0 {
+                rows.push((row, left.min(room)));
+            }
+            if left > room {
+                self.given += room;
+            } else {
+                (self.offset, self.given) = (bytes.len() - rest.len(), 0);
+            }
+            room -= left.clamp(0, room);
+        }
+        (!rows.is_empty()).then(|| self.shape.codec.batch(rows))
+    }
+
+    /// The next rows as JSON, each with a comma before it.
+    pub(crate) fn next_json(&mut self) -> Option<Bytes> {
+        let shareable = !self.filtered && (self.page, self.offset, self.given) == (0, 0, 0);
+        if shareable && let Some((_, json)) = lock(&self.base.json).as_ref().filter(|(epoch, _)| *epoch == self.epoch) {
+            self.page = usize::MAX;
+            return Some(json.clone());
+        }
+        let (batch, mut json) = (self.next_batch()?, Vec::new());
+        self.shape.write_rows(&batch, &mut json);
+        let json = Bytes::from(json);
+        if shareable && self.is_finished() {
+            *lock(&self.base.json) = Some((self.epoch, json.clone()));
+        }
+        Some(json)
+    }
+
+    fn is_finished(&self) -> bool {
+        self.page > self.pages.len()
+    }
+}

@@ -1,0 +1,282 @@
+//! A subscriber's cursor: the epoch that it holds of all its views.
+//!
+//! Each message takes it from there to the newest epoch shown, in one step and for all views together. The cursor moves
+//! only when a message is handed out, so every future here is safe to cancel.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use freshet_protocol::Epoch;
+use freshet_protocol::gateway::Sealed;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep_until, timeout_at};
+
+use crate::channel::{Channel, Pending, State};
+use crate::delta::Filter;
+use crate::ring::{Coverage, End};
+use crate::waves::{WAVE_GAP_MAX, Wave};
+use crate::{Body, Message, Reason, Shared, Snapshot};
+
+/// After this long without news, the next wave brings a `progress`: so within a second of the last message.
+const QUIET_MAX: Duration = Duration::from_millis(950).saturating_sub(WAVE_GAP_MAX);
+/// Even a poller that does not want to wait for news waits this long for what is only being recalled.
+const RECALL_WAIT_MAX: Duration = Duration::from_secs(5);
+
+pub(crate) struct Followed {
+    pub channel: Arc<Channel>,
+    pub filter: Filter,
+}
+
+pub struct Subscription {
+    shared: Arc<Shared>,
+    followed: Box<[Followed]>,
+    position: Position,
+    every: Duration,
+    /// When the last message was handed out, or else when the subscription began.
+    spoke: Instant,
+    started: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Position {
+    /// The client says that it holds this epoch, which we have not yet reached or checked.
+    Resuming(Epoch),
+    /// The client needs a snapshot, of this epoch or a later one.
+    Empty(Epoch),
+    Holding(Epoch),
+    /// It came back to a view whose last epoch this was.
+    Dropped(Epoch),
+    Ended(Epoch),
+}
+
+enum Step {
+    Say(Epoch, Body),
+    /// The position changed: look again.
+    Again,
+    /// There is nothing to say before the next wave.
+    Idle,
+    /// Something is being recalled from the workers.
+    Lacking(watch::Receiver<()>),
+}
+
+impl Subscription {
+    pub(crate) fn new(shared: Arc<Shared>, followed: Box<[Followed]>, after: Option<Epoch>, every: Duration) -> Self {
+        shared.subscribers.fetch_add(1, Relaxed);
+        let position = after.map_or(Position::Empty(Epoch(1)), Position::Resuming);
+        Subscription { shared, followed, position, every, spoke: Instant::now(), started: false }
+    }
+
+    pub(crate) fn dropped(shared: Arc<Shared>, last: Epoch) -> Self {
+        let mut subscription = Subscription::new(shared, Box::default(), None, Duration::ZERO);
+        subscription.position = Position::Dropped(last);
+        subscription
+    }
+
+    /// The epoch to resume after, unless the client holds nothing.
+    pub fn epoch(&self) -> Option<Epoch> {
+        match self.position {
+            Position::Empty(_) | Position::Dropped(_) => None,
+            Position::Resuming(epoch) | Position::Holding(epoch) | Position::Ended(epoch) => Some(epoch),
+        }
+    }
+
+    /// The next message of a stream, or `None` after its `end`.
+    pub async fn next(&mut self) -> Option<Message> {
+        if self.started && !self.every.is_zero() {
+            Box::pin(sleep_until(self.spoke + self.every)).await;
+        }
+        loop {
+            let wave = self.shared.waves.latest();
+            let recalled = match self.step(wave.shown).await? {
+                Step::Say(epoch, body) => return Some(self.say(epoch, body, &wave.shown)),
+                Step::Again => continue,
+                Step::Idle => None,
+                Step::Lacking(recalled) => Some(recalled),
+            };
+            if let Some(epoch) = self.epoch()
+                && self.spoke.elapsed() >= QUIET_MAX
+                && self.shared.uplink.cluster().sealed_epoch() >= Some(epoch)
+            {
+                return Some(self.say(epoch, Body::Progress, &wave.shown));
+            }
+            self.wait(wave, recalled).await;
+        }
+    }
+
+    /// For a poller: the next message that is not `progress`, if there is one within `wait`.
+    pub async fn poll(&mut self, wait: Duration) -> Option<Message> {
+        let start = Instant::now();
+        loop {
+            let wave = self.shared.waves.latest();
+            let (wait, recalled) = match self.step(wave.shown).await? {
+                Step::Say(epoch, body) => match self.say(epoch, body, &wave.shown) {
+                    Message { body: Body::Progress, .. } => continue,
+                    message => return Some(message),
+                },
+                Step::Again => continue,
+                Step::Idle => (wait, None),
+                Step::Lacking(recalled) => (wait.max(RECALL_WAIT_MAX), Some(recalled)),
+            };
+            timeout_at(start + wait, self.wait(wave, recalled)).await.ok()?;
+        }
+    }
+
+    /// Ends the stream for a reason of the caller's.
+    pub fn end(&mut self, reason: Reason) -> Message {
+        self.say(self.epoch().unwrap_or_default(), Body::End(reason), &self.shared.visible())
+    }
+
+    async fn wait(&self, wave: Wave, recalled: Option<watch::Receiver<()>>) {
+        let wave = self.shared.waves.after(wave);
+        let Some(mut recalled) = recalled else { return wave.await };
+        tokio::select! {
+            biased;
+            () = wave => {}
+            _ = Box::pin(recalled.changed()) => {}
+        }
+    }
+
+    fn say(&mut self, epoch: Epoch, body: Body, shown: &Sealed) -> Message {
+        self.position = match (&body, self.position) {
+            (Body::End(_), _) => Position::Ended(epoch),
+            (_, resuming @ Position::Resuming(_)) => resuming,
+            _ => Position::Holding(epoch),
+        };
+        (self.spoke, self.started) = (Instant::now(), true);
+        let lag = if epoch == shown.epoch { self.shared.since(shown.time) } else { self.shared.age(epoch) };
+        Message { epoch, lag, body }
+    }
+
+    async fn step(&mut self, shown: Sealed) -> Option<Step> {
+        Some(match self.position {
+            Position::Holding(epoch) => self.advance(epoch, shown.epoch).await,
+            Position::Empty(least) => Box::pin(self.snapshot(least)).await,
+            Position::Resuming(epoch) if epoch > shown.epoch => Step::Idle,
+            Position::Resuming(epoch) => {
+                // A view's first rows come in no delta, so it can't be followed from before it was built.
+                let ready = self.shared.uplink.cluster().at_or_before(epoch).map(|sealed| sealed.ready);
+                let built = self.followed.iter().all(|followed| ready >= Some(followed.channel.created));
+                self.position = if built { Position::Holding(epoch) } else { Position::Empty(epoch) };
+                Step::Again
+            }
+            Position::Dropped(last) => Step::Say(last, Body::End(Reason::ViewDropped)),
+            Position::Ended(_) => return None,
+        })
+    }
+
+    /// Goes as far as all views are good, and only then ends.
+    async fn advance(&mut self, after: Epoch, shown: Epoch) -> Step {
+        let end = self.first_end();
+        let upto = end.as_ref().map_or(shown, |end| end.last.min(shown));
+        if upto <= after {
+            return end.filter(|end| end.last <= after).map_or(Step::Idle, |end| ending(end, after));
+        }
+        let (mut pending, mut lacking) = (Vec::new(), None);
+        for followed in &self.followed {
+            match self.take(followed, &mut followed.channel.state(), after, upto) {
+                Taken::Changes(changes) => pending.extend(changes.map(|changes| (followed, changes))),
+                Taken::Lacking(recalled) => lacking = Some(recalled),
+                Taken::Ended => return Step::Again,
+                Taken::Lost => {
+                    self.position = Position::Empty(after);
+                    return Step::Again;
+                }
+            }
+        }
+        if let Some(recalled) = lacking {
+            return Step::Lacking(recalled);
+        }
+        let mut deltas = Vec::new();
+        for (followed, changes) in pending {
+            deltas.extend(changes.net(&followed.channel.shape, &followed.filter).await);
+        }
+        Step::Say(upto, if deltas.is_empty() { Body::Progress } else { Body::Delta { after, deltas } })
+    }
+
+    async fn snapshot(&self, least: Epoch) -> Step {
+        if let Some(end) = self.first_end() {
+            return ending(end, least);
+        }
+        let visible = self.shared.visible();
+        if visible.epoch < least || self.followed.iter().any(|followed| visible.ready < followed.channel.created) {
+            return Step::Idle;
+        }
+        let (mut parts, mut lacking) = (Vec::new(), None);
+        for followed in &self.followed {
+            let mut state = followed.channel.state();
+            let base = match state.base.as_ref().map(|(base, _)| base.clone()) {
+                Some(Ok(base)) if base.epoch > visible.epoch => return Step::Again,
+                Some(Ok(base)) => base,
+                Some(Err(failure)) => return ending(End { last: visible.epoch, failure }, least),
+                None => {
+                    self.shared.recall.want_base(&followed.channel, &mut state);
+                    lacking = Some(followed.channel.recalled.subscribe());
+                    continue;
+                }
+            };
+            match self.take(followed, &mut state, base.epoch, visible.epoch) {
+                Taken::Changes(since) => parts.push((followed, base, since)),
+                Taken::Lacking(recalled) => lacking = Some(recalled),
+                Taken::Ended => return Step::Again,
+                Taken::Lost => {
+                    state.base = None;
+                    return Step::Again;
+                }
+            }
+        }
+        if let Some(recalled) = lacking {
+            return Step::Lacking(recalled);
+        }
+        let mut snapshots = Vec::new();
+        for (Followed { channel, filter }, base, since) in parts {
+            let since = match since {
+                Some(changes) => changes.net(&channel.shape, filter).await,
+                None => None,
+            };
+            snapshots.push(Snapshot::new(&channel.shape, visible.epoch, base, since, filter).await);
+        }
+        Step::Say(visible.epoch, Body::Snapshot(snapshots))
+    }
+
+    fn take(&self, followed: &Followed, state: &mut State, after: Epoch, upto: Epoch) -> Taken {
+        if state.ring.end().is_some_and(|end| end.last < upto) {
+            return Taken::Ended;
+        }
+        match state.ring.coverage(after) {
+            _ if after == upto => Taken::Changes(None),
+            Coverage::Held => Taken::Changes(state.take(after, upto, &followed.filter)),
+            Coverage::Missing => {
+                self.shared.recall.want_changes(&followed.channel, state, after);
+                Taken::Lacking(followed.channel.recalled.subscribe())
+            }
+            Coverage::Lost => Taken::Lost,
+        }
+    }
+
+    fn first_end(&self) -> Option<Box<End>> {
+        let ends = self.followed.iter().filter_map(|followed| followed.channel.state().ring.end().cloned());
+        ends.min_by_key(|end| end.last).map(Box::new)
+    }
+}
+
+/// What one view's ring has for a range of epochs.
+enum Taken {
+    Changes(Option<Pending>),
+    Lacking(watch::Receiver<()>),
+    Lost,
+    /// Within the range, as has only just been learned.
+    Ended,
+}
+
+fn ending(end: impl Into<Box<End>>, held: Epoch) -> Step {
+    let End { last, failure } = *end.into();
+    let epoch = if failure.epoch > Epoch(0) { failure.epoch } else { last };
+    Step::Say(epoch.max(held), Body::End(failure.into()))
+}
+
+impl Drop for Subscription {
+    fn drop(&mut self) {
+        self.shared.subscribers.fetch_sub(1, Relaxed);
+    }
+}
