@@ -1,0 +1,129 @@
+//! The one shape of every error that a client sees, whatever the protocol.
+
+use std::borrow::Cow;
+use std::fmt::Display;
+
+use freshet_delivery::{NoCatalog, Refusal};
+use freshet_formats::RowError;
+use freshet_protocol::results::Failure;
+use freshet_uplink::Unanswered;
+
+pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
+#[error("{message}")]
+pub struct Error {
+    pub kind: Kind,
+    pub code: Cow<'static, str>,
+    pub sqlstate: &'static str,
+    pub message: String,
+    pub hint: Cow<'static, str>,
+}
+
+/// By what the caller should do next.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Invalid,
+    Unauthorized,
+    NotFound,
+    WrongMethod,
+    TooSlow,
+    TooLarge,
+    UnknownFormat,
+    OutOfSequence {
+        expected: u64,
+    },
+    /// Nothing was applied. Try again later.
+    Overloaded,
+    /// The outcome is unknown. Try again, on any gateway.
+    Unavailable,
+    Internal,
+}
+
+impl Error {
+    pub fn new(kind: Kind, code: impl Into<Cow<'static, str>>, message: impl Display) -> Error {
+        let (sqlstate, hint) = match kind {
+            Kind::Invalid | Kind::WrongMethod | Kind::UnknownFormat => ("22000", "Mend the request and send it again."),
+            Kind::Unauthorized => ("28000", "Send a token, as `Authorization: Bearer TOKEN`."),
+            Kind::NotFound => ("42P01", "Check the name."),
+            Kind::TooSlow => ("57014", "Send the request again, without pausing."),
+            Kind::TooLarge => ("54000", "Ask for less at a time."),
+            Kind::OutOfSequence { .. } => ("55000", "Send the producer's batches in order, from `expected_seq` on."),
+            Kind::Overloaded => ("53000", "Nothing was applied. Wait a second, and try again."),
+            Kind::Unavailable => ("57P03", "Try again, on any gateway. The status says what the cluster is doing."),
+            Kind::Internal => ("XX000", "This is a bug in Freshet. Please report it, with the gateway's log."),
+        };
+        Error { kind, code: code.into(), sqlstate, message: message.to_string(), hint: hint.into() }
+    }
+
+    #[must_use]
+    pub fn hint(self, hint: impl Into<Cow<'static, str>>) -> Error {
+        Error { hint: hint.into(), ..self }
+    }
+
+    pub fn overloaded(message: impl Display) -> Error {
+        Error::new(Kind::Overloaded, "overloaded", message)
+    }
+
+    pub fn unavailable(message: impl Display) -> Error {
+        Error::new(Kind::Unavailable, "unavailable", message)
+    }
+
+    pub fn internal(message: impl Display) -> Error {
+        tracing::error!("{message}");
+        Error::new(Kind::Internal, "internal_error", message)
+    }
+}
+
+impl From<Unanswered> for Error {
+    fn from(why: Unanswered) -> Error {
+        if why == Unanswered::Full { Error::overloaded(why) } else { Error::unavailable(why) }
+    }
+}
+
+impl From<NoCatalog> for Error {
+    fn from(why: NoCatalog) -> Error {
+        Error::unavailable(why)
+    }
+}
+
+impl From<RowError> for Error {
+    fn from(error: RowError) -> Error {
+        Error::new(Kind::Invalid, "bad_row", error)
+            .hint("No row of this batch was stored. Mend it, and send it again with the same seq.")
+    }
+}
+
+impl From<freshet_sql::Error> for Error {
+    fn from(error: freshet_sql::Error) -> Error {
+        let hint = error.hint.map_or("Mend the statement and send it again.".into(), Cow::Owned);
+        Error { sqlstate: error.condition.sqlstate, ..Error::new(Kind::Invalid, error.condition.code, error.message) }
+            .hint(hint)
+    }
+}
+
+impl From<freshet_scalar::Error> for Error {
+    fn from(error: freshet_scalar::Error) -> Error {
+        Error { sqlstate: error.code.sqlstate(), ..Error::new(Kind::Invalid, error.code.name(), error) }
+    }
+}
+
+impl From<Failure> for Error {
+    fn from(failure: Failure) -> Error {
+        Error::new(Kind::Invalid, "view_failed", format!("the view has failed ({}): {}", failure.code, failure.message))
+            .hint("Mend the query or the data, then drop the view and create it again.")
+    }
+}
+
+impl From<Refusal> for Error {
+    fn from(refusal: Refusal) -> Error {
+        match refusal {
+            Refusal::NoSuchView(_) => Error::new(Kind::NotFound, "undefined_view", refusal),
+            Refusal::NotMaterialized(_) => Error::new(Kind::Invalid, "wrong_object_type", refusal)
+                .hint("Only a standing query can be followed. Make one with CREATE MATERIALIZED VIEW."),
+            Refusal::NoSuchColumn(_) => Error::new(Kind::Invalid, "undefined_column", refusal),
+            Refusal::BadValue { .. } => Error::new(Kind::Invalid, "invalid_parameter", refusal),
+            Refusal::NoCatalog(why) => why.into(),
+        }
+    }
+}

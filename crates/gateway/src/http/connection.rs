@@ -1,0 +1,187 @@
+//! Accepts connections, serves their requests, and hands those that subscribe to the delivery threads.
+
+use std::convert::Infallible;
+use std::future::poll_fn;
+use std::net::{IpAddr, SocketAddr};
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use axum::response::IntoResponse;
+use futures::FutureExt;
+use hyper::server::conn::http1;
+use hyper::service::service_fn;
+use hyper_util::rt::{TokioIo, TokioTimer};
+use socket2::SockRef;
+use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::runtime::{Handle, Runtime};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+use tower::ServiceExt;
+
+use super::stream::{Takeover, encode_head};
+use crate::{Error, Gateway, Options, StartError};
+
+/// All the subscribers of a gateway that died may come at once. The system caps this at `net.core.somaxconn`.
+const BACKLOG: u32 = 65_535;
+/// For a request's head, and between two requests.
+const IDLE_MAX: Duration = Duration::from_secs(75);
+/// A client that takes no byte for this long is cut off. A subscriber resumes when it wakes.
+const STALL_MAX: Duration = Duration::from_secs(300);
+/// What the kernel holds for a slow reader. With less, its next delta is merged sooner and is fresher.
+const UNSENT_BYTES_MAX: u32 = 32 * 1024;
+/// Closing a socket with unread bytes resets it, and the client may lose our reply. So we first read on for a while.
+const LINGER: Duration = Duration::from_secs(5);
+/// One connection in this many is never a subscriber's, so that ingestion and the status outlive a crowd.
+const RESERVED_SHARE: usize = 32;
+
+pub(crate) struct Server {
+    listener: TcpListener,
+    connections: Arc<Semaphore>,
+    threads: Threads,
+    front: Arc<Front>,
+}
+
+/// What every connection needs.
+struct Front {
+    routes: Router,
+    subscribers: Arc<Semaphore>,
+    delivery_threads: Handle,
+    stopping: CancellationToken,
+}
+
+/// Dropping it drops all subscribers, who resume on another gateway.
+struct Threads(Option<Runtime>);
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        self.0.take().into_iter().for_each(Runtime::shutdown_background);
+    }
+}
+
+impl Server {
+    pub fn bind(gateway: Gateway, options: &Options) -> Result<Server, StartError> {
+        let listener = listen(options.listen).map_err(|error| StartError::Listen(options.listen, error))?;
+        let mut threads = tokio::runtime::Builder::new_multi_thread();
+        threads.worker_threads(options.delivery_threads.get()).thread_name("delivery").enable_time();
+        let threads = threads.build().map_err(StartError::Threads)?;
+        let front = Front {
+            routes: super::routes(gateway, options),
+            subscribers: Semaphore::new(options.connections_max - options.connections_max.div_ceil(RESERVED_SHARE))
+                .into(),
+            delivery_threads: threads.handle().clone(),
+            stopping: CancellationToken::new(),
+        };
+        let connections = Semaphore::new(options.connections_max).into();
+        Ok(Server { listener, connections, threads: Threads(Some(threads)), front: front.into() })
+    }
+
+    /// After `shutdown`, requests that are under way get `grace` to finish.
+    pub async fn run(self, shutdown: impl Future, grace: Duration) {
+        let (tasks, mut shutdown) = (TaskTracker::new(), pin!(shutdown));
+        loop {
+            tokio::select! {
+                biased;
+                _ = &mut shutdown => break,
+                (socket, client, place) = self.accept() => tasks.spawn(self.front.clone().serve(socket, client, place)),
+            };
+        }
+        drop((self.listener, self.threads));
+        self.front.stopping.cancel();
+        tasks.close();
+        timeout(grace, tasks.wait()).await.ok();
+    }
+
+    /// At the limit, new connections wait in the backlog.
+    async fn accept(&self) -> (TcpStream, IpAddr, OwnedSemaphorePermit) {
+        let place = self.connections.clone().acquire_owned().await.expect("the semaphore is never closed");
+        loop {
+            match self.listener.accept().await {
+                Ok((socket, client)) => {
+                    tune(&socket).ok();
+                    return (socket, client.ip(), place);
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "can't accept a connection");
+                    sleep(Duration::from_millis(100)).await;
+                }
+            }
+        }
+    }
+}
+
+impl Front {
+    async fn serve<S>(self: Arc<Self>, socket: S, client: IpAddr, place: OwnedSemaphorePermit)
+    where
+        S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
+    {
+        let (hand_over, mut handed) = mpsc::channel(1);
+        let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
+            request.extensions_mut().insert(client);
+            let (response, hand_over) = (self.routes.clone().oneshot(request), hand_over.clone());
+            let subscribers = self.subscribers.clone();
+            let respond = async move {
+                let Ok(response) = response.await;
+                let Some(stream) = response.extensions().get().and_then(Takeover::take) else { return response };
+                let Ok(seat) = subscribers.try_acquire_owned() else {
+                    return Error::unavailable("this gateway has all the subscribers that it can hold").into_response();
+                };
+                hand_over.try_send((stream, encode_head(&response.into_parts().0), seat)).ok();
+                std::future::pending().await
+            };
+            respond.map(Ok::<_, Infallible>).boxed()
+        });
+        let mut http = http1::Builder::new();
+        let mut connection =
+            http.timer(TokioTimer::new()).header_read_timeout(IDLE_MAX).serve_connection(TokioIo::new(socket), service);
+        let mut stopping = pin!(self.stopping.cancelled().fuse());
+        let taken = loop {
+            tokio::select! {
+                biased;
+                _ = poll_fn(|cx| connection.poll_without_shutdown(cx)) => break None,
+                taken = handed.recv() => break taken,
+                () = &mut stopping => std::pin::Pin::new(&mut connection).graceful_shutdown(),
+            }
+        };
+        let mut socket = connection.into_parts().io.into_inner();
+        match taken {
+            None if self.stopping.is_cancelled() => {}
+            None => close(socket).await,
+            Some((mut stream, head, seat)) => drop(self.delivery_threads.spawn(async move {
+                if stream.run(&mut socket, head).await.is_ok() {
+                    Box::pin(close(socket)).await;
+                }
+                drop((place, seat));
+            })),
+        }
+    }
+}
+
+async fn close(mut socket: impl AsyncRead + AsyncWrite + Unpin) {
+    let drain = async {
+        socket.shutdown().await?;
+        tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
+    };
+    timeout(LINGER, drain).await.ok();
+}
+
+fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
+}
+
+fn tune(socket: &TcpStream) -> std::io::Result<()> {
+    socket.set_nodelay(true)?;
+    #[cfg(target_os = "linux")]
+    {
+        SockRef::from(socket).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
+        SockRef::from(socket).set_tcp_user_timeout(Some(STALL_MAX))?;
+    }
+    Ok(())
+}

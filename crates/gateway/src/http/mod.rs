@@ -1,0 +1,130 @@
+//! The HTTP interface: its routes, and how errors and query strings look.
+
+mod body;
+mod connection;
+mod rows;
+mod sql;
+mod stream;
+mod subscribe;
+
+use std::str::FromStr;
+
+use axum::extract::rejection::PathRejection;
+use axum::extract::{FromRequestParts, Path, Request, State};
+use axum::http::header::{AUTHORIZATION, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::http::request::Parts;
+use axum::http::{HeaderValue, StatusCode};
+use axum::middleware::{Next, from_fn_with_state};
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use freshet_protocol::gateway::Verdict;
+use serde_json::{Value, json};
+
+pub(crate) use connection::Server;
+
+use crate::{Error, Gateway, Kind, Options, Result};
+
+fn routes(gateway: Gateway, options: &Options) -> Router {
+    Router::new()
+        .route("/v1/sql", post(sql::run))
+        .route("/v1/tables/{table}/rows", post(rows::ingest))
+        .route("/v1/subscribe", get(subscribe::subscribe))
+        .route("/v1/fetch", get(subscribe::fetch))
+        .route("/v1/status", get(async |State(gateway): State<Gateway>| Json(gateway.status())))
+        .route("/v1/placement", get(placement))
+        .route("/v1/workers/{name}/drain", post(drain))
+        .fallback(async || Error::new(Kind::NotFound, "not_found", "there is nothing at this path"))
+        .method_not_allowed_fallback(async || {
+            Error::new(Kind::WrongMethod, "method_not_allowed", "this path takes another method")
+        })
+        .layer(from_fn_with_state(options.token.clone(), authorize))
+        .with_state(gateway)
+}
+
+async fn authorize(State(token): State<Option<String>>, request: Request, next: Next) -> Result<Response> {
+    let given = request.headers().get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
+    // Every byte is compared, so that the time taken does not tell how much of a guess was right.
+    let same = |a: &[u8], b: &[u8]| a.len() == b.len() && a.iter().zip(b).fold(0, |odd, (a, b)| odd | (a ^ b)) == 0;
+    if token.is_some_and(|token| !given.is_some_and(|given| same(given, token.as_bytes()))) {
+        return Err(Error::new(Kind::Unauthorized, "unauthorized", "the token is missing or wrong"));
+    }
+    Ok(next.run(request).await)
+}
+
+async fn placement(State(gateway): State<Gateway>) -> Result<Json<Value>> {
+    let placement = gateway.uplink.cluster().placement.clone().filter(|placement| !placement.names.is_empty());
+    let placement = placement.ok_or_else(|| Error::unavailable("no vnodes have been placed yet"))?;
+    let owners: Vec<&str> = placement.owners.iter().map(|rank| &*placement.names[rank.index()]).collect();
+    Ok(Json(json!({"epoch": placement.epoch, "owners": owners})))
+}
+
+async fn drain(State(gateway): State<Gateway>, name: Result<Path<String>, PathRejection>) -> Result<Json<Value>> {
+    let Path(name) = name?;
+    match gateway.uplink.drain(name.as_str().into()).await? {
+        Verdict::Applied(epoch) => Ok(Json(json!({"epoch": epoch, "worker": name}))),
+        _ => Err(Error::new(Kind::NotFound, "undefined_worker", format!("there is no worker \"{name}\""))),
+    }
+}
+
+impl IntoResponse for Error {
+    fn into_response(self) -> Response {
+        let mut error = json!({"code": self.code, "message": self.message, "hint": self.hint});
+        let (status, header) = match self.kind {
+            Kind::Invalid => (StatusCode::BAD_REQUEST, None),
+            Kind::Unauthorized => (StatusCode::UNAUTHORIZED, Some((WWW_AUTHENTICATE, "Bearer"))),
+            Kind::NotFound => (StatusCode::NOT_FOUND, None),
+            Kind::WrongMethod => (StatusCode::METHOD_NOT_ALLOWED, None),
+            Kind::TooSlow => (StatusCode::REQUEST_TIMEOUT, None),
+            Kind::TooLarge => (StatusCode::PAYLOAD_TOO_LARGE, None),
+            Kind::UnknownFormat => (StatusCode::UNSUPPORTED_MEDIA_TYPE, None),
+            Kind::OutOfSequence { expected } => {
+                error["expected_seq"] = expected.into();
+                (StatusCode::CONFLICT, None)
+            }
+            Kind::Overloaded => (StatusCode::TOO_MANY_REQUESTS, Some((RETRY_AFTER, "1"))),
+            Kind::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, None),
+            Kind::Internal => (StatusCode::INTERNAL_SERVER_ERROR, None),
+        };
+        let mut response = (status, Json(json!({"error": error}))).into_response();
+        response.headers_mut().extend(header.map(|(name, value)| (name, HeaderValue::from_static(value))));
+        response
+    }
+}
+
+impl From<PathRejection> for Error {
+    fn from(rejection: PathRejection) -> Error {
+        Error::new(Kind::Invalid, "invalid_parameter", rejection.body_text())
+    }
+}
+
+/// A request's query string.
+struct Parameters(Vec<(String, String)>);
+
+impl<S: Sync> FromRequestParts<S> for Parameters {
+    type Rejection = std::convert::Infallible;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Parameters, Self::Rejection> {
+        Ok(Parameters(form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes()).into_owned().collect()))
+    }
+}
+
+impl Parameters {
+    fn text(&self, name: &str) -> Option<&str> {
+        self.0.iter().find(|(key, _)| key == name).map(|(_, value)| value.as_str())
+    }
+
+    fn number(&self, name: &str) -> Result<Option<u64>> {
+        self.text(name).map(|text| number(name, text)).transpose()
+    }
+}
+
+/// Numbers stay within what a signed one holds, so that any client can read them back and none overflows here.
+fn number(name: &str, text: &str) -> Result<u64> {
+    let number = i64::from_str(text).ok().and_then(|number| u64::try_from(number).ok());
+    number.ok_or_else(|| invalid(format!("`{name}` needs a whole number, not \"{text}\"")))
+}
+
+fn invalid(message: impl std::fmt::Display) -> Error {
+    Error::new(Kind::Invalid, "invalid_parameter", message)
+}

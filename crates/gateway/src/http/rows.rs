@@ -1,0 +1,72 @@
+//! `POST /v1/tables/{table}/rows`.
+
+use std::net::IpAddr;
+
+use axum::body::Body;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, State};
+use axum::http::HeaderMap;
+use axum::http::header::CONTENT_TYPE;
+use axum::{Extension, Json};
+use freshet_formats::Format;
+use freshet_protocol::gateway::Sequence;
+use freshet_protocol::work::Operation;
+
+use super::body::Upload;
+use super::{Parameters, invalid};
+use crate::{Acknowledgement, Destination, Error, Gateway, Kind, Result};
+
+const BATCH_BYTES_MAX: usize = 64 * 1024 * 1024;
+/// The cluster remembers every producer's name.
+const PRODUCER_BYTES_MAX: usize = 256;
+
+pub(super) async fn ingest(
+    State(gateway): State<Gateway>,
+    Extension(client): Extension<IpAddr>,
+    table: Result<Path<String>, PathRejection>,
+    parameters: Parameters,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Json<Acknowledgement>> {
+    let (upload, client) = (Upload::new(&headers, body, BATCH_BYTES_MAX)?, client.to_string());
+    let length = upload.length;
+    let admit = async {
+        let (destination, format) = (destination(table?.0, &parameters)?, format(&headers)?);
+        Ok((gateway.admit(destination, &client, length).await?, format))
+    };
+    match admit.await {
+        Ok((mut admission, format)) => {
+            let body = upload.read(&gateway, |bytes| admission.grow_to(bytes)).await?;
+            admission.ingest(format, body).await.map(Json)
+        }
+        Err(error) => {
+            upload.discard().await;
+            Err(error)
+        }
+    }
+}
+
+fn destination(table: String, parameters: &Parameters) -> Result<Destination> {
+    let operation = match parameters.text("op") {
+        None | Some("insert" | "upsert") => Operation::Insert,
+        Some("delete") => Operation::Delete,
+        Some(other) => return Err(invalid(format!("`op` is insert or delete, not \"{other}\""))),
+    };
+    let sequence = match (parameters.text("producer"), parameters.number("seq")?) {
+        (None, None) => None,
+        (Some(producer), _) if !(1..=PRODUCER_BYTES_MAX).contains(&producer.len()) => {
+            return Err(invalid(format!("`producer` needs a name of 1 to {PRODUCER_BYTES_MAX} bytes")));
+        }
+        (Some(producer), Some(seq @ 1..)) => Some(Sequence { producer: producer.into(), first: seq, last: seq }),
+        _ => return Err(invalid("`producer` and `seq` go together, and `seq` counts from 1")),
+    };
+    Ok(Destination { table, operation, sequence })
+}
+
+fn format(headers: &HeaderMap) -> Result<Format> {
+    let given = headers.get(CONTENT_TYPE).and_then(|value| value.to_str().ok()).unwrap_or_default();
+    Format::from_content_type(given).ok_or_else(|| {
+        Error::new(Kind::UnknownFormat, "unknown_format", format!("rows can't be sent as \"{given}\""))
+            .hint("Set Content-Type to application/x-ndjson, text/csv or application/vnd.apache.arrow.stream.")
+    })
+}

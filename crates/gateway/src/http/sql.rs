@@ -1,0 +1,89 @@
+//! `POST /v1/sql`.
+
+use std::net::IpAddr;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use freshet_formats::JsonRows;
+use freshet_protocol::Epoch;
+use futures::{StreamExt, stream};
+use serde_json::{Value, json};
+
+use super::Parameters;
+use super::body::Upload;
+use crate::{Error, Gateway, Kind, Outcome, Result, Rows};
+
+/// Room for tens of thousands of views. A statement takes about a hundred times its length to parse.
+const SQL_BYTES_MAX: usize = 8 * 1024 * 1024;
+/// A reply is sent in pieces of about this size. One that fits into the first is sent with its length.
+const PIECE_BYTES: usize = 128 * 1024;
+
+pub(super) async fn run(
+    State(gateway): State<Gateway>,
+    Extension(client): Extension<IpAddr>,
+    parameters: Parameters,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response> {
+    let sql = Upload::new(&headers, body, SQL_BYTES_MAX)?.read(&gateway, |_| Ok(())).await?;
+    let not_text = |_| Error::new(Kind::Invalid, "character_not_in_repertoire", "the SQL is not UTF-8");
+    let statements = gateway.parse(String::from_utf8(sql.into()).map_err(not_text)?).await?;
+    if statements.is_empty() {
+        return Err(Error::new(Kind::Invalid, "syntax_error", "the body holds no statement"));
+    }
+    let mut session = gateway.session(client.to_string(), Epoch(parameters.number("min_epoch")?.unwrap_or(0)));
+    let rows = match session.run_script(statements).await? {
+        Outcome::Rows(rows) => rows,
+        Outcome::Done { epoch, rows } => {
+            return Ok(Json(json!({"epoch": epoch, "columns": [], "rows": [], "written": rows})).into_response());
+        }
+    };
+    // An error after the first piece can only cut the connection, which leaves JSON that no client takes for whole.
+    let body = match (Reply { rows, begun: false, any: false }).piece().await? {
+        (whole, None) => Body::from(whole),
+        (first, rest) => {
+            let next = |rest: Option<Reply>| async move {
+                futures::future::OptionFuture::from(rest.map(Reply::piece)).await.transpose()
+            };
+            Body::from_stream(stream::iter([Ok(first)]).chain(stream::try_unfold(rest, next)))
+        }
+    };
+    Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
+}
+
+struct Reply {
+    rows: Box<Rows>,
+    begun: bool,
+    any: bool,
+}
+
+impl Reply {
+    /// The next piece, and what is left if it is not the last.
+    async fn piece(mut self) -> Result<(Vec<u8>, Option<Reply>)> {
+        let types: Vec<_> = self.rows.columns.iter().map(|column| column.ty).collect();
+        let mut out = Vec::new();
+        if !std::mem::replace(&mut self.begun, true) {
+            let columns = self.rows.columns.iter();
+            let columns: Value =
+                columns.map(|c| json!({"name": c.name, "type": freshet_scalar::type_name(c.ty)})).collect();
+            out.extend(format!(r#"{{"epoch":{},"columns":{columns},"rows":["#, self.rows.epoch).bytes());
+        }
+        while out.len() < PIECE_BYTES {
+            let Some(batch) = self.rows.next().await? else {
+                out.extend(b"]}");
+                return Ok((out, None));
+            };
+            let json = JsonRows::new(&batch.columns, &types);
+            for row in 0..batch.len() {
+                out.extend(std::mem::replace(&mut self.any, true).then_some(b','));
+                json.write_row(row, &mut out);
+            }
+        }
+        tokio::task::yield_now().await;
+        Ok((out, Some(self)))
+    }
+}

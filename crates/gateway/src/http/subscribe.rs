@@ -1,0 +1,106 @@
+//! `GET /v1/subscribe` and `GET /v1/fetch`.
+
+use std::time::Duration;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header::*;
+use axum::http::{StatusCode, Version};
+use axum::response::{IntoResponse, Response};
+use freshet_delivery::{Interest, Json};
+use freshet_protocol::Epoch;
+use futures::stream;
+
+use super::stream::{Framing, Takeover};
+use super::{Parameters, invalid, number};
+use crate::{Gateway, Result};
+
+const EVERY_MAX: Duration = Duration::from_secs(3600);
+const WAIT_DEFAULT: Duration = Duration::from_secs(5);
+const WAIT_MAX: Duration = Duration::from_secs(120);
+
+pub(super) async fn subscribe(
+    State(gateway): State<Gateway>,
+    parameters: Parameters,
+    version: Version,
+    headers: HeaderMap,
+) -> Result<Response> {
+    let header = |name: HeaderName| headers.get(name).and_then(|value| value.to_str().ok()).unwrap_or_default();
+    let mut interest = interest(&parameters)?;
+    // A browser that reconnects sends the same URL, so the header is the later word.
+    if let id = header(HeaderName::from_static("last-event-id"))
+        && !id.is_empty()
+    {
+        interest.after = Some(Epoch(number("Last-Event-ID", id)?));
+    }
+    let (framing, mut response) = if header(UPGRADE).eq_ignore_ascii_case("websocket") {
+        if header(SEC_WEBSOCKET_KEY).is_empty() || header(SEC_WEBSOCKET_VERSION) != "13" {
+            return Err(invalid("a WebSocket needs a Sec-WebSocket-Key, and Sec-WebSocket-Version 13"));
+        }
+        let accept = tungstenite::handshake::derive_accept_key(header(SEC_WEBSOCKET_KEY).as_bytes());
+        let head = [(CONNECTION, "upgrade"), (UPGRADE, "websocket"), (SEC_WEBSOCKET_ACCEPT, &accept)];
+        (Framing::WebSocket, (StatusCode::SWITCHING_PROTOCOLS, head).into_response())
+    } else {
+        let (events, chunked) = (header(ACCEPT).contains("text/event-stream"), version >= Version::HTTP_11);
+        let head = [
+            (CONTENT_TYPE, if events { "text/event-stream" } else { "application/x-ndjson" }),
+            (CACHE_CONTROL, "no-store"),
+            (CONNECTION, "close"),
+            (HeaderName::from_static("x-accel-buffering"), "no"),
+        ];
+        (
+            Framing::Http { events, chunked },
+            (head, chunked.then_some([(TRANSFER_ENCODING, "chunked")]), ()).into_response(),
+        )
+    };
+    response.extensions_mut().insert(Takeover::new(gateway.delivery.subscribe(interest).await?, framing));
+    Ok(response)
+}
+
+pub(super) async fn fetch(State(gateway): State<Gateway>, parameters: Parameters) -> Result<Response> {
+    let wait = parameters.number("wait_ms")?.map_or(WAIT_DEFAULT, Duration::from_millis).min(WAIT_MAX);
+    let mut subscription = gateway.delivery.subscribe(interest(&parameters)?).await?;
+    let message = subscription.poll(wait).await;
+    let epoch = subscription.epoch().unwrap_or_default();
+    let mut first = format!(r#"{{"epoch":{epoch},"messages":["#).into_bytes();
+    let body = match piece(message.map(Json::from), &mut first).await {
+        None => Body::from(first),
+        rest => Body::from_stream(stream::unfold((Some(first), rest), |(first, mut rest)| async move {
+            let mut out = Vec::new();
+            match first {
+                Some(first) => out = first,
+                None => rest = piece(Some(rest?), &mut out).await,
+            }
+            tokio::task::yield_now().await;
+            Some((Result::<_>::Ok(out), (None, rest)))
+        })),
+    };
+    Ok(([(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-store")], body).into_response())
+}
+
+/// Writes the next piece of a poller's reply, and gives what is left of its message.
+async fn piece(message: Option<Json>, out: &mut Vec<u8>) -> Option<Json> {
+    if let Some(mut json) = message
+        && !json.fill(out).await
+    {
+        return Some(json);
+    }
+    out.extend(b"]}");
+    None
+}
+
+fn interest(parameters: &Parameters) -> Result<Interest> {
+    let lists = parameters.0.iter().filter(|(key, _)| key == "views").map(|(_, names)| names);
+    let views: Vec<String> =
+        lists.flat_map(|names| names.split(',')).filter(|name| !name.is_empty()).map(Into::into).collect();
+    if views.is_empty() {
+        return Err(invalid("`views` needs the names of one or more materialized views, separated by commas"));
+    }
+    let filter = |(key, value): &(String, String)| Some((key.strip_prefix("filter.")?.to_owned(), value.clone()));
+    Ok(Interest {
+        views,
+        after: parameters.number("after")?.map(Epoch),
+        every: Duration::from_millis(parameters.number("every_ms")?.unwrap_or(0)).min(EVERY_MAX),
+        filters: parameters.0.iter().filter_map(filter).collect(),
+    })
+}

@@ -1,0 +1,187 @@
+//! A batch's way from bytes to its acknowledgement.
+//!
+//! It is admitted before it is read, so the uplink's buffer bounds all batches in the gateway. It is validated whole
+//! before any of it is stored, and acknowledged only on the coordinator's verdict.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::datatypes::{DataType, Date32Type, TimestampMicrosecondType};
+use bytes::Bytes;
+use freshet_delivery::Version;
+use freshet_formats::Format;
+use freshet_plan::{Relation, Table};
+use freshet_protocol::gateway::{Sequence, Verdict};
+use freshet_protocol::work::Operation;
+use freshet_protocol::{Epoch, TableId, Timestamp};
+use freshet_store::Block;
+use freshet_uplink::{Room, Upload};
+
+use crate::turns::Turn;
+use crate::{Error, Gateway, Kind, Result};
+
+/// An event time further ahead than this is taken for a mistake, which must not make all other rows late.
+const FUTURE_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
+const DAY_MICROS: i64 = 24 * 3600 * 1_000_000;
+
+/// Where a batch goes, and as what.
+#[derive(Clone, Debug)]
+pub struct Destination {
+    pub table: String,
+    pub operation: Operation,
+    /// Without one, a batch that is sent twice counts twice.
+    pub sequence: Option<Sequence>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, serde::Serialize)]
+pub struct Acknowledgement {
+    pub epoch: Epoch,
+    pub rows: u64,
+    pub duplicate: bool,
+}
+
+/// Leave to bring one batch into the gateway.
+pub struct Admission {
+    gateway: Gateway,
+    destination: Destination,
+    version: Arc<Version>,
+    table: TableId,
+    room: Room,
+    turn: Option<Turn>,
+}
+
+impl Gateway {
+    /// Waits for room for a batch of about this size. `client` is whose share it takes, if it has no producer.
+    pub async fn admit(&self, destination: Destination, client: &str, bytes: usize) -> Result<Admission> {
+        let turn = destination.sequence.as_ref().map(|sequence| self.turns.take(sequence));
+        let mut version = self.delivery.catalogs().newest().await?;
+        if destination.find(&version).is_err() {
+            version = self.delivery.catalogs().certain().await?;
+        }
+        let table = destination.find(&version)?;
+        let producer =
+            destination.sequence.as_ref().map_or_else(|| client.into(), |sequence| sequence.producer.clone());
+        let room = self.uplink.admit(producer, bytes).await?;
+        Ok(Admission { gateway: self.clone(), destination, version, table, room, turn })
+    }
+}
+
+impl Destination {
+    fn find(&self, version: &Version) -> Result<TableId> {
+        let name = &self.table;
+        let Some(Relation::Table(id)) = version.find(name) else {
+            return Err(Error::new(Kind::NotFound, "undefined_table", format!("there is no table \"{name}\"")));
+        };
+        if self.operation == Operation::Delete && version.catalog.tables[&id].key.is_none() {
+            let message = format!("\"{name}\" is append-only, so rows can't be deleted from it");
+            return Err(Error::new(Kind::Invalid, "wrong_object_type", message).hint("Give the table a PRIMARY KEY."));
+        }
+        Ok(id)
+    }
+}
+
+impl Admission {
+    pub fn table(&self) -> (TableId, &Table) {
+        (self.table, &self.version.catalog.tables[&self.table])
+    }
+
+    /// For a batch that turns out larger than was said.
+    pub fn grow_to(&mut self, bytes: usize) -> Result<()> {
+        Ok(self.room.grow_to(bytes)?)
+    }
+
+    /// Decodes a batch and ingests it.
+    pub async fn ingest(self, format: Format, body: Bytes) -> Result<Acknowledgement> {
+        let operation = self.destination.operation;
+        self.ingest_with(move |table| Ok(freshet_formats::decode(format, &body, table, operation)?)).await
+    }
+
+    /// Ingests the slices that `decode` makes, each with all of the table's columns. It runs off the I/O threads.
+    pub async fn ingest_with(
+        mut self,
+        decode: impl FnOnce(&Table) -> Result<Vec<Vec<ArrayRef>>> + Send + 'static,
+    ) -> Result<Acknowledgement> {
+        let (version, destination, id) = (self.version.clone(), self.destination.clone(), self.table);
+        let horizon = self.gateway.uplink.clock().now() + FUTURE_MAX;
+        let pack = move || {
+            let table = &version.catalog.tables[&id];
+            Ok(upload(id, table, destination, decode(table)?, horizon))
+        };
+        let upload = match self.gateway.compute(pack).await {
+            Ok(upload) => upload,
+            Err(error) => return Err(self.gateway.unless_replaced(&self.destination, id, error).await),
+        };
+        let rows = upload.slices.iter().map(|(_, rows)| u64::from(*rows)).sum();
+        self.room.grow_to(upload.bytes())?;
+
+        if let Some(turn) = &self.turn {
+            turn.come().await;
+        }
+        let verdict = self.gateway.uplink.ingest(upload, self.room);
+        drop(self.turn);
+        match verdict
+            .await
+            .map_err(|why| Error::from(why).hint("Send the batch again with the same seq, to any gateway."))?
+        {
+            Verdict::Applied(epoch) => Ok(Acknowledgement { epoch, rows, duplicate: false }),
+            Verdict::Duplicate(epoch) => Ok(Acknowledgement { epoch, rows, duplicate: true }),
+            Verdict::Gap { expected } => {
+                let message = format!("the batch skips ahead: the producer's next seq is {expected}");
+                Err(Error::new(Kind::OutOfSequence { expected }, "out_of_sequence", message))
+            }
+            Verdict::Unknown => {
+                let gone = Error::new(
+                    Kind::NotFound,
+                    "undefined_table",
+                    format!("\"{}\" was dropped", self.destination.table),
+                );
+                Err(self.gateway.unless_replaced(&self.destination, id, gone).await)
+            }
+            Verdict::Overloaded | Verdict::Conflict => {
+                Err(Error::overloaded("the cluster is too far behind for more input"))
+            }
+        }
+    }
+}
+
+impl Gateway {
+    /// The error, unless it came of our taking the table for one that has been dropped and made anew.
+    async fn unless_replaced(&self, destination: &Destination, tried: TableId, error: Error) -> Error {
+        match self.delivery.catalogs().certain().await.map(|version| destination.find(&version)) {
+            Ok(Ok(id)) if id != tried => {
+                Error::unavailable(format!("\"{}\" has just been replaced", destination.table))
+            }
+            _ => error,
+        }
+    }
+}
+
+fn upload(id: TableId, table: &Table, to: Destination, mut slices: Vec<Vec<ArrayRef>>, horizon: Timestamp) -> Upload {
+    let rows = |columns: &[ArrayRef]| columns.first().map_or(0, |column| column.len() as u32);
+    slices.retain(|columns| rows(columns) > 0);
+    let newest_of = |column: usize| slices.iter().filter_map(|columns| newest(&columns[column], horizon)).max();
+    Upload {
+        table: id,
+        operation: to.operation,
+        sequence: to.sequence,
+        newest: table.watermark.and_then(|watermark| newest_of(watermark.column)),
+        slices: slices
+            .iter()
+            .map(|columns| (Block::pack(&freshet_rows::encode_slice(columns)), rows(columns)))
+            .collect(),
+    }
+}
+
+/// The greatest event time that is not beyond the horizon.
+fn newest(column: &dyn Array, horizon: Timestamp) -> Option<Timestamp> {
+    let plausible = |micros: &i64| *micros <= horizon.0;
+    let greatest = if column.data_type() == &DataType::Date32 {
+        let days = column.as_primitive::<Date32Type>().iter().flatten();
+        days.map(|day| i64::from(day).saturating_mul(DAY_MICROS)).filter(plausible).max()
+    } else {
+        let times = column.as_primitive::<TimestampMicrosecondType>();
+        arrow::compute::max(times).filter(plausible).or_else(|| times.iter().flatten().filter(plausible).max())
+    };
+    greatest.map(Timestamp)
+}

@@ -1,0 +1,112 @@
+//! The front door: ingest, SQL, subscriptions and status.
+//!
+//! A gateway holds nothing that matters: any request may go to any gateway, and one that dies loses only connections.
+//! [`Gateway`] does the work and knows no protocol; `http` is one way in.
+
+mod error;
+mod http;
+mod ingest;
+mod sql;
+mod status;
+mod turns;
+
+use std::net::SocketAddr;
+use std::num::NonZeroUsize;
+use std::ops::Deref;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_delivery::Delivery;
+use freshet_net::{Clock, Network};
+use freshet_protocol::Name;
+use freshet_store::Store;
+use freshet_uplink::Uplink;
+use tokio::sync::Semaphore;
+
+pub use error::{Error, Kind, Result};
+pub use ingest::{Acknowledgement, Admission, Destination};
+pub use sql::{Outcome, Rows, Session};
+pub use status::Status;
+
+/// After a request to stop, how long requests in flight have to finish. An acknowledgement takes far less.
+const GRACE: Duration = Duration::from_secs(3);
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub name: Name,
+    pub listen: SocketAddr,
+    /// If set, every request must carry it.
+    pub token: Option<String>,
+    /// Serve other machines although there is no token.
+    pub insecure: bool,
+    /// Clients of all kinds. Each is an open file.
+    pub connections_max: usize,
+    /// The threads that write to subscribers. They are apart from all others, so a crowd can't slow ingestion.
+    pub delivery_threads: NonZeroUsize,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("other machines can reach {0}; give a --token, or --insecure to let anybody in")]
+    OpenDoor(SocketAddr),
+    #[error("can't listen on {0}: {1}")]
+    Listen(SocketAddr, std::io::Error),
+    #[error("can't start threads: {0}")]
+    Threads(std::io::Error),
+}
+
+/// Runs a gateway until `shutdown` resolves.
+pub async fn serve(options: Options, store: Store, network: Network, shutdown: impl Future) -> Result<(), StartError> {
+    if !options.listen.ip().is_loopback() && options.token.is_none() && !options.insecure {
+        return Err(StartError::OpenDoor(options.listen));
+    }
+    let (gateway, background) = Gateway::new(options.name.clone(), store, network, Clock::System);
+    let server = http::Server::bind(gateway, &options)?;
+    tracing::info!(address = %options.listen, "listening");
+    let mut background = tokio::task::JoinSet::from_iter([background]);
+    tokio::select! {
+        () = server.run(shutdown, GRACE) => Ok(()),
+        Some(Err(error)) = background.join_next() => std::panic::resume_unwind(error.into_panic()),
+    }
+}
+
+#[derive(Clone)]
+pub struct Gateway(Arc<Parts>);
+
+pub struct Parts {
+    pub name: Name,
+    pub uplink: Uplink,
+    pub delivery: Delivery,
+    /// One permit for each core.
+    cores: Arc<Semaphore>,
+    turns: Arc<turns::Turns>,
+    sql: sql::Limits,
+}
+
+impl Deref for Gateway {
+    type Target = Parts;
+
+    fn deref(&self) -> &Parts {
+        &self.0
+    }
+}
+
+impl Gateway {
+    /// The future talks to the cluster. It must run for as long as the gateway is used.
+    pub fn new(name: Name, store: Store, network: Network, clock: Clock) -> (Gateway, impl Future<Output = ()> + Send) {
+        let (uplink, linking) = freshet_uplink::connect(name.clone(), store, network, clock);
+        let (delivery, delivering) = freshet_delivery::start(uplink.clone());
+        let cores = Semaphore::new(std::thread::available_parallelism().map_or(2, |cores| cores.get().max(2))).into();
+        let parts = Parts { name, uplink, delivery, cores, turns: Arc::default(), sql: sql::Limits::default() };
+        (Gateway(parts.into()), async move {
+            futures::join!(linking, delivering);
+        })
+    }
+
+    /// Runs work that may take long, away from the threads that serve sockets. A panic fails only its request.
+    async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+        let core = self.cores.clone().acquire_owned().await;
+        let outcome = tokio::task::spawn_blocking(move || (work(), core).0).await;
+        outcome.unwrap_or_else(|error| Err(Error::internal(error)))
+    }
+}

@@ -1,0 +1,91 @@
+//! DDL: plan the catalog's next version here, store it, and have the coordinator swap it in unless another came first.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_delivery::Version;
+use freshet_plan::Catalog;
+use freshet_protocol::gateway::{BuildChange, TableRules, Verdict};
+use freshet_protocol::{CatalogVersion, Epoch, ViewId};
+use freshet_sql::Statement;
+use freshet_store::Block;
+
+use crate::{Error, Gateway, Result};
+
+/// Each conflict means that somebody else's change went through, so only a storm of DDL uses these up.
+const CONFLICTS_MAX: u32 = 200;
+/// A lost race is run again after up to this long, so that the same gateway does not always lose.
+const BACKOFF_MAX_MS: u64 = 50;
+
+struct Draft {
+    version: CatalogVersion,
+    catalog: Block,
+    tables: Vec<TableRules>,
+    build: BuildChange,
+}
+
+impl Gateway {
+    /// Applies all of the statements or none. Returns the first epoch at which what they made can be used.
+    pub(super) async fn define(&self, statements: Arc<[Statement]>) -> Result<Epoch> {
+        let builds = statements.iter().any(|statement| statement.tag() == "CREATE MATERIALIZED VIEW");
+        let _turn = if builds { Some(self.sql.building.lock().await) } else { None };
+        for _ in 0..CONFLICTS_MAX {
+            let old = self.delivery.catalogs().certain().await?;
+            let (sealed, stopped) = {
+                let cluster = self.uplink.cluster();
+                let stopped = cluster.status().map(|status| status.stopped_views.clone());
+                (cluster.newest().expect("a catalog came from it"), stopped.unwrap_or_default())
+            };
+            let running = old.catalog.build.as_ref().map(|build| build.version).filter(|build| *build > sealed.ready);
+            let (base, statements) = (old.catalog.version, statements.clone());
+            let draft = self.compute(move || draft(&old, &statements, running.is_some(), &stopped)).await?;
+            let Some(Draft { version, catalog, tables, build }) = draft else {
+                // `IF NOT EXISTS` found its view, which may be one that is still being built.
+                return Ok(if builds { self.built(base).await } else { sealed.epoch });
+            };
+            let starts = matches!(build, BuildChange::Start { .. });
+            if starts && let Some(running) = running {
+                self.uplink.until(|cluster| cluster.newest().filter(|sealed| sealed.ready >= running)).await;
+                continue;
+            }
+            let hint = "The statements may or may not have been applied. Look, or use IF NOT EXISTS and IF EXISTS.";
+            match self.uplink.alter(base, catalog, tables, build).await.map_err(|why| Error::from(why).hint(hint))? {
+                Verdict::Applied(_) if starts => return Ok(self.built(version).await),
+                Verdict::Applied(epoch) => {
+                    return Ok(self.uplink.until(|cluster| cluster.at_or_after(epoch)).await.epoch);
+                }
+                _ => tokio::time::sleep(Duration::from_millis(self.uplink.store().nonce() % BACKOFF_MAX_MS)).await,
+            }
+        }
+        Err(Error::overloaded("other changes of the catalog kept coming first"))
+    }
+
+    async fn built(&self, version: CatalogVersion) -> Epoch {
+        self.delivery.until_visible(|visible| visible.ready >= version).await.epoch
+    }
+}
+
+/// `None` if the statements change nothing.
+fn draft(old: &Version, statements: &[Statement], building: bool, stopped: &[ViewId]) -> Result<Option<Draft>> {
+    let mut new = old.catalog.clone();
+    new.version = old.catalog.version.next();
+    if !freshet_sql::define(&mut new, statements)? {
+        return Ok(None);
+    }
+    new.epochs.insert(old.catalog.version, old.since);
+    forget_unmentioned_epochs(&mut new);
+    let build = freshet_sharing::update(&old.catalog, &mut new, building, stopped);
+    let rules = new.tables.iter().map(|(id, table)| TableRules {
+        id: *id,
+        retention: if table.key.is_some() { Some(Duration::ZERO) } else { table.retention },
+        watermark_delay: table.watermark.map(|watermark| watermark.delay),
+    });
+    Ok(Some(Draft { version: new.version, tables: rules.collect(), catalog: Block::pack(&new.encode()), build }))
+}
+
+fn forget_unmentioned_epochs(catalog: &mut Catalog) {
+    let created = catalog.views.values().map(|view| view.created);
+    let dropped = catalog.dropped.iter().flat_map(|dropped| [dropped.created, dropped.dropped]);
+    let mentioned: std::collections::BTreeSet<_> = created.chain(dropped).collect();
+    catalog.epochs.retain(|version, _| mentioned.contains(version));
+}

@@ -1,0 +1,179 @@
+//! Runs SQL: DDL as a change of the catalog, a query over the workers' rows at one epoch, a write as a batch.
+
+mod define;
+mod order;
+mod select;
+mod write;
+
+use std::sync::Arc;
+
+use freshet_delivery::Version;
+use freshet_protocol::Epoch;
+use freshet_sql::{Command, Explain, Parameter, Statement};
+use tokio::sync::{Mutex, Semaphore};
+
+pub use select::Rows;
+
+use crate::{Error, Gateway, Kind, Result};
+
+/// Queries that read from the workers at once. Each may hold a page from every worker.
+const QUERIES_MAX: usize = 64;
+
+pub(crate) struct Limits {
+    queries: Arc<Semaphore>,
+    /// The cluster builds for one request at a time, so this gateway's others wait here and not in a race.
+    building: Mutex<()>,
+}
+
+impl Default for Limits {
+    fn default() -> Limits {
+        Limits { queries: Semaphore::new(QUERIES_MAX).into(), building: Mutex::default() }
+    }
+}
+
+/// One client's statements, in order. Each sees what the earlier ones wrote.
+pub struct Session {
+    gateway: Gateway,
+    /// Whose share of the ingest buffer its writes take.
+    client: String,
+    min_epoch: Epoch,
+}
+
+pub enum Outcome {
+    Rows(Box<Rows>),
+    /// `rows` is how many were written.
+    Done {
+        epoch: Epoch,
+        rows: u64,
+    },
+}
+
+impl Gateway {
+    pub fn session(&self, client: String, min_epoch: Epoch) -> Session {
+        Session { gateway: self.clone(), client, min_epoch }
+    }
+
+    pub async fn parse(&self, sql: String) -> Result<Vec<Statement>> {
+        self.compute(move || Ok(freshet_sql::parse(&sql)?)).await
+    }
+}
+
+impl Session {
+    /// Runs a request's statements, and gives the last one's outcome.
+    ///
+    /// Its DDL is one change of the catalog, made where the first such statement stands. Only a `DROP` can't be moved
+    /// ahead of a query or a write, so one that follows them starts another change. Either way nothing runs unless
+    /// every statement is valid.
+    pub async fn run_script(&mut self, statements: Vec<Statement>) -> Result<Outcome> {
+        if statements.len() > 1 && !statements.iter().all(Statement::is_ddl) {
+            self.rehearse(statements.clone()).await?;
+        }
+        let mut outcome = Outcome::Done { epoch: self.gateway.delivery.visible().epoch, rows: 0 };
+        let mut defined = 0;
+        for (index, statement) in statements.iter().enumerate() {
+            if let Outcome::Rows(rows) = &mut outcome {
+                while rows.next().await?.is_some() {}
+            }
+            outcome = if !statement.is_ddl() {
+                self.run(statement, &[]).await?
+            } else if index < defined {
+                Outcome::Done { epoch: self.min_epoch, rows: 0 }
+            } else {
+                defined = index + one_change(&statements[index..]);
+                let change = statements[index..defined].iter().filter(|other| other.is_ddl()).cloned().collect();
+                self.define(change).await?
+            };
+        }
+        Ok(outcome)
+    }
+
+    pub async fn run(&mut self, statement: &Statement, parameters: &[Parameter]) -> Result<Outcome> {
+        if statement.is_ddl() {
+            return self.define([statement.clone()].into()).await;
+        }
+        let mut version = self.gateway.delivery.catalogs().newest().await?;
+        loop {
+            // What looks wrong, or gone, may be so only in a catalog that is no longer the newest.
+            let error = match self.attempt(&version, statement, parameters).await {
+                Err(error) if error.kind == Kind::Invalid || error.kind == Kind::NotFound => error,
+                outcome => return outcome,
+            };
+            match self.gateway.delivery.catalogs().certain().await {
+                Ok(newer) if newer.catalog.version > version.catalog.version => version = newer,
+                _ => return Err(error),
+            }
+        }
+    }
+
+    async fn define(&mut self, statements: Arc<[Statement]>) -> Result<Outcome> {
+        let epoch = self.gateway.define(statements).await?;
+        self.min_epoch = self.min_epoch.max(epoch);
+        Ok(Outcome::Done { epoch, rows: 0 })
+    }
+
+    async fn attempt(
+        &mut self,
+        version: &Arc<Version>,
+        statement: &Statement,
+        parameters: &[Parameter],
+    ) -> Result<Outcome> {
+        let (gateway, epoch) = (&self.gateway, self.gateway.delivery.visible().epoch);
+        let (catalog, statement, parameters) = (version.clone(), statement.clone(), parameters.to_vec());
+        let command =
+            gateway.compute(move || Ok(freshet_sql::bind(&catalog.catalog, &statement, &parameters)?)).await?;
+        let rows = match command {
+            Command::Select(select) => gateway.select(version, select, self.min_epoch).await?,
+            Command::Write(write) => {
+                let written = gateway.write(version, write, self.min_epoch, &self.client).await?;
+                self.min_epoch = self.min_epoch.max(written.epoch);
+                return Ok(Outcome::Done { epoch: written.epoch, rows: written.rows });
+            }
+            Command::Explain(Explain::Text(text)) => Rows::of_text(epoch, "QUERY PLAN", &text),
+            Command::Explain(Explain::View(view)) => {
+                Rows::of_text(epoch, "QUERY PLAN", &freshet_sharing::explain(&version.catalog, view))
+            }
+            Command::Show(name) => Rows::of_text(epoch, &name, setting(&name)?),
+            Command::Define | Command::Nothing => return Ok(Outcome::Done { epoch, rows: 0 }),
+        };
+        self.min_epoch = self.min_epoch.max(rows.epoch);
+        Ok(Outcome::Rows(rows.into()))
+    }
+
+    /// Goes through the statements on a copy of the catalog.
+    async fn rehearse(&self, statements: Vec<Statement>) -> Result<()> {
+        let version = self.gateway.delivery.catalogs().certain().await?;
+        let rehearsal = move || {
+            let mut catalog = version.catalog.clone();
+            catalog.version = catalog.version.next();
+            for run in statements.chunk_by(|a, b| a.is_ddl() && b.is_ddl()) {
+                if run[0].is_ddl() {
+                    freshet_sql::define(&mut catalog, run)?;
+                } else {
+                    freshet_sql::bind(&catalog, &run[0], &[])?;
+                }
+            }
+            Ok(())
+        };
+        self.gateway.compute(rehearsal).await
+    }
+}
+
+/// How many of these statements, of which the first is DDL, have their DDL applied together.
+fn one_change(statements: &[Statement]) -> usize {
+    let leading = statements.iter().take_while(|statement| statement.is_ddl()).count();
+    leading + statements[leading..].iter().take_while(|statement| !statement.tag().starts_with("DROP")).count()
+}
+
+/// The settings that drivers ask for. None can be changed.
+fn setting(name: &str) -> Result<&'static str> {
+    Ok(match name {
+        "server_version" => "15.0",
+        "client_encoding" | "server_encoding" => "UTF8",
+        "timezone" => "UTC",
+        "datestyle" => "ISO, MDY",
+        "standard_conforming_strings" | "integer_datetimes" => "on",
+        "search_path" => "public",
+        "transaction_isolation" => "read committed",
+        _ => return Err(Error::new(Kind::Invalid, "undefined_object", format!("there is no setting \"{name}\""))),
+    })
+}

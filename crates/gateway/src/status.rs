@@ -1,0 +1,55 @@
+//! The coordinator's last word on the cluster, and what only this gateway knows. It never waits for anybody.
+
+use freshet_protocol::status::{self, ClusterState, Usage};
+use freshet_protocol::{Epoch, Name};
+
+use crate::Gateway;
+
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct Status {
+    #[serde(flatten)]
+    pub cluster: status::Status,
+    pub visible_epoch: Epoch,
+    /// How long ago `visible_epoch` was sealed.
+    pub lag_ms: u64,
+    pub gateway: Name,
+    pub gateway_usage: Usage,
+    pub subscribers: usize,
+    pub watched_views: usize,
+    /// Of the batches in this gateway that have no verdict yet.
+    pub ingest_buffer_bytes: usize,
+}
+
+impl Gateway {
+    pub fn status(&self) -> Status {
+        let visible = self.delivery.visible();
+        let (heard, has_leader, sealed) = {
+            let cluster = self.uplink.cluster();
+            (cluster.status().cloned(), cluster.has_leader(), cluster.sealed_epoch().unwrap_or_default())
+        };
+        let mut cluster = heard.as_deref().cloned().unwrap_or_default();
+        cluster.sealed_epoch = cluster.sealed_epoch.max(sealed);
+        if !has_leader {
+            cluster.problems.push(format!("gateway {} hears from no coordinator", self.name));
+            cluster.state = if heard.is_some() { ClusterState::Unavailable } else { ClusterState::Starting };
+        } else if cluster.state == ClusterState::Healthy && visible.epoch == Epoch(0) {
+            cluster.state = ClusterState::Starting;
+        } else if cluster.state == ClusterState::Healthy && self.uplink.is_full() {
+            cluster.state = ClusterState::Overloaded;
+            cluster.bottleneck =
+                Some(format!("gateway {}: batches come faster than it can read and store them", self.name));
+        }
+        let trouble = self.uplink.store().trouble();
+        cluster.problems.extend(trouble.map(|error| format!("gateway {} can't use the store: {error}", self.name)));
+        Status {
+            cluster,
+            visible_epoch: visible.epoch,
+            lag_ms: self.uplink.clock().now().since(visible.time).as_millis() as u64,
+            gateway: self.name.clone(),
+            gateway_usage: freshet_net::process_usage(self.uplink.store()),
+            subscribers: self.delivery.subscribers(),
+            watched_views: self.delivery.watched_views(),
+            ingest_buffer_bytes: self.uplink.buffered_bytes(),
+        }
+    }
+}
