@@ -1,14 +1,17 @@
 //! The `freshet` binary: one module a subcommand, each with its `Flags` and a `run`.
 
+mod coordinator;
 mod drain;
 mod gateways;
 mod ingest;
+mod node;
 mod process;
 mod sql;
 mod status;
 mod table;
 mod up;
 mod watch;
+mod worker;
 
 use std::process::ExitCode;
 
@@ -31,6 +34,10 @@ struct Cli {
 enum Command {
     /// Start a whole cluster on this machine
     Up(up::Flags),
+    /// Run a coordinator, which leads the cluster or stands by
+    Coordinator(coordinator::Flags),
+    /// Run a worker, which keeps a share of every view up to date
+    Worker(worker::Flags),
     /// Run SQL statements
     Sql(sql::Flags),
     /// Send rows from a file or from standard input to a table
@@ -49,6 +56,8 @@ impl Command {
     async fn run(self) -> anyhow::Result<()> {
         match self {
             Command::Up(flags) => up::run(flags).await,
+            Command::Coordinator(flags) => coordinator::run(flags).await,
+            Command::Worker(flags) => worker::run(flags).await,
             Command::Sql(flags) => sql::run(flags).await,
             Command::Ingest(flags) => ingest::run(flags).await,
             Command::Watch(flags) => watch::run(flags).await,
@@ -78,7 +87,9 @@ fn with_environment(command: clap::Command) -> clap::Command {
 fn main() -> ExitCode {
     let cli =
         Cli::from_arg_matches(&with_environment(Cli::command()).get_matches()).unwrap_or_else(|error| error.exit());
-    match process::run(&cli.logs, cli.command.run()) {
+    // Their loops are one future, which would only pass messages between threads if their sockets had others.
+    let one_thread = matches!(cli.command, Command::Coordinator(_) | Command::Worker(_));
+    match process::run(&cli.logs, one_thread, cli.command.run()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

@@ -4,6 +4,7 @@ use std::io::{self, IsTerminal, Write};
 
 use anyhow::{Context, Result};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
@@ -18,7 +19,7 @@ pub struct LogFlags {
     log_json: bool,
 }
 
-pub fn run(logs: &LogFlags, command: impl Future<Output = Result<()>>) -> Result<()> {
+pub fn run(logs: &LogFlags, one_thread: bool, command: impl Future<Output = Result<()>>) -> Result<()> {
     let filter = EnvFilter::try_new(&logs.log).context("--log is not a filter")?;
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
     match logs.log_json {
@@ -26,7 +27,8 @@ pub fn run(logs: &LogFlags, command: impl Future<Output = Result<()>>) -> Result
         false => logger.with_ansi(io::stderr().is_terminal()).init(),
     }
     raise_open_file_limit();
-    let runtime = tokio::runtime::Runtime::new()?;
+    let mut runtime = if one_thread { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    let runtime = runtime.enable_all().build()?;
     let outcome = runtime.block_on(command);
     // A blocked read of standard input, or a long computation, must not hold up the exit.
     runtime.shutdown_background();

@@ -15,7 +15,7 @@ use freshet_protocol::{Message, Peer};
 
 pub use clock::Clock;
 pub use leader::{LeaderLink, LinkEvent};
-pub use usage::{process_usage, thread_cpu_time};
+pub use usage::{machine_memory, process_usage, thread_cpu_time};
 
 #[derive(Debug)]
 pub enum Event {

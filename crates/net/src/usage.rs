@@ -19,8 +19,18 @@ pub fn thread_cpu_time() -> Duration {
 /// `None` where there is no `/proc`.
 fn resident_bytes() -> Option<u64> {
     let pages: u64 = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
+    Some(pages * setting(libc::_SC_PAGESIZE))
+}
+
+fn setting(name: libc::c_int) -> u64 {
     // SAFETY: the call has no preconditions.
-    Some(pages * unsafe { libc::sysconf(libc::_SC_PAGESIZE) } as u64)
+    unsafe { libc::sysconf(name) as u64 }
+}
+
+/// The machine's memory, or the container's if that is less.
+pub fn machine_memory() -> u64 {
+    let container = std::fs::read_to_string("/sys/fs/cgroup/memory.max").ok().and_then(|max| max.trim().parse().ok());
+    (setting(libc::_SC_PHYS_PAGES) * setting(libc::_SC_PAGESIZE)).min(container.unwrap_or(u64::MAX))
 }
 
 pub fn process_usage(store: &Store) -> Usage {

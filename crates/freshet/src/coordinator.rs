@@ -1,0 +1,48 @@
+//! `freshet coordinator`
+
+use std::time::Duration;
+
+use anyhow::Result;
+use freshet_coordinator::Config;
+use freshet_net::{Clock, process_usage};
+use humantime::parse_duration;
+
+use crate::node::NodeFlags;
+use crate::process::stop_requested;
+
+#[derive(clap::Args)]
+pub struct Flags {
+    #[command(flatten)]
+    node: NodeFlags,
+    /// The least time between two epochs. Shorter is fresher, longer is cheaper [default: 100ms]
+    #[arg(long, value_parser = parse_duration, value_name = "TIME")]
+    epoch_interval: Option<Duration>,
+    /// A crash costs the replay of about this much [default: 2s]
+    #[arg(long, value_parser = parse_duration, value_name = "TIME")]
+    checkpoint_interval: Option<Duration>,
+    /// A worker that is silent for this long is given up [default: 1s]
+    #[arg(long, value_parser = parse_duration, value_name = "TIME")]
+    failure_timeout: Option<Duration>,
+    /// 1 connects every worker to every other; 2 and 3 relay through a grid [default: by the cluster's size]
+    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=3))]
+    hops: Option<u8>,
+    /// Have each vnode's heir keep a copy of it
+    #[arg(long)]
+    warm_copies: bool,
+}
+
+pub async fn run(flags: Flags) -> Result<()> {
+    let stop = stop_requested()?;
+    let (store, network, address) = flags.node.join().await?;
+    store.probe(&flags.node.store).await?;
+    let usual = Config::new(flags.node.name.into(), address);
+    let config = Config {
+        epoch_interval: flags.epoch_interval.unwrap_or(usual.epoch_interval),
+        checkpoint_interval: flags.checkpoint_interval.unwrap_or(usual.checkpoint_interval),
+        failure_timeout: flags.failure_timeout.unwrap_or(usual.failure_timeout),
+        hops: flags.hops,
+        warm_copies: flags.warm_copies,
+        ..usual
+    };
+    Ok(freshet_coordinator::run(config, store, network, Clock::System, process_usage, stop).await?)
+}

@@ -1,0 +1,54 @@
+//! What coordinators, workers and gateways have in common: a store, a name and an address.
+
+use std::path::PathBuf;
+
+use anyhow::{Context, Result, ensure};
+use freshet_net::Network;
+use freshet_protocol::Address;
+use freshet_store::Store;
+use tokio::net::TcpListener;
+
+#[derive(clap::Args)]
+pub struct NodeFlags {
+    /// The cluster's directory, or s3://bucket/prefix. An empty one becomes a new cluster
+    #[arg(long)]
+    pub store: String,
+    /// Unique among the running nodes. A node that restarts should keep it
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    pub name: String,
+    #[arg(long, value_name = "HOST:PORT")]
+    pub listen: String,
+    /// The address that other nodes dial [default: --listen, with this host's name in place of 0.0.0.0]
+    #[arg(long, value_name = "HOST:PORT")]
+    advertise: Option<String>,
+    /// A local disk that may be lost or stale at any time. Nothing is kept there at present
+    #[arg(long, value_name = "DIR")]
+    cache: Option<PathBuf>,
+}
+
+impl NodeFlags {
+    pub async fn bind(&self) -> Result<TcpListener> {
+        let bound = TcpListener::bind(&self.listen).await;
+        bound.with_context(|| {
+            format!("can't listen on {}; --listen needs a free HOST:PORT of this machine", self.listen)
+        })
+    }
+
+    /// For a node that others dial.
+    pub async fn join(&self) -> Result<(Store, Network, Address)> {
+        let listener = self.bind().await?;
+        let bound = listener.local_addr()?;
+        let address = match &self.advertise {
+            Some(address) => address.clone(),
+            None if bound.ip().is_unspecified() => {
+                format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), bound.port())
+            }
+            None => bound.to_string(),
+        };
+        let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
+        ensure!(has_port, "--advertise must be HOST:PORT, not {address}");
+        let store = Store::open(&self.store).await?;
+        let network = Network::tcp(Some(listener), store.secret().await?);
+        Ok((store, network, address.into()))
+    }
+}
