@@ -34,8 +34,10 @@ mod arithmetic;
 mod datetime;
 mod field;
 mod math;
+mod number_template;
 mod patterns;
 mod strings;
+mod time_template;
 
 use std::sync::LazyLock;
 
@@ -57,8 +59,10 @@ const TABLES: &[&[Builtin]] = &[
     datetime::OPERATORS,
     datetime::FUNCTIONS,
     math::FUNCTIONS,
+    number_template::FUNCTIONS,
     patterns::FUNCTIONS,
     strings::FUNCTIONS,
+    time_template::FUNCTIONS,
 ];
 
 pub(crate) struct Builtin {

@@ -1,0 +1,96 @@
+//! `to_char` of numbers, with templates such as `FM$999,990.00`.
+
+use std::str::FromStr;
+
+use super::Builtin;
+use crate::error::quoted;
+use crate::eval::kernel::{Float8, Int4, Int8, Numeric, Parsed, Text};
+use crate::{Code, Decimal, Error, Result};
+
+pub(super) const FUNCTIONS: &[Builtin] = builtins! {
+    partial "to_char"(x: Int4, template: Parsed<Template>) -> Text = template.print(Decimal::integer(x))?;
+    partial "to_char"(x: Int8, template: Parsed<Template>) -> Text = template.print(Decimal::integer(x))?;
+    partial "to_char"(x: Numeric, template: Parsed<Template>) -> Text = template.print(x)?;
+    partial "to_char"(x: Float8, template: Parsed<Template>) -> Text = template.print_float(x)?;
+};
+
+#[derive(Clone)]
+struct Template {
+    prefix: String,
+    /// `9`, `0` and `,`.
+    whole: String,
+    /// `9` and `0`, if there is a point.
+    fraction: Option<String>,
+    suffix: String,
+    /// There is no `FM`.
+    padded: bool,
+}
+
+impl FromStr for Template {
+    type Err = Error;
+
+    fn from_str(template: &str) -> Result<Self> {
+        let upper = template.to_ascii_uppercase();
+        let text = upper.trim_start_matches("FM").replace('G', ",").replace('D', ".");
+        let is_decoration = |c: char| "$%€£ ".contains(c);
+        let (body, number) = (text.trim_start_matches(is_decoration), text.trim_matches(is_decoration));
+        let (whole, fraction) =
+            number.split_once('.').map_or((number, None), |(whole, fraction)| (whole, Some(fraction)));
+        let is_valid = whole.starts_with(['9', '0'])
+            && whole.chars().all(|c| "90,".contains(c))
+            && fraction.is_none_or(|fraction| fraction.len() <= 18 && fraction.chars().all(|c| "90".contains(c)));
+        if !is_valid {
+            return Err(Code::NotSupported.error(format!("unsupported template for a number: {}", quoted(template))));
+        }
+        Ok(Self {
+            prefix: text[..text.len() - body.len()].to_owned(),
+            whole: whole.to_owned(),
+            fraction: fraction.map(str::to_owned),
+            suffix: body[number.len()..].to_owned(),
+            padded: !upper.starts_with("FM"),
+        })
+    }
+}
+
+impl Template {
+    fn places(&self) -> usize {
+        self.fraction.as_ref().map_or(0, String::len)
+    }
+
+    fn print(&self, value: Decimal) -> Result<String> {
+        Ok(self.lay_out(&value.rescale(self.places() as u8)?.to_string()))
+    }
+
+    fn print_float(&self, value: f64) -> Result<String> {
+        Code::NotSupported.unless(value.is_finite(), "to_char needs a finite number")?;
+        Ok(self.lay_out(&format!("{value:.*}", self.places())))
+    }
+
+    /// `number` has as many places as the template.
+    fn lay_out(&self, number: &str) -> String {
+        let magnitude = number.trim_start_matches('-');
+        let (whole, fraction) = magnitude.split_once('.').unwrap_or((magnitude, ""));
+        let slots = self.whole.replace(',', "");
+        let fits = whole.len() <= slots.len();
+
+        // Leading zeros show from the first `0` of the template on, and trailing ones up to its last.
+        let places = self.fraction.as_deref().unwrap_or("");
+        let least_places = if self.padded { places.len() } else { places.rfind('0').map_or(0, |last| last + 1) };
+        let fraction = &fraction[..fraction.trim_end_matches('0').len().max(least_places)];
+        let least_digits = slots.find('0').map_or(usize::from(fraction.is_empty()), |first| slots.len() - first);
+        let (whole, fraction) = match fits {
+            true => (format!("{:0>least_digits$}", whole.trim_start_matches('0')), fraction.to_owned()),
+            false => ("#".repeat(slots.len()), "#".repeat(places.len())),
+        };
+
+        let (mut digits, mut reversed) = (whole.chars().rev().peekable(), Vec::new());
+        for slot in self.whole.chars().rev() {
+            reversed.extend(if slot == ',' { digits.peek().map(|_| ',') } else { digits.next() });
+        }
+        reversed.extend(number.starts_with('-').then_some('-'));
+        let whole: String = reversed.into_iter().rev().collect();
+        let (width, point) =
+            (if self.padded { self.whole.len() + 1 } else { 0 }, self.fraction.as_ref().map_or("", |_| "."));
+        format!("{}{whole:>width$}{point}{fraction}{}", self.prefix, self.suffix)
+    }
+}
