@@ -142,7 +142,9 @@ fn through_text(array: &ArrayRef, ty: Type) -> Result<ArrayRef, (usize, String)>
         }
         text.clear();
         formatter.value(row).write(&mut text).map_err(|error| (row, error.to_string()))?;
-        builder.push(&text).map_err(|error| (row, error.to_string()))?;
+        // A whole float is an integer too: data frames turn a column of integers into floats to hold its NULLs.
+        let text = text.strip_suffix(".0").filter(|_| array.data_type().is_floating()).unwrap_or(&text);
+        builder.push(text).map_err(|error| (row, error.to_string()))?;
     }
     Ok(builder.finish())
 }

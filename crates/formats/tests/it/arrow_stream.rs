@@ -1,0 +1,86 @@
+use std::sync::Arc;
+
+use arrow::array::*;
+use arrow::datatypes::{Int8Type, Int32Type};
+use arrow::ipc::CompressionType;
+use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
+use freshet_formats::Format::Arrow;
+use freshet_plan::Type;
+
+use crate::{MONEY, read};
+
+/// The values as column `v`, in `batches` equal batches.
+fn stream(values: impl Array + 'static, batches: usize, compression: Option<CompressionType>) -> Vec<u8> {
+    let ids = UInt32Array::from_iter_values(1..=values.len() as u32);
+    let batch = RecordBatch::try_from_iter([("v", Arc::new(values) as ArrayRef), ("id", Arc::new(ids))]).unwrap();
+    let options = IpcWriteOptions::default().try_with_compression(compression).unwrap();
+    let mut writer = StreamWriter::try_new_with_options(Vec::new(), &batch.schema(), options).unwrap();
+    (0..batches).for_each(|_| writer.write(&batch).unwrap());
+    writer.into_inner().unwrap()
+}
+
+fn read_as(ty: Type, values: impl Array + 'static) -> String {
+    read(Arrow, ty, stream(values, 1, None))
+}
+
+#[test]
+fn other_types_are_converted() {
+    assert_eq!(read_as(Type::Int2, Int64Array::from(vec![Some(7), None])), "[1,7][2,null]");
+    assert_eq!(read_as(Type::Int4, Float64Array::from(vec![7.0])), "[1,7]");
+    assert_eq!(read_as(Type::Int4, StringArray::from(vec!["7"])), "[1,7]");
+    assert_eq!(read_as(Type::Int4, NullArray::new(1)), "[1,null]");
+    assert_eq!(read_as(Type::Float4, Float64Array::from(vec![0.1])), "[1,0.1]");
+    assert_eq!(read_as(MONEY, Float64Array::from(vec![1.005])), r#"[1,"1.01"]"#);
+    assert_eq!(
+        read_as(MONEY, Decimal128Array::from(vec![125]).with_precision_and_scale(5, 1).unwrap()),
+        r#"[1,"12.50"]"#
+    );
+    assert_eq!(
+        read_as(MONEY, Decimal64Array::from(vec![125]).with_precision_and_scale(5, 2).unwrap()),
+        r#"[1,"1.25"]"#
+    );
+    assert_eq!(read_as(Type::Text, StringViewArray::from(vec!["a"])), r#"[1,"a"]"#);
+    assert_eq!(read_as(Type::Text, LargeStringArray::from(vec!["a"])), r#"[1,"a"]"#);
+    assert_eq!(read_as(Type::Text, DictionaryArray::<Int8Type>::from_iter([Some("a"), None])), r#"[1,"a"][2,null]"#);
+    assert_eq!(read_as(Type::Date, Date64Array::from(vec![86_400_000])), r#"[1,"1970-01-02"]"#);
+    assert_eq!(read_as(Type::Time, Time32SecondArray::from(vec![61])), r#"[1,"00:01:01"]"#);
+    assert_eq!(read_as(Type::Interval, DurationMillisecondArray::from(vec![1500])), r#"[1,"00:00:01.5"]"#);
+    let zoned = TimestampNanosecondArray::from(vec![1_000_001_000]).with_timezone("Europe/Oslo");
+    assert_eq!(read_as(Type::Timestamp, zoned), r#"[1,"1970-01-01T00:00:01.000001"]"#);
+}
+
+#[test]
+fn a_value_that_does_not_fit_is_named() {
+    for error in [
+        read_as(Type::Int4, Int64Array::from(vec![1, 1 << 40])),
+        read_as(Type::Int4, Float64Array::from(vec![1.0, 1.5])),
+        read_as(Type::Int4, StringArray::from(vec!["1", "many"])),
+        read_as(Type::Float4, Float64Array::from(vec![1.0, 1e300])),
+        read_as(MONEY, Int32Array::from(vec![1, 10_000])),
+        read_as(Type::Text, BinaryArray::from_vec(vec![b"a", b"\xff"])),
+        read_as(Type::Date, Date32Array::from(vec![0, i32::MIN])),
+        read_as(Type::Timestamp, TimestampSecondArray::from(vec![0, i64::MAX])),
+    ] {
+        assert!(error.starts_with(r#"row 2, column "v": "#), "{error}");
+    }
+}
+
+#[test]
+fn batches_are_joined_and_decompressed() {
+    for compression in [None, Some(CompressionType::LZ4_FRAME), Some(CompressionType::ZSTD)] {
+        assert_eq!(read(Arrow, Type::Int4, stream(Int32Array::from(vec![7]), 2, compression)), "[1,7][1,7]");
+    }
+}
+
+#[test]
+fn a_stream_that_is_cut_short_is_refused() {
+    let whole = stream(Int32Array::from(vec![7]), 1, None);
+    assert_eq!(read(Arrow, Type::Int4, &whole[..whole.len() - 20]), "not a valid Arrow stream: it is cut short");
+}
+
+#[test]
+fn a_small_body_cannot_stand_for_a_huge_batch() {
+    let megabyte = Arc::new(StringArray::from(vec!["x".repeat(1 << 20)]));
+    let repeated = DictionaryArray::<Int32Type>::new(vec![0; 10_000].into(), megabyte);
+    assert!(read_as(Type::Text, repeated).contains("512 MiB"));
+}

@@ -1,0 +1,29 @@
+mod arrow_stream;
+mod text;
+
+use freshet_formats::{Format, JsonRows, decode};
+use freshet_plan::{Column, Table, Type};
+use freshet_protocol::work::Operation;
+
+/// A key `id`, and a value `v`.
+fn table(ty: Type) -> Table {
+    let columns = vec![Column { name: "id".into(), ty: Type::Int8 }, Column { name: "v".into(), ty }];
+    Table { name: "t".into(), columns, key: Some(vec![0]), required: vec![0], watermark: None, retention: None }
+}
+
+/// The rows of an insert as JSON, or the error.
+fn read(format: Format, ty: Type, body: impl AsRef<[u8]>) -> String {
+    let mut json = Vec::new();
+    match decode(format, body.as_ref(), &table(ty), Operation::Insert) {
+        Err(error) => return error.to_string(),
+        Ok(pieces) => {
+            for piece in pieces {
+                let rows = JsonRows::new(&piece, &[Type::Int8, ty]);
+                (0..piece[0].len()).for_each(|row| rows.write_row(row, &mut json));
+            }
+        }
+    }
+    String::from_utf8(json).unwrap()
+}
+
+const MONEY: Type = Type::Numeric { precision: 6, scale: 2 };

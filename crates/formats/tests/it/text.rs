@@ -1,0 +1,104 @@
+use freshet_formats::Format::{Csv, Ndjson};
+use freshet_formats::{PIECE_ROWS_MAX, decode};
+use freshet_plan::{Column, Type};
+use freshet_protocol::work::Operation;
+
+use crate::{MONEY, read, table};
+
+#[test]
+fn json_values_are_read_and_written_as_the_interface_says() {
+    for (ty, given, written) in [
+        (Type::Bool, "true", "true"),
+        (Type::Int2, "-7", "-7"),
+        (Type::Int4, "1234567", "1234567"),
+        (Type::Int4, "\"12\"", "12"),
+        (Type::Int8, "-9223372036854775808", "-9223372036854775808"),
+        (Type::Float4, "0.1", "0.1"),
+        (Type::Float8, "25e-1", "2.5"),
+        (Type::Float8, "\"NaN\"", "\"NaN\""),
+        (Type::Float8, "\"-Infinity\"", "\"-Infinity\""),
+        (MONEY, "12.5", "\"12.50\""),
+        (MONEY, "\"-0.005\"", "\"-0.01\""),
+        (MONEY, "1e3", "\"1000.00\""),
+        (Type::Text, r#""a\"\u00e9\n""#, r#""a\"é\n""#),
+        (Type::Text, r#"{"a": [1, "}"]}"#, r#""{\"a\": [1, \"}\"]}""#),
+        (Type::Text, "null", "null"),
+        (Type::Bytea, r#""\\x00ff""#, r#""\\x00ff""#),
+        (Type::Uuid, "\"A0EEBC999C0B4EF8BB6D6BB9BD380A11\"", "\"a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11\""),
+        (Type::Date, "\"2027-01-04\"", "\"2027-01-04\""),
+        (Type::Time, "\"8:00\"", "\"08:00:00\""),
+        (Type::Timestamp, "\"2027-01-04 08:00:00.123456\"", "\"2027-01-04T08:00:00.123456\""),
+        (Type::Timestamp, "\"1969-12-31T23:59:59.5\"", "\"1969-12-31T23:59:59.5\""),
+        (Type::TimestampTz, "\"2027-01-04T08:00:00+02:00\"", "\"2027-01-04T06:00:00\""),
+        (Type::Interval, "\"90 minutes\"", "\"01:30:00\""),
+    ] {
+        assert_eq!(read(Ndjson, ty, format!("{{\"v\": {given}, \"id\": 1}}")), format!("[1,{written}]"));
+    }
+}
+
+#[test]
+fn json_rows_may_differ_in_layout() {
+    let body =
+        "{\"id\":1,\"v\":2}\r\n\n{ \"v\" : 4 , \"other\": [{}], \"\\u0069d\":  3 }\n{\"id\":5}\n{\"id\": 6,\"v\":7}";
+    assert_eq!(read(Ndjson, Type::Int4, body), "[1,2][3,4][5,null][6,7]");
+}
+
+#[test]
+fn a_bad_json_row_is_named() {
+    for (line, error) in [
+        (&br#"{"id": 2, "v": "many"}"#[..], r#"row 2, column "v": invalid input syntax for type integer: "many""#),
+        (br#"{"id": 2, "v": 5000000000}"#, r#"row 2, column "v": value "5000000000" is out of range for type integer"#),
+        (br#"{"v": 1.5, "id": 2}"#, r#"row 2, column "v": invalid input syntax for type integer: "1.5""#),
+        (br#"{"v": 1}"#, r#"row 2, column "id": a value is required, but it is NULL or missing"#),
+        (br#"{"id": 2, "id": 3, "v": 4}"#, r#"row 2, column "id": it is given twice"#),
+        (br#"{"id": 2, "v": "#, r#"row 2, column "v": invalid JSON: expected a value"#),
+        (br#"{"id": 2,}"#, "row 2: invalid JSON: expected another field, or the end of the object"),
+        (br#"{"id": 2} {"id": 3}"#, "row 2: there is text after the object"),
+        (b"[2]", "row 2: a line must be a JSON object"),
+        (b"{\"id\": \"\xff\"}", "row 2: the text is not UTF-8"),
+    ] {
+        assert_eq!(read(Ndjson, Type::Int4, [b"{\"id\": 1, \"v\": 1}\n", line].concat()), error);
+    }
+}
+
+#[test]
+fn csv_tells_null_from_empty() {
+    let body = "\u{feff}v,other,id\r\n,x,1\r\n\"\",,2\n\n\"a,\"\"b\"\"\nc\",,3";
+    assert_eq!(read(Csv, Type::Text, body), r#"[1,null][2,""][3,"a,\"b\"\nc"]"#);
+}
+
+#[test]
+fn a_bad_csv_row_is_named() {
+    for (body, error) in [
+        (&b"id,v\n1,1\n2,12345\n"[..], r#"row 2, column "v": numeric field overflow"#),
+        (b"id,v\n1,\xff\n", r#"row 1, column "v": the text is not UTF-8"#),
+        (b"id,v\n1,\"2\n", r#"row 1, column "v": the quote is never closed"#),
+        (b"id,v\n1\n", r#"row 1, column "v": the row has fewer fields than the header"#),
+        (b"id,v\n1,2,3\n", "row 1: the row has more fields than the header"),
+        (b"id,id\n1,2\n", r#"column "id": the header names it twice"#),
+        (b"1,2\n", "the header names none of the columns"),
+    ] {
+        assert_eq!(read(Csv, MONEY, body), error);
+    }
+}
+
+#[test]
+fn a_delete_reads_only_the_key() {
+    let pieces = decode(Ndjson, br#"{"id": 1, "v": "many"}"#, &table(Type::Int4), Operation::Delete).unwrap();
+    assert_eq!(pieces[0].iter().map(|column| column.null_count()).collect::<Vec<_>>(), [0, 1]);
+}
+
+#[test]
+fn a_large_batch_comes_in_pieces() {
+    let body = "{\"id\": 1}\n".repeat(PIECE_ROWS_MAX + 1);
+    let pieces = decode(Ndjson, body.as_bytes(), &table(Type::Text), Operation::Insert).unwrap();
+    assert_eq!(pieces.iter().map(|piece| piece[1].len()).collect::<Vec<_>>(), [PIECE_ROWS_MAX, 1]);
+}
+
+#[test]
+fn missing_fields_count_towards_the_limit() {
+    let mut wide = table(MONEY);
+    wide.columns.extend((0..1000).map(|n| Column { name: format!("c{n}"), ty: MONEY }));
+    let error = decode(Ndjson, "{\"id\":1}\n".repeat(40_000).as_bytes(), &wide, Operation::Insert).unwrap_err();
+    assert!(error.reason.contains("512 MiB"), "{error}");
+}
