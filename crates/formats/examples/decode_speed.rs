@@ -23,13 +23,15 @@ fn main() {
 
     let (mut ndjson, mut csv) = (String::new(), names.join(",") + "\n");
     for _ in 0..ROWS {
-        let [second, micros, truck, carrier, port, speed] = [60, 1_000_000, 500_000, 150, 300, 130].map(|n| rng.random_range(0..n));
+        let [second, micros, truck, carrier, port, speed] =
+            [60, 1_000_000, 500_000, 150, 300, 130].map(|n| rng.random_range(0..n));
         let at = format!("2027-01-04T08:00:{second:02}.{micros:06}");
         let cargo = ["dry", "reefer", "tank", "empty"].choose(&mut rng).unwrap();
         let temp = (*cargo == "reefer").then(|| format!("{:.1}", rng.random_range(-25.0..10.0)));
         let (temp, json_temp) = (temp.as_deref().unwrap_or(""), temp.as_deref().unwrap_or("null"));
         writeln!(csv, "{at},{truck},{carrier},{port},{cargo},{speed},{temp}").unwrap();
-        write!(ndjson, r#"{{"seen_at": "{at}", "truck_id": {truck}, "carrier_id": {carrier}, "port_id": {port}, "#).unwrap();
+        write!(ndjson, r#"{{"seen_at": "{at}", "truck_id": {truck}, "carrier_id": {carrier}, "port_id": {port}, "#)
+            .unwrap();
         writeln!(ndjson, r#""cargo": "{cargo}", "speed_kph": {speed}, "temp_c": {json_temp}}}"#).unwrap();
     }
     let read = |format, body: &[u8]| decode(format, body, &table, Operation::Insert).unwrap().remove(0);
@@ -38,7 +40,9 @@ fn main() {
     let mut arrow = StreamWriter::try_new(Vec::new(), &batch.schema()).unwrap();
     arrow.write(&batch).unwrap();
 
-    for (format, body) in [(Format::Ndjson, ndjson.into()), (Format::Csv, csv.into()), (Format::Arrow, arrow.into_inner().unwrap())] {
+    for (format, body) in
+        [(Format::Ndjson, ndjson.into()), (Format::Csv, csv.into()), (Format::Arrow, arrow.into_inner().unwrap())]
+    {
         assert_eq!(read(format, &body), expected);
         time(&format!("{format:?}"), || drop(black_box(read(format, &body))));
     }

@@ -70,6 +70,17 @@ pub(crate) struct Builder {
 }
 
 impl Builder {
+    /// Does nothing, and says so, unless the column is an `integer` or a `bigint`.
+    #[inline]
+    pub fn push_integer(&mut self, value: i32) -> bool {
+        match &mut self.values {
+            Values::Int4(values) => values.append_value(value),
+            Values::Int8(values) => values.append_value(value.into()),
+            _ => return false,
+        }
+        true
+    }
+
     /// Reads the text as PostgreSQL would.
     #[inline]
     pub fn push(&mut self, value: &str) -> Result<()> {

@@ -1,60 +1,185 @@
 //! One JSON object a line. A value is read as its text would be, so `12.5` and `"12.5"` are the same.
+//!
+//! Producers write every row the same way, so the bytes from the end of one value to the start of the next are nearly
+//! always those of the row before. One comparison then stands for the comma, the spaces, the key and its lookup. Only
+//! flat objects are scanned here; escapes and nested values are left to `serde_json` (journal 0071).
 
 use std::borrow::Cow;
-use std::fmt;
 
-use serde::Deserialize;
-use serde::de::{Deserializer, Error, MapAccess, Visitor};
-use serde_json::value::RawValue;
+use serde::de::{DeserializeOwned, IgnoredAny};
 
 use crate::RowError;
 use crate::target::Target;
 
+/// The fields of a row whose keys are remembered. Later ones are looked up each time.
+const LEADS_MAX: usize = 2048;
+
+/// What came before a value, and the column that it names.
+struct Lead<'a> {
+    text: &'a str,
+    column: Option<usize>,
+}
+
 pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
-    let mut start = 0;
-    for end in memchr::memchr_iter(b'\n', body).chain([body.len()]) {
-        let line = body[start..end].trim_ascii();
-        start = end + 1;
-        if line.is_empty() {
-            continue;
+    let text = match simdutf8::compat::from_utf8(body) {
+        Ok(text) => text,
+        Err(error) => {
+            // The lines before it tell which row it is.
+            read(&body[..memchr::memrchr(b'\n', &body[..error.valid_up_to()]).unwrap_or(0)], target)?;
+            return Err(target.error(0, None, "the text is not UTF-8"));
         }
-        let line = simdutf8::basic::from_utf8(line).map_err(|_| target.error(0, None, "the text is not UTF-8"))?;
-        let (mut json, mut refused) = (serde_json::Deserializer::from_str(line), None);
-        let read = json.deserialize_map(Row { target, refused: &mut refused }).and_then(|()| json.end());
-        read.map_err(|error| refused.unwrap_or_else(|| target.error(0, None, error)))?;
-        target.end_row()?;
+    };
+    let (mut leads, mut start) = (Vec::new(), 0);
+    for end in memchr::memchr_iter(b'\n', body).chain([body.len()]) {
+        let line = text[start..end].trim_ascii();
+        start = end + 1;
+        if !line.is_empty() {
+            read_row(Scanner { rest: line }, &mut leads, target)?;
+            target.end_row()?;
+        }
     }
     Ok(())
 }
 
-#[derive(Deserialize)]
-struct Text<'a>(#[serde(borrow)] Cow<'a, str>);
-
-struct Row<'a, 'b> {
-    target: &'a mut Target<'b>,
-    refused: &'a mut Option<RowError>,
+fn read_row<'a>(mut scanner: Scanner<'a>, leads: &mut Vec<Lead<'a>>, target: &mut Target) -> Result<(), RowError> {
+    for position in 0.. {
+        let column = if let Some(lead) = leads.get(position)
+            && let Some(rest) = scanner.rest.strip_prefix(lead.text)
+        {
+            scanner.rest = rest;
+            lead.column
+        } else {
+            let before = scanner.rest;
+            let Some(key) = scanner.key(position == 0).map_err(|reason| target.error(0, None, reason))? else { break };
+            let lead = Lead { text: &before[..before.len() - scanner.rest.len()], column: target.column(&key) };
+            let column = lead.column;
+            match leads.get_mut(position) {
+                Some(old) => *old = lead,
+                None => leads.extend((position < LEADS_MAX).then_some(lead)),
+            }
+            column
+        };
+        if let Some(column) = column
+            && let Some((value, length)) = short_integer(scanner.rest.as_bytes())
+            && target.set_integer(column, value)
+        {
+            scanner.take(length);
+            continue;
+        }
+        let value = scanner.value().map_err(|reason| target.error(0, column, reason))?;
+        if let (Some(column), Some(text)) = (column, value) {
+            target.set(column, &text)?;
+        }
+    }
+    Ok(())
 }
 
-impl<'de> Visitor<'de> for Row<'_, '_> {
-    type Value = ();
+/// What is left of a line.
+struct Scanner<'a> {
+    rest: &'a str,
+}
 
-    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("an object")
+type Scanned<T> = Result<T, &'static str>;
+
+impl<'a> Scanner<'a> {
+    /// Passes a symbol and the spaces around it, if it is next.
+    #[inline]
+    fn eat(&mut self, symbol: char) -> bool {
+        self.rest.trim_ascii_start().strip_prefix(symbol).map(|rest| self.rest = rest.trim_ascii_start()).is_some()
     }
 
-    fn visit_map<M: MapAccess<'de>>(self, mut map: M) -> Result<(), M::Error> {
-        while let Some((Text(name), value)) = map.next_entry::<Text, &RawValue>()? {
-            let Some(column) = self.target.column(&name) else { continue };
-            let text = match value.get() {
-                "null" => continue,
-                quoted if quoted.starts_with('"') => serde_json::from_str::<Text>(quoted).map_err(M::Error::custom)?.0,
-                other => other.into(),
-            };
-            if let Err(error) = self.target.set(column, &text) {
-                *self.refused = Some(error);
-                return Err(M::Error::custom("refused"));
+    #[inline]
+    fn take(&mut self, length: usize) -> &'a str {
+        let taken;
+        (taken, self.rest) = self.rest.split_at(length);
+        taken
+    }
+
+    /// Reads up to the next value, or to the end of the object.
+    #[inline]
+    fn key(&mut self, is_first: bool) -> Scanned<Option<Cow<'a, str>>> {
+        if is_first && !self.eat('{') {
+            return Err("a line must be a JSON object");
+        }
+        if self.eat('}') {
+            return if self.rest.is_empty() { Ok(None) } else { Err("there is text after the object") };
+        }
+        if !(is_first || self.eat(',')) || !self.rest.starts_with('"') {
+            return Err("invalid JSON: expected another field, or the end of the object");
+        }
+        let key = self.string()?;
+        if self.eat(':') { Ok(Some(key)) } else { Err("invalid JSON: expected a colon") }
+    }
+
+    /// `None` for `null`. An array or an object is its own text.
+    #[inline]
+    fn value(&mut self) -> Scanned<Option<Cow<'a, str>>> {
+        self.rest = self.rest.trim_ascii_start();
+        let length = match self.rest.as_bytes() {
+            [b'"', ..] => return self.string().map(Some),
+            [b'n', b'u', b'l', b'l', ..] => {
+                self.take(4);
+                return Ok(None);
+            }
+            [b't', b'r', b'u', b'e', ..] => 4,
+            [b'f', b'a', b'l', b's', b'e', ..] => 5,
+            [b'[' | b'{', ..] => self.parse::<IgnoredAny>()?.1,
+            bytes => number_length(bytes).ok_or("invalid JSON: expected a value")?,
+        };
+        Ok(Some(self.take(length).into()))
+    }
+
+    #[inline]
+    fn string(&mut self) -> Scanned<Cow<'a, str>> {
+        let inside = &self.rest.as_bytes()[1..];
+        match memchr::memchr2(b'"', b'\\', inside) {
+            Some(length) if inside[length] == b'"' => Ok(self.take(length + 2)[1..=length].into()),
+            _ => {
+                let (text, length) = self.parse::<String>()?;
+                self.take(length);
+                Ok(text.into())
             }
         }
-        Ok(())
+    }
+
+    /// The next value and its length.
+    #[cold]
+    fn parse<T: DeserializeOwned>(&self) -> Scanned<(T, usize)> {
+        let mut values = serde_json::Deserializer::from_str(self.rest).into_iter();
+        let value = values.next().and_then(Result::ok).ok_or("invalid JSON: the value is malformed or cut short")?;
+        Ok((value, values.byte_offset()))
+    }
+}
+
+/// The value and length of a leading integer of up to seven digits. It takes them as one word, because a loop over
+/// them mispredicts its end.
+#[inline]
+fn short_integer(bytes: &[u8]) -> Option<(i32, usize)> {
+    const EACH: u64 = u64::from_le_bytes([1; 8]);
+    let word = u64::from_le_bytes(*bytes.first_chunk()?) ^ (EACH * u64::from(b'0'));
+    let above_nine = (word | word.wrapping_add(EACH * 6)) & (EACH * 0xf0);
+    let length = above_nine.trailing_zeros() as usize / 8;
+    if !(1..8).contains(&length) || matches!(bytes[length], b'.' | b'e' | b'E') {
+        return None;
+    }
+    let digits = word << (64 - 8 * length);
+    let pairs = (digits * 10 + (digits >> 8)) & 0x00ff_00ff_00ff_00ff;
+    let fours = (pairs * 100 + (pairs >> 16)) & 0x0000_ffff_0000_ffff;
+    Some((fours as u32 as i32 * 10_000 + (fours >> 32) as i32, length))
+}
+
+#[inline]
+fn number_length(bytes: &[u8]) -> Option<usize> {
+    let digits = |from: usize| {
+        Some(from + bytes[from..].iter().take_while(|byte| byte.is_ascii_digit()).count()).filter(|end| *end > from)
+    };
+    let mut end = digits(usize::from(bytes.starts_with(b"-")))?;
+    if let [b'.', ..] = bytes[end..] {
+        end = digits(end + 1)?;
+    }
+    match bytes[end..] {
+        [b'e' | b'E', b'+' | b'-', ..] => digits(end + 2),
+        [b'e' | b'E', ..] => digits(end + 1),
+        _ => Some(end),
     }
 }

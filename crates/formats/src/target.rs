@@ -111,6 +111,17 @@ impl<'a> Target<'a> {
         slot.builder.push(text).map_err(|error| self.error(0, Some(column), error))
     }
 
+    /// A short cut for [`Self::set`]. It does nothing, and says so, unless all is well.
+    #[inline]
+    pub fn set_integer(&mut self, column: usize, value: i32) -> bool {
+        let slot = &mut self.slots[column];
+        let is_set = slot.filled <= self.rows && slot.builder.push_integer(value);
+        if is_set {
+            slot.filled = self.rows + 1;
+        }
+        is_set
+    }
+
     #[inline]
     pub fn end_row(&mut self) -> Result<(), RowError> {
         for (column, slot) in self.slots.iter_mut().enumerate().filter(|(_, slot)| slot.filled <= self.rows) {

@@ -16,7 +16,9 @@ fn main() -> Result<()> {
     let types = [Type::Int4, Type::Text, Type::Timestamp, Type::Numeric { precision: 12, scale: 2 }];
     let mut value = |ty| match ty {
         Type::Int4 => Value::Int(rng.random_range(0..130)),
-        Type::Text => Value::Text(["booked", "loaded", "in_transit", "delivered"].choose(&mut rng).unwrap().to_string()),
+        Type::Text => {
+            Value::Text(["booked", "loaded", "in_transit", "delivered"].choose(&mut rng).unwrap().to_string())
+        }
         Type::Timestamp => Value::Int(1_799_000_000_000_000 + rng.random_range(0..1_000_000_000_000)),
         _ => Value::Numeric(rng.random_range(0..10_000_000)),
     };
@@ -31,7 +33,10 @@ fn main() -> Result<()> {
         ("n > 80", binary(">", n(), number("80")?)?),
         ("d >= 9000", binary(">=", d(), number("9000")?)?),
         ("s = 'loaded'", binary("=", s(), text("loaded"))?),
-        ("n IN (5 values)", in_list(n(), ["3", "17", "40", "77", "120"].into_iter().map(number).collect::<Result<_>>()?)?),
+        (
+            "n IN (5 values)",
+            in_list(n(), ["3", "17", "40", "77", "120"].into_iter().map(number).collect::<Result<_>>()?)?,
+        ),
         ("s IN (2 values)", in_list(s(), vec![text("booked"), text("delivered")])?),
         ("s LIKE '%ed'", binary("~~", s(), text("%ed"))?),
         ("CASE of 3 texts", case(bands, Some(text("fast")))?),

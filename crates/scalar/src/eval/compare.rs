@@ -95,8 +95,11 @@ enum Members {
 /// The widest range of integers that gets a table, which should stay in the first-level cache.
 const DENSE_RANGE_MAX: u64 = 4096;
 
+/// Fewer texts are quicker to compare one by one.
+const HASHED_TEXTS_MIN: usize = 4;
+
 impl Constants {
-    /// `None` unless all are literals, of an integer type or text.
+    /// `None` unless all are literals, of an integer type or text, and a lookup pays.
     pub fn new(list: &[Expr]) -> Option<Self> {
         let (mut integers, mut texts, mut has_null) = (HashSet::default(), HashSet::default(), false);
         for item in list {
@@ -115,7 +118,7 @@ impl Constants {
                 Members::Dense { least, present }
             }
             Some(_) => Members::Integers(integers),
-            None if texts.is_empty() => return None,
+            None if texts.len() < HASHED_TEXTS_MIN => return None,
             None => Members::Texts(texts),
         };
         Some(Self { members, has_null })

@@ -24,14 +24,46 @@ pub fn time(text: &str) -> Result<i64> {
 /// A zone is ignored, as in PostgreSQL.
 #[inline]
 pub fn timestamp(text: &str) -> Result<i64> {
+    if let Some(micros) = usual_timestamp(text.as_bytes()) {
+        return Ok(micros);
+    }
     let Moment { days, time, .. } = moment(text, Type::Timestamp)?;
     calendar::timestamp(days * DAY + time)
 }
 
 #[inline]
 pub fn timestamptz(text: &str) -> Result<i64> {
+    if let Some(micros) = usual_timestamp(text.as_bytes()) {
+        return Ok(micros);
+    }
     let Moment { days, time, offset } = moment(text, Type::TimestampTz)?;
     calendar::timestamp(days * DAY + time - offset)
+}
+
+/// The form that programs write, `2027-01-04T08:00:00.123456`, whose fields are at fixed places.
+#[inline]
+fn usual_timestamp(text: &[u8]) -> Option<i64> {
+    let (head @ [_, _, _, _, b'-', _, _, b'-', _, _, b'T' | b' ', _, _, b':', _, _, b':', _, _], tail) =
+        text.split_first_chunk()?
+    else {
+        return None;
+    };
+    let number = |digits: &[u8]| {
+        digits
+            .iter()
+            .all(u8::is_ascii_digit)
+            .then(|| digits.iter().fold(0, |value, digit| value * 10 + i64::from(digit - b'0')))
+    };
+    let fraction = match tail.strip_suffix(b"Z").unwrap_or(tail) {
+        [] => 0,
+        [b'.', digits @ ..] if digits.len() == 3 => number(digits)? * 1000,
+        [b'.', digits @ ..] if digits.len() == 6 => number(digits)?,
+        _ => return None,
+    };
+    let civil = Civil::new(number(&head[..4])?, number(&head[5..7])?, number(&head[8..10])?)?;
+    let clock =
+        Clock { hour: number(&head[11..13])?, minute: number(&head[14..16])?, second: number(&head[17..])?, fraction };
+    Some(civil.days() * DAY + clock.micros()?)
 }
 
 struct Moment {
