@@ -63,7 +63,7 @@ pub struct Layout {
     /// Views that must not be computed in any epoch of this generation, nor those that read them. Their state goes,
     /// and any question about them is answered with a failure.
     pub stopped: Vec<ViewId>,
-    /// As [`Work::built`] of the epoch after the checkpoint.
+    /// As [`Work::ready`] of the checkpoint's epoch.
     pub built: CatalogVersion,
 }
 

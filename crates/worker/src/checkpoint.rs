@@ -28,8 +28,6 @@ pub struct Save {
     pub chains: BTreeMap<Vnode, Chain>,
     /// `None` if no chain is to be rewritten.
     pub chain_sections_max: Option<usize>,
-    /// One member saves the shared vnode for all.
-    pub with_shared: bool,
 }
 
 /// The engine's half of a save is done.
@@ -72,7 +70,6 @@ impl Save {
         whole.push(Vnode::SHARED);
         whole.sort_unstable();
         let mut sections = engine.save(self.after, self.upto, &whole);
-        sections.retain(|(vnode, _)| self.with_shared || *vnode != Vnode::SHARED);
         sections.sort_by_key(|(vnode, _)| *vnode);
         self.chains.extend(whole.into_iter().map(|vnode| (vnode, Chain::new())));
         Captured { save: self, sections }

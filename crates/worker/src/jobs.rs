@@ -8,7 +8,7 @@ use bytes::Bytes;
 use freshet_protocol::control::Fault;
 use freshet_protocol::engine::{Engine, Halt, Layout, Meter, Step};
 use freshet_protocol::results::{Answer, Question, Reply};
-use freshet_protocol::{Epoch, Generation, Level, Message, Peer, Rank, Vnode};
+use freshet_protocol::{Epoch, Generation, Level, Message, Peer, Vnode};
 use futures::FutureExt;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -122,7 +122,6 @@ impl Worker {
             upto: member.save_ordered,
             late_rows: member.pipeline.late_rows(member.save_ordered),
             chain_sections_max: compact.then_some(sections_max),
-            with_shared: member.assignment.me == Rank(0),
             chains: self.holdings.owned_chains(),
         };
         task(|engine| Outcome::Captured(save.capture(engine)))

@@ -76,7 +76,7 @@ pub struct Checkpoint {
     pub built: CatalogVersion,
     /// Who wrote each part, and its index.
     pub parts: Vec<(Name, Extent)>,
-    /// Which part has each vnode. The first has the shared one.
+    /// Which part has each vnode. The shared one is with vnode 0.
     pub owners: Owners,
     pub late_rows: u64,
 }

@@ -16,7 +16,7 @@ impl Checkpoint {
     pub fn sources(&self, vnodes: impl Iterator<Item = Vnode>) -> Sources {
         let mut by_part: BTreeMap<Rank, Vec<Vnode>> = BTreeMap::new();
         for vnode in vnodes.filter(|_| !self.parts.is_empty()) {
-            by_part.entry(self.owners.get(vnode.index()).copied().unwrap_or(Rank(0))).or_default().push(vnode);
+            by_part.entry(*self.owners.get(vnode.index()).unwrap_or(&self.owners[0])).or_default().push(vnode);
         }
         let indexes = by_part.into_iter().map(|(part, vnodes)| (self.parts[part.index()].1, vnodes)).collect();
         Sources { epoch: self.epoch, indexes }
