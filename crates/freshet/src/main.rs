@@ -2,6 +2,7 @@
 
 mod coordinator;
 mod drain;
+mod gateway;
 mod gateways;
 mod ingest;
 mod node;
@@ -38,6 +39,8 @@ enum Command {
     Coordinator(coordinator::Flags),
     /// Run a worker, which keeps a share of every view up to date
     Worker(worker::Flags),
+    /// Run a gateway, which clients talk to
+    Gateway(gateway::Flags),
     /// Run SQL statements
     Sql(sql::Flags),
     /// Send rows from a file or from standard input to a table
@@ -58,6 +61,7 @@ impl Command {
             Command::Up(flags) => up::run(flags).await,
             Command::Coordinator(flags) => coordinator::run(flags).await,
             Command::Worker(flags) => worker::run(flags).await,
+            Command::Gateway(flags) => gateway::run(flags).await,
             Command::Sql(flags) => sql::run(flags).await,
             Command::Ingest(flags) => ingest::run(flags).await,
             Command::Watch(flags) => watch::run(flags).await,

@@ -1,0 +1,60 @@
+//! `freshet gateway`: the node that clients talk to.
+
+use std::net::ToSocketAddrs;
+use std::num::NonZeroUsize;
+
+use anyhow::{Context, Result};
+use freshet_gateway::Options;
+use freshet_net::Network;
+use freshet_store::Store;
+use rustix::process::{Resource, getrlimit};
+
+use crate::node::NodeFlags;
+use crate::process::stop_requested;
+
+/// Open files that are kept from clients, for a thousand workers and the store.
+const FILES_RESERVED: u64 = 1_200;
+
+#[derive(clap::Args)]
+pub struct Flags {
+    #[command(flatten)]
+    node: NodeFlags,
+    /// The address for PostgreSQL clients
+    #[arg(long, value_name = "HOST:PORT")]
+    pg_listen: Option<String>,
+    /// Refuse requests that do not carry `Authorization: Bearer TOKEN`
+    #[arg(long)]
+    token: Option<String>,
+    /// Let in anybody who can reach the address, although it is not on loopback
+    #[arg(long)]
+    insecure: bool,
+    /// The most clients at once [default: as many as the limit on open files allows]
+    #[arg(long)]
+    max_connections: Option<NonZeroUsize>,
+    /// Threads that write to subscribers. One serves about 20,000
+    #[arg(long, default_value = "4")]
+    threads: NonZeroUsize,
+}
+
+pub async fn run(flags: Flags) -> Result<()> {
+    let mut stop = Box::pin(stop_requested()?);
+    let listen = flags.node.listen.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
+    let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::from(u32::MAX));
+    let options = Options {
+        name: flags.node.name.into(),
+        listen: listen.with_context(|| format!("--listen needs HOST:PORT, not {}", flags.node.listen))?,
+        token: flags.token,
+        insecure: flags.insecure,
+        connections_max: flags.max_connections.map_or((files - FILES_RESERVED.min(files / 2)) as usize, Into::into),
+        delivery_threads: flags.threads,
+    };
+    let join = async {
+        let store = Store::open(&flags.node.store).await?;
+        anyhow::Ok((Network::tcp(None, store.secret().await?), store))
+    };
+    let (network, store) = tokio::select! {
+        () = &mut stop => return Ok(()),
+        joined = join => joined?,
+    };
+    Ok(freshet_gateway::serve(options, store, network, stop).await?)
+}
