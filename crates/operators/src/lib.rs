@@ -7,6 +7,7 @@ mod aggregate;
 mod change;
 mod constant;
 mod evaluate;
+mod heap;
 mod join;
 mod layout;
 mod operator;

@@ -6,7 +6,7 @@
 use bytes::Bytes;
 use freshet_plan::NodeId;
 use freshet_protocol::{Rank, Vnode};
-use freshet_rows::{Malformed, varint};
+use freshet_rows::{Malformed, key_hash, varint, vnode_of_hash};
 use freshet_scalar::Error;
 
 use crate::Errors;
@@ -71,6 +71,12 @@ impl<'a> Outbox<'a> {
             parts.iter().for_each(|part| bytes.extend_from_slice(part));
             self.sent += 3 + len;
         }
+    }
+
+    /// Places a key differently for each node, so that many nodes with the same few keys still use all workers.
+    #[inline]
+    pub fn own_vnode(&self, key: &[u8]) -> Vnode {
+        vnode_of_hash(key_hash(key) ^ u64::from(self.node.0).wrapping_mul(0x9e37_79b9_7f4a_7c15))
     }
 
     /// About how many bytes went through it.

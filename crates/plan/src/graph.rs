@@ -100,8 +100,6 @@ pub struct Totals {
     pub calls: Vec<TotalsCall>,
     /// No input row is ever retracted, so of a minimum nothing need be kept but itself.
     pub append_only: bool,
-    /// Goes into the choice of a group's vnode, so that many aggregates with the same few groups still spread out.
-    pub salt: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -77,7 +77,6 @@ impl Drafter<'_> {
                     group: parts[0].1.group.iter().map(|expr| expr.ty).collect(),
                     calls: parts[0].1.calls.iter().map(TotalsCall::of).collect(),
                     append_only: *append_only,
-                    salt: contents.0 as u64,
                 };
                 (contents, Part { types: totals.types(), task: Task::Totals(totals), inputs })
             }

@@ -55,7 +55,10 @@ impl Tree {
             let (middle, _) = last.or_else(|| Run(scratch).nth(run.count() / 2)).expect("a long run has two rows");
             let (low, high) = run.split(|row| row < middle);
             *leaf = low.0.to_vec();
-            self.leaves.insert(middle.into(), high.0.to_vec());
+            // Rows may be long, and the bound need only tell the two leaves apart.
+            let (before, _) = { low }.next_back().expect("the middle row is not the first");
+            let common = before.iter().zip(middle).take_while(|(a, b)| a == b).count();
+            self.leaves.insert(middle[..=common].into(), high.0.to_vec());
         } else {
             leaf.clear();
             leaf.extend_from_slice(run.0);

@@ -4,62 +4,74 @@ use freshet_plan::{AggregateFunction, TotalsCall, Value};
 use freshet_rows::{Changes, Codec, Field, varint};
 use freshet_state::{Key, Rows, Tables};
 
+use super::totals::{Stored, Written, take_bytes};
+use crate::heap::{Head, Heaps};
+
 const VALUES: u8 = 0;
+const PAGES: u8 = 1;
 
 /// In place of a result, for a scalar subquery with several rows. No value is encoded so.
 pub const TOO_MANY_ROWS: &[u8] = &[0];
 
 pub struct Bags<'a> {
     tables: Tables<'a>,
+    heaps: Option<Heaps<'a>>,
     key: Vec<u8>,
+    head: Vec<u8>,
 }
 
 impl<'a> Bags<'a> {
     pub fn new(tables: Tables<'a>) -> Self {
-        Self { tables, key: Vec::new() }
+        Self { tables, heaps: None, key: Vec::new(), head: Vec::new() }
     }
 
-    /// Applies changes to the bag of a group's `index`th call, and writes its result in place of the one `kept`.
-    /// A result is encoded as [`result_field`] says, or empty if it is NULL.
+    /// Applies changes to the bag of a group's `index`th call. Reads the call's part of the `old` state, if there is
+    /// one, and writes it to the `new`: the result, encoded as [`result_field`] says or empty for NULL, and for a
+    /// minimum or maximum the head of its heap.
     pub fn update<'b>(
         &mut self,
-        group: Key,
-        index: usize,
+        (group, index): (Key, usize),
         (call, fields): (&TotalsCall, &[Field]),
-        kept: &[u8],
         changes: impl Iterator<Item = &'b [u8]>,
-        out: &mut Vec<u8>,
+        old: &mut Option<Stored<'b>>,
+        new: &mut Written,
     ) {
+        let is_heap = matches!(call.function, AggregateFunction::Min | AggregateFunction::Max);
+        let result = old.as_mut().map(|old| take_bytes(&mut old.shown)).unwrap_or_default();
+        let head = old.as_mut().filter(|_| is_heap).map(|old| take_bytes(&mut old.hidden)).unwrap_or_default();
         let mut changes = changes.flat_map(Changes::read).peekable();
-        if changes.peek().is_none() {
-            return varint::put_bytes(out, kept);
-        }
         self.key.clear();
         self.key.extend_from_slice(group.bytes());
         varint::put(&mut self.key, index as u64);
         let key = Key::new(group.vnode(), &self.key);
-        let mut table = self.tables.index(VALUES);
-        changes.for_each(|(value, count)| _ = table.add(key, value, count));
-        let values = table.rows(key);
-        let first = values.iter().next().map(|(value, _)| value).unwrap_or_default();
-        match &call.function {
-            _ if values.is_empty() => varint::put_bytes(out, &[]),
-            AggregateFunction::Single if values.iter().take(2).map(|(_, count)| count).sum::<i64>() > 1 => {
-                varint::put_bytes(out, TOO_MANY_ROWS);
-            }
-            AggregateFunction::Percentile { fraction, continuous, .. } => {
-                let result = percentile(values, fields[0], f64::from_bits(*fraction), *continuous);
-                varint::put_bytes(out, &Codec::new([result_field(call)]).encode_values(&[result]));
-            }
-            AggregateFunction::StringAgg { separator, .. } => {
-                varint::put_bytes(
-                    out,
-                    &Codec::new([result_field(call)]).encode_values(&[joined(values, fields, separator)]),
-                );
-            }
-            _ => varint::put_bytes(out, first),
+
+        if is_heap {
+            self.head.clear();
+            let heaps = self.heaps.get_or_insert_with(|| Heaps::new(self.tables.index(PAGES)));
+            heaps.update(key, 1, Head::read(head), changes, &mut self.head);
+            varint::put_bytes(&mut new.hidden, &self.head);
+            varint::put_bytes(&mut new.shown, Head::read(&self.head).values().next().unwrap_or_default().0);
+        } else if changes.peek().is_some() {
+            let mut table = self.tables.index(VALUES);
+            changes.for_each(|(value, count)| _ = table.add(key, value, count));
+            varint::put_bytes(&mut new.shown, &result_of(call, fields, table.rows(key)));
+        } else {
+            varint::put_bytes(&mut new.shown, result);
         }
     }
+}
+
+fn result_of(call: &TotalsCall, fields: &[Field], values: Rows) -> Vec<u8> {
+    let Some((first, _)) = values.iter().next() else { return Vec::new() };
+    let result = match &call.function {
+        AggregateFunction::Percentile { fraction, continuous, .. } => {
+            percentile(values, fields[0], f64::from_bits(*fraction), *continuous)
+        }
+        AggregateFunction::StringAgg { separator, .. } => joined(values, fields, separator),
+        _ if values.iter().take(2).map(|(_, count)| count).sum::<i64>() > 1 => return TOO_MANY_ROWS.to_vec(),
+        _ => return first.to_vec(),
+    };
+    Codec::new([result_field(call)]).encode_values(&[result])
 }
 
 pub fn result_field(call: &TotalsCall) -> Field {

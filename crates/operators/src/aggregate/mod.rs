@@ -1,8 +1,7 @@
 //! GROUP BY, in two nodes. [`Partials`] boils a worker's rows down to one record for each view and group, so a hot key
 //! costs one record. [`Totals`] adds the records to one aggregate's state, and yields the rows that change.
 //!
-//! A record and a group's state have the same form: the number of rows, and then for each call what its
-//! [`Accumulation`] says. A record has the group's key in front.
+//! A record is the group's key, its number of rows, and then for each call what its [`Accumulation`] says.
 
 mod bags;
 mod exact;

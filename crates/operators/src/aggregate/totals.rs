@@ -4,7 +4,7 @@
 
 use arrow::array::AsArray;
 use freshet_plan::TotalsCall;
-use freshet_rows::{BATCH_ROWS_MAX, Batch, Codec, key_hash, varint, vnode_of_hash};
+use freshet_rows::{BATCH_ROWS_MAX, Batch, Codec, varint};
 use freshet_state::{Key, PREFETCH_KEYS, Update};
 use hashbrown::HashMap;
 
@@ -18,7 +18,6 @@ const GROUPS: u8 = 0;
 pub struct Totals {
     key: Codec,
     calls: Vec<(TotalsCall, Accumulation)>,
-    salt: u64,
     append_only: bool,
 }
 
@@ -26,29 +25,41 @@ impl Totals {
     pub fn new(totals: &freshet_plan::Totals) -> Self {
         let calls =
             totals.calls.iter().map(|call| (call.clone(), Accumulation::of(call, totals.append_only))).collect();
-        Self { key: Codec::keys(&totals.group), calls, salt: totals.salt, append_only: totals.append_only }
+        Self { key: Codec::keys(&totals.group), calls, append_only: totals.append_only }
     }
 
-    /// Writes the sum of a group's state and its records, and returns whether the group has any rows.
-    fn merge(&self, key: Key, mut old: Option<&[u8]>, parts: &mut [&[u8]], bags: &mut Bags, new: &mut Vec<u8>) -> bool {
-        let sum = |old: &mut Option<&[u8]>, parts: &mut [&[u8]], new: &mut Vec<u8>| {
-            let mut sum = old.as_mut().map_or(Exact::ZERO, Exact::read);
+    /// Makes `new` the sum of a group's state and its records, and returns whether the group has any rows.
+    fn merge<'a>(
+        &self,
+        key: Key,
+        mut old: Option<Stored<'a>>,
+        parts: &mut [&'a [u8]],
+        bags: &mut Bags,
+        new: &mut Written,
+    ) -> bool {
+        let sum = |old: Option<&mut &[u8]>, parts: &mut [&[u8]], new: &mut Vec<u8>| {
+            let mut sum = old.map_or(Exact::ZERO, Exact::read);
             parts.iter_mut().for_each(|part| sum.add(&Exact::read(part)));
             sum.write(new);
             !sum.is_zero()
         };
-        let has_rows = sum(&mut old, parts, new);
+        new.hidden.clear();
+        new.shown.clear();
+        let has_rows = sum(old.as_mut().map(|old| &mut old.hidden), parts, &mut new.hidden);
         for (index, (call, accumulation)) in self.calls.iter().enumerate() {
             match accumulation {
-                Accumulation::Sums(lanes) => lanes.iter().for_each(|_| _ = sum(&mut old, parts, new)),
+                Accumulation::Sums(lanes) => {
+                    lanes.iter().for_each(|_| _ = sum(old.as_mut().map(|old| &mut old.shown), parts, &mut new.shown));
+                }
                 Accumulation::Least(_) => {
-                    let kept = old.as_mut().map(take_bytes).filter(|value| !value.is_empty());
-                    let offered = parts.iter_mut().map(take_bytes).filter(|value| !value.is_empty()).min();
-                    varint::put_bytes(new, kept.into_iter().chain(offered).min().unwrap_or_default());
+                    let values = parts.iter_mut().chain(old.as_mut().map(|old| &mut old.shown)).map(take_bytes);
+                    varint::put_bytes(
+                        &mut new.shown,
+                        values.filter(|value| !value.is_empty()).min().unwrap_or_default(),
+                    );
                 }
                 Accumulation::Bag(fields) => {
-                    let kept = old.as_mut().map(take_bytes).unwrap_or_default();
-                    bags.update(key, index, (call, fields), kept, parts.iter_mut().map(take_bytes), new);
+                    bags.update((key, index), (call, fields), parts.iter_mut().map(take_bytes), &mut old, new);
                 }
             }
         }
@@ -73,29 +84,32 @@ impl Operator for Totals {
     fn push(&mut self, _input: usize, batch: &Batch, outbox: &mut Outbox) {
         let records = batch.columns[0].as_binary::<i32>();
         for record in (0..batch.len()).map(|row| records.value(row)) {
-            outbox.send(vnode_of_hash(key_hash(take_bytes(&mut &*record)) ^ self.salt), &[record]);
+            outbox.send(outbox.own_vnode(take_bytes(&mut &*record)), &[record]);
         }
     }
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
         let (keys, latest, earlier) = by_key(records);
         let (mut groups, mut bags) = (context.tables.map(GROUPS), Bags::new(context.tables));
-        let (mut changed, mut parts) = (Changed::default(), Vec::new());
+        let (mut changed, mut new, mut spare) = (Changed::default(), Written::default(), Vec::new());
         for (keys, latest) in keys.chunks(PREFETCH_KEYS).zip(latest.chunks(PREFETCH_KEYS)) {
             groups.prefetch(keys);
             for (&key, &latest) in keys.iter().zip(latest) {
-                parts.clear();
-                parts.extend(
-                    std::iter::successors(Some(latest), |at| earlier[*at as usize])
-                        .map(|at| records[at as usize].bytes),
-                );
-                groups.update(key, |old, new| {
-                    let has_rows = self.merge(key, old, &mut parts, &mut bags, new);
-                    let (before, after) = (old.map(calls_of), has_rows.then(|| calls_of(new)));
+                groups.update(key, |old, state| {
+                    let mut parts = recycled(std::mem::take(&mut spare));
+                    let positions = std::iter::successors(Some(latest), |at| earlier[*at as usize]);
+                    parts.extend(positions.map(|at| records[at as usize].bytes));
+                    let old = old.map(Stored::read);
+                    let has_rows = self.merge(key, old, &mut parts, &mut bags, &mut new);
+                    spare = recycled(parts);
+
+                    let (before, after) = (old.map(|old| old.shown), has_rows.then_some(&new.shown[..]));
                     if before != after {
-                        before.inspect(|calls| changed.push(key, calls, -1));
-                        after.inspect(|calls| changed.push(key, calls, 1));
+                        before.inspect(|shown| changed.push(key, shown, -1));
+                        after.inspect(|shown| changed.push(key, shown, 1));
                     }
+                    varint::put_bytes(state, &new.hidden);
+                    state.extend_from_slice(&new.shown);
                     if has_rows { Update::Put } else { Update::Remove }
                 });
             }
@@ -134,10 +148,32 @@ pub(super) fn take_bytes<'a>(bytes: &mut &'a [u8]) -> &'a [u8] {
     varint::take_bytes(bytes).expect("a whole record")
 }
 
-/// A state without its number of rows, which by itself changes nothing that is seen.
-fn calls_of(mut state: &[u8]) -> &[u8] {
-    Exact::read(&mut state);
-    state
+/// The same allocation, for slices that live elsewhere.
+#[expect(clippy::unnecessary_filter_map, reason = "it changes the lifetime")]
+fn recycled<'a>(slices: Vec<&[u8]>) -> Vec<&'a [u8]> {
+    slices.into_iter().filter_map(|_| None).collect()
+}
+
+/// A group's state.
+#[derive(Clone, Copy)]
+pub(super) struct Stored<'a> {
+    /// What may change while its row does not: the number of its rows, and the heads of heaps.
+    pub hidden: &'a [u8],
+    /// For each call, what its result is made from.
+    pub shown: &'a [u8],
+}
+
+impl<'a> Stored<'a> {
+    fn read(mut bytes: &'a [u8]) -> Self {
+        Self { hidden: take_bytes(&mut bytes), shown: bytes }
+    }
+}
+
+/// The same, while it is written.
+#[derive(Default)]
+pub(super) struct Written {
+    pub hidden: Vec<u8>,
+    pub shown: Vec<u8>,
 }
 
 /// Rows to emit, each as its key and the state of its calls.

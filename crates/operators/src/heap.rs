@@ -1,0 +1,253 @@
+//! The least few of many values that come and go.
+//!
+//! Any value may one day be the least, so all must be kept. But hardly any ever is, and putting each into its place in
+//! a tree would be most of the cost of a minimum. So only the *head* is kept netted and in order. All other changes are
+//! appended as they come, in *pages*, which are filed under their least value and not read until the head runs out.
+//!
+//! Every value in the head is less than every value in a page. What is stored depends on the order of the changes, but
+//! the wanted values do not.
+
+use freshet_rows::{Changes, key_hash, varint};
+use freshet_state::{Index, Key};
+
+/// How many values the head keeps beyond those wanted, so that retractions seldom exhaust it. It may grow to twice that.
+const SPARE_VALUES: usize = 8;
+
+/// Refilling the head reads about a page for each value that it gains.
+const PAGE_BYTES_MAX: usize = 4096;
+
+/// Pages are checked for values that repeat or cancel when they take this much, and then whenever they have doubled.
+const CHECKED_BYTES_MIN: usize = 4096;
+
+/// A check looks at about so many bytes' worth of the values.
+const SAMPLE_BYTES: usize = 2048;
+
+type Entry<'a> = (&'a [u8], i64);
+
+/// The part of a heap that its owner stores. No bytes are an empty heap.
+#[derive(Clone, Copy, Default)]
+pub struct Head<'a> {
+    /// As [`Changes`].
+    values: &'a [u8],
+    /// The least value in any page, and the size of the pages at which they are next checked.
+    pages: Option<(&'a [u8], usize)>,
+}
+
+impl<'a> Head<'a> {
+    pub fn read(mut bytes: &'a [u8]) -> Self {
+        let values = varint::take_bytes(&mut bytes).unwrap_or_default();
+        Self { values, pages: varint::take(&mut bytes).map(|check_at| (bytes, check_at as usize)) }
+    }
+
+    /// The least values in order, with their counts: at least as many as are wanted, if there are so many.
+    pub fn values(self) -> impl Iterator<Item = Entry<'a>> + Clone {
+        Changes::read(self.values)
+    }
+}
+
+/// One heap for each key. No value may be a prefix of another.
+pub struct Heaps<'a> {
+    /// A row is a page's least value, its changes, and the length of that value.
+    pages: Index<'a>,
+    page: Vec<u8>,
+}
+
+impl<'a> Heaps<'a> {
+    pub fn new(pages: Index<'a>) -> Self {
+        Self { pages, page: Vec::new() }
+    }
+
+    /// Applies all of an epoch's changes to a heap, and writes its new head.
+    pub fn update<'b>(
+        &mut self,
+        key: Key,
+        wanted: usize,
+        old: Head<'b>,
+        changes: impl Iterator<Item = Entry<'b>>,
+        out: &mut Vec<u8>,
+    ) {
+        let (mut least, mut spilled): (Vec<Entry>, Vec<Entry>) = (old.values().collect(), Vec::new());
+        for change in changes {
+            if old.pages.is_none_or(|(bound, _)| change.0 < bound) { least.push(change) } else { spilled.push(change) }
+        }
+        let kept = wanted.saturating_add(SPARE_VALUES);
+        if least.len() / 8 > kept {
+            let (_, &mut (pivot, _), _) = least.select_nth_unstable_by_key(4 * kept, |entry| entry.0);
+            spilled.extend(least.extract_if(4 * kept.., |entry| entry.0 > pivot));
+        }
+        net(&mut least);
+        if least.len() / 2 > kept {
+            spilled.extend(least.drain(kept..));
+        }
+        let mut head: Changes = least.iter().copied().collect();
+        if spilled.is_empty() && (old.pages.is_none() || least.len() >= wanted) {
+            return write_head(&head, old.pages, out);
+        }
+
+        self.spill(key, &spilled);
+        let mut check_at = old.pages.map_or(CHECKED_BYTES_MIN, |(_, check_at)| check_at);
+        if self.pages.rows(key).size() > check_at {
+            check_at = self.compact(key);
+        }
+        if least.len() < wanted {
+            self.refill(key, kept - least.len(), &mut head);
+        }
+        let first = self.pages.rows(key).iter().next();
+        write_head(&head, first.map(|(page, _)| (split_page(page).0, check_at)), out);
+    }
+
+    fn spill(&mut self, key: Key, mut entries: &[Entry]) {
+        while !entries.is_empty() {
+            let mut bytes = 0;
+            let fitting = entries.iter().take_while(|(value, _)| {
+                let has_room = bytes < PAGE_BYTES_MAX;
+                bytes += value.len() + 2;
+                has_room
+            });
+            let page = entries.split_off(..fitting.count()).expect("no more than there are");
+            let least = page.iter().map(|entry| entry.0).min().expect("one at least fits");
+            self.page.clear();
+            self.page.extend_from_slice(least);
+            for (value, count) in page {
+                varint::put_bytes(&mut self.page, value);
+                varint::put_signed(&mut self.page, *count);
+            }
+            self.page.extend_from_slice(&(least.len() as u32).to_le_bytes());
+            self.pages.add(key, &self.page, 1);
+        }
+    }
+
+    /// Removes the first so many pages.
+    fn take_pages(&mut self, key: Key, pages: usize) -> Changes {
+        let taken: Changes = self.pages.rows(key).iter().take(pages).collect();
+        taken.iter().for_each(|(page, copies)| _ = self.pages.add(key, page, -copies));
+        taken
+    }
+
+    /// Moves values from the pages to the head until it has gained so many, or there are no more.
+    fn refill(&mut self, key: Key, mut missing: usize, head: &mut Changes) {
+        let mut pages = SPARE_VALUES;
+        while missing > 0 && !self.pages.rows(key).is_empty() {
+            let taken = self.take_pages(key, pages);
+            let mut entries: Vec<Entry> = taken.iter().flat_map(entries_of).collect();
+            net(&mut entries);
+            // Only below the next page are the counts complete.
+            let next = self.pages.rows(key).iter().next().map(|(page, _)| split_page(page).0);
+            let gained =
+                next.map_or(entries.len(), |next| entries.partition_point(|entry| entry.0 < next)).min(missing);
+            head.extend(entries[..gained].iter().copied());
+            self.spill(key, &entries[gained..]);
+            (missing, pages) = (missing - gained, 2 * pages);
+        }
+    }
+
+    /// Nets all pages, if a sample of the values says that this frees much. Returns the size at which to check again.
+    fn compact(&mut self, key: Key) -> usize {
+        let pages = self.pages.rows(key);
+        let one_in = (pages.size() / SAMPLE_BYTES).next_power_of_two() as u64;
+        let entries = pages.iter().flat_map(entries_of);
+        let mut sample: Vec<Entry> = entries.filter(|entry| key_hash(entry.0) & (one_in - 1) == 0).collect();
+        let sampled = sample.len();
+        net(&mut sample);
+        // A sample misses everything only if the values are few.
+        if sample.len() * 3 <= sampled * 2 {
+            let taken = self.take_pages(key, usize::MAX);
+            let mut entries: Vec<Entry> = taken.iter().flat_map(entries_of).collect();
+            net(&mut entries);
+            self.spill(key, &entries);
+        }
+        // Heaps grow at one pace. A varying margin keeps them from all being netted in the same epoch.
+        let size = self.pages.rows(key).size();
+        CHECKED_BYTES_MIN + size * (28 + key_hash(key.bytes()).wrapping_add(size as u64) as usize % 16) / 16
+    }
+}
+
+fn write_head(values: &Changes, pages: Option<(&[u8], usize)>, out: &mut Vec<u8>) {
+    varint::put_bytes(out, values.as_bytes());
+    if let Some((bound, check_at)) = pages {
+        varint::put(out, check_at as u64);
+        out.extend_from_slice(bound);
+    }
+}
+
+/// Its least value, and its changes.
+fn split_page(page: &[u8]) -> (&[u8], &[u8]) {
+    let (page, len) = page.split_last_chunk().expect("a whole page");
+    page.split_at(u32::from_le_bytes(*len) as usize)
+}
+
+fn entries_of((page, copies): (&[u8], i64)) -> impl Iterator<Item = Entry<'_>> {
+    Changes::read(split_page(page).1).map(move |(value, count)| (value, count * copies))
+}
+
+fn net(entries: &mut Vec<Entry>) {
+    entries.sort_unstable_by_key(|entry| entry.0);
+    entries.dedup_by(|next, kept| {
+        let is_same = next.0 == kept.0;
+        kept.1 += if is_same { next.1 } else { 0 };
+        is_same
+    });
+    entries.retain(|entry| entry.1 != 0);
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use freshet_plan::NodeId;
+    use freshet_protocol::{Epoch, Vnode};
+    use freshet_state::State;
+
+    use super::*;
+
+    /// `churn` gives an epoch's changes, from the values that there are and a source of random numbers.
+    fn check(
+        wanted: usize,
+        churn: impl Fn(u64, &BTreeMap<[u8; 4], i64>, &mut dyn FnMut() -> u32) -> Vec<([u8; 4], i64)>,
+    ) {
+        let (mut state, mut head, mut model, mut seed) = (State::default(), Vec::new(), BTreeMap::new(), 0u64);
+        let mut random = || {
+            seed += 1;
+            key_hash(&seed.to_le_bytes()) as u32
+        };
+        let key = Key::new(Vnode(0), b"key");
+        for epoch in 1..300 {
+            let changes = churn(epoch, &model, &mut random);
+            changes.iter().for_each(|(value, count)| *model.entry(*value).or_insert(0) += count);
+            model.retain(|_, count| *count != 0);
+
+            let mut heaps = Heaps::new(state.tables(NodeId(0), Epoch(epoch)).index(0));
+            let old = std::mem::take(&mut head);
+            heaps.update(
+                key,
+                wanted,
+                Head::read(&old),
+                changes.iter().map(|(value, count)| (&value[..], *count)),
+                &mut head,
+            );
+            let least = model.iter().map(|(value, count)| (&value[..], *count));
+            assert!(Head::read(&head).values().take(wanted).eq(least.take(wanted)), "epoch {epoch}");
+            assert!(heaps.pages.rows(key).size() <= 64 * model.len() + 8 * CHECKED_BYTES_MIN || epoch > 200);
+            assert!(!model.is_empty() || heaps.pages.rows(key).is_empty());
+        }
+    }
+
+    #[test]
+    fn the_least_values_keep_leaving() {
+        for (wanted, distinct) in [(1, 50), (1, u32::MAX), (30, 5000)] {
+            check(wanted, |epoch, values, random| {
+                let leaving = values.iter().take(random() as usize % 150).map(|(value, count)| (*value, -count));
+                let coming = (0..if epoch < 200 { 100 } else { 0 }).map(|_| ((random() % distinct).to_be_bytes(), 1));
+                leaving.chain(coming.collect::<Vec<_>>()).collect()
+            });
+        }
+    }
+
+    #[test]
+    fn what_cancels_far_from_the_head_is_freed() {
+        check(1, |_, values, random| {
+            let leaving = values.iter().skip(100).map(|(value, count)| (*value, -count));
+            leaving.chain((0..300).map(|_| (random().to_be_bytes(), 1))).collect()
+        });
+    }
+}
