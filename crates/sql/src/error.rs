@@ -1,5 +1,11 @@
 //! Why a statement is refused, in PostgreSQL's terms.
 
+use std::fmt::Display;
+
+use sqlparser::parser::ParserError;
+
+use crate::limits::too_complex;
+
 pub type Result<T> = std::result::Result<T, Error>;
 
 /// Always the statement's fault: sending it again unchanged gives the same error.
@@ -51,6 +57,39 @@ conditions! {
     TOO_COMPLEX "54001" "statement_too_complex",
 }
 
+impl From<freshet_scalar::Error> for Error {
+    fn from(error: freshet_scalar::Error) -> Self {
+        let condition = Condition { code: error.code.name(), sqlstate: error.code.sqlstate() };
+        let error = Self::new(condition, error.message);
+        match condition {
+            Condition::UNDEFINED_FUNCTION => error.hint("Check the name, or cast the arguments to the types it takes."),
+            _ => error,
+        }
+    }
+}
+
+impl From<ParserError> for Error {
+    fn from(error: ParserError) -> Self {
+        match error {
+            ParserError::TokenizerError(message) | ParserError::ParserError(message) => {
+                Self::new(Condition::SYNTAX, format!("syntax error: {message}"))
+            }
+            ParserError::RecursionLimitExceeded => too_complex("is nested too deeply"),
+        }
+    }
+}
+
+impl Condition {
+    pub(crate) fn error(self, message: impl Into<String>) -> Error {
+        Error::new(self, message)
+    }
+
+    /// Fails with this condition unless `holds`.
+    pub(crate) fn unless(self, holds: bool, message: impl Display) -> Result<()> {
+        if holds { Ok(()) } else { Err(self.error(message.to_string())) }
+    }
+}
+
 impl Error {
     pub fn new(condition: Condition, message: impl Into<String>) -> Self {
         Self { condition, message: message.into(), hint: None }
@@ -61,7 +100,15 @@ impl Error {
         Self { hint: Some(hint.into()), ..self }
     }
 
-    pub(crate) fn unsupported(what: impl std::fmt::Display) -> Self {
+    /// `what` may be a whole syntax tree, of which the beginning is enough.
+    pub(crate) fn unsupported(what: impl Display) -> Self {
+        const CHARS_MAX: usize = 120;
+        let what: String = what.to_string().chars().take(CHARS_MAX).collect();
         Self::new(Condition::UNSUPPORTED, format!("{what} is not supported"))
     }
+}
+
+/// Fails if a statement has a feature that Freshet lacks.
+pub(crate) fn refuse(is_used: bool, feature: &str) -> Result<()> {
+    if is_used { Err(Error::unsupported(feature)) } else { Ok(()) }
 }

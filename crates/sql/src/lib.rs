@@ -1,11 +1,27 @@
 //! Turns SQL in PostgreSQL's dialect into plans and changes of the catalog.
+//!
+//! A query passes through `syntax`, `bind` (which makes a `rel`) and `optimize`. Planning reads nothing but the statement
+//! and the catalog, so every gateway makes the same plan of it; and `limits` bounds what any statement can cost.
 
+mod bind;
 mod command;
+mod define;
 mod error;
+mod explain;
+mod limits;
+mod optimize;
+mod rel;
+mod statement;
+mod syntax;
 
-pub use command::*;
-pub use error::*;
 use freshet_plan::{Catalog, Type};
+
+use bind::{Binder, Parameters};
+pub use command::*;
+use define::Definer;
+pub use error::{Condition, Error, Result};
+use limits::on_large_stack;
+use rel::Context;
 
 /// One statement, known to parse.
 #[derive(Clone, Debug, PartialEq)]
@@ -30,21 +46,35 @@ impl Statement {
 }
 
 /// Splits a script into its statements.
-pub fn parse(_sql: &str) -> Result<Vec<Statement>> {
-    Err(Error::unsupported("SQL"))
+pub fn parse(sql: &str) -> Result<Vec<Statement>> {
+    on_large_stack(|| syntax::split(sql))
 }
 
 /// Applies DDL statements in order, to all but the catalog's `graph`, `build` and `epochs`, and tells whether anything
 /// changed. The caller first sets `catalog.version` to the new version, and throws the catalog away after an error.
-pub fn define(_catalog: &mut Catalog, _statements: &[Statement]) -> Result<bool> {
-    Err(Error::unsupported("SQL"))
+pub fn define(catalog: &mut Catalog, statements: &[Statement]) -> Result<bool> {
+    let mut definer = Definer::new(catalog);
+    on_large_stack(|| statements.iter().try_fold(false, |changed, statement| Ok(definer.apply(statement)? || changed)))
 }
 
-pub fn bind(_catalog: &Catalog, _statement: &Statement, _parameters: &[Parameter]) -> Result<Command> {
-    Err(Error::unsupported("SQL"))
+pub fn bind(catalog: &Catalog, statement: &Statement, parameters: &[Parameter]) -> Result<Command> {
+    plan(catalog, statement, Parameters::Given(parameters)).map(|(command, _)| command)
 }
 
 /// `declared` has the types that the client gave for the first parameters; the others are inferred.
-pub fn describe(_catalog: &Catalog, _statement: &Statement, _declared: &[Option<Type>]) -> Result<Description> {
-    Err(Error::unsupported("SQL"))
+pub fn describe(catalog: &Catalog, statement: &Statement, declared: &[Option<Type>]) -> Result<Description> {
+    let (command, parameters) = plan(catalog, statement, Parameters::Inferred(declared.to_vec()))?;
+    let columns = if let Command::Select(select) = command { select.columns } else { Vec::new() };
+    Ok(Description { parameters, columns })
+}
+
+/// Also gives the parameters' types, if they were to be inferred.
+fn plan(catalog: &Catalog, statement: &Statement, parameters: Parameters) -> Result<(Command, Vec<Type>)> {
+    on_large_stack(|| {
+        let (context, find) = (Context::new(catalog), |name: &str| catalog.find(name));
+        let mut binder = Binder::new(&context, &find, parameters);
+        let command = statement::plan(&context, &mut binder, &syntax::parse_statement(statement.sql())?)?;
+        let inferred = if let Parameters::Inferred(types) = binder.parameters { types } else { Vec::new() };
+        Ok((command, inferred.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect()))
+    })
 }

@@ -5,7 +5,7 @@ use freshet_plan::{Expr, ExprKind, Value};
 use super::Builtin;
 use super::arithmetic::{Integer, in_range};
 use crate::decimal::{QUOTIENT_SCALE, scale_of};
-use crate::eval::kernel::{Float8, Int4, Int8, Numeric};
+use crate::eval::kernel::{Bool, Float8, Int4, Int8, Numeric};
 use crate::{Code, Decimal, Error, Result};
 
 pub(super) const FUNCTIONS: &[Builtin] = builtins! {
@@ -51,7 +51,12 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "gcd"(a: Int8, b: Int8) -> Int8 = i64::narrow(gcd(a, b))?;
     partial "width_bucket"(x: Float8, from: Float8, to: Float8, count: Int4) -> Int4 = float_bucket(x, from, to, count)?;
     partial "width_bucket"(x: Numeric, from: Numeric, to: Numeric, count: Int4) -> Int4 = decimal_bucket(x, from, to, count)?;
+
+    // Guards the value of a scalar subquery that has so many rows.
+    partial "single_row"(rows: Int8) -> Bool = Code::Cardinality.unless(rows <= 1, MANY_ROWS).map(|()| true)?;
 };
+
+const MANY_ROWS: &str = "more than one row returned by a subquery used as an expression";
 
 const RADIANS_IN_DEGREE: f64 = std::f64::consts::PI / 180.0;
 

@@ -1,0 +1,230 @@
+//! Aggregate functions and their types. Those that the operators lack are formulas over those that they have.
+
+use freshet_plan::{AggregateCall, AggregateFunction, Comparison, Expr, Type, Value};
+use freshet_scalar::{self as scalar, QUOTIENT, binary, coerce, resolve};
+
+use super::expr::row_fields;
+use super::function::Call;
+use super::query::sort_key;
+use super::{Binder, Clause};
+use crate::error::refuse;
+use crate::rel::exprs::{self, coalesce, compare, count_rows, if_else, is_not_null, null, text};
+use crate::rel::{Var, call_exprs};
+use crate::{Condition, Error, Result};
+
+const OF_ONE: &[&str] = &[
+    "any_value",
+    "avg",
+    "bool_and",
+    "bool_or",
+    "count",
+    "every",
+    "max",
+    "min",
+    "stddev",
+    "stddev_pop",
+    "stddev_samp",
+    "sum",
+    "var_pop",
+    "var_samp",
+    "variance",
+];
+const OF_PAIRS: &[&str] = &[
+    "corr",
+    "covar_pop",
+    "covar_samp",
+    "regr_avgx",
+    "regr_avgy",
+    "regr_count",
+    "regr_intercept",
+    "regr_r2",
+    "regr_slope",
+    "regr_sxx",
+    "regr_sxy",
+    "regr_syy",
+];
+const ORDERED: &[&str] = &["percentile_cont", "percentile_disc", "string_agg"];
+
+pub fn is_aggregate(name: &str) -> bool {
+    [OF_ONE, OF_PAIRS, ORDERED].iter().any(|names| names.contains(&name))
+}
+
+/// The variable of an equal item, or else `fresh`, with which the item is added.
+pub fn register<T: PartialEq>(items: &mut Vec<(Var, T)>, fresh: Var, item: T) -> Expr {
+    if let Some((var, _)) = items.iter().find(|(_, other)| *other == item) {
+        return var.expr();
+    }
+    items.push((fresh, item));
+    fresh.expr()
+}
+
+/// An aggregate as written: the calls that it needs, and how its value follows from theirs.
+pub struct Formula {
+    pub calls: Vec<AggregateCall>,
+    name: String,
+}
+
+impl Binder<'_> {
+    /// An aggregate belongs to the innermost query whose columns it reads.
+    pub(super) fn aggregate(&mut self, call: &Call) -> Result<Expr> {
+        let formula = self.formula(call)?;
+        let args: Vec<&Expr> = formula.calls.iter().flat_map(call_exprs).collect();
+        let innermost = self.levels.len() - 1;
+        let level_of = |id| self.levels.iter().rposition(|level| level.scope.has(id)).unwrap_or(innermost);
+        let level = args.iter().flat_map(|arg| arg.columns()).map(level_of).max().unwrap_or(innermost);
+        let is_allowed = self.levels[level].clause != Clause::Other;
+        Condition::GROUPING
+            .unless(is_allowed, "aggregate functions are allowed only in the select list, HAVING and ORDER BY")?;
+        let is_nested = args.iter().any(|arg| self.reads_result(arg, level));
+        Condition::GROUPING
+            .unless(!is_nested, "aggregate function calls cannot contain aggregate or window functions")?;
+        let aggregates = &mut self.levels[level].aggregates;
+        self.context.budget.spend(aggregates.len())?;
+        formula.value(|call| register(aggregates, self.context.var(call.ty), call))
+    }
+
+    pub(super) fn formula(&mut self, call: &Call) -> Result<Formula> {
+        let name = call.name.as_str();
+        let filter = call.filter.map(|filter| self.condition(filter)).transpose()?;
+        let order = call.order.iter().map(|key| sort_key(self.expr(&key.expr)?, key)).collect::<Result<Vec<_>>>()?;
+        let mut calls = match (name, &call.args[..]) {
+            ("count", []) => vec![count_rows(None)],
+            ("count", [row]) if row_fields(row).len() > 1 => {
+                let fields = row_fields(row).into_iter().map(|field| self.expr(field)).collect::<Result<_>>()?;
+                vec![of_one(name, row_as_text(fields)?)?]
+            }
+            ("string_agg", [arg, separator]) => {
+                let separator = match self.constant(separator, Type::Text, "a separator")? {
+                    Value::Text(separator) => separator,
+                    _ => String::new(),
+                };
+                vec![exprs::aggregate(
+                    AggregateFunction::StringAgg { separator, order },
+                    coerce(self.expr(arg)?, Type::Text)?,
+                )]
+            }
+            ("percentile_cont" | "percentile_disc", [fraction]) if order.len() == 1 => {
+                let (key, continuous) = (&order[0], name == "percentile_cont");
+                let fraction = match self.constant(fraction, Type::Float8, "a percentile")? {
+                    Value::Float(bits) if (0.0..=1.0).contains(&f64::from_bits(bits)) => bits,
+                    Value::Null if matches!(self.parameters, super::Parameters::Inferred(_)) => 0,
+                    _ => return Err(Condition::INVALID_PARAMETER.error("a percentile must be between 0 and 1")),
+                };
+                let is_interpolated = continuous && key.expr.ty != Type::Interval;
+                let arg = if is_interpolated { coerce(key.expr.clone(), Type::Float8)? } else { key.expr.clone() };
+                vec![exprs::aggregate(
+                    AggregateFunction::Percentile { fraction, continuous, descending: key.descending },
+                    arg,
+                )]
+            }
+            (_, [arg]) if OF_ONE.contains(&name) => vec![of_one(name, self.expr(arg)?)?],
+            (_, [y, x]) if OF_PAIRS.contains(&name) => {
+                refuse(call.distinct, "DISTINCT in an aggregate of two arguments")?;
+                moments(coerce(self.expr(y)?, Type::Float8)?, coerce(self.expr(x)?, Type::Float8)?)?
+            }
+            _ => return Err(Condition::UNDEFINED_FUNCTION.error(format!("wrong arguments for the aggregate {name}"))),
+        };
+        for each in &mut calls {
+            // Duplicates don't change an extreme.
+            use AggregateFunction::{BoolAnd, BoolOr, Max, Min};
+            each.distinct = call.distinct && !matches!(each.function, Min | Max | BoolAnd | BoolOr);
+            each.filter = Expr::all(each.filter.take().into_iter().chain(filter.clone()).collect());
+        }
+        Ok(Formula { calls, name: call.name.clone() })
+    }
+}
+
+fn of_one(name: &str, arg: Expr) -> Result<AggregateCall> {
+    use AggregateFunction as F;
+    use Type::*;
+    let is_exact = matches!(arg.ty, Int2 | Int4 | Int8 | Numeric { .. });
+    let spread = match name {
+        "var_pop" => Some(F::VarPop),
+        "var_samp" | "variance" => Some(F::VarSamp),
+        "stddev_pop" => Some(F::StddevPop),
+        "stddev_samp" | "stddev" => Some(F::StddevSamp),
+        _ => None,
+    };
+    let (function, ty) = match (name, arg.ty, spread) {
+        ("count", ..) => (F::Count, Int8),
+        ("min" | "any_value", ty, _) => (F::Min, ty),
+        ("max", ty, _) => (F::Max, ty),
+        ("bool_and" | "every", ..) => return Ok(exprs::aggregate(F::BoolAnd, coerce(arg, Bool)?)),
+        ("bool_or", ..) => return Ok(exprs::aggregate(F::BoolOr, coerce(arg, Bool)?)),
+        ("sum" | "avg", Time, _) => return of_one(name, coerce(arg, Interval)?),
+        ("sum", Int2 | Int4, _) => (F::Sum, Int8),
+        ("sum", Int8, _) => (F::Sum, Numeric { precision: 38, scale: 0 }),
+        ("sum", Numeric { scale, .. }, _) => (F::Sum, Numeric { precision: 38, scale }),
+        ("sum", ty @ (Float4 | Float8 | Interval), _) => (F::Sum, ty),
+        ("avg", ..) if is_exact => (F::Avg, QUOTIENT),
+        ("avg", Float4 | Float8, _) => (F::Avg, Float8),
+        ("avg", Interval, _) => (F::Avg, Interval),
+        (_, _, Some(function)) if is_exact => (function, QUOTIENT),
+        (_, Float4 | Float8, Some(function)) => (function, Float8),
+        (_, ty, _) => {
+            let message = format!("function {name}({}) does not exist", scalar::type_name(ty));
+            return Err(Error::new(Condition::UNDEFINED_FUNCTION, message).hint("Cast the argument to a number."));
+        }
+    };
+    Ok(AggregateCall { ty, ..exprs::aggregate(function, arg) })
+}
+
+/// Text that differs for rows that differ, for `count(DISTINCT (a, b))`.
+fn row_as_text(fields: Vec<Expr>) -> Result<Expr> {
+    let mut parts = Vec::new();
+    for field in fields {
+        let field = scalar::cast(field, Type::Text)?;
+        parts.extend([resolve("length", vec![field.clone()])?, text(":"), field]);
+    }
+    Ok(resolve("concat", parts)?)
+}
+
+/// Over the rows that have both: the count, both means, and the variances of `y`, `x`, `x + y` and `x - y`.
+/// The covariance is a quarter of the difference of the last two, which, unlike a sum of products, is accurate far from zero.
+fn moments(y: Expr, x: Expr) -> Result<Vec<AggregateCall>> {
+    let both = Some(exprs::and(vec![is_not_null(y.clone()), is_not_null(x.clone())]));
+    let means = [y.clone(), x.clone()].map(|arg| exprs::aggregate(AggregateFunction::Avg, arg));
+    let (sum, difference) = (binary("+", x.clone(), y.clone())?, binary("-", x.clone(), y.clone())?);
+    let variances = [y, x, sum, difference].map(|arg| exprs::aggregate(AggregateFunction::VarPop, arg));
+    let calls = [count_rows(None)].into_iter().chain(means).chain(variances);
+    Ok(calls.map(|call| AggregateCall { filter: both.clone(), ..call }).collect())
+}
+
+impl Formula {
+    /// `result` gives the value of one call.
+    pub fn value(self, result: impl FnMut(AggregateCall) -> Expr) -> Result<Expr> {
+        let counting_rows = |call: AggregateCall| match call.arg.as_ref().and_then(exprs::as_literal) {
+            Some(value) if call.function == AggregateFunction::Count && *value != Value::Null && !call.distinct => {
+                AggregateCall { arg: None, ..call }
+            }
+            _ => call,
+        };
+        let mut results: Vec<Expr> = self.calls.into_iter().map(counting_rows).map(result).collect();
+        if results.len() == 1 {
+            return Ok(results.remove(0));
+        }
+        let [count, mean_y, mean_x, var_y, var_x, var_sum, var_difference] = results.try_into().expect("the moments");
+        let float = |value: f64| Expr::literal(Value::Float(value.to_bits()), Type::Float8);
+        let times = |left: &Expr, right: &Expr| binary("*", left.clone(), right.clone());
+        let over = |left: Expr, right: Expr| binary("/", left, resolve("nullif", vec![right, float(0.0)])?);
+        let covariance = binary("/", binary("-", var_sum, var_difference)?, float(4.0))?;
+        let n = coerce(count.clone(), Type::Float8)?;
+        Ok(match self.name.as_str() {
+            "regr_count" => count,
+            "regr_avgx" => mean_x,
+            "regr_avgy" => mean_y,
+            "regr_sxx" => times(&var_x, &n)?,
+            "regr_syy" => times(&var_y, &n)?,
+            "regr_sxy" => times(&covariance, &n)?,
+            "covar_pop" => covariance,
+            "covar_samp" => over(times(&covariance, &n)?, binary("-", n, float(1.0))?)?,
+            "corr" => over(covariance, resolve("sqrt", vec![times(&var_x, &var_y)?])?)?,
+            "regr_slope" => over(covariance, var_x)?,
+            "regr_intercept" => binary("-", mean_y, times(&over(covariance, var_x)?, &mean_x)?)?,
+            _ => {
+                let explained = coalesce(over(times(&covariance, &covariance)?, times(&var_x, &var_y)?)?, float(1.0));
+                if_else(compare(var_x, Comparison::NotEq, float(0.0)), explained, null(Type::Float8))
+            }
+        })
+    }
+}

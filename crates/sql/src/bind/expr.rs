@@ -1,0 +1,294 @@
+//! Expressions. Their syntax is taken apart here; which operator a symbol means for which types is `freshet_scalar`'s.
+
+use freshet_plan::{Comparison, Expr, Function, Type};
+use freshet_scalar::{self as scalar, binary};
+use sqlparser::ast::{self, BinaryOperator, FunctionArguments, UnaryOperator};
+
+use super::Binder;
+use super::function::positional;
+use super::literal::{array_elements, cast, literal};
+use super::parameter::parameter_index;
+use crate::error::refuse;
+use crate::limits::check_depth;
+use crate::rel::exprs::{self, and, boolean, coalesce, compare, is_null, not, or};
+use crate::syntax::{builtin_name, identifier};
+use crate::{Condition, Error, Result};
+
+impl Binder<'_> {
+    pub(super) fn expr(&mut self, written: &ast::Expr) -> Result<Expr> {
+        let expr = self.nested(|binder| binder.expr_unchecked(written))?;
+        self.charge(expr)
+    }
+
+    /// `BETWEEN` and its like repeat an operand, so an expression can be far larger than its text.
+    pub(super) fn charge(&self, expr: Expr) -> Result<Expr> {
+        self.context.budget.spend(exprs::size(&expr))?;
+        check_depth(exprs::depth(&expr))?;
+        Ok(expr)
+    }
+
+    pub(super) fn condition(&mut self, written: &ast::Expr) -> Result<Expr> {
+        Ok(scalar::coerce(self.expr_near(written, Type::Bool)?, Type::Bool)?)
+    }
+
+    fn expr_unchecked(&mut self, written: &ast::Expr) -> Result<Expr> {
+        use ast::Expr as E;
+        if let Some(value) = self.subquery(written)? {
+            return Ok(value);
+        }
+        let negate = |negated: bool, expr: Expr| if negated { not(expr) } else { expr };
+        Ok(match written {
+            E::Identifier(name) => self.bare_name(name)?,
+            E::CompoundIdentifier(parts) => match &parts[..] {
+                [.., table, name] => self.column(Some(&identifier(table)), &identifier(name))?,
+                _ => return Err(Error::unsupported(written)),
+            },
+            E::Nested(inner) => self.expr(inner)?,
+            E::Value(_) | E::TypedString(_) | E::Interval(_) => match parameter_index(written) {
+                Some(index) => self.parameter(index)?,
+                None => literal(written)?,
+            },
+            E::Cast { kind: ast::CastKind::Cast | ast::CastKind::DoubleColon, expr, data_type, format: None } => {
+                let near = super::data_type(data_type)?.unwrap_or(scalar::QUOTIENT);
+                cast(self.expr_near(expr, near)?, data_type)?
+            }
+            E::Collate { expr, collation } => {
+                let is_bytewise = ["C", "POSIX", "default", "ucs_basic"].contains(&builtin_name(collation).as_str());
+                refuse(!is_bytewise, "a collation other than \"C\"")?;
+                self.expr(expr)?
+            }
+            E::UnaryOp { op: UnaryOperator::Not, expr } => not(self.condition(expr)?),
+            E::UnaryOp { op, expr } => match (op, &**expr) {
+                (UnaryOperator::Minus, E::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. })) => {
+                    scalar::number(&format!("-{digits}"))?
+                }
+                _ => scalar::unary(&op.to_string(), self.expr(expr)?)?,
+            },
+            E::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
+                let operands = chain(written, op).into_iter().map(|operand| self.condition(operand));
+                let function = if *op == BinaryOperator::And { Function::And } else { Function::Or };
+                Expr::call(function, operands.collect::<Result<_>>()?, Type::Bool)
+            }
+            E::BinaryOp { left, op, right } => self.binary(left, op, right)?,
+            E::IsNull(row) => and(self.row(row)?.into_iter().map(is_null).collect()),
+            E::IsNotNull(row) => and(self.row(row)?.into_iter().map(exprs::is_not_null).collect()),
+            E::IsUnknown(expr) | E::IsNotUnknown(expr) => {
+                negate(matches!(written, E::IsNotUnknown(_)), is_null(self.condition(expr)?))
+            }
+            E::IsTrue(expr) | E::IsNotTrue(expr) => {
+                negate(matches!(written, E::IsNotTrue(_)), coalesce(self.condition(expr)?, boolean(false)))
+            }
+            E::IsFalse(expr) | E::IsNotFalse(expr) => {
+                negate(matches!(written, E::IsFalse(_)), coalesce(self.condition(expr)?, boolean(true)))
+            }
+            E::IsDistinctFrom(left, right) | E::IsNotDistinctFrom(left, right) => {
+                let (left, right) = self.operands(left, right)?;
+                let same = left.into_iter().zip(right).map(|(left, right)| binary("is not distinct from", left, right));
+                negate(matches!(written, E::IsDistinctFrom(..)), and(same.collect::<scalar::Result<_>>()?))
+            }
+            E::Between { expr, negated, low, high } => {
+                let ((value, low), high) = (self.operands(expr, low)?, high);
+                let high = self.row_near(high, &value)?;
+                let bounds = [(Comparison::GtEq, low), (Comparison::LtEq, high)];
+                let within =
+                    bounds.into_iter().map(|(comparison, bound)| compare_rows(value.clone(), comparison, bound));
+                negate(*negated, and(within.collect::<Result<_>>()?))
+            }
+            E::InList { expr, list, negated } => negate(*negated, self.in_list(expr, list)?),
+            E::AnyOp { left, compare_op, right, .. } => self.over_array(left, compare_op, right, false)?,
+            E::AllOp { left, compare_op, right } => self.over_array(left, compare_op, right, true)?,
+            E::Like { negated, any, expr, pattern, escape_char }
+            | E::ILike { negated, any, expr, pattern, escape_char } => {
+                let op = if matches!(written, E::Like { .. }) { "~~" } else { "~~*" };
+                self.like(
+                    expr,
+                    &format!("{}{op}", if *negated { "!" } else { "" }),
+                    pattern,
+                    *any,
+                    escape_char.as_deref(),
+                )?
+            }
+            E::SimilarTo { negated, expr, pattern, escape_char } => {
+                let args: Vec<&ast::Expr> = [&**pattern].into_iter().chain(escape_char.as_deref()).collect();
+                negate(*negated, binary("~", self.expr(expr)?, self.call("similar_to_escape", &args)?)?)
+            }
+            E::Case { operand, conditions, else_result, .. } => {
+                self.case(operand.as_deref(), conditions, else_result.as_deref())?
+            }
+            E::Function(function) => self.function(function)?,
+            _ => self.special_function(written)?,
+        })
+    }
+
+    fn binary(&mut self, left: &ast::Expr, op: &BinaryOperator, right: &ast::Expr) -> Result<Expr> {
+        if let Some(comparison) = comparison(op) {
+            let (left, right) = self.operands(left, right)?;
+            return compare_rows(left, comparison, right);
+        }
+        let symbol = match op {
+            BinaryOperator::PGCustomBinaryOperator(name) => name.last().cloned().unwrap_or_default(),
+            _ => op.to_string(),
+        };
+        let operands = [self.expr(left)?, self.expr(right)?];
+        self.with_parameters(&[left, right], operands.into(), |mut args| {
+            binary(&symbol, args.remove(0), args.remove(0))
+        })
+    }
+
+    /// The two sides of a comparison, as rows of equal length.
+    fn operands(&mut self, left: &ast::Expr, right: &ast::Expr) -> Result<(Vec<Expr>, Vec<Expr>)> {
+        if parameter_index(left).is_some() && parameter_index(right).is_none() {
+            return self.operands(right, left).map(|(right, left)| (left, right));
+        }
+        let left = self.row(left)?;
+        let right = self.row_near(right, &left)?;
+        Ok((left, right))
+    }
+
+    fn row(&mut self, written: &ast::Expr) -> Result<Vec<Expr>> {
+        row_fields(written).into_iter().map(|field| self.expr(field)).collect()
+    }
+
+    fn row_near(&mut self, written: &ast::Expr, other: &[Expr]) -> Result<Vec<Expr>> {
+        let check =
+            |len: usize| Condition::SYNTAX.unless(len == other.len(), "unequal number of entries in row expressions");
+        if let (ast::Expr::Subquery(query), 2..) = (written, other.len()) {
+            return self.only_row(query).and_then(|row| check(row.len()).map(|()| row));
+        }
+        let fields = row_fields(written);
+        check(fields.len())?;
+        fields.into_iter().zip(other).map(|(field, other)| self.expr_near(field, other.ty)).collect()
+    }
+
+    fn in_list(&mut self, left: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
+        let mut left = self.row(left)?;
+        let rows = list.iter().map(|item| self.row_near(item, &left)).collect::<Result<Vec<_>>>()?;
+        if left.len() == 1 {
+            return Ok(scalar::in_list(left.remove(0), rows.concat())?);
+        }
+        let equal = |row| self.charge(compare_rows(left.clone(), Comparison::Eq, row)?);
+        Ok(or(rows.into_iter().map(equal).collect::<Result<_>>()?))
+    }
+
+    /// `left op ANY (array)` and `left op ALL (array)`.
+    fn over_array(&mut self, left: &ast::Expr, op: &impl ToString, array: &ast::Expr, all: bool) -> Result<Expr> {
+        let (left, op, items) = (self.expr(left)?, op.to_string(), self.array_items(array)?);
+        match (op.as_str(), all, items.len()) {
+            ("=", false, 1..) => Ok(scalar::in_list(left, items)?),
+            ("<>", true, 1..) => Ok(not(scalar::in_list(left, items)?)),
+            _ => {
+                let each = items.into_iter().map(|item| self.charge(binary(&op, left.clone(), item)?));
+                each.collect::<Result<_>>().map(if all { and } else { or })
+            }
+        }
+    }
+
+    /// There is no array type, but an array that is written out is a list.
+    pub(super) fn array_items(&mut self, array: &ast::Expr) -> Result<Vec<Expr>> {
+        use ast::ArrayElemTypeDef::SquareBracket;
+        match array {
+            ast::Expr::Nested(inner) => self.array_items(inner),
+            ast::Expr::Array(array) => array.elem.iter().map(|item| self.expr(item)).collect(),
+            ast::Expr::Cast { expr, data_type: ast::DataType::Array(SquareBracket(ty, _)), .. } => {
+                self.nested(|binder| binder.array_items(expr))?.into_iter().map(|item| cast(item, ty)).collect()
+            }
+            _ => array_elements(&self.expr(array)?),
+        }
+    }
+
+    fn like(
+        &mut self,
+        left: &ast::Expr,
+        op: &str,
+        pattern: &ast::Expr,
+        any: bool,
+        escape: Option<&ast::Expr>,
+    ) -> Result<Expr> {
+        if let ast::Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. }) = pattern
+            && let ("all", [array]) = (builtin_name(name).as_str(), &positional(&list.args)?[..])
+        {
+            return self.over_array(left, &op, array, true);
+        }
+        let pattern = match escape {
+            _ if any => return self.over_array(left, &op, pattern, false),
+            Some(escape) => self.call("like_escape", &[pattern, escape])?,
+            None => self.expr(pattern)?,
+        };
+        Ok(binary(op, self.expr(left)?, pattern)?)
+    }
+
+    fn case(
+        &mut self,
+        operand: Option<&ast::Expr>,
+        whens: &[ast::CaseWhen],
+        otherwise: Option<&ast::Expr>,
+    ) -> Result<Expr> {
+        let operand = operand.map(|operand| self.expr(operand)).transpose()?;
+        let mut branches = Vec::new();
+        for ast::CaseWhen { condition, result } in whens {
+            let condition = match &operand {
+                Some(operand) => binary("=", self.charge(operand.clone())?, self.expr_near(condition, operand.ty)?)?,
+                None => self.condition(condition)?,
+            };
+            branches.push((condition, self.expr(result)?));
+        }
+        Ok(scalar::case(branches, otherwise.map(|otherwise| self.expr(otherwise)).transpose()?)?)
+    }
+}
+
+/// The operands of `a AND b AND ..`, found without recursion, since generated SQL can have thousands.
+pub fn chain<'a>(expr: &'a ast::Expr, operator: &BinaryOperator) -> Vec<&'a ast::Expr> {
+    let (mut operands, mut unvisited) = (Vec::new(), vec![expr]);
+    while let Some(expr) = unvisited.pop() {
+        match expr {
+            ast::Expr::BinaryOp { left, op, right } if op == operator => unvisited.extend([&**right, left]),
+            ast::Expr::Nested(inner) => unvisited.push(inner),
+            _ => operands.push(expr),
+        }
+    }
+    operands
+}
+
+/// The fields of `(a, b)` or `ROW(a, b)`. Anything else is a row of one.
+pub fn row_fields(expr: &ast::Expr) -> Vec<&ast::Expr> {
+    match expr {
+        ast::Expr::Tuple(fields) => fields.iter().collect(),
+        ast::Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. })
+            if builtin_name(name) == "row" =>
+        {
+            positional(&list.args).unwrap_or(vec![expr])
+        }
+        _ => vec![expr],
+    }
+}
+
+pub fn comparison(op: &BinaryOperator) -> Option<Comparison> {
+    match op {
+        BinaryOperator::Eq => Some(Comparison::Eq),
+        BinaryOperator::NotEq => Some(Comparison::NotEq),
+        BinaryOperator::Lt => Some(Comparison::Lt),
+        BinaryOperator::LtEq => Some(Comparison::LtEq),
+        BinaryOperator::Gt => Some(Comparison::Gt),
+        BinaryOperator::GtEq => Some(Comparison::GtEq),
+        _ => None,
+    }
+}
+
+/// Rows are ordered by their first fields that differ.
+pub fn compare_rows(left: Vec<Expr>, comparison: Comparison, right: Vec<Expr>) -> Result<Expr> {
+    check_depth(2 * left.len())?;
+    let symbol = crate::explain::symbol(comparison);
+    let fields = left.into_iter().zip(right).map(|(left, right)| binary(symbol, left, right));
+    let mut fields = fields.collect::<scalar::Result<Vec<_>>>()?;
+    let strict = match comparison {
+        Comparison::Eq => return Ok(and(fields)),
+        Comparison::NotEq => return Ok(or(fields)),
+        Comparison::Lt | Comparison::LtEq => Comparison::Lt,
+        Comparison::Gt | Comparison::GtEq => Comparison::Gt,
+    };
+    let last = fields.pop().ok_or_else(|| Error::unsupported("comparing rows without fields"))?;
+    Ok(fields.iter().rfold(last, |later, field| {
+        let by = |comparison| compare(exprs::args(field)[0].clone(), comparison, exprs::args(field)[1].clone());
+        or(vec![by(strict), and(vec![by(Comparison::Eq), later])])
+    }))
+}

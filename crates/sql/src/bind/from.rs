@@ -1,0 +1,198 @@
+//! `FROM`: tables, views, subqueries and the joins between them.
+
+use freshet_plan::{Column, Expr, JoinKind, Op, Relation};
+use freshet_scalar as scalar;
+use sqlparser::ast::{self, BinaryOperator, JoinConstraint, JoinOperator, TableFactor};
+
+use super::expr::chain;
+use super::query::alias_columns;
+use super::scope::{Named, Scope};
+use super::{Binder, Parameters, Query, find_late_rows};
+use crate::limits::check_depth;
+use crate::rel::exprs::{coalesce, reads_any};
+use crate::rel::{Rel, Var};
+use crate::syntax::{identifier, name_parts, parse_query, relation_name};
+use crate::{Condition, Error, Result};
+
+pub type Tables = (Rel, Scope);
+
+impl Binder<'_> {
+    pub(super) fn tables(&mut self, items: &[ast::TableWithJoins]) -> Result<Tables> {
+        let (mut rel, mut scope) = (Rel::unit(), Scope::default());
+        for (at, item) in items.iter().enumerate() {
+            let (right, columns) = self.joins(item, &scope)?;
+            rel = if at == 0 { right } else { rel.join(JoinKind::Inner, right, Vec::new()) };
+            scope = scope.beside(columns)?;
+            check_depth(rel.depth())?;
+        }
+        Ok((rel, scope))
+    }
+
+    /// `before` has the columns that `LATERAL` may read.
+    fn joins(&mut self, item: &ast::TableWithJoins, before: &Scope) -> Result<Tables> {
+        let mut left = self.factor(&item.relation, before)?;
+        for join in &item.joins {
+            let visible = Scope { columns: [&before.columns[..], &left.1.columns].concat() };
+            let right = self.factor(&join.relation, &visible)?;
+            left = self.join(left, right, &join.join_operator)?;
+            check_depth(left.0.depth())?;
+        }
+        Ok(left)
+    }
+
+    fn factor(&mut self, factor: &TableFactor, before: &Scope) -> Result<Tables> {
+        let (query, name, alias) = match factor {
+            TableFactor::Table { name, alias, args: None, sample: None, version: None, .. } => {
+                (self.relation(name)?, Some(relation_name(name)?), alias)
+            }
+            TableFactor::Derived { lateral: false, subquery, alias, sample: None } => {
+                (self.query(subquery)?, None, alias)
+            }
+            TableFactor::Derived { subquery, alias, sample: None, .. } => {
+                (self.within(before.clone(), |binder| binder.query(subquery))?, None, alias)
+            }
+            TableFactor::NestedJoin { table_with_joins, alias } => {
+                let (rel, scope) = self.nested(|binder| binder.joins(table_with_joins, before))?;
+                if alias.is_none() {
+                    return Ok((rel, scope));
+                }
+                (scope.into_query(rel), None, alias)
+            }
+            _ => {
+                let call = super::table_function::Call::of(factor).ok_or_else(|| Error::unsupported(factor))?;
+                let query = self.within(before.clone(), |binder| binder.table_function(&call))?;
+                (query, Some(call.name), call.alias)
+            }
+        };
+        self.aliased(query, name, alias.as_ref())
+    }
+
+    fn aliased(&self, mut query: Query, name: Option<String>, alias: Option<&ast::TableAlias>) -> Result<Tables> {
+        query.rename(&alias.map(alias_columns).unwrap_or_default())?;
+        let name = alias.map(|alias| identifier(&alias.name)).or(name);
+        let vars = self.context.name(&mut query.rel, query.outputs);
+        Ok((query.rel, Scope::new(name.as_deref(), query.names, &vars)))
+    }
+
+    pub(super) fn relation(&mut self, written: &ast::ObjectName) -> Result<Query> {
+        let name = relation_name(written)?;
+        if let Some(query) = if written.0.len() == 1 { self.cte(&name)? } else { None } {
+            return Ok(query);
+        }
+        let catalog = self.context.catalog;
+        let late = || find_late_rows(catalog, self.find, &name).map(|id| (Relation::Table(id), true));
+        let Some((relation, is_late)) = (self.find)(&name).map(|relation| (relation, false)).or_else(late) else {
+            return Err(Condition::UNDEFINED_TABLE.error(format!("relation \"{name}\" does not exist")));
+        };
+        self.reads.insert(relation);
+        match relation {
+            Relation::Table(id) => {
+                self.source(if is_late { Op::Late(id) } else { Op::Table(id) }, &catalog.tables[&id].columns)
+            }
+            Relation::View(id) if catalog.views[&id].materialized.is_some() => {
+                self.source(Op::View(id), &catalog.views[&id].columns)
+            }
+            Relation::View(id) => {
+                let view = &catalog.views[&id];
+                self.context.budget.spend(view.sql.len())?;
+                let mut binder =
+                    Binder { depth: self.depth, ..Binder::new(self.context, self.find, Parameters::Given(&[])) };
+                let query = binder.query(&*parse_query(&view.sql)?)?;
+                Ok(Query { names: view.columns.iter().map(|column| column.name.clone()).collect(), ..query })
+            }
+        }
+    }
+
+    fn source(&self, op: Op, columns: &[Column]) -> Result<Query> {
+        self.context.budget.spend(8 * columns.len())?;
+        let vars: Vec<Var> = columns.iter().map(|column| self.context.var(column.ty)).collect();
+        let scope = Scope::new(None, columns.iter().map(|column| column.name.clone()), &vars);
+        Ok(scope.into_query(Rel::source(op, vars)))
+    }
+
+    fn join(&mut self, left: Tables, right: Tables, operator: &JoinOperator) -> Result<Tables> {
+        let (kind, mirrored, constraint) = match operator {
+            JoinOperator::CrossJoin(JoinConstraint::None) => (JoinKind::Inner, false, None),
+            JoinOperator::Join(on) | JoinOperator::Inner(on) => (JoinKind::Inner, false, Some(on)),
+            JoinOperator::Left(on) | JoinOperator::LeftOuter(on) => (JoinKind::Left, false, Some(on)),
+            JoinOperator::Right(on) | JoinOperator::RightOuter(on) => (JoinKind::Left, true, Some(on)),
+            JoinOperator::FullOuter(on) => (JoinKind::Full, false, Some(on)),
+            _ => {
+                return Err(Error::unsupported("this kind of join").hint("Write a semi or anti join with [NOT] EXISTS."));
+            }
+        };
+        let ((mut left, left_scope), (mut right, right_scope)) = (left, right);
+        if mirrored || kind == JoinKind::Full {
+            let message = "the combining JOIN type must be INNER or LEFT for a LATERAL reference";
+            Condition::INVALID_COLUMN_REFERENCE.unless(right.free().is_disjoint(&left.ids()), message)?;
+        }
+        if mirrored {
+            std::mem::swap(&mut left, &mut right);
+        }
+        let shared: Vec<String> = match constraint {
+            None => Vec::new(),
+            Some(JoinConstraint::None) => return Err(Condition::SYNTAX.error("syntax error: JOIN needs ON or USING")),
+            Some(JoinConstraint::On(on)) => {
+                let scope = left_scope.beside(right_scope)?;
+                return Ok((self.within(scope.clone(), |binder| binder.join_on(left, kind, right, on))?, scope));
+            }
+            Some(JoinConstraint::Using(names)) => names.iter().map(|name| name_parts(name).join(".")).collect(),
+            Some(JoinConstraint::Natural) => {
+                let in_both = |name: &String| right_scope.all(None).any(|column| column.name == *name);
+                left_scope.all(None).map(|column| column.name.clone()).filter(in_both).collect()
+            }
+        };
+
+        let (mut scopes, mut on, mut merged) = ([left_scope, right_scope], Vec::new(), Vec::new());
+        for name in &shared {
+            let [first, second] = scopes.each_mut().map(|scope| merge(scope, name));
+            let pair = vec![first?, second?];
+            on.push(scalar::binary("=", pair[0].clone(), pair[1].clone())?);
+            let mut pair = scalar::unify(pair)?;
+            merged.push(match kind {
+                JoinKind::Full => coalesce(pair.remove(0), pair.remove(0)),
+                _ => pair.remove(usize::from(mirrored)),
+            });
+        }
+        let mut rel = left.join(kind, right, on);
+        let vars = self.context.name(&mut rel, merged);
+        let [left_scope, right_scope] = scopes;
+        Ok((rel, Scope::new(None, shared, &vars).beside(left_scope)?.beside(right_scope)?))
+    }
+
+    fn join_on(&mut self, mut left: Rel, kind: JoinKind, mut right: Rel, written: &ast::Expr) -> Result<Rel> {
+        if kind == JoinKind::Inner {
+            return self.filter(left.join(kind, right, Vec::new()), Some(written));
+        }
+        let mut on = Vec::new();
+        for conjunct in chain(written, &BinaryOperator::And) {
+            self.level().attachments.clear();
+            self.level().now = None;
+            let condition = self.condition(conjunct)?;
+            let attachments = &self.level().attachments;
+            let reads = |side: &Rel| attachments.iter().any(|attachment| !attachment.free().is_disjoint(&side.ids()));
+            let (reads_left, reads_right) = (reads(&left), reads(&right));
+            if attachments.is_empty() {
+            } else if kind == JoinKind::Left && (reads_right || !reads_left && !reads_any(&condition, &left.ids())) {
+                // Which right rows can match is a filter on them, if need be a lateral one.
+                self.level().now = None;
+                right = self.filter(right, Some(conjunct))?;
+                continue;
+            } else if reads_left && reads_right {
+                return Err(Error::unsupported("a subquery over both sides in the condition of a FULL JOIN"));
+            } else {
+                self.attach(if reads_right { &mut right } else { &mut left }, [&condition])?;
+            }
+            on.push(condition);
+        }
+        Ok(left.join(kind, right, on))
+    }
+}
+
+/// Takes one side's column for `USING`.
+fn merge(scope: &mut Scope, name: &str) -> Result<Expr> {
+    let missing = || Condition::UNDEFINED_COLUMN.error(format!("column \"{name}\" of USING is not on both sides"));
+    let var = scope.find(None, name)?.ok_or_else(missing)?;
+    scope.columns.iter_mut().filter(|column| column.name == name).for_each(|Named { merged, .. }| *merged = true);
+    Ok(var.expr())
+}

@@ -1,0 +1,205 @@
+//! Calls: which kind of function a name is, and the functions that have a syntax of their own.
+
+use freshet_plan::{Expr, Type};
+use freshet_scalar as scalar;
+use sqlparser::ast::{
+    self, CeilFloorKind, DateTimeField, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
+    FunctionArguments,
+};
+
+use super::aggregate::is_aggregate;
+use super::names::trim_function;
+use super::{Binder, Clause};
+use crate::error::refuse;
+use crate::rel::exprs::{integer, text};
+use crate::syntax::{builtin_name, identifier};
+use crate::{Condition, Error, Result};
+
+/// Their results are not a function of the input, so no two workers, and no replay, would agree on them.
+const VOLATILE: &[&str] = &[
+    "clock_timestamp",
+    "currval",
+    "gen_random_uuid",
+    "nextval",
+    "pg_sleep",
+    "random",
+    "setseed",
+    "timeofday",
+    "uuid_generate_v4",
+];
+
+/// A call as written.
+pub struct Call<'a> {
+    pub name: String,
+    /// None for `count(*)`.
+    pub args: Vec<&'a ast::Expr>,
+    pub distinct: bool,
+    /// Inside the parentheses, or after `WITHIN GROUP`.
+    pub order: &'a [ast::OrderByExpr],
+    pub filter: Option<&'a ast::Expr>,
+}
+
+impl<'a> Call<'a> {
+    fn of(function: &'a ast::Function) -> Result<Self> {
+        let (name, filter) = (builtin_name(&function.name), function.filter.as_deref());
+        refuse(function.null_treatment.is_some(), "IGNORE NULLS or RESPECT NULLS")?;
+        let list = match &function.args {
+            FunctionArguments::List(list) if function.parameters == FunctionArguments::None => list,
+            FunctionArguments::None => return Ok(Self { name, args: Vec::new(), distinct: false, order: &[], filter }),
+            _ => return Err(Error::unsupported(function)),
+        };
+        let order = match &list.clauses[..] {
+            [] => &function.within_group,
+            [FunctionArgumentClause::OrderBy(order)] => order,
+            [.., clause] => return Err(Error::unsupported(clause)),
+        };
+        let args = match &list.args[..] {
+            [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] if name == "count" => Vec::new(),
+            args => positional(args)?,
+        };
+        Ok(Self { name, args, distinct: list.duplicate_treatment == Some(DuplicateTreatment::Distinct), order, filter })
+    }
+}
+
+pub fn positional(args: &[FunctionArg]) -> Result<Vec<&ast::Expr>> {
+    let plain = |arg| match arg {
+        &FunctionArg::Unnamed(FunctionArgExpr::Expr(ref expr)) => Ok(expr),
+        _ => Err(Error::unsupported(format_args!("the argument {arg}"))),
+    };
+    args.iter().map(plain).collect()
+}
+
+impl Binder<'_> {
+    pub(super) fn function(&mut self, function: &ast::Function) -> Result<Expr> {
+        if let Some(interval) = self.make_interval(function)? {
+            return Ok(interval);
+        }
+        let call = Call::of(function)?;
+        if let Some(window) = &function.over {
+            return self.window_function(&call, window);
+        }
+        if is_aggregate(&call.name) {
+            return self.aggregate(&call);
+        }
+        let name = call.name.as_str();
+        let is_plain = !call.distinct && call.order.is_empty() && call.filter.is_none();
+        Condition::WRONG_OBJECT_TYPE
+            .unless(is_plain, format_args!("{name} is not an aggregate function that Freshet has"))?;
+        match (name, &call.args[..]) {
+            ("now" | "transaction_timestamp" | "statement_timestamp" | "current_timestamp", []) => self.now(),
+            ("localtimestamp", []) => Ok(scalar::cast(self.now()?, Type::Timestamp)?),
+            ("current_date", []) => Ok(scalar::cast(self.now()?, Type::Date)?),
+            ("localtime" | "current_time", []) => Ok(scalar::cast(self.now()?, Type::Time)?),
+            ("age", [since]) => {
+                let today = scalar::cast(scalar::cast(self.now()?, Type::Date)?, Type::Timestamp)?;
+                Ok(scalar::resolve(name, vec![today, self.expr(since)?])?)
+            }
+            ("version", []) => Ok(text(concat!("PostgreSQL 15.0 (Freshet ", env!("CARGO_PKG_VERSION"), ")"))),
+            ("current_schema", []) => Ok(text("public")),
+            ("current_database" | "current_catalog" | "current_user" | "session_user" | "user", []) => {
+                Ok(text("freshet"))
+            }
+            ("pg_typeof", [arg]) => Ok(text(scalar::type_name(self.expr(arg)?.ty))),
+            ("grouping", args @ [_, ..]) => self.grouping(args),
+            ("generate_series", args) => {
+                refuse(self.level().clause != Clause::Output, "generate_series outside FROM and the select list")?;
+                let (var, series) = self.series(args)?;
+                let (var, known) = self.level().series.get_or_insert((var, series.clone()));
+                refuse(*known != series, "a second generate_series in one select list")?;
+                Ok(var.expr())
+            }
+            _ if VOLATILE.contains(&name) => Err(Error::unsupported(format_args!("the volatile function {name}"))
+                .hint(
+                    "A result must follow from the data alone. Send the value as a column, or use now() for the time.",
+                )),
+            (_, args) => self.call(name, args),
+        }
+    }
+
+    pub(super) fn call(&mut self, name: &str, written: &[&ast::Expr]) -> Result<Expr> {
+        let args = written.iter().map(|arg| self.expr(arg)).collect::<Result<_>>()?;
+        self.with_parameters(written, args, |args| scalar::resolve(name, args))
+    }
+
+    /// A name alone is a column, or else one of the functions that need no parentheses.
+    pub(super) fn bare_name(&mut self, name: &ast::Ident) -> Result<Expr> {
+        self.column(None, &identifier(name)).or_else(|error| match identifier(name).as_str() {
+            "current_schema" => Ok(text("public")),
+            _ => Err(error),
+        })
+    }
+
+    /// The one function that is usually called with named arguments.
+    fn make_interval(&mut self, function: &ast::Function) -> Result<Option<Expr>> {
+        const UNITS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
+        let (FunctionArguments::List(list), "make_interval") = (&function.args, builtin_name(&function.name).as_str())
+        else {
+            return Ok(None);
+        };
+        let mut sum = scalar::cast(text("0 secs"), Type::Interval)?;
+        for (at, arg) in list.args.iter().enumerate() {
+            let (unit, amount) = match arg {
+                FunctionArg::Unnamed(amount) => (UNITS.get(at).map(|unit| (*unit).to_owned()), amount),
+                FunctionArg::Named { name, arg, .. }
+                | FunctionArg::ExprNamed { name: ast::Expr::Identifier(name), arg, .. } => {
+                    (Some(identifier(name)), arg)
+                }
+                FunctionArg::ExprNamed { arg, .. } => (None, arg),
+            };
+            let (Some(unit), FunctionArgExpr::Expr(amount)) =
+                (unit.filter(|unit| UNITS.contains(&unit.as_str()) && at < UNITS.len()), amount)
+            else {
+                return Err(Condition::UNDEFINED_FUNCTION.error(format!("make_interval takes {}", UNITS.join(", "))));
+            };
+            let unit = scalar::cast(text(format!("1 {unit}")), Type::Interval)?;
+            let amount = scalar::coerce(self.expr_near(amount, Type::Float8)?, Type::Float8)?;
+            sum = scalar::binary("+", sum, scalar::binary("*", unit, amount)?)?;
+        }
+        Ok(Some(sum))
+    }
+
+    fn grouping(&mut self, args: &[&ast::Expr]) -> Result<Expr> {
+        Condition::GROUPING.unless(self.level().clause != Clause::Other, "grouping operations are not allowed here")?;
+        Condition::GROUPING.unless(args.len() < 32, "GROUPING must have fewer than 32 arguments")?;
+        let args: Vec<Expr> = args.iter().map(|arg| self.expr(arg)).collect::<Result<_>>()?;
+        let fresh = self.context.var(Type::Int4);
+        Ok(super::aggregate::register(&mut self.level().groupings, fresh, args))
+    }
+
+    /// `EXTRACT(.. FROM ..)` and its like.
+    pub(super) fn special_function(&mut self, written: &ast::Expr) -> Result<Expr> {
+        use ast::Expr as E;
+        const PLAIN: CeilFloorKind = CeilFloorKind::DateTimeField(DateTimeField::NoDateTime);
+        match written {
+            E::Extract { field, expr, .. } => {
+                let field =
+                    if let DateTimeField::Custom(name) = field { name.value.clone() } else { field.to_string() };
+                Ok(scalar::resolve("extract", vec![text(field.to_lowercase()), self.expr(expr)?])?)
+            }
+            E::Ceil { expr, field } if *field == PLAIN => self.call("ceil", &[expr]),
+            E::Floor { expr, field } if *field == PLAIN => self.call("floor", &[expr]),
+            E::AtTimeZone { timestamp, time_zone } => self.call("timezone", &[time_zone, timestamp]),
+            E::Position { expr, r#in } => self.call("strpos", &[r#in, expr]),
+            E::Substring { expr, substring_from: None, substring_for: Some(length), .. } => {
+                Ok(scalar::resolve("substring", vec![self.expr(expr)?, integer(1), self.expr(length)?])?)
+            }
+            E::Substring { expr, substring_from, substring_for, .. } => {
+                self.call("substring", &present([Some(expr), substring_from.as_ref(), substring_for.as_ref()]))
+            }
+            E::Overlay { expr, overlay_what, overlay_from, overlay_for } => self
+                .call("overlay", &present([Some(expr), Some(overlay_what), Some(overlay_from), overlay_for.as_ref()])),
+            E::Trim { trim_where, trim_what, expr, trim_characters } => {
+                let mut args = present([Some(expr), trim_what.as_ref()]);
+                args.extend(trim_characters.iter().flatten());
+                self.call(trim_function(trim_where.as_ref()), &args)
+            }
+            E::Array(_) | E::Tuple(_) => Err(Error::unsupported(format_args!("{written} as a value"))
+                .hint("There are no array or row types. An array can follow ANY or ALL, and rows can be compared.")),
+            _ => Err(Error::unsupported(written)),
+        }
+    }
+}
+
+fn present<'a>(args: impl IntoIterator<Item = Option<&'a Box<ast::Expr>>>) -> Vec<&'a ast::Expr> {
+    args.into_iter().flatten().map(Box::as_ref).collect()
+}

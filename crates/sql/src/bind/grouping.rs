@@ -1,0 +1,202 @@
+//! `GROUP BY`, with grouping sets. Each set is an aggregate of its own, and their union is the result.
+
+use freshet_plan::Expr;
+use sqlparser::ast::{self, GroupByExpr};
+
+use super::Binder;
+use super::expr::row_fields;
+use crate::limits::{GROUPING_SETS_MAX, too_complex};
+use crate::rel::exprs::{integer, intern, null, reads_any, replace};
+use crate::rel::{Context, Ids, Rel, Var, call_exprs, op_exprs_mut};
+use crate::syntax::identifier;
+use crate::{Condition, Error, Result};
+
+type Sets = Vec<Vec<Expr>>;
+
+impl Binder<'_> {
+    /// `None` without a `GROUP BY`.
+    pub(super) fn grouping_sets(
+        &mut self,
+        written: &GroupByExpr,
+        names: &[String],
+        outputs: &[Expr],
+    ) -> Result<Option<Sets>> {
+        let items = match written {
+            GroupByExpr::Expressions(items, modifiers) if modifiers.is_empty() => items,
+            _ => return Err(Error::unsupported(written)),
+        };
+        let mut product: Sets = vec![Vec::new()];
+        for item in items {
+            let sets = self.sets_of(item, names, outputs)?;
+            check_count(product.len() * sets.len())?;
+            product =
+                product.iter().flat_map(|earlier| sets.iter().map(move |set| [&earlier[..], set].concat())).collect();
+            self.context.budget.spend(product.iter().flatten().map(crate::rel::exprs::size).sum())?;
+        }
+        Ok((!items.is_empty()).then_some(product))
+    }
+
+    fn sets_of(&mut self, item: &ast::Expr, names: &[String], outputs: &[Expr]) -> Result<Sets> {
+        let mut units = |lists: &[Vec<ast::Expr>]| -> Result<Sets> {
+            check_count(lists.len())?;
+            lists.iter().map(|list| list.iter().map(|expr| self.group_item(expr, names, outputs)).collect()).collect()
+        };
+        Ok(match item {
+            ast::Expr::GroupingSets(lists) => units(lists)?,
+            ast::Expr::Rollup(lists) => {
+                let units = units(lists)?;
+                (0..=units.len()).rev().map(|kept| units[..kept].concat()).collect()
+            }
+            ast::Expr::Cube(lists) => {
+                let units = units(lists)?;
+                let count = check_count(2_usize.saturating_pow(units.len() as u32))?;
+                let subset = |omitted: usize| {
+                    (0..units.len()).filter(|at| omitted >> at & 1 == 0).flat_map(|at| units[at].clone()).collect()
+                };
+                (0..count).map(subset).collect()
+            }
+            _ => vec![
+                row_fields(item)
+                    .into_iter()
+                    .map(|expr| self.group_item(expr, names, outputs))
+                    .collect::<Result<_>>()?,
+            ],
+        })
+    }
+
+    /// Unlike in `ORDER BY`, an input column hides an output of the same name.
+    fn group_item(&mut self, item: &ast::Expr, names: &[String], outputs: &[Expr]) -> Result<Expr> {
+        let expr = match item {
+            ast::Expr::Identifier(name) if self.level().scope.find(None, &identifier(name))?.is_some() => {
+                self.expr(item)?
+            }
+            _ => self.output_or_expr(item, names, outputs)?,
+        };
+        let message = "aggregate, window and set-returning functions are not allowed in GROUP BY";
+        Condition::GROUPING.unless(!self.reads_result(&expr, self.levels.len() - 1), message)?;
+        Ok(expr)
+    }
+
+    /// Whether the expression depends on an aggregate or something later of that level.
+    pub(super) fn reads_result(&self, expr: &Expr, level: usize) -> bool {
+        let level = &self.levels[level];
+        let aggregates = level.aggregates.iter().map(|it| it.0).chain(level.groupings.iter().map(|it| it.0));
+        let later = level.windows.iter().map(|window| window.var).chain(level.series.iter().map(|it| it.0));
+        let mut results: Ids = aggregates.chain(later).map(|var| var.id).collect();
+        for attachment in &level.attachments {
+            if !attachment.free().is_disjoint(&results) {
+                results.extend(attachment.ids());
+            }
+        }
+        reads_any(expr, &results)
+    }
+
+    /// Aggregates `rel`. What is evaluated afterwards (`exprs`, and the level's windows and subqueries) is
+    /// rewritten to read the groups' columns.
+    pub(super) fn group(&mut self, mut rel: Rel, mut sets: Sets, exprs: Vec<&mut Expr>) -> Result<Rel> {
+        let context = self.context;
+        let mut group = Group { context, input: rel.ids(), columns: Vec::new() };
+        for expr in sets.iter().flatten() {
+            group.var_of(expr);
+        }
+        let written = group.columns.len();
+
+        let level = self.level();
+        let windows = level.windows.iter_mut().flat_map(|window| op_exprs_mut(&mut window.op));
+        let series = level.series.iter_mut().flat_map(|(_, op)| op_exprs_mut(op));
+        let mut needed = Ids::new();
+        for expr in exprs.into_iter().chain(windows).chain(series) {
+            group.rewrite(expr);
+            needed.extend(expr.columns());
+        }
+        let mut later = level.attachments.clone();
+        for attachment in later.iter_mut().rev() {
+            if !attachment.ids().is_disjoint(&needed) {
+                attachment.all_exprs_mut().into_iter().for_each(|expr| group.rewrite(expr));
+                needed.extend(attachment.free());
+            }
+        }
+
+        // A column that the group determines, as a primary key does, may be used as if it were in it.
+        if let Some(ungrouped) = group.columns.get(written..).filter(|columns| !columns.is_empty()) {
+            let always = sets[0].iter().filter(|expr| sets.iter().all(|set| set.contains(expr)));
+            let determined = rel.dependencies(context).closure(always.filter_map(Expr::as_column).collect());
+            for (_, column) in ungrouped {
+                let id = column.as_column().expect("only columns are added");
+                if !determined.contains(&id) || sets.iter().any(Vec::is_empty) {
+                    return Err(Condition::GROUPING.error(format!(
+                        "column \"{}\" must appear in the GROUP BY clause or be used in an aggregate function",
+                        level.scope.name_of(id)
+                    )));
+                }
+                sets.iter_mut().for_each(|set| set.push(column.clone()));
+            }
+        }
+
+        let (calls, groupings) = (std::mem::take(&mut level.aggregates), std::mem::take(&mut level.groupings));
+        let in_group = |arg: &Expr| group.columns[..written].iter().any(|(_, expr)| expr == arg);
+        let message = "arguments to GROUPING must be grouping expressions of the associated query level";
+        Condition::GROUPING.unless(groupings.iter().flat_map(|(_, args)| args).all(in_group), message)?;
+        self.attach(&mut rel, sets.iter().flatten().chain(calls.iter().flat_map(|(_, call)| call_exprs(call))))?;
+        self.level().attachments = later;
+
+        let mask = |args: &[Expr], set: &[Expr]| {
+            integer(args.iter().fold(0, |mask, arg| mask << 1 | i32::from(!set.contains(arg))))
+        };
+        if let [set] = &sets[..] {
+            let masks = groupings.iter().map(|(var, args)| (*var, mask(args, set))).collect();
+            return Ok(rel.aggregate(group.columns, calls).map(masks));
+        }
+        // Every branch defines the union's variables, by its aggregate or else as constants.
+        let branch = |set: &Vec<Expr>| {
+            let (kept, omitted): (Vec<_>, Vec<_>) =
+                group.columns.iter().cloned().partition(|(_, expr)| set.contains(expr));
+            let nulls = omitted.into_iter().map(|(var, _)| (var, null(var.ty)));
+            let masks = groupings.iter().map(|(var, args)| (*var, mask(args, set)));
+            context
+                .budget
+                .spend(calls.iter().flat_map(|(_, call)| call_exprs(call)).map(crate::rel::exprs::size).sum())?;
+            Ok(context.copy(&rel)?.aggregate(kept, calls.clone()).map(nulls.chain(masks).collect()))
+        };
+        let inputs = sets.iter().map(branch).collect::<Result<_>>()?;
+        let defines = group
+            .columns
+            .iter()
+            .map(|it| it.0)
+            .chain(calls.iter().map(|it| it.0))
+            .chain(groupings.iter().map(|it| it.0));
+        Ok(Rel { op: freshet_plan::Op::Union, inputs, defines: defines.collect() })
+    }
+}
+
+fn check_count(sets: usize) -> Result<usize> {
+    if sets > GROUPING_SETS_MAX { Err(too_complex("has too many grouping sets")) } else { Ok(sets) }
+}
+
+/// The expressions of all grouping sets.
+struct Group<'a> {
+    context: &'a Context<'a>,
+    /// The columns that aggregation hides.
+    input: Ids,
+    columns: Vec<(Var, Expr)>,
+}
+
+impl Group<'_> {
+    fn find(&self, expr: &Expr) -> Option<Var> {
+        self.columns.iter().find(|(_, known)| known == expr).map(|(var, _)| *var)
+    }
+
+    fn var_of(&mut self, expr: &Expr) -> Var {
+        let var = self.find(expr).unwrap_or_else(|| self.context.var(expr.ty));
+        intern(&mut self.columns, (var, expr.clone()));
+        var
+    }
+
+    /// An input column that is not in the group is added to it, for the caller to judge.
+    fn rewrite(&mut self, expr: &mut Expr) {
+        *expr = replace(expr, &mut |part| match part.as_column() {
+            Some(id) if self.input.contains(&id) => Some(self.var_of(part).expr()),
+            _ => self.find(part).filter(|_| !part.columns().is_empty()).map(Var::expr),
+        });
+    }
+}

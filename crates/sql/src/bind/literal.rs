@@ -1,0 +1,167 @@
+//! Constants and the names of types.
+
+use freshet_plan::{Expr, Type, Value};
+use freshet_scalar as scalar;
+use sqlparser::ast::{self, CharacterLength, DataType, DateTimeField, ExactNumberInfo, TimezoneInfo};
+
+use crate::rel::exprs::{as_literal, boolean, integer, null, text};
+use crate::syntax::builtin_name;
+use crate::{Condition, Error, Result};
+
+/// `None` for a bare `NUMERIC`, whose places depend on where it stands.
+pub fn data_type(written: &DataType) -> Result<Option<Type>> {
+    use DataType as D;
+    Ok(Some(match written {
+        D::Bool | D::Boolean => Type::Bool,
+        D::SmallInt(None) | D::Int2(None) => Type::Int2,
+        D::Int(None) | D::Integer(None) | D::Int4(None) => Type::Int4,
+        D::BigInt(None) | D::Int8(None) => Type::Int8,
+        D::Real | D::Float4 | D::Float(ExactNumberInfo::Precision(..=24)) => Type::Float4,
+        D::DoublePrecision | D::Float8 | D::Float(_) | D::Double(ExactNumberInfo::None) => Type::Float8,
+        D::Numeric(digits) | D::Decimal(digits) | D::Dec(digits) => match *digits {
+            ExactNumberInfo::None => return Ok(None),
+            ExactNumberInfo::Precision(precision) => numeric(precision, 0)?,
+            ExactNumberInfo::PrecisionAndScale(precision, scale) => numeric(precision, scale)?,
+        },
+        D::Text | D::Varchar(_) | D::CharacterVarying(_) | D::CharVarying(_) | D::Char(_) | D::Character(_) => {
+            Type::Text
+        }
+        D::Bytea => Type::Bytea,
+        D::Uuid => Type::Uuid,
+        D::Date => Type::Date,
+        D::Time(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Type::Time,
+        D::Timestamp(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Type::Timestamp,
+        D::Timestamp(..) => Type::TimestampTz,
+        D::Interval { fields: None, .. } => Type::Interval,
+        D::Custom(name, modifiers) if modifiers.is_empty() => match builtin_name(name).as_str() {
+            "bool" => Type::Bool,
+            "int2" => Type::Int2,
+            "int4" => Type::Int4,
+            "int8" => Type::Int8,
+            "float4" => Type::Float4,
+            "float8" => Type::Float8,
+            "numeric" => return Ok(None),
+            "text" | "varchar" | "bpchar" | "name" => Type::Text,
+            "date" => Type::Date,
+            "timestamp" => Type::Timestamp,
+            "timestamptz" => Type::TimestampTz,
+            _ => return Err(unsupported_type(written)),
+        },
+        _ => return Err(unsupported_type(written)),
+    }))
+}
+
+fn unsupported_type(written: &DataType) -> Error {
+    Error::unsupported(format_args!("type {written}")).hint(
+        "The types are boolean, smallint, integer, bigint, real, double precision, numeric, text, bytea, uuid, date, \
+         time, timestamp, timestamptz and interval.",
+    )
+}
+
+fn numeric(precision: u64, scale: i64) -> Result<Type> {
+    match (u8::try_from(precision), u8::try_from(scale)) {
+        (Ok(precision @ 1..=38), Ok(scale)) if scale <= precision => Ok(Type::Numeric { precision, scale }),
+        _ => Err(Condition::INVALID_PARAMETER.error("a numeric has 1 to 38 digits, and no more places than digits")),
+    }
+}
+
+/// An explicit cast, which also cuts text to a length and rounds a timestamp.
+pub fn cast(expr: Expr, written: &DataType) -> Result<Expr> {
+    use DataType as D;
+    let Some(ty) = data_type(written)? else { return Ok(scalar::cast_to_numeric(expr)?) };
+    let expr = scalar::cast(expr, ty)?;
+    let first =
+        |expr: Expr, length: u64| scalar::resolve("left", vec![expr, integer(length.try_into().unwrap_or(i32::MAX))]);
+    Ok(match *written {
+        D::Char(None) | D::Character(None) => first(expr, 1)?,
+        D::Varchar(length)
+        | D::CharacterVarying(length)
+        | D::CharVarying(length)
+        | D::Char(length)
+        | D::Character(length) => match length {
+            Some(CharacterLength::IntegerLength { length, .. }) => first(expr, length)?,
+            _ => expr,
+        },
+        D::Timestamp(Some(places @ ..6), _) => {
+            let unit = 10_i64.pow(6 - places as u32);
+            let micros = |micros| Expr::literal(Value::Interval { months: 0, days: 0, micros }, Type::Interval);
+            let shifted = scalar::binary("+", expr, micros(unit / 2))?;
+            scalar::resolve("date_bin", vec![micros(unit), shifted, Expr::literal(Value::Int(0), ty)])?
+        }
+        _ => expr,
+    })
+}
+
+pub fn literal(written: &ast::Expr) -> Result<Expr> {
+    match written {
+        ast::Expr::Value(constant) => value(&constant.value),
+        ast::Expr::TypedString(typed) => cast(value(&typed.value.value)?, &typed.data_type),
+        ast::Expr::Interval(written) => interval(written),
+        ast::Expr::Cast { expr, data_type, .. } if matches!(**expr, ast::Expr::Value(_)) => {
+            cast(literal(expr)?, data_type)
+        }
+        _ => Err(Condition::SYNTAX.error("a constant is needed here")),
+    }
+}
+
+fn value(written: &ast::Value) -> Result<Expr> {
+    use ast::Value as V;
+    match written {
+        V::Number(digits, _) => Ok(scalar::number(digits)?),
+        V::SingleQuotedString(value)
+        | V::EscapedStringLiteral(value)
+        | V::UnicodeStringLiteral(value)
+        | V::NationalStringLiteral(value) => Ok(text(value)),
+        V::DollarQuotedString(quoted) => Ok(text(&quoted.value)),
+        V::Boolean(value) => Ok(boolean(*value)),
+        V::Null => Ok(null(Type::Text)),
+        _ => Err(Error::unsupported(format_args!("the constant {written}"))),
+    }
+}
+
+/// In `INTERVAL '15' MINUTE` the last field is the unit of a bare number, and only seconds have fractions.
+fn interval(written: &ast::Interval) -> Result<Expr> {
+    let mut amount = scalar::cast(literal(&written.value)?, Type::Text)?;
+    if let (Some(unit), Some(Value::Text(number))) =
+        (written.last_field.as_ref().or(written.leading_field.as_ref()), as_literal(&amount))
+        && let Ok(parsed) = number.trim().parse::<f64>()
+    {
+        amount = match unit {
+            DateTimeField::Second => text(format!("{number} {unit}")),
+            _ => text(format!("{} {unit}", parsed.trunc())),
+        };
+    }
+    Ok(scalar::cast(amount, Type::Interval)?)
+}
+
+/// The elements of an array constant such as `'{1,"a b",NULL}'`, still of unknown type.
+pub fn array_elements(array: &Expr) -> Result<Vec<Expr>> {
+    let body = match as_literal(array) {
+        Some(Value::Null) => return Ok(vec![null(Type::Text)]),
+        Some(Value::Text(array)) => array.trim().strip_prefix('{').and_then(|array| array.strip_suffix('}')),
+        _ => None,
+    };
+    let body =
+        body.ok_or_else(|| Error::unsupported("an array value").hint("Write ARRAY[..], '{..}' or a subquery."))?;
+    let (mut elements, mut element) = (Vec::new(), String::new());
+    let (mut in_quotes, mut was_quoted) = (false, false);
+    let mut chars = body.chars().chain((!body.trim().is_empty()).then_some(','));
+    while let Some(char) = chars.next() {
+        match char {
+            '\\' => element.extend(chars.next()),
+            '"' => (in_quotes, was_quoted) = (!in_quotes, true),
+            ',' if !in_quotes => {
+                let element = std::mem::take(&mut element);
+                elements.push(match std::mem::take(&mut was_quoted) {
+                    true => text(element),
+                    false if element.trim_end().eq_ignore_ascii_case("null") => null(Type::Text),
+                    false => text(element.trim_end()),
+                });
+            }
+            ' ' if !in_quotes && (was_quoted || element.is_empty()) => {}
+            _ => element.push(char),
+        }
+    }
+    Condition::SYNTAX.unless(!in_quotes && element.is_empty(), "malformed array literal")?;
+    Ok(elements)
+}

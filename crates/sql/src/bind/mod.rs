@@ -1,0 +1,155 @@
+//! Gives names and types their meaning, by PostgreSQL's rules: a syntax tree becomes a [`Rel`].
+//!
+//! An expression can't hold a relation or an aggregate. Binding one leaves those with the enclosing [`Level`] and puts
+//! variables in their place; the query then builds the operators that define the variables, clause by clause.
+
+mod aggregate;
+mod expr;
+mod from;
+mod function;
+mod grouping;
+mod literal;
+mod names;
+mod parameter;
+mod query;
+mod scope;
+mod select;
+mod set_operation;
+mod subquery;
+mod table_function;
+mod window;
+mod write;
+
+use std::collections::BTreeSet;
+
+use freshet_plan::{AggregateCall, Catalog, Column, Expr, Op, Relation, SortKey, Type};
+use freshet_protocol::TableId;
+use sqlparser::ast;
+
+pub use literal::{data_type, literal};
+use query::Cte;
+use scope::Scope;
+use window::WindowUse;
+
+use crate::limits::check_depth;
+use crate::rel::{Context, Rel, Var};
+use crate::{Condition, Parameter, Result};
+
+/// Names the table of a table's late rows.
+pub const LATE_SUFFIX: &str = "_late";
+
+pub type Find<'a> = dyn Fn(&str) -> Option<Relation> + 'a;
+
+/// The table whose late rows go by this name.
+pub fn find_late_rows(catalog: &Catalog, find: &Find, name: &str) -> Option<TableId> {
+    match find(name.strip_suffix(LATE_SUFFIX)?)? {
+        Relation::Table(id) if catalog.tables[&id].watermark.is_some() => Some(id),
+        _ => None,
+    }
+}
+
+pub struct Binder<'a> {
+    context: &'a Context<'a>,
+    find: &'a Find<'a>,
+    pub parameters: Parameters<'a>,
+    /// The queries around the current position, outermost first.
+    levels: Vec<Level>,
+    ctes: Vec<Cte>,
+    reads: BTreeSet<Relation>,
+    depth: usize,
+}
+
+pub enum Parameters<'a> {
+    Given(&'a [Parameter]),
+    /// Their types, as far as they are known. Each stands for NULL.
+    Inferred(Vec<Option<Type>>),
+}
+
+/// A bound query.
+#[derive(Clone)]
+pub struct Query {
+    pub rel: Rel,
+    pub names: Vec<String>,
+    /// Not yet columns of `rel`, so that a quoted literal can still take its type from a `UNION` or an `INSERT`.
+    pub outputs: Vec<Expr>,
+    /// It matters only in the outermost query.
+    pub order: Vec<SortKey>,
+}
+
+impl Query {
+    pub fn columns(&self) -> Vec<Column> {
+        self.names.iter().zip(&self.outputs).map(|(name, expr)| Column { name: name.clone(), ty: expr.ty }).collect()
+    }
+
+    /// Gives the first columns other names.
+    pub fn rename(&mut self, names: &[String]) -> Result<()> {
+        let (available, specified) = (self.names.len(), names.len());
+        Condition::INVALID_COLUMN_REFERENCE.unless(
+            specified <= available,
+            format_args!("{specified} column names are given for {available} columns"),
+        )?;
+        self.names[..specified].clone_from_slice(names);
+        Ok(())
+    }
+}
+
+/// One `SELECT`, or something else that expressions are bound in.
+#[derive(Default)]
+struct Level {
+    scope: Scope,
+    clause: Clause,
+    /// Subqueries and the time: relations of at most one row for each of ours, to be left-joined where they are needed.
+    attachments: Vec<Rel>,
+    /// What the subqueries were written as, so that `GROUP BY` can repeat one.
+    subqueries: Vec<(ast::Expr, Expr)>,
+    now: Option<Var>,
+    aggregates: Vec<(Var, AggregateCall)>,
+    /// The calls of `grouping()`, with their arguments.
+    groupings: Vec<(Var, Vec<Expr>)>,
+    windows: Vec<WindowUse>,
+    named_windows: Vec<(String, ast::WindowSpec)>,
+    /// A `generate_series` in the select list.
+    series: Option<(Var, Op)>,
+}
+
+/// Where an expression stands, which decides what it may contain.
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Clause {
+    /// The select list, `DISTINCT ON` and `ORDER BY`.
+    Output,
+    Having,
+    #[default]
+    Other,
+}
+
+impl<'a> Binder<'a> {
+    pub fn new(context: &'a Context<'a>, find: &'a Find<'a>, parameters: Parameters<'a>) -> Self {
+        Self { context, find, parameters, levels: Vec::new(), ctes: Vec::new(), reads: BTreeSet::new(), depth: 0 }
+    }
+
+    /// The tables and views that the SQL named.
+    pub fn into_reads(self) -> Vec<Relation> {
+        self.reads.into_iter().collect()
+    }
+
+    fn level(&mut self) -> &mut Level {
+        self.levels.last_mut().expect("expressions are bound inside a level")
+    }
+
+    /// Binds something in a new level with these columns.
+    fn within<T>(&mut self, scope: Scope, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.levels.push(Level { scope, ..Level::default() });
+        let bound = bind(self);
+        self.levels.pop();
+        bound
+    }
+
+    /// Wraps every recursion that the input can drive.
+    fn nested<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        check_depth(self.depth)?;
+        self.depth += 1;
+        let bound = bind(self);
+        self.depth -= 1;
+        bound
+    }
+}

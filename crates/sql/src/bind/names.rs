@@ -1,0 +1,91 @@
+//! The name that PostgreSQL gives a column without `AS`.
+
+use freshet_plan::Type;
+use sqlparser::ast::{DataType, Expr, SelectItem, SetExpr, TrimWhereField};
+
+use super::data_type;
+use crate::syntax::{identifier, name_parts};
+
+pub fn column_name(expr: &Expr) -> String {
+    own_name(expr).unwrap_or_else(|| fallback(expr).to_owned())
+}
+
+/// A name that survives a cast.
+fn own_name(expr: &Expr) -> Option<String> {
+    let name = match expr {
+        Expr::Identifier(name) => return Some(identifier(name)),
+        Expr::CompoundIdentifier(parts) => return parts.last().map(identifier),
+        Expr::Function(function) => return name_parts(&function.name).pop(),
+        Expr::Nested(inner) | Expr::Cast { expr: inner, .. } | Expr::Collate { expr: inner, .. } => {
+            return own_name(inner);
+        }
+        Expr::Case { else_result, .. } => return own_name(else_result.as_ref()?),
+        Expr::Subquery(query) => return first_column(&query.body),
+        Expr::Exists { negated: false, .. } => "exists",
+        Expr::AtTimeZone { .. } => "timezone",
+        Expr::Extract { .. } => "extract",
+        Expr::Ceil { .. } => "ceil",
+        Expr::Floor { .. } => "floor",
+        Expr::Position { .. } => "position",
+        Expr::Overlay { .. } => "overlay",
+        Expr::Substring { shorthand: true, .. } => "substr",
+        Expr::Substring { .. } => "substring",
+        Expr::Trim { trim_where, .. } => trim_function(trim_where.as_ref()),
+        _ => return None,
+    };
+    Some(name.to_owned())
+}
+
+pub fn trim_function(side: Option<&TrimWhereField>) -> &'static str {
+    match side {
+        Some(TrimWhereField::Leading) => "ltrim",
+        Some(TrimWhereField::Trailing) => "rtrim",
+        Some(TrimWhereField::Both) | None => "btrim",
+    }
+}
+
+fn first_column(body: &SetExpr) -> Option<String> {
+    match body {
+        SetExpr::Select(select) => match select.projection.first()? {
+            SelectItem::UnnamedExpr(expr) => Some(column_name(expr)),
+            SelectItem::ExprWithAlias { alias, .. } => Some(identifier(alias)),
+            _ => None,
+        },
+        SetExpr::Query(query) => first_column(&query.body),
+        SetExpr::SetOperation { left, .. } => first_column(left),
+        _ => None,
+    }
+}
+
+fn fallback(expr: &Expr) -> &'static str {
+    match expr {
+        Expr::Nested(inner) => fallback(inner),
+        Expr::Cast { data_type, .. } => internal_name(data_type),
+        Expr::TypedString(typed) => internal_name(&typed.data_type),
+        Expr::Interval(_) => "interval",
+        Expr::Case { .. } => "case",
+        _ => "?column?",
+    }
+}
+
+fn internal_name(written: &DataType) -> &'static str {
+    match (written, data_type(written).ok().flatten()) {
+        (DataType::Varchar(_) | DataType::CharacterVarying(_) | DataType::CharVarying(_), _) => "varchar",
+        (DataType::Char(_) | DataType::Character(_), _) => "bpchar",
+        (_, Some(Type::Bool)) => "bool",
+        (_, Some(Type::Int2)) => "int2",
+        (_, Some(Type::Int4)) => "int4",
+        (_, Some(Type::Int8)) => "int8",
+        (_, Some(Type::Float4)) => "float4",
+        (_, Some(Type::Float8)) => "float8",
+        (_, Some(Type::Numeric { .. }) | None) => "numeric",
+        (_, Some(Type::Text)) => "text",
+        (_, Some(Type::Bytea)) => "bytea",
+        (_, Some(Type::Uuid)) => "uuid",
+        (_, Some(Type::Date)) => "date",
+        (_, Some(Type::Time)) => "time",
+        (_, Some(Type::Timestamp)) => "timestamp",
+        (_, Some(Type::TimestampTz)) => "timestamptz",
+        (_, Some(Type::Interval)) => "interval",
+    }
+}

@@ -1,0 +1,198 @@
+//! What surrounds a query's body: `WITH`, `ORDER BY`, `LIMIT`. Also `VALUES`.
+
+use std::ops::Range;
+
+use freshet_plan::{Comparison, Expr, Op, SortKey, TopN, Type, Value, WindowCall};
+use freshet_scalar as scalar;
+use sqlparser::ast::{self, LimitClause, OrderByKind, OrderBySort, SetExpr};
+
+use super::scope::Scope;
+use super::{Binder, Query};
+use crate::error::refuse;
+use crate::limits::check_depth;
+use crate::rel::Rel;
+use crate::rel::exprs::{as_literal, bigint, compare};
+use crate::syntax::identifier;
+use crate::{Condition, Error, Result};
+
+/// Bound once, and copied to where it is read. Sharing makes the copies one again.
+pub struct Cte {
+    name: String,
+    /// `None` inside its own definition, where `RECURSIVE` makes the name visible.
+    query: Option<Query>,
+    /// The variables that it defines. Any others belong to outer queries.
+    ids: Range<usize>,
+}
+
+pub fn alias_columns(alias: &ast::TableAlias) -> Vec<String> {
+    alias.columns.iter().map(|column| identifier(&column.name)).collect()
+}
+
+pub fn sort_key(expr: Expr, written: &ast::OrderByExpr) -> Result<SortKey> {
+    refuse(matches!(written.options.sort, Some(OrderBySort::Using(_))), "ORDER BY .. USING")?;
+    let descending = written.options.sort == Some(OrderBySort::Desc);
+    Ok(SortKey { expr, descending, nulls_first: written.options.nulls_first.unwrap_or(descending) })
+}
+
+impl Binder<'_> {
+    pub fn query(&mut self, query: &ast::Query) -> Result<Query> {
+        refuse(!query.locks.is_empty(), "locking rows")?;
+        let is_foreign = query.for_clause.is_some() || query.settings.is_some() || query.format_clause.is_some();
+        refuse(is_foreign || !query.pipe_operators.is_empty(), "this clause of another dialect")?;
+        let order_by = match query.order_by.as_ref().map(|order_by| &order_by.kind) {
+            Some(OrderByKind::Expressions(keys)) => &keys[..],
+            Some(OrderByKind::All(_)) => return Err(Error::unsupported("ORDER BY ALL")),
+            None => &[],
+        };
+        let outer_ctes = self.ctes.len();
+        let bound = self.nested(|binder| {
+            query.with.iter().try_for_each(|with| binder.with(with))?;
+            let body = match &*query.body {
+                SetExpr::Select(select) => binder.select(select, order_by)?,
+                body => binder.body(body).and_then(|body| binder.order_outputs(body, order_by))?,
+            };
+            binder.limit(body, query)
+        })?;
+        self.ctes.truncate(outer_ctes);
+        check_depth(bound.rel.depth())?;
+        Ok(bound)
+    }
+
+    pub(super) fn body(&mut self, body: &SetExpr) -> Result<Query> {
+        match body {
+            SetExpr::Select(select) => self.select(select, &[]),
+            SetExpr::Query(query) => self.query(query),
+            SetExpr::SetOperation { .. } => self.nested(|binder| binder.set_operation(body)),
+            SetExpr::Values(values) => {
+                let rows = values.rows.iter().map(|row| self.values_row(row, |binder, _, value| binder.expr(value)));
+                rows.collect::<Result<_>>().and_then(|rows| self.values(rows))
+            }
+            _ => Err(Error::unsupported("a query that changes data")),
+        }
+    }
+
+    fn with(&mut self, with: &ast::With) -> Result<()> {
+        let first = self.ctes.len();
+        for cte in &with.cte_tables {
+            let name = identifier(&cte.alias.name);
+            let is_new = self.ctes[first..].iter().all(|other| other.name != name);
+            Condition::DUPLICATE_ALIAS
+                .unless(is_new, format_args!("WITH query name \"{name}\" specified more than once"))?;
+            let (defined, start) = (self.ctes.len(), self.context.reserve(0));
+            self.context.budget.spend(defined)?;
+            self.ctes.extend(with.recursive.then(|| Cte { name: name.clone(), query: None, ids: 0..0 }));
+            let mut query = self.query(&cte.query)?;
+            query.rename(&alias_columns(&cte.alias))?;
+            self.ctes.truncate(defined);
+            self.ctes.push(Cte { name, query: Some(query), ids: start..self.context.reserve(0) });
+        }
+        Ok(())
+    }
+
+    /// A copy of the CTE of this name, with variables of its own.
+    pub(super) fn cte(&self, name: &str) -> Result<Option<Query>> {
+        let Some(Cte { query, ids, .. }) = self.ctes.iter().rev().find(|cte| cte.name == name) else { return Ok(None) };
+        let Some(query) = query else {
+            return Err(Error::unsupported(format!("the recursion of \"{name}\""))
+                .hint("Join as many levels as the data can have, or count with generate_series."));
+        };
+        self.context.budget.spend(ids.len())?;
+        let shift = self.context.reserve(ids.len()) - ids.start;
+        let new_id = |id: usize| if ids.contains(&id) { id + shift } else { id };
+        let mut rel = self.context.copy(&query.rel)?;
+        rel.rename(&new_id);
+        self.context.budget.spend(query.outputs.iter().map(crate::rel::exprs::size).sum())?;
+        let outputs = query.outputs.iter().map(|expr| expr.remap(&new_id)).collect();
+        Ok(Some(Query { rel, names: query.names.clone(), outputs, order: Vec::new() }))
+    }
+
+    /// `ORDER BY` after anything but a plain `SELECT` sees only the result's columns.
+    fn order_outputs(&mut self, mut query: Query, order_by: &[ast::OrderByExpr]) -> Result<Query> {
+        if order_by.is_empty() {
+            return Ok(query);
+        }
+        let vars = self.context.name(&mut query.rel, query.outputs);
+        let scope = Scope::new(None, query.names, &vars);
+        let mut query = scope.clone().into_query(query.rel);
+        self.within(scope, |binder| {
+            for key in order_by {
+                query.order.push(sort_key(binder.output_or_expr(&key.expr, &query.names, &query.outputs)?, key)?);
+            }
+            binder.attach(&mut query.rel, query.order.iter().map(|key| &key.expr))?;
+            Ok(query)
+        })
+    }
+
+    fn limit(&mut self, mut query: Query, written: &ast::Query) -> Result<Query> {
+        let (limit, offset) = match &written.limit_clause {
+            Some(LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+                (limit.as_ref(), offset.as_ref().map(|offset| &offset.value))
+            }
+            Some(other) => return Err(Error::unsupported(other.to_string().trim())),
+            None => (None, None),
+        };
+        let offset = self.row_count(offset, "OFFSET")?.unwrap_or(0);
+        let limit = match &written.fetch {
+            Some(fetch) if fetch.percent || limit.is_some() => return Err(Error::unsupported(fetch)),
+            Some(ast::Fetch { quantity: None, .. }) => Some(1),
+            Some(fetch) => self.row_count(fetch.quantity.as_ref(), "FETCH")?,
+            None => self.row_count(limit, "LIMIT")?,
+        };
+        let mut top = TopN { partition: Vec::new(), order: query.order.clone(), offset, limit };
+        if let Some(limit) =
+            top.limit.take_if(|limit| *limit > 0 && written.fetch.as_ref().is_some_and(|fetch| fetch.with_ties))
+        {
+            Condition::SYNTAX.unless(!top.order.is_empty(), "WITH TIES cannot be specified without ORDER BY clause")?;
+            let rank = self.context.var(Type::Int8);
+            let last = bigint((offset + limit).try_into().unwrap_or(i64::MAX));
+            query.rel = (query.rel.window(Vec::new(), top.order.clone(), vec![(rank, WindowCall::Rank)]))
+                .filter(vec![compare(rank.expr(), Comparison::LtEq, last)]);
+        }
+        if top.offset > 0 || top.limit.is_some() {
+            query.rel = query.rel.then(Op::TopN(top), Vec::new());
+        }
+        Ok(query)
+    }
+
+    /// `None` also for NULL.
+    pub(super) fn row_count(&mut self, count: Option<&ast::Expr>, clause: &str) -> Result<Option<u64>> {
+        let Some(count) = count else { return Ok(None) };
+        let Value::Int(count) = self.constant(count, Type::Int8, clause)? else { return Ok(None) };
+        u64::try_from(count)
+            .map(Some)
+            .map_err(|_| Condition::INVALID_PARAMETER.error(format!("{clause} must not be negative")))
+    }
+
+    /// The value of an argument that an operator must know beforehand.
+    pub(super) fn constant(&mut self, written: &ast::Expr, ty: Type, what: &str) -> Result<Value> {
+        let expr = scalar::assign(self.within(Scope::default(), |binder| binder.expr_near(written, ty))?, ty)?;
+        refuse(!expr.columns().is_empty(), &format!("{what} that is not a constant"))?;
+        Ok(scalar::constant(&expr)?)
+    }
+
+    /// One row of `VALUES`, as a query of its own, since it may hold subqueries.
+    pub(super) fn values_row(
+        &mut self,
+        row: &[ast::Expr],
+        bind: impl Fn(&mut Self, usize, &ast::Expr) -> Result<Expr>,
+    ) -> Result<Query> {
+        self.within(Scope::default(), |binder| {
+            let outputs =
+                row.iter().enumerate().map(|(at, value)| bind(binder, at, value)).collect::<Result<Vec<_>>>()?;
+            let mut rel = Rel::unit();
+            binder.attach(&mut rel, &outputs)?;
+            Ok(Query { rel, names: Vec::new(), outputs, order: Vec::new() })
+        })
+    }
+
+    pub(super) fn values(&mut self, mut rows: Vec<Query>) -> Result<Query> {
+        let vars = self.align(&mut rows, "VALUES list")?;
+        let constants =
+            |row: &Query| row.outputs.iter().map(|expr| as_literal(&scalar::fold(expr.clone())).cloned()).collect();
+        let rel = match rows.iter().map(constants).collect() {
+            Some(rows) => Rel::source(Op::Values(rows), vars.clone()),
+            None => Rel::union(vars.clone(), rows.into_iter().map(|row| (row.rel, row.outputs)).collect()),
+        };
+        Ok(Scope::new(None, (1..=vars.len()).map(|number| format!("column{number}")), &vars).into_query(rel))
+    }
+}

@@ -1,0 +1,115 @@
+//! The columns that a `FROM` clause makes visible, and how a name finds one.
+
+use freshet_plan::Expr;
+
+use super::{Binder, Query};
+use crate::rel::{Rel, Var};
+use crate::{Condition, Error, Result};
+
+#[derive(Clone, Default)]
+pub struct Scope {
+    pub columns: Vec<Named>,
+}
+
+#[derive(Clone)]
+pub struct Named {
+    pub table: Option<String>,
+    pub name: String,
+    pub var: Var,
+    /// `USING` has put another column in its place, so it is found only through its table.
+    pub merged: bool,
+}
+
+impl Scope {
+    pub fn new(table: Option<&str>, names: impl IntoIterator<Item = String>, vars: &[Var]) -> Self {
+        let named =
+            |(name, var): (String, &Var)| Named { table: table.map(str::to_owned), name, var: *var, merged: false };
+        Self { columns: names.into_iter().zip(vars).map(named).collect() }
+    }
+
+    /// What `*` or `table.*` stands for.
+    pub fn all(&self, table: Option<&str>) -> impl Iterator<Item = &Named> {
+        self.columns.iter().filter(move |column| match table {
+            Some(table) => column.table.as_deref() == Some(table),
+            None => !column.merged,
+        })
+    }
+
+    pub fn find(&self, table: Option<&str>, name: &str) -> Result<Option<Var>> {
+        let mut found = self.all(table).filter(|column| column.name == name);
+        match (found.next(), found.next()) {
+            (Some(_), Some(_)) => Err(Condition::AMBIGUOUS_COLUMN
+                .error(format!("column reference \"{name}\" is ambiguous"))
+                .hint("Put its table's name before it, or rename one of the columns.")),
+            (found, _) => Ok(found.map(|column| column.var)),
+        }
+    }
+
+    pub fn has(&self, id: usize) -> bool {
+        self.columns.iter().any(|column| column.var.id == id)
+    }
+
+    pub fn name_of(&self, id: usize) -> &str {
+        self.columns.iter().find(|column| column.var.id == id).map_or("?column?", |column| &column.name)
+    }
+
+    /// The columns of both sides of a join.
+    pub fn beside(mut self, right: Scope) -> Result<Scope> {
+        let mut tables: Vec<&str> = right.columns.iter().filter_map(|column| column.table.as_deref()).collect();
+        tables.dedup();
+        if let Some(table) = tables.into_iter().find(|table| self.all(Some(table)).next().is_some()) {
+            return Err(Condition::DUPLICATE_ALIAS
+                .error(format!("table name \"{table}\" specified more than once"))
+                .hint("Give one of them an alias."));
+        }
+        self.columns.extend(right.columns);
+        Ok(self)
+    }
+
+    /// As a query's result.
+    pub fn into_query(self, rel: Rel) -> Query {
+        let (names, outputs) = self.all(None).map(|column| (column.name.clone(), column.var.expr())).unzip();
+        Query { rel, names, outputs, order: Vec::new() }
+    }
+}
+
+impl Binder<'_> {
+    /// The innermost query that has the column, or its table, decides.
+    pub(super) fn column(&self, table: Option<&str>, name: &str) -> Result<Expr> {
+        let scopes = || self.levels.iter().rev().map(|level| &level.scope);
+        for scope in scopes() {
+            match (scope.find(table, name)?, table) {
+                (Some(var), _) => return Ok(var.expr()),
+                (None, Some(table)) if scope.all(Some(table)).next().is_some() => {
+                    return Err(no_such_column(&format!("{table}.{name}"), scope.all(Some(table))));
+                }
+                _ => {}
+            }
+        }
+        Err(match table {
+            Some(table) => no_such_table(table),
+            None => no_such_column(name, scopes().flat_map(|scope| scope.all(None))),
+        })
+    }
+
+    pub(super) fn wildcard(&self, table: Option<&str>) -> Result<Vec<(String, Expr)>> {
+        let reach = if table.is_some() { self.levels.len() } else { 1 };
+        let scopes = self.levels.iter().rev().take(reach).map(|level| &level.scope);
+        let columns = |scope: &Scope| scope.all(table).map(|it| (it.name.clone(), it.var.expr())).collect::<Vec<_>>();
+        scopes.map(columns).find(|columns| !columns.is_empty()).ok_or_else(|| match table {
+            Some(table) => no_such_table(table),
+            None => Condition::SYNTAX.error("SELECT * with no tables specified is not valid"),
+        })
+    }
+}
+
+fn no_such_table(table: &str) -> Error {
+    Condition::UNDEFINED_TABLE.error(format!("missing FROM-clause entry for table \"{table}\""))
+}
+
+fn no_such_column<'a>(name: &str, others: impl Iterator<Item = &'a Named>) -> Error {
+    const LISTED_MAX: usize = 20;
+    let error = Condition::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist"));
+    let others: Vec<&str> = others.take(LISTED_MAX).map(|column| column.name.as_str()).collect();
+    if others.is_empty() { error } else { error.hint(format!("The columns here include {}.", others.join(", "))) }
+}

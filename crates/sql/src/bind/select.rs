@@ -1,0 +1,145 @@
+//! One `SELECT`. All its expressions are bound over the columns of `FROM`; then its operators are stacked in SQL's order:
+//! `WHERE`, grouping, `HAVING`, windows, `DISTINCT`.
+
+use freshet_plan::{Expr, Op, SortKey, TopN};
+use sqlparser::ast::{self, Distinct, SelectItem, SelectItemQualifiedWildcardKind};
+
+use super::names::column_name;
+use super::query::sort_key;
+use super::subquery::Conjunct;
+use super::{Binder, Clause, Query};
+use crate::error::refuse;
+use crate::limits::{COLUMNS_MAX, too_complex};
+use crate::rel::exprs::{reads_any, replace};
+use crate::rel::{Rel, op_exprs};
+use crate::syntax::{identifier, relation_name};
+use crate::{Condition, Error, Result};
+
+impl Binder<'_> {
+    pub(super) fn select(&mut self, select: &ast::Select, order_by: &[ast::OrderByExpr]) -> Result<Query> {
+        refuse(select.into.is_some(), "SELECT INTO")?;
+        if select.qualify.is_some() {
+            return Err(Error::unsupported("QUALIFY").hint("Put the query in FROM, and filter its columns with WHERE."));
+        }
+        let foreign_lists = [
+            select.lateral_views.len(),
+            select.connect_by.len(),
+            select.cluster_by.len(),
+            select.distribute_by.len(),
+            select.sort_by.len(),
+        ];
+        let is_foreign = foreign_lists != [0; 5] || select.top.is_some() || select.prewhere.is_some();
+        refuse(is_foreign, "this clause of another dialect")?;
+        let (rel, scope) = self.tables(&select.from)?;
+        self.within(scope, |binder| {
+            let rel = binder.filter(rel, select.selection.as_ref())?;
+            binder.outputs(rel, select, order_by)
+        })
+    }
+
+    fn outputs(&mut self, mut rel: Rel, select: &ast::Select, order_by: &[ast::OrderByExpr]) -> Result<Query> {
+        self.name_windows(&select.named_window)?;
+        self.level().clause = Clause::Output;
+        let (names, mut outputs) = self.select_list(&select.projection)?;
+        let key = |key: &ast::OrderByExpr| sort_key(self.output_or_expr(&key.expr, &names, &outputs)?, key);
+        let mut order = order_by.iter().map(key).collect::<Result<Vec<_>>>()?;
+        let distinct_on = if let Some(Distinct::On(exprs)) = &select.distinct { &exprs[..] } else { &[] };
+        let distinct_on = distinct_on.iter().map(|expr| self.output_or_expr(expr, &names, &outputs));
+        let mut distinct_on = distinct_on.collect::<Result<Vec<_>>>()?;
+        self.level().clause = Clause::Having;
+        let mut having = self.conjuncts(select.having.as_ref())?;
+        self.level().clause = Clause::Other;
+        let sets = self.grouping_sets(&select.group_by, &names, &outputs)?;
+
+        let level = self.level();
+        if sets.is_some() || select.having.is_some() || !level.aggregates.is_empty() || !level.groupings.is_empty() {
+            let exprs = outputs.iter_mut().chain(&mut distinct_on).chain(order.iter_mut().map(|key| &mut key.expr));
+            let exprs = exprs.chain(having.iter_mut().flat_map(Conjunct::exprs_mut));
+            rel = self.group(rel, sets.unwrap_or_else(|| vec![Vec::new()]), exprs.collect())?;
+        }
+        rel = self.apply_conjuncts(rel, having)?;
+        rel = self.apply_windows(rel)?;
+        if let Some((var, series)) = self.level().series.take() {
+            self.attach(&mut rel, op_exprs(&series))?;
+            rel = rel.then(series, vec![var]);
+        }
+        self.attach(&mut rel, outputs.iter().chain(&distinct_on).chain(order.iter().map(|key| &key.expr)))?;
+
+        let query = Query { rel, names, outputs, order };
+        match select.distinct {
+            Some(Distinct::Distinct) => self.distinct(query),
+            Some(Distinct::On(_)) => first_of_each(query, distinct_on),
+            Some(Distinct::All) | None => Ok(query),
+        }
+    }
+
+    fn select_list(&mut self, items: &[SelectItem]) -> Result<(Vec<String>, Vec<Expr>)> {
+        let mut columns = Vec::new();
+        for item in items {
+            match item {
+                SelectItem::UnnamedExpr(expr) => columns.push((column_name(expr), self.expr(expr)?)),
+                SelectItem::ExprWithAlias { expr, alias } => columns.push((identifier(alias), self.expr(expr)?)),
+                SelectItem::Wildcard(_) => columns.extend(self.wildcard(None)?),
+                SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
+                    columns.extend(self.wildcard(Some(&relation_name(table)?))?);
+                }
+                _ => return Err(Error::unsupported(item)),
+            }
+            if columns.len() > COLUMNS_MAX {
+                return Err(too_complex("has too many columns"));
+            }
+        }
+        self.context.budget.spend(columns.len())?;
+        Ok(columns.into_iter().unzip())
+    }
+
+    /// An item of `ORDER BY` or `DISTINCT ON`: an output's position or name, or else an expression.
+    pub(super) fn output_or_expr(&mut self, written: &ast::Expr, names: &[String], outputs: &[Expr]) -> Result<Expr> {
+        let output = match written {
+            ast::Expr::Nested(inner) => return self.output_or_expr(inner, names, outputs),
+            ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(position, _), .. }) => {
+                let found = position.parse().ok().and_then(|position: usize| outputs.get(position.checked_sub(1)?));
+                let missing = || format!("position {position} is not in the select list");
+                Some(found.ok_or_else(|| Condition::INVALID_COLUMN_REFERENCE.error(missing()))?)
+            }
+            ast::Expr::Identifier(name) => {
+                let name = identifier(name);
+                let mut found =
+                    names.iter().zip(outputs).filter(|(other, _)| **other == name).map(|(_, output)| output);
+                let first = found.next();
+                let is_clear = found.all(|other| Some(other) == first);
+                Condition::AMBIGUOUS_COLUMN.unless(is_clear, format_args!("\"{name}\" is ambiguous"))?;
+                first
+            }
+            _ => None,
+        };
+        match output {
+            Some(output) => self.charge(output.clone()),
+            None => self.expr(written),
+        }
+    }
+
+    fn distinct(&self, mut query: Query) -> Result<Query> {
+        let group = self.group_by_all(&mut query.outputs);
+        let input = query.rel.ids();
+        for SortKey { expr, .. } in &mut query.order {
+            *expr =
+                replace(expr, &mut |part| group.iter().find(|(_, output)| output == part).map(|(var, _)| var.expr()));
+            let message = "for SELECT DISTINCT, ORDER BY expressions must appear in select list";
+            Condition::INVALID_COLUMN_REFERENCE.unless(!reads_any(expr, &input), message)?;
+        }
+        refuse(group.is_empty(), "DISTINCT without columns")?;
+        Ok(Query { rel: query.rel.aggregate(group, Vec::new()), ..query })
+    }
+}
+
+/// `DISTINCT ON`
+fn first_of_each(query: Query, partition: Vec<Expr>) -> Result<Query> {
+    let leading = query.order.iter().take_while(|key| partition.contains(&key.expr)).count();
+    let (leading, order) = query.order.split_at(leading);
+    let matches = order.is_empty() || partition.iter().all(|expr| leading.iter().any(|key| key.expr == *expr));
+    Condition::INVALID_COLUMN_REFERENCE
+        .unless(matches, "SELECT DISTINCT ON expressions must match initial ORDER BY expressions")?;
+    let top = TopN { partition, order: order.to_vec(), offset: 0, limit: Some(1) };
+    Ok(Query { rel: query.rel.then(Op::TopN(top), Vec::new()), ..query })
+}

@@ -1,0 +1,94 @@
+//! `UNION`, `INTERSECT` and `EXCEPT`. All are a union of bags, with at most one aggregate above it.
+
+use freshet_plan::{Comparison, Expr, Op, Type};
+use freshet_scalar as scalar;
+use sqlparser::ast::{SetExpr, SetOperator, SetQuantifier};
+
+use super::{Binder, Query};
+use crate::error::refuse;
+use crate::rel::exprs::{bigint, boolean, compare, count_rows, not};
+use crate::rel::{Rel, Var};
+use crate::{Condition, Result};
+
+impl Binder<'_> {
+    pub(super) fn set_operation(&mut self, body: &SetExpr) -> Result<Query> {
+        let SetExpr::SetOperation { left, op, set_quantifier, right } = body else { return self.body(body) };
+        let is_plain = matches!(set_quantifier, SetQuantifier::All | SetQuantifier::Distinct | SetQuantifier::None);
+        refuse(!is_plain, "BY NAME")?;
+        let all = *set_quantifier == SetQuantifier::All;
+
+        // A long chain of unions is one union, and no deep recursion.
+        let (mut first, mut others) = (&**left, vec![&**right]);
+        while let SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier: earlier, right } = first
+            && *op == SetOperator::Union
+            && earlier == set_quantifier
+        {
+            first = left;
+            others.push(right);
+        }
+        let branches = [first].into_iter().chain(others.into_iter().rev()).map(|branch| self.body(branch));
+        let mut branches = branches.collect::<Result<Vec<_>>>()?;
+        let vars = self.align(&mut branches, &format!("{op} query"))?;
+        let names = branches[0].names.clone();
+        let branches = branches.into_iter().map(|branch| (branch.rel, branch.outputs)).collect();
+
+        let mut outputs: Vec<Expr> = vars.iter().map(|var| var.expr()).collect();
+        let rel = match op {
+            SetOperator::Union if all => Rel::union(vars, branches),
+            SetOperator::Union => Rel::union(vars, branches).aggregate(self.group_by_all(&mut outputs), Vec::new()),
+            _ => self.compare_counts(*op == SetOperator::Intersect, all, vars, branches, &mut outputs)?,
+        };
+        Ok(Query { rel, names, outputs, order: Vec::new() })
+    }
+
+    /// Counts each row's copies on either side.
+    fn compare_counts(
+        &self,
+        intersect: bool,
+        all: bool,
+        mut vars: Vec<Var>,
+        mut sides: Vec<(Rel, Vec<Expr>)>,
+        outputs: &mut [Expr],
+    ) -> Result<Rel> {
+        let is_left = self.context.var(Type::Bool);
+        vars.push(is_left);
+        sides.iter_mut().zip([true, false]).for_each(|((_, row), tag)| row.push(boolean(tag)));
+        let [left, right, copy] = [(); 3].map(|()| self.context.var(Type::Int8));
+        let counts = vec![(left, count_rows(Some(is_left.expr()))), (right, count_rows(Some(not(is_left.expr()))))];
+        let counted = Rel::union(vars, sides).aggregate(self.group_by_all(outputs), counts);
+        if !all {
+            let of_right = if intersect { Comparison::Gt } else { Comparison::Eq };
+            let conditions =
+                vec![compare(left.expr(), Comparison::Gt, bigint(0)), compare(right.expr(), of_right, bigint(0))];
+            return Ok(counted.filter(conditions));
+        }
+        let copies = match intersect {
+            true => scalar::resolve("least", vec![left.expr(), right.expr()])?,
+            false => scalar::binary("-", left.expr(), right.expr())?,
+        };
+        Ok(counted.then(Op::Series { start: bigint(1), stop: copies, step: bigint(1) }, vec![copy]))
+    }
+
+    /// A group of these expressions, which become its columns.
+    pub(super) fn group_by_all(&self, exprs: &mut [Expr]) -> Vec<(Var, Expr)> {
+        let group = |expr: &mut Expr| {
+            let var = self.context.var(expr.ty);
+            (var, std::mem::replace(expr, var.expr()))
+        };
+        exprs.iter_mut().map(group).collect()
+    }
+
+    /// Gives each column one type in all branches, and returns new variables of those types.
+    pub(super) fn align(&self, branches: &mut [Query], what: &str) -> Result<Vec<Var>> {
+        let width = branches[0].outputs.len();
+        let same_width = branches.iter().all(|branch| branch.outputs.len() == width);
+        Condition::SYNTAX.unless(same_width, format_args!("each {what} must have the same number of columns"))?;
+        let align = |at: usize| {
+            let column = scalar::unify(branches.iter().map(|branch| branch.outputs[at].clone()).collect())?;
+            let var = self.context.var(column[0].ty);
+            branches.iter_mut().zip(column).for_each(|(branch, expr)| branch.outputs[at] = expr);
+            Ok(var)
+        };
+        (0..width).map(align).collect()
+    }
+}

@@ -1,0 +1,303 @@
+//! Subqueries, as joins whose right side may read the left one's columns.
+//!
+//! A conjunct of `WHERE` or `HAVING` only has to be true, so `EXISTS` and `IN` there are semi and anti joins. Anywhere else
+//! a subquery becomes an *attachment*: a relation of at most one row, from which its three-valued result is computed.
+
+use freshet_plan::{AggregateFunction, Comparison, Expr, JoinKind, Op, Type};
+use freshet_scalar as scalar;
+use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
+
+use super::expr::{chain, compare_rows, comparison, row_fields};
+use super::{Binder, Query};
+use crate::limits::check_depth;
+use crate::optimize::opposite;
+use crate::rel::exprs::{
+    aggregate, and, args, boolean, coalesce, compare, count_rows, if_else, is_not_null, is_null, not, null, or,
+};
+use crate::rel::{Ids, Rel, never_null};
+use crate::{Condition, Result};
+
+pub enum Conjunct {
+    Predicate(Expr),
+    /// A semi or anti join.
+    Join {
+        kind: JoinKind,
+        rel: Rel,
+        on: Vec<Expr>,
+    },
+}
+
+impl Conjunct {
+    pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
+        match self {
+            Self::Predicate(predicate) => vec![predicate],
+            Self::Join { rel, on, .. } => rel.all_exprs_mut().into_iter().chain(on).collect(),
+        }
+    }
+}
+
+/// `left <comparison> ANY (query)`, or its negation. `IN` and `ALL` are written so too.
+struct Any<'a> {
+    left: &'a ast::Expr,
+    comparison: Comparison,
+    query: &'a ast::Query,
+    negated: bool,
+}
+
+impl<'a> Any<'a> {
+    fn of(expr: &'a ast::Expr) -> Option<Self> {
+        let (left, op, right, all) = match expr {
+            ast::Expr::InSubquery { expr, subquery, negated } => {
+                return Some(Self { left: expr, comparison: Comparison::Eq, query: subquery, negated: *negated });
+            }
+            ast::Expr::AnyOp { left, compare_op, right, .. } => (left, compare_op, right, false),
+            ast::Expr::AllOp { left, compare_op, right } => (left, compare_op, right, true),
+            _ => return None,
+        };
+        let (ast::Expr::Subquery(query), Some(written)) = (&**right, comparison(op)) else { return None };
+        Some(Self { left, comparison: if all { opposite(written) } else { written }, query, negated: all })
+    }
+}
+
+impl Binder<'_> {
+    /// `WHERE`
+    pub(super) fn filter(&mut self, rel: Rel, condition: Option<&ast::Expr>) -> Result<Rel> {
+        let conjuncts = self.conjuncts(condition)?;
+        self.apply_conjuncts(rel, conjuncts)
+    }
+
+    pub(super) fn conjuncts(&mut self, condition: Option<&ast::Expr>) -> Result<Vec<Conjunct>> {
+        let mut conjuncts = Vec::new();
+        for written in condition.into_iter().flat_map(|condition| chain(condition, &BinaryOperator::And)) {
+            // With a join of its own, each conjunct can move to the table that it is about.
+            let now = self.level().now.take();
+            self.conjunct(written, false, &mut conjuncts)?;
+            self.level().now = now;
+        }
+        Ok(conjuncts)
+    }
+
+    fn conjunct(&mut self, written: &ast::Expr, mut negated: bool, conjuncts: &mut Vec<Conjunct>) -> Result<()> {
+        let kind = |negated: bool| if negated { JoinKind::Anti } else { JoinKind::Semi };
+        match (written, Any::of(written)) {
+            (ast::Expr::Nested(inner), _) => return self.conjunct(inner, negated, conjuncts),
+            (ast::Expr::UnaryOp { op: UnaryOperator::Not, expr }, _) => {
+                return self.conjunct(expr, !negated, conjuncts);
+            }
+            (ast::Expr::Exists { subquery, negated: not_exists }, _) => {
+                let rel = without_limit(self.query(subquery)?.rel);
+                conjuncts.push(Conjunct::Join { kind: kind(negated != *not_exists), rel, on: Vec::new() });
+            }
+            (_, Some(any)) if any.comparison == Comparison::Eq => {
+                negated ^= any.negated;
+                let (rel, equal) = self.compared(&any)?;
+                let mut on: Vec<Expr> = equal.conjuncts().into_iter().cloned().collect();
+                match &on[..] {
+                    _ if !negated => {}
+                    [_] => conjuncts.push(Conjunct::Predicate(not(self.meets_null(&rel, &equal)?))),
+                    _ => {
+                        on = on
+                            .into_iter()
+                            .map(|equal| {
+                                or([equal.clone()]
+                                    .into_iter()
+                                    .chain(args(&equal).iter().cloned().map(is_null))
+                                    .collect())
+                            })
+                            .collect()
+                    }
+                }
+                conjuncts.push(Conjunct::Join { kind: kind(negated), rel, on });
+            }
+            _ => {
+                let predicate = self.condition(written)?;
+                conjuncts.push(Conjunct::Predicate(if negated { not(predicate) } else { predicate }));
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn apply_conjuncts(&mut self, mut rel: Rel, conjuncts: Vec<Conjunct>) -> Result<Rel> {
+        // The plain predicates go first, to guard the subqueries against rows that would make them fail.
+        let attached: Ids = self.level().attachments.iter().flat_map(Rel::ids).collect();
+        let (mut plain, mut others) = (Vec::new(), Vec::new());
+        for conjunct in conjuncts {
+            match conjunct {
+                Conjunct::Predicate(predicate) if predicate.columns().is_disjoint(&attached) => plain.push(predicate),
+                other => others.push(other),
+            }
+        }
+        rel = rel.filter(plain);
+        for conjunct in others {
+            rel = match conjunct {
+                Conjunct::Predicate(predicate) => {
+                    self.attach(&mut rel, [&predicate])?;
+                    rel.filter(vec![predicate])
+                }
+                Conjunct::Join { kind, rel: right, on } => {
+                    self.attach(&mut rel, &on)?;
+                    rel.join(kind, right, on)
+                }
+            };
+            check_depth(rel.depth())?;
+        }
+        Ok(rel)
+    }
+
+    /// Joins the attachments that these expressions read and `rel` lacks.
+    pub(super) fn attach<'e>(&mut self, rel: &mut Rel, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<()> {
+        let context = self.context;
+        let attachments = &self.level().attachments;
+        if attachments.is_empty() {
+            return Ok(());
+        }
+        let present = rel.ids();
+        let mut missing = &exprs.into_iter().flat_map(Expr::columns).collect() - &present;
+        let mut wanted = Vec::new();
+        for attachment in attachments.iter().rev() {
+            if !attachment.ids().is_disjoint(&missing) {
+                missing.extend(&attachment.free() - &present);
+                wanted.push(context.copy(attachment)?);
+            }
+        }
+        check_depth(rel.depth() + wanted.len())?;
+        for attachment in wanted.into_iter().rev() {
+            let kind = if attachment.has_exactly_one_row() { JoinKind::Inner } else { JoinKind::Left };
+            rel.update(|rel| rel.join(kind, attachment, Vec::new()));
+        }
+        Ok(())
+    }
+
+    fn add_attachment(&mut self, rel: Rel) -> Result<()> {
+        // Each is looked at again for every later one.
+        self.context.budget.spend(self.levels.last().map_or(0, |level| 8 * level.attachments.len()))?;
+        self.level().attachments.push(rel);
+        Ok(())
+    }
+
+    /// The value of a subquery, an `EXISTS`, or a comparison with `ANY` or `ALL` rows. `None` for any other expression.
+    pub(super) fn subquery(&mut self, written: &ast::Expr) -> Result<Option<Expr>> {
+        if let Some((_, known)) = self.level().subqueries.iter().find(|(other, _)| other == written) {
+            return Ok(Some(known.clone()));
+        }
+        let negate = |negated: bool, expr: Expr| if negated { not(expr) } else { expr };
+        let value = match (written, Any::of(written)) {
+            (ast::Expr::Subquery(query), _) => {
+                let mut row = self.only_row(query)?;
+                Condition::SYNTAX.unless(row.len() == 1, "subquery must return only one column")?;
+                row.remove(0)
+            }
+            (ast::Expr::Exists { subquery, negated }, _) => {
+                let rel = without_limit(self.query(subquery)?.rel);
+                negate(*negated, self.exists(rel)?)
+            }
+            (_, Some(any)) => negate(any.negated, self.any(&any)?),
+            _ => return Ok(None),
+        };
+        // A conjunct's attachments are its own, and an aggregate in the operand is not allowed everywhere.
+        if self.level().clause == super::Clause::Output {
+            self.level().subqueries.push((written.clone(), value.clone()));
+        }
+        Ok(Some(value))
+    }
+
+    /// The columns of a query that must not have more than one row.
+    pub(super) fn only_row(&mut self, query: &ast::Query) -> Result<Vec<Expr>> {
+        let Query { mut rel, outputs, .. } = self.query(query)?;
+        if rel.has_at_most_one_row(self.context) {
+            let vars = self.context.name(&mut rel, outputs);
+            self.add_attachment(rel)?;
+            return Ok(vars.into_iter().map(|var| var.expr()).collect());
+        }
+        // The count is checked above the join: too many rows are an error only for an outer row that asks for them.
+        let calls =
+            outputs.into_iter().map(|output| aggregate(AggregateFunction::Min, output)).chain([count_rows(None)]);
+        let mut row = self.summarize(rel, calls.collect())?;
+        let is_single = scalar::resolve("single_row", row.split_off(row.len() - 1))?;
+        Ok(row.into_iter().map(|value| if_else(is_single.clone(), value.clone(), null(value.ty))).collect())
+    }
+
+    /// Attaches aggregates over all of `rel`.
+    fn summarize(&mut self, rel: Rel, calls: Vec<freshet_plan::AggregateCall>) -> Result<Vec<Expr>> {
+        let calls: Vec<_> = calls.into_iter().map(|call| (self.context.var(call.ty), call)).collect();
+        let results = calls.iter().map(|(var, _)| var.expr()).collect();
+        self.add_attachment(rel.aggregate(Vec::new(), calls))?;
+        Ok(results)
+    }
+
+    /// Unlike a count, this changes only when the answer does.
+    fn exists(&mut self, rel: Rel) -> Result<Expr> {
+        Ok(is_not_null(self.summarize(rel, vec![aggregate(AggregateFunction::BoolOr, boolean(true))])?.remove(0)))
+    }
+
+    /// The query's rows, and the comparison with one of them.
+    fn compared(&mut self, any: &Any) -> Result<(Rel, Expr)> {
+        let Query { mut rel, outputs, .. } = self.query(any.query)?;
+        let right: Vec<Expr> = self.context.name(&mut rel, outputs).into_iter().map(|var| var.expr()).collect();
+        let fields = row_fields(any.left);
+        Condition::SYNTAX.unless(fields.len() == right.len(), "subquery has the wrong number of columns")?;
+        let left = fields.into_iter().zip(&right).map(|(field, other)| self.expr_near(field, other.ty));
+        let comparison = compare_rows(left.collect::<Result<_>>()?, any.comparison, right)?;
+        Ok((rel, self.charge(comparison)?))
+    }
+
+    /// Whether the comparison of two single values is NULL for some row of `rel`.
+    fn meets_null(&mut self, rel: &Rel, comparison: &Expr) -> Result<Expr> {
+        let [left, right] = args(comparison) else { unreachable!("a comparison has two sides") };
+        let rel = self.context.copy(rel)?;
+        let null_operand = is_null(left.clone());
+        if never_null(right, &rel.present(self.context)) {
+            return Ok(and(vec![null_operand, self.exists(rel)?]));
+        }
+        // NULL if there are no rows.
+        let has_null =
+            self.summarize(rel, vec![aggregate(AggregateFunction::BoolOr, is_null(right.clone()))])?.remove(0);
+        Ok(and(vec![is_not_null(has_null.clone()), or(vec![has_null, null_operand])]))
+    }
+
+    fn any(&mut self, any: &Any) -> Result<Expr> {
+        use AggregateFunction::{BoolOr, Max, Min};
+        let (rel, comparison) = self.compared(any)?;
+        let (holds, unknown) = if row_fields(any.left).len() > 1 {
+            let unknown = self.context.copy(&rel)?.filter(vec![is_null(comparison.clone())]);
+            (self.exists(rel.filter(vec![comparison]))?, self.exists(unknown)?)
+        } else if any.comparison == Comparison::Eq {
+            let unknown = self.meets_null(&rel, &comparison)?;
+            (self.exists(rel.filter(vec![comparison]))?, unknown)
+        } else {
+            // Only the extremes matter, which makes it a comparison with one row.
+            let [left, right] = args(&comparison) else { unreachable!("a comparison has two sides") };
+            let extremes = match any.comparison {
+                Comparison::Gt | Comparison::GtEq => vec![Min],
+                Comparison::Lt | Comparison::LtEq => vec![Max],
+                _ => vec![Min, Max],
+            };
+            let calls = extremes.into_iter().map(|function| aggregate(function, right.clone()));
+            let mut results =
+                self.summarize(rel, calls.chain([aggregate(BoolOr, is_null(right.clone()))]).collect())?;
+            let has_null = results.pop().expect("the last call");
+            let holds = or(results.into_iter().map(|extreme| compare(left.clone(), any.comparison, extreme)).collect());
+            let unknown = and(vec![is_not_null(has_null.clone()), or(vec![has_null, is_null(left.clone())])]);
+            (coalesce(holds, boolean(false)), unknown)
+        };
+        Ok(or(vec![holds, and(vec![unknown, null(Type::Bool)])]))
+    }
+
+    /// The epoch's time.
+    pub(super) fn now(&mut self) -> Result<Expr> {
+        if self.level().now.is_none() {
+            let now = self.context.var(Type::TimestampTz);
+            self.add_attachment(Rel::source(Op::Now, vec![now]))?;
+            self.level().now = Some(now);
+        }
+        Ok(self.level().now.expect("just set").expr())
+    }
+}
+
+/// For `EXISTS`, to which one row is as good as many.
+fn without_limit(rel: Rel) -> Rel {
+    match &rel.op {
+        Op::TopN(top) if top.offset == 0 && top.limit != Some(0) => rel.into_input(),
+        _ => rel,
+    }
+}

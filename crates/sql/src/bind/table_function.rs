@@ -1,0 +1,228 @@
+//! Functions in `FROM`: `generate_series`, `unnest`, and the windows `TUMBLE`, `HOP` and `SESSION`.
+
+use freshet_plan::{AggregateFunction, Comparison, Expr, Op, Type, Value, WindowCall};
+use freshet_scalar::{self as scalar, binary};
+use sqlparser::ast::{self, FunctionArguments, TableFactor};
+
+use super::function::positional;
+use super::scope::Scope;
+use super::{Binder, Query};
+use crate::error::refuse;
+use crate::rel::exprs::{
+    UP_TO_PEERS, WHOLE_PARTITION, aggregate, as_literal, ascending, compare, if_else, integer, null,
+};
+use crate::rel::{Rel, Var, op_exprs};
+use crate::syntax::{builtin_name, identifier};
+use crate::{Condition, Error, Result};
+
+pub struct Call<'a> {
+    pub name: String,
+    pub alias: &'a Option<ast::TableAlias>,
+    /// `None` if some are not plain expressions.
+    args: Option<Vec<&'a ast::Expr>>,
+    with_ordinality: bool,
+}
+
+impl<'a> Call<'a> {
+    pub fn of(factor: &'a TableFactor) -> Option<Self> {
+        let (name, args, alias, with_ordinality) = match factor {
+            TableFactor::Table { name, args: Some(list), alias, with_ordinality, .. } => {
+                (name, &list.args, alias, *with_ordinality)
+            }
+            TableFactor::Function { name, args, alias, with_ordinality, .. } => (name, args, alias, *with_ordinality),
+            TableFactor::TableFunction { expr: ast::Expr::Function(function), alias } => {
+                let FunctionArguments::List(list) = &function.args else { return None };
+                (&function.name, &list.args, alias, false)
+            }
+            TableFactor::UNNEST { alias, array_exprs, with_offset: false, with_ordinality, .. } => {
+                let args = Some(array_exprs.iter().collect());
+                return Some(Self { name: "unnest".to_owned(), alias, args, with_ordinality: *with_ordinality });
+            }
+            _ => return None,
+        };
+        Some(Self { name: builtin_name(name), alias, args: positional(args).ok(), with_ordinality })
+    }
+}
+
+impl Binder<'_> {
+    pub(super) fn table_function(&mut self, call: &Call) -> Result<Query> {
+        let args = call.args.as_deref().ok_or_else(|| Error::unsupported("a named argument"))?;
+        // The one column of a function that has an alias takes that name.
+        let column = call.alias.as_ref().map_or(call.name.clone(), |alias| identifier(&alias.name));
+        let names = vec![column, "ordinality".to_owned()];
+        let mut query = match (call.name.as_str(), args) {
+            ("generate_series", _) => self.series_rows(args, names)?,
+            ("unnest", [array]) => self.unnest(array, names)?,
+            ("tumble" | "hop" | "session", [table, time, rest @ ..]) => {
+                refuse(call.with_ordinality, "WITH ORDINALITY on a window")?;
+                return self.time_windows(&call.name, table, time, rest);
+            }
+            (name, _) => {
+                return Err(Condition::UNDEFINED_FUNCTION
+                    .error(format!("no function {name} with {} arguments yields rows", args.len()))
+                    .hint("FROM can call generate_series, unnest, TUMBLE, HOP and SESSION."));
+            }
+        };
+        let width = 1 + usize::from(call.with_ordinality);
+        query.names.truncate(width);
+        query.outputs.truncate(width);
+        refuse(query.outputs.len() < width, "WITH ORDINALITY on a series that is not of integers")?;
+        Ok(query)
+    }
+
+    /// The operator for `generate_series(args)`, and its column.
+    pub(super) fn series(&mut self, args: &[&ast::Expr]) -> Result<(Var, Op)> {
+        let mut args = args.iter().map(|arg| self.expr(arg)).collect::<Result<Vec<_>>>()?;
+        let wrong = || {
+            Condition::UNDEFINED_FUNCTION
+                .error("generate_series takes two or three numbers, or two timestamps and an interval")
+        };
+        let (ty, step_type) = match scalar::common_type(args.get(..2).ok_or_else(wrong)?)? {
+            Type::Timestamp => (Type::Timestamp, Type::Interval),
+            Type::Date | Type::TimestampTz => (Type::TimestampTz, Type::Interval),
+            _ => {
+                args.extend((args.len() == 2).then(|| integer(1)));
+                match scalar::common_type(&args)? {
+                    Type::Int2 => (Type::Int4, Type::Int4),
+                    ty @ (Type::Int4 | Type::Int8 | Type::Numeric { .. }) => (ty, ty),
+                    _ => return Err(wrong()),
+                }
+            }
+        };
+        let [start, stop, step] = args.try_into().map_err(|_| wrong())?;
+        let (start, stop, step) =
+            (scalar::coerce(start, ty)?, scalar::coerce(stop, ty)?, scalar::coerce(step, step_type)?);
+        Ok((self.context.var(ty), Op::Series { start, stop, step }))
+    }
+
+    fn series_rows(&mut self, args: &[&ast::Expr], names: Vec<String>) -> Result<Query> {
+        let (var, series) = self.series(args)?;
+        let mut outputs = vec![var.expr()];
+        if let (Op::Series { start, step, .. }, Type::Int4 | Type::Int8) = (&series, var.ty) {
+            let distance = binary("-", scalar::cast(var.expr(), Type::Int8)?, start.clone())?;
+            outputs.push(binary("+", binary("/", distance, step.clone())?, integer(1))?);
+        }
+        let mut rel = Rel::unit();
+        self.attach(&mut rel, op_exprs(&series))?;
+        Ok(Query { rel: rel.then(series, vec![var]), names, outputs, order: Vec::new() })
+    }
+
+    fn unnest(&mut self, array: &ast::Expr, names: Vec<String>) -> Result<Query> {
+        let items = self.array_items(array)?;
+        refuse(items.is_empty(), "unnest of an empty array")?;
+        let mut rows = Vec::new();
+        for (item, ordinal) in items.into_iter().zip(1..) {
+            let mut rel = Rel::unit();
+            self.attach(&mut rel, [&item])?;
+            rows.push(Query {
+                rel,
+                names: Vec::new(),
+                outputs: vec![item, crate::rel::exprs::bigint(ordinal)],
+                order: Vec::new(),
+            });
+        }
+        Ok(Query { names, ..self.values(rows)? })
+    }
+
+    /// A table's rows, each with the `window_start` and `window_end` of every window that it is in.
+    fn time_windows(
+        &mut self,
+        function: &str,
+        table: &ast::Expr,
+        time: &ast::Expr,
+        rest: &[&ast::Expr],
+    ) -> Result<Query> {
+        let mut query = match table {
+            ast::Expr::Identifier(name) => self.relation(&vec![name.clone()].into())?,
+            ast::Expr::CompoundIdentifier(name) => self.relation(&name.clone().into())?,
+            ast::Expr::Subquery(query) => self.query(query)?,
+            _ => return Err(Condition::SYNTAX.error(format!("the first argument of {function} must be a table"))),
+        };
+        let vars = self.context.name(&mut query.rel, query.outputs);
+        let scope = Scope::new(None, query.names, &vars);
+        let mut query = scope.clone().into_query(query.rel);
+        let bounds = self.within(scope, |binder| {
+            let time = binder.descriptor(time)?;
+            let time = scalar::coerce(time.clone(), if time.ty == Type::TimestampTz { time.ty } else { Type::Timestamp })?;
+            match (function, rest) {
+                ("tumble", [size, offset @ ..]) if offset.len() <= 1 => {
+                    let size = binder.length(size)?;
+                    let start = binder.bin(&size, time, offset)?;
+                    Ok([start.clone(), binary("+", start, size)?])
+                }
+                ("hop", [slide, size, offset @ ..]) if offset.len() <= 1 => {
+                    let (slide, size) = (binder.length(slide)?, binder.length(size)?);
+                    let before = binder.bin(&slide, binary("-", time.clone(), size.clone())?, offset)?;
+                    let (start, stop) = (binary("+", before, slide.clone())?, time);
+                    let var = binder.context.var(stop.ty);
+                    query.rel.update(|rel| rel.then(Op::Series { start, stop, step: slide }, vec![var]));
+                    Ok([var.expr(), binary("+", var.expr(), size)?])
+                }
+                ("session", [gap, keys @ ..]) => {
+                    let keys = keys.iter().map(|key| binder.descriptor(key)).collect::<Result<_>>()?;
+                    let gap = binder.length(gap)?;
+                    binder.sessions(&mut query.rel, time, gap, keys)
+                }
+                _ => Err(Condition::UNDEFINED_FUNCTION.error(format!("wrong number of arguments to {function}")).hint(
+                    "Write TUMBLE(table, time, size), HOP(table, time, slide, size) or SESSION(table, time, gap, key, ..).",
+                )),
+            }
+        })?;
+        query.names.extend(["window_start", "window_end"].map(str::to_owned));
+        query.outputs.extend(bounds);
+        Ok(query)
+    }
+
+    /// A column, also as `DESCRIPTOR(column)`.
+    fn descriptor(&mut self, written: &ast::Expr) -> Result<Expr> {
+        match written {
+            ast::Expr::Identifier(name) => self.column(None, &identifier(name)),
+            ast::Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. })
+                if builtin_name(name) == "descriptor" && list.args.len() == 1 =>
+            {
+                self.descriptor(positional(&list.args)?[0])
+            }
+            _ => Err(Condition::SYNTAX.error("a window's time and keys must be names of columns")),
+        }
+    }
+
+    fn length(&mut self, written: &ast::Expr) -> Result<Expr> {
+        let length = Expr::literal(self.constant(written, Type::Interval, "a window's length")?, Type::Interval);
+        let is_fixed = matches!(as_literal(&length), Some(&Value::Interval { months: 0, days, micros }) if days >= 0 && micros >= 0 && (days, micros) != (0, 0));
+        Condition::INVALID_PARAMETER
+            .unless(is_fixed, "a window's length must be positive, and not in months or years")?;
+        Ok(length)
+    }
+
+    /// Windows are aligned with 1970, shifted by the offset if there is one.
+    fn bin(&mut self, stride: &Expr, time: Expr, offset: &[&ast::Expr]) -> Result<Expr> {
+        let mut origin = Expr::literal(Value::Int(0), time.ty);
+        if let [offset] = offset {
+            let offset = self.constant(offset, Type::Interval, "a window's offset")?;
+            origin = binary("+", origin, Expr::literal(offset, Type::Interval))?;
+        }
+        Ok(scalar::resolve("date_bin", vec![stride.clone(), time, origin])?)
+    }
+
+    /// A session starts at a row that comes more than `gap` after the one before, and ends `gap` after its last row.
+    /// It is named by its start and not by a number, so that a new session changes no other.
+    fn sessions(&self, rel: &mut Rel, time: Expr, gap: Expr, keys: Vec<Expr>) -> Result<[Expr; 2]> {
+        let [previous, start, last] = [(); 3].map(|()| self.context.var(time.ty));
+        let order = vec![ascending(time.clone())];
+        let continues = compare(time.clone(), Comparison::LtEq, binary("+", previous.expr(), gap.clone())?);
+        let latest = |arg: Expr, frame| WindowCall::Aggregate(aggregate(AggregateFunction::Max, arg), frame);
+        let lag = WindowCall::Shift { arg: time.clone(), offset: -1, default: null(time.ty) };
+        let session = keys.iter().cloned().chain([start.expr()]).collect();
+        rel.update(|rel| {
+            rel.filter(vec![crate::rel::exprs::is_not_null(time.clone())])
+                .window(keys.clone(), order.clone(), vec![(previous, lag)])
+                .window(
+                    keys,
+                    order,
+                    vec![(start, latest(if_else(continues, null(time.ty), time.clone()), UP_TO_PEERS))],
+                )
+                .window(session, Vec::new(), vec![(last, latest(time, WHOLE_PARTITION))])
+        });
+        Ok([start.expr(), binary("+", last.expr(), gap)?])
+    }
+}

@@ -1,0 +1,276 @@
+//! Window functions. Calls with the same partition and order share one operator.
+
+use freshet_plan::{AggregateFunction, Bound, Comparison, Expr, Frame, Op, SortKey, Type, Value, Window, WindowCall};
+use freshet_scalar::{self as scalar, binary};
+use sqlparser::ast::{self, NamedWindowExpr, WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType};
+
+use super::aggregate::is_aggregate;
+use super::function::Call;
+use super::query::sort_key;
+use super::{Binder, Clause};
+use crate::error::refuse;
+use crate::limits::check_depth;
+use crate::rel::exprs::{
+    UP_TO_PEERS, WHOLE_PARTITION, ascending, bigint, compare, count_rows, if_else, null, reads_any,
+};
+use crate::rel::{Ids, Rel, Var, op_exprs};
+use crate::syntax::identifier;
+use crate::{Condition, Error, Result};
+
+/// One call, as a window operator of its own.
+pub struct WindowUse {
+    pub var: Var,
+    pub op: Op,
+}
+
+struct Over {
+    partition: Vec<Expr>,
+    order: Vec<SortKey>,
+    frame: Frame,
+}
+
+impl Binder<'_> {
+    /// The `WINDOW` clause.
+    pub(super) fn name_windows(&mut self, definitions: &[ast::NamedWindowDefinition]) -> Result<()> {
+        check_depth(definitions.len())?;
+        for ast::NamedWindowDefinition(name, definition) in definitions {
+            let spec = match definition {
+                NamedWindowExpr::NamedWindow(other) => self.named_window(other)?,
+                NamedWindowExpr::WindowSpec(spec) => self.complete(spec)?,
+            };
+            self.level().named_windows.push((identifier(name), spec));
+        }
+        Ok(())
+    }
+
+    fn named_window(&mut self, name: &ast::Ident) -> Result<WindowSpec> {
+        let name = identifier(name);
+        let found = self.level().named_windows.iter().find(|(other, _)| *other == name).map(|(_, spec)| spec.clone());
+        found.ok_or_else(|| Condition::UNDEFINED_OBJECT.error(format!("window \"{name}\" does not exist")))
+    }
+
+    /// Fills in what a window takes from the one that it names.
+    fn complete(&mut self, spec: &WindowSpec) -> Result<WindowSpec> {
+        let Some(name) = &spec.window_name else { return Ok(spec.clone()) };
+        let base = self.named_window(name)?;
+        let only_adds = spec.partition_by.is_empty() && (base.order_by.is_empty() || spec.order_by.is_empty());
+        Condition::WINDOWING.unless(
+            only_adds && base.window_frame.is_none(),
+            format_args!("cannot override a clause of window {name}"),
+        )?;
+        Ok(WindowSpec {
+            order_by: [&base.order_by[..], &spec.order_by].concat(),
+            window_frame: spec.window_frame.clone(),
+            ..base
+        })
+    }
+
+    pub(super) fn window_function(&mut self, call: &Call, window: &WindowType) -> Result<Expr> {
+        let is_allowed = self.level().clause == Clause::Output;
+        Condition::WINDOWING.unless(is_allowed, "window functions are allowed only in the select list and ORDER BY")?;
+        // Its arguments may hold aggregates, but no windows.
+        self.level().clause = Clause::Having;
+        let value = self.over(window).and_then(|over| self.window_value(call, &over));
+        self.level().clause = Clause::Output;
+        value
+    }
+
+    fn over(&mut self, window: &WindowType) -> Result<Over> {
+        let spec = match window {
+            WindowType::NamedWindow(name) => self.named_window(name)?,
+            WindowType::WindowSpec(spec) => self.complete(spec)?,
+        };
+        let partition = spec.partition_by.iter().map(|expr| self.expr(expr)).collect::<Result<_>>()?;
+        let order = spec.order_by.iter().map(|key| sort_key(self.expr(&key.expr)?, key)).collect::<Result<Vec<_>>>()?;
+        let mut over = Over { partition, order, frame: UP_TO_PEERS };
+        if let Some(ast::WindowFrame { units, start_bound: start, end_bound }) = &spec.window_frame {
+            let end = end_bound.as_ref().unwrap_or(&WindowFrameBound::CurrentRow);
+            let is_valid = side(start) <= side(end)
+                && *start != WindowFrameBound::Following(None)
+                && *end != WindowFrameBound::Preceding(None);
+            Condition::WINDOWING.unless(is_valid, "a window's frame cannot end before it starts")?;
+            if *units == WindowFrameUnits::Groups {
+                // Peer groups are a range of dense ranks.
+                Condition::WINDOWING.unless(!over.order.is_empty(), "GROUPS mode requires an ORDER BY clause")?;
+                over.order = vec![ascending(self.window_call(&over, WindowCall::DenseRank, Type::Int8))];
+            }
+            over.frame =
+                Frame { start: self.bound(start, *units, &over.order)?, end: self.bound(end, *units, &over.order)? };
+        }
+        if over.order.is_empty() {
+            let bounds = [&mut over.frame.start, &mut over.frame.end];
+            bounds.into_iter().filter(|bound| **bound == Bound::Peers).for_each(|bound| *bound = Bound::Unbounded);
+        }
+        Ok(over)
+    }
+
+    fn bound(&mut self, bound: &WindowFrameBound, units: WindowFrameUnits, order: &[SortKey]) -> Result<Bound> {
+        let offset = match bound {
+            WindowFrameBound::CurrentRow if units == WindowFrameUnits::Rows => return Ok(Bound::Rows(0)),
+            WindowFrameBound::CurrentRow => return Ok(Bound::Peers),
+            WindowFrameBound::Preceding(None) | WindowFrameBound::Following(None) => return Ok(Bound::Unbounded),
+            WindowFrameBound::Preceding(Some(offset)) | WindowFrameBound::Following(Some(offset)) => offset,
+        };
+        let invalid = || Condition::INVALID_PARAMETER.error("a frame's offset must be neither negative nor NULL");
+        if units == WindowFrameUnits::Rows {
+            let rows = self.row_count(Some(offset), "a frame's offset")?.ok_or_else(invalid)?;
+            return Ok(Bound::Rows(side(bound) * rows as i64));
+        }
+        let [key] = order else {
+            return Err(Condition::WINDOWING.error("RANGE with an offset requires exactly one ORDER BY column"));
+        };
+        let offset = match key.expr.ty {
+            Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => {
+                Expr::literal(self.constant(offset, Type::Interval, "a frame's offset")?, Type::Interval)
+            }
+            ty => scalar::fold(self.expr_near(offset, ty)?),
+        };
+        let is_negative = scalar::fold(binary("<", offset.clone(), crate::rel::exprs::text("0"))?);
+        if is_negative != crate::rel::exprs::boolean(false) {
+            return Err(invalid());
+        }
+        let op = if (side(bound) < 0) == key.descending { "+" } else { "-" };
+        let limit = binary(op, key.expr.clone(), offset)?;
+        refuse(limit.ty != key.expr.ty, "a RANGE offset of this type")?;
+        Ok(Bound::Range(limit))
+    }
+
+    fn window_value(&mut self, call: &Call, over: &Over) -> Result<Expr> {
+        let name = call.name.as_str();
+        if is_aggregate(name) {
+            refuse(call.distinct, "DISTINCT in a window function")?;
+            refuse(!call.order.is_empty(), "an ordered aggregate over a window")?;
+            let mut formula = self.formula(call)?;
+            for each in &mut formula.calls {
+                if let AggregateFunction::StringAgg { order, .. } = &mut each.function {
+                    order.clone_from(&over.order);
+                }
+            }
+            return formula.value(|call| {
+                self.window_call(over, WindowCall::Aggregate(call.clone(), over.frame.clone()), call.ty)
+            });
+        }
+        let is_plain = !call.distinct && call.order.is_empty() && call.filter.is_none();
+        Condition::WRONG_OBJECT_TYPE.unless(is_plain, format_args!("{name} is not an aggregate function"))?;
+        let count = |binder: &mut Self, frame| {
+            binder.window_call(over, WindowCall::Aggregate(count_rows(None), frame), Type::Int8)
+        };
+        let float = |expr| scalar::cast(expr, Type::Float8);
+        Ok(match (name, &call.args[..]) {
+            ("row_number", []) => self.window_call(over, WindowCall::RowNumber, Type::Int8),
+            ("rank", []) => self.window_call(over, WindowCall::Rank, Type::Int8),
+            ("dense_rank", []) => self.window_call(over, WindowCall::DenseRank, Type::Int8),
+            ("percent_rank", []) => {
+                let before = binary("-", self.window_call(over, WindowCall::Rank, Type::Int8), bigint(1))?;
+                let others = scalar::resolve(
+                    "greatest",
+                    vec![binary("-", count(self, WHOLE_PARTITION), bigint(1))?, bigint(1)],
+                )?;
+                binary("/", float(before)?, float(others)?)?
+            }
+            ("cume_dist", []) => binary("/", float(count(self, UP_TO_PEERS))?, float(count(self, WHOLE_PARTITION))?)?,
+            ("ntile", [tiles]) => {
+                let tiles = self.positive(tiles, "the argument of ntile")?;
+                let number = self.window_call(over, WindowCall::RowNumber, Type::Int8);
+                ntile(number, count(self, WHOLE_PARTITION), bigint(tiles))?
+            }
+            ("lag" | "lead", [arg, rest @ ..]) if rest.len() <= 2 => {
+                self.shift(over, arg, rest, if name == "lag" { -1 } else { 1 })?
+            }
+            ("first_value" | "last_value", [arg]) => {
+                let (arg, frame) = (self.expr(arg)?, over.frame.clone());
+                let pick = if name == "first_value" { WindowCall::FirstValue } else { WindowCall::LastValue };
+                self.window_call(over, pick(arg.clone(), frame), arg.ty)
+            }
+            ("nth_value", [arg, nth]) => {
+                // The frame's first row knows the value that is so many rows after it.
+                let (arg, nth) = (self.expr(arg)?, self.positive(nth, "the position of nth_value")?);
+                let ty = arg.ty;
+                let ahead = self.window_call(over, WindowCall::Shift { arg, offset: nth - 1, default: null(ty) }, ty);
+                let value = self.window_call(over, WindowCall::FirstValue(ahead, over.frame.clone()), ty);
+                if_else(compare(count(self, over.frame.clone()), Comparison::GtEq, bigint(nth)), value, null(ty))
+            }
+            _ => {
+                return Err(Error::new(
+                    Condition::UNDEFINED_FUNCTION,
+                    format!("no window function {name} takes these arguments"),
+                ));
+            }
+        })
+    }
+
+    fn positive(&mut self, written: &ast::Expr, what: &str) -> Result<i64> {
+        match self.constant(written, Type::Int4, what)? {
+            Value::Int(value @ 1..) => Ok(value),
+            _ => Err(Condition::INVALID_PARAMETER.error(format!("{what} must be greater than zero"))),
+        }
+    }
+
+    fn shift(&mut self, over: &Over, arg: &ast::Expr, rest: &[&ast::Expr], direction: i64) -> Result<Expr> {
+        let default = rest.get(1).map_or(Ok(null(Type::Text)), |default| self.expr(default))?;
+        let [arg, default]: [Expr; 2] =
+            scalar::unify(vec![self.expr(arg)?, default])?.try_into().expect("two in, two out");
+        let ty = arg.ty;
+        Ok(match rest.first().map_or(Ok(Value::Int(1)), |offset| self.constant(offset, Type::Int4, "an offset"))? {
+            Value::Int(offset) => {
+                self.window_call(over, WindowCall::Shift { arg, offset: direction * offset, default }, ty)
+            }
+            _ => null(ty),
+        })
+    }
+
+    fn window_call(&mut self, over: &Over, call: WindowCall, ty: Type) -> Expr {
+        // The order is nothing to a call over the whole partition, and would only cost.
+        let is_unordered = matches!(&call, WindowCall::Aggregate(_, frame) if *frame == WHOLE_PARTITION);
+        let order = if is_unordered { Vec::new() } else { over.order.clone() };
+        let op = Op::Window(Window { partition: over.partition.clone(), order, calls: vec![call] });
+        if let Some(known) = self.level().windows.iter().find(|known| known.op == op) {
+            return known.var.expr();
+        }
+        let var = self.context.var(ty);
+        self.level().windows.push(WindowUse { var, op });
+        var.expr()
+    }
+
+    pub(super) fn apply_windows(&mut self, mut rel: Rel) -> Result<Rel> {
+        let mut waiting = std::mem::take(&mut self.level().windows);
+        self.attach(&mut rel, waiting.iter().flat_map(|window| op_exprs(&window.op)))?;
+        while let Some(first) = waiting.first() {
+            let Op::Window(Window { partition, order, .. }) = first.op.clone() else { unreachable!("it is a window") };
+            let missing: Ids = waiting.iter().map(|window| window.var.id).collect();
+            let mut calls = Vec::new();
+            waiting.retain(|WindowUse { var, op }| match op {
+                Op::Window(window)
+                    if (&window.partition, &window.order) == (&partition, &order)
+                        && !op_exprs(op).iter().any(|expr| reads_any(expr, &missing)) =>
+                {
+                    calls.push((*var, window.calls[0].clone()));
+                    false
+                }
+                _ => true,
+            });
+            rel = rel.window(partition, order, calls);
+            check_depth(rel.depth())?;
+        }
+        Ok(rel)
+    }
+}
+
+/// -1 before the current row, 1 after it.
+fn side(bound: &WindowFrameBound) -> i64 {
+    match bound {
+        WindowFrameBound::Preceding(_) => -1,
+        WindowFrameBound::CurrentRow => 0,
+        WindowFrameBound::Following(_) => 1,
+    }
+}
+
+/// The first `rows % tiles` tiles have one row more than the others.
+fn ntile(number: Expr, rows: Expr, tiles: Expr) -> scalar::Result<Expr> {
+    let (small, extra) = (binary("/", rows.clone(), tiles.clone())?, binary("%", rows, tiles)?);
+    let (large, index) = (binary("+", small.clone(), bigint(1))?, binary("-", number, bigint(1))?);
+    let is_in_large = compare(index.clone(), Comparison::Lt, binary("*", extra.clone(), large.clone())?);
+    let tile =
+        if_else(is_in_large, binary("/", index.clone(), large)?, binary("/", binary("-", index, extra)?, small)?);
+    scalar::cast(binary("+", tile, bigint(1))?, Type::Int4)
+}

@@ -1,0 +1,204 @@
+//! Applies DDL to a catalog. A view's `reads` always exist, so nothing is dropped from under its readers.
+
+mod table;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use freshet_plan::{Catalog, Column, Dropped, Materialized, Relation, View};
+use freshet_protocol::{TableId, ViewId};
+
+use crate::bind::{Binder, LATE_SUFFIX, Parameters, find_late_rows};
+use crate::optimize::optimize;
+use crate::rel::Context;
+use crate::syntax::{CreateTable, CreateView, DropRelations, RelationKind, Syntax, parse_statement};
+use crate::{Condition, Error, Result, Statement};
+
+/// The dropped views that the catalog remembers. A subscriber who resumes an older one is told that it does not exist.
+const DROPPED_MAX: usize = 10_000;
+
+/// A catalog with the indexes that keep the cost of a statement independent of its size.
+pub struct Definer<'a> {
+    catalog: &'a mut Catalog,
+    names: HashMap<String, Relation>,
+    /// May list views that are gone.
+    readers: BTreeMap<Relation, Vec<ViewId>>,
+}
+
+impl<'a> Definer<'a> {
+    pub fn new(catalog: &'a mut Catalog) -> Self {
+        let tables = catalog.tables.iter().map(|(id, table)| (table.name.clone(), Relation::Table(*id)));
+        let names =
+            tables.chain(catalog.views.iter().map(|(id, view)| (view.name.clone(), Relation::View(*id)))).collect();
+        let mut readers = BTreeMap::<_, Vec<_>>::new();
+        for (id, view) in &catalog.views {
+            view.reads.iter().for_each(|read| readers.entry(*read).or_default().push(*id));
+        }
+        Self { catalog, names, readers }
+    }
+
+    /// Tells whether anything changed.
+    pub fn apply(&mut self, statement: &Statement) -> Result<bool> {
+        match parse_statement(statement.sql())? {
+            Syntax::CreateTable(create) => self.create_table(&create),
+            Syntax::CreateView(create) => self.create_view(&create, statement.sql()).map_err(|error| Error {
+                message: format!("{} (in view \"{}\")", error.message, create.name),
+                ..error
+            }),
+            Syntax::Drop(drop) => self.drop(&drop),
+            _ => Ok(false),
+        }
+    }
+
+    fn is_taken(&self, name: &str) -> bool {
+        let find = |name: &str| self.names.get(name).copied();
+        find(name).is_some() || find_late_rows(self.catalog, &find, name).is_some()
+    }
+
+    fn claim(&self, name: &str) -> Result<()> {
+        Condition::DUPLICATE_TABLE.unless(!self.is_taken(name), format_args!("relation \"{name}\" already exists"))
+    }
+
+    fn next_id(&mut self) -> u32 {
+        self.catalog.next_id += 1;
+        self.catalog.next_id - 1
+    }
+
+    fn create_table(&mut self, create: &CreateTable) -> Result<bool> {
+        if create.if_not_exists && self.is_taken(&create.name) {
+            return Ok(false);
+        }
+        let table = table::table(create)?;
+        self.claim(&table.name)?;
+        if table.watermark.is_some() {
+            self.claim(&format!("{}{LATE_SUFFIX}", table.name))?;
+        }
+        let id = TableId(self.next_id());
+        self.names.insert(table.name.clone(), Relation::Table(id));
+        self.catalog.tables.insert(id, table);
+        Ok(true)
+    }
+
+    fn create_view(&mut self, create: &CreateView, statement: &str) -> Result<bool> {
+        if create.if_not_exists && self.is_taken(&create.name) {
+            return Ok(false);
+        }
+        if create.or_replace {
+            let names = vec![create.name.clone()];
+            self.drop(&DropRelations { kind: RelationKind::View, if_exists: true, names, cascade: false })?;
+        }
+        self.claim(&create.name)?;
+
+        let context = Context::new(self.catalog);
+        let find = |name: &str| self.names.get(name).copied();
+        let mut binder = Binder::new(&context, &find, Parameters::Given(&[]));
+        let mut query = binder.query(&create.query)?;
+        query.rename(&create.column_names)?;
+        let columns = query.columns();
+        check_columns(&columns)?;
+        let reads: Vec<Relation> = binder.into_reads();
+        let materialized = create.materialized.then(|| optimize(&context, query.rel, query.outputs)).transpose()?;
+        let view = View {
+            name: create.name.clone(),
+            sql: create.query_text(statement).to_owned(),
+            columns,
+            reads,
+            created: self.catalog.version,
+            materialized: materialized.map(|optimized| Materialized { plan: optimized.plan, key: optimized.key }),
+        };
+
+        let id = ViewId(self.next_id());
+        view.reads.iter().for_each(|read| self.readers.entry(*read).or_default().push(id));
+        self.names.insert(view.name.clone(), Relation::View(id));
+        self.catalog.views.insert(id, view);
+        Ok(true)
+    }
+
+    fn drop(&mut self, drop: &DropRelations) -> Result<bool> {
+        let mut doomed = BTreeSet::new();
+        for name in &drop.names {
+            match self.names.get(name) {
+                Some(relation) => {
+                    self.check_kind(*relation, drop.kind)?;
+                    doomed.insert(*relation);
+                }
+                None if self.is_taken(name) => {
+                    return Err(Condition::WRONG_OBJECT_TYPE
+                        .error(format!("\"{name}\" holds a table's late rows"))
+                        .hint("It goes when its table is dropped."));
+                }
+                None => Condition::UNDEFINED_TABLE
+                    .unless(drop.if_exists, format_args!("{} \"{name}\" does not exist", drop.kind.name()))?,
+            }
+        }
+        let mut unvisited: Vec<Relation> = doomed.iter().copied().collect();
+        while let Some(relation) = unvisited.pop() {
+            for reader in self.readers.remove(&relation).into_iter().flatten() {
+                if self.catalog.views.contains_key(&reader) && doomed.insert(Relation::View(reader)) {
+                    if !drop.cascade {
+                        return Err(self.still_read(relation, reader));
+                    }
+                    unvisited.push(Relation::View(reader));
+                }
+            }
+        }
+        doomed.iter().for_each(|relation| self.remove(*relation));
+        let forgotten = self.catalog.dropped.len().saturating_sub(DROPPED_MAX);
+        self.catalog.dropped.drain(..forgotten);
+        Ok(!doomed.is_empty())
+    }
+
+    fn remove(&mut self, relation: Relation) {
+        let (name, _) = self.describe(relation);
+        self.names.remove(&name);
+        match relation {
+            Relation::Table(id) => _ = self.catalog.tables.remove(&id),
+            Relation::View(id) => {
+                let View { created, materialized, .. } = self.catalog.views.remove(&id).expect("it has a name");
+                // One made in this very version was never seen by anyone.
+                if materialized.is_some() && created != self.catalog.version {
+                    self.catalog.dropped.push(Dropped { id, name, created, dropped: self.catalog.version });
+                }
+            }
+        }
+    }
+
+    fn describe(&self, relation: Relation) -> (String, RelationKind) {
+        match relation {
+            Relation::Table(id) => (self.catalog.tables[&id].name.clone(), RelationKind::Table),
+            Relation::View(id) => {
+                let view = &self.catalog.views[&id];
+                (
+                    view.name.clone(),
+                    if view.materialized.is_some() { RelationKind::MaterializedView } else { RelationKind::View },
+                )
+            }
+        }
+    }
+
+    fn check_kind(&self, relation: Relation, expected: RelationKind) -> Result<()> {
+        match self.describe(relation) {
+            (_, kind) if kind == expected => Ok(()),
+            (name, kind) => Err(Condition::WRONG_OBJECT_TYPE
+                .error(format!("\"{name}\" is not a {}", expected.name()))
+                .hint(format!("Use DROP {} to remove a {}.", kind.name().to_uppercase(), kind.name()))),
+        }
+    }
+
+    fn still_read(&self, relation: Relation, reader: ViewId) -> Error {
+        let ((name, kind), reader) = (self.describe(relation), &self.catalog.views[&reader].name);
+        Condition::DEPENDENT_OBJECTS
+            .error(format!("cannot drop {} \"{name}\" because view \"{reader}\" depends on it", kind.name()))
+            .hint("Use DROP ... CASCADE to drop the dependent objects too.")
+    }
+}
+
+fn check_columns(columns: &[Column]) -> Result<()> {
+    Condition::INVALID_TABLE_DEFINITION.unless(!columns.is_empty(), "a table or view needs at least one column")?;
+    let mut seen = BTreeSet::new();
+    match columns.iter().find(|column| !seen.insert(&column.name)) {
+        Some(Column { name, .. }) => Err(Condition::DUPLICATE_COLUMN
+            .error(format!("column \"{name}\" specified more than once"))
+            .hint("Give each column a name of its own.")),
+        None => Ok(()),
+    }
+}

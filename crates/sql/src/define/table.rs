@@ -1,0 +1,112 @@
+//! What `CREATE TABLE` means.
+
+use std::time::Duration;
+
+use freshet_plan::{Column, Table, Type, Value, Watermark};
+use freshet_scalar::{self as scalar, QUOTIENT};
+use sqlparser::ast::{self, BinaryOperator, ColumnOption, SqlOption, TableConstraint};
+
+use super::check_columns;
+use crate::bind::{data_type, literal};
+use crate::limits::{COLUMNS_MAX, too_complex};
+use crate::syntax::{CreateTable, identifier};
+use crate::{Condition, Error, Result};
+
+const INVALID: Condition = Condition::INVALID_TABLE_DEFINITION;
+
+pub fn table(create: &CreateTable) -> Result<Table> {
+    if create.columns.len() > COLUMNS_MAX {
+        return Err(too_complex("has too many columns"));
+    }
+    let (mut columns, mut required, mut keys) = (Vec::new(), Vec::new(), Vec::new());
+    for (at, column) in create.columns.iter().enumerate() {
+        columns.push(Column { name: identifier(&column.name), ty: data_type(&column.data_type)?.unwrap_or(QUOTIENT) });
+        for option in &column.options {
+            match &option.option {
+                ColumnOption::Null => {}
+                ColumnOption::NotNull => required.push(at),
+                ColumnOption::PrimaryKey(_) => keys.push(vec![at]),
+                other => return Err(unsupported_constraint(other)),
+            }
+        }
+    }
+    check_columns(&columns)?;
+    for constraint in &create.constraints {
+        let TableConstraint::PrimaryKey(key) = constraint else { return Err(unsupported_constraint(constraint)) };
+        let mut positions = Vec::new();
+        for part in &key.columns {
+            let ast::Expr::Identifier(name) = &part.column.expr else { return Err(unsupported_constraint(constraint)) };
+            let at = position(&columns, &identifier(name))?;
+            Condition::DUPLICATE_COLUMN
+                .unless(!positions.contains(&at), format_args!("{name} appears twice in the primary key"))?;
+            positions.push(at);
+        }
+        keys.push(positions);
+    }
+    INVALID.unless(keys.len() <= 1, "a table can have only one primary key")?;
+    INVALID.unless(create.watermarks.len() <= 1, "a table can have only one watermark")?;
+    let key = keys.pop();
+    required.extend(key.iter().flatten());
+    required.sort_unstable();
+    required.dedup();
+
+    let watermark = create.watermarks.first().map(|(column, expr)| watermark(&columns, column, expr)).transpose()?;
+    let retention = create.options.iter().map(retention).collect::<Result<Vec<_>>>()?.pop();
+    if key.is_some() && (watermark.is_some() || retention.is_some()) {
+        return Err(INVALID
+            .error("a table with a primary key can have neither a watermark nor a retention")
+            .hint("It keeps each key's newest row. Leave out the primary key for a table of events."));
+    }
+    Ok(Table { name: create.name.clone(), columns, key, required, watermark, retention })
+}
+
+fn unsupported_constraint(constraint: &impl std::fmt::Display) -> Error {
+    Error::unsupported(constraint).hint("A table can have PRIMARY KEY and NOT NULL. A missing value is always NULL.")
+}
+
+fn position(columns: &[Column], name: &str) -> Result<usize> {
+    let found = columns.iter().position(|column| column.name == name);
+    found.ok_or_else(|| Condition::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")))
+}
+
+fn watermark(columns: &[Column], name: &str, expr: &ast::Expr) -> Result<Watermark> {
+    let column = position(columns, name)?;
+    let is_timestamp = matches!(columns[column].ty, Type::Timestamp | Type::TimestampTz);
+    INVALID.unless(is_timestamp, format_args!("the watermark's column \"{name}\" must be a timestamp"))?;
+    let is_column = |expr: &ast::Expr| matches!(expr, ast::Expr::Identifier(ident) if identifier(ident) == name);
+    let delay = match expr {
+        ast::Expr::BinaryOp { left, op: BinaryOperator::Minus, right } if is_column(left) => duration(right)?,
+        _ if is_column(expr) => Duration::ZERO,
+        _ => {
+            return Err(INVALID
+                .error("a watermark must be its column less an interval")
+                .hint(format!("Write WATERMARK FOR {name} AS {name} - INTERVAL '5 minutes'.")));
+        }
+    };
+    Ok(Watermark { column, delay })
+}
+
+fn retention(option: &SqlOption) -> Result<Duration> {
+    match option {
+        SqlOption::KeyValue { key, value } if identifier(key) == "retention" => duration(value),
+        _ => Err(Condition::INVALID_PARAMETER
+            .error(format!("unrecognized option {option}"))
+            .hint("The only option is retention, as in WITH (retention = '1 day').")),
+    }
+}
+
+/// A month counts as 30 days, as it does when PostgreSQL compares intervals.
+fn duration(expr: &ast::Expr) -> Result<Duration> {
+    const DAY_MICROS: i128 = 86_400_000_000;
+    /// Keeps sums with timestamps far from overflow.
+    const MICROS_MAX: i128 = 1_000 * 366 * DAY_MICROS;
+    let micros = match scalar::constant(&scalar::coerce(literal(expr)?, Type::Interval)?)? {
+        Value::Interval { months, days, micros } => {
+            (i128::from(months) * 30 + i128::from(days)) * DAY_MICROS + i128::from(micros)
+        }
+        _ => -1,
+    };
+    let in_range = (0..=MICROS_MAX).contains(&micros);
+    Condition::INVALID_PARAMETER.unless(in_range, format_args!("{expr} must be between zero and 1,000 years"))?;
+    Ok(Duration::from_micros(micros as u64))
+}

@@ -1,0 +1,166 @@
+//! A plan as text: an operator a line, above its inputs. `#n` is an input's column by position; a join counts its left
+//! columns first.
+
+use freshet_plan::{
+    AggregateCall, AggregateFunction, Bound, Catalog, Comparison, Expr, ExprKind, Frame, Function, Op, Plan, SortKey,
+    Type, Value, WindowCall,
+};
+use freshet_scalar::{print, type_name};
+
+pub fn explain(catalog: &Catalog, plan: &Plan) -> String {
+    let mut text = String::new();
+    let mut unvisited = vec![(0, plan)];
+    while let Some((depth, plan)) = unvisited.pop() {
+        text.push_str(&format!("{}{}\n", "  ".repeat(depth), operator(catalog, plan)));
+        unvisited.extend(plan.inputs.iter().rev().map(|input| (depth + 1, input)));
+    }
+    text
+}
+
+fn operator(catalog: &Catalog, plan: &Plan) -> String {
+    match &plan.op {
+        Op::Table(id) => format!("Table {}", catalog.tables[id].name),
+        Op::Late(id) => format!("Late {}", catalog.tables[id].name),
+        Op::View(id) => format!("View {}", catalog.views[id].name),
+        Op::Values(rows) => format!("Values rows={}", rows.len()),
+        Op::Now => "Now".to_owned(),
+        Op::Filter(predicate) => format!("Filter {}", expr(predicate)),
+        Op::Project(exprs) => format!("Project {}", list(exprs, expr)),
+        Op::Union => "Union".to_owned(),
+        Op::Series { start, stop, step } => format!("Series {}", list([start, stop, step], expr)),
+        Op::Join(join) => {
+            let width = plan.inputs[0].types.len();
+            let keys = join.keys.iter().map(|key| {
+                let equals = if key.nulls_equal { "IS NOT DISTINCT FROM" } else { "=" };
+                format!("{} {equals} {}", operand(&key.left), operand(&key.right.remap(&|at| at + width)))
+            });
+            format!(
+                "Join {:?}{}{}",
+                join.kind,
+                labelled("keys", keys, |key| key),
+                labelled("if", &join.condition, expr)
+            )
+        }
+        Op::Aggregate(aggregate) => {
+            format!(
+                "Aggregate{}{}",
+                labelled("group", &aggregate.group, expr),
+                labelled("calls", &aggregate.calls, call)
+            )
+        }
+        Op::TopN(top) => {
+            let offset = labelled("offset", (top.offset > 0).then_some(top.offset), |rows| rows.to_string());
+            let limit = labelled("limit", top.limit, |rows| rows.to_string());
+            format!("TopN{}{offset}{limit}", over(&top.partition, &top.order))
+        }
+        Op::Window(window) => {
+            format!("Window{}{}", over(&window.partition, &window.order), labelled("calls", &window.calls, window_call))
+        }
+    }
+}
+
+fn list<T>(items: impl IntoIterator<Item = T>, show: impl Fn(T) -> String) -> String {
+    items.into_iter().map(show).collect::<Vec<_>>().join(", ")
+}
+
+/// Nothing for no items.
+fn labelled<T>(label: &str, items: impl IntoIterator<Item = T>, show: impl Fn(T) -> String) -> String {
+    let items = list(items, show);
+    if items.is_empty() { items } else { format!(" {label}=[{items}]") }
+}
+
+fn over(partition: &[Expr], order: &[SortKey]) -> String {
+    labelled("partition", partition, expr) + &labelled("order", order, sort_key)
+}
+
+fn sort_key(key: &SortKey) -> String {
+    let direction = match (key.descending, key.nulls_first) {
+        (false, false) => "",
+        (false, true) => " NULLS FIRST",
+        (true, false) => " DESC NULLS LAST",
+        (true, true) => " DESC",
+    };
+    expr(&key.expr) + direction
+}
+
+fn call(call: &AggregateCall) -> String {
+    let name = match &call.function {
+        AggregateFunction::Percentile { fraction, .. } => format!("percentile[{}]", f64::from_bits(*fraction)),
+        AggregateFunction::StringAgg { order, .. } => format!("string_agg[{}]", list(order, sort_key)),
+        other => format!("{other:?}").to_lowercase(),
+    };
+    let arg = call.arg.as_ref().map_or("*".to_owned(), expr);
+    format!("{name}({}{arg}){}", if call.distinct { "DISTINCT " } else { "" }, labelled("if", &call.filter, expr))
+}
+
+fn window_call(window_call: &WindowCall) -> String {
+    let bound = |bound: &Bound| match bound {
+        Bound::Unbounded => "unbounded".to_owned(),
+        Bound::Rows(rows) => format!("{rows:+} rows"),
+        Bound::Peers => "peers".to_owned(),
+        Bound::Range(limit) => expr(limit),
+    };
+    let frame = |frame: &Frame| labelled("frame", [&frame.start, &frame.end], bound);
+    match window_call {
+        WindowCall::RowNumber => "row_number()".to_owned(),
+        WindowCall::Rank => "rank()".to_owned(),
+        WindowCall::DenseRank => "dense_rank()".to_owned(),
+        WindowCall::Shift { arg, offset, default } => format!("lead({}, {offset}, {})", expr(arg), expr(default)),
+        WindowCall::FirstValue(arg, within) => format!("first_value({}){}", expr(arg), frame(within)),
+        WindowCall::LastValue(arg, within) => format!("last_value({}){}", expr(arg), frame(within)),
+        WindowCall::Aggregate(aggregate, within) => call(aggregate) + &frame(within),
+    }
+}
+
+pub fn symbol(comparison: Comparison) -> &'static str {
+    match comparison {
+        Comparison::Eq => "=",
+        Comparison::NotEq => "<>",
+        Comparison::Lt => "<",
+        Comparison::LtEq => "<=",
+        Comparison::Gt => ">",
+        Comparison::GtEq => ">=",
+    }
+}
+
+fn infix(function: &Function) -> Option<&'static str> {
+    Some(match function {
+        Function::And => "AND",
+        Function::Or => "OR",
+        Function::Compare(comparison) => symbol(*comparison),
+        Function::IsNotDistinctFrom => "IS NOT DISTINCT FROM",
+        Function::Add => "+",
+        Function::Subtract => "-",
+        Function::Multiply => "*",
+        Function::Divide => "/",
+        Function::Modulo => "%",
+        _ => return None,
+    })
+}
+
+fn operand(inner: &Expr) -> String {
+    match &inner.kind {
+        ExprKind::Call(function, _) if infix(function).is_some() => format!("({})", expr(inner)),
+        _ => expr(inner),
+    }
+}
+
+fn expr(shown: &Expr) -> String {
+    match &shown.kind {
+        ExprKind::Column(at) => format!("#{at}"),
+        ExprKind::Literal(Value::Null) => "NULL".to_owned(),
+        ExprKind::Literal(Value::Bool(value)) => value.to_string(),
+        ExprKind::Literal(value) => match shown.ty {
+            Type::Int2 | Type::Int4 | Type::Int8 | Type::Float4 | Type::Float8 | Type::Numeric { .. } => {
+                print(value, shown.ty)
+            }
+            _ => format!("'{}'", print(value, shown.ty)),
+        },
+        ExprKind::Call(Function::Cast, args) => format!("{}::{}", operand(&args[0]), type_name(shown.ty)),
+        ExprKind::Call(Function::Named(name), args) => format!("{name}({})", list(args, expr)),
+        ExprKind::Call(function, args) => match infix(function) {
+            Some(symbol) => args.iter().map(operand).collect::<Vec<_>>().join(&format!(" {symbol} ")),
+            None => format!("{}({})", format!("{function:?}").to_lowercase(), list(args, expr)),
+        },
+    }
+}

@@ -1,0 +1,68 @@
+//! Bounds on one statement, so that no SQL can exhaust a stack or the memory, here or on a worker.
+
+use std::cell::Cell;
+
+use crate::{Condition, Error, Result};
+
+/// A script is tokenized whole, which can take eighty times its size.
+pub const SCRIPT_BYTES_MAX: usize = 8 << 20;
+
+/// Enough for an `INSERT` of some 50,000 rows. Larger loads belong to the ingest endpoint.
+pub const STATEMENT_TOKENS_MAX: usize = 1_000_000;
+
+/// How deeply the parser may recurse: about one step for each pair of parentheses, two for a subquery.
+pub const SYNTAX_DEPTH_MAX: usize = 200;
+
+/// How deep an expression or a plan may be, with plain views inlined. Other crates recurse over both on small stacks.
+pub const DEPTH_MAX: usize = 200;
+
+/// A plan's operators, with plain views and CTEs inlined.
+pub const OPERATORS_MAX: usize = 5_000;
+
+/// `CUBE` of eight columns. Each set is an aggregate of its own.
+pub const GROUPING_SETS_MAX: usize = 256;
+
+/// As in PostgreSQL.
+pub const COLUMNS_MAX: usize = 1_600;
+
+/// As in PostgreSQL's protocol.
+pub const PARAMETERS_MAX: usize = 65_535;
+
+/// An expression larger than this is computed once rather than copied to where it is used. Copies of copies would
+/// grow exponentially.
+pub const INLINED_NODES_MAX: usize = 200;
+
+/// The expression nodes and columns that planning one statement may make or copy.
+const WORK_MAX: usize = 4_000_000;
+
+/// The parser builds `1 + 1 + ..` without recursing, so a syntax tree can be half as deep as it has tokens, and
+/// dropping it recurses. Only the pages that are touched cost memory.
+const STACK_BYTES: usize = 256 << 20;
+
+/// Syntax trees are made, used and dropped only inside this call.
+pub fn on_large_stack<T>(work: impl FnOnce() -> T) -> T {
+    stacker::grow(STACK_BYTES, work)
+}
+
+/// What is left of one statement's [`WORK_MAX`].
+pub struct Budget(Cell<usize>);
+
+impl Budget {
+    pub fn new() -> Self {
+        Self(Cell::new(WORK_MAX))
+    }
+
+    pub fn spend(&self, nodes: usize) -> Result<()> {
+        self.0.set(self.0.get().checked_sub(nodes).ok_or_else(|| too_complex("is too large"))?);
+        Ok(())
+    }
+}
+
+pub fn check_depth(depth: usize) -> Result<()> {
+    if depth > DEPTH_MAX { Err(too_complex("is nested too deeply")) } else { Ok(()) }
+}
+
+pub fn too_complex(how: &str) -> Error {
+    Error::new(Condition::TOO_COMPLEX, format!("the statement {how}"))
+        .hint("Split it up, for instance by making its parts materialized views.")
+}

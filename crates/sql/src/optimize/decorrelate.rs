@@ -1,0 +1,138 @@
+//! Removes free variables: a join whose right side reads its left side's columns becomes an ordinary one.
+//!
+//! The cheap ways come first: operators of the right side move above the join, or its correlated conjuncts move into
+//! the join's condition. What is left is for [`super::unnest`], which always succeeds.
+
+use freshet_plan::{Expr, JoinKind, Op};
+
+use super::push_down::inline;
+use super::unnest::{Unnester, group_by_outer};
+use crate::Result;
+use crate::rel::exprs::{equalities, is_over, reads_any, replace};
+use crate::rel::{Context, Ids, Rel};
+
+/// Works from the inside out: to an inner join, the variables of queries further out are constants.
+pub fn decorrelate(context: &Context, mut rel: Rel) -> Result<Rel> {
+    rel.inputs = rel.inputs.into_iter().map(|input| decorrelate(context, input)).collect::<Result<_>>()?;
+    let Some(kind) = rel.join_kind() else { return Ok(rel) };
+    let (left, right, on) = rel.into_sides();
+    join(context, left, kind, right, on)
+}
+
+fn join(context: &Context, left: Rel, mut kind: JoinKind, mut right: Rel, mut on: Vec<Expr>) -> Result<Rel> {
+    if kind == JoinKind::Left && on.is_empty() && right.has_exactly_one_row() {
+        kind = JoinKind::Inner;
+    }
+    if kind == JoinKind::Inner && right.is_unit() {
+        return Ok(left.filter(on));
+    }
+    let outer = &right.free() & &left.ids();
+    if outer.is_empty() {
+        return Ok(left.join(kind, right, on));
+    }
+    let is_filter = matches!(kind, JoinKind::Semi | JoinKind::Anti);
+    match &right.op {
+        Op::Filter(_) | Op::Project(_) | Op::Series { .. }
+            if kind == JoinKind::Inner && (hoistable(&right, &outer).is_none() || right.inputs[0].is_unit()) =>
+        {
+            if !matches!(right.op, Op::Filter(_)) || is_per_row(&right.inputs[0]) {
+                let input = right.inputs.remove(0);
+                right.inputs.push(join(context, left, kind, input, Vec::new())?);
+                return Ok(right.filter(on));
+            }
+        }
+        Op::Project(exprs) if is_filter => {
+            if let Some(on) = on.iter().map(|conjunct| inline(conjunct, &right.defines, exprs)).collect() {
+                return join(context, left, kind, right.into_input(), on);
+            }
+        }
+        // Only whether there is a row matters, and a group has one if its input has.
+        Op::Aggregate(aggregate) if is_filter && aggregate.calls.is_empty() && !aggregate.group.is_empty() => {
+            right.op = Op::Project(aggregate.group.clone());
+            return join(context, left, kind, right, on);
+        }
+        Op::Aggregate(aggregate) if kind == JoinKind::Inner && aggregate.group.is_empty() => {
+            let (left, input) = name_keys(context, left, right.inputs.remove(0));
+            right.inputs.push(input);
+            let unnester = Unnester::new(context, &left, &right);
+            let (grouped, copies, counts) = group_by_outer(&unnester, right)?;
+            let matched = unnester.matches(&grouped, &copies);
+            return Ok(left.join(JoinKind::Left, grouped, matched).map(counts).filter(on));
+        }
+        _ => {}
+    }
+    if let Some((right, lifted)) = hoistable(&right, &outer) {
+        on.extend(lifted);
+        return Ok(left.join(kind, right, on));
+    }
+    let (left, right) = name_keys(context, left, right);
+    let unnester = Unnester::new(context, &left, &right);
+    let (right, copies) = unnester.unnest(right)?;
+    on.extend(unnester.matches(&right, &copies));
+    Ok(left.join(kind, right, on))
+}
+
+/// Whether moving it above the join, operator by operator, ends at something that the left rows can stand in for.
+fn is_per_row(rel: &Rel) -> bool {
+    match rel.op {
+        Op::Filter(_) | Op::Project(_) | Op::Series { .. } => is_per_row(&rel.inputs[0]),
+        _ => rel.has_exactly_one_row(),
+    }
+}
+
+/// The relation without its conjuncts on `outer`, and those conjuncts, if that leaves it independent of `outer`.
+pub fn hoistable(rel: &Rel, outer: &Ids) -> Option<(Rel, Vec<Expr>)> {
+    let mut lifted = Vec::new();
+    let rel = hoist(rel.clone(), outer, &mut lifted);
+    rel.free().is_disjoint(outer).then_some((rel, lifted))
+}
+
+fn hoist(rel: Rel, outer: &Ids, lifted: &mut Vec<Expr>) -> Rel {
+    let mut lift = |mut conjuncts: Vec<Expr>| {
+        lifted.extend(conjuncts.extract_if(.., |conjunct| reads_any(conjunct, outer)));
+        conjuncts
+    };
+    match (&rel.op, rel.join_kind()) {
+        (Op::Filter(_), _) => {
+            let kept = lift(rel.conjuncts());
+            hoist(rel.into_input(), outer, lifted).filter(kept)
+        }
+        (Op::Project(_) | Op::Series { .. }, _) => rel.map_inputs(|input| hoist(input, outer, lifted)),
+        (_, Some(JoinKind::Inner)) => {
+            let (left, right, on) = rel.into_sides();
+            let kept = lift(on);
+            hoist(left, outer, lifted).join(JoinKind::Inner, hoist(right, outer, lifted), kept)
+        }
+        (_, Some(kind @ (JoinKind::Left | JoinKind::Semi | JoinKind::Anti))) => {
+            let (left, right, on) = rel.into_sides();
+            hoist(left, outer, lifted).join(kind, right, on)
+        }
+        _ => rel,
+    }
+}
+
+/// For `inner = f(outer)`, computes `f(outer)` on the left side, so that the equality is one with a bare variable.
+/// Even columns of different widths are compared through a cast.
+fn name_keys(context: &Context, mut left: Rel, mut right: Rel) -> (Rel, Rel) {
+    fn visit(rel: &mut Rel, outer: &Ids, name: &mut impl FnMut(&Expr) -> Expr) {
+        if matches!(rel.op, Op::Filter(_)) || rel.join_kind().is_some() {
+            let conjuncts = rel.conjuncts();
+            let is_key = |(inner, other): &(&Expr, &Expr)| is_over(other, outer) && !reads_any(inner, outer);
+            let sides = conjuncts.iter().flat_map(equalities).map(|equality| (equality.left, equality.right));
+            let keys: Vec<&Expr> =
+                sides.filter(is_key).filter(|(inner, _)| !inner.columns().is_empty()).map(|it| it.1).collect();
+            for expr in rel.exprs_mut() {
+                *expr = replace(expr, &mut |part| keys.contains(&part).then(|| name(part)));
+            }
+        }
+        rel.inputs.iter_mut().for_each(|input| visit(input, outer, name));
+    }
+    let mut named: Vec<(Expr, Expr)> = Vec::new();
+    visit(&mut right, &left.ids(), &mut |key| {
+        if !named.iter().any(|(known, _)| known == key) {
+            named.push((key.clone(), context.name(&mut left, [key.clone()])[0].expr()));
+        }
+        named.iter().find(|(known, _)| known == key).expect("just added").1.clone()
+    });
+    (left, right)
+}

@@ -1,0 +1,107 @@
+//! The order of joins. The written one stands if each join in it has a key: its author knows the data, and views that
+//! begin alike then share their first joins.
+
+use freshet_plan::{Expr, JoinKind, Op};
+
+use super::push_down::inline;
+use crate::rel::Rel;
+use crate::rel::exprs::{as_key, reads_any, reads_only};
+
+/// Leaves the conditions of reordered joins in a filter above them, to be pushed down again.
+pub fn order_joins(rel: Rel) -> Rel {
+    if rel.join_kind() != Some(JoinKind::Inner) || has_all_keys(&rel) {
+        return rel.map_inputs(order_joins);
+    }
+    let (mut rest, mut conjuncts) = (Vec::new(), Vec::new());
+    flatten(rel, &mut rest, &mut conjuncts);
+    // One-row relations go last, where they become semi joins or add their columns to the fewest rows.
+    rest.sort_by_key(Rel::has_exactly_one_row);
+
+    let mut components = Vec::new();
+    while !rest.is_empty() {
+        let mut joined = rest.remove(0);
+        while let Some(next) = rest.iter().position(|next| has_key(&joined, next, &conjuncts)) {
+            joined = joined.join(JoinKind::Inner, rest.remove(next), Vec::new());
+        }
+        components.push(joined);
+    }
+    let mut joined = components.remove(0);
+    while !components.is_empty() {
+        let next = components.iter().position(|next| has_condition(&joined, next, &conjuncts)).unwrap_or(0);
+        joined = joined.join(JoinKind::Inner, components.remove(next), Vec::new());
+    }
+    joined.filter(conjuncts)
+}
+
+fn has_all_keys(rel: &Rel) -> bool {
+    rel.join_kind() != Some(JoinKind::Inner)
+        || has_key(&rel.inputs[0], &rel.inputs[1], &rel.conjuncts()) && rel.inputs.iter().all(has_all_keys)
+}
+
+fn has_key(left: &Rel, right: &Rel, conjuncts: &[Expr]) -> bool {
+    let (left, right) = (left.ids(), right.ids());
+    conjuncts.iter().any(|conjunct| as_key(conjunct, &left, &right).is_some())
+}
+
+fn has_condition(left: &Rel, right: &Rel, conjuncts: &[Expr]) -> bool {
+    let (left, right) = (left.ids(), right.ids());
+    let both = &left | &right;
+    conjuncts.iter().any(|it| reads_any(it, &left) && reads_any(it, &right) && reads_only(it, &both))
+}
+
+fn flatten(rel: Rel, relations: &mut Vec<Rel>, conjuncts: &mut Vec<Expr>) {
+    if rel.join_kind() != Some(JoinKind::Inner) {
+        return relations.push(order_joins(rel));
+    }
+    let (left, right, on) = rel.into_sides();
+    conjuncts.extend(on);
+    flatten(left, relations, conjuncts);
+    flatten(right, relations, conjuncts);
+}
+
+/// Moves semi and anti joins down like the filters that they are, so that the joins above hold fewer rows.
+pub fn sink_semi_joins(rel: Rel) -> Rel {
+    let rel = rel.map_inputs(sink_semi_joins);
+    match rel.join_kind() {
+        Some(kind @ (JoinKind::Semi | JoinKind::Anti)) => {
+            let (left, right, on) = rel.into_sides();
+            sink(left, kind, right, on)
+        }
+        _ => rel,
+    }
+}
+
+fn sink(mut left: Rel, kind: JoinKind, right: Rel, on: Vec<Expr>) -> Rel {
+    let own = right.ids();
+    let suffices = |side: &Rel| {
+        let columns = &side.ids() | &own;
+        on.iter().all(|conjunct| reads_only(conjunct, &columns))
+    };
+    // A copy of the right side may be visible down there, and would be mistaken for it.
+    let is_safe = left.inputs.iter().all(|input| input.ids().is_disjoint(&own));
+    let target = match &left.op {
+        Op::Project(exprs) if is_safe => {
+            let inlined = on.iter().map(|conjunct| inline(conjunct, &left.defines, exprs)).collect::<Option<Vec<_>>>();
+            inlined.map(|on| (0, on))
+        }
+        Op::Join(join) if is_safe => match join.kind {
+            JoinKind::Inner => left.inputs.iter().position(suffices).map(|side| (side, on.clone())),
+            JoinKind::Left => suffices(&left.inputs[0]).then(|| (0, on.clone())),
+            // Two bounds on the time are one sliding window.
+            JoinKind::Semi if kind == JoinKind::Semi && right.op == Op::Now && left.inputs[1].op == Op::Now => {
+                let (left, now, mut both) = left.into_sides();
+                both.extend(on.iter().map(|it| it.remap(&|id| if own.contains(&id) { now.defines[0].id } else { id })));
+                return left.join(kind, now, both);
+            }
+            _ => None,
+        },
+        _ => None,
+    };
+    match target {
+        Some((side, on)) => {
+            left.inputs[side].update(|input| sink(input, kind, right, on));
+            left
+        }
+        None => left.join(kind, right, on),
+    }
+}

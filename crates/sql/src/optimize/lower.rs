@@ -1,0 +1,181 @@
+//! Turns variables into positions, and gives the plan its canonical form.
+//!
+//! A computed column is not computed where it was written but where it is used, and lists without an order of their own
+//! are sorted. So aliases, subqueries in `FROM` and the order of conjuncts or calls leave no trace in the plan.
+
+use std::collections::BTreeMap;
+
+use freshet_plan::{Aggregate, Expr, Join, JoinKey, JoinKind, Op, Plan, Type};
+use freshet_scalar::fold;
+
+use super::predicates::{conjuncts, normalize};
+use crate::limits::INLINED_NODES_MAX;
+use crate::rel::exprs::{as_key, as_literal, intern, is_over, replace, size};
+use crate::rel::{Ids, Rel, Var, is_null_with, op_exprs_mut};
+
+pub fn lower(rel: Rel, outputs: &[Var]) -> Plan {
+    let Lowered { plan, vars } = Lowered::new(rel);
+    project(plan, outputs.iter().map(|var| vars[&var.id].clone()).collect())
+}
+
+struct Lowered {
+    plan: Plan,
+    /// Each variable as an expression over the plan's columns.
+    vars: BTreeMap<usize, Expr>,
+}
+
+impl Lowered {
+    fn new(rel: Rel) -> Self {
+        let Rel { mut op, mut inputs, defines } = rel;
+        let types = defines.iter().map(|var| var.ty).collect();
+        match op {
+            Op::Join(join) => return Self::join(join, Self::new(inputs.remove(0)), Self::new(inputs.remove(0))),
+            Op::Union => {
+                let branches = inputs.into_iter().map(|input| lower(input, &defines));
+                let flat = branches.flat_map(|plan| if plan.op == Op::Union { plan.inputs } else { vec![plan] });
+                return Self::defining(Plan { op, inputs: flat.collect(), types }, BTreeMap::new(), &defines);
+            }
+            _ if inputs.is_empty() => {
+                return Self::defining(Plan { op, inputs: Vec::new(), types }, BTreeMap::new(), &defines);
+            }
+            _ => {}
+        }
+        let Self { plan, mut vars } = Self::new(inputs.remove(0));
+        op_exprs_mut(&mut op).into_iter().for_each(|expr| *expr = resolve(expr, &vars));
+        match op {
+            Op::Project(exprs) => {
+                vars.extend(defines.iter().map(|var| var.id).zip(exprs));
+                Self { plan, vars }.compute(|expr| size(expr) > INLINED_NODES_MAX)
+            }
+            Op::Filter(predicate) => Self { plan: filter(plan, predicate), vars },
+            Op::Aggregate(aggregate) => Self::aggregate(plan, aggregate, &defines),
+            op => Self::defining(
+                Plan { op, types: [plan.types.clone(), types].concat(), inputs: vec![plan] },
+                vars,
+                &defines,
+            ),
+        }
+    }
+
+    /// `defines` are the plan's last columns.
+    fn defining(plan: Plan, mut vars: BTreeMap<usize, Expr>, defines: &[Var]) -> Self {
+        let first = plan.types.len() - defines.len();
+        vars.extend(defines.iter().zip(first..).map(|(var, at)| (var.id, Expr::column(at, var.ty))));
+        Self { plan, vars }
+    }
+
+    /// Makes columns of the variables that can't wait.
+    fn compute(mut self, is_due: impl Fn(&Expr) -> bool) -> Self {
+        let mut columns = identity(&self.plan.types);
+        for expr in self.vars.values_mut().filter(|expr| is_due(expr)) {
+            *expr = Expr::column(intern(&mut columns, expr.clone()), expr.ty);
+        }
+        Self { plan: project(self.plan, columns), vars: self.vars }
+    }
+
+    /// Prepares it for an outer join that puts NULLs in its place: `coalesce(x, 0)` must then be NULL too.
+    fn nullable(self) -> Self {
+        let columns = (0..self.plan.types.len()).collect();
+        self.compute(|expr| !is_null_with(expr, &columns))
+    }
+
+    fn aggregate(input: Plan, written: Aggregate, defines: &[Var]) -> Self {
+        let Aggregate { group, calls } =
+            Aggregate { group: sorted(written.group.clone()), calls: sorted(written.calls.clone()) };
+        let of_group = written.group.iter().map(|expr| group.binary_search(expr));
+        let of_calls = written.calls.iter().map(|call| calls.binary_search(call).map(|at| group.len() + at));
+        let positions = of_group.chain(of_calls).map(|at| at.expect("sorting loses nothing"));
+        let vars = defines.iter().zip(positions).map(|(var, at)| (var.id, Expr::column(at, var.ty))).collect();
+        let types = group.iter().map(|expr| expr.ty).chain(calls.iter().map(|call| call.ty)).collect();
+        Self { plan: Plan { op: Op::Aggregate(Aggregate { group, calls }), inputs: vec![input], types }, vars }
+    }
+
+    fn join(Join { kind, condition, .. }: Join, left: Self, right: Self) -> Self {
+        let Self { plan: left, vars: left_vars } = if kind == JoinKind::Full { left.nullable() } else { left };
+        let mut right = if matches!(kind, JoinKind::Left | JoinKind::Full) { right.nullable() } else { right };
+        let width = left.types.len();
+        let mut all_vars = left_vars.clone();
+        all_vars.extend(right.vars.iter().map(|(id, expr)| (*id, expr.remap(&|at| at + width))));
+        let mut on = conjuncts(condition.iter().map(|condition| resolve(condition, &all_vars)).collect());
+        let is_filter = matches!(kind, JoinKind::Semi | JoinKind::Anti);
+        if is_filter && right.plan.op == Op::Now {
+            right.plan = project(right.plan, extract_bounds(&mut on, width));
+        }
+
+        let left_ids: Ids = (0..width).collect();
+        let right_ids: Ids = (width..width + right.plan.types.len()).collect();
+        let mut keys = Vec::new();
+        on.retain(|conjunct| {
+            let Some(key) = as_key(conjunct, &left_ids, &right_ids) else { return true };
+            let right = key.right.remap(&|at| at - width);
+            keys.push(JoinKey { left: key.left.clone(), right, nulls_equal: key.nulls_equal });
+            false
+        });
+        let (vars, types) = match is_filter {
+            true => (left_vars, left.types.clone()),
+            false => (all_vars, [left.types.clone(), right.plan.types.clone()].concat()),
+        };
+        let op = Op::Join(Join { kind, keys: sorted(keys), condition: Expr::all(on) });
+        Self { plan: Plan { op, inputs: vec![left, right.plan], types }, vars }
+    }
+}
+
+/// Takes the expressions over the time, which is column `now`, out of a join's condition. Computed before the join,
+/// `date_trunc('day', now())` changes once a day and not in every epoch.
+fn extract_bounds(on: &mut [Expr], now: usize) -> Vec<Expr> {
+    let mut bounds = Vec::new();
+    for conjunct in on {
+        *conjunct = replace(conjunct, &mut |part| {
+            is_over(part, &[now].into()).then(|| Expr::column(now + intern(&mut bounds, part.remap(&|_| 0)), part.ty))
+        });
+    }
+    bounds
+}
+
+fn resolve(expr: &Expr, vars: &BTreeMap<usize, Expr>) -> Expr {
+    normalize(fold(expr.substitute(&|id, _| vars[&id].clone())))
+}
+
+fn sorted<T: Ord>(mut items: Vec<T>) -> Vec<T> {
+    items.sort();
+    items.dedup();
+    items
+}
+
+fn identity(types: &[Type]) -> Vec<Expr> {
+    types.iter().enumerate().map(|(at, ty)| Expr::column(at, *ty)).collect()
+}
+
+fn filter(mut input: Plan, predicate: Expr) -> Plan {
+    let mut predicates = vec![predicate];
+    if let Op::Filter(earlier) = input.op {
+        predicates.push(earlier);
+        input = input.inputs.remove(0);
+    }
+    match Expr::all(conjuncts(predicates)) {
+        Some(predicate) => Plan { op: Op::Filter(predicate), types: input.types.clone(), inputs: vec![input] },
+        None => input,
+    }
+}
+
+fn project(mut input: Plan, mut exprs: Vec<Expr>) -> Plan {
+    if let Op::Project(earlier) = &input.op
+        && let Some(picked) = exprs.iter().map(|expr| Some(earlier[expr.as_column()?].clone())).collect()
+    {
+        exprs = picked;
+        input = input.inputs.remove(0);
+    }
+    if exprs == identity(&input.types) {
+        return input;
+    }
+    let types = exprs.iter().map(|expr| expr.ty).collect();
+    if let Op::Values(rows) = &input.op {
+        let value = |row: &Vec<_>, expr: &Expr| {
+            as_literal(&fold(expr.substitute(&|at, ty| Expr::literal(Clone::clone(&row[at]), ty)))).cloned()
+        };
+        if let Some(rows) = rows.iter().map(|row| exprs.iter().map(|expr| value(row, expr)).collect()).collect() {
+            return Plan { op: Op::Values(rows), inputs: Vec::new(), types };
+        }
+    }
+    Plan { op: Op::Project(exprs), inputs: vec![input], types }
+}

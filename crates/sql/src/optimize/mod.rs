@@ -1,0 +1,54 @@
+//! From a bound query to its plan. There are no statistics, and a standing query outlives any: each pass applies rules
+//! that are right for all data, and the result depends on nothing but the query.
+
+mod decorrelate;
+mod join_order;
+mod lower;
+mod predicates;
+mod push_down;
+mod trim;
+mod unnest;
+
+use freshet_plan::{Expr, Plan};
+
+pub use predicates::opposite;
+
+use crate::Result;
+use crate::limits::{OPERATORS_MAX, check_depth, too_complex};
+use crate::rel::{Context, Rel, Var, exprs, ids, op_exprs};
+
+pub struct Optimized {
+    pub plan: Plan,
+    /// The columns that identify a row.
+    pub key: Option<Vec<usize>>,
+}
+
+pub fn optimize(context: &Context, rel: Rel, outputs: Vec<Expr>) -> Result<Optimized> {
+    let vars: Vec<Var> = outputs.iter().map(|expr| context.var(expr.ty)).collect();
+    let rel = rel.map(vars.iter().copied().zip(outputs).collect());
+    check_size(&rel)?;
+
+    // Filters go first, so that what decorrelation copies is small and has its join keys.
+    let rel = push_down::push_down(trim::trim(context, rel, ids(&vars)));
+    let rel = decorrelate::decorrelate(context, rel)?;
+    check_size(&rel)?;
+    let rel = push_down::push_down(trim::trim(context, push_down::push_down(rel), ids(&vars)));
+    let rel = push_down::push_down(join_order::order_joins(rel));
+    let rel = join_order::sink_semi_joins(trim::trim(context, rel, ids(&vars)));
+
+    let key = rel.dependencies(context).key_among(&vars.iter().map(|var| var.id).collect::<Vec<_>>());
+    let plan = lower::lower(rel, &vars);
+    check_plan(&plan, 1)?;
+    Ok(Optimized { plan, key })
+}
+
+fn check_size(rel: &Rel) -> Result<()> {
+    check_depth(rel.depth())?;
+    if rel.sum(&|_| 1) > OPERATORS_MAX { Err(too_complex("needs too many operators")) } else { Ok(()) }
+}
+
+fn check_plan(plan: &Plan, depth: usize) -> Result<()> {
+    check_depth(depth)?;
+    op_exprs(&plan.op).into_iter().try_for_each(|expr| check_depth(exprs::depth(expr)))?;
+    plan.inputs.iter().try_for_each(|input| check_plan(input, depth + 1))
+}

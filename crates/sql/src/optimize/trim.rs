@@ -1,0 +1,90 @@
+//! Removes the work whose results nobody reads: computed columns, calls, and joins that neither add nor drop rows.
+//! Sources keep all their columns; pruning those is left to sharing, which sees all views at once.
+
+use freshet_plan::{Expr, ExprKind, Function, JoinKind, Op};
+
+use crate::rel::{Context, Ids, Rel, Var, exprs, rejects_nulls};
+
+pub fn trim(context: &Context, mut rel: Rel, mut needed: Ids) -> Rel {
+    match &mut rel.op {
+        Op::Project(exprs) => retain(&mut rel.defines, exprs, &needed),
+        Op::Window(window) => retain(&mut rel.defines, &mut window.calls, &needed),
+        Op::Aggregate(aggregate) => {
+            let mut calls = rel.defines.split_off(aggregate.group.len());
+            retain(&mut calls, &mut aggregate.calls, &needed);
+            rel.defines.extend(calls);
+            if rel.defines.is_empty() {
+                return Rel::unit();
+            }
+            needed.clear();
+        }
+        Op::Union => rel.defines.retain(|var| needed.contains(&var.id)),
+        Op::Filter(_) => {
+            if let Some(rest) = as_anti_join(context, &mut rel, &needed) {
+                return trim(context, rel.into_input().filter(rest), needed);
+            }
+        }
+        Op::Join(_) => {
+            let is_unused = |side: &Rel| side.ids().is_disjoint(&needed);
+            let (left, right) = (&rel.inputs[0], &rel.inputs[1]);
+            let is_lookup = || right.dependencies(context).assume(&rel.conjuncts()).is_key(left.ids());
+            match rel.join_kind() {
+                Some(JoinKind::Left) if is_unused(right) && is_lookup() => {
+                    return trim(context, rel.into_input(), needed);
+                }
+                Some(JoinKind::Inner) if is_unused(right) && is_single(context, right) => {
+                    let (left, right, on) = rel.into_sides();
+                    if on.is_empty() && right.has_exactly_one_row() {
+                        return trim(context, left, needed);
+                    }
+                    rel = left.join(JoinKind::Semi, right, on);
+                }
+                _ => {}
+            }
+        }
+        _ => {}
+    }
+    if matches!(rel.op, Op::Project(_) | Op::Window(_)) && rel.defines.is_empty() {
+        return trim(context, rel.into_input(), needed);
+    }
+    needed.extend(rel.reads());
+    // From the right, because the right side of a join may read the left one's columns.
+    let is_join = rel.join_kind().is_some();
+    for input in rel.inputs.iter_mut().rev() {
+        input.update(|input| trim(context, input, needed.clone()));
+        if is_join {
+            needed.extend(input.free());
+        }
+    }
+    rel
+}
+
+/// Whether it has at most one row, whatever is around it.
+pub fn is_single(context: &Context, rel: &Rel) -> bool {
+    rel.has_at_most_one_row(context) && rel.free().is_empty()
+}
+
+fn retain<T>(vars: &mut Vec<Var>, items: &mut Vec<T>, needed: &Ids) {
+    (*vars, *items) = vars.drain(..).zip(items.drain(..)).filter(|(var, _)| needed.contains(&var.id)).unzip();
+}
+
+/// Turns the left join under a filter that wants only its unmatched rows into an anti join. Returns the rest of the filter.
+fn as_anti_join(context: &Context, filter: &mut Rel, needed: &Ids) -> Option<Vec<Expr>> {
+    let mut rest = filter.conjuncts();
+    let join = &mut filter.inputs[0];
+    let right = join.inputs.get(1).filter(|_| join.join_kind() == Some(JoinKind::Left))?;
+    let (columns, present, on) = (right.ids(), right.present(context), join.conjuncts());
+    let means_unmatched = |conjunct: &Expr| match &conjunct.kind {
+        ExprKind::Call(Function::IsNull, args) => args[0].as_column().is_some_and(|id| {
+            columns.contains(&id) && (present.contains(&id) || on.iter().any(|on| rejects_nulls(on, &[id].into())))
+        }),
+        _ => false,
+    };
+    rest.remove(rest.iter().position(means_unmatched)?);
+    if !columns.is_disjoint(needed) || rest.iter().any(|conjunct| exprs::reads_any(conjunct, &columns)) {
+        return None;
+    }
+    let Op::Join(join) = &mut join.op else { unreachable!("it has a join's kind") };
+    join.kind = JoinKind::Anti;
+    Some(rest)
+}

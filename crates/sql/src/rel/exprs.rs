@@ -1,0 +1,162 @@
+//! Small builders and questions for expressions whose operands already have the right types.
+
+use freshet_plan::{
+    AggregateCall, AggregateFunction, Bound, Comparison, Expr, ExprKind, Frame, Function, SortKey, Type, Value,
+};
+
+use super::Ids;
+
+pub fn null(ty: Type) -> Expr {
+    Expr::literal(Value::Null, ty)
+}
+
+pub fn boolean(value: bool) -> Expr {
+    Expr::literal(Value::Bool(value), Type::Bool)
+}
+
+pub fn integer(value: i32) -> Expr {
+    Expr::literal(Value::Int(value.into()), Type::Int4)
+}
+
+pub fn bigint(value: i64) -> Expr {
+    Expr::literal(Value::Int(value), Type::Int8)
+}
+
+pub fn text(value: impl Into<String>) -> Expr {
+    Expr::literal(Value::Text(value.into()), Type::Text)
+}
+
+fn predicate(function: Function, args: Vec<Expr>) -> Expr {
+    Expr::call(function, args, Type::Bool)
+}
+
+pub fn not(expr: Expr) -> Expr {
+    predicate(Function::Not, vec![expr])
+}
+
+pub fn and(conjuncts: Vec<Expr>) -> Expr {
+    Expr::all(conjuncts).unwrap_or_else(|| boolean(true))
+}
+
+pub fn or(mut disjuncts: Vec<Expr>) -> Expr {
+    if disjuncts.len() > 1 {
+        predicate(Function::Or, disjuncts)
+    } else {
+        disjuncts.pop().unwrap_or_else(|| boolean(false))
+    }
+}
+
+pub fn is_null(expr: Expr) -> Expr {
+    predicate(Function::IsNull, vec![expr])
+}
+
+pub fn is_not_null(expr: Expr) -> Expr {
+    not(is_null(expr))
+}
+
+pub fn compare(left: Expr, comparison: Comparison, right: Expr) -> Expr {
+    predicate(Function::Compare(comparison), vec![left, right])
+}
+
+/// `IS NOT DISTINCT FROM`
+pub fn same(left: Expr, right: Expr) -> Expr {
+    predicate(Function::IsNotDistinctFrom, vec![left, right])
+}
+
+pub fn coalesce(first: Expr, second: Expr) -> Expr {
+    let ty = first.ty;
+    Expr::call(Function::Coalesce, vec![first, second], ty)
+}
+
+pub fn if_else(condition: Expr, then: Expr, otherwise: Expr) -> Expr {
+    let ty = then.ty;
+    Expr::call(Function::Case, vec![condition, then, otherwise], ty)
+}
+
+pub fn ascending(expr: Expr) -> SortKey {
+    SortKey { expr, descending: false, nulls_first: false }
+}
+
+pub fn aggregate(function: AggregateFunction, arg: Expr) -> AggregateCall {
+    AggregateCall { function, ty: arg.ty, arg: Some(arg), distinct: false, filter: None }
+}
+
+pub fn count_rows(filter: Option<Expr>) -> AggregateCall {
+    AggregateCall { function: AggregateFunction::Count, arg: None, distinct: false, filter, ty: Type::Int8 }
+}
+
+pub const WHOLE_PARTITION: Frame = Frame { start: Bound::Unbounded, end: Bound::Unbounded };
+pub const UP_TO_PEERS: Frame = Frame { start: Bound::Unbounded, end: Bound::Peers };
+
+pub fn args(expr: &Expr) -> &[Expr] {
+    if let ExprKind::Call(_, args) = &expr.kind { args } else { &[] }
+}
+
+pub fn as_literal(expr: &Expr) -> Option<&Value> {
+    if let ExprKind::Literal(value) = &expr.kind { Some(value) } else { None }
+}
+
+pub fn size(expr: &Expr) -> usize {
+    1 + args(expr).iter().map(size).sum::<usize>()
+}
+
+pub fn depth(expr: &Expr) -> usize {
+    1 + args(expr).iter().map(depth).max().unwrap_or(0)
+}
+
+pub fn reads_only(expr: &Expr, ids: &Ids) -> bool {
+    expr.as_column().is_none_or(|id| ids.contains(&id)) && args(expr).iter().all(|arg| reads_only(arg, ids))
+}
+
+pub fn reads_any(expr: &Expr, ids: &Ids) -> bool {
+    expr.as_column().is_some_and(|id| ids.contains(&id)) || args(expr).iter().any(|arg| reads_any(arg, ids))
+}
+
+/// Whether it reads some of these and nothing else.
+pub fn is_over(expr: &Expr, ids: &Ids) -> bool {
+    reads_any(expr, ids) && reads_only(expr, ids)
+}
+
+/// Replaces the outermost parts for which `replacement` has an answer.
+pub fn replace(expr: &Expr, replacement: &mut impl FnMut(&Expr) -> Option<Expr>) -> Expr {
+    replacement(expr).unwrap_or_else(|| match &expr.kind {
+        ExprKind::Call(function, args) => {
+            Expr::call(function.clone(), args.iter().map(|arg| replace(arg, replacement)).collect(), expr.ty)
+        }
+        _ => expr.clone(),
+    })
+}
+
+/// `=` or `IS NOT DISTINCT FROM`.
+#[derive(Clone, Copy)]
+pub struct Equality<'a> {
+    pub left: &'a Expr,
+    pub right: &'a Expr,
+    pub nulls_equal: bool,
+}
+
+/// An equality read from left to right and from right to left, or nothing for any other expression.
+pub fn equalities(expr: &Expr) -> impl Iterator<Item = Equality<'_>> {
+    let nulls_equal = match &expr.kind {
+        ExprKind::Call(Function::Compare(Comparison::Eq), _) => Some(false),
+        ExprKind::Call(Function::IsNotDistinctFrom, _) => Some(true),
+        _ => None,
+    };
+    let sides = args(expr);
+    nulls_equal.into_iter().flat_map(move |nulls_equal| {
+        [(0, 1), (1, 0)].map(|(left, right)| Equality { left: &sides[left], right: &sides[right], nulls_equal })
+    })
+}
+
+/// The conjunct as a key for joining two sides with these columns.
+pub fn as_key<'a>(conjunct: &'a Expr, left: &Ids, right: &Ids) -> Option<Equality<'a>> {
+    equalities(conjunct).find(|equality| is_over(equality.left, left) && is_over(equality.right, right))
+}
+
+/// The position of `item`, which is added unless it is there.
+pub fn intern<T: PartialEq>(items: &mut Vec<T>, item: T) -> usize {
+    items.iter().position(|other| *other == item).unwrap_or_else(|| {
+        items.push(item);
+        items.len() - 1
+    })
+}

@@ -1,0 +1,205 @@
+//! Which columns identify a row. Subscribers replace rows by key, so a key that is claimed must hold for all data.
+//!
+//! NULLs count as equal here, as they do in a subscriber's table.
+
+use freshet_plan::{Expr, ExprKind, Function, JoinKind, Op, Type, WindowCall};
+
+use super::exprs::equalities;
+use super::{Context, Ids, Rel, ids};
+
+/// Functional dependencies among a relation's columns.
+#[derive(Default)]
+pub struct Dependencies {
+    /// Rows that agree on the first agree on the second.
+    rules: Vec<(Ids, Ids)>,
+    /// No two rows agree on all of these. `None` if there may be duplicates.
+    identity: Option<Ids>,
+}
+
+impl Dependencies {
+    /// All that rows agree on if they agree on `known`.
+    pub fn closure(&self, mut known: Ids) -> Ids {
+        loop {
+            let before = known.len();
+            for (from, to) in &self.rules {
+                if from.is_subset(&known) {
+                    known.extend(to);
+                }
+            }
+            if known.len() == before {
+                return known;
+            }
+        }
+    }
+
+    pub fn is_key(&self, columns: Ids) -> bool {
+        self.identity.as_ref().is_some_and(|identity| identity.is_subset(&self.closure(columns)))
+    }
+
+    /// The positions of a minimal key among `columns`.
+    pub fn key_among(&self, columns: &[usize]) -> Option<Vec<usize>> {
+        let identity = self.identity.as_ref()?;
+        let is_key = |key: &[usize]| self.is_key(key.iter().map(|at| columns[*at]).collect());
+        let mut key: Vec<usize> = (0..columns.len()).collect();
+        if !is_key(&key) {
+            return None;
+        }
+        let mut candidates = key.clone();
+        candidates.sort_by_key(|at| (identity.contains(&columns[*at]), std::cmp::Reverse(*at)));
+        for candidate in candidates {
+            let smaller: Vec<usize> = key.iter().copied().filter(|at| *at != candidate).collect();
+            if is_key(&smaller) {
+                key = smaller;
+            }
+        }
+        Some(key)
+    }
+
+    /// Notes that all rows satisfy these.
+    pub fn assume(mut self, conjuncts: &[Expr]) -> Self {
+        for equality in conjuncts.iter().flat_map(equalities) {
+            self.equate(equality.left, equality.right.columns());
+        }
+        self
+    }
+
+    /// Notes that the value of `expr` follows from these columns.
+    fn equate(&mut self, expr: &Expr, from: Ids) {
+        if let Some(id) = recoverable_column(expr) {
+            self.rules.push((from, [id].into()));
+        }
+    }
+
+    fn define(&mut self, id: usize, expr: &Expr) {
+        self.rules.push((expr.columns(), [id].into()));
+        self.equate(expr, [id].into());
+    }
+
+    fn add_key(&mut self, key: Ids, rel: &Rel) {
+        self.rules.push((key.clone(), rel.ids()));
+        self.identity.get_or_insert(key);
+    }
+}
+
+/// The column whose value can be told from the expression's.
+fn recoverable_column(expr: &Expr) -> Option<usize> {
+    match &expr.kind {
+        // Equal values of these types can differ: 0 and -0, '1 day' and '24 hours'.
+        _ if matches!(expr.ty, Type::Float4 | Type::Float8 | Type::Interval) => None,
+        ExprKind::Column(id) => Some(*id),
+        ExprKind::Call(Function::Cast, args) => match (args[0].ty, expr.ty) {
+            (Type::Int2 | Type::Int4 | Type::Int8, Type::Int4 | Type::Int8 | Type::Numeric { .. } | Type::Text) => {
+                recoverable_column(&args[0])
+            }
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
+impl Rel {
+    pub fn dependencies(&self, context: &Context) -> Dependencies {
+        let of = |input: usize| self.inputs[input].dependencies(context);
+        let keyed = |key: Option<&[usize]>| {
+            let mut dependencies = Dependencies::default();
+            if let Some(key) = key {
+                dependencies.add_key(key.iter().map(|at| self.defines[*at].id).collect(), self);
+            }
+            dependencies
+        };
+        let bare = |exprs: &[Expr]| exprs.iter().map(Expr::as_column).collect::<Option<Ids>>();
+        match &self.op {
+            Op::Table(id) => keyed(context.catalog.tables[id].key.as_deref()),
+            Op::View(id) => keyed(context.catalog.views[id].materialized.as_ref().and_then(|view| view.key.as_deref())),
+            Op::Values(rows) => keyed((rows.len() <= 1).then_some(&[])),
+            Op::Now => keyed(Some(&[])),
+            Op::Late(_) | Op::Union => keyed(None),
+            Op::Filter(_) => of(0).assume(&self.conjuncts()),
+            Op::Project(exprs) => {
+                let mut dependencies = of(0);
+                self.defines.iter().zip(exprs).for_each(|(var, expr)| dependencies.define(var.id, expr));
+                dependencies
+            }
+            Op::Series { .. } => {
+                let input = of(0);
+                Dependencies { identity: input.identity.map(|identity| &identity | &ids(&self.defines)), ..input }
+            }
+            Op::Join(join) => match join.kind {
+                JoinKind::Inner => {
+                    let (mut left, right) = (of(0), of(1));
+                    // A lateral side's rules hold only among the rows for one value of what it reads.
+                    let lateral = self.inputs[1].free();
+                    left.rules.extend(right.rules.into_iter().map(|(from, to)| (&from | &lateral, to)));
+                    left.identity = left.identity.zip(right.identity).map(|(left, right)| &left | &right);
+                    left.assume(&self.conjuncts())
+                }
+                // The right side's rules need not hold for the NULLs that stand in for it.
+                JoinKind::Left => {
+                    let (mut left, right) = (of(0), of(1).assume(&self.conjuncts()));
+                    let own = if right.is_key(self.inputs[0].ids()) { Some(Ids::new()) } else { right.identity };
+                    if let Some((left_key, right_key)) = left.identity.take().zip(own) {
+                        left.add_key(&left_key | &right_key, self);
+                    }
+                    left
+                }
+                JoinKind::Semi | JoinKind::Anti => of(0),
+                JoinKind::Full => keyed(None),
+            },
+            Op::Aggregate(aggregate) => {
+                let group = &self.defines[..aggregate.group.len()];
+                let mut input = of(0);
+                group.iter().zip(&aggregate.group).for_each(|(var, expr)| input.define(var.id, expr));
+                let mut dependencies = Dependencies::default();
+                dependencies.add_key(ids(group), self);
+                // The input's variables stay out of the rules: a copy of the input may show them elsewhere.
+                for var in group {
+                    let others = &ids(group) - &[var.id].into();
+                    if input.closure(others.clone()).contains(&var.id) {
+                        dependencies.rules.push((others, [var.id].into()));
+                    }
+                    dependencies.rules.push(([var.id].into(), &input.closure([var.id].into()) & &ids(group)));
+                }
+                dependencies
+            }
+            Op::TopN(top) => {
+                let mut dependencies = of(0);
+                if let Some(partition) = bare(&top.partition).filter(|_| top.limit.is_some_and(|limit| limit <= 1)) {
+                    dependencies.add_key(partition, self);
+                }
+                dependencies
+            }
+            Op::Window(window) => {
+                let mut dependencies = of(0);
+                if let Some(identity) = dependencies.identity.clone() {
+                    dependencies.add_key(identity, self);
+                }
+                let number = window.calls.iter().position(|call| *call == WindowCall::RowNumber);
+                if let Some((mut key, at)) = bare(&window.partition).zip(number) {
+                    key.insert(self.defines[at].id);
+                    dependencies.add_key(key, self);
+                }
+                dependencies
+            }
+        }
+    }
+
+    /// For any one value of its free variables.
+    pub fn has_at_most_one_row(&self, context: &Context) -> bool {
+        self.dependencies(context).is_key(self.free())
+    }
+
+    pub fn has_exactly_one_row(&self) -> bool {
+        match &self.op {
+            Op::Now => true,
+            Op::Values(rows) => rows.len() == 1,
+            Op::Aggregate(aggregate) => aggregate.group.is_empty(),
+            Op::Project(_) | Op::Window(_) => self.inputs[0].has_exactly_one_row(),
+            Op::Join(join) => {
+                matches!(join.kind, JoinKind::Inner | JoinKind::Left)
+                    && join.condition.is_none()
+                    && self.inputs.iter().all(Rel::has_exactly_one_row)
+            }
+            _ => false,
+        }
+    }
+}

@@ -1,0 +1,243 @@
+//! A query between binding and its [`freshet_plan::Plan`]. It has the plan's operators, but columns are *variables*.
+//!
+//! A variable is named by a number that is unique in its statement, so operators can move without anything being
+//! renumbered. Beyond that:
+//! - `Op::Project` adds columns and drops none. `Op::Union` yields variables that each of its inputs has.
+//! - A join has only a condition. Its keys are found when it is lowered.
+//! - A variable that an operator reads and its inputs lack is *free*: it belongs to the left side of a join further up.
+//! - Two copies of a subtree define the same variables, so an aggregate, a union or a semi join must hide one.
+
+pub mod exprs;
+mod keys;
+mod nulls;
+mod visit;
+
+use std::cell::Cell;
+use std::collections::BTreeSet;
+
+use freshet_plan::{Aggregate, AggregateCall, Expr, Join, JoinKind, Op, SortKey, Type, Window, WindowCall};
+
+pub use nulls::{is_null_with, never_null, rejects_nulls};
+pub use visit::{call_exprs, op_exprs, op_exprs_mut};
+
+use crate::Result;
+use crate::limits::Budget;
+
+pub type Ids = BTreeSet<usize>;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Var {
+    pub id: usize,
+    pub ty: Type,
+}
+
+impl Var {
+    pub fn expr(self) -> Expr {
+        Expr::column(self.id, self.ty)
+    }
+}
+
+pub fn ids(vars: &[Var]) -> Ids {
+    vars.iter().map(|var| var.id).collect()
+}
+
+/// What all stages of planning one statement share.
+pub struct Context<'a> {
+    pub catalog: &'a freshet_plan::Catalog,
+    pub budget: Budget,
+    next_id: Cell<usize>,
+}
+
+impl<'a> Context<'a> {
+    pub fn new(catalog: &'a freshet_plan::Catalog) -> Self {
+        Self { catalog, budget: Budget::new(), next_id: Cell::new(0) }
+    }
+
+    pub fn var(&self, ty: Type) -> Var {
+        Var { id: self.reserve(1), ty }
+    }
+
+    /// The first of so many unused numbers.
+    pub fn reserve(&self, count: usize) -> usize {
+        self.next_id.replace(self.next_id.get() + count)
+    }
+
+    pub fn copy(&self, rel: &Rel) -> Result<Rel> {
+        self.budget
+            .spend(rel.sum(&|rel| 8 + rel.defines.len() + rel.exprs().into_iter().map(exprs::size).sum::<usize>()))?;
+        Ok(rel.clone())
+    }
+
+    /// Makes each expression a column of `rel`, unless it is one.
+    pub fn name(&self, rel: &mut Rel, exprs: impl IntoIterator<Item = Expr>) -> Vec<Var> {
+        let (columns, mut added) = (rel.ids(), Vec::new());
+        let name = |expr: Expr| match expr.as_column().filter(|id| columns.contains(id)) {
+            Some(id) => Var { id, ty: expr.ty },
+            None => {
+                let var = self.var(expr.ty);
+                added.push((var, expr));
+                var
+            }
+        };
+        let vars = exprs.into_iter().map(name).collect();
+        rel.update(|rel| rel.map(added));
+        vars
+    }
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Rel {
+    pub op: Op,
+    pub inputs: Vec<Rel>,
+    /// The columns that the operator itself makes, in the order in which it lists them.
+    pub defines: Vec<Var>,
+}
+
+impl Rel {
+    pub fn source(op: Op, defines: Vec<Var>) -> Rel {
+        Rel { op, inputs: Vec::new(), defines }
+    }
+
+    /// One row of no columns.
+    pub fn unit() -> Rel {
+        Rel::source(Op::Values(vec![Vec::new()]), Vec::new())
+    }
+
+    pub fn is_unit(&self) -> bool {
+        matches!(&self.op, Op::Values(rows) if rows.len() == 1) && self.defines.is_empty()
+    }
+
+    /// Each branch has an expression for each of `defines`.
+    pub fn union(defines: Vec<Var>, branches: Vec<(Rel, Vec<Expr>)>) -> Rel {
+        let inputs = branches.into_iter().map(|(rel, row)| rel.map(defines.iter().copied().zip(row).collect()));
+        Rel { op: Op::Union, inputs: inputs.collect(), defines }
+    }
+
+    pub fn then(self, op: Op, defines: Vec<Var>) -> Rel {
+        Rel { op, inputs: vec![self], defines }
+    }
+
+    pub fn filter(self, conjuncts: Vec<Expr>) -> Rel {
+        match Expr::all(conjuncts) {
+            Some(predicate) => self.then(Op::Filter(predicate), Vec::new()),
+            None => self,
+        }
+    }
+
+    pub fn map(self, columns: Vec<(Var, Expr)>) -> Rel {
+        let (defines, exprs): (Vec<_>, Vec<_>) = columns.into_iter().unzip();
+        if defines.is_empty() { self } else { self.then(Op::Project(exprs), defines) }
+    }
+
+    pub fn join(self, kind: JoinKind, right: Rel, conjuncts: Vec<Expr>) -> Rel {
+        let op = Op::Join(Join { kind, keys: Vec::new(), condition: Expr::all(conjuncts) });
+        Rel { op, inputs: vec![self, right], defines: Vec::new() }
+    }
+
+    pub fn aggregate(self, group: Vec<(Var, Expr)>, calls: Vec<(Var, AggregateCall)>) -> Rel {
+        let (mut defines, group): (Vec<_>, Vec<_>) = group.into_iter().unzip();
+        defines.extend(calls.iter().map(|(var, _)| *var));
+        self.then(Op::Aggregate(Aggregate { group, calls: calls.into_iter().map(|(_, call)| call).collect() }), defines)
+    }
+
+    pub fn window(self, partition: Vec<Expr>, order: Vec<SortKey>, calls: Vec<(Var, WindowCall)>) -> Rel {
+        let (defines, calls) = calls.into_iter().unzip();
+        self.then(Op::Window(Window { partition, order, calls }), defines)
+    }
+
+    pub fn update(&mut self, change: impl FnOnce(Rel) -> Rel) {
+        *self = change(std::mem::replace(self, Rel::source(Op::Union, Vec::new())));
+    }
+
+    pub fn map_inputs(self, change: impl FnMut(Rel) -> Rel) -> Rel {
+        Rel { inputs: self.inputs.into_iter().map(change).collect(), ..self }
+    }
+
+    pub fn join_kind(&self) -> Option<JoinKind> {
+        if let Op::Join(join) = &self.op { Some(join.kind) } else { None }
+    }
+
+    /// Of a filter or a join.
+    pub fn conjuncts(&self) -> Vec<Expr> {
+        match &self.op {
+            Op::Filter(all) | Op::Join(Join { condition: Some(all), .. }) => {
+                all.conjuncts().into_iter().cloned().collect()
+            }
+            _ => Vec::new(),
+        }
+    }
+
+    pub fn into_input(mut self) -> Rel {
+        self.inputs.swap_remove(0)
+    }
+
+    /// A join's left side, right side and conjuncts.
+    pub fn into_sides(self) -> (Rel, Rel, Vec<Expr>) {
+        let conjuncts = self.conjuncts();
+        let [left, right] = self.inputs.try_into().expect("a join has two inputs");
+        (left, right, conjuncts)
+    }
+
+    /// The inputs whose columns it passes on.
+    pub fn visible_inputs(&self) -> &[Rel] {
+        match &self.op {
+            Op::Aggregate(_) | Op::Union => &[],
+            Op::Join(Join { kind: JoinKind::Semi | JoinKind::Anti, .. }) => &self.inputs[..1],
+            _ => &self.inputs,
+        }
+    }
+
+    pub fn columns(&self) -> Vec<Var> {
+        self.visible_inputs().iter().flat_map(Rel::columns).chain(self.defines.iter().copied()).collect()
+    }
+
+    pub fn ids(&self) -> Ids {
+        ids(&self.columns())
+    }
+
+    /// The variables that the operator itself reads.
+    pub fn reads(&self) -> Ids {
+        self.exprs().into_iter().flat_map(Expr::columns).collect()
+    }
+
+    pub fn free(&self) -> Ids {
+        let mut free = self.reads();
+        free.extend(self.inputs.iter().flat_map(Rel::free));
+        if !free.is_empty() {
+            for var in self.inputs.iter().flat_map(Rel::columns) {
+                free.remove(&var.id);
+            }
+        }
+        free
+    }
+
+    pub fn depth(&self) -> usize {
+        1 + self.inputs.iter().map(Rel::depth).max().unwrap_or(0)
+    }
+
+    pub fn sum(&self, measure: &impl Fn(&Rel) -> usize) -> usize {
+        measure(self) + self.inputs.iter().map(|input| input.sum(measure)).sum::<usize>()
+    }
+
+    /// Renumbers variables throughout, where they are defined as well as where they are read.
+    pub fn rename(&mut self, new_id: &impl Fn(usize) -> usize) {
+        self.exprs_mut().into_iter().for_each(|expr| *expr = expr.remap(new_id));
+        self.defines.iter_mut().for_each(|var| var.id = new_id(var.id));
+        self.inputs.iter_mut().for_each(|input| input.rename(new_id));
+    }
+
+    pub fn exprs(&self) -> Vec<&Expr> {
+        op_exprs(&self.op)
+    }
+
+    pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
+        op_exprs_mut(&mut self.op)
+    }
+
+    /// Also those of its inputs, all the way down.
+    pub fn all_exprs_mut(&mut self) -> Vec<&mut Expr> {
+        let mut all = op_exprs_mut(&mut self.op);
+        all.extend(self.inputs.iter_mut().flat_map(Rel::all_exprs_mut));
+        all
+    }
+}

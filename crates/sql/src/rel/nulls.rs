@@ -1,0 +1,105 @@
+//! What is certain about NULLs. Every answer errs towards "it may be anything".
+
+use freshet_plan::{AggregateFunction, Expr, ExprKind, Function, JoinKind, Op, Value, WindowCall};
+
+use super::{Context, Ids, Rel};
+
+/// The named functions that are NULL when any argument is, as far as they matter in conditions.
+const STRICT: &[&str] = &[
+    "abs",
+    "date_bin",
+    "date_part",
+    "date_trunc",
+    "extract",
+    "ilike",
+    "length",
+    "like",
+    "lower",
+    "round",
+    "substring",
+    "textcat",
+    "upper",
+];
+
+/// The arguments of which any one, if NULL, makes the expression NULL.
+fn strict_args(expr: &Expr) -> &[Expr] {
+    use Function::*;
+    match &expr.kind {
+        ExprKind::Call(Not | Compare(_) | Cast | Add | Subtract | Multiply | Divide | Modulo | Negate, args) => args,
+        ExprKind::Call(Named(name), args) if STRICT.contains(&name.as_str()) => args,
+        ExprKind::Call(In, args) => &args[..1],
+        _ => &[],
+    }
+}
+
+/// Whether the expression is NULL when all these variables are.
+pub fn is_null_with(expr: &Expr, nulls: &Ids) -> bool {
+    expr.as_column().is_some_and(|id| nulls.contains(&id))
+        || strict_args(expr).iter().any(|arg| is_null_with(arg, nulls))
+}
+
+/// Whether the predicate is false or NULL when all these variables are NULL.
+pub fn rejects_nulls(predicate: &Expr, nulls: &Ids) -> bool {
+    match &predicate.kind {
+        ExprKind::Call(Function::And, args) => args.iter().any(|arg| rejects_nulls(arg, nulls)),
+        ExprKind::Call(Function::Or, args) => args.iter().all(|arg| rejects_nulls(arg, nulls)),
+        ExprKind::Call(Function::Not, args) => match &args[0].kind {
+            ExprKind::Call(Function::IsNull, tested) => is_null_with(&tested[0], nulls),
+            _ => is_null_with(predicate, nulls),
+        },
+        _ => is_null_with(predicate, nulls),
+    }
+}
+
+/// Whether the expression has a value whenever the `present` variables have.
+pub fn never_null(expr: &Expr, present: &Ids) -> bool {
+    match &expr.kind {
+        ExprKind::Column(id) => present.contains(id),
+        ExprKind::Literal(value) => *value != Value::Null,
+        ExprKind::Call(Function::IsNull | Function::IsNotDistinctFrom, _) => true,
+        ExprKind::Call(Function::Coalesce, args) => args.iter().any(|arg| never_null(arg, present)),
+        ExprKind::Call(Function::Named(_) | Function::Case, _) => false,
+        ExprKind::Call(_, args) => args.iter().all(|arg| never_null(arg, present)),
+    }
+}
+
+impl Rel {
+    /// The columns that are never NULL.
+    pub fn present(&self, context: &Context) -> Ids {
+        let of = |input: usize| self.inputs[input].present(context);
+        let defined = |is_present: &dyn Fn(usize) -> bool| -> Ids {
+            self.defines.iter().enumerate().filter(|(at, _)| is_present(*at)).map(|(_, var)| var.id).collect()
+        };
+        let tested = || -> Ids {
+            let rejected = |id: &usize| self.exprs().iter().any(|predicate| rejects_nulls(predicate, &[*id].into()));
+            self.reads().into_iter().filter(rejected).collect()
+        };
+        match &self.op {
+            Op::Table(id) | Op::Late(id) => defined(&|at| context.catalog.tables[id].required.contains(&at)),
+            Op::View(_) => Ids::new(),
+            Op::Values(rows) => defined(&|at| rows.iter().all(|row| row[at] != Value::Null)),
+            Op::Now => defined(&|_| true),
+            Op::Filter(_) => &of(0) | &tested(),
+            Op::Project(exprs) => {
+                let input = of(0);
+                &defined(&|at| never_null(&exprs[at], &input)) | &input
+            }
+            Op::Union => (0..self.inputs.len()).fold(defined(&|_| true), |all, input| &all & &of(input)),
+            Op::Series { .. } => &of(0) | &defined(&|_| true),
+            Op::Join(join) => match join.kind {
+                JoinKind::Inner => &(&of(0) | &of(1)) | &tested(),
+                JoinKind::Left | JoinKind::Semi | JoinKind::Anti => of(0),
+                JoinKind::Full => Ids::new(),
+            },
+            Op::Aggregate(aggregate) => {
+                let input = of(0);
+                defined(&|at| match aggregate.group.get(at) {
+                    Some(expr) => never_null(expr, &input),
+                    None => aggregate.calls[at - aggregate.group.len()].function == AggregateFunction::Count,
+                })
+            }
+            Op::TopN(_) => of(0),
+            Op::Window(window) => &of(0) | &defined(&|at| window.calls[at] == WindowCall::RowNumber),
+        }
+    }
+}

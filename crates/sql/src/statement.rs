@@ -1,0 +1,64 @@
+//! Plans the statements that leave the catalog as it is.
+
+use freshet_plan::{Catalog, Expr, Op, Plan, Relation, SortKey};
+use freshet_protocol::work::Operation;
+
+use crate::bind::{Binder, LATE_SUFFIX, Query};
+use crate::explain::explain;
+use crate::optimize::optimize;
+use crate::rel::Context;
+use crate::rel::exprs::intern;
+use crate::syntax::{Syntax, parse_query};
+use crate::{Command, Condition, Error, Explain, Result, Select, Write};
+
+pub fn plan(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Command> {
+    let catalog = context.catalog;
+    let write = |(table, rel, row), operation| {
+        let plan = optimize(context, rel, row)?.plan;
+        check_sources(catalog, &plan).map(|()| Command::Write(Write { table, operation, plan }))
+    };
+    let explained = |query: Query| {
+        Ok(Command::Explain(Explain::Text(explain(catalog, &optimize(context, query.rel, query.outputs)?.plan))))
+    };
+    match syntax {
+        Syntax::CreateTable(_) | Syntax::CreateView(_) | Syntax::Drop(_) => Ok(Command::Define),
+        Syntax::Query(query) => select(context, binder.query(query)?).map(Command::Select),
+        Syntax::Insert(insert) => write(binder.insert(insert)?, Operation::Insert),
+        Syntax::Update(update) => write(binder.update(update)?, Operation::Insert),
+        Syntax::Delete(delete) => write(binder.delete(delete)?, Operation::Delete),
+        Syntax::ExplainQuery(query) => explained(binder.query(query)?),
+        Syntax::ExplainView(name) => match catalog.find(name) {
+            Some(Relation::View(id)) if catalog.views[&id].materialized.is_some() => {
+                Ok(Command::Explain(Explain::View(id)))
+            }
+            Some(Relation::View(id)) => explained(binder.query(&*parse_query(&catalog.views[&id].sql)?)?),
+            _ => Err(Condition::UNDEFINED_TABLE.error(format!("view \"{name}\" does not exist"))),
+        },
+        Syntax::Show(name) => Ok(Command::Show(name.clone())),
+        Syntax::Nothing(_) => Ok(Command::Nothing),
+    }
+}
+
+fn select(context: &Context, query: Query) -> Result<Select> {
+    let columns = query.columns();
+    let Query { rel, mut outputs, order, .. } = query;
+    let as_column = |key: SortKey| {
+        let ty = key.expr.ty;
+        SortKey { expr: Expr::column(intern(&mut outputs, key.expr), ty), ..key }
+    };
+    let order = order.into_iter().map(as_column).collect();
+    let plan = optimize(context, rel, outputs)?.plan;
+    check_sources(context.catalog, &plan)?;
+    Ok(Select { plan, columns, order })
+}
+
+/// The rows of an append-only table pass through the workers, and only the store keeps them.
+fn check_sources(catalog: &Catalog, plan: &Plan) -> Result<()> {
+    let name = match &plan.op {
+        Op::Table(id) if catalog.tables[id].key.is_none() => catalog.tables[id].name.clone(),
+        Op::Late(id) => format!("{}{LATE_SUFFIX}", catalog.tables[id].name),
+        _ => return plan.inputs.iter().try_for_each(|input| check_sources(catalog, input)),
+    };
+    Err(Error::unsupported(format_args!("reading the append-only table \"{name}\" outside a materialized view"))
+        .hint("Put CREATE MATERIALIZED VIEW name AS before the query, and select from that."))
+}

@@ -1,0 +1,146 @@
+//! The grammar of `CREATE` and `DROP`.
+
+use sqlparser::ast;
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::{IsOptional, Parser};
+use sqlparser::tokenizer::{Span, Token};
+
+use super::tokens::Offsets;
+use super::{Syntax, expected, identifier, relation_name};
+use crate::{Error, Result};
+
+pub struct CreateTable {
+    pub name: String,
+    pub if_not_exists: bool,
+    pub columns: Vec<ast::ColumnDef>,
+    pub constraints: Vec<ast::TableConstraint>,
+    /// `WATERMARK FOR column AS expression`
+    pub watermarks: Vec<(String, ast::Expr)>,
+    pub options: Vec<ast::SqlOption>,
+}
+
+pub struct CreateView {
+    pub name: String,
+    pub materialized: bool,
+    pub or_replace: bool,
+    pub if_not_exists: bool,
+    pub column_names: Vec<String>,
+    pub query: Box<ast::Query>,
+    query_span: Span,
+}
+
+impl CreateView {
+    /// The query as it is written in `statement`.
+    pub fn query_text<'a>(&self, statement: &'a str) -> &'a str {
+        let mut offsets = Offsets::new(statement);
+        &statement[offsets.of(self.query_span.start)..offsets.of(self.query_span.end)]
+    }
+}
+
+pub struct DropRelations {
+    pub kind: RelationKind,
+    pub if_exists: bool,
+    pub names: Vec<String>,
+    pub cascade: bool,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum RelationKind {
+    Table,
+    View,
+    MaterializedView,
+}
+
+impl RelationKind {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Table => "table",
+            Self::View => "view",
+            Self::MaterializedView => "materialized view",
+        }
+    }
+}
+
+fn relation_kind(parser: &mut Parser) -> Result<RelationKind> {
+    if parser.parse_keyword(Keyword::TABLE) {
+        Ok(RelationKind::Table)
+    } else if parser.parse_keyword(Keyword::VIEW) {
+        Ok(RelationKind::View)
+    } else if parser.parse_keywords(&[Keyword::MATERIALIZED, Keyword::VIEW]) {
+        Ok(RelationKind::MaterializedView)
+    } else if parser.peek_keyword(Keyword::INDEX) || parser.peek_keyword(Keyword::UNIQUE) {
+        Err(Error::unsupported("an index").hint("Leave it out: a materialized view keeps the indexes that it needs."))
+    } else {
+        expected(parser, "TABLE, VIEW or MATERIALIZED VIEW")
+    }
+}
+
+pub fn create(parser: &mut Parser) -> Result<Syntax> {
+    let or_replace = parser.parse_keywords(&[Keyword::OR, Keyword::REPLACE]);
+    let kind = relation_kind(parser)?;
+    if or_replace && kind != RelationKind::View {
+        return Err(Error::unsupported(format!("replacing a {}", kind.name()))
+            .hint("Send DROP and CREATE in one request: they apply together."));
+    }
+    let if_not_exists = parser.parse_keywords(&[Keyword::IF, Keyword::NOT, Keyword::EXISTS]);
+    let name = relation_name(&parser.parse_object_name(false)?)?;
+    if kind == RelationKind::Table {
+        return Ok(Syntax::CreateTable(Box::new(create_table(parser, name, if_not_exists)?)));
+    }
+    let column_names =
+        parser.parse_parenthesized_column_list(IsOptional::Optional, false)?.iter().map(identifier).collect();
+    parser.expect_keyword_is(Keyword::AS)?;
+    let start = parser.peek_token_ref().span.start;
+    let query = parser.parse_query()?;
+    let query_span = Span::new(start, parser.get_current_token().span.end);
+    let materialized = kind == RelationKind::MaterializedView;
+    let _with_data = materialized && parser.parse_keywords(&[Keyword::WITH, Keyword::DATA]);
+    Ok(Syntax::CreateView(CreateView {
+        name,
+        materialized,
+        or_replace,
+        if_not_exists,
+        column_names,
+        query,
+        query_span,
+    }))
+}
+
+fn create_table(parser: &mut Parser, name: String, if_not_exists: bool) -> Result<CreateTable> {
+    if parser.peek_keyword(Keyword::AS) {
+        return Err(Error::unsupported("CREATE TABLE AS").hint("Use CREATE MATERIALIZED VIEW."));
+    }
+    let (mut columns, mut constraints, mut watermarks) = (Vec::new(), Vec::new(), Vec::new());
+    parser.expect_token(&Token::LParen)?;
+    loop {
+        if let [Token::Word(first), Token::Word(second)] = parser.peek_tokens()
+            && first.value.eq_ignore_ascii_case("watermark")
+            && second.keyword == Keyword::FOR
+        {
+            parser.advance_token();
+            parser.advance_token();
+            let column = identifier(&parser.parse_identifier()?);
+            parser.expect_keyword_is(Keyword::AS)?;
+            watermarks.push((column, parser.parse_expr()?));
+        } else if let Some(constraint) = parser.parse_optional_table_constraint()? {
+            constraints.push(constraint);
+        } else {
+            columns.push(parser.parse_column_def()?);
+        }
+        if !parser.consume_token(&Token::Comma) {
+            break;
+        }
+    }
+    parser.expect_token(&Token::RParen)?;
+    let options = parser.parse_options(Keyword::WITH)?;
+    Ok(CreateTable { name, if_not_exists, columns, constraints, watermarks, options })
+}
+
+pub fn drop(parser: &mut Parser) -> Result<Syntax> {
+    let kind = relation_kind(parser)?;
+    let if_exists = parser.parse_keywords(&[Keyword::IF, Keyword::EXISTS]);
+    let names = parser.parse_comma_separated(|parser| parser.parse_object_name(false))?;
+    let cascade = parser.parse_one_of_keywords(&[Keyword::CASCADE, Keyword::RESTRICT]) == Some(Keyword::CASCADE);
+    let names = names.iter().map(relation_name).collect::<Result<_>>()?;
+    Ok(Syntax::Drop(DropRelations { kind, if_exists, names, cascade }))
+}

@@ -1,0 +1,176 @@
+//! From text to syntax trees. DataFusion's parser, `sqlparser`, reads queries and expressions; the statements around them
+//! are read here, since they have clauses of their own.
+
+mod ddl;
+mod tokens;
+
+use sqlparser::ast::{self, Ident, ObjectName};
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::{Token, TokenWithSpan};
+
+pub use ddl::{CreateTable, CreateView, DropRelations, RelationKind};
+use tokens::{Offsets, tokenize};
+
+use crate::limits::{STATEMENT_TOKENS_MAX, SYNTAX_DEPTH_MAX, too_complex};
+use crate::{Condition, Error, Result, Statement};
+
+pub enum Syntax {
+    CreateTable(Box<CreateTable>),
+    CreateView(CreateView),
+    Drop(DropRelations),
+    Query(Box<ast::Query>),
+    Insert(Box<ast::Insert>),
+    Update(Box<ast::Update>),
+    Delete(Box<ast::Delete>),
+    ExplainQuery(Box<ast::Query>),
+    ExplainView(String),
+    Show(String),
+    /// With its command tag.
+    Nothing(&'static str),
+}
+
+/// The first words of the statements that change nothing, and their tags.
+const NOTHING: &[(Keyword, &str)] = &[
+    (Keyword::BEGIN, "BEGIN"),
+    (Keyword::START, "BEGIN"),
+    (Keyword::COMMIT, "COMMIT"),
+    (Keyword::END, "COMMIT"),
+    (Keyword::ROLLBACK, "ROLLBACK"),
+    (Keyword::SET, "SET"),
+    (Keyword::RESET, "RESET"),
+    (Keyword::DISCARD, "DISCARD ALL"),
+    (Keyword::DEALLOCATE, "DEALLOCATE"),
+    (Keyword::ANALYZE, "ANALYZE"),
+];
+
+impl Syntax {
+    fn tag(&self) -> &'static str {
+        match self {
+            Self::CreateTable(_) => "CREATE TABLE",
+            Self::CreateView(view) if view.materialized => "CREATE MATERIALIZED VIEW",
+            Self::CreateView(_) => "CREATE VIEW",
+            Self::Drop(drop) => match drop.kind {
+                RelationKind::Table => "DROP TABLE",
+                RelationKind::View => "DROP VIEW",
+                RelationKind::MaterializedView => "DROP MATERIALIZED VIEW",
+            },
+            Self::Query(_) => "SELECT",
+            Self::Insert(_) => "INSERT",
+            Self::Update(_) => "UPDATE",
+            Self::Delete(_) => "DELETE",
+            Self::ExplainQuery(_) | Self::ExplainView(_) => "EXPLAIN",
+            Self::Show(_) => "SHOW",
+            Self::Nothing(tag) => tag,
+        }
+    }
+}
+
+pub fn split(script: &str) -> Result<Vec<Statement>> {
+    let mut offsets = Offsets::new(script);
+    let tokens = tokenize(script)?;
+    let statements = tokens.split(|token| token.token == Token::SemiColon).filter(|tokens| !tokens.is_empty());
+    let statement = |tokens: &[TokenWithSpan]| {
+        let sql = script[offsets.of(tokens[0].span.start)..offsets.of(tokens[tokens.len() - 1].span.end)].to_owned();
+        Ok(Statement { sql, tag: parse_all(tokens.to_vec(), statement)?.tag() })
+    };
+    statements.map(statement).collect()
+}
+
+pub fn parse_statement(sql: &str) -> Result<Syntax> {
+    parse_all(tokenize(sql)?, statement)
+}
+
+pub fn parse_query(sql: &str) -> Result<Box<ast::Query>> {
+    parse_all(tokenize(sql)?, |parser| Ok(parser.parse_query()?))
+}
+
+fn parse_all<T>(tokens: Vec<TokenWithSpan>, rule: impl FnOnce(&mut Parser) -> Result<T>) -> Result<T> {
+    if tokens.len() > STATEMENT_TOKENS_MAX {
+        return Err(too_complex("is too long"));
+    }
+    let tokens = tokens::adapt(tokens)?;
+    let mut parser =
+        Parser::new(&PostgreSqlDialect {}).with_recursion_limit(SYNTAX_DEPTH_MAX).with_tokens_with_locations(tokens);
+    let parsed = rule(&mut parser)?;
+    match parser.peek_token_ref().token {
+        Token::EOF => Ok(parsed),
+        _ => expected(&parser, "the end of the statement"),
+    }
+}
+
+fn statement(parser: &mut Parser) -> Result<Syntax> {
+    if let Some((_, tag)) = NOTHING.iter().find(|(keyword, _)| parser.parse_keyword(*keyword)) {
+        rest(parser);
+        return Ok(Syntax::Nothing(tag));
+    }
+    match parser.parse_one_of_keywords(&[Keyword::CREATE, Keyword::DROP, Keyword::EXPLAIN, Keyword::SHOW]) {
+        Some(Keyword::CREATE) => ddl::create(parser),
+        Some(Keyword::DROP) => ddl::drop(parser),
+        Some(Keyword::EXPLAIN) => explain(parser),
+        Some(_) => Ok(Syntax::Show(rest(parser).join(" ").to_lowercase())),
+        None => {
+            let first_word = parser.peek_token_ref().to_string().to_uppercase();
+            match parser.parse_statement()? {
+                ast::Statement::Query(query) => Ok(Syntax::Query(query)),
+                ast::Statement::Insert(insert) => Ok(Syntax::Insert(Box::new(insert))),
+                ast::Statement::Update(update) => Ok(Syntax::Update(Box::new(update))),
+                ast::Statement::Delete(delete) => Ok(Syntax::Delete(Box::new(delete))),
+                _ => Err(Error::unsupported(first_word)),
+            }
+        }
+    }
+}
+
+fn explain(parser: &mut Parser) -> Result<Syntax> {
+    if parser.parse_keywords(&[Keyword::MATERIALIZED, Keyword::VIEW]) || parser.parse_keyword(Keyword::VIEW) {
+        return Ok(Syntax::ExplainView(relation_name(&parser.parse_object_name(false)?)?));
+    }
+    if !parser.parse_keyword(Keyword::CREATE) {
+        return Ok(Syntax::ExplainQuery(parser.parse_query()?));
+    }
+    match ddl::create(parser)? {
+        Syntax::CreateView(view) => Ok(Syntax::ExplainQuery(view.query)),
+        _ => Err(Error::unsupported("EXPLAIN CREATE TABLE")),
+    }
+}
+
+fn rest(parser: &mut Parser) -> Vec<String> {
+    std::iter::repeat_with(|| parser.next_token().token)
+        .take_while(|token| *token != Token::EOF)
+        .map(|it| it.to_string())
+        .collect()
+}
+
+fn expected<T>(parser: &Parser, what: &str) -> Result<T> {
+    Ok(parser.expected_ref(what, parser.peek_token_ref())?)
+}
+
+/// Only quotes keep capitals.
+pub fn identifier(ident: &Ident) -> String {
+    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
+}
+
+pub fn name_parts(name: &ObjectName) -> Vec<String> {
+    name.0.iter().map(|part| part.as_ident().map_or_else(|| part.to_string(), identifier)).collect()
+}
+
+/// There is one schema, `public`.
+pub fn relation_name(name: &ObjectName) -> Result<String> {
+    match &name_parts(name)[..] {
+        [name] => Ok(name.clone()),
+        [.., schema, name] if schema == "public" => Ok(name.clone()),
+        parts => Err(Condition::UNDEFINED_TABLE
+            .error(format!("relation \"{}\" does not exist", parts.join(".")))
+            .hint("The only schema is \"public\".")),
+    }
+}
+
+/// Of a function or a type, which may be written with the schema `pg_catalog`.
+pub fn builtin_name(name: &ObjectName) -> String {
+    match &name_parts(name)[..] {
+        [schema, name] if schema == "pg_catalog" => name.clone(),
+        parts => parts.join("."),
+    }
+}

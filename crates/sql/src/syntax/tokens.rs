@@ -1,0 +1,88 @@
+//! Tokens, and the few respellings that let `sqlparser` read syntax that it does not know.
+
+use std::str::CharIndices;
+
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::ParserError;
+use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
+
+use crate::Result;
+use crate::limits::{SCRIPT_BYTES_MAX, SYNTAX_DEPTH_MAX, too_complex};
+
+/// Without white space and comments.
+pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
+    if sql.len() > SCRIPT_BYTES_MAX {
+        return Err(too_complex("is too long"));
+    }
+    let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location().map_err(ParserError::from)?;
+    tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    Ok(tokens)
+}
+
+fn is_word(token: Option<&TokenWithSpan>, words: &[&str]) -> bool {
+    matches!(token.map(|token| &token.token), Some(Token::Word(word))
+        if word.quote_style.is_none() && words.iter().any(|other| word.value.eq_ignore_ascii_case(other)))
+}
+
+pub fn adapt(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
+    let mut adapted: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
+    let mut depth = 0_usize;
+    let mut rest = tokens.into_iter().peekable();
+    while let Some(token) = rest.next() {
+        let back = |steps: usize| adapted.len().checked_sub(steps).map(|at| &adapted[at]);
+        let after_parenthesis = back(1).is_some_and(|token| token.token == Token::LParen);
+        let keyword = if let Token::Word(word) = &token.token { word.keyword } else { Keyword::NoKeyword };
+        let respelled = match (&token.token, keyword) {
+            (Token::LParen | Token::RParen, _) => {
+                depth = if token.token == Token::LParen { depth + 1 } else { depth.saturating_sub(1) };
+                None
+            }
+            // TUMBLE(TABLE t, ..)
+            (_, Keyword::TABLE) if after_parenthesis && is_word(back(2), &["tumble", "hop", "session"]) => Some(""),
+            (_, Keyword::TABLE)
+                if (back(1).is_none()
+                    || after_parenthesis
+                    || is_word(back(1), &["as", "union", "intersect", "except", "all"]))
+                    && rest.peek().is_some_and(|next| matches!(next.token, Token::Word(_))) =>
+            {
+                Some("SELECT * FROM")
+            }
+            _ if is_word(Some(&token), &["isnull"]) && !is_word(back(1), &["as"]) => Some("IS NULL"),
+            _ => None,
+        };
+        if depth > SYNTAX_DEPTH_MAX {
+            return Err(too_complex("is nested too deeply"));
+        }
+        match respelled {
+            Some(sql) => {
+                adapted.extend(tokenize(sql)?.into_iter().map(|new| TokenWithSpan::new(new.token, token.span)))
+            }
+            None => adapted.push(token),
+        }
+    }
+    Ok(adapted)
+}
+
+/// Finds the byte offsets of tokens, which know only their line and column. It only moves forwards.
+pub struct Offsets<'a> {
+    chars: CharIndices<'a>,
+    at: Location,
+}
+
+impl<'a> Offsets<'a> {
+    pub fn new(text: &'a str) -> Self {
+        Self { chars: text.char_indices(), at: Location::new(1, 1) }
+    }
+
+    pub fn of(&mut self, location: Location) -> usize {
+        while self.at < location {
+            self.at = match self.chars.next() {
+                Some((_, '\n')) => Location::new(self.at.line + 1, 1),
+                Some(_) => Location::new(self.at.line, self.at.column + 1),
+                None => break,
+            };
+        }
+        self.chars.offset()
+    }
+}
