@@ -29,7 +29,7 @@ const COLLECT_DUTY: u32 = 10;
 
 /// Runs a coordinator until `shutdown` completes. `usage` says what this process has used.
 ///
-/// Fails only if the log is damaged, since without it there is nothing safe to do.
+/// While the log is damaged there is nothing safe to do, so it names the object and waits for it to be restored.
 pub async fn run(
     config: Config,
     store: Store,
@@ -37,13 +37,13 @@ pub async fn run(
     clock: Clock,
     usage: fn(&Store) -> Usage,
     shutdown: impl Future<Output = ()>,
-) -> Result<(), StoreError> {
+) {
     let log = Log { store, block_entries: config.log_block_entries };
     let mut node = Node { config, log, network, clock, usage };
     tokio::select! {
         biased;
-        () = shutdown => Ok(()),
-        error = node.live() => error,
+        () = shutdown => {}
+        () = node.live() => {}
     }
 }
 
@@ -81,6 +81,16 @@ async fn stand_by(config: &Config, log: &Log, ledger: Option<Ledger>) -> Result<
     }
 }
 
+async fn stand_by_despite_damage(config: &Config, log: &Log, mut ledger: Option<Ledger>) -> (Ledger, u64) {
+    loop {
+        match stand_by(config, log, ledger.take()).await {
+            Ok(elected) => return elected,
+            Err(error) => tracing::error!("can't read the log: {error}"),
+        }
+        sleep(DAMAGE_RETRY).await;
+    }
+}
+
 async fn advertise(store: Store, hint: LeaderHint) {
     loop {
         if store.leader().await.is_none_or(|found| found.term < hint.term) {
@@ -110,12 +120,12 @@ async fn read_page(store: Store, extent: Extent) -> (Extent, Result<Page, StoreE
 }
 
 impl Node {
-    async fn live(&mut self) -> Result<(), StoreError> {
+    async fn live(&mut self) {
         let mut known = None;
         loop {
             let (ledger, nonce) = tokio::select! {
                 biased;
-                elected = stand_by(&self.config, &self.log, known) => elected?,
+                elected = stand_by_despite_damage(&self.config, &self.log, known) => elected,
                 never = turn_away(&mut self.network) => match never {},
             };
             tracing::info!(term = %ledger.term, "leading");

@@ -44,5 +44,6 @@ pub async fn run(flags: Flags) -> Result<()> {
         warm_copies: flags.warm_copies,
         ..usual
     };
-    Ok(freshet_coordinator::run(config, store, network, Clock::System, process_usage, stop).await?)
+    freshet_coordinator::run(config, store, network, Clock::System, process_usage, stop).await;
+    Ok(())
 }
