@@ -1,0 +1,78 @@
+//! After the storm: with no operator but one that restarts processes, the cluster must come back whole, and stay so.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_protocol::status::{ClusterState, Status, WorkerState};
+use futures::FutureExt;
+use futures::future::FusedFuture;
+use tokio::time::{Instant, sleep};
+
+use crate::world::{Role, World};
+
+/// From the last fault's end. It covers writes that land late, and the quarantine of a worker that flapped.
+const RECOVERY_MAX: Duration = Duration::from_secs(120);
+/// The cluster must be well for this long without a break.
+const WELL_FOR: Duration = Duration::from_secs(3);
+/// How many epochs a fresh gateway may be behind the log.
+const LAG_EPOCHS_MAX: u64 = 5;
+const CHECK_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Runs the storm and the clients to their ends, and gives the status of the cluster once it is well again.
+pub async fn outlast(world: &World, storm: impl Future<Output = ()>, clients: impl Future<Output = ()>) -> Arc<Status> {
+    let (mut storm, mut clients) = (pin!(storm.fuse()), pin!(clients.fuse()));
+    let (mut calm_since, mut well_since) = (Instant::now(), Instant::now());
+    loop {
+        tokio::select! {
+            biased;
+            () = &mut storm => tracing::info!("CALM"),
+            () = &mut clients => {}
+            () = sleep(CHECK_INTERVAL) => {}
+        }
+        if world.is_stormy() || !storm.is_terminated() {
+            (calm_since, well_since) = (Instant::now(), Instant::now());
+            continue;
+        }
+        world.hosts(None).into_iter().for_each(|host| world.start(host));
+        match examine(world, clients.is_terminated()) {
+            Ok(status) if well_since.elapsed() >= WELL_FOR => return status,
+            Ok(_) => {}
+            Err(complaint) => {
+                tracing::debug!(complaint);
+                assert!(calm_since.elapsed() < RECOVERY_MAX, "the cluster does not recover: {complaint}");
+                well_since = Instant::now();
+            }
+        }
+    }
+}
+
+fn examine(world: &World, clients_are_done: bool) -> Result<Arc<Status>, String> {
+    let status = world.status().ok_or("there is no leader")?;
+    let is_fresh = |epoch: u64| epoch + LAG_EPOCHS_MAX >= status.sealed_epoch.0;
+    let history = world.recorder.history();
+    let is_following = |gateway| history.published.get(gateway).is_some_and(|epoch| is_fresh(epoch.0));
+    let active = status.workers.iter().filter(|worker| worker.state == WorkerState::Active && worker.vnodes > 0);
+    let demands = [
+        (status.state == ClusterState::Healthy, "it is not healthy"),
+        (clients_are_done, "batches are not acknowledged"),
+        (is_fresh(status.computed_epoch.0) && status.backlog_rows == 0, "epochs are not computed"),
+        (world.hosts(Some(Role::Gateway)).iter().all(is_following), "a gateway is stale"),
+        (world.uplinks().iter().all(|uplink| uplink.cluster().has_leader()), "a gateway has no leader"),
+        (active.count() == world.hosts(Some(Role::Worker)).len(), "a worker is not active"),
+        (status.build.is_none(), "a build does not end"),
+    ];
+    match demands.into_iter().find(|(is_met, _)| !is_met) {
+        Some((_, complaint)) => Err(format!("{complaint}; {}", summary(&status))),
+        None => Ok(status),
+    }
+}
+
+fn summary(status: &Status) -> String {
+    let Status { state, sealed_epoch, computed_epoch, checkpoint_epoch, bottleneck, problems, .. } = status;
+    let workers = status.workers.iter().filter(|worker| worker.state != WorkerState::Active || worker.vnodes == 0);
+    let workers: Vec<_> = workers.map(|worker| (&worker.name, worker.state)).collect();
+    format!(
+        "{state:?}, epochs {checkpoint_epoch}/{computed_epoch}/{sealed_epoch}, {workers:?} {bottleneck:?} {problems:?}"
+    )
+}

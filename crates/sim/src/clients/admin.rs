@@ -1,0 +1,47 @@
+//! Creates and drops views. Several of them race, each from what its gateway last heard.
+
+use std::time::Duration;
+
+use freshet_protocol::ViewId;
+use freshet_protocol::gateway::{BuildChange, Verdict};
+use freshet_store::Block;
+use freshet_uplink::Uplink;
+use tokio::time::{sleep, timeout};
+
+use crate::model::{Catalog, EVENTS, KEYED, RECENT, TABLES, View, encode};
+use crate::world::{Dice, World};
+
+const VIEWS_MAX: usize = 5;
+
+/// Returns once the storm is over and the tables exist.
+pub async fn administer(world: &World, ids: impl Iterator<Item = ViewId>, mut dice: Dice) {
+    for id in ids {
+        let has_tables = world.recorder.history().catalogs.keys().any(|version| version.0 > 0);
+        if has_tables && !world.is_stormy() {
+            return;
+        }
+        let uplink = world.uplink(&mut dice);
+        timeout(Duration::from_secs(5), alter(world, &uplink, id, &mut dice)).await.ok();
+        sleep(dice.span(if has_tables { world.scenario.admin_pause } else { Duration::from_secs(1) })).await;
+    }
+}
+
+async fn alter(world: &World, uplink: &Uplink, id: ViewId, dice: &mut Dice) -> Option<()> {
+    let newest = uplink.cluster().newest()?;
+    let (base, version) = (newest.catalog.version, newest.catalog.version.next());
+    let mut views = world.recorder.history().catalogs.get(&base)?.views.clone();
+    let build = if dice.within(0..VIEWS_MAX) < views.len() {
+        let is_building = |view: &View| view.created > newest.ready;
+        let dropped = views.remove(dice.within(0..views.len()));
+        if is_building(&dropped) && !views.iter().any(is_building) { BuildChange::Cancel } else { BuildChange::Keep }
+    } else {
+        let (table, stages) = (dice.pick(&[EVENTS, RECENT, KEYED]), dice.within(1..=3));
+        views.push(View { id, table, stages, created: version, greedy: dice.chance(0.05) });
+        let (scan, replay) = [table].into_iter().partition(|&table| table == KEYED);
+        BuildChange::Start { replay, scan }
+    };
+    let catalog = Catalog { views };
+    let verdict = uplink.alter(base, Block::pack(&encode(&catalog)), TABLES.into(), build.clone()).await;
+    tracing::debug!(%version, ?catalog, ?build, ?verdict);
+    matches!(verdict, Ok(Verdict::Applied(_))).then(|| world.recorder.history().saw_catalog(version, &catalog))
+}

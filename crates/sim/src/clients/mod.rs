@@ -1,0 +1,9 @@
+//! The cluster's users. They record all that they send and see, and leave most of the judging for later.
+
+mod admin;
+mod producer;
+mod reader;
+
+pub use admin::administer;
+pub use producer::produce;
+pub use reader::read;

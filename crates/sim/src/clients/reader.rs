@@ -1,0 +1,100 @@
+//! The part of a gateway that publishes: it follows every view, epoch by epoch, and now and then reads one whole.
+//!
+//! It never gives up on a question, so one that the cluster leaves unanswered shows as a gateway that is stale for good.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_protocol::gateway::Sealed;
+use freshet_protocol::results::{Failure, Question, Reply, Source};
+use freshet_protocol::{Epoch, ViewId};
+use freshet_uplink::{Unread, Uplink};
+
+use crate::history::{Reading, Recorder};
+use crate::model::{KEYED, Map, add, decode};
+use crate::world::{Dice, Host};
+
+struct Reader {
+    uplink: Uplink,
+    recorder: Recorder,
+    /// The views that are followed, each since its snapshot.
+    views: BTreeSet<ViewId>,
+    failed: BTreeSet<ViewId>,
+}
+
+pub async fn read(host: Host, uplink: Uplink, recorder: Recorder, mut dice: Dice) {
+    let mut reader = Reader { uplink, recorder, views: BTreeSet::new(), failed: BTreeSet::new() };
+    let mut published = Epoch(0);
+    loop {
+        let sealed = reader.uplink.until(|cluster| cluster.newest().filter(|sealed| sealed.epoch > published)).await;
+        reader.follow(published, sealed.epoch).await;
+        published = sealed.epoch;
+        reader.uplink.published(published);
+        reader.recorder.history().published.insert(host, published);
+
+        for view in reader.unfollowed(sealed) {
+            if reader.snapshot(Source::View(view), published).await {
+                reader.views.insert(view);
+            }
+        }
+        if dice.chance(0.1) {
+            let views = reader.views.iter().copied().map(Source::View);
+            let source = dice.pick(&views.chain([Source::Table(KEYED)]).collect::<Vec<_>>());
+            reader.snapshot(source, published).await;
+        }
+    }
+}
+
+fn merge(into: &mut Map, rows: &[u8]) {
+    decode::<Map>(rows).into_iter().for_each(|(key, amount)| add(into, key, amount));
+}
+
+impl Reader {
+    fn unfollowed(&self, sealed: Sealed) -> Vec<ViewId> {
+        let history = self.recorder.history();
+        let ready = history.catalogs[&sealed.catalog.version].views.iter().filter(|view| view.created <= sealed.ready);
+        ready.map(|view| view.id).filter(|id| !self.views.contains(id) && !self.failed.contains(id)).collect()
+    }
+
+    async fn follow(&mut self, after: Epoch, upto: Epoch) {
+        let question = Question::Changes { views: self.views.iter().copied().collect(), after, upto };
+        let mut deltas: BTreeMap<(ViewId, Epoch), Map> = BTreeMap::new();
+        for answer in self.uplink.ask(question).await.answers {
+            let Reply::Changes { changes, failures } = answer.reply else { panic!("changes were answered {answer:?}") };
+            changes
+                .iter()
+                .for_each(|change| merge(deltas.entry((change.view, change.epoch)).or_default(), &change.rows));
+            failures.into_iter().for_each(|failure| self.fail(failure));
+        }
+        for &view in &self.views {
+            let epochs = (after.0 + 1..=upto.0).map(Epoch);
+            let change =
+                |epoch| Reading::Change { view, epoch, rows: deltas.remove(&(view, epoch)).unwrap_or_default() };
+            self.recorder.history().readings.extend(epochs.map(change));
+        }
+    }
+
+    /// Whether it could be read to the end.
+    async fn snapshot(&mut self, source: Source, epoch: Epoch) -> bool {
+        let (mut contents, mut rows) = (self.uplink.contents(source, epoch), Map::new());
+        loop {
+            match contents.next().await {
+                Ok(Some(pages)) => pages.iter().for_each(|page| merge(&mut rows, page)),
+                Ok(None) => {
+                    self.recorder.history().readings.push(Reading::Contents { source, epoch, rows });
+                    return true;
+                }
+                Err(Unread::TooOld) => return false,
+                Err(Unread::Failed(failure)) => {
+                    self.fail(failure);
+                    return false;
+                }
+            }
+        }
+    }
+
+    fn fail(&mut self, failure: Failure) {
+        self.views.remove(&failure.view);
+        self.failed.insert(failure.view);
+        self.recorder.history().failures.insert(failure.view, failure.code);
+    }
+}

@@ -1,0 +1,207 @@
+//! All that can go wrong. Each fault lasts for a while and is then undone; they overlap freely.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use freshet_protocol::status::ClusterState;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::world::{Ailment, Cut, Dice, Host, Role, Symptom, World};
+
+/// Longer than any timeout of the protocol, and than the simulated horizons of garbage collection.
+const FAULT_MAX: Duration = Duration::from_secs(16);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Fault {
+    Kill,
+    PowerLoss,
+    /// Restarts again and again.
+    Flap,
+    Pause,
+    /// Runs a fifth of the time.
+    Stutter,
+    Slow,
+    Join,
+    Terminate,
+    Drain,
+    Partition,
+    OneWayPartition,
+    /// Between two hosts, which both still reach all others.
+    CutLink,
+    /// Neither the network nor the store can be reached.
+    Isolate,
+    BreakConnections,
+    Delay,
+    Store,
+}
+
+impl Fault {
+    pub const ALL: [Fault; 18] = {
+        use Fault::*;
+        [
+            Kill,
+            PowerLoss,
+            Flap,
+            Pause,
+            Stutter,
+            Slow,
+            Join,
+            Terminate,
+            Drain,
+            Partition,
+            OneWayPartition,
+            CutLink,
+            Isolate,
+            BreakConnections,
+            Delay,
+            Store,
+            Store,
+            Store,
+        ]
+    };
+}
+
+/// Inflicts the scenario's faults until the storm is over, and returns when all have been undone.
+pub async fn storm(world: &World, mut dice: Dice) {
+    let mut raging = FuturesUnordered::new();
+    while world.is_stormy() && !world.scenario.faults.is_empty() {
+        let (wait, aim) = (dice.span(world.scenario.fault_gap), dice.chance(0.3));
+        let lull = async {
+            sleep(wait).await;
+            if aim {
+                timeout(world.scenario.fault_gap, delicate_moment(world)).await.ok();
+            }
+        };
+        raging.by_ref().chain(futures::stream::pending()).take_until(lull).count().await;
+        raging.push(inflict(world, dice.pick(&world.scenario.faults), dice.fork()));
+    }
+    raging.count().await;
+}
+
+async fn delicate_moment(world: &World) {
+    let is_delicate = |state| matches!(state, ClusterState::Rebalancing | ClusterState::Recovering);
+    while !world.status().is_some_and(|status| is_delicate(status.state)) {
+        sleep(Duration::from_millis(20)).await;
+    }
+}
+
+/// Mostly one host, and the leader more often than its turn. Sometimes many, or all.
+fn victims(world: &World, dice: &mut Dice) -> BTreeSet<Host> {
+    match dice.within(0..20) {
+        0 => world.hosts(None).into_iter().collect(),
+        1..4 => world.hosts(None).into_iter().filter(|_| dice.chance(0.4)).collect(),
+        4..9 => world.leader().into_iter().collect(),
+        9..15 => [dice.pick(&world.hosts(Some(Role::Worker)))].into(),
+        _ => [dice.pick(&world.hosts(None))].into(),
+    }
+}
+
+fn symptom(dice: &mut Dice) -> Symptom {
+    use Symptom::*;
+    let slow = Slow(dice.span(FAULT_MAX / 2));
+    dice.pick(&[slow, slow, Failing, Hanging, LosingAnswers, LandingLate, LandingLate, Full, Damaged])
+}
+
+async fn inflict(world: &World, fault: Fault, mut dice: Dice) {
+    let (hosts, lasts) = (victims(world, &mut dice), dice.span(FAULT_MAX));
+    let everyone: BTreeSet<Host> = world.hosts(None).into_iter().collect();
+    let workers = || world.hosts(Some(Role::Worker)).into_iter().filter(|host| hosts.contains(host));
+    let names: Vec<_> = hosts.iter().map(|&host| world.name(host)).collect();
+    tracing::info!(?fault, ?names, ?lasts, "FAULT");
+    let (others, until) = (&everyone - &hosts, Instant::now() + lasts);
+    let both_ways = |a: &BTreeSet<Host>, b: &BTreeSet<Host>| {
+        vec![Cut { from: a.clone(), to: b.clone() }, Cut { from: b.clone(), to: a.clone() }]
+    };
+    match fault {
+        Fault::Kill | Fault::PowerLoss => {
+            if fault == Fault::PowerLoss {
+                hosts.iter().for_each(|&host| world.wires.fabric().cut_power(host));
+            }
+            hosts.iter().for_each(|&host| world.kill(host));
+            sleep(lasts).await;
+            hosts.iter().for_each(|&host| world.start(host));
+        }
+        Fault::Flap => {
+            while Instant::now() < until {
+                hosts.iter().for_each(|&host| world.kill(host));
+                sleep(dice.millis(1..=300)).await;
+                hosts.iter().for_each(|&host| world.start(host));
+                sleep(dice.millis(50..=1500)).await;
+            }
+        }
+        Fault::Pause => pause(world, &hosts, lasts).await,
+        Fault::Stutter => {
+            while Instant::now() < until {
+                pause(world, &hosts, Duration::from_millis(80)).await;
+                sleep(Duration::from_millis(20)).await;
+            }
+        }
+        Fault::Slow => {
+            let factor = dice.pick(&[5, 5, 50]);
+            workers().for_each(|host| world.slow_down(host, factor));
+            sleep(FAULT_MAX - lasts).await;
+            workers().for_each(|host| world.slow_down(host, 1));
+        }
+        Fault::Join => (0..dice.pick(&[1, 1, 1, 3])).for_each(|_| world.add(Role::Worker)),
+        Fault::Terminate | Fault::Drain => {
+            for host in workers().take(8) {
+                if fault == Fault::Terminate {
+                    world.terminate(host);
+                } else {
+                    world.expect_exit(host);
+                    timeout(lasts, world.uplink(&mut dice).drain(world.name(host))).await.ok();
+                }
+            }
+            sleep(lasts).await;
+            workers().for_each(|host| world.start(host));
+        }
+        Fault::Partition => cut(world, both_ways(&hosts, &others), lasts).await,
+        Fault::OneWayPartition => cut(world, vec![both_ways(&hosts, &others).remove(dice.within(0..2))], lasts).await,
+        Fault::CutLink => {
+            let mut cuts = both_ways(&hosts, &[dice.pick(&world.hosts(None))].into());
+            cuts.truncate(dice.within(1..=2));
+            cut(world, cuts, lasts).await;
+        }
+        Fault::Isolate => {
+            let ailment = Ailment { symptom: Symptom::Hanging, hosts: hosts.clone(), share: 1.0 };
+            futures::join!(cut(world, both_ways(&hosts, &others), lasts), ail(world, ailment, lasts));
+        }
+        Fault::BreakConnections => {
+            let share = dice.pick(&[0.2, 1.0]);
+            hosts.iter().for_each(|&host| world.wires.fabric().break_connections(host, share, lasts));
+            sleep(lasts).await;
+        }
+        Fault::Delay => {
+            let most = dice.span(FAULT_MAX / 4);
+            world.wires.fabric().jitter.extend(hosts.iter().map(|&host| (host, most)));
+            sleep(lasts).await;
+            world.wires.fabric().jitter.retain(|host, _| !hosts.contains(host));
+        }
+        Fault::Store => {
+            let hosts = if dice.chance(0.5) { everyone } else { hosts };
+            ail(world, Ailment { symptom: symptom(&mut dice), hosts, share: dice.pick(&[0.05, 0.4, 1.0]) }, lasts)
+                .await;
+        }
+    }
+    tracing::info!(?fault, ?names, "UNDONE");
+}
+
+async fn pause(world: &World, hosts: &BTreeSet<Host>, lasts: Duration) {
+    let _paused: Vec<_> = hosts.iter().filter_map(|&host| world.pause(host)).collect();
+    sleep(lasts).await;
+}
+
+async fn cut(world: &World, cuts: Vec<Cut>, lasts: Duration) {
+    let numbers: Vec<u64> = cuts.into_iter().map(|cut| world.wires.fabric().cut(cut)).collect();
+    sleep(lasts).await;
+    numbers.into_iter().for_each(|number| world.wires.fabric().heal(number));
+}
+
+async fn ail(world: &World, ailment: Ailment, lasts: Duration) {
+    tracing::info!(symptom = ?ailment.symptom, ailment.share, hosts = ailment.hosts.len(), "the store ails");
+    world.bucket.health().ailments.push(ailment.clone());
+    sleep(lasts).await;
+    world.bucket.health().ailments.retain(|other| *other != ailment);
+}

@@ -1,0 +1,92 @@
+//! All that clients sent and saw, and the epochs as the engines were given them. The log itself is never read.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use freshet_protocol::gateway::{Sequence, Verdict};
+use freshet_protocol::results::Source;
+use freshet_protocol::work::{BuildStep, Input, Operation, Work};
+use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp, ViewId};
+
+use crate::model::{Catalog, Map, Rows};
+use crate::world::Host;
+
+#[derive(Clone, Default)]
+pub struct Recorder(Arc<Mutex<History>>);
+
+impl Recorder {
+    pub fn history(&self) -> MutexGuard<'_, History> {
+        self.0.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+    }
+}
+
+#[derive(Default)]
+pub struct History {
+    pub batches: Vec<Batch>,
+    pub epochs: BTreeMap<Epoch, Seen>,
+    /// As the engines ran them, or a client was told that they were applied.
+    pub catalogs: BTreeMap<CatalogVersion, Catalog>,
+    pub readings: Vec<Reading>,
+    /// The newest epoch that each gateway has followed its views to.
+    pub published: BTreeMap<Host, Epoch>,
+    /// The views that a reader was told had failed, and why.
+    pub failures: BTreeMap<ViewId, String>,
+}
+
+/// A batch as its producer made it.
+#[derive(Clone, Debug)]
+pub struct Batch {
+    pub table: TableId,
+    pub operation: Operation,
+    pub sequence: Option<Sequence>,
+    pub slices: Vec<Rows>,
+    pub newest: Option<Timestamp>,
+    /// One for each attempt, `None` while its outcome is unknown.
+    pub verdicts: Vec<Option<Verdict>>,
+}
+
+/// An epoch, put together from the shares of all workers in all generations.
+pub struct Seen {
+    /// Without any inputs.
+    pub work: Work,
+    /// By position.
+    pub inputs: BTreeMap<u64, (Input, Part)>,
+    /// The old inputs that its build step fed.
+    pub replayed: BTreeMap<Part, Input>,
+}
+
+/// A batch's number, and a slice's within it.
+pub type Part = (usize, usize);
+
+/// Something that a gateway could have shown.
+#[derive(Debug)]
+pub enum Reading {
+    Contents { source: Source, epoch: Epoch, rows: Map },
+    Change { view: ViewId, epoch: Epoch, rows: Map },
+}
+
+impl History {
+    /// Notes one worker's share of an epoch. Whoever runs it, and however often, it must be the same epoch.
+    pub fn saw(&mut self, work: &Work, catalog: &Catalog, slices: &[Rows]) {
+        self.saw_catalog(work.catalog.version, catalog);
+        let build = work.build.clone().map(|step| BuildStep { inputs: Vec::new(), ..step });
+        let bare = Work { inputs: Vec::new(), build, ..work.clone() };
+        let fresh = || Seen { work: bare.clone(), inputs: BTreeMap::new(), replayed: BTreeMap::new() };
+        let seen = self.epochs.entry(work.epoch).or_insert_with(fresh);
+        assert_eq!(seen.work, bare, "an epoch was decided twice");
+        for (index, (&input, slice)) in work.all_inputs().zip(slices).enumerate() {
+            let part = (slice.batch, slice.part);
+            if index < work.inputs.len() {
+                let before = *seen.inputs.entry(input.position).or_insert((input, part));
+                assert_eq!(before, (input, part), "epoch {} was decided twice", work.epoch);
+            } else {
+                seen.replayed.insert(part, input);
+            }
+        }
+    }
+
+    pub fn saw_catalog(&mut self, version: CatalogVersion, catalog: &Catalog) {
+        let known = self.catalogs.entry(version).or_insert_with(|| catalog.clone());
+        assert_eq!(known, catalog, "there are two catalogs of version {version}");
+    }
+}

@@ -1,0 +1,96 @@
+//! Runs a whole cluster in one thread, on a simulated clock, under faults that a seed chooses.
+//!
+//! The coordinators, workers and gateways' uplinks are the futures that ship. The network, the store and the engine are
+//! stand-ins (`world`, `model`). A run has three parts:
+//! 1. The storm: `clients` write, read and change the catalog, while `faults` strike.
+//! 2. The calm: with all faults undone, the cluster must acknowledge everything and become whole and fresh by itself.
+//! 3. The verdict: `judge` holds the `history` to the promises.
+//!
+//! The same seed gives the same run, down to the last message.
+
+mod calm;
+mod clients;
+mod faults;
+mod history;
+mod judge;
+mod model;
+mod scenario;
+mod world;
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Mutex;
+
+use freshet_protocol::{Epoch, ViewId};
+use futures::future::join_all;
+use tokio::sync::mpsc;
+
+use crate::scenario::Scenario;
+use crate::world::{Dice, World};
+
+/// A run in which every promise held.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Outcome {
+    pub workers: usize,
+    pub epochs: Epoch,
+    pub batches: usize,
+    /// Snapshots and deltas that were compared with a batch computation.
+    pub readings: usize,
+    /// Of every delivery of a message, with its time.
+    pub digest: u64,
+}
+
+/// Runs one seed, with as many workers as it chooses unless `workers` says. The error says which promise broke.
+pub fn run(seed: u64, workers: Option<usize>) -> Result<Outcome, String> {
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+    let runtime = runtime.expect("a runtime without I/O needs nothing of the system");
+    catch_unwind(AssertUnwindSafe(|| runtime.block_on(simulate(seed, workers)))).map_err(|panic| {
+        let literal = || panic.downcast_ref::<&str>().map(|message| message.to_string());
+        panic.downcast_ref::<String>().cloned().or_else(literal).unwrap_or_default()
+    })
+}
+
+/// Runs the seeds on this many threads, and reports each as it ends.
+pub fn run_all(
+    seeds: impl Iterator<Item = u64> + Send,
+    workers: Option<usize>,
+    threads: usize,
+    report: impl FnMut(u64, Result<Outcome, String>) + Send,
+) {
+    let (seeds, report) = (Mutex::new(seeds), Mutex::new(report));
+    let next = || seeds.lock().expect("counting does not panic").next();
+    std::thread::scope(|scope| {
+        for _ in 0..threads {
+            scope.spawn(|| {
+                while let Some(seed) = next() {
+                    let outcome = run(seed, workers);
+                    report.lock().expect("reporting does not panic")(seed, outcome);
+                }
+            });
+        }
+    });
+}
+
+async fn simulate(seed: u64, workers: Option<usize>) -> Outcome {
+    let mut dice = Dice::new(seed);
+    let scenario = Scenario::draw(&mut dice, workers);
+    tracing::info!(?scenario);
+    let (panics, mut panicked) = mpsc::channel(1);
+    let world = World::new(scenario, dice.fork(), panics);
+
+    let producers =
+        (1..=world.scenario.producers).map(|i| clients::produce(&world, format!("p{i}").into(), dice.fork()));
+    let producers = join_all(producers);
+    let admins =
+        join_all([1, 2].map(|first| clients::administer(&world, (first..).step_by(2).map(ViewId), dice.fork())));
+    let clients = async { _ = futures::join!(producers, admins) };
+    let status = tokio::select! {
+        biased;
+        Some(panic) = panicked.recv() => resume_unwind(panic),
+        status = calm::outlast(&world, faults::storm(&world, dice.fork()), clients) => status,
+    };
+
+    let (history, digest) = (world.recorder.history(), world.wires.fabric().digest);
+    judge::judge(&history, &status);
+    let (batches, readings) = (history.batches.len(), history.readings.len());
+    Outcome { workers: world.scenario.workers, epochs: status.computed_epoch, batches, readings, digest }
+}

@@ -1,0 +1,287 @@
+//! The model as an [`Engine`]. It asserts all that the trait promises about the order of calls.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use bytes::Bytes;
+use freshet_protocol::engine::{Engine, Halt, Layout, Meter, Step};
+use freshet_protocol::results::{self, Failure, Question, Reply, Source};
+use freshet_protocol::work::{Operation, Work};
+use freshet_protocol::{Epoch, Level, ViewId, Vnode};
+use serde::{Deserialize, Serialize};
+
+use super::state::{Change, Relation, VnodeState};
+use super::{Catalog, KEYED, Key, Map, Rows, View, add, decode, encode, regroup, vnode};
+use crate::history::Recorder;
+
+/// Small, so that contents take several pages.
+const PAGE_ROWS: usize = 16;
+
+#[derive(Serialize, Deserialize)]
+struct Record {
+    relation: Relation,
+    key: Key,
+    /// Added to a stage, but it replaces the keyed table's.
+    value: i64,
+    position: u64,
+}
+
+pub struct Model {
+    recorder: Recorder,
+    layout: Option<Layout>,
+    catalog: Option<Catalog>,
+    state: BTreeMap<Vnode, VnodeState>,
+    /// The unfinished epochs, with the level that each is to run next.
+    open: BTreeMap<Epoch, (Work, Level)>,
+    late_rows: BTreeMap<Epoch, u64>,
+    last: Option<Work>,
+    begun: Epoch,
+    forgotten: Epoch,
+}
+
+impl Model {
+    pub fn new(recorder: Recorder) -> Model {
+        let (layout, catalog, state, open, late_rows, last, begun, forgotten) = Default::default();
+        Model { recorder, layout, catalog, state, open, late_rows, last, begun, forgotten }
+    }
+
+    fn layout(&self) -> &Layout {
+        self.layout.as_ref().expect("restart comes first")
+    }
+
+    fn owns(&self, vnode: Vnode) -> bool {
+        self.layout().owners.get(vnode.index()) == Some(&self.layout().me)
+    }
+
+    fn owned(&self) -> impl Iterator<Item = (Vnode, &VnodeState)> {
+        self.state.iter().map(|(&vnode, state)| (vnode, state)).filter(|&(vnode, _)| self.owns(vnode))
+    }
+
+    fn views(&self) -> impl Iterator<Item = View> {
+        let views = &self.catalog.as_ref().expect("the catalog is set before any epoch").views;
+        views.iter().copied().filter(|view| !self.layout().stopped.contains(&view.id))
+    }
+
+    fn finished(&self) -> Epoch {
+        self.open.keys().next().map_or(self.begun, |open| Epoch(open.0 - 1))
+    }
+
+    fn assert_readable(&self, epoch: Epoch) {
+        let (oldest, newest) = (self.forgotten, self.finished());
+        assert!((oldest..=newest).contains(&epoch), "epoch {epoch} is read, but only {oldest} to {newest} can be");
+    }
+
+    /// Sends the records on, unless `level` was the dataflow's last.
+    fn pass(&mut self, epoch: Epoch, level: Level, records: Vec<Record>) -> Option<Step> {
+        let depth = self.views().map(|view| view.stages + u8::from(view.table == KEYED)).max().unwrap_or(1);
+        if level.0 == depth {
+            assert!(records.is_empty());
+            return None;
+        }
+        self.open.get_mut(&epoch).expect("it is open").1 = level.next();
+        let mut by_rank: BTreeMap<usize, Vec<Record>> = BTreeMap::new();
+        for record in records {
+            by_rank.entry(self.layout().owners[vnode(record.key).index()].index()).or_default().push(record);
+        }
+        let payloads = (0..self.layout().members).map(|rank| by_rank.get(&rank).map(encode).unwrap_or_default());
+        Some(Step::Send(payloads.collect()))
+    }
+
+    /// Applies an epoch's net change to one entry, and returns what that does to the relations after it.
+    fn update(&mut self, work: &Work, relation: Relation, key: Key, value: i64) -> Vec<Record> {
+        assert!(self.owns(vnode(key)), "a record for vnode {} came to the wrong worker", vnode(key));
+        let state = self.state.entry(vnode(key)).or_default();
+        let old = state.get(relation, key);
+        let new = if relation == Relation::Keyed { value } else { old + value };
+        if old == new {
+            return Vec::new();
+        }
+        state.apply(Change { epoch: work.epoch, relation, key, amount: new - old });
+
+        let is_fed = work.build.as_ref().is_some_and(|step| vnode(key).0 < step.vnodes.start);
+        let readers = self.views().filter_map(|view| match relation {
+            Relation::Keyed if view.table == KEYED && (view.created <= work.built || is_fed) => Some((view.id, 1)),
+            Relation::Stage(id, stage) if id == view.id && stage < view.stages => Some((id, stage + 1)),
+            _ => None,
+        });
+        let ((from, retracted), (to, inserted)) = (regroup(key, old), regroup(key, new));
+        readers.flat_map(|(id, stage)| [record(id, stage, from, -retracted), record(id, stage, to, inserted)]).collect()
+    }
+
+    /// Feeds this step's share of the keyed table to the views that are being built on it.
+    fn scan(&self, work: &Work) -> Vec<Record> {
+        let Some(step) = &work.build else { return Vec::new() };
+        let vnodes = || self.owned().filter(|(vnode, _)| step.vnodes.contains(&vnode.0));
+        let entries = || vnodes().flat_map(|(_, state)| state.entries(Relation::Keyed)).map(|(k, v)| regroup(k, v));
+        let views = self.views().filter(|view| view.table == KEYED && view.created > work.built);
+        views.flat_map(|view| entries().map(move |(key, value)| record(view.id, 1, key, value))).collect()
+    }
+
+    /// The view's last stage, or why it has no answer.
+    fn sink(&self, id: ViewId) -> Result<Relation, Failure> {
+        let code = if self.layout().stopped.contains(&id) { "out_of_memory" } else { "view_dropped" };
+        let failure = || Failure { view: id, epoch: Epoch(0), code: code.into(), message: String::new() };
+        self.views().find(|view| view.id == id).map(|view| Relation::Stage(id, view.stages)).ok_or_else(failure)
+    }
+
+    fn changes(&self, views: &[ViewId], after: Epoch, upto: Epoch) -> Reply {
+        let sinks: Vec<Relation> = views.iter().filter_map(|&view| self.sink(view).ok()).collect();
+        let mut maps: BTreeMap<(Epoch, ViewId), Map> = BTreeMap::new();
+        for change in self.owned().flat_map(|(_, state)| state.changes(after, upto)) {
+            if let (Relation::Stage(view, _), true) = (change.relation, sinks.contains(&change.relation)) {
+                add(maps.entry((change.epoch, view)).or_default(), change.key, change.amount);
+            }
+        }
+        let changes = maps.iter().map(|(&(epoch, view), map)| results::Change { epoch, view, rows: encode(map) });
+        let failures = views.iter().filter_map(|&view| self.sink(view).err());
+        Reply::Changes { changes: changes.collect(), failures: failures.collect() }
+    }
+
+    fn page(&self, relation: Relation, epoch: Epoch, from: Vnode) -> Reply {
+        let mut page = Map::new();
+        let next = self.owned().filter(|&(vnode, _)| vnode >= from).find(|(_, state)| {
+            let is_full = page.len() >= PAGE_ROWS;
+            for change in state.changes(Epoch(0), epoch).filter(|change| change.relation == relation && !is_full) {
+                add(&mut page, change.key, change.amount);
+            }
+            is_full
+        });
+        Reply::Contents { rows: encode(&page), next: next.map(|(vnode, _)| vnode), failure: None }
+    }
+}
+
+fn record(view: ViewId, stage: u8, key: Key, value: i64) -> Record {
+    Record { relation: Relation::Stage(view, stage), key, value, position: 0 }
+}
+
+impl Engine for Model {
+    fn restart(&mut self, layout: Layout, keep: &[Vnode]) {
+        let keep: BTreeSet<&Vnode> = keep.iter().collect();
+        if self.layout.is_some() && keep.iter().any(|&&vnode| self.owns(vnode)) {
+            self.assert_readable(layout.checkpoint);
+        }
+        let ready = self.recorder.history().epochs.get(&layout.checkpoint).map(|seen| seen.work.ready());
+        assert_eq!(layout.built, ready.unwrap_or_default(), "the layout and its checkpoint disagree");
+        self.state.retain(|vnode, _| keep.contains(vnode));
+        self.state.values_mut().for_each(|state| state.undo_after(layout.checkpoint));
+        self.open.clear();
+        (self.begun, self.forgotten) = (layout.checkpoint, layout.checkpoint);
+        (self.layout, self.catalog, self.last) = (Some(layout), None, None);
+    }
+
+    fn set_catalog(&mut self, catalog: Bytes) -> Result<(), Halt> {
+        assert!(self.open.is_empty(), "the catalog changes under open epochs");
+        self.catalog = Some(Catalog::decode(&catalog));
+        Ok(())
+    }
+
+    fn begin(&mut self, work: &Work, slices: Vec<Bytes>) -> Result<Step, Halt> {
+        let epoch = work.epoch;
+        assert_eq!(epoch, self.begun.next(), "epochs begin in order");
+        let is_alike = self.last.as_ref().is_none_or(|last| (last.catalog, last.built) == (work.catalog, work.built));
+        assert!(self.open.is_empty() || (is_alike && work.build.is_none()), "epoch {epoch} must wait for the earlier");
+        assert_eq!(slices.len(), work.all_inputs().count());
+        let slices: Vec<Rows> = slices.iter().map(|slice| decode(slice)).collect();
+        self.recorder.history().saw(work, self.catalog.as_ref().expect("the catalog is set first"), &slices);
+
+        let greedy: Vec<_> = self.views().filter(|view| view.greedy && view.created <= work.built).collect();
+        if !greedy.is_empty() && self.owns(vnode(epoch.0 as Key)) {
+            return Err(Halt::OutOfMemory(greedy.iter().map(|view| view.id).collect()));
+        }
+        let shared = self.state.entry(Vnode::SHARED).or_default();
+        assert_eq!(shared.get(Relation::Epochs, 0) + 1, epoch.0 as i64, "the shared vnode is of another epoch");
+        shared.apply(Change { epoch, relation: Relation::Epochs, key: 0, amount: 1 });
+        (self.begun, self.last) = (epoch, Some(work.clone()));
+        if work.quiet && work.build.is_none() {
+            return Ok(Step::Done { late_rows: 0 });
+        }
+
+        let mut records = Vec::new();
+        for (index, (input, slice)) in work.all_inputs().zip(&slices).enumerate() {
+            let is_live = index < work.inputs.len();
+            for (&(key, value), position) in slice.rows.iter().zip(input.position..) {
+                if input.table == KEYED {
+                    let value = if input.operation == Operation::Delete { 0 } else { value };
+                    records.push(Record { relation: Relation::Keyed, key, value, position });
+                } else {
+                    let views = self.views().filter(|v| v.table == input.table && (is_live || v.created > work.built));
+                    records.extend(views.map(|view| record(view.id, 1, key, value)));
+                }
+            }
+        }
+        self.late_rows.insert(epoch, slices[..work.inputs.len()].iter().map(Rows::late).sum());
+        self.open.insert(epoch, (work.clone(), Level(0)));
+        Ok(self.pass(epoch, Level(0), records).expect("there is always a shuffle"))
+    }
+
+    fn resume(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) -> Result<Step, Halt> {
+        let (work, next) = self.open.get(&epoch).expect("only an open epoch resumes").clone();
+        assert_eq!(level, next, "epoch {epoch} runs its levels in order");
+        assert!(self.open.range(..epoch).all(|(_, (_, next))| *next > level), "level {level} sees epochs in order");
+
+        let mut arrived: Vec<Record> = payloads.iter().flat_map(|payload| decode::<Vec<Record>>(payload)).collect();
+        arrived.sort_by_key(|record| record.position);
+        let mut net: BTreeMap<(Relation, Key), i64> = BTreeMap::new();
+        for Record { relation, key, value, .. } in arrived {
+            let sum = net.entry((relation, key)).or_default();
+            *sum = if relation == Relation::Keyed { value } else { *sum + value };
+        }
+        let updates = net.into_iter().flat_map(|((relation, key), value)| self.update(&work, relation, key, value));
+        let mut records: Vec<Record> = updates.collect();
+        if level == Level(1) {
+            records.extend(self.scan(&work));
+        }
+        Ok(self.pass(epoch, level, records).unwrap_or_else(|| {
+            self.open.remove(&epoch);
+            Step::Done { late_rows: self.late_rows.remove(&epoch).expect("it has begun") }
+        }))
+    }
+
+    fn save(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode]) -> Vec<(Vnode, Bytes)> {
+        self.assert_readable(after);
+        self.assert_readable(upto);
+        let whole: BTreeSet<&Vnode> = whole.iter().collect();
+        let shared = self.state.get(&Vnode::SHARED).filter(|_| self.owns(Vnode(0))).map(|state| (Vnode::SHARED, state));
+        let section = |(vnode, state): (Vnode, &VnodeState)| {
+            Some((vnode, state.save(if whole.contains(&vnode) { Epoch(0) } else { after }, upto)?))
+        };
+        self.owned().chain(shared).filter_map(section).collect()
+    }
+
+    fn load(&mut self, vnode: Vnode, fresh: bool, sections: Vec<Bytes>) -> Result<(), Halt> {
+        let is_live = self.owns(vnode) || vnode == Vnode::SHARED;
+        assert!(!is_live || self.last.is_none(), "vnode {vnode} is loaded while it is in use");
+        if fresh {
+            self.state.remove(&vnode);
+        }
+        sections.iter().for_each(|section| self.state.entry(vnode).or_default().load(vnode, section));
+        Ok(())
+    }
+
+    fn forget(&mut self, before: Epoch) {
+        self.forgotten = self.forgotten.max(before);
+    }
+
+    fn answer(&mut self, question: &Question) -> Reply {
+        match *question {
+            Question::Changes { ref views, after, upto } => {
+                assert!(upto <= self.finished(), "epoch {upto} is asked about before it has finished");
+                self.changes(views, after, upto)
+            }
+            Question::Contents { source, epoch, from } => {
+                self.assert_readable(epoch);
+                match if let Source::View(view) = source { self.sink(view) } else { Ok(Relation::Keyed) } {
+                    Ok(relation) => self.page(relation, epoch, from),
+                    Err(failure) => Reply::Contents { rows: Bytes::new(), next: None, failure: Some(failure) },
+                }
+            }
+        }
+    }
+
+    fn size(&self, vnode: Vnode) -> u64 {
+        self.state.get(&vnode).map_or(0, VnodeState::size)
+    }
+
+    fn meter(&mut self) -> Meter {
+        Meter { bytes: self.state.values().map(VnodeState::size).sum(), ..Meter::default() }
+    }
+}

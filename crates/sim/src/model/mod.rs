@@ -1,0 +1,103 @@
+//! A stand-in for SQL, as small as can still tell when the protocol gets something wrong.
+//!
+//! A table is a map from keys to numbers: an append-only one adds to a key, and a keyed one replaces it. A view is a
+//! chain of stages, each of which regroups the map before it, one shuffle further on. Regrouping is not linear, so a row
+//! that is lost, repeated, early, late or on the wrong worker changes the answer for good.
+
+mod engine;
+mod state;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_protocol::gateway::TableRules;
+use freshet_protocol::{CatalogVersion, TableId, VNODES, ViewId, Vnode};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+pub use engine::Model;
+
+/// Append-only, kept for ever, with a watermark.
+pub const EVENTS: TableId = TableId(1);
+/// Append-only, and soon forgotten.
+pub const RECENT: TableId = TableId(2);
+pub const KEYED: TableId = TableId(3);
+
+pub const RETENTION: Duration = Duration::from_secs(3);
+pub const WATERMARK_DELAY: Duration = Duration::from_secs(1);
+
+pub const TABLES: [TableRules; 3] = [
+    TableRules { id: EVENTS, retention: None, watermark_delay: Some(WATERMARK_DELAY) },
+    TableRules { id: RECENT, retention: Some(RETENTION), watermark_delay: None },
+    TableRules { id: KEYED, retention: Some(Duration::ZERO), watermark_delay: None },
+];
+
+pub type Key = u32;
+
+/// A table, a view or a change to one. A key that is absent is zero.
+pub type Map = BTreeMap<Key, i64>;
+
+pub fn add(map: &mut Map, key: Key, amount: i64) {
+    let sum = map.entry(key).or_default();
+    *sum += amount;
+    if *sum == 0 {
+        map.remove(&key);
+    }
+}
+
+/// One slice of a batch. It says where it came from, so that the history can tell which epoch it went into.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rows {
+    pub batch: usize,
+    pub part: usize,
+    pub rows: Vec<(Key, i64)>,
+}
+
+impl Rows {
+    /// Any rule will do: what matters is that the cluster counts each such row once.
+    pub fn late(&self) -> u64 {
+        self.rows.iter().filter(|(_, value)| value % 7 == 0).count() as u64
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Catalog {
+    pub views: Vec<View>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct View {
+    pub id: ViewId,
+    pub table: TableId,
+    pub stages: u8,
+    pub created: CatalogVersion,
+    /// It runs its workers out of memory as soon as it is built.
+    pub greedy: bool,
+}
+
+impl Catalog {
+    /// Empty bytes are the empty catalog.
+    pub fn decode(bytes: &[u8]) -> Catalog {
+        if bytes.is_empty() { Catalog::default() } else { decode(bytes) }
+    }
+}
+
+/// What one entry of a stage adds to the next stage.
+pub fn regroup(key: Key, value: i64) -> (Key, i64) {
+    let hash = xxhash_rust::xxh3::xxh3_64_with_seed(&key.to_le_bytes(), value as u64);
+    if value == 0 { (0, 0) } else { ((hash % 61) as Key, (hash >> 48) as i64 + 1) }
+}
+
+/// Spreads keys over the whole range, so that every step of a build has some.
+fn vnode(key: Key) -> Vnode {
+    Vnode((key as usize * 1237 % VNODES) as u16)
+}
+
+pub fn encode(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value).expect("the model is plain data").into()
+}
+
+pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> T {
+    postcard::from_bytes(bytes).expect("damaged bytes never reach an engine or a client")
+}

@@ -1,0 +1,101 @@
+//! What a seed decides before its run begins. Each run has only some kinds of fault, so that those get to go deep.
+
+use std::time::Duration;
+
+use freshet_exchange::Budget;
+use freshet_protocol::Name;
+
+use crate::faults::Fault;
+use crate::model::Key;
+use crate::world::Dice;
+
+#[derive(Clone, Debug)]
+pub struct Scenario {
+    pub coordinators: usize,
+    pub workers: usize,
+    pub gateways: usize,
+    pub threads_max: u16,
+    pub network_latency: Duration,
+    pub store_latency: Duration,
+    pub job_cost: Duration,
+    pub clock_skew: Duration,
+
+    /// How long faults and input go on.
+    pub storm: Duration,
+    pub faults: Vec<Fault>,
+    pub fault_gap: Duration,
+
+    pub producers: usize,
+    pub producer_pause: Duration,
+    pub admin_pause: Duration,
+    pub keys: Key,
+    /// Each row is declared as this many, so that a few can fill an epoch.
+    pub row_weight: u32,
+
+    pub hops: Option<u8>,
+    pub exchange: Budget,
+    pub chain_sections_max: usize,
+    pub checkpoint_interval: Duration,
+    pub warm_copies: bool,
+    /// Garbage and the log are collected as soon as the protocol allows, well within the length of a fault.
+    pub hasty_collector: bool,
+}
+
+impl Scenario {
+    /// `workers` overrides the size that the dice choose.
+    pub fn draw(dice: &mut Dice, workers: Option<usize>) -> Scenario {
+        let (millis, seconds) = (Duration::from_millis, Duration::from_secs);
+        let drawn = match dice.within(0..1000) {
+            0..2 => dice.within(100..=300),
+            2..15 => dice.within(20..100),
+            15..200 => dice.within(6..20),
+            _ => dice.within(1..6),
+        };
+        let workers = workers.unwrap_or(drawn);
+        let share = dice.pick(&[0.15, 0.4, 1.0]);
+        let hops = dice.within(1..=3);
+        Scenario {
+            coordinators: dice.within(1..=3),
+            workers,
+            gateways: dice.within(1..=3),
+            threads_max: dice.pick(&[1, 1, 4]),
+            network_latency: millis(dice.pick(&[0, 1, 5])),
+            store_latency: millis(dice.pick(&[2, 20, 80])),
+            job_cost: Duration::from_micros(dice.pick(&[50, 500, 5000])),
+            clock_skew: seconds(dice.pick(&[0, 0, 5, 10_000])),
+
+            storm: seconds(if workers < 20 { dice.pick(&[10, 20, 40]) } else { 10 }),
+            faults: Fault::ALL.into_iter().filter(|_| dice.chance(share)).collect(),
+            fault_gap: seconds(dice.pick(&[3, 8, 16])),
+
+            producers: dice.within(1..=4),
+            producer_pause: millis(dice.pick(&[100, 1000, 8000])),
+            admin_pause: seconds(dice.pick(&[3, 20])),
+            keys: dice.pick(&[8, 100, 400]),
+            row_weight: dice.pick(&[1, 1, 1000, 20_000]),
+
+            hops: (workers < 40 && dice.chance(0.6)).then_some(hops),
+            exchange: if dice.chance(0.3) { Budget { reserved: 2000, lendable: 200 } } else { Budget::default() },
+            chain_sections_max: dice.pick(&[2, 4, 64]),
+            checkpoint_interval: millis(dice.pick(&[200, 2000])),
+            warm_copies: workers < 20 && dice.chance(0.3),
+            hasty_collector: dice.chance(0.7),
+        }
+    }
+
+    pub fn worker(&self, name: Name, threads: u16) -> freshet_worker::Config {
+        let usual = freshet_worker::Config::new(name.clone(), name, threads, 1 << 30);
+        freshet_worker::Config { exchange: self.exchange, chain_sections_max: self.chain_sections_max, ..usual }
+    }
+
+    pub fn coordinator(&self, name: Name) -> freshet_coordinator::Config {
+        let usual = freshet_coordinator::Config::new(name.clone(), name);
+        let Scenario { hops, warm_copies, checkpoint_interval, .. } = *self;
+        let config = freshet_coordinator::Config { hops, warm_copies, checkpoint_interval, ..usual };
+        if !self.hasty_collector {
+            return config;
+        }
+        let collect_interval = Duration::from_millis(200);
+        freshet_coordinator::Config { log_block_entries: 4, orphan_epochs: 8, collect_interval, ..config }
+    }
+}

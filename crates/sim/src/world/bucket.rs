@@ -1,0 +1,218 @@
+//! An object store in memory, with all the faults that a strongly consistent one may have.
+//!
+//! A request takes effect at one instant, or never. That may be after its caller was told of a failure, gave up or died.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use futures::stream::{self, BoxStream};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use object_store::memory::InMemory;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
+    ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use tokio::time::sleep;
+
+use super::{Dice, Host};
+
+/// The longest that a request can linger before it takes effect. It outlasts the simulated horizons of collection.
+pub const LATE_MAX: Duration = Duration::from_secs(16);
+
+#[derive(Clone)]
+pub struct Bucket {
+    objects: Arc<InMemory>,
+    health: Arc<Mutex<Health>>,
+}
+
+pub struct Health {
+    dice: Dice,
+    latency: Duration,
+    pub ailments: Vec<Ailment>,
+}
+
+/// Affects a share of the requests of some hosts.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Ailment {
+    pub symptom: Symptom,
+    pub hosts: BTreeSet<Host>,
+    pub share: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Symptom {
+    /// By up to this much, before or after the effect.
+    Slow(Duration),
+    Failing,
+    /// No effect, and no answer for a long time.
+    Hanging,
+    /// It takes effect, and is reported as failed.
+    LosingAnswers,
+    /// It is reported as failed, and takes effect much later.
+    LandingLate,
+    /// Puts fail.
+    Full,
+    /// Reads have a flipped bit.
+    Damaged,
+}
+
+/// What becomes of one request.
+struct Fate {
+    /// `None` if it never takes effect.
+    effect_after: Option<Duration>,
+    answer_after: Duration,
+    fails: bool,
+    damage: Option<u64>,
+}
+
+impl Bucket {
+    pub fn new(dice: Dice, latency: Duration) -> Bucket {
+        Bucket { objects: Arc::default(), health: Arc::new(Mutex::new(Health { dice, latency, ailments: Vec::new() })) }
+    }
+
+    pub fn health(&self) -> MutexGuard<'_, Health> {
+        self.health.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+    }
+
+    /// The bucket as one host reaches it.
+    pub fn client(&self, host: Host) -> Arc<dyn ObjectStore> {
+        Arc::new(Client { bucket: self.clone(), host })
+    }
+}
+
+impl Health {
+    fn fate(&mut self, host: Host, is_put: bool) -> Fate {
+        let dice = &mut self.dice;
+        let half = self.latency.as_millis() as u64 / 2;
+        let before = dice.millis(1..=half.max(1));
+        let answer_after = before + dice.millis(0..=half);
+        let mut fate = Fate { effect_after: Some(before), answer_after, fails: false, damage: None };
+        for ailment in self.ailments.iter().filter(|ailment| ailment.hosts.contains(&host)) {
+            if !dice.chance(ailment.share) {
+                continue;
+            }
+            match ailment.symptom {
+                Symptom::Slow(most) => {
+                    let before = dice.span(most);
+                    fate.effect_after = fate.effect_after.map(|after| after + before);
+                    fate.answer_after += before + dice.span(most);
+                }
+                Symptom::Full if !is_put => {}
+                Symptom::Failing | Symptom::Full => (fate.effect_after, fate.fails) = (None, true),
+                Symptom::Hanging => (fate.effect_after, fate.answer_after, fate.fails) = (None, LATE_MAX, true),
+                Symptom::LosingAnswers => fate.fails = true,
+                Symptom::LandingLate => (fate.effect_after, fate.fails) = (Some(dice.span(LATE_MAX)), true),
+                Symptom::Damaged => fate.damage = Some(dice.seed()),
+            }
+        }
+        fate
+    }
+}
+
+#[derive(Clone)]
+struct Client {
+    bucket: Bucket,
+    host: Host,
+}
+
+impl Client {
+    fn fate(&self, is_put: bool) -> Fate {
+        self.bucket.health().fate(self.host, is_put)
+    }
+
+    async fn request<T, F>(&self, fate: Fate, effect: impl FnOnce(Arc<InMemory>) -> F) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        let effect = effect(self.bucket.objects.clone());
+        // A task of its own, so that it outlives the caller.
+        let outcome = fate.effect_after.map(|after| tokio::spawn(sleep(after).then(|()| effect)));
+        sleep(fate.answer_after).await;
+        match outcome.filter(|_| !fate.fails) {
+            Some(outcome) => outcome.await.expect("memory does not panic"),
+            None => Err(Error::Generic { store: "simulated", source: "the request failed".into() }),
+        }
+    }
+}
+
+fn unused<T>() -> Result<T> {
+    Err(Error::NotSupported { source: "Freshet makes no such request".into() })
+}
+
+#[async_trait]
+impl ObjectStore for Client {
+    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        let path = path.clone();
+        self.request(self.fate(true), |objects| async move {
+            let outcome = objects.put_opts(&path, payload, options).await;
+            tracing::trace!(%path, done = outcome.is_ok(), "put");
+            outcome
+        })
+        .await
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        let (path, fate) = (path.clone(), self.fate(false));
+        let damage = fate.damage;
+        let mut found = self.request(fate, |objects| async move { objects.get_opts(&path, options).await }).await?;
+        if let (Some(damage), GetResultPayload::Stream(chunks)) = (damage, &mut found.payload) {
+            let mut bytes = chunks.try_collect::<Vec<_>>().await?.concat();
+            let at = damage as usize % bytes.len().max(1);
+            bytes.get_mut(at).into_iter().for_each(|byte| *byte ^= 1);
+            *chunks = stream::iter([Ok(bytes.into())]).boxed();
+        }
+        Ok(found)
+    }
+
+    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        let client = self.clone();
+        let delete = move |path: Result<Path>| {
+            let client = client.clone();
+            async move {
+                let path = path?;
+                let effect = |objects: Arc<InMemory>| async move {
+                    tracing::trace!(%path, "delete");
+                    objects.delete(&path).await.map(|()| path)
+                };
+                client.request(client.fate(false), effect).await
+            }
+        };
+        // As in a bulk delete, they take effect in no particular order.
+        paths.map(delete).buffered(1000).boxed()
+    }
+
+    fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let (client, prefix) = (self.clone(), prefix.cloned());
+        let list = |objects: Arc<InMemory>| async move { Ok(objects.list(prefix.as_ref())) };
+        stream::once(async move { client.request(client.fate(false), list).await }).try_flatten().boxed()
+    }
+
+    async fn put_multipart_opts(&self, _: &Path, _: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
+        unused()
+    }
+
+    async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
+        unused()
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        unused()
+    }
+}
+
+impl fmt::Display for Client {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "the simulated bucket, from {:?}", self.host)
+    }
+}
+
+impl fmt::Debug for Client {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, f)
+    }
+}

@@ -1,0 +1,48 @@
+//! The only source of chance in a run.
+
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use rand::distr::uniform::{SampleRange, SampleUniform};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+pub struct Dice(SmallRng);
+
+impl Dice {
+    pub fn new(seed: u64) -> Dice {
+        Dice(SmallRng::seed_from_u64(seed))
+    }
+
+    pub fn seed(&mut self) -> u64 {
+        self.0.random()
+    }
+
+    /// Dice of their own for one part of the world, so that its throws don't shift those of the others.
+    pub fn fork(&mut self) -> Dice {
+        Dice::new(self.seed())
+    }
+
+    pub fn chance(&mut self, probability: f64) -> bool {
+        probability > 0.0 && self.0.random_bool(probability)
+    }
+
+    pub fn within<T: SampleUniform>(&mut self, range: impl SampleRange<T>) -> T {
+        self.0.random_range(range)
+    }
+
+    pub fn pick<T: Clone>(&mut self, choices: &[T]) -> T {
+        choices[self.within(0..choices.len())].clone()
+    }
+
+    pub fn millis(&mut self, range: RangeInclusive<u64>) -> Duration {
+        Duration::from_millis(self.within(range))
+    }
+
+    /// Every order of magnitude is as likely, so that a fault is now shorter than a timeout and now longer.
+    pub fn span(&mut self, most: Duration) -> Duration {
+        let most = most.as_millis() as u64;
+        let ceiling = most >> self.within(0..8);
+        self.millis(ceiling / 2..=ceiling)
+    }
+}

@@ -1,0 +1,197 @@
+//! The machines of a simulated cluster, and what lies between them. Their processes are the futures that ship.
+
+mod bucket;
+mod compute;
+mod dice;
+mod process;
+mod wires;
+
+use std::cell::RefCell;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use freshet_net::Clock;
+use freshet_protocol::status::Status;
+use freshet_protocol::{Name, Timestamp};
+use freshet_store::Store;
+use freshet_uplink::Uplink;
+use futures::FutureExt;
+use futures::future::join;
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+use tracing::Instrument;
+
+pub use bucket::{Ailment, Bucket, Symptom};
+use compute::{Core, Slowdown};
+pub use dice::Dice;
+pub use process::Panic;
+use process::{Pause, Process};
+pub use wires::{Cut, Wires};
+
+use crate::clients;
+use crate::history::Recorder;
+use crate::model::Model;
+use crate::scenario::Scenario;
+
+/// In 2027.
+const TIME_OF_DAY: Timestamp = Timestamp(1_800_000_000_000_000);
+
+/// A machine. It runs one process at a time, always under the same name, which is also its address.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Host(usize);
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Role {
+    Coordinator,
+    Worker,
+    Gateway,
+}
+
+struct Machine {
+    role: Role,
+    name: Name,
+    threads: u16,
+    slowdown: Slowdown,
+    process: Option<Process>,
+    /// Of a gateway's latest process, dead or alive.
+    uplink: Option<Uplink>,
+    may_exit: bool,
+}
+
+pub struct World {
+    pub scenario: Scenario,
+    pub wires: Wires,
+    pub bucket: Bucket,
+    pub recorder: Recorder,
+    machines: RefCell<Vec<Machine>>,
+    dice: RefCell<Dice>,
+    panics: mpsc::Sender<Panic>,
+    started: Instant,
+}
+
+impl World {
+    /// Starts the scenario's machines. The first panic of any process goes to `panics`.
+    pub fn new(scenario: Scenario, mut dice: Dice, panics: mpsc::Sender<Panic>) -> World {
+        let world = World {
+            wires: Wires::new(dice.fork(), scenario.network_latency),
+            bucket: Bucket::new(dice.fork(), scenario.store_latency),
+            recorder: Recorder::default(),
+            machines: RefCell::default(),
+            dice: dice.into(),
+            panics,
+            started: Instant::now(),
+            scenario,
+        };
+        let Scenario { coordinators, workers, gateways, .. } = world.scenario;
+        for (role, count) in [(Role::Coordinator, coordinators), (Role::Worker, workers), (Role::Gateway, gateways)] {
+            (0..count).for_each(|_| world.add(role));
+        }
+        world
+    }
+
+    /// Whether faults and input are still to come.
+    pub fn is_stormy(&self) -> bool {
+        self.started.elapsed() < self.scenario.storm
+    }
+
+    pub fn hosts(&self, role: Option<Role>) -> Vec<Host> {
+        let machines = self.machines.borrow();
+        (0..machines.len()).filter(|&i| role.is_none_or(|role| machines[i].role == role)).map(Host).collect()
+    }
+
+    pub fn name(&self, host: Host) -> Name {
+        self.machines.borrow()[host.0].name.clone()
+    }
+
+    /// Of any gateway, as a load balancer would choose.
+    pub fn uplink(&self, dice: &mut Dice) -> Uplink {
+        dice.pick(&self.uplinks())
+    }
+
+    pub fn uplinks(&self) -> Vec<Uplink> {
+        self.machines.borrow().iter().filter_map(|machine| machine.uplink.clone()).collect()
+    }
+
+    /// As a gateway that is in touch with a leader has it.
+    pub fn status(&self) -> Option<Arc<Status>> {
+        let uplink = self.uplinks().into_iter().find(|uplink| uplink.cluster().has_leader())?;
+        uplink.cluster().status().cloned()
+    }
+
+    pub fn leader(&self) -> Option<Host> {
+        let name = self.status()?.coordinator.clone();
+        self.machines.borrow().iter().position(|machine| machine.name == name).map(Host)
+    }
+
+    pub fn add(&self, role: Role) {
+        let initial = format!("{role:?}").to_lowercase().remove(0);
+        let name = format!("{initial}{}", self.hosts(Some(role)).len() + 1).into();
+        let threads = self.dice.borrow_mut().within(1..=self.scenario.threads_max);
+        let slowdown = Slowdown::new(1.into());
+        let host = Host(self.machines.borrow().len());
+        let machine = Machine { role, name, threads, slowdown, process: None, uplink: None, may_exit: false };
+        self.machines.borrow_mut().push(machine);
+        self.start(host);
+    }
+
+    /// Starts a new process, with nothing but the store to go by, unless one is running.
+    pub fn start(&self, host: Host) {
+        let (machine, mut dice) = (&mut self.machines.borrow_mut()[host.0], self.dice.borrow_mut().fork());
+        let name = machine.name.clone();
+        match &machine.process {
+            Some(process) if !process.has_exited() => return,
+            Some(_) => assert!(machine.may_exit, "{name} exited although nobody asked it to"),
+            None => {}
+        }
+        let store = Store::over(self.bucket.client(host), dice.seed());
+        let network = self.wires.plug(host, name.clone());
+        let skew = dice.span(self.scenario.clock_skew);
+        let origin = TIME_OF_DAY + self.started.elapsed() + skew - dice.span(self.scenario.clock_skew);
+        let clock = Clock::Simulated { origin, at: Instant::now() };
+        let span = tracing::error_span!("", message = %name);
+
+        machine.process = Some(Process::spawn(self.panics.clone(), |terminated| {
+            let shutdown = terminated.map(drop);
+            let main = match machine.role {
+                Role::Coordinator => {
+                    let config = self.scenario.coordinator(name);
+                    freshet_coordinator::run(config, store, network, clock, Store::usage, shutdown).boxed()
+                }
+                Role::Worker => {
+                    let config = self.scenario.worker(name, machine.threads);
+                    let model = Model::new(self.recorder.clone());
+                    let (core, jobs) = Core::new(model, self.scenario.job_cost, machine.slowdown.clone(), dice);
+                    join(freshet_worker::run(config, store, network, core, shutdown), jobs).map(drop).boxed()
+                }
+                Role::Gateway => {
+                    let (uplink, node) = freshet_uplink::connect(name, store, network, clock);
+                    machine.uplink = Some(uplink.clone());
+                    join(node, clients::read(host, uplink, self.recorder.clone(), dice)).map(drop).boxed()
+                }
+            };
+            main.instrument(span)
+        }));
+    }
+
+    pub fn kill(&self, host: Host) {
+        self.machines.borrow_mut()[host.0].process = None;
+    }
+
+    pub fn terminate(&self, host: Host) {
+        self.expect_exit(host);
+        self.machines.borrow_mut()[host.0].process.iter_mut().for_each(Process::terminate);
+    }
+
+    /// It holds for the host's later processes too, since a request to drain a name can be long on its way.
+    pub fn expect_exit(&self, host: Host) {
+        self.machines.borrow_mut()[host.0].may_exit = true;
+    }
+
+    pub fn pause(&self, host: Host) -> Option<Pause> {
+        self.machines.borrow()[host.0].process.as_ref().map(Process::pause)
+    }
+
+    pub fn slow_down(&self, host: Host, factor: u32) {
+        self.machines.borrow()[host.0].slowdown.store(factor, Relaxed);
+    }
+}
