@@ -34,13 +34,17 @@ pub fn send(outbox: &mut Outbox, vnode: Vnode, tag: u8, key: &[u8], row: &[u8], 
 }
 
 impl<'a> Change<'a> {
-    /// With its tag.
     #[inline]
-    pub fn read(record: &Record<'a>) -> (u8, Self) {
+    pub fn tag(record: &Record) -> u8 {
+        record.bytes[0]
+    }
+
+    #[inline]
+    pub fn read(record: &Record<'a>) -> Self {
         let mut rest = &record.bytes[1..];
         let head = varint::take_signed(&mut rest).zip(varint::take_bytes(&mut rest));
         let (count, key) = head.expect("the sending half wrote a change");
-        (record.bytes[0], Self { key: Key::new(record.vnode, key), row: rest, count })
+        Self { key: Key::new(record.vnode, key), row: rest, count }
     }
 
     /// Leaves each key's row once, with its net count, unless that is zero.

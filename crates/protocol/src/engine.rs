@@ -14,6 +14,10 @@ use crate::results::{Question, Reply};
 use crate::work::Work;
 use crate::{CatalogVersion, Epoch, Level, Owners, Rank, ViewId, Vnode};
 
+/// An epoch begins only when the one so many before it has finished on this worker. It is enough to hide the barriers'
+/// latency in a replay. Joins rely on it to know when every worker has heard of a hot key.
+pub const BEGUN_EPOCHS_MAX: usize = 6;
+
 pub trait Engine: Send {
     /// Starts a generation. Forgets all open epochs and undoes the finished ones after `layout.checkpoint`. Of the
     /// vnodes, only those in `keep` survive; any that is owned now but not kept starts empty.

@@ -7,11 +7,10 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use freshet_protocol::engine::BEGUN_EPOCHS_MAX;
 use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Level};
 
-/// Epochs that may have begun at once. Enough to hide the barriers' latency in a replay; each holds its records.
-const BEGUN_EPOCHS_MAX: usize = 6;
 /// Epochs whose input is read or being read. A few more than may begin, so that the store's latency is hidden too.
 const FETCHED_EPOCHS_MAX: usize = 12;
 

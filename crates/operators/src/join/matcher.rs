@@ -4,7 +4,8 @@ use arrow::array::{ArrayRef, new_null_array};
 use freshet_rows::{BATCH_ROWS_MAX, Batch, data_type};
 use freshet_state::{Index, Key};
 
-use super::{LEFT, Shape};
+use super::LEFT;
+use super::shape::Shape;
 use crate::change::{Change, Pending};
 use crate::{Emit, OverBudget};
 

@@ -12,7 +12,9 @@ use freshet_state::{Index, Key, PREFETCH_KEYS, Tables};
 
 use super::crossing::Move;
 use super::matcher::Matcher;
-use super::{LEFT, Place, RIGHT, Shape};
+use super::place::Place;
+use super::shape::Shape;
+use super::{LEFT, RIGHT};
 use crate::change::{Change, Pending};
 use crate::{Emit, OverBudget, Watermarks};
 

@@ -2,29 +2,35 @@
 //!
 //! - [`condition`] finds in the condition the ranges to probe, which also say what a watermark lets go of.
 //! - [`meeting`] and [`matcher`] do the joining, and [`crossing`] makes it cheap for a bound that moves.
-//! - [`place`] says where rows are kept. A join without keys spreads its left side and replicates its right.
+//! - [`place`] says where rows are kept: in their key's vnode, or spread over many if the join has no keys or the key
+//!   is [`hot`].
 
 mod condition;
 mod crossing;
+mod hot;
 mod matcher;
 mod meeting;
 mod place;
+mod shape;
 mod side;
+mod tag;
 
 use arrow::array::Array;
 use arrow::buffer::NullBuffer;
-use freshet_plan::{Expr, JoinKind};
+use freshet_plan::JoinKind;
 use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_ROWS_MAX, Batch, vnode_of};
+use freshet_state::{Key, Tables};
 
-use self::condition::Condition;
-use self::crossing::Mover;
+use self::hot::{HotKeys, Route};
 use self::meeting::Meeting;
-use self::place::{Place, lane_of};
-use self::side::{Alone, Side};
-use crate::change::{self, Change};
+use self::place::{Dealer, Place};
+use self::shape::Shape;
+use self::side::Alone;
+use self::tag::{Inbox, Tag};
+use crate::change::Change;
 use crate::layout::Layout;
-use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Predicate, Record, Wake, Watermarks, watermark_of};
+use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record, Wake, Watermarks};
 
 const LEFT: usize = 0;
 const RIGHT: usize = 1;
@@ -33,104 +39,40 @@ pub struct Join {
     shape: Shape,
     /// The keys that do not match if they are NULL.
     strict_keys: Vec<usize>,
-    /// Where rows go.
-    place: Place,
+    /// For each side, where its rows go unless their key is hot.
+    routes: [Route; 2],
+    hot: HotKeys,
     append_only: bool,
-}
-
-/// What is joined, wherever the rows are.
-struct Shape {
-    sides: [Side; 2],
-    /// Over the columns that the sides keep.
-    condition: Option<Predicate>,
-    /// False for semi and anti joins.
-    yields_pairs: bool,
-    mover: Option<Mover>,
-    /// For each side, over the other's input: no row that matches is ordered below this.
-    lows: [Option<Expr>; 2],
-}
-
-/// What a record is, besides the side that it comes from.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Tag {
-    Change(Place),
-    /// A row that is in the output because it has a NULL key, in the side's layout.
-    NullKey,
-    /// Likewise because it fails the side's gate, in the layout for that.
-    Refused,
-}
-
-impl Tag {
-    const ALL: [Tag; 5] = [
-        Tag::Change(Place::Home),
-        Tag::Change(Place::LeftSpread),
-        Tag::Change(Place::RightSpread),
-        Tag::NullKey,
-        Tag::Refused,
-    ];
-
-    #[inline]
-    fn of(self, side: usize) -> u8 {
-        let kind = match self {
-            Tag::Change(place) => place as u8,
-            Tag::NullKey => 3,
-            Tag::Refused => 4,
-        };
-        2 * kind + side as u8
-    }
-}
-
-impl Shape {
-    fn new(join: &freshet_plan::Join, inputs: &[Input]) -> Self {
-        let widths = [LEFT, RIGHT].map(|side| inputs[side].types.len());
-        let analyze = |condition| Condition::new(condition, widths[LEFT], !join.keys.is_empty());
-        let Condition { gates, rest, mut orders, crossing } = join.condition.as_ref().map(analyze).unwrap_or_default();
-        let yields_pairs = !matches!(join.kind, JoinKind::Semi | JoinKind::Anti);
-
-        // A semi or anti join keeps of its right side only what the condition reads.
-        let read = rest.as_ref().map(Expr::columns).unwrap_or_default();
-        let kept: Vec<_> =
-            (0..widths[RIGHT]).filter(|column| yields_pairs || read.contains(&(widths[LEFT] + column))).collect();
-        let among_kept = |column: usize| kept.binary_search(&column).expect("the condition reads it");
-        let place = |expr: &Expr| expr.remap(&among_kept);
-        let in_pair =
-            |column: usize| column.checked_sub(widths[LEFT]).map_or(column, |right| widths[LEFT] + among_kept(right));
-        let lows = orders.each_ref().map(|order| order.as_ref()?.low.clone());
-        if let Some(order) = &mut orders[LEFT] {
-            (order.low, order.high) = (order.low.as_ref().map(place), order.high.as_ref().map(place));
-        }
-
-        let keys: (Vec<_>, Vec<_>) = join.keys.iter().map(|key| (key.left.clone(), key.right.clone())).unzip();
-        let ([left_gate, right_gate], [left_order, right_order], alone) = (gates, orders, Alone::of(join.kind));
-        Self {
-            sides: [
-                Side::new(&inputs[LEFT], &keys.0, left_gate, left_order, (0..widths[LEFT]).collect(), alone[LEFT]),
-                Side::new(&inputs[RIGHT], &keys.1, right_gate, right_order, kept.clone(), alone[RIGHT]),
-            ],
-            condition: rest.map(|rest| Predicate::new(&rest.remap(&in_pair))),
-            yields_pairs,
-            mover: crossing
-                .filter(|_| !yields_pairs && !inputs[RIGHT].append_only)
-                .map(|crossing| Mover::new(&crossing, place)),
-            lows,
-        }
-    }
-
-    /// No change of the other side, in this epoch or a later one, matches a row that is ordered below this.
-    fn horizon(&self, side: usize, watermarks: &Watermarks) -> Option<i64> {
-        watermark_of(self.lows[side].as_ref()?, 1 - side, watermarks)
-    }
 }
 
 impl Join {
     pub fn new(join: &freshet_plan::Join, inputs: &[Input]) -> Self {
-        let spreads = join.keys.is_empty() && join.kind != JoinKind::Full;
+        let spreadable = [join.kind != JoinKind::Full, join.kind == JoinKind::Inner];
+        let only_matches = matches!(join.kind, JoinKind::Inner | JoinKind::Semi);
         Self {
             shape: Shape::new(join, inputs),
             strict_keys: (0..join.keys.len()).filter(|key| !join.keys[*key].nulls_equal).collect(),
-            place: if spreads { Place::LeftSpread } else { Place::Home },
-            append_only: matches!(join.kind, JoinKind::Inner | JoinKind::Semi)
-                && inputs.iter().all(|input| input.append_only),
+            routes: if join.keys.is_empty() && spreadable[LEFT] {
+                [Route::Spread, Route::Replicated]
+            } else {
+                [Route::Home; 2]
+            },
+            hot: HotKeys::new(spreadable),
+            append_only: only_matches && inputs.iter().all(|input| input.append_only),
+        }
+    }
+
+    #[inline]
+    fn send(&self, side: usize, key: &[u8], row: &[u8], count: i64, dealer: &mut Dealer, outbox: &mut Outbox) {
+        let route = self.hot.route(side, key).unwrap_or(self.routes[side]);
+        let mut send = |place, vnode| Tag::Change(place).send(outbox, vnode, side, key, row, count);
+        if matches!(route, Route::Home | Route::Mirrored) {
+            send(Place::Home, vnode_of(key));
+        }
+        match route {
+            Route::Home => {}
+            Route::Spread => send(Place::spreading(side), dealer.lane(key, row)),
+            Route::Replicated | Route::Mirrored => send(Place::spreading(1 - side), Vnode::SHARED),
         }
     }
 
@@ -150,49 +92,65 @@ impl Join {
 }
 
 impl Operator for Join {
+    fn start(&mut self, tables: Tables) {
+        self.hot.start(tables);
+    }
+
     fn push(&mut self, side: usize, batch: &Batch, outbox: &mut Outbox) {
         let this = &self.shape.sides[side];
         let shows_unmatched = this.alone == Some(Alone::IfUnmatched);
+        let mut dealer = Dealer::new(this.append_only);
         let (admitted, refused) = this.admit(batch, outbox);
         if let Some(refused) = refused.filter(|_| shows_unmatched) {
             for (key, row, count) in this.unmatchable.encode(&batch.filter(&refused), outbox).iter() {
-                change::send(outbox, lane_of(key, row), Tag::Refused.of(side), key, row, count);
+                Tag::Refused.send(outbox, dealer.lane(key, row), side, key, row, count);
             }
         }
+
         let encoded = this.layout.encode(&admitted, outbox);
         let nulls = self.strict_keys.iter().map(|key| encoded.key_columns[*key].nulls());
         let nulls = nulls.fold(None, |all, nulls| NullBuffer::union(all.as_ref(), nulls));
+        let mut bare_keys = Vec::new();
         for (at, (key, row, count)) in encoded.iter().enumerate() {
-            let (tag, vnode) = match (nulls.as_ref().is_some_and(|nulls| nulls.is_null(at)), self.place) {
-                (true, _) if shows_unmatched => (Tag::NullKey, lane_of(key, row)),
-                (true, _) => continue,
-                (false, Place::Home) => (Tag::Change(Place::Home), vnode_of(key)),
-                (false, place) if place == Place::spreading(side) => (Tag::Change(place), lane_of(key, row)),
-                (false, place) => (Tag::Change(place), Vnode::SHARED),
-            };
-            change::send(outbox, vnode, tag.of(side), key, row, count);
+            if nulls.as_ref().is_some_and(|nulls| nulls.is_null(at)) {
+                if shows_unmatched {
+                    Tag::NullKey.send(outbox, dealer.lane(key, row), side, key, row, count);
+                }
+            } else if row.is_empty() {
+                bare_keys.push(Change { key: Key::new(Vnode::SHARED, key), row, count });
+            } else {
+                self.send(side, key, row, count, &mut dealer, outbox);
+            }
         }
+        // Rows that are nothing but a key, as on the right of `EXISTS`, repeat often enough to be worth adding up.
+        Change::net(&mut bare_keys);
+        bare_keys.iter().for_each(|bare| self.send(side, bare.key.bytes(), bare.row, bare.count, &mut dealer, outbox));
+    }
+
+    fn flush(&mut self, outbox: &mut Outbox) {
+        self.hot.send_notices(outbox);
     }
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let mut by_tag: [Vec<Change>; 2 * Tag::ALL.len()] = Default::default();
-        records.iter().map(Change::read).for_each(|(tag, change)| by_tag[usize::from(tag)].push(change));
-        let mut take = |tag: Tag, side| std::mem::take(&mut by_tag[usize::from(tag.of(side))]);
+        let mut inbox = Inbox::new(records);
         for (side, this) in self.shape.sides.iter().enumerate() {
-            self.emit_unmatchable(side, &this.layout, &take(Tag::NullKey, side), out)?;
-            self.emit_unmatchable(side, &this.unmatchable, &take(Tag::Refused, side), out)?;
+            self.emit_unmatchable(side, &this.layout, &inbox.take(Tag::NullKey, side), out)?;
+            self.emit_unmatchable(side, &this.unmatchable, &inbox.take(Tag::Refused, side), out)?;
         }
+        self.hot.take_notices(context, &mut inbox);
+        self.hot.sample(context, &inbox);
         for place in Place::ALL {
             let mut meeting = Meeting::open(&self.shape, place, context.tables);
-            meeting.apply(RIGHT, take(Tag::Change(place), RIGHT), out)?;
-            meeting.apply(LEFT, take(Tag::Change(place), LEFT), out)?;
+            meeting.apply(RIGHT, inbox.take(Tag::Change(place), RIGHT), out)?;
+            meeting.apply(LEFT, inbox.take(Tag::Change(place), LEFT), out)?;
             meeting.expire(context.watermarks);
         }
+        self.hot.complete_replicas(context);
         Ok(())
     }
 
     fn wake(&self) -> Wake {
-        if self.shape.lows.iter().any(Option::is_some) { Wake::OnWatermark } else { Wake::OnInput }
+        if self.shape.may_expire() { Wake::OnWatermark } else { Wake::OnInput }
     }
 
     fn is_append_only(&self) -> bool {

@@ -9,6 +9,8 @@ use super::{LEFT, RIGHT};
 
 /// Over how many vnodes spread rows are dealt. A change of the replicated side has to probe each.
 const LANES: usize = 256;
+/// So many appended rows go to one lane together, to find the same part of its state in cache.
+const RUN_ROWS: usize = 32;
 
 /// Each is a join of its own, with its own tables.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -46,7 +48,29 @@ impl Place {
     }
 }
 
-/// A row and its retraction get the same lane, so that they cancel in the state too.
-pub fn lane_of(key: &[u8], row: &[u8]) -> Vnode {
-    Vnode(((key_hash(key) ^ key_hash(row).rotate_left(32)) as usize % LANES * (VNODES / LANES)) as u16)
+/// Picks the lanes of one batch's rows.
+pub struct Dealer {
+    /// How many rows in a row get one lane.
+    run: usize,
+    left: usize,
+    lane: Vnode,
+}
+
+impl Dealer {
+    /// A row that may be retracted gets a lane by its bytes, so that the two cancel in the state too.
+    pub fn new(append_only: bool) -> Self {
+        Self { run: if append_only { RUN_ROWS } else { 1 }, left: 0, lane: Vnode(0) }
+    }
+
+    #[inline]
+    pub fn lane(&mut self, key: &[u8], row: &[u8]) -> Vnode {
+        if self.left == 0 {
+            let hash = key_hash(key) ^ key_hash(row).rotate_left(32);
+            // Appended rows may all be alike, so their lane also follows from the one before.
+            let lane = hash as usize % LANES + if self.run > 1 { self.lane.index() / (VNODES / LANES) + 1 } else { 0 };
+            (self.left, self.lane) = (self.run, Vnode((lane % LANES * (VNODES / LANES)) as u16));
+        }
+        self.left -= 1;
+        self.lane
+    }
 }

@@ -52,7 +52,7 @@ impl Top {
     fn receive_best(&self, mut best: Map, records: &[Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
         let (mut pending, mut keys, mut rows) = (Pending::default(), Vec::new(), Vec::new());
         for records in records.chunks(PREFETCH_KEYS) {
-            for (_, change) in records.iter().map(Change::read) {
+            for change in records.iter().map(Change::read) {
                 keys.push(change.key);
                 rows.push(change.row);
             }
@@ -76,7 +76,7 @@ impl Top {
     }
 
     fn receive_many(&self, mut index: Index, records: &[Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let mut changes = records.iter().map(|record| Change::read(record).1).collect();
+        let mut changes = records.iter().map(Change::read).collect();
         let mut pending = Pending::default();
         for partitions in Change::by_key(&mut changes).chunks(PREFETCH_KEYS) {
             index.prefetch(&partitions.iter().map(|changes| changes[0].key).collect::<Vec<Key>>());

@@ -1,0 +1,207 @@
+//! Spreads the rows of a key that would pin one worker, at no cost in shuffles.
+//!
+//! Senders run ahead of receivers, so they can't all change their ways in one epoch. They need not:
+//! 1. The key's home sees that it is hot on one side and small on the other, and tells all workers.
+//! 2. Each, from when it hears that, *mirrors* the small side: a change goes home as ever, and also to every worker's
+//!    replica. [`BEGUN_EPOCHS_MAX`] epochs later all do, and what the replicas lack no longer changes.
+//! 3. The home sends that difference to the replicas, and with it the word that they are ready.
+//! 4. Each worker, from when it hears that, deals the hot side's rows over the lanes, where they meet the replicas.
+//!
+//! Rows that went home stay there and go on being joined there. A retraction that is dealt to a lane cancels one of
+//! them in the output, if not in the state. So which rows go where never shows in an answer. A key stays hot for good.
+
+use foldhash::fast::FixedState;
+use freshet_protocol::engine::BEGUN_EPOCHS_MAX;
+use freshet_protocol::{Epoch, Vnode};
+use freshet_rows::{Changes, key_hash, vnode_of};
+use freshet_state::{Key, Tables};
+use hashbrown::HashMap;
+
+use super::place::Place;
+use super::tag::{Inbox, Tag};
+use super::{LEFT, RIGHT};
+use crate::{Context, Outbox};
+
+/// Of one join. Further hot keys stay at home.
+const HOT_KEYS_MAX: usize = 4096;
+/// A key is not spread if the rows that every worker would have to hold take more than this.
+const REPLICA_BYTES_MAX: usize = 16 * 1024;
+/// One in so many of the changes that come home is looked at.
+const SAMPLE_STRIDE: usize = 16;
+/// Counting starts again after so many samples, or so many epochs.
+const WINDOW_SAMPLES: usize = 1024;
+const WINDOW_EPOCHS: u64 = 16;
+/// A key with this many samples in a window, an eighth of this worker's share, is hot.
+const HOT_SAMPLES: u32 = 128;
+
+/// Where a change goes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Route {
+    Home,
+    /// To one of the lanes.
+    Spread,
+    /// To every worker.
+    Replicated,
+    /// Home, and to every worker.
+    Mirrored,
+}
+
+/// The same on every worker, and kept in [`Vnode::SHARED`].
+#[derive(Clone, Copy)]
+struct Hot {
+    /// The side to spread.
+    side: usize,
+    /// The epoch in which all heard of it.
+    since: Epoch,
+    ready: bool,
+}
+
+impl Hot {
+    fn to_bytes(self) -> Vec<u8> {
+        [&[self.side as u8, self.ready.into()], &self.since.0.to_le_bytes()[..]].concat()
+    }
+
+    fn from_bytes(bytes: &[u8]) -> Self {
+        let since = bytes[2..].try_into().expect("a hot key was stored");
+        Self { side: bytes[0].into(), ready: bytes[1] != 0, since: Epoch(u64::from_le_bytes(since)) }
+    }
+}
+
+enum Notice {
+    Hot,
+    /// With what the replicas lack.
+    Ready(Changes),
+}
+
+/// All of this is a cache or a heuristic, and is lost with the generation.
+#[derive(Default)]
+pub struct HotKeys {
+    /// For each side, whether to look for its hot keys.
+    watched: [bool; 2],
+    keys: HashMap<Box<[u8]>, Hot, FixedState>,
+    /// The hot keys whose home is here, and whose replicas have yet to be completed.
+    unready: Vec<Box<[u8]>>,
+    /// For the sending half to broadcast, each with its key and its hot side.
+    notices: Vec<(Notice, Box<[u8]>, usize)>,
+    window: Window,
+}
+
+#[derive(Default)]
+struct Window {
+    since: Epoch,
+    len: usize,
+    /// By the key's hash and the side.
+    samples: HashMap<(u64, usize), u32, FixedState>,
+}
+
+impl HotKeys {
+    pub fn new(spreadable: [bool; 2]) -> Self {
+        Self { watched: spreadable, ..Self::default() }
+    }
+
+    pub fn start(&mut self, tables: Tables) {
+        if Vnode::all().all(|vnode| tables.owns(vnode)) {
+            self.watched = [false; 2];
+        }
+        for (key, hot) in tables.map(0).scan(Vnode::SHARED) {
+            self.remember(tables, key, Hot::from_bytes(hot));
+        }
+        self.unready.sort_unstable();
+    }
+
+    fn remember(&mut self, tables: Tables, key: &[u8], hot: Hot) {
+        self.keys.insert(key.into(), hot);
+        if !hot.ready && tables.owns(vnode_of(key)) {
+            self.unready.push(key.into());
+        }
+    }
+
+    /// `None` if the key is not hot.
+    #[inline]
+    pub fn route(&self, side: usize, key: &[u8]) -> Option<Route> {
+        let hot = self.keys.get(key)?;
+        Some(match (side == hot.side, hot.ready) {
+            (false, _) => Route::Mirrored,
+            (true, false) => Route::Home,
+            (true, true) => Route::Spread,
+        })
+    }
+
+    pub fn send_notices(&mut self, outbox: &mut Outbox) {
+        for (notice, key, side) in self.notices.drain(..) {
+            let mut broadcast =
+                |tag: Tag, side, row: &[u8], count| tag.send(outbox, Vnode::SHARED, side, &key, row, count);
+            match notice {
+                Notice::Hot => broadcast(Tag::Hot, side, &[], 1),
+                Notice::Ready(lacking) => {
+                    let tag = Tag::Change(Place::spreading(side));
+                    lacking.iter().for_each(|(row, count)| broadcast(tag, 1 - side, row, count));
+                    broadcast(Tag::Ready, side, &[], 1);
+                }
+            }
+        }
+    }
+
+    /// Every worker gets the same notices, and draws the same conclusions.
+    pub fn take_notices(&mut self, context: &Context, inbox: &mut Inbox) {
+        for (tag, side) in [(Tag::Hot, LEFT), (Tag::Hot, RIGHT), (Tag::Ready, LEFT), (Tag::Ready, RIGHT)] {
+            let mut keys: Vec<_> = inbox.take(tag, side).iter().map(|notice| notice.key.bytes()).collect();
+            keys.sort_unstable();
+            for key in keys {
+                let hot = match self.keys.get(key) {
+                    Some(hot) if tag == Tag::Ready => Hot { ready: true, ..*hot },
+                    None if self.keys.len() < HOT_KEYS_MAX => Hot { side, since: context.epoch, ready: false },
+                    _ => continue,
+                };
+                context.tables.map(0).put(Key::new(Vnode::SHARED, key), &hot.to_bytes());
+                self.remember(context.tables, key, hot);
+            }
+        }
+    }
+
+    /// Looks for hot keys among the changes that came home.
+    pub fn sample(&mut self, context: &Context, inbox: &Inbox) {
+        for side in [LEFT, RIGHT].into_iter().filter(|side| self.watched[*side]) {
+            for change in inbox.get(Tag::Change(Place::Home), side).iter().step_by(SAMPLE_STRIDE) {
+                let key = change.key.bytes();
+                if self.window.count(context.epoch, key, side) == HOT_SAMPLES
+                    && self.keys.len() < HOT_KEYS_MAX
+                    && !self.keys.contains_key(key)
+                    && !self.notices.iter().any(|(_, noticed, _)| **noticed == *key)
+                    && Place::Home.rows(1 - side, context.tables).rows(change.key).size() <= REPLICA_BYTES_MAX
+                {
+                    self.notices.push((Notice::Hot, key.into(), side));
+                }
+            }
+        }
+    }
+
+    /// To be called when the epoch's changes have been stored.
+    pub fn complete_replicas(&mut self, context: &Context) {
+        let is_mirrored_by_all =
+            |key: &mut Box<[u8]>| self.keys[&**key].since.0 + BEGUN_EPOCHS_MAX as u64 <= context.epoch.0 + 1;
+        for key in self.unready.extract_if(.., is_mirrored_by_all) {
+            let side = self.keys[&key].side;
+            let [home, replica] =
+                [Place::Home, Place::spreading(side)].map(|place| place.rows(1 - side, context.tables));
+            let all = home.rows(Key::new(vnode_of(&key), &key)).iter();
+            let mirrored = replica.rows(Key::new(Vnode::SHARED, &key)).iter();
+            let lacking = Changes::net(all.chain(mirrored.map(|(row, count)| (row, -count))));
+            self.notices.push((Notice::Ready(lacking), key, side));
+        }
+    }
+}
+
+impl Window {
+    /// Takes a sample, and says how many it has like it.
+    fn count(&mut self, epoch: Epoch, key: &[u8], side: usize) -> u32 {
+        if self.len == WINDOW_SAMPLES || epoch.0 >= self.since.0 + WINDOW_EPOCHS {
+            self.samples.clear();
+            (self.since, self.len) = (epoch, 0);
+        }
+        self.len += 1;
+        let count = self.samples.entry((key_hash(key), side)).or_default();
+        *count += 1;
+        *count
+    }
+}

@@ -1,0 +1,201 @@
+use freshet_operators::{Input, Watermarks};
+use freshet_plan::{Expr, Join, JoinKey, JoinKind, Op, Task, Type, Value};
+use freshet_rows::Batch;
+use freshet_scalar::Program;
+use rand::prelude::*;
+
+use crate::cluster::{Bag, Cluster, Row};
+use crate::data::{History, column, input, int, op, random_row};
+
+const KINDS: [JoinKind; 5] = [JoinKind::Inner, JoinKind::Left, JoinKind::Full, JoinKind::Semi, JoinKind::Anti];
+const SECOND: i64 = 1_000_000;
+
+/// By nested loops.
+fn recompute(join: &Join, inputs: &[Input], contents: &[Bag]) -> Bag {
+    let types = [&inputs[0].types[..], &inputs[1].types[..]].concat();
+    let yields_pairs = !matches!(join.kind, JoinKind::Semi | JoinKind::Anti);
+    let keys_match = |left: &Row, right: &Row| {
+        join.keys.iter().all(|key| left[0] == right[0] && (key.nulls_equal || left[0] != Value::Null))
+    };
+    let all = contents[0].rows.iter().flat_map(|left| contents[1].rows.iter().map(move |right| (left, right)));
+    let all = all.filter(|(left, right)| keys_match(left.0, right.0));
+    let pairs: Vec<_> = all.map(|(left, right)| ([&left.0[..], right.0].concat(), left.1 * right.1)).collect();
+    let condition = join.condition.clone().unwrap_or(Expr::literal(Value::Bool(true), Type::Bool));
+    let batch = Batch::from_values(&types, &pairs);
+    let (truth, failures) = Program::compile(&condition).evaluate(&batch.columns, batch.len());
+    let mut output = Bag { errors: failures.iter().map(|failure| pairs[failure.row].1).sum(), ..Bag::default() };
+    let mut unmatched = contents.to_vec();
+    for (pair, count) in batch.filter(arrow::array::AsArray::as_boolean(&truth)).to_values() {
+        let semi = unmatched[0].rows.remove(&pair[..3]).filter(|_| join.kind == JoinKind::Semi);
+        semi.inspect(|copies| output.add(pair[..3].to_vec(), *copies));
+        unmatched[1].rows.remove(&pair[3..]);
+        if yields_pairs {
+            output.add(pair, count);
+        }
+    }
+    let nulls = vec![Value::Null; if yields_pairs { 3 } else { 0 }];
+    if matches!(join.kind, JoinKind::Left | JoinKind::Full | JoinKind::Anti) {
+        unmatched[0].copies().for_each(|row| output.add([&row[..], &nulls].concat(), 1));
+    }
+    if join.kind == JoinKind::Full {
+        unmatched[1].copies().for_each(|row| output.add([&nulls[..], row].concat(), 1));
+    }
+    output
+}
+
+fn cluster(join: &Join, inputs: &[Input], workers: usize, seed: u64) -> Cluster {
+    Cluster::new(Task::Op(Op::Join(join.clone())), inputs, Vec::new(), workers, seed)
+}
+
+fn keys(nulls_equal: bool) -> Vec<JoinKey> {
+    vec![JoinKey { left: column(0), right: column(0), nulls_equal }]
+}
+
+fn random_join(rng: &mut StdRng) -> Join {
+    let compare =
+        |rng: &mut StdRng, left, right| op(left, ["<", "<=", ">", ">=", "=", "<>"].choose(rng).unwrap(), right);
+    let conjunct = |rng: &mut StdRng| match rng.random_range(0..9) {
+        0 | 1 => compare(rng, column(1), column(4)),
+        2 => compare(rng, op(column(4), "+", int(3)), column(1)),
+        3 => compare(rng, op(column(1), "-", int(2)), op(column(4), "*", int(2))),
+        4 => compare(rng, column(2), column(5)),
+        5 => compare(rng, column(2), int(1)),
+        6 => compare(rng, int(2), column(5)),
+        7 => op(compare(rng, column(1), column(4)), "or", compare(rng, column(2), column(5))),
+        _ => op(compare(rng, column(4), column(1)), "or", compare(rng, column(2), int(1))),
+    };
+    Join {
+        kind: *KINDS.choose(rng).unwrap(),
+        keys: if rng.random_ratio(2, 3) { keys(rng.random()) } else { Vec::new() },
+        condition: Expr::all((0..rng.random_range(0..3)).map(|_| conjunct(rng)).collect()),
+    }
+}
+
+/// Checks every epoch, on a cluster that changes its size halfway.
+fn check(join: &Join, inputs: &[Input], history: &History, seed: u64) -> Cluster {
+    let (mut cluster, half) = (cluster(join, inputs, 3, seed), history.steps.len() / 2);
+    for (start, steps) in [(0, &history.steps[..half]), (half, &history.steps[half..])] {
+        cluster.resize(2 + start % 3);
+        cluster.run(steps, |at, output| {
+            let expected = recompute(join, inputs, &history.contents[start + at]);
+            assert!(*output == expected, "seed {seed}, epoch {}: {join:?}", start + at);
+        });
+    }
+    cluster
+}
+
+#[test]
+fn every_epoch_equals_a_recomputation() {
+    for seed in 0..500 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (join, inputs) = (random_join(rng), [input(rng.random()), input(rng.random())]);
+        check(&join, &inputs, &History::random(rng, &inputs, 8, 25), seed);
+    }
+}
+
+#[test]
+fn an_error_lasts_as_long_as_its_pair() {
+    for seed in 0..50 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let condition = op(op(column(1), "/", op(column(2), "-", column(5))), ">", int(1));
+        let join = Join { kind: KINDS[seed as usize % 5], keys: keys(false), condition: Some(condition) };
+        let inputs = [input(false), input(false)];
+        check(&join, &inputs, &History::random(rng, &inputs, 8, 25), seed);
+    }
+}
+
+#[test]
+fn a_right_side_of_one_row_for_each_key_is_updated() {
+    for seed in 0..400 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let join = Join { kind: *[JoinKind::Semi, JoinKind::Anti].choose(rng).unwrap(), ..random_join(rng) };
+        let history = History::new(2, 8, |_, input, contents| {
+            let gone = contents.copies().filter(|_| input == 1 || rng.random_ratio(1, 9)).map(|row| (row.clone(), -1));
+            let gone: Vec<_> = gone.collect();
+            gone.into_iter().chain((0..[30, 1][input]).map(|_| (random_row(rng, 1, 50), 1))).collect()
+        });
+        check(&join, &[input(false), input(false)], &history, seed);
+    }
+}
+
+fn timed(append_only: bool) -> Input {
+    Input { types: vec![Type::Int8, Type::Timestamp, Type::Int8], append_only }
+}
+
+fn time(column: usize, plus_seconds: i64) -> Expr {
+    let shift = Expr::literal(Value::Interval { months: 0, days: 0, micros: plus_seconds * SECOND }, Type::Interval);
+    op(Expr::column(column, Type::Timestamp), "+", shift)
+}
+
+fn timed_row(key: i64, micros: i64) -> Row {
+    vec![Value::Int(key), Value::Int(micros), Value::Int(0)]
+}
+
+#[test]
+fn an_interval_join_forgets_without_changing_an_answer() {
+    for (kind, seed) in KINDS.into_iter().cycle().zip(0..10) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let condition = op(op(time(4, 0), ">=", time(1, -1)), "and", op(time(4, 0), "<=", time(1, 2)));
+        let join = Join { kind, keys: keys(false), condition: Some(condition) };
+        let inputs = [timed(true), timed(true)];
+        let mut history = History::new(2, 60, |epoch, _, _| {
+            let mut row = || {
+                timed_row(
+                    rng.random_range(0..[30, 4][seed as usize / 5]),
+                    (epoch as i64 + rng.random_range(0..3)) * SECOND,
+                )
+            };
+            (0..4).map(|_| (row(), 1)).collect()
+        });
+        let unbounded = check(&join, &inputs, &history, seed).size();
+        for (step, epoch) in history.steps.iter_mut().zip(0..) {
+            step.watermarks = Watermarks(vec![vec![None, Some(epoch * SECOND), None]; 2]);
+        }
+        assert!(check(&join, &inputs, &history, seed).size() < unbounded / 3);
+    }
+}
+
+#[test]
+fn a_moving_bound_costs_the_rows_that_cross_it_and_frees_them() {
+    let join = Join { kind: JoinKind::Semi, keys: Vec::new(), condition: Some(op(time(1, 0), ">", time(4, -10))) };
+    let inputs = [timed(true), timed(false)];
+    let mut history = History::new(2, 100, |epoch, input, contents| match input {
+        0 => (0..20).map(|key| (timed_row(key, epoch as i64 * SECOND + key + 1), 1)).collect(),
+        _ => contents.copies().map(|old| (old.clone(), -1)).chain([(timed_row(0, epoch as i64 * SECOND), 1)]).collect(),
+    });
+    let unbounded = check(&join, &inputs, &history, 0).size();
+    for (step, epoch) in history.steps.iter_mut().zip(-1..) {
+        step.watermarks = Watermarks(vec![vec![], vec![None, Some(epoch * SECOND), None]]);
+    }
+    let cluster = check(&join, &inputs, &history, 0);
+    assert!(cluster.emitted <= 2 * 20 * 100);
+    assert!(cluster.size() < unbounded / 3);
+}
+
+#[test]
+fn a_hot_key_is_spread_while_its_partners_change() {
+    const EPOCHS: usize = 60;
+    let spreadable = [JoinKind::Inner, JoinKind::Left, JoinKind::Semi, JoinKind::Anti, JoinKind::Inner];
+    for (kind, seed) in spreadable.into_iter().cycle().zip(0..10) {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let join = Join { kind, keys: keys(false), condition: (seed >= 5).then(|| op(column(1), "<", column(4))) };
+        let (hot, append_only) = (usize::from(seed % 5 == 4), seed % 2 == 0);
+        let inputs = [0, 1].map(|side| input(side == hot && append_only));
+        let history = History::new(2, EPOCHS, |_, side, contents| {
+            let share = if side != hot {
+                0.4
+            } else if append_only {
+                0.0
+            } else {
+                0.5
+            };
+            let gone = contents.copies().filter(|_| rng.random_bool(share)).map(|row| (row.clone(), -1));
+            let gone: Vec<_> = gone.collect();
+            gone.into_iter()
+                .chain((0..if side == hot { 1500 } else { 1 }).map(|_| (random_row(rng, 1, 30), 1)))
+                .collect()
+        });
+        let received = check(&join, &inputs, &history, seed).received;
+        assert!(received.iter().all(|records| records * 4 < 3 * received.iter().sum::<usize>()), "{received:?}");
+    }
+}
