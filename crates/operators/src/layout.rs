@@ -8,11 +8,13 @@ use freshet_rows::{Batch, Codec, Field, Rows};
 use crate::{Errors, Evaluator};
 
 pub struct Layout {
-    /// The key's expressions, the order's, and the remaining columns.
+    /// The key's expressions, the order's, the remaining columns, and the extras.
     fields: Evaluator,
     key: Codec,
     order: Codec,
     row: Codec,
+    /// The row's fields, and then the extras.
+    extended: Codec,
     /// For each column that is kept, its position among the fields.
     positions: Vec<usize>,
 }
@@ -26,8 +28,18 @@ pub struct Encoded {
 }
 
 impl Layout {
-    /// `kept` are the columns that decoding is to give back.
-    pub fn new(types: &[Type], key: &[Expr], order: &[SortKey], kept: impl IntoIterator<Item = usize>) -> Self {
+    pub fn new(types: &[Type], key: &[Expr], order: &[SortKey]) -> Self {
+        Self::custom(types, key, order, 0..types.len(), &[])
+    }
+
+    /// `kept` are the columns that decoding is to give back. `extras` follow each row, for the caller to read.
+    pub fn custom(
+        types: &[Type],
+        key: &[Expr],
+        order: &[SortKey],
+        kept: impl IntoIterator<Item = usize>,
+        extras: &[(Expr, Field)],
+    ) -> Self {
         let mut exprs: Vec<Expr> = key.iter().chain(order.iter().map(|sort| &sort.expr)).cloned().collect();
         let sorted = exprs.len();
         let position = |column: usize| {
@@ -40,13 +52,24 @@ impl Layout {
         };
         let positions = kept.into_iter().map(position).collect();
         let order = order.iter().map(|sort| Field::sort(sort.expr.ty, sort.descending, sort.nulls_first));
+        let row = order.clone().chain(exprs[sorted..].iter().map(|expr| Field::row(expr.ty)));
         Self {
+            fields: Evaluator::new(exprs.iter().chain(extras.iter().map(|(expr, _)| expr))),
             key: Codec::new(key.iter().map(|expr| Field::key(expr.ty))),
-            row: Codec::new(order.clone().chain(exprs[sorted..].iter().map(|expr| Field::row(expr.ty)))),
             order: Codec::new(order),
-            fields: Evaluator::new(&exprs),
+            row: Codec::new(row.clone()),
+            extended: Codec::new(row.chain(extras.iter().map(|(_, field)| *field))),
             positions,
         }
+    }
+
+    /// Parts a row from whatever follows it.
+    pub fn split<'a>(&self, bytes: &'a [u8]) -> (&'a [u8], &'a [u8]) {
+        self.row.split(bytes)
+    }
+
+    pub fn extras(&self) -> &[Field] {
+        &self.extended.fields()[self.row.fields().len()..]
     }
 
     /// Of the front of each row.
@@ -56,7 +79,7 @@ impl Layout {
 
     pub fn encode(&self, batch: &Batch, errors: &mut dyn Errors) -> Encoded {
         let Batch { columns: mut key_columns, counts } = self.fields.evaluate(batch, None, errors);
-        let rows = self.row.encode(&key_columns.split_off(self.key.fields().len()), counts.len());
+        let rows = self.extended.encode(&key_columns.split_off(self.key.fields().len()), counts.len());
         Encoded { keys: self.key.encode(&key_columns, counts.len()), key_columns, rows, counts }
     }
 

@@ -17,6 +17,7 @@ mod series;
 mod simple;
 mod top;
 mod watermark;
+mod window;
 
 pub use evaluate::{Evaluator, Predicate};
 use freshet_plan::{Node, Op, Task, Type};
@@ -46,6 +47,7 @@ pub fn build(node: &Node, inputs: &[Input]) -> Built {
         Task::Op(Op::Project(exprs)) => stateless(simple::Project::new(exprs)),
         Task::Op(Op::Join(join)) => stateful(join::Join::new(join, inputs)),
         Task::Op(Op::TopN(top)) => stateful(top::Top::new(top, &inputs[0])),
+        Task::Op(Op::Window(window)) => stateful(window::Window::new(window, &inputs[0])),
         Task::Shortlist(top) => stateful(top::Top::shortlist(top, &inputs[0])),
         Task::Op(Op::Union) => stateless(simple::Union),
         Task::Op(Op::Series { start, stop, step }) => stateless(series::Series::new(start, stop, step)),

@@ -111,7 +111,7 @@ impl<'a> Rows<'a> {
 
     /// Each row with its count, in order from either end.
     #[inline]
-    pub fn iter(self) -> impl DoubleEndedIterator<Item = (&'a [u8], i64)> {
+    pub fn iter(self) -> impl DoubleEndedIterator<Item = (&'a [u8], i64)> + Clone {
         self.range(Unbounded, Unbounded)
     }
 
@@ -121,7 +121,7 @@ impl<'a> Rows<'a> {
         self,
         from: Bound<&'b [u8]>,
         to: Bound<&'b [u8]>,
-    ) -> impl DoubleEndedIterator<Item = (&'a [u8], i64)> + use<'a, 'b> {
+    ) -> impl DoubleEndedIterator<Item = (&'a [u8], i64)> + Clone + use<'a, 'b> {
         let leaves = self.tree.map(|tree| tree.runs(from, to).flat_map(move |run| run.within(from, to)));
         Either { run: self.run.within(from, to), leaves }
     }
@@ -132,6 +132,7 @@ impl<'a> Rows<'a> {
 }
 
 /// A tree's leaves if there are any, and otherwise a run.
+#[derive(Clone)]
 struct Either<'a, L> {
     run: Run<'a>,
     leaves: Option<L>,

@@ -71,7 +71,7 @@ impl Tree {
         &'a self,
         from: Bound<&[u8]>,
         to: Bound<&[u8]>,
-    ) -> impl DoubleEndedIterator<Item = Run<'a>> + use<'a> {
+    ) -> impl DoubleEndedIterator<Item = Run<'a>> + Clone + use<'a> {
         let mut first: &[u8] = &[];
         if let Included(from) | Excluded(from) = from
             && let Some((bound, _)) = self.leaves.range::<[u8], _>((Unbounded, Included(from))).next_back()

@@ -65,9 +65,9 @@ fn result_of(call: &TotalsCall, fields: &[Field], values: Rows) -> Vec<u8> {
     let Some((first, _)) = values.iter().next() else { return Vec::new() };
     let result = match &call.function {
         AggregateFunction::Percentile { fraction, continuous, .. } => {
-            percentile(values, fields[0], f64::from_bits(*fraction), *continuous)
+            percentile(values.iter(), fields[0], f64::from_bits(*fraction), *continuous)
         }
-        AggregateFunction::StringAgg { separator, .. } => joined(values, fields, separator),
+        AggregateFunction::StringAgg { separator, .. } => joined(values.iter(), fields, separator),
         _ if values.iter().take(2).map(|(_, count)| count).sum::<i64>() > 1 => return TOO_MANY_ROWS.to_vec(),
         _ => return first.to_vec(),
     };
@@ -78,11 +78,16 @@ pub fn result_field(call: &TotalsCall) -> Field {
     Field { descending: call.function == AggregateFunction::Max, ..Field::row(call.ty) }
 }
 
-fn percentile(values: Rows, field: Field, fraction: f64, continuous: bool) -> Value {
-    let len: i64 = values.iter().map(|(_, count)| count).sum();
+pub fn percentile<'a>(
+    values: impl Iterator<Item = (&'a [u8], i64)> + Clone,
+    field: Field,
+    fraction: f64,
+    continuous: bool,
+) -> Value {
+    let len: i64 = values.clone().map(|(_, count)| count).sum();
     let at = |position: f64| {
         let mut seen = 0;
-        let found = values.iter().find(|(_, count)| {
+        let found = values.clone().find(|(_, count)| {
             seen += count;
             seen as f64 > position
         });
@@ -101,9 +106,9 @@ fn percentile(values: Rows, field: Field, fraction: f64, continuous: bool) -> Va
     }
 }
 
-fn joined(values: Rows, fields: &[Field], separator: &str) -> Value {
-    let columns = Codec::new(fields.iter().copied()).decode(values.iter().map(|(value, _)| value));
+pub fn joined<'a>(values: impl Iterator<Item = (&'a [u8], i64)> + Clone, fields: &[Field], separator: &str) -> Value {
+    let columns = Codec::new(fields.iter().copied()).decode(values.clone().map(|(value, _)| value));
     let texts = arrow::array::AsArray::as_string::<i32>(&columns[fields.len() - 1]);
-    let repeated = values.iter().enumerate().flat_map(|(row, (_, count))| (0..count).map(move |_| texts.value(row)));
+    let repeated = values.clone().enumerate().flat_map(|(row, (_, count))| (0..count).map(move |_| texts.value(row)));
     Value::Text(repeated.collect::<Vec<_>>().join(separator))
 }

@@ -46,7 +46,7 @@ pub fn column(
 const NULL: &[u8] = &[0xff];
 
 /// `sums` are in the order that [`Accumulation::of`] gives their lanes.
-fn result(call: &TotalsCall, sums: &[Exact]) -> Result<Value> {
+pub fn result(call: &TotalsCall, sums: &[Exact]) -> Result<Value> {
     use AggregateFunction::*;
     let len = sums[0].to_i128().ok_or_else(|| out_of_range(Type::Int8))?;
     let scale = if let Some(Type::Numeric { scale, .. }) = call.arg { scale } else { 0 };

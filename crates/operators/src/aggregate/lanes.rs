@@ -5,6 +5,7 @@
 
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, IntervalMonthDayNanoType};
+use freshet_plan::Value;
 
 use super::exact::Exact;
 use super::grouping::Grouped;
@@ -24,6 +25,29 @@ pub enum Lane {
     Months,
     Days,
     Micros,
+}
+
+impl Lane {
+    /// What one value adds. It must not be NULL.
+    pub fn addend(self, value: &Value) -> Exact {
+        let float = if let Value::Float(bits) = value { f64::from_bits(*bits) } else { 0.0 };
+        match (self, value) {
+            (Lane::Values, _) => Exact::integer(1),
+            (Lane::NaNs, _) => Exact::integer(float.is_nan()),
+            (Lane::Infinities, _) => Exact::integer(float == f64::INFINITY),
+            (Lane::NegativeInfinities, _) => Exact::integer(float == f64::NEG_INFINITY),
+            (Lane::Months, Value::Interval { months, .. }) => Exact::integer(*months),
+            (Lane::Days, Value::Interval { days, .. }) => Exact::integer(*days),
+            (Lane::Squares, _) => Lane::Total.addend(value).times(&Lane::Total.addend(value)),
+            (_, Value::Int(int) | Value::Interval { micros: int, .. }) => Exact::integer(*int),
+            (_, Value::Bool(truth)) => Exact::integer(*truth),
+            (_, Value::Numeric(units)) => Exact::integer(*units),
+            _ => {
+                let (mantissa, exponent) = Exact::decompose(if float.is_finite() { float } else { 0.0 });
+                Exact::Small(mantissa.into(), exponent)
+            }
+        }
+    }
 }
 
 /// What each row of a chunk adds, already multiplied by its count.

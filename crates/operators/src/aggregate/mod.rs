@@ -9,12 +9,14 @@ mod finish;
 mod grouping;
 mod lanes;
 mod partials;
+mod sliding;
 mod totals;
 
 use freshet_plan::{AggregateFunction, TotalsCall, Type};
 use freshet_rows::Field;
 use lanes::Lane;
 pub use partials::Partials;
+pub use sliding::Sliding;
 pub use totals::Totals;
 
 /// What is kept for a call. None of these depends on the order of the rows.

@@ -79,8 +79,8 @@ impl Side {
         Self {
             types: input.types.clone(),
             append_only: input.append_only,
-            layout: Layout::new(&input.types, key, &sort.collect::<Vec<_>>(), kept),
-            unmatchable: Layout::new(&input.types, &[], &[], 0..input.types.len()),
+            layout: Layout::custom(&input.types, key, &sort.collect::<Vec<_>>(), kept, &[]),
+            unmatchable: Layout::new(&input.types, &[], &[]),
             alone,
             limits: limits.map(|limit| limit.as_ref().map(Program::compile)),
             order,

@@ -31,7 +31,7 @@ impl Top {
     pub fn new(top: &TopN, input: &Input) -> Self {
         let clamp = |rows: u64| rows.min(i64::MAX as u64 / 4) as i64;
         Self {
-            layout: Layout::new(&input.types, &top.partition, &top.order, 0..input.types.len()),
+            layout: Layout::new(&input.types, &top.partition, &top.order),
             offset: clamp(top.offset),
             end: top.limit.map(|limit| clamp(top.offset) + clamp(limit)),
             append_only: input.append_only,

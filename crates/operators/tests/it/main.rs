@@ -4,3 +4,4 @@ mod cluster;
 mod data;
 mod join;
 mod top;
+mod window;

@@ -1,0 +1,162 @@
+//! How much of a partition a change concerns: the rows whose values may differ, and around those the rows that it takes
+//! to compute them.
+
+use std::cmp::Ordering;
+use std::iter::Peekable;
+use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::ops::Range;
+
+use freshet_state::Rows;
+
+use super::call::{Call, Edge};
+use super::row::{Input, Row};
+use crate::change::Change;
+use crate::layout::Layout;
+
+const BACK: usize = 0;
+const AHEAD: usize = 1;
+
+/// How far from a row are those that its values depend on, for all calls together.
+#[derive(Default)]
+pub struct Reach {
+    /// Back and ahead: whether to the partition's end, and otherwise how many rows.
+    pub unbounded: [bool; 2],
+    rows: [i64; 2],
+    /// Whether it also takes in the row's peers,
+    pub peers: bool,
+    /// and the rows up to these values.
+    limits: Vec<Input>,
+}
+
+/// A distinct row, and its count before and after the changes.
+pub struct Entry<'a> {
+    pub row: Row<'a>,
+    pub counts: [i64; 2],
+}
+
+/// Consecutive rows of a partition.
+pub struct Stretch<'a> {
+    pub entries: Vec<Entry<'a>>,
+    /// Those whose values may change.
+    pub affected: Range<usize>,
+    /// How many of the changes are among them.
+    pub changes: usize,
+    /// The mark at which it starts, if the calls need one and it does not start the partition.
+    pub mark: Option<&'a [u8]>,
+}
+
+impl Reach {
+    /// `slides` says whether the limits of ranges never fall as the row's own value rises.
+    pub fn of(calls: &[Call], slides: bool) -> Self {
+        let mut reach = Self::default();
+        for (direction, edge) in calls.iter().flat_map(|call| call.edges().into_iter().enumerate()) {
+            match edge {
+                Edge::Unbounded => reach.unbounded[direction] = true,
+                Edge::Rows(rows) => reach.rows = [reach.rows[BACK].max(-rows), reach.rows[AHEAD].max(rows)],
+                Edge::Peers => reach.peers = true,
+                Edge::Range(_) if !slides => reach.unbounded = [true; 2],
+                Edge::Range(limit) => {
+                    reach.peers = true;
+                    reach.limits.push(limit);
+                }
+            }
+        }
+        reach
+    }
+
+    /// Whether a row may depend on another that lies in this direction, with so many between them. It does not ask
+    /// whether the reach is unbounded.
+    fn covers(&self, direction: usize, row: &Row, other: &Row, between: i64) -> bool {
+        let is_within = |limit: &[u8]| if direction == AHEAD { other.order <= limit } else { other.order >= limit };
+        between < self.rows[direction]
+            || (self.peers && row.order == other.order)
+            || self.limits.iter().any(|limit| is_within(row.input(*limit)))
+    }
+
+    /// The stretch around the first of the changes, which takes in as many of the next as are near.
+    pub fn stretch<'a>(
+        &self,
+        layout: &'a Layout,
+        rows: Rows<'a>,
+        marks: Rows<'a>,
+        changes: &[Change<'a>],
+    ) -> Stretch<'a> {
+        let entry = |(bytes, count)| Entry { row: Row::new(layout, bytes), counts: [count; 2] };
+        let first = Row::new(layout, changes[0].row);
+        let mut earlier = rows.range(Unbounded, Excluded(first.bytes)).rev().map(entry).peekable();
+        let mut entries = Vec::new();
+        take_while(&mut earlier, &mut entries, |row, between| {
+            self.unbounded[AHEAD] || self.covers(AHEAD, row, &first, between)
+        });
+        let (affected, edge) = (entries.len(), entries.last().map_or(first, |entry| entry.row));
+        take_while(&mut earlier, &mut entries, |row, between| self.covers(BACK, &edge, row, between));
+        let mut mark = None;
+        if self.unbounded[BACK] {
+            let start = entries.last().map_or(first, |entry| entry.row);
+            mark = marks.range(Unbounded, Excluded(start.bytes)).next_back().map(|(mark, _)| mark);
+            let from = mark.map(|mark| layout.split(mark).0).unwrap_or_default();
+            take_while(&mut earlier, &mut entries, |row, _| row.bytes >= from);
+        }
+        entries.reverse();
+        let start = entries.len() - affected;
+        let mut stretch = Stretch { affected: start..entries.len(), entries, changes: 0, mark };
+        self.extend(&mut stretch, layout, rows, changes);
+        stretch
+    }
+
+    /// Adds the rows from the first change on.
+    fn extend<'a>(&self, stretch: &mut Stretch<'a>, layout: &'a Layout, rows: Rows<'a>, changes: &[Change<'a>]) {
+        let mut later = rows.range(Included(changes[0].row), Unbounded).peekable();
+        // The last change and the last affected row, each with the number of rows after it.
+        let mut changed = (Row::new(layout, changes[0].row), 0);
+        let mut affected = changed;
+        loop {
+            let change = changes.get(stretch.changes);
+            let order = match (later.peek(), change) {
+                (None, None) => return,
+                (Some((row, _)), Some(change)) => change.row.cmp(row),
+                (None, Some(_)) => Ordering::Less,
+                (Some(_), None) => Ordering::Greater,
+            };
+            let (old, change) = (later.next_if(|_| order.is_ge()), change.filter(|_| order.is_le()));
+            let row =
+                Row::new(layout, change.map(|change| change.row).or(old.map(|(row, _)| row)).expect("one is next"));
+            let count = old.map_or(0, |(_, count)| count);
+            if change.is_some() {
+                (changed, affected) = ((row, 0), (row, 0));
+                stretch.changes += 1;
+                stretch.affected.end = stretch.entries.len() + 1;
+            } else if self.unbounded[BACK] || self.covers(BACK, &row, &changed.0, changed.1) {
+                (changed.1, affected) = (changed.1 + count, (row, 0));
+                stretch.affected.end = stretch.entries.len() + 1;
+            } else if self.unbounded[AHEAD] || self.covers(AHEAD, &affected.0, &row, affected.1) {
+                (changed.1, affected.1) = (changed.1 + count, affected.1 + count);
+            } else {
+                return;
+            }
+            stretch.entries.push(Entry { row, counts: [count, count + change.map_or(0, |change| change.count)] });
+        }
+    }
+}
+
+/// `wanted` is also told how many rows it has taken.
+fn take_while<'a>(
+    from: &mut Peekable<impl Iterator<Item = Entry<'a>>>,
+    into: &mut Vec<Entry<'a>>,
+    wanted: impl Fn(&Row, i64) -> bool,
+) {
+    let mut taken = 0;
+    while let Some(entry) = from.next_if(|entry| wanted(&entry.row, taken)) {
+        taken += entry.counts[0];
+        into.push(entry);
+    }
+}
+
+impl<'a> Stretch<'a> {
+    /// Its rows before (0) or after (1) the changes, one for each copy, and which of those are affected.
+    pub fn rows(&self, when: usize) -> (Vec<Row<'a>>, Range<usize>) {
+        let copies = |entry: &Entry<'a>| std::iter::repeat_n(entry.row, entry.counts[when] as usize);
+        let before = |end: usize| self.entries[..end].iter().map(|entry| entry.counts[when] as usize).sum();
+        (self.entries.iter().flat_map(copies).collect(), before(self.affected.start)..before(self.affected.end))
+    }
+}
