@@ -3,6 +3,8 @@
 //!
 //! A rank or a running total depends on every earlier row. So that a row near the end does not cost them all, there is
 //! a *mark* every few rows: a row, followed by each call's summary of all rows before it.
+//!
+//! If the order has a watermark, a partition lets go of the rows far enough behind it whenever it next changes.
 
 mod call;
 mod reach;
@@ -11,7 +13,7 @@ mod row;
 use std::ops::Bound::{Excluded, Unbounded};
 
 use freshet_plan::{Expr, ExprKind, Type, Value};
-use freshet_rows::{Batch, Changes, Field, array_of, varint, vnode_of};
+use freshet_rows::{Batch, Changes, Codec, Field, array_of, varint, vnode_of};
 use freshet_scalar::Result;
 use freshet_state::{Index, Key, PREFETCH_KEYS, Rows};
 
@@ -20,7 +22,7 @@ use self::reach::{Reach, Stretch};
 use self::row::{Inputs, Row};
 use crate::change::{self, Change, Pending};
 use crate::layout::Layout;
-use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record};
+use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record, Wake, Watermarks, watermark_of};
 
 /// At least so many rows lie between two marks. An appended row costs half as many on average.
 const MARK_ROWS: usize = 12;
@@ -30,6 +32,8 @@ pub struct Window {
     calls: Vec<Call>,
     reach: Reach,
     has_marks: bool,
+    /// The first sort key, if its watermark puts a front part of each partition out of reach.
+    time: Option<Expr>,
 }
 
 /// Rows on their way out, and each call's values for them.
@@ -46,7 +50,10 @@ impl Window {
         let layout = Layout::custom(&input.types, &window.partition, &window.order, 0..input.types.len(), &inputs.0);
         let reach = Reach::of(&calls, !inputs.0.iter().any(|(expr, _)| adds_months(expr)));
         let has_marks = reach.unbounded == [true, false] && calls.iter().all(Call::can_summarize);
-        Self { layout, calls, reach, has_marks }
+        let time =
+            window.order.first().filter(|sort| !sort.descending && !sort.nulls_first).map(|sort| sort.expr.clone());
+        let time = time.filter(|_| has_marks || reach.unbounded == [false; 2]);
+        Self { layout, calls, reach, has_marks, time }
     }
 
     /// Applies the first of a partition's changes and those near it, and says how many that was.
@@ -101,6 +108,18 @@ impl Window {
             marked = at;
         }
         changes.consolidate()
+    }
+
+    /// Removes the rows and marks that no change at or after `horizon` can reach.
+    fn trim(&self, [index, marks]: &mut [Index; 2], key: Key, horizon: &[u8]) {
+        let rows = index.rows(key);
+        let Some((last, _)) = rows.range(Unbounded, Excluded(horizon)).next_back() else { return };
+        let needed = self.reach.before(&self.layout, rows, marks.rows(key), last);
+        let first = needed.entries.first().map_or(last, |entry| entry.row.bytes);
+        let old_rows: Changes = rows.range(Unbounded, Excluded(first)).collect();
+        let old_marks: Changes = marks.rows(key).range(Unbounded, Excluded(needed.mark.unwrap_or_default())).collect();
+        old_rows.iter().for_each(|(row, count)| _ = index.add(key, row, -count));
+        old_marks.iter().for_each(|(mark, count)| _ = marks.add(key, mark, -count));
     }
 
     fn emit(&self, output: &mut Output, out: &mut dyn Emit) -> Result<(), OverBudget> {
@@ -161,10 +180,14 @@ impl Operator for Window {
         let mut indexes = [0, 1].map(|slot| context.tables.index(slot));
         let mut changes = records.iter().map(Change::read).collect();
         let mut output = Output { rows: Pending::default(), values: vec![Vec::new(); self.calls.len()] };
+        let horizon = self.time.as_ref().and_then(|time| watermark_of(time, 0, context.watermarks));
+        let horizon =
+            horizon.map(|time| Codec::new([self.layout.order().fields()[0]]).encode_values(&[Value::Int(time)]));
         for partitions in Change::by_key(&mut changes).chunks(PREFETCH_KEYS) {
             let keys: Vec<_> = partitions.iter().map(|changes| changes[0].key).collect();
             indexes.iter().for_each(|index| index.prefetch(&keys));
             for mut changes in partitions.iter().copied() {
+                horizon.as_ref().inspect(|horizon| self.trim(&mut indexes, changes[0].key, horizon));
                 while !changes.is_empty() {
                     changes = &changes[self.apply(&mut indexes, changes, &mut output, out)..];
                     if output.rows.is_full() {
@@ -174,5 +197,14 @@ impl Operator for Window {
             }
         }
         self.emit(&mut output, out)
+    }
+
+    fn wake(&self) -> Wake {
+        if self.time.is_some() { Wake::OnWatermark } else { Wake::OnInput }
+    }
+
+    fn watermark(&self, _output: u32, column: usize, inputs: &Watermarks) -> Option<i64> {
+        self.time.as_ref().filter(|time| time.as_column() == Some(column) && self.reach.looks_only_back())?;
+        inputs.column(0, column)
     }
 }

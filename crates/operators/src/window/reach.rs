@@ -64,6 +64,11 @@ impl Reach {
         reach
     }
 
+    /// Whether a row's values are settled by those before it and its peers.
+    pub fn looks_only_back(&self) -> bool {
+        !self.unbounded[AHEAD] && self.rows[AHEAD] == 0 && self.limits.is_empty()
+    }
+
     /// Whether a row may depend on another that lies in this direction, with so many between them. It does not ask
     /// whether the reach is unbounded.
     fn covers(&self, direction: usize, row: &Row, other: &Row, between: i64) -> bool {
@@ -81,8 +86,15 @@ impl Reach {
         marks: Rows<'a>,
         changes: &[Change<'a>],
     ) -> Stretch<'a> {
+        let mut stretch = self.before(layout, rows, marks, changes[0].row);
+        self.extend(&mut stretch, layout, rows, changes);
+        stretch
+    }
+
+    /// The part of a stretch that lies before a changed row.
+    pub fn before<'a>(&self, layout: &'a Layout, rows: Rows<'a>, marks: Rows<'a>, changed: &'a [u8]) -> Stretch<'a> {
         let entry = |(bytes, count)| Entry { row: Row::new(layout, bytes), counts: [count; 2] };
-        let first = Row::new(layout, changes[0].row);
+        let first = Row::new(layout, changed);
         let mut earlier = rows.range(Unbounded, Excluded(first.bytes)).rev().map(entry).peekable();
         let mut entries = Vec::new();
         take_while(&mut earlier, &mut entries, |row, between| {
@@ -99,9 +111,7 @@ impl Reach {
         }
         entries.reverse();
         let start = entries.len() - affected;
-        let mut stretch = Stretch { affected: start..entries.len(), entries, changes: 0, mark };
-        self.extend(&mut stretch, layout, rows, changes);
-        stretch
+        Stretch { affected: start..entries.len(), entries, changes: 0, mark }
     }
 
     /// Adds the rows from the first change on.

@@ -31,6 +31,18 @@ pub fn input(append_only: bool) -> Input {
     Input { types: vec![Type::Int8; 3], append_only }
 }
 
+pub const SECOND: i64 = 1_000_000;
+
+/// As [`input`], but the second column is a timestamp.
+pub fn timed(append_only: bool) -> Input {
+    Input { types: vec![Type::Int8, Type::Timestamp, Type::Int8], append_only }
+}
+
+pub fn time(column: usize, plus_seconds: i64) -> Expr {
+    let shift = Expr::literal(Value::Interval { months: 0, days: 0, micros: plus_seconds * SECOND }, Type::Interval);
+    op(Expr::column(column, Type::Timestamp), "+", shift)
+}
+
 pub fn random_row(rng: &mut StdRng, keys: i64, values: i64) -> Row {
     [keys, values, 4]
         .map(|n| if rng.random_ratio(1, 12) { Value::Null } else { Value::Int(rng.random_range(0..n)) })

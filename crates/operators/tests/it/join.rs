@@ -5,10 +5,9 @@ use freshet_scalar::Program;
 use rand::prelude::*;
 
 use crate::cluster::{Bag, Cluster, Row};
-use crate::data::{History, column, input, int, op, random_row};
+use crate::data::{History, SECOND, column, input, int, op, random_row, time, timed};
 
 const KINDS: [JoinKind; 5] = [JoinKind::Inner, JoinKind::Left, JoinKind::Full, JoinKind::Semi, JoinKind::Anti];
-const SECOND: i64 = 1_000_000;
 
 /// By nested loops.
 fn recompute(join: &Join, inputs: &[Input], contents: &[Bag]) -> Bag {
@@ -116,15 +115,6 @@ fn a_right_side_of_one_row_for_each_key_is_updated() {
         });
         check(&join, &[input(false), input(false)], &history, seed);
     }
-}
-
-fn timed(append_only: bool) -> Input {
-    Input { types: vec![Type::Int8, Type::Timestamp, Type::Int8], append_only }
-}
-
-fn time(column: usize, plus_seconds: i64) -> Expr {
-    let shift = Expr::literal(Value::Interval { months: 0, days: 0, micros: plus_seconds * SECOND }, Type::Interval);
-    op(Expr::column(column, Type::Timestamp), "+", shift)
 }
 
 fn timed_row(key: i64, micros: i64) -> Row {

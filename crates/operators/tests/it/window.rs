@@ -1,8 +1,13 @@
-use freshet_plan::{AggregateCall, AggregateFunction, Bound, Expr, Frame, Op, Task, Type, Value, Window, WindowCall};
+use freshet_operators::Watermarks;
+use freshet_plan::{
+    AggregateCall, AggregateFunction, Bound, Expr, Frame, Op, SortKey, Task, Type, Value, Window, WindowCall,
+};
 use rand::prelude::*;
 
 use crate::cluster::{Bag, Cluster, Row};
-use crate::data::{History, column, evaluate, input, int, op, partitions, random_sort, sort_value};
+use crate::data::{
+    History, SECOND, column, evaluate, input, int, op, partitions, random_sort, sort_value, time, timed,
+};
 
 fn frame<'a>(window: &Window, frame: &Frame, rows: &'a [Row], orders: &[Vec<i64>], at: usize) -> Vec<&'a Row> {
     let edge = |bound: &Bound| match bound {
@@ -31,7 +36,7 @@ fn value(window: &Window, call: &WindowCall, rows: &[Row], orders: &[Vec<i64>], 
             Value::Int(before.len() as i64 + 1)
         }
         WindowCall::Shift { offset, .. } => {
-            rows.get(at.wrapping_add_signed(*offset as isize)).map_or(rows[at][1].clone(), |row| row[2].clone())
+            rows.get(at.wrapping_add_signed(*offset as isize)).map_or(rows[at][0].clone(), |row| row[2].clone())
         }
         WindowCall::FirstValue(_, edges) => pick(frame(window, edges, rows, orders, at).first()),
         WindowCall::LastValue(_, edges) => pick(frame(window, edges, rows, orders, at).last()),
@@ -69,13 +74,14 @@ fn aggregate(function: AggregateFunction, filter: Option<Expr>, frame: Frame) ->
     )
 }
 
-fn random_call(rng: &mut StdRng) -> WindowCall {
+/// `shifted` gives the sort key plus some amount.
+fn random_call(rng: &mut StdRng, shifted: fn(i64) -> Expr) -> WindowCall {
     use AggregateFunction::*;
     let mut bound = |unbounded| match rng.random_range(0..3) {
         _ if rng.random_bool(unbounded) => Bound::Unbounded,
         0 => Bound::Rows(rng.random_range(-4..4)),
         1 => Bound::Peers,
-        _ => Bound::Range(op(column(1), "+", int(rng.random_range(-9..9)))),
+        _ => Bound::Range(shifted(rng.random_range(-9..9))),
     };
     let frame = Frame { start: bound(0.4), end: bound(0.1) };
     let filter = rng.random_bool(0.3).then(|| op(column(2), ">", int(0)));
@@ -83,7 +89,7 @@ fn random_call(rng: &mut StdRng) -> WindowCall {
         0 => WindowCall::RowNumber,
         1 => WindowCall::Rank,
         2 => WindowCall::DenseRank,
-        3 | 4 => WindowCall::Shift { arg: column(2), offset: rng.random_range(-3..4), default: column(1) },
+        3 | 4 => WindowCall::Shift { arg: column(2), offset: rng.random_range(-3..4), default: column(0) },
         5 => WindowCall::FirstValue(column(2), frame),
         6 => WindowCall::LastValue(column(2), frame),
         _ => aggregate([Count, Sum, Sum, Min, Max].choose(rng).unwrap().clone(), filter, frame),
@@ -97,7 +103,7 @@ fn every_epoch_equals_a_recomputation() {
         let window = Window {
             partition: vec![column(0); rng.random_range(0..2)],
             order: vec![random_sort(rng, column(1))],
-            calls: (0..rng.random_range(1..4)).map(|_| random_call(rng)).collect(),
+            calls: (0..rng.random_range(1..4)).map(|_| random_call(rng, |by| op(column(1), "+", int(by)))).collect(),
         };
         let inputs = [input(false)];
         let history = History::random(rng, &inputs, 10, 30);
@@ -106,4 +112,36 @@ fn every_epoch_equals_a_recomputation() {
             assert!(*output == recompute(&window, &history.contents[at][0]), "seed {seed}, epoch {at}: {window:?}");
         });
     }
+}
+
+#[test]
+fn rows_far_behind_a_watermark_go_without_changing_an_answer() {
+    let (mut kept, mut trimmed) = (0, 0);
+    for seed in 0..100 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let window = Window {
+            partition: Vec::new(),
+            order: vec![SortKey { expr: Expr::column(1, Type::Timestamp), descending: false, nulls_first: false }],
+            calls: (0..rng.random_range(1..3)).map(|_| random_call(rng, |by| time(1, by))).collect(),
+        };
+        let mut history = History::new(1, 30, |epoch, _, _| {
+            let mut int = |range| Value::Int(rng.random_range(range));
+            let mut row = |second| vec![int(0..9), second, int(0..4)];
+            let second = |late: usize| {
+                if late == epoch { Value::Null } else { Value::Int((3 * epoch + late % 7) as i64 * SECOND) }
+            };
+            (0..4).map(|at| (row(second((seed as usize + epoch * 5) * at % 30)), 1)).collect()
+        });
+        for size in [&mut kept, &mut trimmed] {
+            let mut cluster = Cluster::new(Task::Op(Op::Window(window.clone())), &[timed(true)], Vec::new(), 1, seed);
+            cluster.run(&history.steps, |at, output| {
+                assert!(*output == recompute(&window, &history.contents[at][0]), "seed {seed}, epoch {at}: {window:?}");
+            });
+            *size += cluster.size();
+            for (step, epoch) in history.steps.iter_mut().zip(0..) {
+                step.watermarks = Watermarks(vec![vec![None, Some(3 * epoch * SECOND), None]]);
+            }
+        }
+    }
+    assert!(trimmed < kept / 2, "{trimmed} of {kept}");
 }
