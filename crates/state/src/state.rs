@@ -89,8 +89,9 @@ impl State {
     ///
     /// Older sections may bring a dropped node back, so this is due in a generation's first epoch too.
     pub fn retain_nodes(&mut self, epoch: Epoch, live: impl Fn(NodeId) -> bool) {
-        for (_, node) in self.nodes.iter_mut().filter(|(id, _)| !live(**id)) {
-            node.dropped.get_or_insert(epoch);
+        for (id, node) in &mut self.nodes {
+            // A node that was undone to before its first epoch is not live for a while, and then is again.
+            node.dropped = if live(*id) { None } else { node.dropped.or(Some(epoch)) };
         }
     }
 
