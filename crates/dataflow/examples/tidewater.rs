@@ -1,0 +1,235 @@
+//! What the engine alone costs on Tidewater: several members in one thread, with no network and no store.
+//!
+//! `cargo run --release -p freshet-dataflow --example tidewater -- --help`
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use clap::Parser;
+use freshet_dataflow::Dataflow;
+use freshet_plan::{Catalog, Relation};
+use freshet_protocol::engine::{Engine, Layout, Step};
+use freshet_protocol::results::{Question, Reply};
+use freshet_protocol::work::{BuildStep, Input, Operation, Slice, Work};
+use freshet_protocol::*;
+use freshet_rows::{Changes, encode_slice, key_hash};
+use freshet_tidewater::{Fleet, Mix, Share, time};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+#[derive(Parser)]
+struct Flags {
+    /// `standard`, `core`, `bi`, or a number of family views.
+    #[arg(long, default_value = "standard", value_parser = mix)]
+    mix: Mix,
+    #[arg(long, default_value_t = 4)]
+    members: usize,
+    #[arg(long, default_value_t = 50)]
+    epochs: u64,
+    #[arg(long, default_value_t = 400_000)]
+    epoch_events: u64,
+    #[arg(long, default_value_t = 8192)]
+    slice_rows: usize,
+    #[arg(long, default_value_t = 10)]
+    checkpoint_epochs: u64,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// The share of events that go to one key.
+    #[arg(long, default_value_t = 0.0)]
+    hot_share: f64,
+}
+
+fn mix(name: &str) -> Result<Mix, std::num::ParseIntError> {
+    Ok(match name {
+        "standard" => Mix::Standard,
+        "core" => Mix::Core,
+        "bi" => Mix::Bi,
+        families => Mix::Families(families.parse()?),
+    })
+}
+
+/// The time that each member spent on one kind of work.
+#[derive(Clone, Default)]
+struct Cost {
+    members: Vec<Duration>,
+    bytes: usize,
+}
+
+impl Cost {
+    fn time<T>(&mut self, member: usize, task: impl FnOnce() -> T) -> T {
+        let start = cpu_time();
+        let result = task();
+        self.members.resize(self.members.len().max(member + 1), Duration::ZERO);
+        self.members[member] += cpu_time() - start;
+        result
+    }
+
+    fn total(&self) -> Duration {
+        self.members.iter().sum()
+    }
+}
+
+fn cpu_time() -> Duration {
+    let mut now = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: it only writes to `now`.
+    unsafe { libc::clock_gettime(libc::CLOCK_THREAD_CPUTIME_ID, &mut now) };
+    Duration::new(now.tv_sec as u64, now.tv_nsec as u32)
+}
+
+struct Bench {
+    flags: Flags,
+    catalog: Catalog,
+    engines: Vec<Dataflow>,
+    levels: Vec<Cost>,
+    answers: Cost,
+    saves: Cost,
+    /// Of all changes of all views, whatever their order. Equal runs have equal digests.
+    digest: u64,
+}
+
+impl Bench {
+    fn new(flags: Flags) -> Self {
+        let mut catalog = Catalog { version: CatalogVersion(1), ..Catalog::default() };
+        freshet_sql::define(&mut catalog, &freshet_sql::parse(&flags.mix.script()).unwrap()).unwrap();
+        freshet_sharing::update(&Catalog::default(), &mut catalog, false, &[]);
+        let (members, encoded) = (flags.members, Bytes::from(catalog.encode()));
+        let owners: Owners = (0..VNODES).map(|vnode| Rank((vnode % members) as u16)).collect();
+        let engine = |me| {
+            let (mut engine, (checkpoint, stopped, built)) = (Dataflow::new(1, u64::MAX), Default::default());
+            engine.restart(Layout { me: Rank(me), members, owners: owners.clone(), checkpoint, stopped, built }, &[]);
+            engine.set_catalog(encoded.clone()).unwrap();
+            engine
+        };
+        let (engines, (levels, answers, saves, digest)) =
+            ((0..members as u16).map(engine).collect(), Default::default());
+        Self { flags, catalog, engines, levels, answers, saves, digest }
+    }
+
+    /// The first epoch builds the views, the second fills the dimensions, and the rest have the events.
+    fn seal(&self, epoch: u64) -> (Work, Vec<Bytes>) {
+        let fleet = Fleet { hot_share: self.flags.hot_share, ..Fleet::new(self.flags.seed, 2_000_000) };
+        let first = epoch.saturating_sub(3) * self.flags.epoch_events;
+        let watermark = Timestamp(time::START + first as i64 * (time::MINUTE / 2_000_000) - 16 * time::MINUTE);
+        let (mut work, mut slices) = (Work::default(), Vec::new());
+        (work.epoch, work.time) = (Epoch(epoch), Timestamp(time::START + epoch as i64 * time::SECOND / 5));
+        match epoch {
+            1 => {
+                work.build =
+                    Some(BuildStep { version: self.catalog.version, inputs: vec![], vnodes: 0..4096, last: true })
+            }
+            _ => work.built = self.catalog.version,
+        }
+        for source in self.flags.mix.tables() {
+            let Some(Relation::Table(table)) = self.catalog.find(source.name()) else { unreachable!() };
+            let watermark = self.catalog.tables[&table].watermark.map(|_| watermark);
+            work.watermarks.extend(watermark.map(|watermark| (table, watermark)));
+            let rows = match epoch {
+                1 => None,
+                2 => fleet.initial_rows(*source),
+                _ => Some(fleet.rows(*source, first..first + self.flags.epoch_events, Share::ALL)),
+            };
+            let Some(rows) = rows else { continue };
+            for start in (0..rows.num_rows()).step_by(self.flags.slice_rows) {
+                let rows = rows.slice(start, self.flags.slice_rows.min(rows.num_rows() - start));
+                let extent =
+                    Extent { object: ObjectKey { kind: Kind::Segment, born: work.epoch, nonce: 0 }, offset: 0, len: 0 };
+                let slice = Slice { extent, rows: rows.num_rows() as u32 };
+                work.inputs.push(Input {
+                    table,
+                    operation: Operation::Insert,
+                    slice,
+                    position: start as u64,
+                    watermark,
+                });
+                slices.push(encode_slice(rows.columns()).into());
+            }
+        }
+        work.quiet = slices.is_empty();
+        (work, slices)
+    }
+
+    fn run(&mut self, work: &Work, slices: &[Bytes]) {
+        let members = self.engines.len();
+        let mut inboxes = vec![Vec::new(); members];
+        for level in 0.. {
+            self.levels.resize(self.levels.len().max(level + 1), Cost::default());
+            let (cost, mut done) = (&mut self.levels[level], false);
+            let received = std::mem::replace(&mut inboxes, vec![Vec::new(); members]);
+            for (me, (engine, payloads)) in self.engines.iter_mut().zip(received).enumerate() {
+                let step = if level == 0 {
+                    let mine = work.inputs.iter().copied().zip(slices.iter().cloned());
+                    let (inputs, slices) = mine.skip((me + work.epoch.0 as usize) % members).step_by(members).unzip();
+                    let work = Work { inputs, ..work.clone() };
+                    cost.time(me, || engine.begin(&work, slices))
+                } else {
+                    cost.time(me, || engine.resume(work.epoch, Level(level as u8), payloads))
+                };
+                match step.unwrap() {
+                    Step::Send(payloads) => {
+                        cost.bytes += payloads.iter().map(Bytes::len).sum::<usize>();
+                        let sent = inboxes.iter_mut().zip(payloads).filter(|(_, payload)| !payload.is_empty());
+                        sent.for_each(|(inbox, payload)| inbox.push(payload));
+                    }
+                    Step::Done { .. } => done = true,
+                }
+            }
+            if done {
+                return;
+            }
+        }
+    }
+
+    fn finish(&mut self, epoch: Epoch) {
+        let views = self.catalog.views.iter().filter(|(_, view)| view.materialized.is_some()).map(|(id, _)| *id);
+        let question = Question::Changes { views: views.collect(), after: Epoch(epoch.0 - 1), upto: epoch };
+        for (me, engine) in self.engines.iter_mut().enumerate() {
+            let Reply::Changes { changes, failures } = self.answers.time(me, || engine.answer(&question)) else {
+                panic!()
+            };
+            assert_eq!(failures, []);
+            for change in changes {
+                self.answers.bytes += change.rows.len();
+                let hashes = Changes::read(&change.rows).map(|(row, count)| key_hash(row).wrapping_mul(count as u64));
+                self.digest = hashes.fold(self.digest, |sum, hash| sum.wrapping_add(hash.wrapping_mul(epoch.0)));
+            }
+            self.answers.time(me, || engine.meter());
+            if epoch.0.is_multiple_of(self.flags.checkpoint_epochs) {
+                let sections =
+                    self.saves.time(me, || engine.save(Epoch(epoch.0 - self.flags.checkpoint_epochs), epoch, &[]));
+                self.saves.bytes += sections.iter().map(|(_, section)| section.len()).sum::<usize>();
+                self.saves.time(me, || engine.forget(epoch));
+            }
+        }
+    }
+
+    fn report(&mut self) {
+        let (epochs, events) = (self.flags.epochs, self.flags.epochs * self.flags.epoch_events);
+        let levels = self.levels.iter().enumerate().map(|(level, cost)| (format!("level {level}"), cost));
+        let costs: Vec<_> = levels.chain([("answers".into(), &self.answers), ("saves".into(), &self.saves)]).collect();
+        println!("            CPU s  us a member and epoch  busiest/mean   MB out");
+        for (name, cost) in &costs {
+            let (total, members) = (cost.total().as_secs_f64(), self.flags.members as f64);
+            let busiest = cost.members.iter().max().map_or(0.0, Duration::as_secs_f64) * members / total;
+            let each = total * 1e6 / members / epochs as f64;
+            println!("{name:9} {total:7.3} {each:22.0} {busiest:13.2} {:8.1}", cost.bytes as f64 / 1e6);
+        }
+        let seconds = costs.iter().map(|(_, cost)| cost.total()).sum::<Duration>().as_secs_f64();
+        let memory = self.engines.iter_mut().map(|engine| engine.meter().bytes).sum::<u64>() as f64 / 1e6;
+        let rate = events as f64 / seconds;
+        println!("{events} events, {rate:.0} a CPU-second, {memory:.0} MB of state, digest {:016x}", self.digest);
+    }
+}
+
+fn main() {
+    let mut bench = Bench::new(Flags::parse());
+    for epoch in 1..=bench.flags.epochs + 2 {
+        if epoch == 3 {
+            bench.levels.clear();
+        }
+        let (work, slices) = bench.seal(epoch);
+        bench.run(&work, &slices);
+        bench.finish(work.epoch);
+    }
+    bench.report();
+}

@@ -1,0 +1,87 @@
+use std::time::Duration;
+
+use freshet_dataflow::local::{Local, Unread};
+use freshet_protocol::engine::Engine;
+use freshet_protocol::results::Source;
+use freshet_protocol::{Epoch, Vnode};
+
+use crate::Sql;
+
+fn with_copy() -> Local {
+    let mut local = Local::new(2, 0);
+    local.define("CREATE TABLE t (k INT PRIMARY KEY, v BIGINT); CREATE MATERIALIZED VIEW copy AS SELECT * FROM t");
+    local.settle();
+    local
+}
+
+#[test]
+fn changes_are_kept_for_a_minute_through_moves_and_then_refused() {
+    let mut local = with_copy();
+    let epochs: Vec<Epoch> = (0..100)
+        .map(|second| {
+            local.insert("t", &[[second % 7, second]]);
+            local.pass_time(Duration::from_secs(1));
+            local.seal()
+        })
+        .collect();
+    local.checkpoint();
+    let (view, last) = (local.view("copy"), epochs[99]);
+    let recent = local.changes(view, epochs[39], last).unwrap();
+    assert_eq!(recent.len(), 60);
+    assert_eq!(local.changes(view, epochs[0], last), Err(Unread::TooOld));
+
+    for members in [4, 1, 3, 2, 5] {
+        local.rebalance(members);
+        local.checkpoint();
+        local.crash(members);
+        assert_eq!(local.changes(view, epochs[39], last).as_ref(), Ok(&recent));
+        // A new owner may know more than the last one did, but must never pass off a part as the whole.
+        assert!(local.changes(view, epochs[0], last).ok().is_none_or(|changes| changes.len() == 99));
+    }
+}
+
+#[test]
+fn contents_come_in_pages_and_at_older_epochs() {
+    let mut local = with_copy();
+    let rows = |v| (0..200_000).map(|k| [k, v]).collect::<Vec<_>>();
+    local.insert("t", &rows(i64::MAX));
+    let epoch = local.seal();
+    let sources = [Source::View(local.view("copy")), Source::Table(local.table("t"))];
+    let before = local.contents(sources[0], epoch).unwrap();
+    assert_eq!(before.iter().count(), 200_000);
+
+    local.insert("t", &rows(0));
+    local.seal();
+    assert!(sources.iter().all(|source| local.contents(*source, epoch).as_ref() == Ok(&before)));
+    local.checkpoint();
+    assert_eq!(local.contents(sources[0], epoch), Err(Unread::TooOld));
+}
+
+#[test]
+fn a_write_that_changes_nothing_is_no_change() {
+    let mut local = with_copy();
+    local.insert("t", &[[1, 1]]);
+    let after = local.seal();
+    local.insert("t", &[[1, 2], [1, 1]]);
+    let upto = local.seal();
+    assert_eq!(local.changes(local.view("copy"), after, upto), Ok([].into()));
+}
+
+#[test]
+fn what_is_dropped_is_freed_and_never_looks_unchanged() {
+    let mut local = with_copy();
+    local.insert("t", &(0..10_000).map(|k| [k, k]).collect::<Vec<_>>());
+    let (view, after) = (local.view("copy"), local.seal());
+    local.checkpoint();
+    local.define("DROP TABLE t CASCADE");
+    let upto = local.seal();
+    assert!(matches!(local.changes(view, after, upto), Err(Unread::Failed(failure)) if failure.code == "view_dropped"));
+
+    local.rebalance(3);
+    for _ in 0..3 {
+        local.seal();
+        local.pass_time(Duration::from_secs(100));
+        local.checkpoint();
+    }
+    assert!(local.engines().all(|engine| Vnode::all().all(|vnode| engine.size(vnode) == 0)));
+}
