@@ -1,0 +1,127 @@
+//! A coordinator, two workers and two gateways, over loopback and a store in memory.
+
+use std::future::pending;
+use std::net::SocketAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_client::{Client, Epoch};
+use freshet_dataflow::Dataflow;
+use freshet_gateway::Options;
+use freshet_net::{Clock, Network};
+use freshet_protocol::Address;
+use freshet_store::Store;
+use freshet_worker::ComputeThread;
+use object_store::memory::InMemory;
+use serde_json::Value;
+use tokio::net::TcpListener;
+
+const SECRET: [u8; 32] = [7; 32];
+const MEMORY: u64 = 1 << 30;
+
+pub struct Cluster {
+    backend: Arc<InMemory>,
+    pub gateways: Vec<SocketAddr>,
+    pub http: reqwest::Client,
+}
+
+impl Cluster {
+    pub async fn start(ddl: &str) -> Cluster {
+        let mut cluster = Cluster { backend: Arc::default(), gateways: Vec::new(), http: reqwest::Client::new() };
+        let (network, address) = listen().await;
+        let mut config = freshet_coordinator::Config::new("c".into(), address);
+        // Tests share the machine, and none of these is about failure detection.
+        (config.epoch_interval, config.failure_timeout) = (Duration::from_millis(20), Duration::from_secs(10));
+        tokio::spawn(freshet_coordinator::run(
+            config,
+            cluster.store(),
+            network,
+            Clock::System,
+            Store::usage,
+            pending(),
+        ));
+        for name in ["w1", "w2"] {
+            let (network, address) = listen().await;
+            let config = freshet_worker::Config::new(name.into(), address, 1, MEMORY);
+            let compute = ComputeThread::spawn(Dataflow::new(1, MEMORY)).unwrap();
+            tokio::spawn(freshet_worker::run(config, cluster.store(), network, compute, pending()));
+            cluster.add_gateway(|_| {}).await;
+        }
+        for gateway in 0..2 {
+            while cluster.client(gateway).status().await.unwrap().state != "healthy" {
+                tokio::time::sleep(Duration::from_millis(20)).await;
+            }
+        }
+        cluster.sql(ddl).await;
+        cluster
+    }
+
+    /// Gives its number.
+    pub async fn add_gateway(&mut self, adjust: impl FnOnce(&mut Options)) -> usize {
+        let listen = TcpListener::bind("127.0.0.1:0").await.unwrap().local_addr().unwrap();
+        let mut options = options(listen);
+        options.name = format!("g{}", self.gateways.len()).into();
+        adjust(&mut options);
+        tokio::spawn(freshet_gateway::serve(options, self.store(), Network::tcp(None, SECRET), pending::<()>()));
+        while tokio::net::TcpStream::connect(listen).await.is_err() {
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+        self.gateways.push(listen);
+        self.gateways.len() - 1
+    }
+
+    pub fn store(&self) -> Store {
+        Store::over(self.backend.clone(), rand::random())
+    }
+
+    pub fn client(&self, gateway: usize) -> Client {
+        Client::new(&[self.gateways[gateway].to_string()], None).unwrap()
+    }
+
+    pub fn url(&self, gateway: usize, path: &str) -> String {
+        format!("http://{}{path}", self.gateways[gateway])
+    }
+
+    pub async fn sql(&self, statements: &str) -> Epoch {
+        self.client(0).sql(statements).await.unwrap().epoch
+    }
+
+    /// Through the other gateway than [`Cluster::sql`].
+    pub async fn select(&self, query: &str, min_epoch: Epoch) -> Value {
+        self.client(1).select(query, min_epoch).await.unwrap().rows.into()
+    }
+
+    pub async fn get(&self, gateway: usize, path: &str) -> (u16, Value) {
+        answer(self.http.get(self.url(gateway, path))).await
+    }
+
+    pub async fn post(
+        &self,
+        gateway: usize,
+        path: &str,
+        content_type: &str,
+        body: impl Into<reqwest::Body>,
+    ) -> (u16, Value) {
+        answer(self.http.post(self.url(gateway, path)).header("content-type", content_type).body(body)).await
+    }
+}
+
+pub fn options(listen: SocketAddr) -> Options {
+    let delivery_threads = 2.try_into().unwrap();
+    Options { name: "g".into(), listen, token: None, insecure: false, connections_max: 500, delivery_threads }
+}
+
+/// The status and the JSON, which has the one shape if it is an error.
+pub async fn answer(request: reqwest::RequestBuilder) -> (u16, Value) {
+    let response = request.send().await.unwrap();
+    let status = response.status().as_u16();
+    let body: Value = serde_json::from_slice(&response.bytes().await.unwrap()).unwrap();
+    assert!(status == 200 || ["code", "message", "hint"].iter().all(|part| body["error"][part].is_string()), "{body}");
+    (status, body)
+}
+
+async fn listen() -> (Network, Address) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    (Network::tcp(Some(listener), SECRET), address.into())
+}

@@ -1,0 +1,76 @@
+use std::future::pending;
+
+use freshet_client::Subscription;
+use freshet_gateway::StartError;
+use freshet_net::Network;
+use serde_json::Value;
+use tungstenite::Message;
+
+use crate::cluster::{Cluster, answer, options};
+
+const SCHEMA: &str = "CREATE TABLE t (n BIGINT); CREATE MATERIALIZED VIEW v AS SELECT n FROM t";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn events_carry_their_epoch_as_id_and_resume_by_it() {
+    let cluster = Cluster::start(SCHEMA).await;
+    let epoch = cluster.sql("INSERT INTO t VALUES (1)").await;
+    let request =
+        cluster.http.get(cluster.url(1, "/v1/subscribe?views=v&after=1")).header("accept", "text/event-stream");
+    let mut response = request.header("last-event-id", epoch - 1).send().await.unwrap();
+    let mut text = String::new();
+    while !text.contains("put") {
+        text += str::from_utf8(&response.chunk().await.unwrap().unwrap()).unwrap();
+    }
+    cluster.sql("DROP TABLE t CASCADE").await;
+    text += &response.text().await.unwrap();
+    let mut kinds = Vec::new();
+    for event in text.strip_suffix("\n\n").unwrap().split("\n\n") {
+        let (id, data) = event.split_once("\ndata: ").unwrap();
+        let message: Value = serde_json::from_str(data).unwrap();
+        assert_eq!(id, format!("id: {}", message["epoch"]));
+        kinds.extend(Some(message["type"].clone()).filter(|kind| kind != "progress"));
+    }
+    assert_eq!(kinds, ["delta", "end"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_websocket_gets_whole_messages_pongs_and_a_close() {
+    let cluster = Cluster::start(SCHEMA).await;
+    let epoch = cluster.sql("INSERT INTO t SELECT * FROM generate_series(1, 30000)").await;
+    cluster.select("SELECT 1", epoch).await;
+    let url = cluster.url(1, "/v1/subscribe?views=v").replace("http", "ws");
+    let talk = move || {
+        let (mut socket, _) = tungstenite::connect(url).unwrap();
+        let snapshot: Value = serde_json::from_str(socket.read().unwrap().to_text().unwrap()).unwrap();
+        assert_eq!(snapshot["views"]["v"]["rows"].as_array().unwrap().len(), 30_000);
+        socket.send(Message::Ping("there?".into())).unwrap();
+        while socket.read().unwrap() != Message::Pong("there?".into()) {}
+        socket.close(None).unwrap();
+        while !socket.read().unwrap().is_close() {}
+    };
+    tokio::task::spawn_blocking(talk).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn subscribers_can_not_take_the_last_connections() {
+    let mut cluster = Cluster::start(SCHEMA).await;
+    let small = cluster.add_gateway(|options| options.connections_max = 3).await;
+    let mut seated = [(); 2].map(|()| Subscription::new(cluster.client(small), &["v"]));
+    for subscription in &mut seated {
+        subscription.next().await.unwrap();
+    }
+    assert_eq!(cluster.get(small, "/v1/subscribe?views=v").await.0, 503);
+    assert_eq!(cluster.get(small, "/v1/status").await.1["subscribers"], 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_door_is_never_open_by_accident() {
+    let mut cluster = Cluster::start(SCHEMA).await;
+    let open = options("0.0.0.0:0".parse().unwrap());
+    let refused = freshet_gateway::serve(open, cluster.store(), Network::tcp(None, [0; 32]), pending::<()>()).await;
+    assert!(matches!(refused, Err(StartError::OpenDoor(_))));
+    let guarded = cluster.add_gateway(|options| options.token = Some("sesame".into())).await;
+    for (token, status) in [("", 401), ("sesamf", 401), ("sesame", 200)] {
+        assert_eq!(answer(cluster.http.get(cluster.url(guarded, "/v1/status")).bearer_auth(token)).await.0, status);
+    }
+}

@@ -1,0 +1,77 @@
+use std::io::Write;
+
+use flate2::write::GzEncoder;
+use futures::future::join_all;
+use serde_json::json;
+
+use crate::cluster::{Cluster, answer};
+
+const NDJSON: &str = "application/x-ndjson";
+const TABLE: &str = "CREATE TABLE t (id INT PRIMARY KEY, n INT)";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_applies_once_and_in_sequence_whichever_gateway_takes_it() {
+    let cluster = Cluster::start(TABLE).await;
+    let send = |gateway, query: &'static str, body: &'static str| {
+        let cluster = &cluster;
+        async move { cluster.post(gateway, &format!("/v1/tables/t/rows?producer=p&{query}"), NDJSON, body).await }
+    };
+    let (_, first) = send(1, "seq=1", "{\"id\":1,\"n\":1}\n{\"id\":2}\n{\"id\":1,\"n\":2}").await;
+    assert_eq!((&first["rows"], &first["duplicate"]), (&json!(3), &json!(false)));
+    let (_, again) = send(0, "seq=1", r#"{"id":9}"#).await;
+    assert_eq!((&again["epoch"], &again["duplicate"]), (&first["epoch"], &json!(true)));
+    let (status, gap) = send(0, "seq=3", r#"{"id":9}"#).await;
+    assert_eq!((status, &gap["error"]["expected_seq"]), (409, &json!(2)));
+    let (status, bad) = send(0, "seq=2", "{\"id\":9}\n{\"id\":9,\"n\":\"many\"}").await;
+    assert!(status == 400 && bad["error"]["message"].as_str().unwrap().contains("row 2"), "{bad}");
+    assert_eq!(send(1, "seq=2", "").await.1["rows"], 0);
+    let (_, last) = send(0, "seq=3&op=delete", r#"{"id":2}"#).await;
+    assert_eq!(cluster.select("SELECT * FROM t", last["epoch"].as_u64().unwrap()).await, json!([[1, 2]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_can_not_be_a_batch_is_refused() {
+    let cluster = Cluster::start(&format!("{TABLE}; CREATE TABLE log (n INT)")).await;
+    for (path, content_type, status) in [
+        ("none/rows", NDJSON, 404),
+        ("t/rows", "image/png", 415),
+        ("t/rows?producer=p", NDJSON, 400),
+        ("t/rows?producer=p&seq=0", NDJSON, 400),
+        ("t/rows?op=merge", NDJSON, 400),
+        ("log/rows?op=delete", NDJSON, 400),
+        ("%ff/rows", NDJSON, 400),
+    ] {
+        assert_eq!(
+            cluster.post(1, &format!("/v1/tables/{path}"), content_type, r#"{"id":1}"#).await.0,
+            status,
+            "{path}"
+        );
+    }
+    assert_eq!(cluster.get(1, "/v1/tables/t/rows").await.0, 405);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_size_limit_also_holds_once_a_body_is_decompressed() {
+    let cluster = Cluster::start(TABLE).await;
+    for (padding, status) in [(0, 200), (64 << 20, 413)] {
+        let mut body = GzEncoder::new(Vec::new(), flate2::Compression::fast());
+        body.write_all(&[br#"{"id":1}"#.to_vec(), vec![b' '; padding]].concat()).unwrap();
+        let request = cluster.http.post(cluster.url(0, "/v1/tables/t/rows")).header("content-type", NDJSON);
+        assert_eq!(answer(request.header("content-encoding", "gzip").body(body.finish().unwrap())).await.0, status);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_time_far_ahead_makes_no_other_row_late() {
+    let cluster = Cluster::start(
+        "CREATE TABLE e (at TIMESTAMP, WATERMARK FOR at AS at - INTERVAL '1' HOUR);
+         CREATE MATERIALIZED VIEW n AS SELECT count(*) FROM e",
+    )
+    .await;
+    let mut epoch = 0;
+    for batch in ["at\n2999-01-01 00:00:00\n2020-01-02 00:00:00", "at\n2020-01-01 23:30:00\n2020-01-01 00:00:00"] {
+        epoch = cluster.post(0, "/v1/tables/e/rows", "text/csv", batch).await.1["epoch"].as_u64().unwrap();
+    }
+    let counts = join_all(["SELECT * FROM n", "SELECT * FROM e_late"].map(|query| cluster.select(query, epoch))).await;
+    assert_eq!(counts, [json!([[3]]), json!([["2020-01-01T00:00:00"]])]);
+}

@@ -1,0 +1,68 @@
+use futures::future::join_all;
+use serde_json::json;
+
+use crate::cluster::Cluster;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_script_sees_its_own_writes() {
+    let cluster = Cluster::start("CREATE TABLE t (id INT PRIMARY KEY, name TEXT NOT NULL)").await;
+    let script = "INSERT INTO t VALUES (1, 'old'), (2, 'b'), (3, 'b'), (4, 'gone'), (1, 'a');
+        CREATE MATERIALIZED VIEW names AS SELECT name FROM t;
+        DELETE FROM t WHERE name = 'gone';
+        SELECT name FROM names ORDER BY name DESC";
+    assert_eq!(cluster.select(script, 0).await, json!([["b"], ["b"], ["a"]]));
+    let (status, error) = cluster.post(0, "/v1/sql", "text/plain", "INSERT INTO t (id) VALUES (5)").await;
+    assert_eq!((status, &error["error"]["code"]), (400, &json!("not_null_violation")));
+    assert!(cluster.select("EXPLAIN MATERIALIZED VIEW names", 0).await[0][0].is_string());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn ddl_applies_whole_or_not_at_all() {
+    let cluster = Cluster::start("CREATE TABLE kept (id INT PRIMARY KEY)").await;
+    for script in [
+        "CREATE TABLE half (id INT); CREATE MATERIALIZED VIEW v AS SELECT missing FROM half",
+        "CREATE TABLE half (id INT); INSERT INTO kept VALUES (1); DROP TABLE kept; DROP TABLE missing",
+        "CREATE TABLE half (id INT); SELECT missing FROM kept",
+    ] {
+        assert_eq!(cluster.post(0, "/v1/sql", "text/plain", script).await.0, 400, "{script}");
+    }
+    let epoch = cluster.sql("CREATE TABLE half (id INT)").await;
+    assert_eq!(cluster.select("SELECT * FROM kept", epoch).await, json!([]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn views_made_at_once_on_two_gateways_are_each_usable_on_the_other() {
+    let cluster = &Cluster::start("CREATE TABLE t (n INT); INSERT INTO t VALUES (1), (2)").await;
+    join_all((0..8).map(|i| async move {
+        let create = format!("CREATE MATERIALIZED VIEW v{i} AS SELECT sum(n) + {i} AS total FROM t");
+        cluster.client(i % 2).sql(&create).await.unwrap();
+        assert_eq!(cluster.client(1 - i % 2).sql(&format!("SELECT * FROM v{i}")).await.unwrap().rows, [[json!(3 + i)]]);
+    }))
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_result_of_many_pages_is_whole() {
+    let cluster = Cluster::start("CREATE TABLE t (id BIGINT PRIMARY KEY, text TEXT)").await;
+    let epoch = cluster.sql("INSERT INTO t SELECT i, repeat('x', 40) FROM generate_series(1, 100000) AS s(i)").await;
+    let rows = cluster.select("SELECT id FROM t WHERE id > 10", epoch).await;
+    let mut ids: Vec<_> = rows.as_array().unwrap().iter().map(|row| row[0].as_u64().unwrap()).collect();
+    ids.sort_unstable();
+    assert!(ids.into_iter().eq(11..=100_000));
+    assert_eq!(cluster.select("SELECT length(text) FROM t", epoch).await, json!(vec![[40]; 100_000]));
+    assert_eq!(cluster.select("SELECT id FROM t ORDER BY -id LIMIT 2", epoch).await, json!([[100_000], [99_999]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn deep_sql_is_an_error_and_not_a_crash() {
+    let cluster = Cluster::start("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    for (open, close) in
+        [("(", ")"), ("1 + ", ""), ("NOT ", ""), ("(SELECT ", ")"), ("1 UNION SELECT ", ""), ("", "::int")]
+    {
+        for depth in [40, 190, 900, 50_000] {
+            let sql = format!("SELECT {}1{}", open.repeat(depth), close.repeat(depth));
+            let (status, body) = cluster.post(0, "/v1/sql", "text/plain", sql).await;
+            assert!([200, 400].contains(&status), "{depth} times {open}{close}: {body}");
+        }
+    }
+}

@@ -1,0 +1,144 @@
+use std::time::Duration;
+
+use freshet_client::{Epoch, Message, Replica, Subscription};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use serde_json::{Value, json};
+
+use crate::cluster::Cluster;
+
+const SCHEMA: &str = "CREATE TABLE t (id INT PRIMARY KEY, port INT, n INT);
+    CREATE MATERIALIZED VIEW rows AS SELECT * FROM t;
+    CREATE MATERIALIZED VIEW bag AS SELECT port, n FROM t;
+    CREATE MATERIALIZED VIEW total AS SELECT sum(n) AS n FROM t";
+const VIEWS: [&str; 3] = ["rows", "bag", "total"];
+
+/// Reads on to an epoch, checking every message against what is held. Gives the number of snapshots.
+async fn follow(subscription: &mut Subscription, replica: &mut Replica, epoch: Epoch) -> usize {
+    let mut snapshots = 0;
+    while replica.epoch() < Some(epoch) {
+        let message = subscription.next().await.unwrap();
+        snapshots += usize::from(matches!(message, Message::Snapshot { .. }));
+        replica.apply(&message).unwrap();
+    }
+    snapshots
+}
+
+async fn news(subscription: &mut Subscription) -> Value {
+    loop {
+        match subscription.next().await.unwrap() {
+            Message::Progress { .. } => {}
+            message => return json!(message),
+        }
+    }
+}
+
+async fn assert_holds(cluster: &Cluster, replica: &Replica, condition: &str) {
+    for (name, view) in replica.views() {
+        let query = format!("SELECT * FROM {name} WHERE {}", if name == "total" { "true" } else { condition });
+        let selected = cluster.select(&query, replica.epoch().unwrap()).await;
+        let mut wanted: Vec<_> = selected.as_array().unwrap().iter().map(Value::to_string).collect();
+        let mut held: Vec<_> = view.rows().map(|row| json!(row).to_string()).collect();
+        wanted.sort();
+        held.sort();
+        assert!(held == wanted, "{name} holds {} rows and not these {}", held.len(), wanted.len());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_kind_of_subscriber_comes_to_hold_what_a_select_gives() {
+    let (mut cluster, mut random) = (Cluster::start(SCHEMA).await, SmallRng::seed_from_u64(5));
+    let subscribe = |gateway| Subscription::new(cluster.client(gateway), &VIEWS);
+    let mut subscribers = vec![
+        (subscribe(0), Replica::default(), "true"),
+        (subscribe(1).every(Some(Duration::from_millis(150))), Replica::default(), "true"),
+        (subscribe(0).filter("port", "2"), Replica::default(), "port = 2"),
+    ];
+    let mut away = Replica::default();
+    follow(&mut subscribe(0), &mut away, 1).await;
+    let mut epoch = 0;
+    for round in 0..12 {
+        let mut row = || {
+            format!("({}, {}, {})", random.random_range(0..20), random.random_range(0..3), random.random_range(0..2))
+        };
+        let rows = [row(), row(), row(), row()].join(",");
+        epoch = cluster.sql(&format!("INSERT INTO t VALUES {rows}; DELETE FROM t WHERE id % 7 = {}", round % 7)).await;
+        // A newcomer's snapshot is the base that the first subscriber had read, with the changes since.
+        subscribers.push((subscribe(0).filter("port", "1"), Replica::default(), "port = 1"));
+        subscribers.push((subscribe(0), Replica::default(), "true"));
+        for (subscription, replica, _) in &mut subscribers {
+            let first = replica.epoch().is_none();
+            assert_eq!(follow(subscription, replica, epoch).await, usize::from(first));
+        }
+    }
+    for (_, replica, condition) in &subscribers {
+        assert_holds(&cluster, replica, condition).await;
+    }
+    let fresh = cluster.add_gateway(|_| {}).await;
+    let mut resumed = Subscription::new(cluster.client(fresh), &VIEWS).after(away.epoch());
+    assert_eq!(follow(&mut resumed, &mut away, epoch).await, 0, "a gateway that was not there resumes with deltas");
+    assert_holds(&cluster, &away, "true").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn snapshots_and_deltas_of_many_pieces_are_whole() {
+    let cluster = Cluster::start(SCHEMA).await;
+    let (mut early, mut held) = (Subscription::new(cluster.client(0), &VIEWS), Replica::default());
+    follow(&mut early, &mut held, 1).await;
+    let epoch = cluster.sql("INSERT INTO t SELECT i, i % 3, 1 FROM generate_series(1, 150000) AS s(i)").await;
+    assert_eq!(follow(&mut early, &mut held, epoch).await, 0);
+    assert_holds(&cluster, &held, "true").await;
+
+    let (status, polled) = cluster.get(1, &format!("/v1/fetch?views=rows,bag&after={}&wait_ms=9000", epoch - 1)).await;
+    assert_eq!((status, polled["messages"][0]["views"]["bag"]["put"].as_array().unwrap().len()), (200, 150_000));
+    let mut late = Replica::default();
+    follow(&mut Subscription::new(cluster.client(1), &VIEWS), &mut late, epoch).await;
+    assert_holds(&cluster, &late, "true").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drop_ends_the_stream_also_for_one_who_comes_back_to_the_name() {
+    let cluster = Cluster::start(SCHEMA).await;
+    let mut live = Subscription::new(cluster.client(1), &VIEWS);
+    let held = news(&mut live).await["epoch"].clone();
+    let born = cluster.sql("DROP MATERIALIZED VIEW bag; CREATE MATERIALIZED VIEW bag AS SELECT n FROM t").await;
+    let end = news(&mut live).await;
+    assert_eq!(end["reason"], "view_dropped");
+    for after in [&held, &end["epoch"]] {
+        let (_, polled) = cluster.get(0, &format!("/v1/fetch?views=bag&after={after}")).await;
+        assert_eq!(polled["messages"][0]["reason"], "view_dropped");
+    }
+    let epoch = cluster.sql("INSERT INTO t VALUES (1, 1, 1)").await;
+    let (_, polled) = cluster.get(1, &format!("/v1/fetch?views=bag&after={born}")).await;
+    assert_eq!(polled["messages"][0]["views"], json!({"bag": {"put": [[1]]}}));
+    let (_, nothing) = cluster.get(1, &format!("/v1/fetch?views=bag&after={epoch}&wait_ms=0")).await;
+    assert!(nothing["messages"] == json!([]) && nothing["epoch"].as_u64() >= Some(epoch), "{nothing}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_failed_view_is_delivered_up_to_its_failure() {
+    let cluster =
+        Cluster::start("CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS SELECT 6 / n AS q FROM t").await;
+    let before = cluster.sql("INSERT INTO t VALUES (1)").await;
+    let failed = cluster.sql("INSERT INTO t VALUES (2); INSERT INTO t VALUES (0)").await;
+    let mut resumed = Subscription::new(cluster.client(1), &["v"]).after(Some(before));
+    assert_eq!(news(&mut resumed).await["views"]["v"]["put"], json!([[3]]));
+    for end in [news(&mut resumed).await, news(&mut Subscription::new(cluster.client(1), &["v"])).await] {
+        assert_eq!((&end["epoch"], &end["error"]["code"]), (&json!(failed), &json!("division_by_zero")));
+    }
+    assert_eq!(cluster.post(1, "/v1/sql", "text/plain", "SELECT * FROM v").await.1["error"]["code"], "view_failed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_who_resumes_from_before_a_view_was_built_gets_a_snapshot() {
+    let cluster = Cluster::start("CREATE TABLE t (n INT)").await;
+    let before = cluster.sql("INSERT INTO t VALUES (1)").await;
+    cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT n FROM t").await;
+    let mut subscription = Subscription::new(cluster.client(1), &["v"]).after(Some(before));
+    assert_eq!(news(&mut subscription).await["views"]["v"]["rows"], json!([[1]]));
+    for (query, status) in
+        [("", 400), ("views=none", 404), ("views=t", 400), ("views=v&filter.m=1", 400), ("views=v&filter.n=x", 400)]
+    {
+        assert_eq!(cluster.get(0, &format!("/v1/subscribe?{query}")).await.0, status, "{query}");
+    }
+}
