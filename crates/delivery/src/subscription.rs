@@ -106,13 +106,19 @@ impl Subscription {
 
     /// For a poller: the next message that is not `progress`, if there is one within `wait`.
     pub async fn poll(&mut self, wait: Duration) -> Option<Message> {
-        let start = Instant::now();
+        let (start, held) = (Instant::now(), self.epoch());
         loop {
             let wave = self.shared.waves.latest();
             let (wait, recalled) = match self.step(wave.shown).await? {
                 Step::Say(epoch, body) => match self.say(epoch, body, &wave.shown) {
                     Message { body: Body::Progress, .. } => continue,
-                    message => return Some(message),
+                    // It never saw the progress in between.
+                    mut message => {
+                        if let (Body::Delta { after, .. }, Some(held)) = (&mut message.body, held) {
+                            *after = held;
+                        }
+                        return Some(message);
+                    }
                 },
                 Step::Again => continue,
                 Step::Idle => (wait, None),

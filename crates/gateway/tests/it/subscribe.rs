@@ -106,7 +106,7 @@ async fn a_drop_ends_the_stream_also_for_one_who_comes_back_to_the_name() {
     assert_eq!(end["reason"], "view_dropped");
     for after in [&held, &end["epoch"]] {
         let (_, polled) = cluster.get(0, &format!("/v1/fetch?views=bag&after={after}")).await;
-        assert_eq!(polled["messages"][0]["reason"], "view_dropped");
+        assert_eq!(polled["messages"][0]["reason"], "view_dropped", "after {after}: {polled}");
     }
     let epoch = cluster.sql("INSERT INTO t VALUES (1, 1, 1)").await;
     let (_, polled) = cluster.get(1, &format!("/v1/fetch?views=bag&after={born}")).await;
