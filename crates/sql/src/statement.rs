@@ -3,7 +3,7 @@
 use freshet_plan::{Catalog, Expr, Op, Plan, Relation, SortKey};
 use freshet_protocol::work::Operation;
 
-use crate::bind::{Binder, LATE_SUFFIX, Query};
+use crate::bind::{Binder, Query};
 use crate::explain::explain;
 use crate::optimize::optimize;
 use crate::rel::Context;
@@ -56,7 +56,6 @@ fn select(context: &Context, query: Query) -> Result<Select> {
 fn check_sources(catalog: &Catalog, plan: &Plan) -> Result<()> {
     let name = match &plan.op {
         Op::Table(id) if catalog.tables[id].key.is_none() => catalog.tables[id].name.clone(),
-        Op::Late(id) => format!("{}{LATE_SUFFIX}", catalog.tables[id].name),
         _ => return plan.inputs.iter().try_for_each(|input| check_sources(catalog, input)),
     };
     Err(Error::unsupported(format_args!("reading the append-only table \"{name}\" outside a materialized view"))

@@ -118,7 +118,9 @@ impl Binder<'_> {
             JoinOperator::Right(on) | JoinOperator::RightOuter(on) => (JoinKind::Left, true, Some(on)),
             JoinOperator::FullOuter(on) => (JoinKind::Full, false, Some(on)),
             _ => {
-                return Err(Error::unsupported("this kind of join").hint("Write a semi or anti join with [NOT] EXISTS."));
+                return Err(
+                    Error::unsupported("this kind of join").hint("Write a semi or anti join with [NOT] EXISTS.")
+                );
             }
         };
         let ((mut left, left_scope), (mut right, right_scope)) = (left, right);
