@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use freshet_protocol::Epoch;
 use freshet_protocol::gateway::Sealed;
+use freshet_protocol::results::Failure;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -176,7 +177,7 @@ impl Subscription {
         let end = self.first_end();
         let upto = end.as_ref().map_or(shown, |end| end.last.min(shown));
         if upto <= after {
-            return end.filter(|end| end.last <= after).map_or(Step::Idle, |end| ending(end, after));
+            return end.filter(|end| end.last <= after).map_or(Step::Idle, |end| ending(end.failure, after));
         }
         let (mut pending, mut lacking) = (Vec::new(), None);
         for followed in &self.followed {
@@ -202,7 +203,7 @@ impl Subscription {
 
     async fn snapshot(&self, least: Epoch) -> Step {
         if let Some(end) = self.first_end() {
-            return ending(end, least);
+            return ending(end.failure, least);
         }
         let visible = self.shared.visible();
         if visible.epoch < least || self.followed.iter().any(|followed| visible.ready < followed.channel.created) {
@@ -214,7 +215,7 @@ impl Subscription {
             let base = match state.base.as_ref().map(|(base, _)| base.clone()) {
                 Some(Ok(base)) if base.epoch > visible.epoch => return Step::Again,
                 Some(Ok(base)) => base,
-                Some(Err(failure)) => return ending(End { last: visible.epoch, failure }, least),
+                Some(Err(failure)) => return ending(failure, least),
                 None => {
                     self.shared.recall.want_base(&followed.channel, &mut state);
                     lacking = Some(followed.channel.recalled.subscribe());
@@ -275,10 +276,9 @@ enum Taken {
     Ended,
 }
 
-fn ending(end: impl Into<Box<End>>, held: Epoch) -> Step {
-    let End { last, failure } = *end.into();
-    let epoch = if failure.epoch > Epoch(0) { failure.epoch } else { last };
-    Step::Say(epoch.max(held), Body::End(failure.into()))
+/// A drop has no epoch of its own here, so its `end` names the one held, which is certain to be before it.
+fn ending(failure: Failure, held: Epoch) -> Step {
+    Step::Say(failure.epoch.max(held), Body::End(failure.into()))
 }
 
 impl Drop for Subscription {
