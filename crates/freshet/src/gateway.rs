@@ -8,6 +8,7 @@ use freshet_gateway::Options;
 use freshet_net::Network;
 use freshet_store::Store;
 use rustix::process::{Resource, getrlimit};
+use tokio::net::TcpListener;
 
 use crate::node::NodeFlags;
 use crate::process::stop_requested;
@@ -48,6 +49,14 @@ pub async fn run(flags: Flags) -> Result<()> {
         connections_max: flags.max_connections.map_or((files - FILES_RESERVED.min(files / 2)) as usize, Into::into),
         delivery_threads: flags.threads,
     };
+    if let Some(address) = &flags.pg_listen {
+        let listener = TcpListener::bind(address).await.with_context(|| format!("can't listen on {address}"))?;
+        tokio::spawn(async move {
+            while let Ok((_, client)) = listener.accept().await {
+                tracing::warn!(%client, "hung up, since PostgreSQL's protocol is not spoken yet");
+            }
+        });
+    }
     let join = async {
         let store = Store::open(&flags.node.store).await?;
         anyhow::Ok((Network::tcp(None, store.secret().await?), store))
