@@ -128,6 +128,25 @@ pub struct TopN {
     pub order: Vec<SortKey>,
     pub offset: u64,
     pub limit: Option<u64>,
+    pub counting: Counting,
+}
+
+/// What a [`TopN`]'s offset and limit count.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Counting {
+    /// As `row_number()` does.
+    Rows,
+    /// As `rank()` does, so that peers stay together.
+    Ranks,
+    /// As `dense_rank()` does.
+    DenseRanks,
+}
+
+impl TopN {
+    /// The first row of each partition.
+    pub fn first(partition: Vec<Expr>, order: Vec<SortKey>) -> Self {
+        Self { partition, order, offset: 0, limit: Some(1), counting: Counting::Rows }
+    }
 }
 
 /// Yields each row, then the calls. Ties break on the whole row wherever they matter.

@@ -2,8 +2,8 @@
 //! columns first.
 
 use freshet_plan::{
-    AggregateCall, AggregateFunction, Bound, Catalog, Comparison, Expr, ExprKind, Frame, Function, Op, Plan, SortKey,
-    Type, Value, WindowCall,
+    AggregateCall, AggregateFunction, Bound, Catalog, Comparison, Counting, Expr, ExprKind, Frame, Function, Op, Plan,
+    SortKey, Type, Value, WindowCall,
 };
 use freshet_scalar::{print, type_name};
 
@@ -50,7 +50,12 @@ fn operator(catalog: &Catalog, plan: &Plan) -> String {
         }
         Op::TopN(top) => {
             let offset = labelled("offset", (top.offset > 0).then_some(top.offset), |rows| rows.to_string());
-            let limit = labelled("limit", top.limit, |rows| rows.to_string());
+            let unit = match top.counting {
+                Counting::Rows => "",
+                Counting::Ranks => " ranks",
+                Counting::DenseRanks => " dense ranks",
+            };
+            let limit = labelled("limit", top.limit, |limit| format!("{limit}{unit}"));
             format!("TopN{}{offset}{limit}", over(&top.partition, &top.order))
         }
         Op::Window(window) => {

@@ -6,7 +6,9 @@
 
 mod shrink;
 
-use freshet_plan::TopN;
+use std::ops::Range;
+
+use freshet_plan::{Counting, TopN};
 use freshet_protocol::{VNODES, Vnode};
 use freshet_rows::{Batch, Changes, key_hash, vnode_of};
 use freshet_state::{Index, Key, Map, PREFETCH_KEYS, Rows, Update};
@@ -23,6 +25,7 @@ pub struct Top {
     offset: i64,
     /// The offset plus the limit.
     end: Option<i64>,
+    counting: Counting,
     append_only: bool,
     in_lanes: bool,
 }
@@ -34,6 +37,7 @@ impl Top {
             layout: Layout::new(&input.types, &top.partition, &top.order),
             offset: clamp(top.offset),
             end: top.limit.map(|limit| clamp(top.offset) + clamp(limit)),
+            counting: top.counting,
             append_only: input.append_only,
             in_lanes: false,
         }
@@ -98,36 +102,61 @@ impl Top {
         if self.end.is_none() {
             changes.iter().for_each(|change| pending.push(key.bytes(), change.row, change.count));
         }
-        let last = between(index.rows(key), to - 1, to).next();
-        let reaches = to > 0 && last.is_none_or(|(last, _)| changes[0].row <= last);
+        let is_ahead = |((row, _), _): &((&[u8], i64), _)| self.rank_of(row) < self.rank_of(changes[0].row);
+        let reaches =
+            to > 0 && self.numbered(index.rows(key)).take_while(is_ahead).all(|(_, numbers)| numbers.end < to);
         if !reaches && self.append_only {
             return;
         }
-        let before: Changes = between(index.rows(key), from, if reaches { to } else { 0 }).collect();
-        for change in changes.iter().take(if self.append_only { to as usize } else { usize::MAX }) {
+        let before: Changes = self.between(index.rows(key), from, if reaches { to } else { 0 }).collect();
+        for change in changes.iter().take(if self.is_bounded() { to as usize } else { usize::MAX }) {
             index.add(key, change.row, change.count);
         }
         if !reaches {
             return;
         }
-        let both = between(index.rows(key), from, to).chain(before.iter().map(|(row, count)| (row, -count)));
+        let both = self.between(index.rows(key), from, to).chain(before.iter().map(|(row, count)| (row, -count)));
         Changes::net(both).iter().for_each(|(row, count)| pending.push(key.bytes(), row, sign * count));
         if self.append_only {
-            let surplus: Changes = between(index.rows(key), to, i64::MAX).collect();
+            let surplus: Changes = self.between(index.rows(key), to, i64::MAX).collect();
             for (row, count) in surplus.iter() {
                 index.add(key, row, -count);
             }
         }
     }
-}
 
-/// The copies at positions `from..to`.
-fn between(rows: Rows<'_>, from: i64, to: i64) -> impl Iterator<Item = (&[u8], i64)> {
-    let positioned = rows.iter().scan(0, move |passed: &mut i64, (row, count)| {
-        let start = std::mem::replace(passed, *passed + count);
-        (start < to).then(|| (row, to.min(start + count) - from.max(start)))
-    });
-    positioned.filter(|(_, count)| *count > 0)
+    /// Whether no more than a fixed number of a partition's rows can ever matter.
+    fn is_bounded(&self) -> bool {
+        self.append_only && self.counting == Counting::Rows
+    }
+
+    /// The part of a row that decides its number.
+    fn rank_of<'a>(&self, row: &'a [u8]) -> &'a [u8] {
+        if self.counting == Counting::Rows { row } else { self.layout.order().split(row).0 }
+    }
+
+    /// Each row and its count, with its number from 0 and the number that a row of a greater rank would get next.
+    fn numbered<'a>(&self, rows: Rows<'a>) -> impl Iterator<Item = ((&'a [u8], i64), Range<i64>)> {
+        let (mut previous, mut numbers) = (None, 0..0);
+        rows.iter().map(move |(row, count)| {
+            if self.counting == Counting::Rows || previous.replace(self.rank_of(row)) != previous {
+                numbers.start = numbers.end;
+            }
+            numbers.end = if self.counting == Counting::DenseRanks { numbers.start + 1 } else { numbers.end + count };
+            ((row, count), numbers.clone())
+        })
+    }
+
+    /// The copies whose numbers are in `from..to`.
+    fn between<'a>(&self, rows: Rows<'a>, from: i64, to: i64) -> impl Iterator<Item = (&'a [u8], i64)> {
+        let copies = self.numbered(rows).take_while(move |(_, numbers)| numbers.start < to).map(
+            move |((row, count), numbers)| match self.counting {
+                Counting::Rows => (row, to.min(numbers.end) - from.max(numbers.start)),
+                _ => (row, if numbers.start >= from { count } else { 0 }),
+            },
+        );
+        copies.filter(|(_, count)| *count > 0)
+    }
 }
 
 impl Operator for Top {
@@ -136,13 +165,13 @@ impl Operator for Top {
         let mut send = |key: &[u8], row: &[u8], count| change::send(outbox, self.vnode(key, row), 0, key, row, count);
         match self.end {
             Some(0) => {}
-            Some(end) if self.append_only => shrink::shrink(&encoded, end as usize, send),
+            Some(end) if self.is_bounded() => shrink::shrink(&encoded, end as usize, send),
             _ => encoded.iter().for_each(|(key, row, count)| send(key, row, count)),
         }
     }
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
-        if self.append_only && (self.offset, self.end) == (0, Some(1)) {
+        if self.is_bounded() && (self.offset, self.end) == (0, Some(1)) {
             self.receive_best(context.tables.map(0), records, out)
         } else {
             self.receive_many(context.tables.index(0), records, out)

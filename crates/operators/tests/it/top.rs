@@ -1,15 +1,24 @@
-use freshet_plan::{Op, Task, TopN, Type};
+use freshet_plan::{Counting, Op, Task, TopN, Type};
 use rand::prelude::*;
 
 use crate::cluster::{Bag, Cluster};
-use crate::data::{History, column, input, int, op, partitions, random_sort};
+use crate::data::{History, column, input, int, op, partitions, random_sort, sort_value};
 
 fn recompute(top: &TopN, input: &Bag) -> Bag {
     let mut output = Bag::default();
     for rows in partitions(input, &top.partition, &top.order) {
-        let wanted =
-            rows.into_iter().skip(top.offset as usize).take(top.limit.map_or(usize::MAX, |limit| limit as usize));
-        wanted.for_each(|row| output.add(row, 1));
+        let orders: Vec<_> = rows.iter().map(|row| sort_value(&top.order, row)).collect();
+        let ranks: Vec<_> = orders.chunk_by(|a, b| a == b).map(|peers| &peers[0]).collect();
+        for (at, row) in rows.into_iter().enumerate() {
+            let number = match top.counting {
+                Counting::Rows => at,
+                Counting::Ranks => orders.partition_point(|order| *order < orders[at]),
+                Counting::DenseRanks => ranks.partition_point(|order| **order < orders[at]),
+            } as u64;
+            if number >= top.offset && top.limit.is_none_or(|limit| number < top.offset + limit) {
+                output.add(row, 1);
+            }
+        }
     }
     output
 }
@@ -21,12 +30,13 @@ fn random_top(rng: &mut StdRng) -> TopN {
         order: orders.choose(rng).unwrap().iter().map(|expr| random_sort(rng, expr.clone())).collect(),
         offset: *[0, 0, 1, 4].choose(rng).unwrap(),
         limit: *[None, Some(0), Some(1), Some(1), Some(3), Some(10)].choose(rng).unwrap(),
+        counting: *[Counting::Rows, Counting::Rows, Counting::Ranks, Counting::DenseRanks].choose(rng).unwrap(),
     }
 }
 
 #[test]
 fn every_epoch_equals_a_recomputation() {
-    for seed in 0..300 {
+    for seed in 0..600 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let (top, inputs) = (random_top(rng), [input(rng.random())]);
         let history = History::random(rng, &inputs, 8, 80);

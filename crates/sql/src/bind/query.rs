@@ -138,7 +138,7 @@ impl Binder<'_> {
             Some(fetch) => self.row_count(fetch.quantity.as_ref(), "FETCH")?,
             None => self.row_count(limit, "LIMIT")?,
         };
-        let mut top = TopN { partition: Vec::new(), order: query.order.clone(), offset, limit };
+        let mut top = TopN { offset, limit, ..TopN::first(Vec::new(), query.order.clone()) };
         if let Some(limit) =
             top.limit.take_if(|limit| *limit > 0 && written.fetch.as_ref().is_some_and(|fetch| fetch.with_ties))
         {

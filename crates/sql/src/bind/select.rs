@@ -140,6 +140,6 @@ fn first_of_each(query: Query, partition: Vec<Expr>) -> Result<Query> {
     let matches = order.is_empty() || partition.iter().all(|expr| leading.iter().any(|key| key.expr == *expr));
     Condition::INVALID_COLUMN_REFERENCE
         .unless(matches, "SELECT DISTINCT ON expressions must match initial ORDER BY expressions")?;
-    let top = TopN { partition, order: order.to_vec(), offset: 0, limit: Some(1) };
+    let top = TopN::first(partition, order.to_vec());
     Ok(Query { rel: query.rel.then(Op::TopN(top), Vec::new()), ..query })
 }

@@ -92,7 +92,7 @@ impl<'a> Binder<'a> {
             if !others.is_empty() {
                 // A row that joins with several is changed once.
                 let partition = key.iter().map(|at| row[*at].clone()).collect();
-                let first = freshet_plan::TopN { partition, order: Vec::new(), offset: 0, limit: Some(1) };
+                let first = freshet_plan::TopN::first(partition, Vec::new());
                 rel = rel.then(freshet_plan::Op::TopN(first), Vec::new());
             }
             for ast::Assignment { target, value } in assignments {

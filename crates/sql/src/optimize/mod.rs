@@ -2,6 +2,7 @@
 //! that are right for all data, and the result depends on nothing but the query.
 
 mod decorrelate;
+mod extremes;
 mod join_order;
 mod lower;
 mod predicates;
@@ -35,6 +36,8 @@ pub fn optimize(context: &Context, rel: Rel, outputs: Vec<Expr>) -> Result<Optim
     let rel = push_down::push_down(trim::trim(context, push_down::push_down(rel), ids(&vars)));
     let rel = push_down::push_down(join_order::order_joins(rel));
     let rel = join_order::sink_semi_joins(trim::trim(context, rel, ids(&vars)));
+
+    let rel = extremes::keep_extremes(context, rel);
 
     let key = rel.dependencies(context).key_among(&vars.iter().map(|var| var.id).collect::<Vec<_>>());
     let plan = lower::lower(rel, &vars);

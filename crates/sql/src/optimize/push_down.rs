@@ -2,7 +2,7 @@
 //!
 //! A conjunct with a free variable goes no further than it must, since decorrelation will pull it up.
 
-use freshet_plan::{Comparison, Expr, ExprKind, Function, JoinKind, Op, TopN, Value, WindowCall};
+use freshet_plan::{Comparison, Counting, Expr, ExprKind, Function, JoinKind, Op, TopN, Value, WindowCall};
 use freshet_scalar::can_fail;
 
 use super::predicates::{conjuncts, implied};
@@ -80,12 +80,15 @@ fn is_constant_within(predicate: &Expr, partition: &[Expr]) -> Option<Expr> {
     rest.columns().is_empty().then(|| predicate.clone())
 }
 
-/// Puts a top-N under a window whose row numbers are bounded, and returns the predicates that are still needed.
+/// Puts a top-N under a window whose row numbers or ranks are bounded, and returns the predicates that are still needed.
 fn limit_row_numbers(rel: &mut Rel, mut predicates: Vec<Expr>) -> Vec<Expr> {
     let Op::Window(window) = &rel.op else { unreachable!("called for windows") };
-    if window.calls != [WindowCall::RowNumber] {
-        return predicates;
-    }
+    let counting = match window.calls[..] {
+        [WindowCall::RowNumber] => Counting::Rows,
+        [WindowCall::Rank] => Counting::Ranks,
+        [WindowCall::DenseRank] => Counting::DenseRanks,
+        _ => return predicates,
+    };
     let number = rel.defines[0];
     let Some(limit) =
         predicates.iter().filter_map(|predicate| upper_bound(predicate, number)).map(|bound| bound.0).min()
@@ -93,7 +96,13 @@ fn limit_row_numbers(rel: &mut Rel, mut predicates: Vec<Expr>) -> Vec<Expr> {
         return predicates;
     };
     predicates.retain(|predicate| !upper_bound(predicate, number).is_some_and(|(_, is_all)| is_all));
-    let top = TopN { partition: window.partition.clone(), order: window.order.clone(), offset: 0, limit: Some(limit) };
+    let top = TopN {
+        partition: window.partition.clone(),
+        order: window.order.clone(),
+        offset: 0,
+        limit: Some(limit),
+        counting,
+    };
     if rel.inputs[0].op != Op::TopN(top.clone()) {
         rel.inputs[0].update(|input| input.then(Op::TopN(top), Vec::new()));
     }

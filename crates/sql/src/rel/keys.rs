@@ -2,7 +2,7 @@
 //!
 //! NULLs count as equal here, as they do in a subscriber's table.
 
-use freshet_plan::{Expr, ExprKind, Function, JoinKind, Op, Type, WindowCall};
+use freshet_plan::{Counting, Expr, ExprKind, Function, JoinKind, Op, Type, WindowCall};
 
 use super::exprs::equalities;
 use super::{Context, Ids, Rel, ids};
@@ -163,7 +163,8 @@ impl Rel {
             }
             Op::TopN(top) => {
                 let mut dependencies = of(0);
-                if let Some(partition) = bare(&top.partition).filter(|_| top.limit.is_some_and(|limit| limit <= 1)) {
+                let is_single = top.counting == Counting::Rows && top.limit.is_some_and(|limit| limit <= 1);
+                if let Some(partition) = bare(&top.partition).filter(|_| is_single) {
                     dependencies.add_key(partition, self);
                 }
                 dependencies
