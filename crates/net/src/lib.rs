@@ -6,6 +6,7 @@
 mod clock;
 mod leader;
 mod tcp;
+mod tls;
 mod usage;
 mod wire;
 
@@ -42,9 +43,9 @@ impl Network {
         Network(Box::new(transport))
     }
 
-    /// TCP, among the nodes that know `secret`. Without a listener it can only dial.
+    /// TLS over TCP, among the nodes that know `secret`. Without a listener it can only dial.
     pub fn tcp(listener: Option<tokio::net::TcpListener>, secret: [u8; 32]) -> Network {
-        Network::over(tcp::Tcp::new(listener, secret))
+        Network::over(tcp::Tcp::new(listener, tls::Tls::new(&secret)))
     }
 
     pub fn send(&mut self, peer: &Peer, message: Message) {

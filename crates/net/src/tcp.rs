@@ -10,7 +10,9 @@ use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 use tokio::time::timeout;
+use tokio_rustls::TlsStream;
 
+use crate::tls::Tls;
 use crate::{Event, Transport, wire};
 
 /// Messages waiting for one peer. Bulk data is bounded by credits or asked for, so only a peer that has long stopped
@@ -18,8 +20,10 @@ use crate::{Event, Transport, wire};
 const OUTGOING_MESSAGES_MAX: usize = 16 * 1024;
 /// Messages read but not yet handled, over all connections. When full, reading pauses.
 const INCOMING_MESSAGES_MAX: usize = 1024;
-/// For dialing and greeting, so that a silent stranger holds no socket.
+/// For dialing and the handshake, so that a silent stranger holds no socket.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
+/// A connection whose other end has vanished is closed by the kernel after about twice this.
+const KEEPALIVE: Duration = Duration::from_secs(10);
 /// Accepting fails when files run out, which takes a moment to pass.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
@@ -44,7 +48,7 @@ impl Drop for Connection {
 }
 
 pub struct Tcp {
-    secret: [u8; 32],
+    tls: Tls,
     connections: HashMap<Peer, Connection>,
     last_serial: Serial,
     incoming: mpsc::Receiver<Incoming>,
@@ -54,21 +58,22 @@ pub struct Tcp {
 }
 
 impl Tcp {
-    pub fn new(listener: Option<TcpListener>, secret: [u8; 32]) -> Tcp {
+    pub fn new(listener: Option<TcpListener>, tls: Tls) -> Tcp {
         let (to_incoming, incoming) = mpsc::channel(INCOMING_MESSAGES_MAX);
         if let Some(listener) = listener {
             tokio::spawn(accept(listener, to_incoming.clone()));
         }
-        Tcp { secret, connections: HashMap::new(), last_serial: 0, incoming, to_incoming, overflowed: Vec::new() }
+        Tcp { tls, connections: HashMap::new(), last_serial: 0, incoming, to_incoming, overflowed: Vec::new() }
     }
 
     fn open(&mut self, peer: Peer, stream: impl Future<Output = io::Result<TcpStream>> + Send + 'static) {
         self.last_serial += 1;
-        let (serial, secret, incoming, other) = (self.last_serial, self.secret, self.to_incoming.clone(), peer.clone());
+        let (serial, tls, incoming, other) =
+            (self.last_serial, self.tls.clone(), self.to_incoming.clone(), peer.clone());
         let (queue, mut outgoing) = mpsc::channel(OUTGOING_MESSAGES_MAX);
         let task = tokio::spawn(async move {
             let carry = async {
-                let stream = timeout(CONNECT_TIMEOUT, async { wire::greet(stream.await?, &secret).await }).await??;
+                let stream = timeout(CONNECT_TIMEOUT, async { secure(stream.await?, &other, &tls).await }).await??;
                 let (reader, writer) = tokio::io::split(stream);
                 let mut reader = wire::Reader::new(reader);
                 let read = async {
@@ -88,6 +93,16 @@ impl Tcp {
             _ = incoming.send(Incoming::Event(serial, Event::Closed(other))).await;
         });
         self.connections.insert(peer, Connection { serial, queue, task: task.abort_handle() });
+    }
+}
+
+async fn secure(stream: TcpStream, peer: &Peer, tls: &Tls) -> io::Result<TlsStream<TcpStream>> {
+    stream.set_nodelay(true)?;
+    let keepalive = socket2::TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 10);
+    socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
+    match peer {
+        Peer::Dialed(_) => tls.connect(stream).await,
+        Peer::Accepted(_) => tls.accept(stream).await,
     }
 }
 

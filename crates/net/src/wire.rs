@@ -1,39 +1,21 @@
-//! One connection: a greeting each way, then messages, each a little-endian `u32` length and its postcard encoding.
+//! Messages on a connection: each is a little-endian `u32` length and its postcard encoding.
 
 use std::io;
-use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use freshet_protocol::Message;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 
-/// Changes whenever a message's encoding does.
-const PROTOCOL: &[u8; 8] = b"freshet1";
 /// The largest messages are pages of results, each at least one whole vnode.
 const MESSAGE_BYTES_MAX: usize = 1 << 30;
 /// Small messages that are ready together go out in one write of about this size.
 const WRITE_BYTES: usize = 256 * 1024;
 /// A buffer starts this small, since a worker may have a hundred connections that carry little.
 const READ_BYTES: usize = 4 * 1024;
-/// A connection whose other end has vanished is closed by the kernel after about twice this.
-const KEEPALIVE: Duration = Duration::from_secs(10);
 
 fn invalid(what: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, what)
-}
-
-/// Makes sure that the other end is a node of this cluster and version.
-pub async fn greet(mut stream: TcpStream, secret: &[u8; 32]) -> io::Result<TcpStream> {
-    stream.set_nodelay(true)?;
-    let keepalive = socket2::TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 10);
-    socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
-    let ours = [*PROTOCOL, xxhash_rust::xxh3::xxh3_64(secret).to_le_bytes()].concat();
-    stream.write_all(&ours).await?;
-    let mut theirs = vec![0; ours.len()];
-    stream.read_exact(&mut theirs).await?;
-    if theirs == ours { Ok(stream) } else { Err(invalid("the peer is not a node of this cluster and version")) }
 }
 
 pub struct Reader<R> {
