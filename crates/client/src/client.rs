@@ -8,7 +8,7 @@ use std::{
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Column, Epoch, Error, Placement, Row, Status};
+use crate::{Column, Epoch, Error, Message, Placement, Row, Status};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The status is answered during faults too, so a gateway that is silent for this long is itself at fault.
@@ -78,6 +78,18 @@ impl Client {
         let parameters = [("min_epoch", min_epoch.to_string())];
         self.any_gateway(|| self.json(Method::POST, &["sql"], &parameters, |request| request.body(query.to_owned())))
             .await
+    }
+
+    /// For clients that poll: the messages since `after`, as soon as there are any, or none after `wait`.
+    pub async fn fetch(&self, views: &[String], after: Option<Epoch>, wait: Duration) -> Result<Vec<Message>, Error> {
+        #[derive(Deserialize)]
+        struct Fetched {
+            messages: Vec<Message>,
+        }
+        let mut parameters = vec![("views", views.join(",")), ("wait_ms", wait.as_millis().to_string())];
+        parameters.extend(after.map(|epoch| ("after", epoch.to_string())));
+        let fetched = self.json(Method::GET, &["fetch"], &parameters, |request| request.timeout(wait + STATUS_TIMEOUT));
+        fetched.await.map(|Fetched { messages }| messages)
     }
 
     pub async fn status(&self) -> Result<Status, Error> {

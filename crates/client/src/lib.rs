@@ -14,7 +14,7 @@ mod subscription;
 
 pub use client::{Client, Rows};
 pub use error::{Error, Refusal};
-pub use message::{Column, Delta, Message, Row, Snapshot};
+pub use message::{Column, Delta, Heading, Kind, Message, Row, Snapshot};
 pub use producer::{Ack, Batch, Format, Producer};
 pub use replica::{Breach, Replica, View};
 pub use status::{Placement, Rebalance, Status, Usage, WorkerStatus};

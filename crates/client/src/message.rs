@@ -18,7 +18,35 @@ pub enum Message {
     End { epoch: Epoch, reason: String, error: Option<Refusal> },
 }
 
+/// A message without its rows.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+pub struct Heading {
+    #[serde(rename = "type")]
+    pub kind: Kind,
+    pub after: Option<Epoch>,
+    pub epoch: Epoch,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Snapshot,
+    Delta,
+    Progress,
+    End,
+}
+
 impl Message {
+    pub fn heading(&self) -> Heading {
+        let (kind, after) = match self {
+            Message::Snapshot { .. } => (Kind::Snapshot, None),
+            Message::Delta { after, .. } => (Kind::Delta, Some(*after)),
+            Message::Progress { .. } => (Kind::Progress, None),
+            Message::End { .. } => (Kind::End, None),
+        };
+        Heading { kind, after, epoch: self.epoch() }
+    }
+
     pub fn epoch(&self) -> Epoch {
         let (Message::Snapshot { epoch, .. }
         | Message::Delta { epoch, .. }

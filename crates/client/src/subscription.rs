@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reqwest::{Method, Response};
 
-use crate::{Client, Epoch, Error, Message};
+use crate::{Client, Epoch, Error, Heading, Message};
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 /// A gateway sends something every second. One that is silent for this much longer is taken for lost.
@@ -63,23 +63,30 @@ impl Subscription {
 
     /// Waits for as long as the cluster is away. Nothing follows a [`Message::End`]. Safe to cancel.
     pub async fn next(&mut self) -> Result<Message, Error> {
+        let message: Message = serde_json::from_slice(&self.next_line().await?)?;
+        self.after = Some(message.epoch());
+        Ok(message)
+    }
+
+    /// Like [`next`](Subscription::next), but passes over the rows, which is much cheaper.
+    pub async fn skim(&mut self) -> Result<Heading, Error> {
+        let heading: Heading = serde_json::from_slice(&self.next_line().await?)?;
+        self.after = Some(heading.epoch);
+        Ok(heading)
+    }
+
+    async fn next_line(&mut self) -> Result<Vec<u8>, Error> {
         loop {
             let Some(connection) = &mut self.connection else {
                 self.connect().await?;
                 continue;
             };
-            match connection.next_line().await {
-                Some(line) => {
-                    connection.patience = SILENCE_MAX + self.every.unwrap_or_default();
-                    let message: Message = serde_json::from_slice(&line)?;
-                    self.after = Some(message.epoch());
-                    return Ok(message);
-                }
-                None => {
-                    self.interrupt();
-                    tokio::time::sleep(RECONNECT_PAUSE).await;
-                }
+            if let Some(line) = connection.next_line().await {
+                connection.patience = SILENCE_MAX + self.every.unwrap_or_default();
+                return Ok(line);
             }
+            self.interrupt();
+            tokio::time::sleep(RECONNECT_PAUSE).await;
         }
     }
 
