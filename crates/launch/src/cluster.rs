@@ -101,7 +101,7 @@ impl Cluster {
             (Role::Worker, layout.workers),
             (Role::Gateway, layout.gateways),
         ];
-        let mut cluster = Cluster { layout, nodes: BTreeMap::new(), spawner: Spawner::new() };
+        let mut cluster = Cluster { layout, nodes: BTreeMap::new(), spawner: Spawner::default() };
         for role in roles.into_iter().flat_map(|(role, count)| std::iter::repeat_n(role, count)) {
             cluster.add(role)?;
         }

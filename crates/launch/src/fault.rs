@@ -3,10 +3,12 @@
 use std::{fmt, str::FromStr, time::Duration};
 
 use anyhow::{Context, Result, bail};
+use tokio::{sync::oneshot, time::Instant};
 
 use crate::{Cluster, Role};
 
 const SLOW_FACTOR: u32 = 5;
+const WATCH_PAUSE: Duration = Duration::from_millis(20);
 
 /// Something that happens to a cluster. A node is given by its name, or as `leader`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -45,14 +47,14 @@ impl Cluster {
         }
     }
 
-    /// Inflicts each step's fault at its time. Fails as soon as a node dies unasked, and otherwise never returns.
-    pub async fn play(&mut self, script: &[Step], start: tokio::time::Instant) -> anyhow::Error {
-        const WATCH_PAUSE: Duration = Duration::from_millis(20);
+    /// Inflicts each step's fault at its time after `start`. Returns only if that fails, or a node dies unasked.
+    pub async fn play(&mut self, script: &[Step], mut start: oneshot::Receiver<Instant>) -> anyhow::Error {
         let mut script = script.to_vec();
         script.sort_by_key(|step| step.at);
-        let mut script = script.into_iter().peekable();
+        let (mut script, mut started) = (script.into_iter().peekable(), None);
         loop {
-            let outcome = match script.next_if(|step| start + step.at <= tokio::time::Instant::now()) {
+            started = started.or_else(|| start.try_recv().ok());
+            let outcome = match script.next_if(|step| started.is_some_and(|start| start + step.at <= Instant::now())) {
                 Some(step) => self.inflict(&step.fault).await.with_context(|| format!("can't {}", step.fault)),
                 None => self.check_alive(),
             };

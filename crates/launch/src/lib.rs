@@ -8,3 +8,5 @@ mod process;
 
 pub use cluster::{Cluster, Layout, Role, free_address};
 pub use fault::{Fault, Step};
+pub use process::{Process, Spawner};
+pub use rustix::process::Signal;

@@ -17,13 +17,15 @@ const THROTTLE_PERIOD: Duration = Duration::from_millis(100);
 /// Linux ties a child's life to the *thread* that started it, so all are started from one that outlives them.
 pub struct Spawner(mpsc::SyncSender<(Command, mpsc::SyncSender<io::Result<Child>>)>);
 
-impl Spawner {
-    pub fn new() -> Spawner {
+impl Default for Spawner {
+    fn default() -> Spawner {
         let (orders, inbox) = mpsc::sync_channel::<(Command, mpsc::SyncSender<_>)>(0);
         thread::spawn(move || inbox.into_iter().try_for_each(|(mut command, reply)| reply.send(command.spawn())));
         Spawner(orders)
     }
+}
 
+impl Spawner {
     pub fn spawn(&self, mut command: Command) -> io::Result<Process> {
         // In a group of its own, so that Ctrl-C reaches only the parent.
         command.process_group(0);
@@ -44,6 +46,7 @@ impl Spawner {
     }
 }
 
+/// Killed when it is dropped.
 pub struct Process {
     child: Child,
     /// Ends when its sender is dropped. It is ended before the child is reaped, so it never signals a reused id.
