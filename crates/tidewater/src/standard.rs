@@ -83,7 +83,7 @@ impl Family {
     }
 
     /// How many members can have rows: there are only so many ports, carriers and values.
-    pub(crate) fn members_max(self) -> usize {
+    pub fn members_max(self) -> usize {
         match self {
             Family::DwellPort | Family::GatesPort | Family::TrucksPort => 500,
             Family::AtRiskCarrier | Family::SpeedingCarrier => 150,

@@ -1,0 +1,117 @@
+//! Keeps all producers within the watermark of each other, so that no row is late.
+//!
+//! A lane's *frontier* is its first event that is not acknowledged. No lane sends further than a fixed lead beyond the
+//! least frontier. Shards learn each other's frontiers through a table in the cluster, which also gives them a common
+//! start. What they read there is old, and so errs on the safe side.
+
+use std::{
+    sync::atomic::{AtomicU64, Ordering::SeqCst},
+    time::{Duration, SystemTime, UNIX_EPOCH},
+};
+
+use anyhow::Result;
+use freshet_client::{Batch, Client, Epoch, Error, Format, Producer};
+use tokio::time::{Instant, sleep};
+
+use crate::Shard;
+
+pub const SHARDS_TABLE: &str = "bench_shards";
+/// The frontier of a lane that has nothing left to send.
+pub const FINISHED: u64 = i64::MAX as u64;
+/// The watermark trails by 15 minutes of event time, and events are up to ten seconds out of order.
+const LEAD_MINUTES: u64 = 14;
+const EXCHANGE_PAUSE: Duration = Duration::from_millis(250);
+/// From when the last shard is ready to the start: time for all to learn of it.
+const COUNTDOWN: Duration = Duration::from_secs(3);
+
+pub struct Pace {
+    lead: u64,
+    /// One for each lane of this shard.
+    frontiers: Vec<AtomicU64>,
+    others: AtomicU64,
+}
+
+impl Pace {
+    pub fn new(lanes: usize, per_minute: u64, shard: Shard) -> Pace {
+        let others = if shard.count == 1 { FINISHED } else { 0 };
+        let frontiers = (0..lanes).map(|_| 0.into()).collect();
+        Pace { lead: per_minute * LEAD_MINUTES, frontiers, others: others.into() }
+    }
+
+    pub fn advance(&self, lane: usize, frontier: u64) {
+        self.frontiers[lane].store(frontier, SeqCst);
+    }
+
+    /// The least of this shard's.
+    pub fn frontier(&self) -> u64 {
+        self.frontiers.iter().map(|frontier| frontier.load(SeqCst)).min().unwrap_or(FINISHED)
+    }
+
+    /// The first event that may not be sent yet.
+    pub fn limit(&self) -> u64 {
+        self.frontier().min(self.others.load(SeqCst)) + self.lead
+    }
+}
+
+pub fn create_shards_table() -> String {
+    format!("CREATE TABLE {SHARDS_TABLE} (shard BIGINT PRIMARY KEY, ready_ms BIGINT, frontier BIGINT);")
+}
+
+/// One shard's line to the others.
+pub struct Rendezvous {
+    client: Client,
+    producer: Producer,
+    shard: Shard,
+    ready_ms: u64,
+}
+
+impl Rendezvous {
+    /// Waits for the first shard to have set the workload up.
+    pub async fn open(client: &Client, shard: Shard, run: &str) -> Result<Rendezvous> {
+        while let Err(error) = client.select(&format!("SELECT * FROM {SHARDS_TABLE}"), 0).await {
+            match error {
+                Error::Refused { status: 400 | 404, .. } | Error::Unavailable { .. } => sleep(EXCHANGE_PAUSE).await,
+                error => return Err(error.into()),
+            }
+        }
+        Ok(Rendezvous { client: client.clone(), producer: Producer::new(client.clone(), run), shard, ready_ms: 0 })
+    }
+
+    /// Says that this shard is ready, and waits for the others. The machines' clocks must agree.
+    pub async fn agree_on_start(&mut self) -> Result<Instant> {
+        let unix_now = || SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
+        self.ready_ms = unix_now().as_millis() as u64;
+        loop {
+            if let Some((_, last_ready_ms, _)) = self.exchange(0).await? {
+                let start = Duration::from_millis(last_ready_ms) + COUNTDOWN;
+                return Ok(Instant::now() + start.saturating_sub(unix_now()) - unix_now().saturating_sub(start));
+            }
+        }
+    }
+
+    /// Trades frontiers until all shards have finished. Returns an epoch that includes all their batches.
+    pub async fn keep_pace(&mut self, pace: &Pace) -> Result<Epoch> {
+        loop {
+            match self.exchange(pace.frontier()).await? {
+                Some((epoch, _, FINISHED)) => return Ok(epoch),
+                Some((_, _, least)) => pace.others.store(least, SeqCst),
+                None => {}
+            }
+        }
+    }
+
+    /// Once all shards have written: the epoch read, when the last was ready, and the least frontier.
+    async fn exchange(&mut self, frontier: u64) -> Result<Option<(Epoch, u64, u64)>> {
+        let row = format!("shard,ready_ms,frontier\n{},{},{frontier}\n", self.shard.index, self.ready_ms);
+        self.producer.send(&Batch::new(SHARDS_TABLE, Format::Csv, row)).await?;
+        sleep(EXCHANGE_PAUSE).await;
+        let query = format!("SELECT count(*), max(ready_ms), min(frontier) FROM {SHARDS_TABLE}");
+        let Ok(Ok(reply)) = tokio::time::timeout(COUNTDOWN, self.client.select(&query, 0)).await else {
+            return Ok(None);
+        };
+        Ok(match reply.rows.concat().iter().filter_map(|value| value.as_u64()).collect::<Vec<_>>()[..] {
+            [count, ready_ms, frontier] if count == self.shard.count => Some((reply.epoch, ready_ms, frontier)),
+            _ => None,
+        })
+    }
+}

@@ -1,0 +1,78 @@
+//! What one shard saw. Times are milliseconds since the run's start, which all shards share.
+
+use std::{collections::BTreeMap, ops::Range};
+
+use freshet_client::{Epoch, Row};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::{Options, Shard, meter::Readings};
+
+/// The epoch of events that were abandoned. Nobody holds it before the run ends.
+pub const NEVER: Epoch = Epoch::MAX;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Record {
+    pub options: Options,
+    pub shard: Shard,
+    pub(crate) sent: Vec<Sent>,
+    pub(crate) audience: Audience,
+    /// Only the first shard looks at the cluster itself.
+    pub(crate) cluster: Option<Observed>,
+    pub marks: Vec<Mark>,
+}
+
+/// One batch: a producer's share of one table's rows among some events.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Sent {
+    pub table: usize,
+    pub producer: u64,
+    pub events: Range<u64>,
+    pub rows: u64,
+    pub due_ms: Range<u64>,
+    pub epoch: Epoch,
+    pub attempts: u32,
+}
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub struct Audience {
+    pub arrivals: Vec<Arrival>,
+    /// Snapshots other than a subscriber's first.
+    pub extra_snapshots: u64,
+    /// Subscribers that did not reach the last epoch in time.
+    pub stragglers: u64,
+    /// For the subscribers that keep their rows: each view's name and [`digest`] at the end.
+    pub holdings: Vec<(String, u64)>,
+    pub breaches: Vec<String>,
+}
+
+/// At one moment, some subscribers came to hold the epochs above `after` and up to `epoch`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Arrival {
+    pub after: Epoch,
+    pub epoch: Epoch,
+    pub at_ms: u64,
+    pub subscribers: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Observed {
+    /// Until the last event was in the results.
+    pub elapsed_ms: u64,
+    pub readings: Readings,
+    /// Every view after the last event, or why it could not be read.
+    pub answers: BTreeMap<String, Result<Vec<Row>, String>>,
+}
+
+/// Something that was done to the cluster, to report freshness around.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Mark {
+    pub at_ms: u64,
+    pub label: String,
+}
+
+/// Equal for equal bags of rows.
+pub fn digest<'a>(rows: impl IntoIterator<Item = &'a Row>) -> u64 {
+    let hash = |row| xxh3_64(&serde_json::to_vec(row).expect("JSON values can be written"));
+    rows.into_iter().map(hash).fold(0, u64::wrapping_add)
+}

@@ -1,0 +1,145 @@
+//! The figures and the verdict of a run, from the records of all its shards.
+
+use anyhow::{Context, Result, ensure};
+use freshet_client::{Rebalance, Usage};
+use serde::Serialize;
+
+use crate::{
+    Options, Record,
+    freshness::{Freshness, Percentiles},
+    meter::{Readings, Role, Sample},
+    record::{Audience, NEVER, Sent},
+    verify::{self, Input, Verdict},
+    workload,
+};
+
+/// A fault's figures cover the events due from a second before it until the next one, but no more than this.
+const FAULT_SECONDS_MAX: usize = 30;
+
+#[derive(Debug, Serialize)]
+pub struct Report {
+    pub options: Options,
+    pub views: usize,
+    /// Acknowledged.
+    pub events: u64,
+    pub seconds: f64,
+    pub batches: usize,
+    pub retried_batches: usize,
+    pub abandoned_batches: usize,
+    pub abandoned_events: u64,
+    pub extra_snapshots: u64,
+    pub freshness: Option<Percentiles>,
+    pub freshness_by_minute: Vec<Option<Percentiles>>,
+    pub freshness_by_second: Vec<Option<Percentiles>>,
+    pub faults: Vec<FaultFigures>,
+    pub cost: Cost,
+    pub rebalances: Vec<Rebalance>,
+    pub samples: Vec<Sample>,
+    pub verdict: Verdict,
+}
+
+#[derive(Debug, Serialize)]
+pub struct FaultFigures {
+    pub second: usize,
+    pub label: String,
+    pub freshness: Option<Percentiles>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Cost {
+    pub events_per_cpu_second: f64,
+    /// Sums over the processes; for memory, of their peaks.
+    pub workers: Usage,
+    pub gateways: Usage,
+    pub coordinators: Usage,
+    /// The busiest worker's CPU time over the mean.
+    pub worker_imbalance: f64,
+    pub state_bytes: u64,
+}
+
+impl Report {
+    /// Recomputes the answers of at most `views_max` views, or of as many as is feasible.
+    pub async fn judge(records: &[Record], views_max: Option<usize>) -> Result<Report> {
+        let first =
+            records.iter().find(|record| record.cluster.is_some()).context("the record of shard 0 is missing")?;
+        let (options, cluster) = (&first.options, first.cluster.as_ref().expect("it was just found"));
+        let mut shards: Vec<_> = records.iter().map(|record| record.shard.index).collect();
+        shards.sort_unstable();
+        ensure!(
+            shards.into_iter().eq(0..first.shard.count),
+            "expected one record of each of {} shards",
+            first.shard.count
+        );
+        ensure!(records.iter().all(|record| record.options == *options), "the shards were given different options");
+
+        let (acknowledged, abandoned): (Vec<&Sent>, Vec<_>) =
+            records.iter().flat_map(|record| &record.sent).partition(|batch| batch.epoch != NEVER);
+        let audiences: Vec<&Audience> = records.iter().map(|record| &record.audience).collect();
+        let input = Input::new(&acknowledged, options.producers.get());
+        let verdict = verify::judge(workload::choose(options)?, input, cluster, &audiences, views_max).await?;
+
+        let arrivals = audiences.iter().flat_map(|audience| &audience.arrivals);
+        let freshness = Freshness::new(records.iter().flat_map(|record| &record.sent), arrivals);
+        let by =
+            |width| (0..freshness.seconds()).step_by(width).map(|from| freshness.during(from..from + width)).collect();
+        let mut marks: Vec<_> = first.marks.iter().map(|mark| (mark.at_ms as usize / 1000, &mark.label)).collect();
+        marks.sort();
+        let faults = marks.iter().map(|&(second, label)| {
+            let next = marks.iter().map(|mark| mark.0).find(|&other| other > second + 1).map(|other| other - 1);
+            let end = next.unwrap_or(usize::MAX).min(second + FAULT_SECONDS_MAX);
+            FaultFigures { second, label: label.clone(), freshness: freshness.during(second.saturating_sub(1)..end) }
+        });
+        let events = acknowledged.iter().map(|batch| batch.rows).sum();
+        Ok(Report {
+            options: options.clone(),
+            views: cluster.answers.len(),
+            events,
+            seconds: cluster.elapsed_ms as f64 / 1000.0,
+            batches: acknowledged.len(),
+            retried_batches: acknowledged.iter().filter(|batch| batch.attempts > 1).count(),
+            abandoned_batches: abandoned.len(),
+            abandoned_events: abandoned.iter().map(|batch| batch.rows).sum(),
+            extra_snapshots: audiences.iter().map(|audience| audience.extra_snapshots).sum(),
+            freshness: freshness.during(0..freshness.seconds()),
+            freshness_by_minute: by(60),
+            freshness_by_second: by(1),
+            faults: faults.collect(),
+            cost: Cost::new(&cluster.readings, events),
+            rebalances: cluster.readings.rebalances.clone(),
+            samples: cluster.readings.samples.clone(),
+            verdict,
+        })
+    }
+}
+
+impl Cost {
+    fn new(readings: &Readings, events: u64) -> Cost {
+        let of =
+            |role| readings.processes.values().filter(move |account| account.role == role).map(|account| account.used);
+        let [workers, gateways, coordinators] =
+            [Role::Worker, Role::Gateway, Role::Coordinator].map(|role| sum(of(role)));
+        let busiest = of(Role::Worker).map(|used| used.cpu_ms).max().unwrap_or(0);
+        Cost {
+            events_per_cpu_second: events as f64 * 1000.0 / sum([workers, gateways, coordinators]).cpu_ms as f64,
+            workers,
+            gateways,
+            coordinators,
+            worker_imbalance: busiest as f64 * of(Role::Worker).count() as f64 / workers.cpu_ms as f64,
+            state_bytes: readings.state_bytes,
+        }
+    }
+
+    pub fn total(&self) -> Usage {
+        sum([self.workers, self.gateways, self.coordinators])
+    }
+}
+
+fn sum(usages: impl IntoIterator<Item = Usage>) -> Usage {
+    usages.into_iter().fold(Usage::default(), |a, b| Usage {
+        cpu_ms: a.cpu_ms + b.cpu_ms,
+        memory_bytes: a.memory_bytes + b.memory_bytes,
+        store_reads: a.store_reads + b.store_reads,
+        store_writes: a.store_writes + b.store_writes,
+        store_bytes_written: a.store_bytes_written + b.store_bytes_written,
+    })
+}

@@ -1,0 +1,134 @@
+//! Checks the cluster's answers against a computation that shares no code with the engine.
+
+#[cfg(feature = "batch-engine")]
+mod batch;
+mod compare;
+mod fold;
+
+use std::{
+    collections::{BTreeMap, HashMap},
+    ops::Range,
+    sync::Arc,
+};
+
+use anyhow::Result;
+use compare::Cell;
+pub use fold::fold;
+use freshet_tidewater::Share;
+use serde::Serialize;
+
+use crate::{
+    record::{Audience, Observed, Sent, digest},
+    workload::Workload,
+};
+
+/// The right rows, by the view's name.
+pub type Expected = HashMap<String, Vec<Vec<Cell>>>;
+
+#[derive(Debug, Default, Serialize)]
+pub struct Verdict {
+    pub method: &'static str,
+    /// How much was checked.
+    pub views: usize,
+    pub rows: usize,
+    pub holdings: usize,
+    pub failures: Vec<String>,
+}
+
+/// The events whose rows were acknowledged.
+#[derive(Clone, Debug)]
+pub struct Input {
+    producers: u64,
+    /// By table and producer: ascending, and merged where they touch.
+    events: BTreeMap<(usize, u64), Vec<Range<u64>>>,
+}
+
+impl Input {
+    pub fn new(acknowledged: &[&Sent], producers: u64) -> Input {
+        let mut batches = acknowledged.to_vec();
+        batches.sort_by_key(|batch| batch.events.start);
+        let mut events: BTreeMap<_, Vec<Range<u64>>> = BTreeMap::new();
+        for batch in &batches {
+            let ranges = events.entry((batch.table, batch.producer)).or_default();
+            match ranges.last_mut().filter(|last| last.end == batch.events.start) {
+                Some(last) => last.end = batch.events.end,
+                None => ranges.push(batch.events.clone()),
+            }
+        }
+        Input { producers, events }
+    }
+
+    /// A table's input in pieces to work on in parallel. Each key's rows are in order.
+    fn pieces(&self, table: usize) -> Vec<(Range<u64>, Share)> {
+        const PIECE_EVENTS: u64 = 200_000;
+        let mut pieces = Vec::new();
+        for (&(_, index), ranges) in self.events.range((table, 0)..(table + 1, 0)) {
+            for range in ranges {
+                let piece = |start: u64| start..range.end.min(start + PIECE_EVENTS);
+                let share = Share { index, count: self.producers };
+                pieces.extend(range.clone().step_by(PIECE_EVENTS as usize).map(|start| (piece(start), share)));
+            }
+        }
+        pieces
+    }
+
+    /// For a table whose producers take turns by tens of events.
+    fn contains(&self, table: usize, event: u64) -> bool {
+        let ranges = self.events.get(&(table, event / 10 % self.producers)).map_or(&[][..], Vec::as_slice);
+        ranges.get(ranges.partition_point(|range| range.end <= event)).is_some_and(|range| range.contains(&event))
+    }
+}
+
+pub async fn judge(
+    workload: Arc<dyn Workload>,
+    input: Input,
+    cluster: &Observed,
+    audiences: &[&Audience],
+    views_max: Option<usize>,
+) -> Result<Verdict> {
+    let (method, expected) = expect(workload, input, views_max).await?;
+    let mut verdict = Verdict { method, views: expected.len(), ..Verdict::default() };
+    for (name, answer) in &cluster.answers {
+        let difference = match (answer, expected.get(name)) {
+            (Err(error), _) => Some(error.clone()),
+            (Ok(actual), Some(expected)) => compare::difference(expected, actual),
+            (Ok(_), None) => None,
+        };
+        verdict.rows += expected.get(name).map_or(0, Vec::len);
+        verdict.failures.extend(difference.map(|difference| format!("{name}: {difference}")));
+    }
+    for audience in audiences {
+        verdict.failures.extend(audience.breaches.iter().cloned());
+        if audience.stragglers > 0 {
+            verdict.failures.push(format!("{} subscribers never got the last epoch", audience.stragglers));
+        }
+        verdict.holdings += audience.holdings.len();
+        let answer = |name| cluster.answers.get(name)?.as_ref().ok().map(digest);
+        let wrong = audience.holdings.iter().filter(|(name, held)| answer(name) != Some(*held));
+        verdict
+            .failures
+            .extend(wrong.map(|(name, _)| format!("{name}: a subscriber holds other rows than a SELECT gives")));
+    }
+    if cluster.readings.late_rows > 0 {
+        verdict.failures.push(format!("{} rows were behind the watermark", cluster.readings.late_rows));
+    }
+    Ok(verdict)
+}
+
+async fn expect(
+    workload: Arc<dyn Workload>,
+    input: Input,
+    views_max: Option<usize>,
+) -> Result<(&'static str, Expected)> {
+    if views_max == Some(0) {
+        return Ok(("nothing", Expected::new()));
+    }
+    let (folding, folded) = (workload.clone(), input.clone());
+    if let Some(expected) = tokio::task::spawn_blocking(move || folding.fold(&folded)).await? {
+        return Ok(("a hand-written fold", expected));
+    }
+    #[cfg(feature = "batch-engine")]
+    return Ok(("DataFusion's batch engine", batch::run(workload, input, views_max).await?));
+    #[cfg(not(feature = "batch-engine"))]
+    Ok(("nothing (this mix needs a build with `--features batch-engine`)", Expected::new()))
+}

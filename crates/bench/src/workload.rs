@@ -1,0 +1,88 @@
+//! What the benchmark needs to know of a workload.
+
+use std::{ops::Range, sync::Arc};
+
+use anyhow::{Result, anyhow};
+use arrow::array::RecordBatch;
+use freshet_client::{Batch, Format};
+use freshet_tidewater::{Fleet, Mix, Share, View, to_arrow, to_csv, to_ndjson};
+
+use crate::{
+    Options,
+    verify::{self, Expected, Input},
+};
+
+#[derive(Clone, Copy, Debug)]
+pub struct Table {
+    pub name: &'static str,
+    /// By its first column.
+    pub is_keyed: bool,
+}
+
+/// Tables are named by their position in [`tables`](Workload::tables). Rows are a pure function of the arguments.
+pub trait Workload: Send + Sync {
+    fn tables(&self) -> Vec<Table>;
+
+    fn create_tables(&self) -> String;
+
+    /// Views that are not materialized, one statement a line.
+    fn create_building_blocks(&self) -> &'static str;
+
+    fn views(&self) -> Vec<View>;
+
+    fn initial_rows(&self, table: usize) -> Option<RecordBatch>;
+
+    fn rows(&self, table: usize, events: Range<u64>, share: Share) -> RecordBatch;
+
+    /// The answers of all views, if there is a shorter way to them than a batch engine.
+    fn fold(&self, input: &Input) -> Option<Expected>;
+}
+
+pub fn choose(options: &Options) -> Result<Arc<dyn Workload>> {
+    let fleet = Fleet { hot_share: options.hot_share, ..Fleet::new(options.seed, options.per_minute()) };
+    Ok(Arc::new(Tidewater { mix: options.mix.parse().map_err(|error| anyhow!("--mix: {error}"))?, fleet }))
+}
+
+pub fn encode(table: Table, rows: &RecordBatch, format: Format) -> Batch {
+    let body = match format {
+        Format::Arrow => to_arrow(rows),
+        Format::Ndjson => to_ndjson(rows),
+        Format::Csv => to_csv(rows),
+    };
+    Batch::new(table.name, format, body)
+}
+
+struct Tidewater {
+    mix: Mix,
+    fleet: Fleet,
+}
+
+impl Workload for Tidewater {
+    fn tables(&self) -> Vec<Table> {
+        self.mix.tables().iter().map(|table| Table { name: table.name(), is_keyed: table.is_keyed() }).collect()
+    }
+
+    fn create_tables(&self) -> String {
+        self.mix.create_tables()
+    }
+
+    fn create_building_blocks(&self) -> &'static str {
+        self.mix.create_building_blocks()
+    }
+
+    fn views(&self) -> Vec<View> {
+        self.mix.views()
+    }
+
+    fn initial_rows(&self, table: usize) -> Option<RecordBatch> {
+        self.fleet.initial_rows(self.mix.tables()[table])
+    }
+
+    fn rows(&self, table: usize, events: Range<u64>, share: Share) -> RecordBatch {
+        self.fleet.rows(self.mix.tables()[table], events, share)
+    }
+
+    fn fold(&self, input: &Input) -> Option<Expected> {
+        (self.mix != Mix::Bi).then(|| verify::fold(&self.fleet, self.mix, input))
+    }
+}
