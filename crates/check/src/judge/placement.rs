@@ -1,0 +1,47 @@
+//! Who held which vnodes.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_client::{Placement, Status};
+
+use super::{Promise, Verdict};
+use crate::History;
+
+const VNODES: usize = 4096;
+
+pub fn judge(history: &History, verdict: &mut Verdict) {
+    let statuses = || history.looks.iter().map(|look| &look.status);
+    for status in statuses().filter(|status| is_settled(status)) {
+        let mut by_weight: BTreeMap<u64, BTreeSet<u16>> = BTreeMap::new();
+        for worker in status.workers.iter().filter(|worker| worker.state == "active") {
+            by_weight.entry(worker.weight.to_bits()).or_default().insert(worker.vnodes);
+        }
+        let uneven = by_weight.values().find(|counts| counts.first().map(|least| least + 1) < counts.last().copied());
+        let breach = || format!("at epoch {} equal workers held {:?} vnodes", status.sealed_epoch, uneven.unwrap());
+        verdict.check(Promise::Balanced, uneven.is_none(), breach);
+    }
+
+    let rebalances: BTreeSet<_> =
+        statuses().flat_map(|status| &status.rebalances).map(|it| (it.epoch, &it.cause[..], &it.worker)).collect();
+    let placements: Vec<_> = history.looks.iter().filter_map(|look| look.placement.as_ref()).collect();
+    for pair in placements.windows(2) {
+        let (old, new) = (pair[0], pair[1]);
+        let between: Vec<_> =
+            rebalances.iter().filter(|(epoch, ..)| (old.epoch + 1..=new.epoch).contains(epoch)).collect();
+        // When several rebalances fall between two looks, there is no telling which moved what.
+        let [(epoch, cause @ ("join" | "leave"), worker)] = between[..] else { continue };
+        let moves: Vec<_> = old.owners.iter().zip(&new.owners).filter(|(from, to)| from != to).collect();
+        let only_its_own = moves.iter().all(|(from, to)| *worker == if *cause == "join" { *to } else { *from });
+        let breach =
+            || format!("the {cause} of {worker} at epoch {epoch} moved vnodes of others, {} in all", moves.len());
+        verdict.check(Promise::Balanced, only_its_own, breach);
+    }
+    for Placement { epoch, owners } in placements {
+        verdict
+            .check(Promise::Balanced, owners.len() == VNODES, || format!("{} owners at epoch {epoch}", owners.len()));
+    }
+}
+
+fn is_settled(status: &Status) -> bool {
+    status.state == "healthy" && status.workers.iter().all(|worker| ["active", "down"].contains(&&worker.state[..]))
+}
