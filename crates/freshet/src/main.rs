@@ -1,7 +1,11 @@
 //! The `freshet` binary: one module a subcommand, each with its `Flags` and a `run`.
 
+mod bench;
+mod check;
 mod coordinator;
+mod demo;
 mod drain;
+mod files;
 mod gateway;
 mod gateways;
 mod ingest;
@@ -10,6 +14,7 @@ mod process;
 mod sql;
 mod status;
 mod table;
+mod target;
 mod up;
 mod watch;
 mod worker;
@@ -51,6 +56,12 @@ enum Command {
     Status(status::Flags),
     /// Have a worker hand over its vnodes and leave
     Drain(drain::Flags),
+    /// Load a cluster, measure its freshness and cost, and check its answers
+    Bench(bench::Flags),
+    /// Record what clients send and get, and judge that against each promise
+    Check(check::Flags),
+    /// Run Tidewater on a cluster on this machine, and watch its results change
+    Demo(demo::Flags),
     /// Print a shell's completion script
     Completions { shell: clap_complete::Shell },
 }
@@ -67,6 +78,9 @@ impl Command {
             Command::Watch(flags) => watch::run(flags).await,
             Command::Status(flags) => status::run(flags).await,
             Command::Drain(flags) => drain::run(flags).await,
+            Command::Bench(flags) => bench::run(flags).await,
+            Command::Check(flags) => check::run(flags).await,
+            Command::Demo(flags) => demo::run(flags).await,
             Command::Completions { shell } => {
                 let mut script = Vec::new();
                 clap_complete::generate(shell, &mut Cli::command(), "freshet", &mut script);

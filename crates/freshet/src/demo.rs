@@ -1,0 +1,128 @@
+//! `freshet demo`: a cluster on this machine with Tidewater running on it, and a dispatcher's board in the terminal.
+
+use std::{cmp::Ordering, net::SocketAddr, time::Duration};
+
+use anyhow::Result;
+use console::{Alignment, Term, measure_text_width, pad_str, style};
+use freshet_bench::{Options, Rate, Shard};
+use freshet_client::{Client, Replica, Status, Subscription};
+use freshet_launch::{Cluster, Layout};
+use indicatif::{HumanCount, ProgressBar};
+use serde_json::Value;
+use tokio::sync::{oneshot, watch};
+
+use crate::{
+    gateways::DEFAULT_ADDRESS,
+    process::{print, stop_requested},
+    table, up,
+    watch::{ascending, panel, redraw},
+};
+
+/// Each view on the board, and whether it is a league table, ordered by its last column.
+const BOARD: [(&str, bool); 6] = [
+    ("shipment_total", false),
+    ("worst_customers", true),
+    ("fullest_yards", true),
+    ("at_risk_carrier_0", true),
+    ("dwell_by_region", true),
+    ("speed_bands", false),
+];
+const PANEL_ROWS: usize = 5;
+
+#[derive(clap::Args)]
+pub struct Flags {
+    /// Events a second
+    #[arg(long, default_value = "20k")]
+    rate: Rate,
+    /// Stop after this long. The views' state grows all the while
+    #[arg(long, default_value = "30m", value_parser = humantime::parse_duration)]
+    duration: Duration,
+    /// The gateway's HTTP address
+    #[arg(long, default_value = DEFAULT_ADDRESS)]
+    listen: SocketAddr,
+    #[command(flatten)]
+    size: up::Size,
+}
+
+pub async fn run(flags: Flags) -> Result<()> {
+    let directory = tempfile::Builder::new().prefix("freshet-demo-").tempdir()?;
+    let layout = Layout { listen: Some(flags.listen), ..flags.size.layout(directory.path(), None)? };
+    let options = Options { rate: flags.rate, duration: flags.duration, subscribers: 0, ..Options::default() };
+    tokio::select! {
+        () = stop_requested()? => Ok(()),
+        outcome = play(layout, options) => outcome,
+    }
+}
+
+async fn play(layout: Layout, options: Options) -> Result<()> {
+    print("Starting a cluster, and creating Tidewater's 1,200 views...")?;
+    let cluster = Cluster::start(layout).await?;
+    let (client, progress) = (cluster.client(), ProgressBar::hidden());
+    freshet_bench::set_up(&client, &options, false).await?;
+    let status = watch::Sender::new(client.status().await?);
+    tokio::select! {
+        outcome = freshet_bench::drive(&client, &options, Shard::ONLY, &progress, oneshot::channel().0) => outcome.map(drop),
+        outcome = show_board(&client, status.subscribe()) => outcome,
+        never = poll_status(&client, &status) => match never {},
+    }
+}
+
+async fn poll_status(client: &Client, status: &watch::Sender<Status>) -> std::convert::Infallible {
+    loop {
+        tokio::time::sleep(Duration::from_millis(250)).await;
+        if let Ok(newest) = client.status().await {
+            status.send_replace(newest);
+        }
+    }
+}
+
+async fn show_board(client: &Client, status: watch::Receiver<Status>) -> Result<()> {
+    let terminal = Term::stdout();
+    // Frames that can't be written over each other come seldom.
+    let every = (!terminal.is_term()).then_some(Duration::from_secs(2));
+    let mut subscription = Subscription::new(client.clone(), &BOARD.map(|(name, _)| name)).every(every);
+    let (mut replica, console) = (Replica::default(), &client.gateways()[0]);
+    loop {
+        let message = subscription.next().await?;
+        replica.apply(&message)?;
+        let status = status.borrow().clone();
+        let workers =
+            status.workers.iter().map(|worker| format!("{} {} ({})", worker.name, worker.state, worker.vnodes));
+        let panels = BOARD.map(|(name, is_league)| {
+            panel(name, &replica.views()[name], PANEL_ROWS, if is_league { greatest_last_first } else { ascending })
+        });
+        let frame = format!(
+            "{}: {} events through 1,200 views. Epoch {}, {} ms behind.\n{}: {}\nThe console is at {console} and Ctrl-C stops it all.\n{}",
+            style("Tidewater").bold(),
+            HumanCount(status.ingested_rows),
+            message.epoch(),
+            message.lag_ms().unwrap_or(0),
+            status.state,
+            workers.collect::<Vec<_>>().join(", "),
+            side_by_side(&panels, terminal.size().1.into()),
+        );
+        if terminal.is_term() { redraw(&terminal, &frame)? } else { print(frame)? }
+    }
+}
+
+fn greatest_last_first(left: &[Value], right: &[Value]) -> Ordering {
+    left.last().zip(right.last()).map_or(Ordering::Equal, |(left, right)| table::compare(right, left))
+}
+
+/// In as many columns as fit.
+fn side_by_side(panels: &[String], width: usize) -> String {
+    const PANEL_WIDTH_MIN: usize = 40;
+    let widest = panels.iter().flat_map(|panel| panel.lines()).map(measure_text_width).max().unwrap_or(0);
+    let each = (widest + 2).max(PANEL_WIDTH_MIN);
+    let mut text = String::new();
+    for row in panels.chunks((width / each).max(1)) {
+        for line in 0..row.iter().map(|panel| panel.lines().count()).max().unwrap_or(0) {
+            let cell = |panel: &String| {
+                pad_str(panel.lines().nth(line).unwrap_or(""), each, Alignment::Left, None).into_owned()
+            };
+            text.extend(["\n", row.iter().map(cell).collect::<String>().trim_end()]);
+        }
+        text.push('\n');
+    }
+    text
+}
