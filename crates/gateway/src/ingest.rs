@@ -108,7 +108,7 @@ impl Admission {
             let table = &version.catalog.tables[&id];
             Ok(upload(id, table, destination, decode(table)?, horizon))
         };
-        let upload = match self.gateway.compute(pack).await {
+        let upload = match self.gateway.cores.run(pack).await {
             Ok(upload) => upload,
             Err(error) => return Err(self.gateway.unless_replaced(&self.destination, id, error).await),
         };

@@ -6,6 +6,7 @@
 mod error;
 mod http;
 mod ingest;
+mod limits;
 mod sql;
 mod status;
 mod turns;
@@ -21,7 +22,6 @@ use freshet_net::{Clock, Network};
 use freshet_protocol::Name;
 use freshet_store::Store;
 use freshet_uplink::Uplink;
-use tokio::sync::Semaphore;
 
 pub use error::{Error, Kind, Result};
 pub use ingest::{Acknowledgement, Admission, Destination};
@@ -77,8 +77,8 @@ pub struct Parts {
     pub name: Name,
     pub uplink: Uplink,
     pub delivery: Delivery,
-    /// One permit for each core.
-    cores: Arc<Semaphore>,
+    /// For decoding batches and planning statements. Queries, which have no bound on their time, have their own.
+    cores: limits::Cores,
     turns: Arc<turns::Turns>,
     sql: sql::Limits,
 }
@@ -96,17 +96,10 @@ impl Gateway {
     pub fn new(name: Name, store: Store, network: Network, clock: Clock) -> (Gateway, impl Future<Output = ()> + Send) {
         let (uplink, linking) = freshet_uplink::connect(name.clone(), store, network, clock);
         let (delivery, delivering) = freshet_delivery::start(uplink.clone());
-        let cores = Semaphore::new(std::thread::available_parallelism().map_or(2, |cores| cores.get().max(2))).into();
+        let cores = limits::Cores::share(1);
         let parts = Parts { name, uplink, delivery, cores, turns: Arc::default(), sql: sql::Limits::default() };
         (Gateway(parts.into()), async move {
             futures::join!(linking, delivering);
         })
-    }
-
-    /// Runs work that may take long, away from the threads that serve sockets. A panic fails only its request.
-    async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-        let core = self.cores.clone().acquire_owned().await;
-        let outcome = tokio::task::spawn_blocking(move || (work(), core).0).await;
-        outcome.unwrap_or_else(|error| Err(Error::internal(error)))
     }
 }

@@ -60,7 +60,7 @@ impl Upload {
         if !self.gzipped {
             return Ok(body);
         }
-        let body = gateway.compute(move || gunzip(&body, bytes_max)).await?;
+        let body = gateway.cores.run(move || gunzip(&body, bytes_max)).await?;
         grow_to(body.len())?;
         Ok(body)
     }

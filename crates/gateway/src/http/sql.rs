@@ -17,7 +17,7 @@ use super::Parameters;
 use super::body::Upload;
 use crate::{Error, Gateway, Kind, Outcome, Result, Rows};
 
-/// Room for tens of thousands of views. A statement takes about a hundred times its length to parse.
+/// Room for tens of thousands of views.
 const SQL_BYTES_MAX: usize = 8 * 1024 * 1024;
 /// A reply is sent in pieces of about this size. One that fits into the first is sent with its length.
 const PIECE_BYTES: usize = 128 * 1024;
@@ -29,7 +29,8 @@ pub(super) async fn run(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response> {
-    let sql = Upload::new(&headers, body, SQL_BYTES_MAX)?.read(&gateway, |_| Ok(())).await?;
+    let mut claim = gateway.sql.text.claim();
+    let sql = Upload::new(&headers, body, SQL_BYTES_MAX)?.read(&gateway, |bytes| claim.grow_to(bytes)).await?;
     let not_text = |_| Error::new(Kind::Invalid, "character_not_in_repertoire", "the SQL is not UTF-8");
     let statements = gateway.parse(String::from_utf8(sql.into()).map_err(not_text)?).await?;
     if statements.is_empty() {

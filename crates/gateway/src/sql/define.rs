@@ -38,7 +38,7 @@ impl Gateway {
             };
             let running = old.catalog.build.as_ref().map(|build| build.version).filter(|build| *build > sealed.ready);
             let (base, statements) = (old.catalog.version, statements.clone());
-            let draft = self.compute(move || draft(&old, &statements, running.is_some(), &stopped)).await?;
+            let draft = self.cores.run(move || draft(&old, &statements, running.is_some(), &stopped)).await?;
             let Some(Draft { version, catalog, tables, build }) = draft else {
                 // `IF NOT EXISTS` found its view, which may be one that is still being built.
                 return Ok(if builds { self.built(base).await } else { sealed.epoch });

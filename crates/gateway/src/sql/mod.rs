@@ -14,20 +14,34 @@ use tokio::sync::{Mutex, Semaphore};
 
 pub use select::Rows;
 
+use crate::limits::{Budget, Cores};
 use crate::{Error, Gateway, Kind, Result};
 
 /// Queries that read from the workers at once. Each may hold a page from every worker.
 const QUERIES_MAX: usize = 64;
+/// Of all requests' statements. One takes about a hundred times its length to parse.
+const TEXT_BYTES_MAX: usize = 32 * 1024 * 1024;
+/// Of the encoded rows that the queries which can't be streamed have read. They take several times as much to run.
+const INPUTS_BYTES_MAX: usize = 512 * 1024 * 1024;
 
 pub(crate) struct Limits {
+    pub text: Budget,
     queries: Arc<Semaphore>,
+    cores: Cores,
+    inputs: Budget,
     /// The cluster builds for one request at a time, so this gateway's others wait here and not in a race.
     building: Mutex<()>,
 }
 
 impl Default for Limits {
     fn default() -> Limits {
-        Limits { queries: Semaphore::new(QUERIES_MAX).into(), building: Mutex::default() }
+        Limits {
+            text: Budget::new(TEXT_BYTES_MAX, "SQL that waits to be run"),
+            queries: Semaphore::new(QUERIES_MAX).into(),
+            cores: Cores::share(2),
+            inputs: Budget::new(INPUTS_BYTES_MAX, "input of other queries"),
+            building: Mutex::default(),
+        }
     }
 }
 
@@ -54,7 +68,7 @@ impl Gateway {
     }
 
     pub async fn parse(&self, sql: String) -> Result<Vec<Statement>> {
-        self.compute(move || Ok(freshet_sql::parse(&sql)?)).await
+        self.cores.run(move || Ok(freshet_sql::parse(&sql)?)).await
     }
 }
 
@@ -120,7 +134,7 @@ impl Session {
         let (gateway, epoch) = (&self.gateway, self.gateway.delivery.visible().epoch);
         let (catalog, statement, parameters) = (version.clone(), statement.clone(), parameters.to_vec());
         let command =
-            gateway.compute(move || Ok(freshet_sql::bind(&catalog.catalog, &statement, &parameters)?)).await?;
+            gateway.cores.run(move || Ok(freshet_sql::bind(&catalog.catalog, &statement, &parameters)?)).await?;
         let rows = match command {
             Command::Select(select) => gateway.select(version, select, self.min_epoch).await?,
             Command::Write(write) => {
@@ -154,7 +168,7 @@ impl Session {
             }
             Ok(())
         };
-        self.gateway.compute(rehearsal).await
+        self.gateway.cores.run(rehearsal).await
     }
 }
 

@@ -20,11 +20,10 @@ use freshet_uplink::{Contents, Unread};
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 
+use super::INPUTS_BYTES_MAX;
 use super::order::sort;
 use crate::{Error, Gateway, Kind, Result};
 
-/// Of encoded rows, for a query that can't be streamed. It takes several times as much memory.
-const INPUT_BYTES_MAX: usize = 512 * 1024 * 1024;
 /// A streamed query reads this much before it gives its first row. Up to there it can still start over at a later
 /// epoch, and an error comes in place of the rows and not after some.
 const LOOKAHEAD_BYTES: usize = 1024 * 1024;
@@ -103,13 +102,13 @@ impl Gateway {
 
 impl Reading {
     async fn whole(&self, sources: &BTreeSet<(Source, Vec<Type>)>) -> Result<Rows, Stop> {
-        let (mut inputs, mut bytes) = (Vec::new(), 0);
+        let (mut inputs, mut bytes, mut claim) = (Vec::new(), 0, self.gateway.sql.inputs.claim());
         for source in sources {
             let mut contents = self.gateway.uplink.contents(source.0, self.at.epoch);
             while let Some(pages) = next_pages(&mut contents).await? {
                 bytes += pages.iter().map(Bytes::len).sum::<usize>();
                 inputs.extend(pages.into_iter().map(|page| (source.clone(), page)));
-                if bytes > INPUT_BYTES_MAX {
+                if bytes > INPUTS_BYTES_MAX {
                     let error = Error::new(
                         Kind::Invalid,
                         "program_limit_exceeded",
@@ -117,6 +116,7 @@ impl Reading {
                     );
                     return Err(error.hint("Make it a materialized view, which all workers compute.").into());
                 }
+                claim.grow_to(bytes)?;
             }
         }
         Ok(self.rows(self.run(inputs).await?))
@@ -148,7 +148,7 @@ impl Reading {
             batches.iter_mut().for_each(|batch| batch.columns.truncate(select.columns.len()));
             Ok(batches)
         };
-        self.gateway.compute(run).await
+        self.gateway.sql.cores.run(run).await
     }
 
     fn rows(&self, batches: Vec<Batch>) -> Rows {
