@@ -20,13 +20,17 @@ const CHUNK_ROWS_MAX: i64 = 1024;
 /// Each is a copy of the rows. A filter on yet other columns pushes out the oldest.
 const INDEXES_MAX: usize = 4;
 
-type Index = OnceCell<HashMap<Box<[u8]>, Bytes>>;
+/// The rows, by their values in some columns.
+struct Index {
+    columns: Arc<[usize]>,
+    groups: OnceCell<HashMap<Box<[u8]>, Bytes>>,
+}
 
 pub(crate) struct Base {
     pub epoch: Epoch,
     /// Each row is in one page, once.
     pages: Arc<[Bytes]>,
-    indexes: Mutex<Vec<(Arc<[usize]>, Arc<Index>)>>,
+    indexes: Mutex<Vec<Arc<Index>>>,
     /// The unfiltered rows at some epoch, if they are only one chunk, as most are.
     json: Mutex<Option<(Epoch, Bytes)>>,
     _memory: Vec<OwnedSemaphorePermit>,
@@ -47,18 +51,18 @@ impl Base {
             groups.into_iter().map(|(values, rows)| (values, rows.into_bytes())).collect()
         };
         let (index, bytes) = (self.index(&filter.columns), self.pages.iter().map(Bytes::len).sum());
-        index.get_or_init(|| compute(bytes, build)).await.get(&filter.values).cloned().into_iter().collect()
+        index.groups.get_or_init(|| compute(bytes, build)).await.get(&filter.values).cloned().into_iter().collect()
     }
 
     fn index(&self, columns: &Arc<[usize]>) -> Arc<Index> {
         let mut indexes = lock(&self.indexes);
-        if let Some((_, index)) = indexes.iter().find(|(indexed, _)| indexed == columns) {
+        if let Some(index) = indexes.iter().find(|index| index.columns == *columns) {
             return index.clone();
         }
         if indexes.len() == INDEXES_MAX {
             indexes.remove(0);
         }
-        indexes.push_mut((columns.clone(), Arc::default())).1.clone()
+        indexes.push_mut(Arc::new(Index { columns: columns.clone(), groups: OnceCell::new() })).clone()
     }
 }
 
