@@ -20,14 +20,14 @@ const LAG_EPOCHS_MAX: u64 = 5;
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Runs the storm and the clients to their ends, and gives the status of the cluster once it is well again.
-pub async fn outlast(world: &World, storm: impl Future<Output = ()>, clients: impl Future<Output = ()>) -> Arc<Status> {
+pub async fn outlast(world: &World, storm: impl Future<Output = ()>, clients: impl Future) -> Arc<Status> {
     let (mut storm, mut clients) = (pin!(storm.fuse()), pin!(clients.fuse()));
     let (mut calm_since, mut well_since) = (Instant::now(), Instant::now());
     loop {
         tokio::select! {
             biased;
             () = &mut storm => tracing::info!("CALM"),
-            () = &mut clients => {}
+            _ = &mut clients => {}
             () = sleep(CHECK_INTERVAL) => {}
         }
         if world.is_stormy() || !storm.is_terminated() {

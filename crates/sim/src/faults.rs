@@ -13,7 +13,7 @@ use crate::world::{Ailment, Cut, Dice, Host, Role, Symptom, World};
 /// Longer than any timeout of the protocol, and than the simulated horizons of garbage collection.
 const FAULT_MAX: Duration = Duration::from_secs(16);
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Fault {
     Kill,
     PowerLoss,
@@ -63,6 +63,15 @@ impl Fault {
     };
 }
 
+/// A fault, with whom it hits and for how long.
+pub struct Strike {
+    pub fault: Fault,
+    pub hosts: BTreeSet<Host>,
+    /// The other end of a link that is cut.
+    pub across: Host,
+    pub lasts: Duration,
+}
+
 /// Inflicts the scenario's faults until the storm is over, and returns when all have been undone.
 pub async fn storm(world: &World, mut dice: Dice) {
     let mut raging = FuturesUnordered::new();
@@ -75,7 +84,7 @@ pub async fn storm(world: &World, mut dice: Dice) {
             }
         };
         raging.by_ref().chain(futures::stream::pending()).take_until(lull).count().await;
-        raging.push(inflict(world, dice.pick(&world.scenario.faults), dice.fork()));
+        raging.push(Strike::draw(world, &mut dice).inflict(world, dice.fork()));
     }
     raging.count().await;
 }
@@ -104,88 +113,102 @@ fn symptom(dice: &mut Dice) -> Symptom {
     dice.pick(&[slow, slow, Failing, Hanging, LosingAnswers, LandingLate, LandingLate, Full, Damaged])
 }
 
-async fn inflict(world: &World, fault: Fault, mut dice: Dice) {
-    let (hosts, lasts) = (victims(world, &mut dice), dice.span(FAULT_MAX));
-    let everyone: BTreeSet<Host> = world.hosts(None).into_iter().collect();
-    let workers = || world.hosts(Some(Role::Worker)).into_iter().filter(|host| hosts.contains(host));
-    let names: Vec<_> = hosts.iter().map(|&host| world.name(host)).collect();
-    tracing::info!(?fault, ?names, ?lasts, "FAULT");
-    let (others, until) = (&everyone - &hosts, Instant::now() + lasts);
-    let both_ways = |a: &BTreeSet<Host>, b: &BTreeSet<Host>| {
-        vec![Cut { from: a.clone(), to: b.clone() }, Cut { from: b.clone(), to: a.clone() }]
-    };
-    match fault {
-        Fault::Kill | Fault::PowerLoss => {
-            if fault == Fault::PowerLoss {
-                hosts.iter().for_each(|&host| world.wires.fabric().cut_power(host));
-            }
-            hosts.iter().for_each(|&host| world.kill(host));
-            sleep(lasts).await;
-            hosts.iter().for_each(|&host| world.start(host));
-        }
-        Fault::Flap => {
-            while Instant::now() < until {
+impl Strike {
+    fn draw(world: &World, dice: &mut Dice) -> Strike {
+        let fault = dice.pick(&world.scenario.faults);
+        let is_general = fault == Fault::Store && dice.chance(0.5);
+        let hosts = if is_general { world.hosts(None).into_iter().collect() } else { victims(world, dice) };
+        let lasts = dice.span(FAULT_MAX);
+        // Slowness takes a few seconds to be noticed.
+        let lasts = if fault == Fault::Slow { FAULT_MAX - lasts } else { lasts };
+        Strike { fault, hosts, across: dice.pick(&world.hosts(None)), lasts }
+    }
+
+    pub async fn inflict(self, world: &World, mut dice: Dice) {
+        let Strike { fault, hosts, across, lasts } = self;
+        let everyone: BTreeSet<Host> = world.hosts(None).into_iter().collect();
+        let workers = || world.hosts(Some(Role::Worker)).into_iter().filter(|host| hosts.contains(host));
+        let names: Vec<_> = hosts.iter().map(|&host| world.name(host)).collect();
+        tracing::info!(?fault, ?names, ?lasts, "FAULT");
+        let (others, until) = (&everyone - &hosts, Instant::now() + lasts);
+        let both_ways = |a: &BTreeSet<Host>, b: &BTreeSet<Host>| {
+            vec![Cut { from: a.clone(), to: b.clone() }, Cut { from: b.clone(), to: a.clone() }]
+        };
+        match fault {
+            Fault::Kill | Fault::PowerLoss => {
+                if fault == Fault::PowerLoss {
+                    hosts.iter().for_each(|&host| world.wires.fabric().cut_power(host));
+                }
                 hosts.iter().for_each(|&host| world.kill(host));
-                sleep(dice.millis(1..=300)).await;
+                sleep(lasts).await;
                 hosts.iter().for_each(|&host| world.start(host));
-                sleep(dice.millis(50..=1500)).await;
             }
-        }
-        Fault::Pause => pause(world, &hosts, lasts).await,
-        Fault::Stutter => {
-            while Instant::now() < until {
-                pause(world, &hosts, Duration::from_millis(80)).await;
-                sleep(Duration::from_millis(20)).await;
-            }
-        }
-        Fault::Slow => {
-            let factor = dice.pick(&[5, 5, 50]);
-            workers().for_each(|host| world.slow_down(host, factor));
-            sleep(FAULT_MAX - lasts).await;
-            workers().for_each(|host| world.slow_down(host, 1));
-        }
-        Fault::Join => (0..dice.pick(&[1, 1, 1, 3])).for_each(|_| world.add(Role::Worker)),
-        Fault::Terminate | Fault::Drain => {
-            for host in workers().take(8) {
-                if fault == Fault::Terminate {
-                    world.terminate(host);
-                } else {
-                    world.expect_exit(host);
-                    timeout(lasts, world.uplink(&mut dice).drain(world.name(host))).await.ok();
+            Fault::Flap => {
+                while Instant::now() < until {
+                    hosts.iter().for_each(|&host| world.kill(host));
+                    sleep(dice.millis(1..=300)).await;
+                    hosts.iter().for_each(|&host| world.start(host));
+                    sleep(dice.millis(50..=1500)).await;
                 }
             }
-            sleep(lasts).await;
-            workers().for_each(|host| world.start(host));
+            Fault::Pause => pause(world, &hosts, lasts).await,
+            Fault::Stutter => {
+                while Instant::now() < until {
+                    pause(world, &hosts, Duration::from_millis(80)).await;
+                    sleep(Duration::from_millis(20)).await;
+                }
+            }
+            Fault::Slow => {
+                let factor = dice.pick(&[5, 5, 50]);
+                workers().for_each(|host| world.slow_down(host, factor));
+                sleep(lasts).await;
+                workers().for_each(|host| world.slow_down(host, 1));
+            }
+            Fault::Join => (0..dice.pick(&[1, 1, 1, 3])).for_each(|_| world.add(Role::Worker)),
+            Fault::Terminate | Fault::Drain => {
+                for host in workers().take(8) {
+                    if fault == Fault::Terminate {
+                        world.terminate(host);
+                    } else {
+                        world.expect_exit(host);
+                        timeout(lasts, world.uplink(&mut dice).drain(world.name(host))).await.ok();
+                    }
+                }
+                sleep(lasts).await;
+                workers().for_each(|host| world.start(host));
+            }
+            Fault::Partition => cut(world, both_ways(&hosts, &others), lasts).await,
+            Fault::OneWayPartition => {
+                cut(world, vec![both_ways(&hosts, &others).remove(dice.within(0..2))], lasts).await
+            }
+            Fault::CutLink => {
+                let mut cuts = both_ways(&hosts, &[across].into());
+                cuts.rotate_left(dice.within(0..2));
+                cuts.truncate(dice.within(1..=2));
+                cut(world, cuts, lasts).await;
+            }
+            Fault::Isolate => {
+                let ailment = Ailment { symptom: Symptom::Hanging, hosts: hosts.clone(), share: 1.0 };
+                futures::join!(cut(world, both_ways(&hosts, &others), lasts), ail(world, ailment, lasts));
+            }
+            Fault::BreakConnections => {
+                let share = dice.pick(&[0.2, 1.0]);
+                hosts.iter().for_each(|&host| world.wires.fabric().break_connections(host, share, lasts));
+                sleep(lasts).await;
+            }
+            Fault::Delay => {
+                let most = dice.span(FAULT_MAX / 4);
+                world.wires.fabric().jitter.extend(hosts.iter().map(|&host| (host, most)));
+                sleep(lasts).await;
+                world.wires.fabric().jitter.retain(|host, _| !hosts.contains(host));
+            }
+            Fault::Store => {
+                ail(world, Ailment { symptom: symptom(&mut dice), hosts, share: dice.pick(&[0.05, 0.4, 1.0]) }, lasts)
+                    .await;
+            }
         }
-        Fault::Partition => cut(world, both_ways(&hosts, &others), lasts).await,
-        Fault::OneWayPartition => cut(world, vec![both_ways(&hosts, &others).remove(dice.within(0..2))], lasts).await,
-        Fault::CutLink => {
-            let mut cuts = both_ways(&hosts, &[dice.pick(&world.hosts(None))].into());
-            cuts.truncate(dice.within(1..=2));
-            cut(world, cuts, lasts).await;
-        }
-        Fault::Isolate => {
-            let ailment = Ailment { symptom: Symptom::Hanging, hosts: hosts.clone(), share: 1.0 };
-            futures::join!(cut(world, both_ways(&hosts, &others), lasts), ail(world, ailment, lasts));
-        }
-        Fault::BreakConnections => {
-            let share = dice.pick(&[0.2, 1.0]);
-            hosts.iter().for_each(|&host| world.wires.fabric().break_connections(host, share, lasts));
-            sleep(lasts).await;
-        }
-        Fault::Delay => {
-            let most = dice.span(FAULT_MAX / 4);
-            world.wires.fabric().jitter.extend(hosts.iter().map(|&host| (host, most)));
-            sleep(lasts).await;
-            world.wires.fabric().jitter.retain(|host, _| !hosts.contains(host));
-        }
-        Fault::Store => {
-            let hosts = if dice.chance(0.5) { everyone } else { hosts };
-            ail(world, Ailment { symptom: symptom(&mut dice), hosts, share: dice.pick(&[0.05, 0.4, 1.0]) }, lasts)
-                .await;
-        }
+        tracing::info!(?fault, ?names, "UNDONE");
     }
-    tracing::info!(?fault, ?names, "UNDONE");
 }
 
 async fn pause(world: &World, hosts: &BTreeSet<Host>, lasts: Duration) {

@@ -6,10 +6,13 @@
 //! 2. The calm: with all faults undone, the cluster must acknowledge everything and become whole and fresh by itself.
 //! 3. The verdict: `judge` holds the `history` to the promises.
 //!
+//! A `drill` is a run with one long fault, which also times how soon the cluster works around it.
+//!
 //! The same seed gives the same run, down to the last message.
 
 mod calm;
 mod clients;
+mod drill;
 mod faults;
 mod history;
 mod judge;
@@ -21,9 +24,10 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Mutex;
 
 use freshet_protocol::{Epoch, ViewId};
-use futures::future::join_all;
+use futures::future::{join, join_all};
 use tokio::sync::mpsc;
 
+pub use crate::drill::{DRILLS, Drill, Stall, drill};
 use crate::scenario::Scenario;
 use crate::world::{Dice, World};
 
@@ -41,20 +45,16 @@ pub struct Outcome {
 
 /// Runs one seed, with as many workers as it chooses unless `workers` says. The error says which promise broke.
 pub fn run(seed: u64, workers: Option<usize>) -> Result<Outcome, String> {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
-    let runtime = runtime.expect("a runtime without I/O needs nothing of the system");
-    catch_unwind(AssertUnwindSafe(|| runtime.block_on(simulate(seed, workers)))).map_err(|panic| {
-        let literal = || panic.downcast_ref::<&str>().map(|message| message.to_string());
-        panic.downcast_ref::<String>().cloned().or_else(literal).unwrap_or_default()
-    })
+    let mut dice = Dice::new(seed);
+    simulate(Scenario::draw(&mut dice, workers), dice, faults::storm, async |_, _| {})
 }
 
 /// Runs the seeds on this many threads, and reports each as it ends.
-pub fn run_all(
+pub fn for_each_seed<T>(
     seeds: impl Iterator<Item = u64> + Send,
-    workers: Option<usize>,
     threads: usize,
-    report: impl FnMut(u64, Result<Outcome, String>) + Send,
+    run: impl Fn(u64) -> T + Sync,
+    report: impl FnMut(u64, T) + Send,
 ) {
     let (seeds, report) = (Mutex::new(seeds), Mutex::new(report));
     let next = || seeds.lock().expect("counting does not panic").next();
@@ -62,7 +62,7 @@ pub fn run_all(
         for _ in 0..threads {
             scope.spawn(|| {
                 while let Some(seed) = next() {
-                    let outcome = run(seed, workers);
+                    let outcome = run(seed);
                     report.lock().expect("reporting does not panic")(seed, outcome);
                 }
             });
@@ -70,27 +70,37 @@ pub fn run_all(
     });
 }
 
-async fn simulate(seed: u64, workers: Option<usize>) -> Outcome {
-    let mut dice = Dice::new(seed);
-    let scenario = Scenario::draw(&mut dice, workers);
-    tracing::info!(?scenario);
-    let (panics, mut panicked) = mpsc::channel(1);
-    let world = World::new(scenario, dice.fork(), panics);
+/// `client` runs beside those of the scenario.
+fn simulate(
+    scenario: Scenario,
+    mut dice: Dice,
+    storm: impl AsyncFnOnce(&World, Dice),
+    client: impl AsyncFnOnce(&World, Dice),
+) -> Result<Outcome, String> {
+    let simulation = async {
+        tracing::info!(?scenario);
+        let (panics, mut panicked) = mpsc::channel(1);
+        let world = &World::new(scenario, dice.fork(), panics);
 
-    let producers =
-        (1..=world.scenario.producers).map(|i| clients::produce(&world, format!("p{i}").into(), dice.fork()));
-    let producers = join_all(producers);
-    let admins =
-        join_all([1, 2].map(|first| clients::administer(&world, (first..).step_by(2).map(ViewId), dice.fork())));
-    let clients = async { _ = futures::join!(producers, admins) };
-    let status = tokio::select! {
-        biased;
-        Some(panic) = panicked.recv() => resume_unwind(panic),
-        status = calm::outlast(&world, faults::storm(&world, dice.fork()), clients) => status,
+        let produce = |number| clients::produce(world, format!("p{number}").into(), dice.fork());
+        let producers = join_all((1..=world.scenario.producers).map(produce));
+        let administer = |first| clients::administer(world, (first..).step_by(2).map(ViewId), dice.fork());
+        let clients = join(join(producers, join_all([1, 2].map(administer))), client(world, dice.fork()));
+        let status = tokio::select! {
+            biased;
+            Some(panic) = panicked.recv() => resume_unwind(panic),
+            status = calm::outlast(world, storm(world, dice.fork()), clients) => status,
+        };
+
+        let (history, digest) = (world.recorder.history(), world.wires.fabric().digest);
+        judge::judge(&history, &status);
+        let (batches, readings) = (history.batches.len(), history.readings.len());
+        Outcome { workers: world.scenario.workers, epochs: status.computed_epoch, batches, readings, digest }
     };
-
-    let (history, digest) = (world.recorder.history(), world.wires.fabric().digest);
-    judge::judge(&history, &status);
-    let (batches, readings) = (history.batches.len(), history.readings.len());
-    Outcome { workers: world.scenario.workers, epochs: status.computed_epoch, batches, readings, digest }
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
+    let runtime = runtime.expect("a runtime without I/O needs nothing of the system");
+    catch_unwind(AssertUnwindSafe(|| runtime.block_on(simulation))).map_err(|panic| {
+        let literal = || panic.downcast_ref::<&str>().map(|message| message.to_string());
+        panic.downcast_ref::<String>().cloned().or_else(literal).unwrap_or_default()
+    })
 }

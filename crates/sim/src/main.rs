@@ -1,9 +1,11 @@
 //! Runs a range of seeds, or replays one with its log.
 
+use std::collections::BTreeMap;
 use std::process::ExitCode;
 use std::sync::OnceLock;
 
 use clap::Parser;
+use freshet_sim::{Drill, Stall, for_each_seed};
 use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
 
@@ -15,6 +17,9 @@ struct Flags {
     /// How many seeds to run
     #[arg(long, default_value_t = 1)]
     count: u64,
+    /// Run drills, each with one long fault, and print how long results stalled
+    #[arg(long)]
+    drill: bool,
     /// Start with this many workers, whatever the seed would choose
     #[arg(long)]
     workers: Option<usize>,
@@ -32,27 +37,58 @@ fn simulated_time(writer: &mut Writer<'_>) -> std::fmt::Result {
 }
 
 fn main() -> ExitCode {
-    let Flags { seed, count, workers, threads, log } = Flags::parse();
-    if let Some(filter) = log {
+    let flags = Flags::parse();
+    if let Some(filter) = &flags.log {
         let timer: fn(&mut Writer<'_>) -> std::fmt::Result = simulated_time;
         tracing_subscriber::fmt().with_env_filter(filter).with_timer(timer).with_target(false).with_ansi(false).init();
     } else {
         std::panic::set_hook(Box::new(|_| {}));
     }
-    let (mut failed, mut epochs, mut batches, mut readings, mut largest) = (0, 0, 0, 0, 0);
-    freshet_sim::run_all(seed..seed + count, workers, threads, |seed, outcome| match outcome {
-        Ok(outcome) => {
-            (epochs, batches) = (epochs + outcome.epochs.0, batches + outcome.batches);
-            (readings, largest) = (readings + outcome.readings, outcome.workers.max(largest));
-        }
-        Err(broken) => {
-            failed += 1;
-            println!("seed {seed}: {}", broken.replace('\n', " "));
-        }
-    });
-    println!(
-        "{failed} of {count} seeds failed. The others had {epochs} epochs, {batches} batches, {readings} checked \
-         readings and up to {largest} workers."
-    );
+    let failed = if flags.drill { drills(&flags) } else { storms(&flags) };
+    println!("{failed} of {} seeds failed", flags.count);
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
+}
+
+impl Flags {
+    /// Gives what the seeds that passed gave, and prints why the others failed.
+    fn run<T: Send>(&self, run: fn(u64, Option<usize>) -> Result<T, String>) -> Vec<(u64, T)> {
+        let mut passed = Vec::new();
+        let report = |seed, outcome: Result<T, String>| match outcome {
+            Ok(outcome) => passed.push((seed, outcome)),
+            Err(broken) => println!("seed {seed}: {}", broken.replace('\n', " ")),
+        };
+        for_each_seed(self.seed..self.seed + self.count, self.threads, |seed| run(seed, self.workers), report);
+        passed
+    }
+}
+
+/// Returns how many failed.
+fn storms(flags: &Flags) -> usize {
+    let passed = flags.run(freshet_sim::run);
+    let outcomes = || passed.iter().map(|(_, outcome)| outcome);
+    println!(
+        "{} epochs, {} batches and {} checked readings, on up to {} workers",
+        outcomes().map(|outcome| outcome.epochs.0).sum::<u64>(),
+        outcomes().map(|outcome| outcome.batches).sum::<usize>(),
+        outcomes().map(|outcome| outcome.readings).sum::<usize>(),
+        outcomes().map(|outcome| outcome.workers).max().unwrap_or(0),
+    );
+    flags.count as usize - passed.len()
+}
+
+/// Returns how many failed, or stalled for too long.
+fn drills(flags: &Flags) -> usize {
+    let passed = flags.run(freshet_sim::drill);
+    let timely = passed.iter().filter(|(seed, stall)| stall.worst <= Drill::of(*seed).stall_max()).count();
+    let mut by_drill: BTreeMap<Drill, Vec<(u64, Stall)>> = BTreeMap::new();
+    passed.into_iter().for_each(|(seed, stall)| by_drill.entry(Drill::of(seed)).or_default().push((seed, stall)));
+    println!("{:26} {:>12} {:>22} {:>22}", "", "median stall", "worst stall (seed)", "longest stale (seed)");
+    for (drill, mut runs) in by_drill {
+        runs.sort_by_key(|&(seed, stall)| (stall.worst, seed));
+        let (median, (seed, Stall { worst, .. })) = (runs[runs.len() / 2].1.worst, runs[runs.len() - 1]);
+        let (stale, stalest) = runs.iter().map(|&(seed, stall)| (stall.stale, seed)).max().unwrap_or_default();
+        let [median, worst, stale] = [median, worst, stale].map(|time| time.as_secs_f32());
+        println!("{drill:26} {median:10.1} s {worst:11.1} s ({seed:6}) {stale:11.1} s ({stalest:6})");
+    }
+    flags.count as usize - timely
 }

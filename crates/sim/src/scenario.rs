@@ -27,7 +27,11 @@ pub struct Scenario {
 
     pub producers: usize,
     pub producer_pause: Duration,
+    /// How long a producer may wait for a verdict, drawn anew for each attempt.
+    pub patience: Vec<Duration>,
     pub admin_pause: Duration,
+    /// Of new views. One that runs out of memory is a fault like any other.
+    pub greedy_share: f64,
     pub keys: Key,
     /// Each row is declared as this many, so that a few can fill an epoch.
     pub row_weight: u32,
@@ -70,7 +74,9 @@ impl Scenario {
 
             producers: dice.within(1..=4),
             producer_pause: millis(dice.pick(&[100, 1000, 8000])),
+            patience: [150, 1000, 5000, 5000].map(millis).into(),
             admin_pause: seconds(dice.pick(&[3, 20])),
+            greedy_share: 0.05,
             keys: dice.pick(&[8, 100, 400]),
             row_weight: dice.pick(&[1, 1, 1000, 20_000]),
 
@@ -80,6 +86,29 @@ impl Scenario {
             checkpoint_interval: millis(dice.pick(&[200, 2000])),
             warm_copies: workers < 20 && dice.chance(0.3),
             hasty_collector: dice.chance(0.7),
+        }
+    }
+
+    /// A sound cluster with a spare of everything, in its usual configuration, and with no faults of its own.
+    pub fn drill(dice: &mut Dice, workers: Option<usize>, lasts: Duration) -> Scenario {
+        let workers = workers.unwrap_or(dice.within(4..12));
+        let drawn = Scenario::draw(dice, Some(workers));
+        Scenario {
+            coordinators: 2,
+            gateways: 2,
+            store_latency: drawn.store_latency.min(Duration::from_millis(20)),
+            job_cost: Duration::from_millis(4),
+            storm: lasts,
+            faults: Vec::new(),
+            producers: 0,
+            patience: vec![Duration::from_millis(500)],
+            greedy_share: 0.0,
+            row_weight: 1,
+            exchange: Budget::default(),
+            checkpoint_interval: freshet_coordinator::Config::new("".into(), "".into()).checkpoint_interval,
+            warm_copies: false,
+            hasty_collector: false,
+            ..drawn
         }
     }
 

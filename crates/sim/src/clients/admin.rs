@@ -36,7 +36,7 @@ async fn alter(world: &World, uplink: &Uplink, id: ViewId, dice: &mut Dice) -> O
         if is_building(&dropped) && !views.iter().any(is_building) { BuildChange::Cancel } else { BuildChange::Keep }
     } else {
         let (table, stages) = (dice.pick(&[EVENTS, RECENT, KEYED]), dice.within(1..=3));
-        views.push(View { id, table, stages, created: version, greedy: dice.chance(0.05) });
+        views.push(View { id, table, stages, created: version, greedy: dice.chance(world.scenario.greedy_share) });
         let (scan, replay) = [table].into_iter().partition(|&table| table == KEYED);
         BuildChange::Start { replay, scan }
     };

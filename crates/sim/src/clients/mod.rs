@@ -5,5 +5,5 @@ mod producer;
 mod reader;
 
 pub use admin::administer;
-pub use producer::produce;
+pub use producer::{probe, produce};
 pub use reader::read;

@@ -4,11 +4,11 @@ use std::time::Duration;
 
 use freshet_protocol::gateway::{Sequence, Verdict};
 use freshet_protocol::work::Operation;
-use freshet_protocol::{Name, Timestamp};
+use freshet_protocol::{Epoch, Name, Timestamp};
 use freshet_store::Block;
 use freshet_uplink::{Unanswered, Upload};
 use futures::future::join_all;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::history::Batch;
 use crate::model::{EVENTS, KEYED, RECENT, Rows, encode};
@@ -27,7 +27,7 @@ pub async fn produce(world: &World, name: Name, mut dice: Dice) {
         }
         join_all(burst).await;
         match dice.within(0..12) {
-            0 => deliver(world, dice.pick(&sent), sent.len() as u64, dice.fork()).await,
+            0 => _ = deliver(world, dice.pick(&sent), sent.len() as u64, dice.fork()).await,
             1 => _ = attempt(world, make(world, None, &mut dice), &mut dice).await,
             _ => {}
         }
@@ -37,6 +37,16 @@ pub async fn produce(world: &World, name: Name, mut dice: Dice) {
     if let Some(&newest) = sent.last() {
         deliver(world, newest, sent.len() as u64, dice).await;
     }
+}
+
+/// Sends one batch, and returns how long it took until some gateway had published it.
+pub async fn probe(world: &World, producer: Name, mut dice: Dice) -> Duration {
+    let (sent, batch) = (Instant::now(), make(world, Some(Sequence { producer, first: 1, last: 1 }), &mut dice));
+    let epoch = deliver(world, batch, 0, dice).await;
+    while world.recorder.history().published.values().all(|published| *published < epoch) {
+        sleep(Duration::from_millis(10)).await;
+    }
+    sent.elapsed()
 }
 
 /// Makes up a batch, and returns its number in the history.
@@ -54,10 +64,10 @@ fn make(world: &World, sequence: Option<Sequence>, dice: &mut Dice) -> usize {
     batch
 }
 
-async fn deliver(world: &World, batch: usize, acknowledged: u64, mut dice: Dice) {
+async fn deliver(world: &World, batch: usize, acknowledged: u64, mut dice: Dice) -> Epoch {
     loop {
         match attempt(world, batch, &mut dice).await {
-            Some(Verdict::Applied(_) | Verdict::Duplicate(_)) => return,
+            Some(Verdict::Applied(epoch) | Verdict::Duplicate(epoch)) => return epoch,
             Some(Verdict::Gap { expected }) => assert!(expected > acknowledged, "an acknowledgement was forgotten"),
             Some(Verdict::Conflict) => panic!("a batch can't conflict"),
             Some(Verdict::Unknown | Verdict::Overloaded) | None => {}
@@ -76,7 +86,7 @@ async fn attempt(world: &World, number: usize, dice: &mut Dice) -> Option<Verdic
         uplink.ingest(Upload { table, operation, sequence, slices, newest }, room).await
     };
     // An impatient producer tries again while its first attempt is still on its way.
-    let verdict = match timeout(Duration::from_millis(dice.pick(&[150, 1000, 5000, 5000])), verdict).await {
+    let verdict = match timeout(dice.pick(&world.scenario.patience), verdict).await {
         Ok(Ok(verdict)) => Some(verdict),
         Ok(Err(Unanswered::Full | Unanswered::NoLeader)) => Some(Verdict::Overloaded),
         Ok(Err(Unanswered::Unknown)) | Err(_) => None,

@@ -1,0 +1,133 @@
+//! One fault that does not go away, in a cluster with a spare of everything. Results must be fresh again while it lasts.
+//!
+//! The model computes in no time to speak of, so a stall here is the protocol's own: detection, agreement and replay.
+
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::sleep;
+
+use crate::clients::probe;
+use crate::faults::{Fault, Strike};
+use crate::scenario::Scenario;
+use crate::simulate;
+use crate::world::{Dice, Host, Role, World};
+
+const WARM_UP: Duration = Duration::from_secs(6);
+const FAULT_LASTS: Duration = Duration::from_secs(30);
+/// The fault's end is a change too.
+const AFTERMATH: Duration = Duration::from_secs(8);
+const PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// A batch that takes longer than this to be published is stale.
+const FRESH: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Drill {
+    fault: Fault,
+    victim: Victim,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Victim {
+    Worker,
+    Leader,
+}
+
+pub const DRILLS: [Drill; 26] = {
+    use Fault::*;
+    const fn worker(fault: Fault) -> Drill {
+        Drill { fault, victim: Victim::Worker }
+    }
+    const fn leader(fault: Fault) -> Drill {
+        Drill { fault, victim: Victim::Leader }
+    }
+    [
+        worker(Join),
+        worker(Terminate),
+        worker(Drain),
+        worker(Kill),
+        worker(PowerLoss),
+        worker(Flap),
+        worker(Pause),
+        worker(Stutter),
+        worker(Slow),
+        worker(Partition),
+        worker(OneWayPartition),
+        worker(CutLink),
+        worker(Isolate),
+        worker(BreakConnections),
+        worker(Delay),
+        worker(Store),
+        leader(Kill),
+        leader(PowerLoss),
+        leader(Flap),
+        leader(Pause),
+        leader(Partition),
+        leader(OneWayPartition),
+        leader(CutLink),
+        leader(Isolate),
+        leader(BreakConnections),
+        leader(Store),
+    ]
+};
+
+/// What a fault cost, from sending a batch to its being published.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Stall {
+    pub worst: Duration,
+    /// For how long in all the batches that were sent were stale.
+    pub stale: Duration,
+}
+
+impl Drill {
+    /// Seeds take turns among the drills.
+    pub fn of(seed: u64) -> Drill {
+        DRILLS[seed as usize % DRILLS.len()]
+    }
+
+    /// As promised: two seconds for a planned change, and five for a failure.
+    pub fn stall_max(self) -> Duration {
+        Duration::from_secs(if matches!(self.fault, Fault::Join | Fault::Terminate | Fault::Drain) { 2 } else { 5 })
+    }
+
+    async fn strike(self, world: &World, mut dice: Dice) {
+        sleep(WARM_UP + dice.millis(0..=2000)).await;
+        let mut workers = world.hosts(Some(Role::Worker));
+        let across = workers.remove(dice.within(0..workers.len()));
+        let host: Host = match self.victim {
+            Victim::Worker => dice.pick(&workers),
+            Victim::Leader => world.leader().expect("a sound cluster has a leader"),
+        };
+        Strike { fault: self.fault, hosts: [host].into(), across, lasts: FAULT_LASTS }.inflict(world, dice).await;
+    }
+}
+
+impl std::fmt::Display for Drill {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.pad(&format!("{:?}: {:?}", self.victim, self.fault))
+    }
+}
+
+/// Runs the seed's drill. The error says which promise broke, apart from that about time.
+pub fn drill(seed: u64, workers: Option<usize>) -> Result<Stall, String> {
+    let (mut dice, mut stall) = (Dice::new(seed), Stall::default());
+    let scenario = Scenario::drill(&mut dice, workers, WARM_UP + FAULT_LASTS + AFTERMATH);
+    let strike = async |world: &World, dice| Drill::of(seed).strike(world, dice).await;
+    simulate(scenario, dice, strike, async |world, dice| stall = measure(world, dice).await)?;
+    Ok(stall)
+}
+
+/// Sends batches at a fixed pace, whether or not the earlier ones get anywhere.
+async fn measure(world: &World, mut dice: Dice) -> Stall {
+    let probes = (0..(FAULT_LASTS + AFTERMATH).div_duration_f32(PROBE_INTERVAL) as u32).map(|number| {
+        let dice = dice.fork();
+        async move {
+            sleep(WARM_UP + PROBE_INTERVAL * number).await;
+            probe(world, format!("probe{number}").into(), dice).await
+        }
+    });
+    let delays: Vec<Duration> = probes.collect::<FuturesUnordered<_>>().collect().await;
+    let stale = PROBE_INTERVAL * delays.iter().filter(|delay| **delay > FRESH).count() as u32;
+    Stall { worst: delays.into_iter().max().unwrap_or_default(), stale }
+}
