@@ -40,9 +40,10 @@ impl Core {
                 let micros = dice.within(0..=job_cost.as_micros() as u64) * u64::from(slowdown.load(Relaxed));
                 // Timers count whole milliseconds.
                 let millis = (micros + dice.within(0..1000)) / 1000;
-                if millis > 0 {
-                    sleep(Duration::from_millis(millis)).await;
-                    busy_millis.fetch_add(millis, Relaxed);
+                // A long job counts as it goes, as on a real thread.
+                for slice in (0..millis).step_by(10).map(|spent| (millis - spent).min(10)) {
+                    sleep(Duration::from_millis(slice)).await;
+                    busy_millis.fetch_add(slice, Relaxed);
                 }
                 job(&mut model);
             }
