@@ -35,6 +35,8 @@ const SETTLE: Duration = Duration::from_millis(150);
 const SETTLE_MAX: Duration = Duration::from_secs(2);
 /// A move whose guests are still not loaded goes ahead without them, and its pause is longer.
 const PRELOAD_MAX: Duration = Duration::from_secs(120);
+/// A slow worker gets this long to write its last checkpoint. Then the move starts from the one before, and replays.
+const SLOW_HANDOVER_MAX: Duration = Duration::from_millis(600);
 
 struct Move {
     target: Target,
@@ -43,6 +45,15 @@ struct Move {
     round: Round,
     /// The last epoch of the old generation, once the new owners are ready. No later one is dispatched.
     last_epoch: Option<Epoch>,
+    /// Since when the new owners have had their guests.
+    preloaded: Option<Instant>,
+}
+
+impl Move {
+    fn is_due(&self, now: Instant, checkpoint: Epoch) -> bool {
+        let is_held_up = self.preloaded.is_some_and(|since| now - since > SLOW_HANDOVER_MAX);
+        self.last_epoch == Some(checkpoint) || is_held_up && self.target.sheds_slow_worker()
+    }
 }
 
 /// A generation has begun, and has not caught up with the epochs that were sealed by then.
@@ -122,7 +133,7 @@ impl Steering {
             Diagnosis::Restart { workers, stopped, since } => {
                 (Target::new(&ledger.members, workers, stopped, |_| Cause::Crash, &self.roster), since, true)
             }
-            Diagnosis::Sound => match self.moving.take_if(|moving| moving.last_epoch == Some(checkpoint.epoch)) {
+            Diagnosis::Sound => match self.moving.take_if(|moving| moving.is_due(now, checkpoint.epoch)) {
                 Some(Move { target, began, .. }) => (target, began, false),
                 None => {
                     if self.catch_up.as_ref().is_some_and(|catch_up| computed >= catch_up.epoch) {
@@ -165,11 +176,12 @@ impl Steering {
             self.choose_guests(ledger);
         }
         match &mut self.moving {
-            Some(moving @ Move { last_epoch: None, .. }) if self.saving.is_none() => {
+            Some(moving @ Move { last_epoch: None, .. }) => {
                 let round = moving.round.max(self.rounds[1]);
                 let loaded = |name| self.roster.get(name).is_some_and(|known| known.progress.hosted >= Some(round));
                 if moving.target.gains(&ledger.members).keys().all(loaded) || now - moving.began > PRELOAD_MAX {
-                    moving.last_epoch = Some(self.dispatched);
+                    moving.preloaded.get_or_insert(now);
+                    moving.last_epoch = self.saving.is_none().then_some(self.dispatched);
                 }
             }
             Some(_) => {}
@@ -190,7 +202,7 @@ impl Steering {
             let target = Target::new(&ledger.members, wanted, Vec::new(), cause, &self.roster);
             let round = Round(self.rounds[0].0, self.rounds[0].1 + 1);
             self.roster.take_loaded_bytes();
-            self.moving = Some(Move { target, began: now, round, last_epoch: None });
+            self.moving = Some(Move { target, began: now, round, last_epoch: None, preloaded: None });
             self.choose_guests(ledger);
         }
     }

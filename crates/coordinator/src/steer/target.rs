@@ -72,6 +72,10 @@ impl Target {
         processes(&members.workers) == processes(wanted)
     }
 
+    pub fn sheds_slow_worker(&self) -> bool {
+        self.changes.iter().any(|(cause, _)| *cause == Cause::Slow)
+    }
+
     /// Whether all its workers are still there.
     pub fn is_possible(&self, now: Instant, roster: &Roster) -> bool {
         self.workers.iter().all(|worker| roster.process(worker).is_some_and(|known| roster.is_alive(now, known)))
