@@ -107,7 +107,7 @@ impl LeaderLink {
                 (self.peer == Some(peer) && term >= self.term).then(|| {
                     (self.term, self.heard) = (term, Instant::now());
                     match &message {
-                        Message::Order(_, Order::Tick { sure }) => self.doubtful = !sure,
+                        Message::Order(_, Order::Tick { sure, .. }) => self.doubtful = !sure,
                         Message::Notice(_, Notice::Status(status)) => {
                             self.doubtful = status.state == ClusterState::Unavailable;
                         }

@@ -73,6 +73,7 @@ pub struct Vitals {
     pub pace: Pace,
     /// The share of the time in which the process did not run at all.
     pub frozen: f32,
+    pub echo: Option<Echo>,
     pub state_bytes: u64,
     pub largest_view: Option<(ViewId, u64)>,
     /// In cores.
@@ -82,6 +83,14 @@ pub struct Vitals {
     /// Such as a damaged object, by name.
     pub problem: Option<String>,
     pub usage: Usage,
+}
+
+/// The latest [`Order::Tick`] on this connection. It tells the leader the round trip, and whether it is still heard.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Echo {
+    pub stamp: u64,
+    /// How long ago it came.
+    pub age_ms: u64,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -116,6 +125,8 @@ pub enum Order {
     /// A sign of life. A leader that has not been able to write lately is not `sure` that it still leads.
     Tick {
         sure: bool,
+        /// Milliseconds since the term began. It comes back as an [`Echo`].
+        stamp: u64,
     },
 }
 

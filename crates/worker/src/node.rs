@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use std::time::Duration;
 
 use freshet_net::{Event, LeaderLink, LinkEvent, Network};
-use freshet_protocol::control::{Hosting, Identity, Progress, Report, Round, Vitals};
+use freshet_protocol::control::{Echo, Hosting, Identity, Progress, Report, Round, Vitals};
 use freshet_protocol::peer::Envelope;
 use freshet_protocol::results::{Answer, Reply};
 use freshet_protocol::{Epoch, Generation, Message, Peer};
@@ -54,6 +54,8 @@ pub(crate) struct Worker {
     pub questions: Questions,
     pub progress: Progress,
     pub vitals: Vitals,
+    /// The stamp of this leader's latest, and when it came.
+    pub leader_tick: Option<(u64, Instant)>,
     pub metered: Instant,
     /// When the store last gave us something, or we last needed nothing of it.
     pub store_served: Instant,
@@ -106,6 +108,7 @@ pub async fn run(
             wake = poll_fn(|cx| poll_job(cx, job)) => worker.wake(wake),
             event = leader.recv(network) => match event {
                 LinkEvent::Connecting => {
+                    worker.leader_tick = None;
                     let hello = Report::Hello(worker.identity.clone(), reported.clone());
                     leader.send(&mut worker.network, Message::Report(hello));
                 }
@@ -169,6 +172,7 @@ impl Worker {
             questions: Questions::default(),
             progress: Progress::default(),
             vitals: Vitals::default(),
+            leader_tick: None,
             metered: now,
             store_served: now,
             exit: false,
@@ -255,6 +259,7 @@ impl Worker {
         Vitals {
             pace: self.compute.pace(),
             frozen,
+            echo: self.leader_tick.map(|(stamp, came)| Echo { stamp, age_ms: (now - came).as_millis() as u64 }),
             store_wait_ms: (now - self.store_served).as_millis() as u32,
             usage: self.compute.usage(&self.store),
             ..self.vitals.clone()

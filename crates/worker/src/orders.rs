@@ -24,7 +24,8 @@ impl Worker {
             (Order::Host(hosting), _) => self.to_host = Some(hosting),
             (Order::Drain, _) => self.progress.draining = true,
             (Order::Exit, _) => self.exit = true,
-            (Order::Rest | Order::Run(_) | Order::Save { .. } | Order::Tick { .. }, _) => {}
+            (Order::Tick { stamp, .. }, _) => self.leader_tick = Some((stamp, Instant::now())),
+            (Order::Rest | Order::Run(_) | Order::Save { .. }, _) => {}
         }
     }
 

@@ -10,7 +10,6 @@ mod workers;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use freshet_protocol::control::Order;
 use freshet_protocol::gateway::Verdict;
 use freshet_protocol::status::Usage;
 use freshet_protocol::{Epoch, Extent, Message, Peer, Term, Timestamp};
@@ -159,7 +158,7 @@ impl Leader {
         if due {
             self.bulletin = now;
             self.steering.roster.forget_departed(now, &self.ledger.members);
-            self.steering.roster.order_all(&Order::Tick { sure: self.is_sure(now) });
+            self.steering.roster.tick_all(now, self.is_sure(now));
             self.send_status(now);
         }
         due

@@ -20,7 +20,7 @@ impl Leader {
                 true
             }
             Report::Progress(progress) => roster.heard_from(now, peer).map(|known| known.progress = progress).is_some(),
-            Report::Heartbeat(vitals) => roster.heard_from(now, peer).map(|known| known.vitals = vitals).is_some(),
+            Report::Heartbeat(vitals) => roster.heartbeat(now, peer, vitals),
         }
     }
 

@@ -69,10 +69,11 @@ impl Doctor {
         Doctor { leading_since: now, case: Case::default(), suspects: BTreeMap::new(), before_loss: None }
     }
 
-    /// A closed connection is a dead process. Silence could be our own isolation.
+    /// A closed connection is a dead process. Silence, theirs or ours as they hear it, could be our own isolation.
     pub fn is_cut_off(&self, now: Instant, roster: &Roster, members: &Members) -> bool {
         let silent = |worker: &&Identity| match roster.get(&worker.name) {
-            Some(known) => known.peer.is_some() && now - known.heard > roster.failure_timeout * 3 / 4,
+            Some(known) if known.peer.is_none() => false,
+            Some(known) => now - known.heard > roster.failure_timeout * 3 / 4 || known.is_deaf(roster.failure_timeout),
             None => now - self.leading_since > RECONNECT_GRACE * 3 / 4,
         };
         2 * members.workers.iter().filter(silent).count() > members.workers.len()

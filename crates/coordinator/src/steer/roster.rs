@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use freshet_protocol::control::{Identity, Order, Progress, Vitals};
+use freshet_protocol::control::{Echo, Identity, Order, Progress, Vitals};
 use freshet_protocol::{Epoch, Name, Peer};
 use tokio::time::Instant;
 
@@ -37,6 +37,11 @@ impl Known {
             .is_some_and(|(count, last)| count > 1 && now - last < (BAN_MIN * (1 << (count - 2).min(8))).min(BAN_MAX))
     }
 
+    /// Whether our messages have stopped reaching it, though its own still reach us.
+    pub fn is_deaf(&self, timeout: Duration) -> bool {
+        self.vitals.echo.is_some_and(|echo| Duration::from_millis(echo.age_ms) > timeout)
+    }
+
     pub fn failed(&mut self, now: Instant, weight: u32) {
         let recent = self.failures.filter(|(_, last)| now - *last < FORGIVE_AFTER);
         self.failures = Some((recent.map_or(0, |(count, _)| count) + weight, now));
@@ -47,6 +52,7 @@ pub struct Roster {
     pub failure_timeout: Duration,
     workers: BTreeMap<Name, Known>,
     names: BTreeMap<Peer, Name>,
+    made: Instant,
     /// When a worker last came, or asked to go.
     pub changed: Instant,
     pub outbox: Vec<(Peer, Order)>,
@@ -54,7 +60,14 @@ pub struct Roster {
 
 impl Roster {
     pub fn new(failure_timeout: Duration, now: Instant) -> Roster {
-        Roster { failure_timeout, workers: BTreeMap::new(), names: BTreeMap::new(), changed: now, outbox: Vec::new() }
+        Roster {
+            failure_timeout,
+            workers: BTreeMap::new(),
+            names: BTreeMap::new(),
+            made: now,
+            changed: now,
+            outbox: Vec::new(),
+        }
     }
 
     pub fn get(&self, name: &Name) -> Option<&Known> {
@@ -121,6 +134,17 @@ impl Roster {
         Some(known)
     }
 
+    /// Whether the sender is known.
+    pub fn heartbeat(&mut self, now: Instant, peer: &Peer, vitals: Vitals) -> bool {
+        let age = now - self.made;
+        let Some(known) = self.heard_from(now, peer) else { return false };
+        if let Some(Echo { stamp, age_ms }) = vitals.echo {
+            known.speed.note_round_trip(age.saturating_sub(Duration::from_millis(stamp.saturating_add(age_ms))));
+        }
+        known.vitals = vitals;
+        true
+    }
+
     pub fn closed(&mut self, peer: &Peer) {
         if let Some(known) = self.names.remove(peer).and_then(|name| self.workers.get_mut(&name)) {
             known.peer = None;
@@ -146,8 +170,9 @@ impl Roster {
         self.outbox.extend(self.process(member).and_then(|known| known.peer.clone()).map(|peer| (peer, order)));
     }
 
-    pub fn order_all(&mut self, order: &Order) {
-        self.outbox.extend(self.names.keys().map(|peer| (peer.clone(), order.clone())));
+    pub fn tick_all(&mut self, now: Instant, sure: bool) {
+        let stamp = (now - self.made).as_millis() as u64;
+        self.outbox.extend(self.names.keys().map(|peer| (peer.clone(), Order::Tick { sure, stamp })));
     }
 
     /// Whether it may be made a member now.

@@ -2,8 +2,8 @@
 //!
 //! Every epoch waits for every member at every level, so a worker that stutters delays them all however little it owns.
 //! A slow worker therefore loses all its weight, and with it its place among the relays. It is judged by how long a
-//! fixed amount of work takes it and by how much of the time it runs at all, against its peers. Neither depends on what
-//! it owns, so a hot vnode does not count against it, and it can be seen to recover while it owns nothing.
+//! fixed amount of work takes it, by how much of the time it runs at all, and by its round trip, against its peers. None
+//! depends on what it owns, so a hot vnode does not count against it, and it can be seen to recover while it owns nothing.
 
 use std::time::Duration;
 
@@ -22,6 +22,8 @@ const WELL_FOR: Duration = Duration::from_secs(5);
 const DOUBLINGS_MAX: u32 = 6;
 /// A worker that is less busy than this holds nobody up by computing slowly.
 const BUSY: f32 = 0.4;
+/// Round trips count as this much longer than they are, so that only one that adds noticeably to an epoch stands out.
+const ROUND_TRIP_SLACK: Duration = Duration::from_millis(60);
 
 #[derive(Clone, Copy, Default)]
 pub struct Speed {
@@ -30,11 +32,17 @@ pub struct Speed {
     contradicted: Option<Instant>,
     /// How often it has been found slow.
     spells: u32,
+    /// To the leader, smoothed.
+    round_trip: Duration,
 }
 
 impl Speed {
     pub fn is_slow(&self) -> bool {
         self.slow
+    }
+
+    pub fn note_round_trip(&mut self, latest: Duration) {
+        self.round_trip = (self.round_trip * 3 + latest) / 4;
     }
 
     pub fn was_ever_slow(&self) -> bool {
@@ -44,6 +52,10 @@ impl Speed {
 
 fn stretch(known: &Known) -> f32 {
     (1.0 - known.vitals.frozen).max(0.01).recip()
+}
+
+fn distance(known: &Known) -> f32 {
+    (known.speed.round_trip + ROUND_TRIP_SLACK).as_secs_f32()
 }
 
 /// The better of the two middle values, so that of two workers one can be slow.
@@ -56,11 +68,12 @@ pub fn review(now: Instant, roster: &mut Roster) {
     let reporting = || roster.iter().filter(|known| roster.is_alive(now, known) && known.vitals.pace.effort > 0.0);
     let Some(usual_effort) = median(reporting().map(|known| known.vitals.pace.effort).collect()) else { return };
     let usual_stretch = median(reporting().map(stretch).collect()).unwrap_or(1.0);
+    let usual_distance = median(reporting().map(distance).collect()).unwrap_or(1.0);
     let timeout = roster.failure_timeout;
     for known in roster.iter_mut().filter(|known| now - known.heard < timeout) {
         let pace = known.vitals.pace;
         let effort = if pace.busy > BUSY { pace.effort / usual_effort } else { 1.0 };
-        let slowness = effort.max(stretch(known) / usual_stretch);
+        let slowness = effort.max(stretch(known) / usual_stretch).max(distance(known) / usual_distance);
         let speed = &mut known.speed;
         let (contradicts, patience) = match speed.slow {
             true => (slowness < WELL, WELL_FOR * (1 << (speed.spells - 1).min(DOUBLINGS_MAX))),
@@ -69,7 +82,8 @@ pub fn review(now: Instant, roster: &mut Roster) {
         if !contradicts {
             speed.contradicted = None;
         } else if now - *speed.contradicted.get_or_insert(now) >= patience {
-            *speed = Speed { slow: !speed.slow, contradicted: None, spells: speed.spells + u32::from(!speed.slow) };
+            let spells = speed.spells + u32::from(!speed.slow);
+            *speed = Speed { slow: !speed.slow, contradicted: None, spells, ..*speed };
             tracing::info!(worker = %known.identity.name, slow = speed.slow, slowness, "a worker's speed has changed");
         }
     }
