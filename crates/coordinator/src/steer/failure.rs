@@ -54,6 +54,7 @@ struct Case {
     generation: Generation,
     ailing_since: Option<Instant>,
     short_of_memory_since: Option<Instant>,
+    misreading_since: Option<Instant>,
 }
 
 pub struct Doctor {
@@ -62,11 +63,19 @@ pub struct Doctor {
     suspects: BTreeMap<Name, Instant>,
     /// How many members there were before the last loss, and when that was.
     before_loss: Option<(usize, Instant)>,
+    /// When a member last found damage that another has taken over reading.
+    second_opinion: Option<Instant>,
 }
 
 impl Doctor {
     pub fn new(now: Instant) -> Doctor {
-        Doctor { leading_since: now, case: Case::default(), suspects: BTreeMap::new(), before_loss: None }
+        Doctor {
+            leading_since: now,
+            case: Case::default(),
+            suspects: BTreeMap::new(),
+            before_loss: None,
+            second_opinion: None,
+        }
     }
 
     /// A closed connection is a dead process. Silence, theirs or ours as they hear it, could be our own isolation.
@@ -87,7 +96,8 @@ impl Doctor {
         let lost: Vec<Rank> = ranks(members).filter(|(_, worker)| !alive(worker)).map(|(rank, _)| rank).collect();
         let faults = roster.progress(members).zip(0..).filter_map(|(it, rank)| Some((Rank(rank), it?.fault.clone()?)));
         let faults: Vec<(Rank, Fault)> = faults.collect();
-        let storeless = cut_off_from_store(roster, members);
+        let mut storeless = cut_off_from_store(roster, members);
+        storeless.extend(self.misreader(now, roster, members));
         let hogs = self.memory_hogs(now, roster, members);
         if !members.workers.is_empty()
             && lost.is_empty()
@@ -186,6 +196,22 @@ impl Doctor {
             silent || earlier.is_some_and(|earlier| now - earlier < REPEAT_OFFENCE)
         });
         Some((suspect.into_iter().collect(), Vec::new()))
+    }
+
+    /// A lone member that keeps finding damage. That may be its own fault, so another gets to read the same objects.
+    /// If that one finds it too, the store is at fault, and nobody else is put out for as long as the damage is seen.
+    fn misreader(&mut self, now: Instant, roster: &Roster, members: &Members) -> Option<Rank> {
+        let complains = |worker| roster.process(worker).is_some_and(|known| known.vitals.problem.is_some());
+        let complainers: Vec<Rank> = ranks(members).filter(|(_, it)| complains(it)).map(|(rank, _)| rank).collect();
+        self.second_opinion.take_if(|seen| now - *seen > REPEAT_OFFENCE);
+        if complainers.len() != 1 || members.workers.len() == 1 || self.second_opinion.is_some() {
+            self.second_opinion = self.second_opinion.map(|seen| if complainers.is_empty() { seen } else { now });
+            self.case.misreading_since = None;
+            return None;
+        }
+        let is_lasting = now - *self.case.misreading_since.get_or_insert(now) > STORE_WAIT_MAX;
+        self.second_opinion = is_lasting.then_some(now);
+        is_lasting.then_some(complainers[0])
     }
 
     fn is_short_handed(&self, now: Instant, members: &Members) -> bool {
