@@ -24,6 +24,8 @@ const DOUBLINGS_MAX: u32 = 6;
 const BUSY: f32 = 0.4;
 /// Round trips count as this much longer than they are, so that only one that adds noticeably to an epoch stands out.
 const ROUND_TRIP_SLACK: Duration = Duration::from_millis(60);
+/// A longer one counts as this, so that one hiccup has faded well before [`SLOW_FOR`].
+const ROUND_TRIP_MAX: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, Default)]
 pub struct Speed {
@@ -32,7 +34,7 @@ pub struct Speed {
     contradicted: Option<Instant>,
     /// How often it has been found slow.
     spells: u32,
-    /// To the leader, smoothed.
+    /// To the leader. It rises fast and falls slowly, since a barrier waits for the worst of many messages.
     round_trip: Duration,
 }
 
@@ -42,7 +44,8 @@ impl Speed {
     }
 
     pub fn note_round_trip(&mut self, latest: Duration) {
-        self.round_trip = (self.round_trip * 3 + latest) / 4;
+        let (latest, inertia) = (latest.min(ROUND_TRIP_MAX), if latest > self.round_trip { 1 } else { 7 });
+        self.round_trip = (self.round_trip * inertia + latest) / (inertia + 1);
     }
 
     pub fn was_ever_slow(&self) -> bool {
