@@ -173,6 +173,7 @@ impl Worker {
                 Some(member),
             ) => member.fail(Fault::OutOfMemory(views)),
             (Outcome::Captured(captured), Some(member)) if captured.epoch() == member.save_ordered => {
+                member.uploading = Some(Instant::now());
                 member.io.push(captured.upload(self.store.clone()).map(Io::Uploaded).boxed());
             }
             (Outcome::Ran(epoch, level, Ok(Step::Send(payloads))), Some(member)) => {

@@ -1,6 +1,7 @@
 //! All that a worker knows as a member of one generation. It is dropped whole when the generation ends, and with it
 //! every read and upload on that generation's behalf.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,6 +13,7 @@ use freshet_store::{Store, StoreError};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join};
 use futures::stream::FuturesUnordered;
+use tokio::time::Instant;
 
 use crate::holdings::Part;
 use crate::peers::Peers;
@@ -43,6 +45,10 @@ pub struct Member {
     pub exchange: Exchange,
     pub peers: Peers,
     pub io: FuturesUnordered<BoxFuture<'static, Io>>,
+    /// When each read in `io` began, by its epoch.
+    reading: BTreeMap<Epoch, Instant>,
+    /// When the upload in `io` began.
+    pub uploading: Option<Instant>,
     /// The newest committed checkpoint, and the one before it.
     pub committed: [Epoch; 2],
     /// The oldest epoch whose contents the engine can still tell.
@@ -71,6 +77,8 @@ impl Member {
             exchange: Exchange::new(assignment.me, route, budget),
             peers: Peers::new(&assignment, before.map(|member| &member.peers)),
             io: FuturesUnordered::new(),
+            reading: BTreeMap::new(),
+            uploading: None,
             committed: [checkpoint; 2],
             readable: checkpoint,
             save_ordered: checkpoint,
@@ -88,6 +96,7 @@ impl Member {
     }
 
     pub fn fetch(&mut self, store: &Store, fetch: Fetch, delay: Duration) {
+        self.reading.insert(fetch.epoch, Instant::now() + delay);
         let store = store.clone();
         let read = async move {
             if !delay.is_zero() {
@@ -101,7 +110,15 @@ impl Member {
         self.io.push(read.boxed());
     }
 
+    /// Since when one request has been waiting, whatever became of others. An upload may be large, so it counts only
+    /// while the store reports trouble.
+    pub fn stuck_since(&self, store: &Store) -> Option<Instant> {
+        let uploading = self.uploading.filter(|_| store.trouble().is_some());
+        self.reading.values().copied().chain(uploading).min().filter(|_| !self.io.is_empty())
+    }
+
     pub fn fetched(&mut self, epoch: Epoch, fetched: Fetched) {
+        self.reading.remove(&epoch);
         if epoch == self.assignment.checkpoint.epoch {
             self.phase = Phase::Catalog(fetched.catalog.expect("it was asked for"));
         } else {

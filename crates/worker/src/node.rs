@@ -217,7 +217,10 @@ impl Worker {
                 let member = self.member.as_mut().expect("the work was the member's");
                 match io {
                     Io::Fetched(epoch, fetched) => member.fetched(epoch, fetched),
-                    Io::Uploaded(part) if part.saved.epoch == member.save_ordered => self.holdings.uploaded(part),
+                    Io::Uploaded(part) if part.saved.epoch == member.save_ordered => {
+                        member.uploading = None;
+                        self.holdings.uploaded(part);
+                    }
                     Io::Uploaded(_) => {}
                     Io::Unreadable(fetch, error) => {
                         member.fetch(&self.store, fetch, DAMAGE_RETRY);
@@ -256,11 +259,13 @@ impl Worker {
         if !self.chores.iter().any(|chore| matches!(chore, Chore::Meter)) {
             self.chores.push_back(Chore::Meter);
         }
+        let stuck = self.member.as_ref().and_then(|member| member.stuck_since(&self.store));
+        let waiting = stuck.map_or(self.store_served, |stuck| stuck.min(self.store_served));
         Vitals {
             pace: self.compute.pace(),
             frozen,
             echo: self.leader_tick.map(|(stamp, came)| Echo { stamp, age_ms: (now - came).as_millis() as u64 }),
-            store_wait_ms: (now - self.store_served).as_millis() as u32,
+            store_wait_ms: (now - waiting).as_millis() as u32,
             usage: self.compute.usage(&self.store),
             ..self.vitals.clone()
         }
