@@ -19,7 +19,7 @@ impl Leader {
                 self.brief(&identity);
                 true
             }
-            Report::Progress(progress) => roster.heard_from(now, peer).map(|known| known.progress = progress).is_some(),
+            Report::Progress(progress) => roster.heard_from(now, peer).map(|known| known.advance(progress)).is_some(),
             Report::Heartbeat(vitals) => roster.heartbeat(now, peer, vitals),
         }
     }

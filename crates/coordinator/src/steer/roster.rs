@@ -42,6 +42,14 @@ impl Known {
         self.vitals.echo.is_some_and(|echo| Duration::from_millis(echo.age_ms) > timeout)
     }
 
+    pub fn advance(&mut self, progress: Progress) {
+        // Its last heartbeat was about a wait that is over, and must not count against it once it is a member.
+        if progress.hosted != self.progress.hosted {
+            self.vitals.store_wait_ms = 0;
+        }
+        self.progress = progress;
+    }
+
     pub fn failed(&mut self, now: Instant, weight: u32) {
         let recent = self.failures.filter(|(_, last)| now - *last < FORGIVE_AFTER);
         self.failures = Some((recent.map_or(0, |(count, _)| count) + weight, now));
