@@ -19,8 +19,8 @@ use crate::holdings::Part;
 use crate::peers::Peers;
 use crate::pipeline::{Fetch, Fetched, Pipeline};
 
-/// How often a damaged or missing object is tried again, in case it has been restored.
-pub const DAMAGE_RETRY: Duration = Duration::from_secs(1);
+/// How often a damaged or missing object is tried again, in case it was misread or has been restored.
+pub const DAMAGE_RETRY: Duration = Duration::from_millis(250);
 
 /// Store work that has ended.
 pub enum Io {
