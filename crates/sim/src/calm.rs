@@ -1,14 +1,18 @@
 //! After the storm: with no operator but one that restarts processes, the cluster must come back whole, and stay so.
 
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_protocol::Kind;
 use freshet_protocol::status::{ClusterState, Status, WorkerState};
 use futures::FutureExt;
 use futures::future::FusedFuture;
 use tokio::time::{Instant, sleep};
 
+use crate::history::History;
+use crate::model::{EVENTS, RECENT, RETENTION};
 use crate::world::{Role, World};
 
 /// From the last fault's end. It covers writes that land late, and the quarantine of a worker that flapped.
@@ -17,6 +21,8 @@ const RECOVERY_MAX: Duration = Duration::from_secs(120);
 const WELL_FOR: Duration = Duration::from_secs(3);
 /// How many epochs a fresh gateway may be behind the log.
 const LAG_EPOCHS_MAX: u64 = 5;
+/// Entries and snapshots that a hasty collector may leave.
+const LOG_OBJECTS_MAX: usize = 64;
 const CHECK_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Runs the storm and the clients to their ends, and gives the status of the cluster once it is well again.
@@ -61,11 +67,25 @@ fn examine(world: &World, clients_are_done: bool) -> Result<Arc<Status>, String>
         (world.uplinks().iter().all(|uplink| uplink.cluster().has_leader()), "a gateway has no leader"),
         (active.count() == world.hosts(Some(Role::Worker)).len(), "a worker is not active"),
         (status.build.is_none(), "a build does not end"),
+        (!world.scenario.hasty_collector || is_tidy(world, &history), "garbage is not collected"),
     ];
     match demands.into_iter().find(|(is_met, _)| !is_met) {
         Some((_, complaint)) => Err(format!("{complaint}; {}", summary(&status))),
         None => Ok(status),
     }
+}
+
+/// The log is short, and no segment is left that no view could be built from. Retention goes by sealed time, which
+/// stands still after a leader whose clock was ahead.
+fn is_tidy(world: &World, history: &History) -> bool {
+    let now = history.epochs.values().next_back().map(|seen| seen.work.time).unwrap_or_default();
+    let inputs =
+        history.epochs.values().flat_map(|seen| seen.inputs.values().map(|(input, _)| (input, seen.work.time)));
+    let retained =
+        inputs.filter(|(input, time)| input.table == EVENTS || input.table == RECENT && *time + RETENTION > now);
+    let needed: BTreeSet<_> = retained.map(|(input, _)| input.slice.extent.object).collect();
+    let log = world.bucket.paths("log").len() + world.bucket.paths("snapshots").len();
+    log <= LOG_OBJECTS_MAX && world.bucket.paths(Kind::Segment.folder()).len() <= needed.len()
 }
 
 fn summary(status: &Status) -> String {

@@ -89,6 +89,13 @@ pub async fn storm(world: &World, mut dice: Dice) {
     raging.count().await;
 }
 
+/// Every process dies at once. The calm starts them again.
+pub async fn blackout(world: &World) {
+    tracing::info!("BLACKOUT");
+    world.hosts(None).into_iter().for_each(|host| world.kill(host));
+    sleep(Duration::from_secs(1)).await;
+}
+
 async fn delicate_moment(world: &World) {
     let is_delicate = |state| matches!(state, ClusterState::Rebalancing | ClusterState::Recovering);
     while !world.status().is_some_and(|status| is_delicate(status.state)) {

@@ -4,6 +4,7 @@
 //! stand-ins (`world`, `model`). A run has three parts:
 //! 1. The storm: `clients` write, read and change the catalog, while `faults` strike.
 //! 2. The calm: with all faults undone, the cluster must acknowledge everything and become whole and fresh by itself.
+//!    If garbage was collected, everything then loses power, and must start again from what is left.
 //! 3. The verdict: `judge` holds the `history` to the promises.
 //!
 //! A `drill` is a run with one long fault, which also times how soon the cluster works around it.
@@ -86,10 +87,17 @@ fn simulate(
         let producers = join_all((1..=world.scenario.producers).map(produce));
         let administer = |first| clients::administer(world, (first..).step_by(2).map(ViewId), dice.fork());
         let clients = join(join(producers, join_all([1, 2].map(administer))), client(world, dice.fork()));
+        let life = async {
+            let status = calm::outlast(world, storm(world, dice.fork()), clients).await;
+            if !world.scenario.hasty_collector {
+                return status;
+            }
+            calm::outlast(world, faults::blackout(world), clients::audit(world, dice.fork())).await
+        };
         let status = tokio::select! {
             biased;
             Some(panic) = panicked.recv() => resume_unwind(panic),
-            status = calm::outlast(world, storm(world, dice.fork()), clients) => status,
+            status = life => status,
         };
 
         let (history, digest) = (world.recorder.history(), world.wires.fabric().digest);

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_protocol::ViewId;
-use freshet_protocol::gateway::{BuildChange, Verdict};
+use freshet_protocol::gateway::{BuildChange, Sealed, Verdict};
 use freshet_store::Block;
 use freshet_uplink::Uplink;
 use tokio::time::{sleep, timeout};
@@ -21,25 +21,53 @@ pub async fn administer(world: &World, ids: impl Iterator<Item = ViewId>, mut di
             return;
         }
         let uplink = world.uplink(&mut dice);
-        timeout(Duration::from_secs(5), alter(world, &uplink, id, &mut dice)).await.ok();
+        let change = |views: &mut Vec<View>, newest| drop_or_create(world, views, newest, id, &mut dice);
+        timeout(Duration::from_secs(5), alter(world, &uplink, change)).await.ok();
         sleep(dice.span(if has_tables { world.scenario.admin_pause } else { Duration::from_secs(1) })).await;
     }
 }
 
-async fn alter(world: &World, uplink: &Uplink, id: ViewId, dice: &mut Dice) -> Option<()> {
-    let newest = uplink.cluster().newest()?;
-    let (base, version) = (newest.catalog.version, newest.catalog.version.next());
-    let mut views = world.recorder.history().catalogs.get(&base)?.views.clone();
-    let build = if dice.within(0..VIEWS_MAX) < views.len() {
+/// Builds a view on all events that there ever were, which reads every segment and page that had to be kept.
+pub async fn audit(world: &World, mut dice: Dice) {
+    let id = ViewId(0);
+    while !world.recorder.history().catalogs.values().flat_map(|catalog| &catalog.views).any(|view| view.id == id) {
+        let create = |views: &mut Vec<View>, newest: Sealed| {
+            views.push(View { id, table: EVENTS, stages: 1, created: newest.catalog.version.next(), greedy: false });
+            BuildChange::Start { replay: vec![EVENTS], scan: Vec::new() }
+        };
+        alter(world, &world.uplink(&mut dice), create).await;
+        sleep(Duration::from_secs(1)).await;
+    }
+}
+
+fn drop_or_create(world: &World, views: &mut Vec<View>, newest: Sealed, id: ViewId, dice: &mut Dice) -> BuildChange {
+    if dice.within(0..VIEWS_MAX) < views.len() {
         let is_building = |view: &View| view.created > newest.ready;
         let dropped = views.remove(dice.within(0..views.len()));
         if is_building(&dropped) && !views.iter().any(is_building) { BuildChange::Cancel } else { BuildChange::Keep }
     } else {
         let (table, stages) = (dice.pick(&[EVENTS, RECENT, KEYED]), dice.within(1..=3));
-        views.push(View { id, table, stages, created: version, greedy: dice.chance(world.scenario.greedy_share) });
+        views.push(View {
+            id,
+            table,
+            stages,
+            created: newest.catalog.version.next(),
+            greedy: dice.chance(world.scenario.greedy_share),
+        });
         let (scan, replay) = [table].into_iter().partition(|&table| table == KEYED);
         BuildChange::Start { replay, scan }
-    };
+    }
+}
+
+async fn alter(
+    world: &World,
+    uplink: &Uplink,
+    change: impl FnOnce(&mut Vec<View>, Sealed) -> BuildChange,
+) -> Option<()> {
+    let newest = uplink.cluster().newest()?;
+    let (base, version) = (newest.catalog.version, newest.catalog.version.next());
+    let mut views = world.recorder.history().catalogs.get(&base)?.views.clone();
+    let build = change(&mut views, newest);
     let catalog = Catalog { views };
     let verdict = uplink.alter(base, Block::pack(&encode(&catalog)), TABLES.into(), build.clone()).await;
     tracing::debug!(%version, ?catalog, ?build, ?verdict);

@@ -4,6 +4,6 @@ mod admin;
 mod producer;
 mod reader;
 
-pub use admin::administer;
+pub use admin::{administer, audit};
 pub use producer::{probe, produce};
 pub use reader::read;

@@ -82,6 +82,12 @@ impl Bucket {
     pub fn client(&self, host: Host) -> Arc<dyn ObjectStore> {
         Arc::new(Client { bucket: self.clone(), host })
     }
+
+    /// The paths of all that is in a folder.
+    pub fn paths(&self, folder: &str) -> Vec<String> {
+        let listing = self.objects.list(Some(&folder.into())).map_ok(|meta| meta.location.into()).try_collect();
+        listing.now_or_never().and_then(Result::ok).expect("memory neither waits nor fails")
+    }
 }
 
 impl Health {
