@@ -96,7 +96,10 @@ fn absence(lane: &Lane, view: ViewId) -> Option<Failure> {
     let (code, message) = if view.0 < lane.catalog.next_id && !lane.catalog.views.contains_key(&view) {
         ("view_dropped", "the view was dropped")
     } else if lane.stopped.contains(&view) {
-        ("out_of_memory", "the view, or one that it reads, needs more memory than a worker has")
+        (
+            "out_of_memory",
+            "the view or one that it reads was stopped: for lack of memory, or for a bug that a worker has logged",
+        )
     } else {
         return None;
     };

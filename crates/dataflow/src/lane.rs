@@ -4,6 +4,7 @@
 //! catalog, the layout and the epochs of this generation alone.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -121,10 +122,17 @@ impl Lane {
         let layout = self.layout.as_ref().expect("a generation has started");
         let flight = self.flights.get_mut(&epoch).expect("the epoch is open");
         let mut run = Run::new(&self.circuit, layout, &self.owned, flight, room);
-        task(&mut run, &mut self.state, &mut self.history).map_err(|stop| match stop {
-            Stop::OverBudget => Halt::OutOfMemory(run.culprits()),
-            Stop::Malformed(reason) => Halt::Malformed(reason),
-        })
+        match catch_unwind(AssertUnwindSafe(|| task(&mut run, &mut self.state, &mut self.history))) {
+            Ok(Ok(())) => Ok(()),
+            Ok(Err(Stop::OverBudget)) => Err(Halt::OutOfMemory(run.culprits())),
+            Ok(Err(Stop::Malformed(reason))) => Err(Halt::Malformed(reason)),
+            // An epoch is deterministic, so a bug in an operator would take down each worker that replays it. The
+            // restart undoes the epoch, and the operator's state goes with its views.
+            Err(panic) => match run.running_views() {
+                views if views.is_empty() => resume_unwind(panic),
+                views => Err(Halt::Broken(views)),
+            },
+        }
     }
 
     pub fn resume(&mut self, epoch: Epoch, level: usize, payloads: &[Bytes]) -> Result<Step, Halt> {

@@ -63,6 +63,9 @@ impl OneShot {
             Halt::OutOfMemory(_) => Code::LimitExceeded.error(
                 "the query needs too much memory for a gateway; make it a materialized view, and select from that",
             ),
+            Halt::Broken(_) => {
+                Code::NotSupported.error("the query is nested too deeply, or met a bug that the gateway has logged")
+            }
             Halt::Malformed(reason) => unreachable!("it reads only its own records: {reason}"),
         })?;
         if let Some(failure) = answer::failures(&mut self.lane, EPOCH, |_| true).remove(&RESULT) {

@@ -216,12 +216,22 @@ impl<'a> Run<'a> {
         outbox.sent() as u64
     }
 
-    /// The views behind the vertex with the most records waiting. Scaffolding is the fault of the views being built.
+    /// The views behind the vertex with the most records waiting.
     pub fn culprits(&self) -> Vec<ViewId> {
         let waiting = self.flight.waiting.iter().flat_map(|waiting| &waiting.bytes);
-        let Some((vertex, _)) = waiting.max_by_key(|(_, bytes)| **bytes) else { return Vec::new() };
-        let mut views = self.circuit.views_after(*vertex, None);
-        if views.is_empty() && self.circuit.vertices[*vertex].gated {
+        waiting.max_by_key(|(_, bytes)| **bytes).map_or_else(Vec::new, |(vertex, _)| self.blame(*vertex))
+    }
+
+    /// The views behind the vertex that was running when the run was cut short. A table is no view's fault.
+    pub fn running_views(&self) -> Vec<ViewId> {
+        let running = self.running.filter(|(vertex, _)| !self.circuit.vertices[*vertex].inputs.is_empty());
+        running.map_or_else(Vec::new, |(vertex, _)| self.blame(vertex))
+    }
+
+    /// Scaffolding that no view reads yet is the fault of the views being built.
+    fn blame(&self, vertex: usize) -> Vec<ViewId> {
+        let mut views = self.circuit.views_after(vertex, None);
+        if views.is_empty() && self.circuit.vertices[vertex].gated {
             views.extend(self.circuit.unborn.union(&self.flight.births));
         }
         views.into_iter().collect()

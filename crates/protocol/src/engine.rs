@@ -88,6 +88,8 @@ pub enum Step {
 pub enum Halt {
     /// These views would take the worker past its memory budget.
     OutOfMemory(Vec<ViewId>),
+    /// These views can't be computed by any worker, most likely because an operator has a bug and panicked.
+    Broken(Vec<ViewId>),
     /// Bytes that passed their checksum make no sense.
     Malformed(String),
 }

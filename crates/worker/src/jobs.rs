@@ -168,10 +168,9 @@ impl Worker {
             (Outcome::Done(Err(Halt::Malformed(what))) | Outcome::Ran(.., Err(Halt::Malformed(what))), _) => {
                 self.discard_state(what);
             }
-            (
-                Outcome::Done(Err(Halt::OutOfMemory(views))) | Outcome::Ran(.., Err(Halt::OutOfMemory(views))),
-                Some(member),
-            ) => member.fail(Fault::OutOfMemory(views)),
+            (Outcome::Ran(.., Err(Halt::OutOfMemory(views) | Halt::Broken(views))), Some(member)) => {
+                member.fail(Fault::OutOfMemory(views));
+            }
             (Outcome::Captured(captured), Some(member)) if captured.epoch() == member.save_ordered => {
                 member.uploading = Some(Instant::now());
                 member.io.push(captured.upload(self.store.clone()).map(Io::Uploaded).boxed());

@@ -37,8 +37,7 @@ impl Circuit {
         let circuit = compiler.circuit;
         let too_deep = circuit.vertices.iter().filter(|vertex| vertex.level >= u8::MAX.into());
         let too_deep: Vec<_> = too_deep.filter_map(|vertex| vertex.view).collect();
-        // Stopping them is the one way to go on without them.
-        if too_deep.is_empty() { Ok(circuit) } else { Err(Halt::OutOfMemory(too_deep)) }
+        if too_deep.is_empty() { Ok(circuit) } else { Err(Halt::Broken(too_deep)) }
     }
 }
 

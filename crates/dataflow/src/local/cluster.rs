@@ -74,7 +74,7 @@ impl Cluster {
                 self.stopped.extend(views);
                 self.crash(log, self.engines.len());
             }
-            Err(Halt::Malformed(reason)) => panic!("{reason}"),
+            Err(halt) => panic!("{halt:?}"),
         }
         true
     }
