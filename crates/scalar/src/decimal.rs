@@ -170,7 +170,7 @@ impl Decimal {
 
     /// A float's first `digits` significant digits, rounded to `scale`.
     pub(crate) fn from_float(value: f64, digits: u32, scale: u8) -> Result<Self> {
-        Code::NotSupported.unless(value.is_finite(), "a numeric can't be NaN or infinite")?;
+        Code::OutOfRange.unless(value.is_finite(), "a numeric can't be NaN or infinite")?;
         crate::text::decimal(&format!("{value:.*e}", digits as usize - 1), Some(scale))
     }
 }

@@ -73,7 +73,6 @@ fn inexact(_: &[Expr]) -> u8 {
 }
 
 fn decimal(value: f64) -> Result<Decimal> {
-    Code::OutOfRange.unless(value.is_finite(), "numeric field overflow")?;
     Decimal::from_float(value, f64::DIGITS, QUOTIENT_SCALE)
 }
 

@@ -92,6 +92,7 @@ fn split_part<'a>(s: &'a str, separator: &str, position: i32) -> Result<&'a str>
 }
 
 fn chr(code: i32) -> Result<String> {
+    Code::InvalidParameter.unless(code >= 0, "character number must be positive")?;
     let valid = char::from_u32(code as u32).filter(|_| code > 0);
     valid.map(String::from).ok_or_else(|| Code::LimitExceeded.error(format!("there is no character {code}")))
 }

@@ -147,7 +147,11 @@ impl Template {
                 Item::Literal(c) => out.write_char(c),
                 Item::Field { key, pattern: Pattern::Number(digits, number), padded, .. } => {
                     let number = number(&fields).ok_or_else(needs_date)?;
-                    let width = if padded || matches!(key, "MS" | "US") { digits + usize::from(number < 0) } else { 0 };
+                    let width = if padded || matches!(key, "MS" | "US") {
+                        digits + usize::from(number < 0 && key != "DD")
+                    } else {
+                        0
+                    };
                     write!(out, "{number:0width$}")
                 }
                 Item::Field { pattern: Pattern::Name(letters, names, position), written, padded, .. } => {

@@ -19,6 +19,10 @@ pub fn resolve(name: &str, mut args: Vec<Expr>) -> Result<Expr> {
         ("concat", 1..) => concat(args.into_iter().map(output).collect::<Result<_>>()?),
         ("concat_ws", 2..) => concat_with(coerce(args.remove(0), Type::Text)?, args),
         ("extract", 2) => extract(args),
+        ("date_part", 2) if args[1].ty == Type::Date => {
+            let midnight = cast(args.remove(1), Type::Timestamp)?;
+            resolve(name, vec![args.remove(0), midnight])
+        }
         ("date_part", 2) => cast(extract(args)?, Type::Float8),
         ("timezone", 2) => at_time_zone(args),
         ("date", 1) => cast(args.remove(0), Type::Date),

@@ -16,10 +16,11 @@ pub(super) fn call(function: Function, args: Vec<Expr>) -> Result<Expr> {
     else {
         return Err(undefined(name, &args));
     };
+    let is_zoned = args.iter().all(|arg| arg.ty != Type::Timestamp);
     let convert = |(arg, &param): (Expr, &Type)| match param {
         _ if takes(param, arg.ty) => Ok(arg),
         Type::Numeric { .. } => cast_to_numeric(arg),
-        Type::Timestamp if arg.ty == Type::Date => coerce(arg, Type::TimestampTz),
+        Type::Timestamp if is_zoned => coerce(arg, Type::TimestampTz),
         _ => coerce(arg, param),
     };
     let args = args.into_iter().zip(builtin.params).map(convert).collect::<Result<Vec<_>>>()?;
