@@ -62,6 +62,11 @@ impl Normalizer<'_> {
             }
             Op::Join(join) => self.join(join, &plan.inputs[0], &plan.inputs[1], needed),
             Op::Aggregate(aggregate) => self.aggregate(aggregate, plan, needed),
+            Op::Window(_) if needed.range(plan.inputs[0].types.len()..).next().is_none() => {
+                let mut query = self.normalize(&plan.inputs[0], needed);
+                query.columns.extend(plan.types[query.columns.len()..].iter().copied().map(null));
+                query
+            }
             Op::Union | Op::Series { .. } | Op::TopN(_) | Op::Window(_) => self.step(plan, needed),
         };
         for (position, column) in query.columns.iter_mut().enumerate() {
