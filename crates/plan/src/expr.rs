@@ -14,7 +14,7 @@ pub struct Expr {
 pub enum ExprKind {
     Column(usize),
     Literal(Value),
-    Call(Function, Vec<Expr>),
+    Call(Function, #[serde(deserialize_with = "crate::depth::nested")] Vec<Expr>),
 }
 
 /// All are deterministic. `now()` is not a function but a relation, [`crate::Op::Now`].

@@ -4,6 +4,7 @@
 //! what gateways and workers read from the store. Nothing here evaluates anything, and nothing depends on Arrow.
 
 mod catalog;
+mod depth;
 mod expr;
 mod graph;
 mod op;

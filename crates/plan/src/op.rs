@@ -9,6 +9,7 @@ use crate::{Expr, Type, Value};
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Plan {
     pub op: Op,
+    #[serde(deserialize_with = "crate::depth::nested")]
     pub inputs: Vec<Plan>,
     /// Of its output.
     pub types: Vec<Type>,
