@@ -34,6 +34,16 @@ pub fn adapt(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
         let after_parenthesis = back(1).is_some_and(|token| token.token == Token::LParen);
         let keyword = if let Token::Word(word) = &token.token { word.keyword } else { Keyword::NoKeyword };
         let respelled = match (&token.token, keyword) {
+            // ANY ((SELECT ..) UNION ..)
+            (Token::LParen, _)
+                if after_parenthesis
+                    && is_word(back(2), &["any", "some", "all"])
+                    && !is_word(back(3), &["union", "intersect", "except", "select"])
+                    && is_word(rest.peek(), &["select", "with"]) =>
+            {
+                depth += 1;
+                Some("SELECT * FROM (")
+            }
             (Token::LParen | Token::RParen, _) => {
                 depth = if token.token == Token::LParen { depth + 1 } else { depth.saturating_sub(1) };
                 None
