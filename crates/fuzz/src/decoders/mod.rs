@@ -1,0 +1,73 @@
+//! Damages valid bytes and hands them to the code that decodes them, which may accept them or refuse them, but must
+//! not panic, hang or ask for a huge block of memory. Checksums are forged, so that the damage gets past them.
+
+mod damage;
+mod ingest;
+mod memory;
+mod peers;
+mod sql;
+mod stored;
+
+use std::time::{Duration, Instant};
+
+use anyhow::ensure;
+use rand::prelude::*;
+
+use crate::campaign::{Campaign, Report, Tally, catch};
+
+/// Makes up an input, damages it and decodes it. Returns whether the decoder accepted it.
+type Attempt = fn(&mut SmallRng) -> bool;
+
+const DECODERS: &[(&str, Attempt)] = &[
+    ("ndjson", ingest::ndjson),
+    ("csv", ingest::csv),
+    ("arrow", ingest::arrow),
+    ("sql", sql::statement),
+    ("message", peers::message),
+    ("frame", peers::frame),
+    ("block", stored::block),
+    ("log", stored::log),
+    ("slice", stored::slice),
+    ("section", stored::section),
+    ("catalog", stored::catalog),
+];
+
+/// Generous, since the machine may be busy: the inputs are at most a few hundred kilobytes.
+const TIME_MAX: Duration = Duration::from_secs(20);
+const ALLOCATION_BYTES_MAX: usize = freshet_formats::DECODED_BYTES_MAX;
+
+/// Each decoder gets a thread, and the whole campaign.
+pub fn run(campaign: &Campaign, only: Option<&str>) -> anyhow::Result<Report> {
+    let chosen: Vec<_> = DECODERS.iter().filter(|(name, _)| only.is_none_or(|only| only == *name)).collect();
+    ensure!(!chosen.is_empty(), "the decoders are {:?}", DECODERS.iter().map(|(name, _)| name).collect::<Vec<_>>());
+    let campaign = &Campaign { threads: 1, ..campaign.clone() };
+    std::thread::scope(|scope| {
+        let start = |&(name, attempt)| {
+            scope.spawn(move || {
+                campaign.run(|| Ok(move |seed, tally: &mut Tally| Ok(judge(name, attempt, seed, tally))))
+            })
+        };
+        let mut all = Report::default();
+        for thread in chosen.into_iter().map(start).collect::<Vec<_>>() {
+            let report = thread.join().expect("the fuzzer itself has a bug")?;
+            all.findings.extend(report.findings);
+            report.tally.0.into_iter().for_each(|(what, times)| all.tally.add(what, times));
+        }
+        Ok(all)
+    })
+}
+
+fn judge(name: &str, attempt: Attempt, seed: u64, tally: &mut Tally) -> Option<String> {
+    let start = Instant::now();
+    let (outcome, largest) = memory::largest_allocation(|| catch(|| attempt(&mut SmallRng::seed_from_u64(seed))));
+    let fault = match outcome {
+        Err(panic) => panic,
+        Ok(_) if largest > ALLOCATION_BYTES_MAX => format!("it allocated {largest} bytes at once"),
+        Ok(_) if start.elapsed() > TIME_MAX => format!("it took {:?}", start.elapsed()),
+        Ok(is_accepted) => {
+            tally.add(format!("{name}: {}", if is_accepted { "accepted" } else { "refused" }), 1);
+            return None;
+        }
+    };
+    Some(format!("-- {name}: {fault}"))
+}

@@ -1,0 +1,68 @@
+//! SQL. A view that is accepted is also built and run, since a plan that no one meant must not crash a worker either.
+
+use freshet_dataflow::local::Local;
+use freshet_plan::{Catalog, Value};
+use freshet_protocol::work::Operation;
+use rand::prelude::*;
+
+use super::damage::damaged;
+use crate::{expressions, queries};
+
+const MEMORY_BYTES: u64 = 8 << 20;
+
+/// What the other fuzzers never write.
+const STATEMENTS: &[&str] = &[
+    "INSERT INTO t0 (c0, c1) VALUES (1, '2'), (3, NULL) ON CONFLICT (c0) DO NOTHING",
+    "UPDATE t0 SET c1 = c1 WHERE c0 IN (SELECT c0 FROM t0)",
+    "DELETE FROM t0 WHERE c0 > $1",
+    "DROP TABLE IF EXISTS t0 CASCADE",
+    "EXPLAIN SELECT t0.*, unnest(ARRAY[1, 2]) FROM t0 NATURAL JOIN t0 \"T\" WINDOW w AS (ORDER BY c0 GROUPS 1 PRECEDING)",
+    "CREATE TABLE u (a INT NOT NULL DEFAULT 1, b VARCHAR(3), c TIMESTAMP(3), d DECIMAL(38, 38)) WITH (retention = '1 day')",
+    "CREATE MATERIALIZED VIEW w (a) AS SELECT * FROM generate_series(1, 1000, 7) GROUP BY CUBE (1) FETCH FIRST 1 ROW WITH TIES",
+    "SET search_path = public; BEGIN; SHOW timezone",
+];
+
+pub(super) fn statement(rng: &mut SmallRng) -> bool {
+    let (tables, mut statements) = queries::statements(rng.random());
+    statements.extend(STATEMENTS.iter().map(|sql| (*sql).to_owned()).chain([tables.clone()]));
+    statements.extend((0..8).map(|_| expressions::query(rng)));
+    let [sql, donor] = [(); 2].map(|()| statements.choose(rng).unwrap());
+    let sql = if rng.random_bool(0.2) {
+        String::from_utf8_lossy(&damaged(&**sql, rng)).into()
+    } else {
+        grafted(sql, donor, rng)
+    };
+
+    let mut local = Local::with_budget(1, 0, MEMORY_BYTES);
+    local.alter(|catalog| define(catalog, &tables)).expect("the tables are valid");
+    let Ok(statements) = freshet_sql::parse(&sql) else { return false };
+    if !statements.iter().all(freshet_sql::Statement::is_ddl) {
+        return statements.iter().all(|statement| freshet_sql::bind(local.catalog(), statement, &[]).is_ok());
+    }
+    for (id, table) in local.catalog().tables.clone() {
+        let texts = ["1", "2027-01-01"];
+        let value = |ty| texts.iter().find_map(|text| freshet_scalar::parse(text, ty).ok()).unwrap_or(Value::Null);
+        local.write(id, Operation::Insert, &[table.columns.iter().map(|column| value(column.ty)).collect()]);
+    }
+    local.seal();
+    let is_accepted = local.alter(|catalog| freshet_sql::define(catalog, &statements)).is_ok();
+    local.settle();
+    local.checkpoint();
+    is_accepted
+}
+
+pub(super) fn define(catalog: &mut Catalog, sql: &str) -> freshet_sql::Result<bool> {
+    freshet_sql::define(catalog, &freshet_sql::parse(sql)?)
+}
+
+/// Replaces a few of its words by some of the donor's, which keeps more of it valid than edits of bytes do.
+fn grafted(sql: &str, donor: &str, rng: &mut SmallRng) -> String {
+    let [mut words, donor] = [sql, donor].map(|sql| sql.split_inclusive([' ', '(', ')', ',']).collect::<Vec<_>>());
+    let [to, from] = [&words, &donor].map(|words| {
+        let start = rng.random_range(0..words.len());
+        start..words.len().min(start + *[0, 1, 1, 1, 2, 3, 9].choose(rng).unwrap())
+    });
+    let times = if rng.random_bool(0.02) { rng.random_range(1..5000) } else { 1 };
+    words.splice(to, donor[from].repeat(times));
+    words.concat()
+}

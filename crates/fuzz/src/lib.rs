@@ -1,0 +1,12 @@
+//! Fuzzers. Each makes one case from one seed, so a finding is replayed by its number.
+//!
+//! - [`queries`] keeps random views under random writes and faults, and compares every epoch with PostgreSQL.
+//! - [`expressions`] compares scalar functions with PostgreSQL at the edges of their domains.
+//! - [`decoders`] gives damaged bytes to everything that reads bytes from outside its process.
+
+pub mod campaign;
+mod cells;
+pub mod decoders;
+pub mod expressions;
+pub mod postgres;
+pub mod queries;

@@ -1,0 +1,35 @@
+//! The differential fuzzer of standing queries.
+//!
+//! A seed gives a [`Scenario`]: tables, writes, views that come and go, and faults. It is played on an in-process
+//! cluster and on PostgreSQL, and every view must have PostgreSQL's types, rows and failures at every epoch.
+
+mod generate;
+mod marks;
+mod oracle;
+mod play;
+mod scenario;
+mod shrink;
+
+use self::scenario::{Scenario, Step};
+use crate::campaign::{Campaign, Report, Tally};
+use crate::postgres::Server;
+
+/// The DDL of a scenario's tables, and that of each of its views.
+pub(crate) fn statements(seed: u64) -> (String, Vec<String>) {
+    let Scenario { tables, steps, .. } = generate::scenario(seed);
+    let views = steps.iter().flat_map(|step| if let Step::Create(views) = step { &views[..] } else { &[] });
+    (tables.iter().map(|table| format!("{table};")).collect(), views.map(ToString::to_string).collect())
+}
+
+pub fn run(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
+    campaign.run(|| {
+        let mut session = server.connect()?;
+        Ok(move |seed, tally: &mut Tally| {
+            let scenario = generate::scenario(seed);
+            let Some(finding) = play::play(&scenario, &mut session, tally)? else { return Ok(None) };
+            let replay = |scenario: &Scenario| play::play(scenario, &mut session, &mut Tally::default()).ok()?;
+            let (scenario, finding) = shrink::shrink(scenario, finding, replay);
+            Ok(Some(format!("{scenario}{finding}")))
+        })
+    })
+}

@@ -1,0 +1,95 @@
+//! A scenario's tables and views in PostgreSQL, which recomputes a view whenever it is asked.
+
+use std::fmt::Write;
+
+use freshet_protocol::Timestamp;
+use freshet_protocol::work::Operation;
+use freshet_scalar::calendar::MINUTE;
+use freshet_scalar::text;
+
+use super::marks;
+use super::scenario::{EVENT_TIME, Kind, Table, View, literals};
+use crate::cells::Row;
+use crate::postgres::{Refusal, Session};
+
+pub(super) struct Oracle<'a> {
+    session: &'a mut Session,
+    tables: &'a [Table],
+    /// Each table's greatest event time: in the epochs before this one, and so far.
+    newest_sealed: Vec<Option<i64>>,
+    newest: Vec<Option<i64>>,
+}
+
+/// What a view must show at an epoch.
+#[derive(Clone)]
+pub(super) enum Expected {
+    Rows(Vec<Row>),
+    Failure(Refusal),
+}
+
+impl<'a> Oracle<'a> {
+    pub fn new(session: &'a mut Session, tables: &'a [Table]) -> Result<Self, Refusal> {
+        session.query("DISCARD ALL")?;
+        for table in tables {
+            session.query(&format!("CREATE TEMP TABLE {} ({})", table.name, table.columns()))?;
+            if let Kind::Watermarked(_) = table.kind {
+                session.query(&format!("CREATE TEMP TABLE {0}_late (LIKE {0})", table.name))?;
+            }
+        }
+        Ok(Self { session, tables, newest_sealed: vec![None; tables.len()], newest: vec![None; tables.len()] })
+    }
+
+    pub fn write(&mut self, position: usize, operation: Operation, rows: &[Row]) -> Result<(), Refusal> {
+        let (table, mut sql) = (&self.tables[position], String::new());
+        for row in rows {
+            let mut name = table.name.clone();
+            if let (Kind::Keyed(columns), Some(key)) = (table.kind, table.key()) {
+                let _ = write!(sql, "DELETE FROM {name} WHERE ({key}) = {};", literals(&row[..columns]));
+            } else if let Kind::Watermarked(delay) = table.kind
+                && let Some(Ok(time)) = row[EVENT_TIME].as_deref().map(text::timestamp)
+            {
+                if self.newest_sealed[position].is_some_and(|newest| time < newest - delay * MINUTE) {
+                    name += "_late";
+                }
+                self.newest[position] = self.newest[position].max(Some(time));
+            }
+            if operation == Operation::Insert {
+                let _ = write!(sql, "INSERT INTO {name} VALUES {};", literals(row));
+            }
+        }
+        self.session.query(&sql).map(drop)
+    }
+
+    pub fn seal(&mut self, now: Timestamp) -> Result<(), Refusal> {
+        self.newest_sealed.clone_from(&self.newest);
+        let now = freshet_scalar::print(&freshet_plan::Value::Int(now.0), freshet_plan::Type::TimestampTz);
+        self.session.query(&format!("SET fuzz.now = '{now}'")).map(drop)
+    }
+
+    /// Returns the short names of its types.
+    pub fn create(&mut self, View { name, query, is_materialized }: &View) -> Result<Vec<String>, Refusal> {
+        let query = marks::for_postgres(query).replace("now()", "current_setting('fuzz.now')::timestamptz");
+        // The offset keeps a reader's conditions and expressions out, as materializing does.
+        let fence = if *is_materialized { "OFFSET 0" } else { "" };
+        self.session.query(&format!("CREATE TEMP VIEW {name} AS SELECT * FROM ({query}) AS body {fence}"))?;
+        self.session.query(&format!("PREPARE read_{name} AS SELECT * FROM {name}"))?;
+        self.session.types(&format!("SELECT * FROM {name}"))
+    }
+
+    pub fn drop(&mut self, view: &str) -> Result<(), Refusal> {
+        self.session.query(&format!("DROP VIEW IF EXISTS {view} CASCADE")).map(drop)
+    }
+
+    /// Fails if PostgreSQL has no opinion: it can't plan the query, takes too long, or fails on constants that no
+    /// row may ever have reached.
+    pub fn read(&mut self, view: &str) -> Result<Expected, Refusal> {
+        match self.session.query(&format!("EXECUTE read_{view}")) {
+            Ok(rows) => Ok(Expected::Rows(rows)),
+            Err(refusal) if refusal.sqlstate.starts_with('2') => {
+                self.session.query(&format!("EXPLAIN SELECT * FROM {view}"))?;
+                Ok(Expected::Failure(refusal))
+            }
+            Err(refusal) => Err(refusal),
+        }
+    }
+}

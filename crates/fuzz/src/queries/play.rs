@@ -1,0 +1,264 @@
+//! Plays a scenario on both systems. PostgreSQL is asked at each seal; Freshet only at the next comparison, so that
+//! several epochs are in flight when a fault comes.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::time::Duration;
+
+use freshet_dataflow::local::{Local, Unread};
+use freshet_plan::{Catalog, Op, Plan, Relation, Type, Value};
+use freshet_protocol::results::Source;
+use freshet_protocol::{Epoch, ViewId};
+use freshet_rows::Codec;
+
+use super::oracle::{Expected, Oracle};
+use super::scenario::{Scenario, Step, View};
+use crate::campaign::{Tally, catch};
+use crate::cells::{self, Row};
+use crate::postgres::{Refusal, Session};
+
+pub(super) struct Finding {
+    /// Shrinking keeps this the same.
+    pub kind: &'static str,
+    /// It starts with the name of the view, if one is to blame.
+    pub detail: String,
+}
+
+impl fmt::Display for Finding {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "-- {}: {}", self.kind, self.detail)
+    }
+}
+
+enum Stop {
+    Found(Finding),
+    Broken(anyhow::Error),
+}
+
+impl<E: Into<anyhow::Error>> From<E> for Stop {
+    fn from(error: E) -> Self {
+        Self::Broken(error.into())
+    }
+}
+
+fn found(kind: &'static str, detail: String) -> Result<(), Stop> {
+    Err(Stop::Found(Finding { kind, detail }))
+}
+
+pub(super) fn play(scenario: &Scenario, session: &mut Session, tally: &mut Tally) -> anyhow::Result<Option<Finding>> {
+    let oracle = Oracle::new(session, &scenario.tables)?;
+    let local = Local::new(scenario.members, scenario.seed);
+    let mut player = Player { scenario, local, oracle, watches: BTreeMap::new(), tally };
+    match catch(|| player.run()) {
+        Ok(Ok(())) => Ok(None),
+        Ok(Err(Stop::Found(finding))) => Ok(Some(finding)),
+        Ok(Err(Stop::Broken(error))) => Err(error),
+        Err(panic) => Ok(Some(Finding { kind: "panic", detail: panic })),
+    }
+}
+
+struct Player<'a> {
+    scenario: &'a Scenario,
+    local: Local,
+    oracle: Oracle<'a>,
+    /// The views that are compared. One that reads another has the greater id.
+    watches: BTreeMap<ViewId, Watch>,
+    tally: &'a mut Tally,
+}
+
+#[derive(Default)]
+struct Watch {
+    is_built: bool,
+    /// Why it has failed, for good.
+    failure: Option<Refusal>,
+    /// The epochs since the last comparison.
+    pending: Vec<(Epoch, Expected)>,
+}
+
+impl Player<'_> {
+    fn run(&mut self) -> Result<(), Stop> {
+        let tables: String = self.scenario.tables.iter().map(|table| format!("{table};")).collect();
+        self.local.alter(|catalog| define(catalog, &tables))?;
+        for step in &self.scenario.steps {
+            match step {
+                Step::Write { table, operation, rows } => {
+                    let (&id, declared) = self.local.catalog().tables.iter().nth(*table).expect("it was created");
+                    let value = |(cell, column): (&Option<String>, &freshet_plan::Column)| {
+                        cell.as_ref().map_or(Ok(Value::Null), |text| freshet_scalar::parse(text, column.ty))
+                    };
+                    let values = rows.iter().map(|row| row.iter().zip(&declared.columns).map(value).collect());
+                    self.local.write(id, *operation, &values.collect::<Result<Vec<_>, _>>()?);
+                    self.oracle.write(*table, *operation, rows)?;
+                }
+                Step::Create(views) => self.create(views)?,
+                Step::Drop(view) => self.drop(view)?,
+                Step::Seal(minutes) => self.seal(*minutes)?,
+                Step::Shake => self.local.shake(),
+                Step::Compare => self.compare()?,
+            }
+        }
+        self.seal(0)?;
+        self.finish_build()?;
+        self.compare()
+    }
+
+    fn finish_build(&mut self) -> Result<(), Stop> {
+        while self.local.is_building() {
+            self.seal(0)?;
+        }
+        Ok(())
+    }
+
+    /// A view that either system refuses is left out, and so are those that read it.
+    fn create(&mut self, views: &[View]) -> Result<(), Stop> {
+        self.finish_build()?;
+        let (mut trial, mut script) = (self.local.catalog().clone(), String::new());
+        for view in views {
+            let their_types = match self.oracle.create(view) {
+                Ok(types) => types,
+                Err(refusal) => {
+                    self.tally.add(format!("queries that PostgreSQL refused: {}", refusal.sqlstate), 1);
+                    continue;
+                }
+            };
+            let mut catalog = trial.clone();
+            if let Err(error) = define(&mut catalog, &view.to_string()) {
+                if error.condition != freshet_sql::Condition::UNSUPPORTED
+                    && error.condition != freshet_sql::Condition::TOO_COMPLEX
+                {
+                    return found("refused", format!("{}: {error}", view.name));
+                }
+                self.tally.add(
+                    format!("queries that Freshet refused: {}", error.message.split(" (in").next().unwrap_or_default()),
+                    1,
+                );
+                self.oracle.drop(&view.name)?;
+                continue;
+            }
+            let (&id, created) = catalog.views.last_key_value().expect("it was created");
+            let types: Vec<_> = created.columns.iter().map(|column| cells::short_name(column.ty)).collect();
+            if types != their_types {
+                return found("wrong types", format!("{} has {types:?}, not {their_types:?}", view.name));
+            }
+            self.watches.insert(id, Watch::default());
+            self.tally.add("queries", u64::from(view.is_materialized));
+            (trial, script) = (catalog, format!("{script}{view};"));
+        }
+        Ok(self.local.alter(|catalog| define(catalog, &script))?)
+    }
+
+    fn drop(&mut self, name: &str) -> Result<(), Stop> {
+        let Some(Relation::View(id)) = self.local.catalog().find(name) else { return Ok(()) };
+        self.compare()?;
+        let kind = if self.local.catalog().views[&id].materialized.is_some() { "MATERIALIZED VIEW" } else { "VIEW" };
+        self.local.alter(|catalog| define(catalog, &format!("DROP {kind} {name} CASCADE")))?;
+        self.watches.retain(|id, _| self.local.catalog().views.contains_key(id));
+        Ok(self.oracle.drop(name)?)
+    }
+
+    fn seal(&mut self, minutes: u64) -> Result<(), Stop> {
+        self.local.pass_time(Duration::from_secs(60 * minutes));
+        let epoch = self.local.seal();
+        self.oracle.seal(self.local.time())?;
+        for id in self.watches.keys().copied().collect::<Vec<_>>() {
+            let view = &self.local.catalog().views[&id];
+            let Some(materialized) = &view.materialized else { continue };
+            // A view that is named, but that the plan has no need of, may fail its reader or not.
+            let (named, planned) = (named_views(self.local.catalog(), id), planned_views(&materialized.plan));
+            let failure = |input| self.watches.get(input).map(|watch| watch.failure.clone());
+            let inherited = planned.iter().find_map(|input| failure(input)?);
+            if named.iter().any(|input| failure(input).is_none_or(|failure| failure.is_some() && inherited.is_none())) {
+                self.watches.remove(&id);
+                continue;
+            }
+            let watch = self.watches.get_mut(&id).expect("it was listed");
+            watch.failure = watch.failure.take().or(inherited);
+            watch.is_built |= !self.local.is_building();
+            if !watch.is_built {
+                continue;
+            }
+            match watch
+                .failure
+                .clone()
+                .map_or_else(|| self.oracle.read(&view.name), |known| Ok(Expected::Failure(known)))
+            {
+                Ok(expected) => {
+                    if let Expected::Failure(failure) = &expected {
+                        watch.failure = Some(failure.clone());
+                    }
+                    watch.pending.push((epoch, expected));
+                }
+                Err(refusal) => {
+                    self.tally.add(format!("queries that PostgreSQL could not run: {}", refusal.sqlstate), 1);
+                    self.watches.remove(&id);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn compare(&mut self) -> Result<(), Stop> {
+        let pending = self.watches.iter_mut().map(|(id, watch)| (*id, std::mem::take(&mut watch.pending)));
+        for (id, epochs) in pending.collect::<Vec<_>>() {
+            epochs.iter().try_for_each(|(epoch, expected)| self.compare_epoch(id, *epoch, expected))?;
+            if !epochs.is_empty() {
+                // This checks that the view's deltas add up to its rows.
+                let _ = self.local.rows(Source::View(id));
+            }
+        }
+        Ok(())
+    }
+
+    fn compare_epoch(&mut self, id: ViewId, epoch: Epoch, expected: &Expected) -> Result<(), Stop> {
+        let contents = self.local.contents(Source::View(id), epoch);
+        let view = &self.local.catalog().views[&id];
+        let place = format!("{} at epoch {epoch}", view.name);
+        let (changes, expected) = match (contents, expected) {
+            (Ok(changes), Expected::Rows(expected)) => (changes, expected),
+            (Ok(_), Expected::Failure(refusal)) => return found("missed failure", format!("{place}: {refusal}")),
+            (Err(Unread::Failed(failure)), Expected::Rows(_)) => {
+                return found("spurious failure", format!("{place}: {}", failure.message));
+            }
+            (Err(Unread::Failed(_)), Expected::Failure(_)) => {
+                return Ok(self.tally.add("answers compared: failures", 1));
+            }
+            (Err(Unread::TooOld), _) => return Ok(self.tally.add("answers no longer retained", 1)),
+        };
+        self.tally.add(if expected.is_empty() { "answers compared: empty" } else { "answers compared: with rows" }, 1);
+        let types: Vec<Type> = view.columns.iter().map(|column| column.ty).collect();
+        let codec = Codec::rows(&types);
+        let copies = |(row, count)| vec![cells::printed(&codec.values(row), &types); count as usize];
+        let rows: Vec<Row> = changes.iter().flat_map(copies).collect();
+
+        let [extra, missing] = cells::difference([&rows, expected], &types)
+            .map(|rows| rows.iter().take(8).map(cells::show).collect::<Vec<_>>().join(" "));
+        if !(extra.is_empty() && missing.is_empty()) {
+            return found("wrong rows", format!("{place} has too many of [{extra}] and too few of [{missing}]"));
+        }
+        if let Some(key) = view.materialized.as_ref().and_then(|materialized| materialized.key.as_ref()) {
+            let keys: BTreeSet<Vec<_>> =
+                rows.iter().map(|row| key.iter().map(|&column| &row[column]).collect()).collect();
+            if keys.len() < rows.len() {
+                return found("wrong key", format!("{place} has rows that the columns {key:?} do not tell apart"));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Those that its SQL names, directly or through others.
+fn named_views(catalog: &Catalog, view: ViewId) -> Vec<ViewId> {
+    let named = catalog.views[&view].reads.iter().flat_map(|read| match read {
+        Relation::View(id) => [vec![*id], named_views(catalog, *id)].concat(),
+        Relation::Table(_) => Vec::new(),
+    });
+    named.collect()
+}
+
+fn planned_views(plan: &Plan) -> Vec<ViewId> {
+    if let Op::View(id) = plan.op { vec![id] } else { plan.inputs.iter().flat_map(planned_views).collect() }
+}
+
+fn define(catalog: &mut Catalog, sql: &str) -> freshet_sql::Result<()> {
+    freshet_sql::define(catalog, &freshet_sql::parse(sql)?).map(drop)
+}

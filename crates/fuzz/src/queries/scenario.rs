@@ -1,0 +1,126 @@
+//! One case, as plain data. It stays meaningful when any of its steps is left out.
+
+use std::fmt;
+
+use freshet_protocol::work::Operation;
+
+use super::marks;
+use crate::cells::Row;
+
+#[derive(Clone)]
+pub(super) struct Scenario {
+    /// For the cluster's own choices.
+    pub seed: u64,
+    pub members: usize,
+    pub tables: Vec<Table>,
+    pub steps: Vec<Step>,
+}
+
+/// Its columns are `c0`, `c1` and so on.
+#[derive(Clone)]
+pub(super) struct Table {
+    pub name: String,
+    pub types: Vec<&'static str>,
+    pub kind: Kind,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Kind {
+    AppendOnly,
+    /// By so many leading columns.
+    Keyed(usize),
+    /// On the column [`EVENT_TIME`], with so many minutes of delay.
+    Watermarked(i64),
+}
+
+pub(super) const EVENT_TIME: usize = 2;
+
+#[derive(Clone)]
+pub(super) enum Step {
+    Write {
+        table: usize,
+        operation: Operation,
+        rows: Vec<Row>,
+    },
+    /// Several views, in one change of the catalog.
+    Create(Vec<View>),
+    /// With all that read it.
+    Drop(String),
+    /// Ends an epoch, so many minutes after the last.
+    Seal(u64),
+    /// A checkpoint, a move or a crash, in the middle of the sealed epochs.
+    Shake,
+    /// Runs the sealed epochs to their end, and compares them.
+    Compare,
+}
+
+#[derive(Clone)]
+pub(super) struct View {
+    pub name: String,
+    /// With [`marks`].
+    pub query: String,
+    pub is_materialized: bool,
+}
+
+impl Table {
+    /// Its columns and key, which PostgreSQL declares the same way.
+    pub fn columns(&self) -> String {
+        let columns = self.types.iter().enumerate().map(|(column, ty)| format!("c{column} {ty}"));
+        let key = self.key().map(|key| format!("PRIMARY KEY ({key})"));
+        columns.chain(key).collect::<Vec<_>>().join(", ")
+    }
+
+    pub fn key(&self) -> Option<String> {
+        let Kind::Keyed(columns) = self.kind else { return None };
+        Some((0..columns).map(|column| format!("c{column}")).collect::<Vec<_>>().join(", "))
+    }
+}
+
+impl fmt::Display for Table {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "CREATE TABLE {} ({}", self.name, self.columns())?;
+        if let Kind::Watermarked(delay) = self.kind {
+            write!(f, ", WATERMARK FOR c{EVENT_TIME} AS c{EVENT_TIME} - INTERVAL '{delay} minutes'")?;
+        }
+        write!(f, ")")
+    }
+}
+
+impl fmt::Display for View {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let kind = if self.is_materialized { "MATERIALIZED VIEW" } else { "VIEW" };
+        write!(f, "CREATE {kind} {} AS {}", self.name, marks::for_freshet(&self.query))
+    }
+}
+
+/// As a row of `VALUES`.
+pub(super) fn literals(row: &[Option<String>]) -> String {
+    let literal = |cell: &Option<String>| cell.as_ref().map_or("NULL".to_owned(), |text| format!("'{text}'"));
+    format!("({})", row.iter().map(literal).collect::<Vec<_>>().join(", "))
+}
+
+impl fmt::Display for Scenario {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        writeln!(f, "-- members: {}", self.members)?;
+        let steps: String = self.steps.iter().map(|step| self.describe(step) + "\n").collect();
+        self.tables.iter().filter(|table| steps.contains(&table.name)).try_for_each(|table| writeln!(f, "{table};"))?;
+        f.write_str(&steps)
+    }
+}
+
+impl Scenario {
+    fn describe(&self, step: &Step) -> String {
+        match step {
+            Step::Write { table, operation, rows } => {
+                let verb = if *operation == Operation::Insert { "INSERT INTO" } else { "-- delete the keys from" };
+                let rows: Vec<_> = rows.iter().map(|row| literals(row)).collect();
+                format!("{verb} {} VALUES {};", self.tables[*table].name, rows.join(", "))
+            }
+            Step::Create(views) => views.iter().map(|view| format!("{view};")).collect::<Vec<_>>().join(" -- and\n"),
+            Step::Drop(view) => format!("-- drop {view}"),
+            Step::Seal(minutes) => format!("-- seal, {minutes} minutes later"),
+            Step::Shake => "-- shake".to_owned(),
+            Step::Compare => "-- compare".to_owned(),
+        }
+    }
+}

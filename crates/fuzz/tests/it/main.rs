@@ -1,0 +1,41 @@
+//! A short run of each fuzzer. The first two need PostgreSQL's programs; see `Server::start`.
+
+use std::time::Duration;
+
+use freshet_fuzz::campaign::{Campaign, Report};
+use freshet_fuzz::postgres::Server;
+use freshet_fuzz::{decoders, expressions, queries};
+
+fn seeds(count: u64) -> Campaign {
+    Campaign { seeds: 0..count, time: Duration::from_secs(3600), threads: 4, findings: 1 }
+}
+
+/// Each of `reached` must have happened at least so often, or the run proves nothing.
+fn assert_clean(report: &Report, reached: &[(&str, u64)]) {
+    let has_reached = reached.iter().all(|(what, least)| report.tally.0.get(*what) >= Some(least));
+    assert!(report.findings.is_empty() && has_reached, "{report}");
+}
+
+#[test]
+fn views_equal_postgres_at_every_epoch() -> anyhow::Result<()> {
+    let report = queries::run(&seeds(40), &Server::start()?)?;
+    assert_clean(
+        &report,
+        &[("queries", 500), ("answers compared: with rows", 2000), ("answers compared: failures", 10)],
+    );
+    Ok(())
+}
+
+#[test]
+fn scalar_functions_equal_postgres() -> anyhow::Result<()> {
+    let report = expressions::run(&seeds(10_000), &Server::start()?)?;
+    assert_clean(&report, &[("equal values", 8000), ("equal errors", 500)]);
+    Ok(())
+}
+
+#[test]
+fn decoders_survive_damage() -> anyhow::Result<()> {
+    let report = decoders::run(&seeds(500), None)?;
+    assert_clean(&report, &[("arrow: accepted", 10), ("sql: accepted", 10), ("block: accepted", 10)]);
+    Ok(())
+}
