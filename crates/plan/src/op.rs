@@ -111,8 +111,15 @@ pub enum AggregateFunction {
         separator: String,
         order: Vec<SortKey>,
     },
-    /// The value of the only row, as of a scalar subquery. More rows are an error.
-    Single,
+    /// The most frequent value. Of several, the first in this direction.
+    Mode {
+        descending: bool,
+    },
+    /// The value of the row with so many before it, NULL or not. Ties in `order` break on the argument.
+    Nth {
+        skipped: u32,
+        order: Vec<SortKey>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -1,6 +1,6 @@
 //! The expressions inside operators, for those who rewrite them.
 
-use crate::{Aggregate, AggregateCall, AggregateFunction, Bound, Expr, Frame, Window, WindowCall};
+use crate::{Aggregate, AggregateCall, AggregateFunction, Bound, Expr, Frame, SortKey, Window, WindowCall};
 
 impl Aggregate {
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
@@ -12,16 +12,24 @@ impl Aggregate {
     }
 }
 
+impl AggregateFunction {
+    /// The order in which it takes its rows, if that is not their argument's.
+    pub fn order(&self) -> &[SortKey] {
+        if let Self::StringAgg { order, .. } | Self::Nth { order, .. } = self { order } else { &[] }
+    }
+
+    pub fn order_mut(&mut self) -> &mut [SortKey] {
+        if let Self::StringAgg { order, .. } | Self::Nth { order, .. } = self { order } else { &mut [] }
+    }
+}
+
 impl AggregateCall {
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
-        let order = if let AggregateFunction::StringAgg { order, .. } = &self.function { &order[..] } else { &[] };
-        self.arg.iter().chain(&self.filter).chain(order.iter().map(|key| &key.expr))
+        self.arg.iter().chain(&self.filter).chain(self.function.order().iter().map(|key| &key.expr))
     }
 
     pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
-        let order =
-            if let AggregateFunction::StringAgg { order, .. } = &mut self.function { &mut order[..] } else { &mut [] };
-        self.arg.iter_mut().chain(&mut self.filter).chain(order.iter_mut().map(|key| &mut key.expr))
+        self.arg.iter_mut().chain(&mut self.filter).chain(self.function.order_mut().iter_mut().map(|key| &mut key.expr))
     }
 }
 

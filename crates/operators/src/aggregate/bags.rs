@@ -10,9 +10,6 @@ use crate::heap::{Head, Heaps};
 const VALUES: u8 = 0;
 const PAGES: u8 = 1;
 
-/// In place of a result, for a scalar subquery with several rows. No value is encoded so.
-pub const TOO_MANY_ROWS: &[u8] = &[0];
-
 pub struct Bags<'a> {
     tables: Tables<'a>,
     heaps: Option<Heaps<'a>>,
@@ -62,14 +59,21 @@ impl<'a> Bags<'a> {
 }
 
 fn result_of(call: &TotalsCall, fields: &[Field], values: Rows) -> Vec<u8> {
-    let Some((first, _)) = values.iter().next() else { return Vec::new() };
+    if values.iter().next().is_none() {
+        return Vec::new();
+    }
     let result = match &call.function {
         AggregateFunction::Percentile { fraction, continuous, .. } => {
             percentile(values.iter(), fields[0], f64::from_bits(*fraction), *continuous)
         }
         AggregateFunction::StringAgg { separator, .. } => joined(values.iter(), fields, separator),
-        _ if values.iter().take(2).map(|(_, count)| count).sum::<i64>() > 1 => return TOO_MANY_ROWS.to_vec(),
-        _ => return first.to_vec(),
+        // Of equal counts, `max_by_key` takes the last.
+        AggregateFunction::Mode { .. } => {
+            let (mut most_frequent, _) = values.iter().rev().max_by_key(|(_, count)| *count).expect("there is a first");
+            fields[0].take_value(&mut most_frequent)
+        }
+        AggregateFunction::Nth { skipped, .. } => nth(values.iter(), fields, i64::from(*skipped)),
+        other => unreachable!("{other:?} keeps no bag"),
     };
     Codec::new([result_field(call)]).encode_values(&[result])
 }
@@ -104,6 +108,14 @@ pub fn percentile<'a>(
         }
         (low, _) => low,
     }
+}
+
+fn nth<'a>(mut values: impl Iterator<Item = (&'a [u8], i64)>, fields: &[Field], mut skipped: i64) -> Value {
+    let found = values.find(|(_, count)| {
+        skipped -= count;
+        skipped < 0
+    });
+    found.and_then(|(value, _)| Codec::new(fields.iter().copied()).values(value).pop()).unwrap_or(Value::Null)
 }
 
 pub fn joined<'a>(values: impl Iterator<Item = (&'a [u8], i64)> + Clone, fields: &[Field], separator: &str) -> Value {

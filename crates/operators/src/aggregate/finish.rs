@@ -7,7 +7,7 @@ use freshet_scalar::{Code, Decimal, Error, Interval, Result};
 use num_bigint::{BigInt, Sign};
 
 use super::Accumulation;
-use super::bags::{TOO_MANY_ROWS, result_field};
+use super::bags::result_field;
 use super::exact::Exact;
 use super::totals::take_bytes;
 
@@ -20,12 +20,8 @@ pub fn column(
 ) -> ArrayRef {
     let Accumulation::Sums(lanes) = accumulation else {
         let codec = Codec::new([result_field(call)]);
-        let results = states.iter_mut().enumerate().map(|(row, state)| match take_bytes(state) {
+        let results = states.iter_mut().map(|state| match take_bytes(state) {
             [] => NULL,
-            TOO_MANY_ROWS => {
-                failed(row, Code::Cardinality.error("more than one row returned by a subquery used as an expression"));
-                NULL
-            }
             result => result,
         });
         return codec.decode(results).remove(0);

@@ -47,9 +47,9 @@ impl Accumulation {
             }
             VarPop | VarSamp | StddevPop | StddevSamp => Self::Sums(&[Values, Total, Squares]),
             Min | Max if append_only => Self::Least(field(call.function == Max)),
-            Min | Max | Single => Self::Bag(vec![field(call.function == Max)]),
-            Percentile { descending, .. } => Self::Bag(vec![field(*descending)]),
-            StringAgg { order, .. } => {
+            Min | Max => Self::Bag(vec![field(call.function == Max)]),
+            Percentile { descending, .. } | Mode { descending } => Self::Bag(vec![field(*descending)]),
+            StringAgg { order, .. } | Nth { order, .. } => {
                 let order = order.iter().map(|key| Field::sort(key.expr.ty, key.descending, key.nulls_first));
                 Self::Bag(order.chain([field(false)]).collect())
             }

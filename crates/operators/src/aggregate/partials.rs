@@ -53,12 +53,12 @@ impl Partials {
 impl Call {
     fn new(call: &AggregateCall, append_only: bool, terms: &mut Terms) -> Self {
         assert!(!call.distinct, "the planner takes DISTINCT out of calls");
-        let order = if let AggregateFunction::StringAgg { order, .. } = &call.function { &order[..] } else { &[] };
+        let order = call.function.order();
         Self {
             accumulation: Accumulation::of(&TotalsCall::of(call), append_only),
             filter: call.filter.as_ref().map(|filter| terms.add(filter)),
             terms: order.iter().map(|key| &key.expr).chain(&call.arg).map(|expr| terms.add(expr)).collect(),
-            skips_nulls: call.function != AggregateFunction::Single,
+            skips_nulls: !matches!(call.function, AggregateFunction::Nth { .. }),
         }
     }
 }

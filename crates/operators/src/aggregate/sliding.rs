@@ -33,7 +33,7 @@ impl Sliding {
         }
         let totals = TotalsCall { function: call.function.clone(), arg: Some(ty), ty: call.ty };
         let accumulation = Accumulation::of(&totals, false);
-        let order = if let AggregateFunction::StringAgg { order, .. } = &call.function { &order[..] } else { &[] };
+        let order = call.function.order();
         let exprs = order.iter().map(|sort| sort.expr.clone()).chain([arg]);
         let fields = if let Accumulation::Bag(fields) = &accumulation { fields.clone() } else { vec![Field::row(ty)] };
         Self { call: totals, accumulation, inputs: exprs.zip(fields).collect() }

@@ -1,15 +1,16 @@
 //! Aggregate functions and their types. Those that the operators lack are formulas over those that they have.
 
-use freshet_plan::{AggregateCall, AggregateFunction, Comparison, Expr, Type, Value};
-use freshet_scalar::{self as scalar, QUOTIENT, binary, coerce, resolve};
+use freshet_plan::{AggregateCall, AggregateFunction, Comparison, Expr, SortKey, Type, Value};
+use freshet_scalar::{self as scalar, QUOTIENT, coerce, resolve};
+use sqlparser::ast;
 
 use super::expr::row_fields;
 use super::function::Call;
 use super::query::sort_key;
-use super::{Binder, Clause};
+use super::{Binder, Clause, regression};
 use crate::error::refuse;
+use crate::rel::Var;
 use crate::rel::exprs::{self, coalesce, compare, count_rows, if_else, is_not_null, null, text};
-use crate::rel::{Var, call_exprs};
 use crate::{Condition, Error, Result};
 
 const OF_ONE: &[&str] = &[
@@ -43,7 +44,7 @@ const OF_PAIRS: &[&str] = &[
     "regr_sxy",
     "regr_syy",
 ];
-const ORDERED: &[&str] = &["percentile_cont", "percentile_disc", "string_agg"];
+const ORDERED: &[&str] = &["mode", "percentile_cont", "percentile_disc", "string_agg"];
 
 pub fn is_aggregate(name: &str) -> bool {
     [OF_ONE, OF_PAIRS, ORDERED].iter().any(|names| names.contains(&name))
@@ -68,7 +69,55 @@ impl Binder<'_> {
     /// An aggregate belongs to the innermost query whose columns it reads.
     pub(super) fn aggregate(&mut self, call: &Call) -> Result<Expr> {
         let formula = self.formula(call)?;
-        let args: Vec<&Expr> = formula.calls.iter().flat_map(call_exprs).collect();
+        self.register_formula(formula)
+    }
+
+    /// `(array_agg(..))[position]`, which is how PostgreSQL says "the first" or "the latest".
+    pub(super) fn element(&mut self, array: &Call, position: &ast::Expr) -> Result<Expr> {
+        refuse(array.distinct, "an element of array_agg(DISTINCT ..)")?;
+        let (filter, order) = self.filter_and_order(array)?;
+        let arg = self.expr(array.args[0])?;
+        let skipped = self.positive(position, "an array's subscript")? as u32 - 1;
+        let call = AggregateCall { filter, ..exprs::aggregate(AggregateFunction::Nth { skipped, order }, arg) };
+        self.register_formula(Formula { calls: vec![call], name: array.name.clone() })
+    }
+
+    /// `array_to_string(array_agg(..), separator)`
+    pub(super) fn joined(&mut self, array: &Call, separator: &ast::Expr) -> Result<Expr> {
+        let (filter, mut order) = self.filter_and_order(array)?;
+        let (value, name) = (self.expr(array.args[0])?, array.name.clone());
+        let (arg, separator) = (scalar::cast(value.clone(), Type::Text)?, self.separator(separator)?);
+        if array.distinct {
+            refuse(value.ty != Type::Text, "array_agg(DISTINCT ..) of anything but text")?;
+            order.extend(order.is_empty().then(|| exprs::ascending(value)));
+        }
+        let call = exprs::aggregate(AggregateFunction::StringAgg { separator, order }, arg);
+        let joined = AggregateCall { filter: filter.clone(), distinct: array.distinct, ..call };
+        let [joined, rows] = [joined, count_rows(filter)]
+            .map(|call| self.register_formula(Formula { calls: vec![call], name: name.clone() }));
+        Ok(if_else(compare(rows?, Comparison::Gt, exprs::bigint(0)), coalesce(joined?, text("")), null(Type::Text)))
+    }
+
+    fn filter_and_order(&mut self, call: &Call) -> Result<(Option<Expr>, Vec<SortKey>)> {
+        let order = call.order.iter().map(|key| sort_key(self.expr(&key.expr)?, key)).collect::<Result<_>>()?;
+        Ok((call.filter.map(|filter| self.condition(filter)).transpose()?, order))
+    }
+
+    fn separator(&mut self, written: &ast::Expr) -> Result<String> {
+        Ok(if let Value::Text(separator) = self.constant(written, Type::Text, "a separator")? {
+            separator
+        } else {
+            String::new()
+        })
+    }
+
+    fn register_formula(&mut self, formula: Formula) -> Result<Expr> {
+        for call in formula.calls.iter().filter(|call| call.distinct) {
+            let is_by_arg = call.function.order().iter().all(|key| Some(&key.expr) == call.arg.as_ref());
+            Condition::INVALID_COLUMN_REFERENCE
+                .unless(is_by_arg, "an aggregate with DISTINCT can be ordered only by its argument")?;
+        }
+        let args: Vec<&Expr> = formula.calls.iter().flat_map(AggregateCall::exprs).collect();
         let innermost = self.levels.len() - 1;
         let level_of = |id| self.levels.iter().rposition(|level| level.scope.has(id)).unwrap_or(innermost);
         let level = args.iter().flat_map(|arg| arg.columns()).map(level_of).max().unwrap_or(innermost);
@@ -85,22 +134,33 @@ impl Binder<'_> {
 
     pub(super) fn formula(&mut self, call: &Call) -> Result<Formula> {
         let name = call.name.as_str();
-        let filter = call.filter.map(|filter| self.condition(filter)).transpose()?;
-        let order = call.order.iter().map(|key| sort_key(self.expr(&key.expr)?, key)).collect::<Result<Vec<_>>>()?;
+        let (filter, order) = self.filter_and_order(call)?;
         let mut calls = match (name, &call.args[..]) {
-            ("count", []) => vec![count_rows(None)],
+            ("count", []) => match &call.table {
+                None => vec![count_rows(None)],
+                Some(table) => {
+                    let fields = self.wildcard(Some(table))?.into_iter().map(|(_, field)| field);
+                    let (present, fields): (Vec<_>, _) =
+                        fields.map(|field| (is_not_null(field.clone()), field)).unzip();
+                    let arg = if call.distinct { row_as_text(fields)? } else { exprs::integer(1) };
+                    vec![AggregateCall { filter: Some(exprs::or(present)), ..of_one(name, arg)? }]
+                }
+            },
             ("count", [row]) if row_fields(row).len() > 1 => {
                 let fields = row_fields(row).into_iter().map(|field| self.expr(field)).collect::<Result<_>>()?;
                 vec![of_one(name, row_as_text(fields)?)?]
             }
             ("string_agg", [arg, separator]) => {
-                let separator = match self.constant(separator, Type::Text, "a separator")? {
-                    Value::Text(separator) => separator,
-                    _ => String::new(),
-                };
+                let separator = self.separator(separator)?;
                 vec![exprs::aggregate(
                     AggregateFunction::StringAgg { separator, order },
                     coerce(self.expr(arg)?, Type::Text)?,
+                )]
+            }
+            ("mode", []) if order.len() == 1 => {
+                vec![exprs::aggregate(
+                    AggregateFunction::Mode { descending: order[0].descending },
+                    order[0].expr.clone(),
                 )]
             }
             ("percentile_cont" | "percentile_disc", [fraction]) if order.len() == 1 => {
@@ -120,7 +180,7 @@ impl Binder<'_> {
             (_, [arg]) if OF_ONE.contains(&name) => vec![of_one(name, self.expr(arg)?)?],
             (_, [y, x]) if OF_PAIRS.contains(&name) => {
                 refuse(call.distinct, "DISTINCT in an aggregate of two arguments")?;
-                moments(coerce(self.expr(y)?, Type::Float8)?, coerce(self.expr(x)?, Type::Float8)?)?
+                regression::moments(coerce(self.expr(y)?, Type::Float8)?, coerce(self.expr(x)?, Type::Float8)?)?
             }
             _ => return Err(Condition::UNDEFINED_FUNCTION.error(format!("wrong arguments for the aggregate {name}"))),
         };
@@ -179,17 +239,6 @@ fn row_as_text(fields: Vec<Expr>) -> Result<Expr> {
     Ok(resolve("concat", parts)?)
 }
 
-/// Over the rows that have both: the count, both means, and the variances of `y`, `x`, `x + y` and `x - y`.
-/// The covariance is a quarter of the difference of the last two, which, unlike a sum of products, is accurate far from zero.
-fn moments(y: Expr, x: Expr) -> Result<Vec<AggregateCall>> {
-    let both = Some(exprs::and(vec![is_not_null(y.clone()), is_not_null(x.clone())]));
-    let means = [y.clone(), x.clone()].map(|arg| exprs::aggregate(AggregateFunction::Avg, arg));
-    let (sum, difference) = (binary("+", x.clone(), y.clone())?, binary("-", x.clone(), y.clone())?);
-    let variances = [y, x, sum, difference].map(|arg| exprs::aggregate(AggregateFunction::VarPop, arg));
-    let calls = [count_rows(None)].into_iter().chain(means).chain(variances);
-    Ok(calls.map(|call| AggregateCall { filter: both.clone(), ..call }).collect())
-}
-
 impl Formula {
     /// `result` gives the value of one call.
     pub fn value(self, result: impl FnMut(AggregateCall) -> Expr) -> Result<Expr> {
@@ -203,28 +252,6 @@ impl Formula {
         if results.len() == 1 {
             return Ok(results.remove(0));
         }
-        let [count, mean_y, mean_x, var_y, var_x, var_sum, var_difference] = results.try_into().expect("the moments");
-        let float = |value: f64| Expr::literal(Value::Float(value.to_bits()), Type::Float8);
-        let times = |left: &Expr, right: &Expr| binary("*", left.clone(), right.clone());
-        let over = |left: Expr, right: Expr| binary("/", left, resolve("nullif", vec![right, float(0.0)])?);
-        let covariance = binary("/", binary("-", var_sum, var_difference)?, float(4.0))?;
-        let n = coerce(count.clone(), Type::Float8)?;
-        Ok(match self.name.as_str() {
-            "regr_count" => count,
-            "regr_avgx" => mean_x,
-            "regr_avgy" => mean_y,
-            "regr_sxx" => times(&var_x, &n)?,
-            "regr_syy" => times(&var_y, &n)?,
-            "regr_sxy" => times(&covariance, &n)?,
-            "covar_pop" => covariance,
-            "covar_samp" => over(times(&covariance, &n)?, binary("-", n, float(1.0))?)?,
-            "corr" => over(covariance, resolve("sqrt", vec![times(&var_x, &var_y)?])?)?,
-            "regr_slope" => over(covariance, var_x)?,
-            "regr_intercept" => binary("-", mean_y, times(&over(covariance, var_x)?, &mean_x)?)?,
-            _ => {
-                let explained = coalesce(over(times(&covariance, &covariance)?, times(&var_x, &var_y)?)?, float(1.0));
-                if_else(compare(var_x, Comparison::NotEq, float(0.0)), explained, null(Type::Float8))
-            }
-        })
+        regression::value(&self.name, results)
     }
 }

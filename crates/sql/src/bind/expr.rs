@@ -58,12 +58,9 @@ impl Binder<'_> {
                 self.expr(expr)?
             }
             E::UnaryOp { op: UnaryOperator::Not, expr } => not(self.condition(expr)?),
-            E::UnaryOp { op, expr } => match (op, &**expr) {
-                (UnaryOperator::Minus, E::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. })) => {
-                    scalar::number(&format!("-{digits}"))?
-                }
-                _ => scalar::unary(&op.to_string(), self.expr(expr)?)?,
-            },
+            E::UnaryOp { op: UnaryOperator::Minus, expr } => self.negative(expr)?,
+            E::UnaryOp { op, expr } => scalar::unary(&op.to_string(), self.expr(expr)?)?,
+            E::BinaryOp { left, op: BinaryOperator::Overlaps, right } => self.overlaps(left, right)?,
             E::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
                 let operands = chain(written, op).into_iter().map(|operand| self.condition(operand));
                 let function = if *op == BinaryOperator::And { Function::And } else { Function::Or };
@@ -117,6 +114,19 @@ impl Binder<'_> {
             }
             E::Function(function) => self.function(function)?,
             _ => self.special_function(written)?,
+        })
+    }
+
+    /// A minus sign belongs to its number, and binds more tightly than `^`, which the parser does not know.
+    fn negative(&mut self, operand: &ast::Expr) -> Result<Expr> {
+        Ok(match operand {
+            ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) => {
+                scalar::number(&format!("-{digits}"))?
+            }
+            ast::Expr::BinaryOp { left, op: BinaryOperator::PGExp, right } => {
+                binary("^", self.nested(|binder| binder.negative(left))?, self.expr(right)?)?
+            }
+            _ => scalar::unary("-", self.expr(operand)?)?,
         })
     }
 

@@ -118,9 +118,7 @@ impl Binder<'_> {
             JoinOperator::Right(on) | JoinOperator::RightOuter(on) => (JoinKind::Left, true, Some(on)),
             JoinOperator::FullOuter(on) => (JoinKind::Full, false, Some(on)),
             _ => {
-                return Err(
-                    Error::unsupported("this kind of join").hint("Write a semi or anti join with [NOT] EXISTS.")
-                );
+                return Err(Error::unsupported("this kind of join"));
             }
         };
         let ((mut left, left_scope), (mut right, right_scope)) = (left, right);

@@ -1,18 +1,20 @@
 //! Calls: which kind of function a name is, and the functions that have a syntax of their own.
 
-use freshet_plan::{Expr, Type};
+use freshet_plan::{Comparison, Expr, Type};
 use freshet_scalar as scalar;
 use sqlparser::ast::{
-    self, CeilFloorKind, DateTimeField, DuplicateTreatment, FunctionArg, FunctionArgExpr, FunctionArgumentClause,
-    FunctionArguments,
+    self, AccessExpr, CeilFloorKind, DateTimeField, DuplicateTreatment, FunctionArg, FunctionArgExpr,
+    FunctionArgumentClause, FunctionArguments, Subscript,
 };
 
 use super::aggregate::is_aggregate;
+use super::expr::row_fields;
+use super::literal::named_type;
 use super::names::trim_function;
 use super::{Binder, Clause};
 use crate::error::refuse;
-use crate::rel::exprs::{integer, text};
-use crate::syntax::{builtin_name, identifier};
+use crate::rel::exprs::{and, boolean, compare, if_else, integer, is_not_null, null, or, text};
+use crate::syntax::{builtin_name, identifier, relation_name};
 use crate::{Condition, Error, Result};
 
 /// Their results are not a function of the input, so no two workers, and no replay, would agree on them.
@@ -33,6 +35,8 @@ pub struct Call<'a> {
     pub name: String,
     /// None for `count(*)`.
     pub args: Vec<&'a ast::Expr>,
+    /// Of `count(table.*)`.
+    pub table: Option<String>,
     pub distinct: bool,
     /// Inside the parentheses, or after `WITHIN GROUP`.
     pub order: &'a [ast::OrderByExpr],
@@ -45,7 +49,9 @@ impl<'a> Call<'a> {
         refuse(function.null_treatment.is_some(), "IGNORE NULLS or RESPECT NULLS")?;
         let list = match &function.args {
             FunctionArguments::List(list) if function.parameters == FunctionArguments::None => list,
-            FunctionArguments::None => return Ok(Self { name, args: Vec::new(), distinct: false, order: &[], filter }),
+            FunctionArguments::None => {
+                return Ok(Self { name, args: Vec::new(), table: None, distinct: false, order: &[], filter });
+            }
             _ => return Err(Error::unsupported(function)),
         };
         let order = match &list.clauses[..] {
@@ -53,11 +59,26 @@ impl<'a> Call<'a> {
             [FunctionArgumentClause::OrderBy(order)] => order,
             [.., clause] => return Err(Error::unsupported(clause)),
         };
-        let args = match &list.args[..] {
-            [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] if name == "count" => Vec::new(),
-            args => positional(args)?,
+        let (args, table) = match (name.as_str(), &list.args[..]) {
+            ("count", [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]) => (Vec::new(), None),
+            ("count", [FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table))]) => {
+                (Vec::new(), Some(relation_name(table)?))
+            }
+            (_, args) => (positional(args)?, None),
         };
-        Ok(Self { name, args, distinct: list.duplicate_treatment == Some(DuplicateTreatment::Distinct), order, filter })
+        let distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
+        Ok(Self { name, args, table, distinct, order, filter })
+    }
+
+    /// There are no arrays, but some uses of `array_agg` need none.
+    fn array_agg(written: &'a ast::Expr) -> Option<Self> {
+        match written {
+            ast::Expr::Nested(inner) => Self::array_agg(inner),
+            ast::Expr::Function(function) if function.over.is_none() => {
+                Self::of(function).ok().filter(|call| call.name == "array_agg" && call.args.len() == 1)
+            }
+            _ => None,
+        }
     }
 }
 
@@ -82,6 +103,10 @@ impl Binder<'_> {
             return self.aggregate(&call);
         }
         let name = call.name.as_str();
+        if name == "array_agg" {
+            return Err(Error::unsupported("array_agg as a value")
+                .hint("There are no arrays. Use string_agg, or take one element: (array_agg(x ORDER BY y))[1]."));
+        }
         let is_plain = !call.distinct && call.order.is_empty() && call.filter.is_none();
         Condition::WRONG_OBJECT_TYPE
             .unless(is_plain, format_args!("{name} is not an aggregate function that Freshet has"))?;
@@ -100,6 +125,10 @@ impl Binder<'_> {
                 Ok(text("freshet"))
             }
             ("pg_typeof", [arg]) => Ok(text(scalar::type_name(self.expr(arg)?.ty))),
+            ("array_to_string", [array, separator]) if let Some(array) = Call::array_agg(array) => {
+                self.joined(&array, separator)
+            }
+            (_, [arg]) if let Some(ty) = named_type(name) => Ok(scalar::cast(self.expr(arg)?, ty)?),
             ("grouping", args @ [_, ..]) => self.grouping(args),
             ("generate_series", args) => {
                 refuse(self.level().clause != Clause::Output, "generate_series outside FROM and the select list")?;
@@ -158,6 +187,33 @@ impl Binder<'_> {
         Ok(Some(sum))
     }
 
+    /// `(start, end) OVERLAPS (start, end)`, in which an end may be a length.
+    pub(super) fn overlaps(&mut self, first: &ast::Expr, second: &ast::Expr) -> Result<Expr> {
+        let mut points = Vec::new();
+        for period in [first, second] {
+            let [start, end] = row_fields(period)[..] else {
+                return Err(Condition::SYNTAX.error("OVERLAPS takes two pairs"));
+            };
+            let (start, end) = (self.expr(start)?, self.expr(end)?);
+            points
+                .extend([start.clone(), if end.ty == Type::Interval { scalar::binary("+", start, end)? } else { end }]);
+        }
+        let points = scalar::unify(points)?;
+        // A period with one point starts there, and has no known end.
+        let ordered = |pair: &[Expr]| -> Result<_> {
+            let is_whole = and(pair.iter().cloned().map(is_not_null).collect());
+            let end = if_else(is_whole, scalar::resolve("greatest", pair.to_vec())?, null(pair[0].ty));
+            Ok((scalar::resolve("least", pair.to_vec())?, end))
+        };
+        let (first, second) = (ordered(&points[..2])?, ordered(&points[2..])?);
+        let less = |left: &Expr, right: &Expr| compare(left.clone(), Comparison::Lt, right.clone());
+        let starts_within = |later: &(Expr, Expr), earlier: &(Expr, Expr)| {
+            (less(&earlier.0, &later.0), or(vec![less(&later.0, &earlier.1), less(&later.1, &earlier.1)]))
+        };
+        let both_end = (and(vec![is_not_null(first.1.clone()), is_not_null(second.1.clone())]), boolean(true));
+        Ok(scalar::case(vec![starts_within(&first, &second), starts_within(&second, &first), both_end], None)?)
+    }
+
     fn grouping(&mut self, args: &[&ast::Expr]) -> Result<Expr> {
         Condition::GROUPING.unless(self.level().clause != Clause::Other, "grouping operations are not allowed here")?;
         Condition::GROUPING.unless(args.len() < 32, "GROUPING must have fewer than 32 arguments")?;
@@ -192,6 +248,12 @@ impl Binder<'_> {
                 let mut args = present([Some(expr), trim_what.as_ref()]);
                 args.extend(trim_characters.iter().flatten());
                 self.call(trim_function(trim_where.as_ref()), &args)
+            }
+            E::CompoundFieldAccess { root, access_chain }
+                if let (Some(array), [AccessExpr::Subscript(Subscript::Index { index })]) =
+                    (Call::array_agg(root), &access_chain[..]) =>
+            {
+                self.element(&array, index)
             }
             E::Array(_) | E::Tuple(_) => Err(Error::unsupported(format_args!("{written} as a value"))
                 .hint("There are no array or row types. An array can follow ANY or ALL, and rows can be compared.")),

@@ -1,14 +1,15 @@
 //! `GROUP BY`, with grouping sets. Each set is an aggregate of its own, and their union is the result.
 
 use freshet_plan::Expr;
-use sqlparser::ast::{self, GroupByExpr};
+use sqlparser::ast::{self, FunctionArguments, GroupByExpr};
 
 use super::Binder;
 use super::expr::row_fields;
+use super::function::positional;
 use crate::limits::{GROUPING_SETS_MAX, too_complex};
 use crate::rel::exprs::{integer, intern, null, reads_any, replace};
-use crate::rel::{Context, Ids, Rel, Var, call_exprs, op_exprs_mut};
-use crate::syntax::identifier;
+use crate::rel::{Context, Ids, Rel, Var, op_exprs_mut};
+use crate::syntax::{builtin_name, identifier};
 use crate::{Condition, Error, Result};
 
 type Sets = Vec<Vec<Expr>>;
@@ -42,7 +43,15 @@ impl Binder<'_> {
             lists.iter().map(|list| list.iter().map(|expr| self.group_item(expr, names, outputs)).collect()).collect()
         };
         Ok(match item {
-            ast::Expr::GroupingSets(lists) => units(lists)?,
+            ast::Expr::GroupingSets(lists) => {
+                let mut sets = Vec::new();
+                for list in lists {
+                    let item = nested_sets(list).unwrap_or_else(|| ast::Expr::Tuple(list.clone()));
+                    sets.extend(self.sets_of(&item, names, outputs)?);
+                    check_count(sets.len())?;
+                }
+                sets
+            }
             ast::Expr::Rollup(lists) => {
                 let units = units(lists)?;
                 (0..=units.len()).rev().map(|kept| units[..kept].concat()).collect()
@@ -137,7 +146,7 @@ impl Binder<'_> {
         let in_group = |arg: &Expr| group.columns[..written].iter().any(|(_, expr)| expr == arg);
         let message = "arguments to GROUPING must be grouping expressions of the associated query level";
         Condition::GROUPING.unless(groupings.iter().flat_map(|(_, args)| args).all(in_group), message)?;
-        self.attach(&mut rel, sets.iter().flatten().chain(calls.iter().flat_map(|(_, call)| call_exprs(call))))?;
+        self.attach(&mut rel, sets.iter().flatten().chain(calls.iter().flat_map(|(_, call)| call.exprs())))?;
         self.level().attachments = later;
 
         let mask = |args: &[Expr], set: &[Expr]| {
@@ -153,9 +162,7 @@ impl Binder<'_> {
                 group.columns.iter().cloned().partition(|(_, expr)| set.contains(expr));
             let nulls = omitted.into_iter().map(|(var, _)| (var, null(var.ty)));
             let masks = groupings.iter().map(|(var, args)| (*var, mask(args, set)));
-            context
-                .budget
-                .spend(calls.iter().flat_map(|(_, call)| call_exprs(call)).map(crate::rel::exprs::size).sum())?;
+            context.budget.spend(calls.iter().flat_map(|(_, call)| call.exprs()).map(crate::rel::exprs::size).sum())?;
             Ok(context.copy(&rel)?.aggregate(kept, calls.clone()).map(nulls.chain(masks).collect()))
         };
         let inputs = sets.iter().map(branch).collect::<Result<_>>()?;
@@ -166,6 +173,19 @@ impl Binder<'_> {
             .chain(calls.iter().map(|it| it.0))
             .chain(groupings.iter().map(|it| it.0));
         Ok(Rel { op: freshet_plan::Op::Union, inputs, defines: defines.collect() })
+    }
+}
+
+/// A `ROLLUP` or `CUBE` among grouping sets, which the parser takes for a function.
+fn nested_sets(list: &[ast::Expr]) -> Option<ast::Expr> {
+    let [ast::Expr::Function(ast::Function { name, args: FunctionArguments::List(args), .. })] = list else {
+        return None;
+    };
+    let units = positional(&args.args).ok()?.into_iter().map(|unit| row_fields(unit).into_iter().cloned().collect());
+    match builtin_name(name).as_str() {
+        "rollup" => Some(ast::Expr::Rollup(units.collect())),
+        "cube" => Some(ast::Expr::Cube(units.collect())),
+        _ => None,
     }
 }
 

@@ -34,21 +34,28 @@ pub fn data_type(written: &DataType) -> Result<Option<Type>> {
         D::Timestamp(..) => Type::TimestampTz,
         D::Interval { fields: None, .. } => Type::Interval,
         D::Custom(name, modifiers) if modifiers.is_empty() => match builtin_name(name).as_str() {
-            "bool" => Type::Bool,
-            "int2" => Type::Int2,
-            "int4" => Type::Int4,
-            "int8" => Type::Int8,
-            "float4" => Type::Float4,
-            "float8" => Type::Float8,
             "numeric" => return Ok(None),
-            "text" | "varchar" | "bpchar" | "name" => Type::Text,
-            "date" => Type::Date,
-            "timestamp" => Type::Timestamp,
-            "timestamptz" => Type::TimestampTz,
-            _ => return Err(unsupported_type(written)),
+            name => named_type(name).ok_or_else(|| unsupported_type(written))?,
         },
         _ => return Err(unsupported_type(written)),
     }))
+}
+
+/// By PostgreSQL's internal name, which is also that of a function that casts to it.
+pub fn named_type(name: &str) -> Option<Type> {
+    Some(match name {
+        "bool" => Type::Bool,
+        "int2" => Type::Int2,
+        "int4" => Type::Int4,
+        "int8" => Type::Int8,
+        "float4" => Type::Float4,
+        "float8" => Type::Float8,
+        "text" | "varchar" | "bpchar" | "name" => Type::Text,
+        "date" => Type::Date,
+        "timestamp" => Type::Timestamp,
+        "timestamptz" => Type::TimestampTz,
+        _ => return None,
+    })
 }
 
 fn unsupported_type(written: &DataType) -> Error {

@@ -12,6 +12,7 @@ mod literal;
 mod names;
 mod parameter;
 mod query;
+mod regression;
 mod scope;
 mod select;
 mod set_operation;

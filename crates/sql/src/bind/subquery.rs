@@ -5,7 +5,7 @@
 
 use freshet_plan::{AggregateFunction, Comparison, Expr, JoinKind, Op, Type};
 use freshet_scalar as scalar;
-use sqlparser::ast::{self, BinaryOperator, UnaryOperator};
+use sqlparser::ast::{self, BinaryOperator, FunctionArguments, UnaryOperator};
 
 use super::expr::{chain, compare_rows, comparison, row_fields};
 use super::{Binder, Query};
@@ -54,7 +54,12 @@ impl<'a> Any<'a> {
             ast::Expr::AllOp { left, compare_op, right } => (left, compare_op, right, true),
             _ => return None,
         };
-        let (ast::Expr::Subquery(query), Some(written)) = (&**right, comparison(op)) else { return None };
+        let query = match &**right {
+            ast::Expr::Subquery(query)
+            | ast::Expr::Function(ast::Function { args: FunctionArguments::Subquery(query), .. }) => query,
+            _ => return None,
+        };
+        let written = comparison(op)?;
         Some(Self { left, comparison: if all { opposite(written) } else { written }, query, negated: all })
     }
 }
@@ -91,20 +96,17 @@ impl Binder<'_> {
             (_, Some(any)) if any.comparison == Comparison::Eq => {
                 negated ^= any.negated;
                 let (rel, equal) = self.compared(&any)?;
-                let mut on: Vec<Expr> = equal.conjuncts().into_iter().cloned().collect();
+                let on: Vec<Expr> = equal.conjuncts().into_iter().cloned().collect();
                 match &on[..] {
                     _ if !negated => {}
                     [_] => conjuncts.push(Conjunct::Predicate(not(self.meets_null(&rel, &equal)?))),
+                    // Rows also meet if they differ only in NULLs. Those joins have no key, but few rows take part.
                     _ => {
-                        on = on
-                            .into_iter()
-                            .map(|equal| {
-                                or([equal.clone()]
-                                    .into_iter()
-                                    .chain(args(&equal).iter().cloned().map(is_null))
-                                    .collect())
-                            })
-                            .collect()
+                        for side in 0..2 {
+                            let has_null = or(on.iter().map(|equal| is_null(args(equal)[side].clone())).collect());
+                            let on = vec![has_null, is_null(equal.clone())];
+                            conjuncts.push(Conjunct::Join { kind: JoinKind::Anti, rel: self.context.copy(&rel)?, on });
+                        }
                     }
                 }
                 conjuncts.push(Conjunct::Join { kind: kind(negated), rel, on });

@@ -97,6 +97,16 @@ impl Binder<'_> {
             over.frame =
                 Frame { start: self.bound(start, *units, &over.order)?, end: self.bound(end, *units, &over.order)? };
         }
+        if let [key] = &mut over.order[..] {
+            // A range can be of a wider type than its key, as a date less an interval is.
+            let limits = [&mut over.frame.start, &mut over.frame.end].into_iter().filter_map(|bound| match bound {
+                Bound::Range(limit) => Some(limit),
+                _ => None,
+            });
+            let all: Vec<&mut Expr> = limits.chain([&mut key.expr]).collect();
+            let unified = scalar::unify(all.iter().map(|expr| (*expr).clone()).collect())?;
+            all.into_iter().zip(unified).for_each(|(expr, unified)| *expr = unified);
+        }
         if over.order.is_empty() {
             let bounds = [&mut over.frame.start, &mut over.frame.end];
             bounds.into_iter().filter(|bound| **bound == Bound::Peers).for_each(|bound| *bound = Bound::Unbounded);
@@ -130,9 +140,7 @@ impl Binder<'_> {
             return Err(invalid());
         }
         let op = if (side(bound) < 0) == key.descending { "+" } else { "-" };
-        let limit = binary(op, key.expr.clone(), offset)?;
-        refuse(limit.ty != key.expr.ty, "a RANGE offset of this type")?;
-        Ok(Bound::Range(limit))
+        Ok(Bound::Range(binary(op, key.expr.clone(), offset)?))
     }
 
     fn window_value(&mut self, call: &Call, over: &Over) -> Result<Expr> {
@@ -199,7 +207,7 @@ impl Binder<'_> {
         })
     }
 
-    fn positive(&mut self, written: &ast::Expr, what: &str) -> Result<i64> {
+    pub(super) fn positive(&mut self, written: &ast::Expr, what: &str) -> Result<i64> {
         match self.constant(written, Type::Int4, what)? {
             Value::Int(value @ 1..) => Ok(value),
             _ => Err(Condition::INVALID_PARAMETER.error(format!("{what} must be greater than zero"))),

@@ -18,7 +18,7 @@ use std::collections::BTreeSet;
 use freshet_plan::{Aggregate, AggregateCall, Expr, Join, JoinKind, Op, SortKey, Type, Window, WindowCall};
 
 pub use nulls::{is_null_with, never_null, rejects_nulls};
-pub use visit::{call_exprs, op_exprs, op_exprs_mut};
+pub use visit::{op_exprs, op_exprs_mut};
 
 use crate::Result;
 use crate::limits::Budget;

@@ -1,21 +1,11 @@
 //! The expressions inside an operator.
 
-use freshet_plan::{Aggregate, AggregateCall, AggregateFunction, Bound, Expr, Join, Op, Window, WindowCall};
+use freshet_plan::{Aggregate, AggregateCall, Bound, Expr, Join, Op, Window, WindowCall};
 
-/// Defines functions that list the expressions of an operator and of an aggregate call, by shared or unique reference.
+/// Defines a function that lists them, by shared or unique reference.
 macro_rules! expression_lists {
-    ($of_op:ident, $of_call:ident $(, $mut:tt)?) => {
-        pub fn $of_call(call: &$($mut)? AggregateCall) -> Vec<&$($mut)? Expr> {
-            let mut all = Vec::new();
-            all.extend(&$($mut)? call.arg);
-            all.extend(&$($mut)? call.filter);
-            if let AggregateFunction::StringAgg { order, .. } = &$($mut)? call.function {
-                all.extend(order.into_iter().map(|key| &$($mut)? key.expr));
-            }
-            all
-        }
-
-        pub fn $of_op(op: &$($mut)? Op) -> Vec<&$($mut)? Expr> {
+    ($name:ident, $of_call:path $(, $mut:tt)?) => {
+        pub fn $name(op: &$($mut)? Op) -> Vec<&$($mut)? Expr> {
             let mut all = Vec::new();
             match op {
                 Op::Table(_) | Op::Late(_) | Op::View(_) | Op::Values(_) | Op::Now | Op::Union => {}
@@ -66,5 +56,5 @@ macro_rules! expression_lists {
     };
 }
 
-expression_lists!(op_exprs, call_exprs);
-expression_lists!(op_exprs_mut, call_exprs_mut, mut);
+expression_lists!(op_exprs, AggregateCall::exprs);
+expression_lists!(op_exprs_mut, AggregateCall::exprs_mut, mut);

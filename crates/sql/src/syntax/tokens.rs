@@ -10,6 +10,15 @@ use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 use crate::Result;
 use crate::limits::{SCRIPT_BYTES_MAX, SYNTAX_DEPTH_MAX, too_complex};
 
+/// Keywords of other dialects, which the parser would not take for the ordinary names that they are here.
+const FOREIGN: &[Keyword] = {
+    use Keyword::*;
+    &[
+        ANTI, ASOF, CLUSTER, CONNECT, CONVERT, DISTRIBUTE, DIV, EXCLUDE, FORMAT, GLOBAL, MAP, MATCH, MEMBER, MINUS,
+        OPEN, OUTPUT, PIVOT, PREWHERE, PRIOR, REGEXP, SAMPLE, SEMI, SETTINGS, SORT, STRUCT, TOP, UNPIVOT, XOR,
+    ]
+};
+
 /// Without white space and comments.
 pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
     if sql.len() > SCRIPT_BYTES_MAX {
@@ -29,10 +38,16 @@ pub fn adapt(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
     let mut adapted: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
     let mut depth = 0_usize;
     let mut rest = tokens.into_iter().peekable();
-    while let Some(token) = rest.next() {
+    while let Some(mut token) = rest.next() {
         let back = |steps: usize| adapted.len().checked_sub(steps).map(|at| &adapted[at]);
         let after_parenthesis = back(1).is_some_and(|token| token.token == Token::LParen);
         let keyword = if let Token::Word(word) = &token.token { word.keyword } else { Keyword::NoKeyword };
+        // These two are keywords only at the head of a statement.
+        let is_name =
+            FOREIGN.contains(&keyword) || matches!(keyword, Keyword::START | Keyword::VIEW) && adapted.len() > 4;
+        if let (Token::Word(word), true) = (&mut token.token, is_name) {
+            word.keyword = Keyword::NoKeyword;
+        }
         let respelled = match (&token.token, keyword) {
             // ANY ((SELECT ..) UNION ..)
             (Token::LParen, _)
@@ -58,6 +73,12 @@ pub fn adapt(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
             {
                 Some("SELECT * FROM")
             }
+            (_, Keyword::FROM) if is_word(back(3), &["trim"]) && is_word(back(1), &["both", "leading", "trailing"]) => {
+                Some("")
+            }
+            (_, Keyword::FROM) if after_parenthesis && is_word(back(2), &["trim"]) => Some(""),
+            (_, Keyword::ASYMMETRIC) => Some(""),
+            (_, Keyword::ONLY) if is_word(back(1), &["from", "join", "update"]) => Some(""),
             _ if is_word(Some(&token), &["isnull"]) && !is_word(back(1), &["as"]) => Some("IS NULL"),
             _ => None,
         };
