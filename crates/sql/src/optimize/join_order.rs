@@ -1,36 +1,79 @@
 //! The order of joins. The written one stands if each join in it has a key: its author knows the data, and views that
 //! begin alike then share their first joins.
 
+use std::cmp::Reverse;
+
 use freshet_plan::{Expr, JoinKind, Op};
 
 use super::push_down::inline;
-use crate::rel::Rel;
 use crate::rel::exprs::{as_key, reads_any, reads_only};
+use crate::rel::{Context, Rel};
+
+/// How many rows a relation can have, as far as its definition tells.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Size {
+    One,
+    Constant,
+    /// A row for each key or group.
+    Entities,
+    Events,
+}
+
+fn size(context: &Context, rel: &Rel) -> Size {
+    let of_inputs =
+        || rel.inputs.iter().map(|input| size(context, input)).max().unwrap_or(Size::One).max(Size::Constant);
+    match &rel.op {
+        _ if rel.has_at_most_one_row(context) => Size::One,
+        Op::Table(id) if context.catalog.tables[id].key.is_some() => Size::Entities,
+        Op::Table(_) | Op::Late(_) => Size::Events,
+        Op::View(id) if context.catalog.views[id].materialized.as_ref().is_some_and(|view| view.key.is_none()) => {
+            Size::Events
+        }
+        Op::View(_) => Size::Entities,
+        Op::TopN(top) if top.partition.is_empty() && top.limit.is_some() => Size::Constant,
+        Op::Aggregate(_) | Op::TopN(_) => of_inputs().min(Size::Entities),
+        _ => of_inputs(),
+    }
+}
 
 /// Leaves the conditions of reordered joins in a filter above them, to be pushed down again.
-pub fn order_joins(rel: Rel) -> Rel {
+pub fn order_joins(context: &Context, rel: Rel) -> Rel {
     if rel.join_kind() != Some(JoinKind::Inner) || has_all_keys(&rel) {
-        return rel.map_inputs(order_joins);
+        return rel.map_inputs(|input| order_joins(context, input));
     }
-    let (mut rest, mut conjuncts) = (Vec::new(), Vec::new());
-    flatten(rel, &mut rest, &mut conjuncts);
-    // One-row relations go last, where they become semi joins or add their columns to the fewest rows.
-    rest.sort_by_key(Rel::has_exactly_one_row);
+    let (mut all, mut conjuncts) = (Vec::new(), Vec::new());
+    flatten(context, rel, &mut all, &mut conjuncts);
+    let (singles, others): (Vec<_>, Vec<_>) = all.into_iter().partition(|rel| size(context, rel) == Size::One);
 
+    // The single rows that one conjunct reads make one bound, as in `x > (SELECT avg ..) + (SELECT stddev ..)`.
+    let bounds = components(singles, |left, right| {
+        let (left, right) = (left.ids(), right.ids());
+        conjuncts.iter().any(|conjunct| reads_any(conjunct, &left) && reads_any(conjunct, &right))
+    });
+    let mut rest =
+        components(others.into_iter().chain(bounds).collect(), |left, right| has_key(left, right, &conjuncts));
+
+    // A join without a key copies its right side to every worker.
+    rest.sort_by_cached_key(|rel| Reverse(size(context, rel)));
+    let mut joined = rest.remove(0);
+    while !rest.is_empty() {
+        let next = rest.iter().position(|next| has_condition(&joined, next, &conjuncts)).unwrap_or(0);
+        joined = joined.join(JoinKind::Inner, rest.remove(next), Vec::new());
+    }
+    joined.filter(conjuncts)
+}
+
+/// Joins the relations that are connected, each as early as it is connected with those before it.
+fn components(mut rest: Vec<Rel>, are_connected: impl Fn(&Rel, &Rel) -> bool) -> Vec<Rel> {
     let mut components = Vec::new();
     while !rest.is_empty() {
         let mut joined = rest.remove(0);
-        while let Some(next) = rest.iter().position(|next| has_key(&joined, next, &conjuncts)) {
+        while let Some(next) = rest.iter().position(|next| are_connected(&joined, next)) {
             joined = joined.join(JoinKind::Inner, rest.remove(next), Vec::new());
         }
         components.push(joined);
     }
-    let mut joined = components.remove(0);
-    while !components.is_empty() {
-        let next = components.iter().position(|next| has_condition(&joined, next, &conjuncts)).unwrap_or(0);
-        joined = joined.join(JoinKind::Inner, components.remove(next), Vec::new());
-    }
-    joined.filter(conjuncts)
+    components
 }
 
 fn has_all_keys(rel: &Rel) -> bool {
@@ -49,14 +92,14 @@ fn has_condition(left: &Rel, right: &Rel, conjuncts: &[Expr]) -> bool {
     conjuncts.iter().any(|it| reads_any(it, &left) && reads_any(it, &right) && reads_only(it, &both))
 }
 
-fn flatten(rel: Rel, relations: &mut Vec<Rel>, conjuncts: &mut Vec<Expr>) {
+fn flatten(context: &Context, rel: Rel, relations: &mut Vec<Rel>, conjuncts: &mut Vec<Expr>) {
     if rel.join_kind() != Some(JoinKind::Inner) {
-        return relations.push(order_joins(rel));
+        return relations.push(order_joins(context, rel));
     }
     let (left, right, on) = rel.into_sides();
     conjuncts.extend(on);
-    flatten(left, relations, conjuncts);
-    flatten(right, relations, conjuncts);
+    flatten(context, left, relations, conjuncts);
+    flatten(context, right, relations, conjuncts);
 }
 
 /// Moves semi and anti joins down like the filters that they are, so that the joins above hold fewer rows.

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use freshet_plan::{Aggregate, Expr, Join, JoinKey, JoinKind, Op, Plan, Type};
 use freshet_scalar::fold;
 
+use super::differences::separate;
 use super::predicates::{conjuncts, normalize};
 use crate::limits::INLINED_NODES_MAX;
 use crate::rel::exprs::{as_key, as_literal, intern, is_over, replace, size};
@@ -93,17 +94,24 @@ impl Lowered {
     fn join(Join { kind, condition, .. }: Join, left: Self, right: Self) -> Self {
         let Self { plan: left, vars: left_vars } = if kind == JoinKind::Full { left.nullable() } else { left };
         let mut right = if matches!(kind, JoinKind::Left | JoinKind::Full) { right.nullable() } else { right };
+        if kind == JoinKind::Inner && right.plan.op == Op::Now {
+            right = right.compute(|expr| expr.as_column().is_none());
+        }
         let width = left.types.len();
         let mut all_vars = left_vars.clone();
         all_vars.extend(right.vars.iter().map(|(id, expr)| (*id, expr.remap(&|at| at + width))));
         let mut on = conjuncts(condition.iter().map(|condition| resolve(condition, &all_vars)).collect());
+        let left_ids: Ids = (0..width).collect();
+        let ids_of = |right: &Plan| -> Ids { (width..width + right.types.len()).collect() };
+        for conjunct in &mut on {
+            *conjunct = separate(conjunct, &left_ids, &ids_of(&right.plan)).unwrap_or_else(|| conjunct.clone());
+        }
         let is_filter = matches!(kind, JoinKind::Semi | JoinKind::Anti);
         if is_filter && right.plan.op == Op::Now {
             right.plan = project(right.plan, extract_bounds(&mut on, width));
         }
 
-        let left_ids: Ids = (0..width).collect();
-        let right_ids: Ids = (width..width + right.plan.types.len()).collect();
+        let right_ids = ids_of(&right.plan);
         let mut keys = Vec::new();
         on.retain(|conjunct| {
             let Some(key) = as_key(conjunct, &left_ids, &right_ids) else { return true };

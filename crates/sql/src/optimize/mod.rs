@@ -1,10 +1,13 @@
 //! From a bound query to its plan. There are no statistics, and a standing query outlives any: each pass applies rules
 //! that are right for all data, and the result depends on nothing but the query.
 
+mod alternatives;
 mod decorrelate;
+mod differences;
 mod extremes;
 mod join_order;
 mod lower;
+mod moving;
 mod predicates;
 mod push_down;
 mod trim;
@@ -13,6 +16,7 @@ mod unnest;
 use freshet_plan::{Expr, Plan};
 
 pub use predicates::opposite;
+use push_down::push_down;
 
 use crate::Result;
 use crate::limits::{OPERATORS_MAX, check_depth, too_complex};
@@ -29,17 +33,19 @@ pub fn optimize(context: &Context, rel: Rel, outputs: Vec<Expr>) -> Result<Optim
     let rel = rel.map(vars.iter().copied().zip(outputs).collect());
     check_size(&rel)?;
 
+    let trim = |rel| trim::trim(context, rel, ids(&vars));
+
     // Filters go first, so that what decorrelation copies is small and has its join keys.
-    let rel = push_down::push_down(trim::trim(context, rel, ids(&vars)));
-    let rel = decorrelate::decorrelate(context, rel)?;
+    let rel = decorrelate::decorrelate(context, push_down(trim(rel)))?;
     check_size(&rel)?;
-    let rel = push_down::push_down(trim::trim(context, push_down::push_down(rel), ids(&vars)));
-    let rel = push_down::push_down(join_order::order_joins(rel));
-    let rel = join_order::sink_semi_joins(trim::trim(context, rel, ids(&vars)));
-
-    let rel = extremes::keep_extremes(context, rel);
-
+    let rel = push_down(trim(push_down(rel)));
+    let rel = trim(push_down(join_order::order_joins(context, rel)));
     let key = rel.dependencies(context).key_among(&vars.iter().map(|var| var.id).collect::<Vec<_>>());
+
+    // The rest makes the plan cheaper to maintain, and hides its keys.
+    let rel = join_order::sink_semi_joins(trim(moving::settle_moving_values(context, rel)?));
+    let rel = extremes::keep_extremes(context, trim(alternatives::split_alternatives(context, rel)?));
+    check_size(&rel)?;
     let plan = lower::lower(rel, &vars);
     check_plan(&plan, 1)?;
     Ok(Optimized { plan, key })

@@ -4,7 +4,9 @@ use freshet_plan::{Comparison, Expr, ExprKind, Function, Type, Value};
 use freshet_scalar::{can_fail, fold};
 
 use crate::rel::Ids;
-use crate::rel::exprs::{and, args, as_literal, boolean, compare, is_over, not, or};
+use crate::rel::exprs::{
+    Equality, and, args, as_literal, boolean, compare, equalities, is_null, is_over, not, or, same,
+};
 
 /// The simplified conjuncts of a condition, for which NULL is as good as false.
 pub fn conjuncts(predicates: Vec<Expr>) -> Vec<Expr> {
@@ -13,7 +15,19 @@ pub fn conjuncts(predicates: Vec<Expr>) -> Vec<Expr> {
     if parts.iter().any(|part| matches!(as_literal(part), Some(Value::Null | Value::Bool(false)))) {
         return vec![boolean(false)];
     }
-    parts.into_iter().filter(|part| **part != boolean(true)).cloned().collect()
+    parts
+        .into_iter()
+        .filter(|part| **part != boolean(true))
+        .map(|part| as_sameness(part).unwrap_or_else(|| part.clone()))
+        .collect()
+}
+
+/// `a = b OR (a IS NULL AND b IS NULL)`, which is how tools write a join key that matches NULLs.
+fn as_sameness(conjunct: &Expr) -> Option<Expr> {
+    let ExprKind::Call(Function::Or, branches) = &conjunct.kind else { return None };
+    let [both_null, equal] = &branches[..] else { return None };
+    let is_spelled_out = |it: &Equality| *both_null == and(vec![is_null(it.left.clone()), is_null(it.right.clone())]);
+    equalities(equal).find(is_spelled_out).map(|it| same(it.left.clone(), it.right.clone()))
 }
 
 /// Moves `NOT` inwards, flattens and sorts `AND`, `OR` and `IN`, and puts a comparison's constant on the right.

@@ -1,11 +1,15 @@
 //! Removes the work whose results nobody reads: computed columns, calls, and joins that neither add nor drop rows.
 //! Sources keep all their columns; pruning those is left to sharing, which sees all views at once.
 
+use std::cell::LazyCell;
+
 use freshet_plan::{Expr, ExprKind, Function, JoinKind, Op};
 
-use crate::rel::{Context, Ids, Rel, Var, exprs, rejects_nulls};
+use super::predicates::normalize;
+use crate::rel::{Context, Ids, Rel, Var, exprs, never_null, op_exprs_mut, rejects_nulls};
 
 pub fn trim(context: &Context, mut rel: Rel, mut needed: Ids) -> Rel {
+    settle_null_tests(context, &mut rel);
     match &mut rel.op {
         Op::Project(exprs) => retain(&mut rel.defines, exprs, &needed),
         Op::Window(window) => retain(&mut rel.defines, &mut window.calls, &needed),
@@ -29,6 +33,9 @@ pub fn trim(context: &Context, mut rel: Rel, mut needed: Ids) -> Rel {
             let (left, right) = (&rel.inputs[0], &rel.inputs[1]);
             let is_lookup = || right.dependencies(context).assume(&rel.conjuncts()).is_key(left.ids());
             match rel.join_kind() {
+                Some(JoinKind::Anti) if rel.conjuncts().contains(&exprs::boolean(false)) => {
+                    return trim(context, rel.into_input(), needed);
+                }
                 Some(JoinKind::Left) if is_unused(right) && is_lookup() => {
                     return trim(context, rel.into_input(), needed);
                 }
@@ -59,8 +66,23 @@ pub fn trim(context: &Context, mut rel: Rel, mut needed: Ids) -> Rel {
     rel
 }
 
+/// `IS NULL` of what never is can make a whole subquery needless, such as the one that `NOT IN` has for NULLs.
+fn settle_null_tests(context: &Context, rel: &mut Rel) {
+    let inputs = &rel.inputs;
+    let present = LazyCell::new(|| inputs.iter().flat_map(|input| input.present(context)).collect());
+    for expr in op_exprs_mut(&mut rel.op) {
+        let settled = exprs::replace(expr, &mut |part| match &part.kind {
+            ExprKind::Call(Function::IsNull, args) if never_null(&args[0], &present) => Some(exprs::boolean(false)),
+            _ => None,
+        });
+        if settled != *expr {
+            *expr = normalize(settled);
+        }
+    }
+}
+
 /// Whether it has at most one row, whatever is around it.
-pub fn is_single(context: &Context, rel: &Rel) -> bool {
+fn is_single(context: &Context, rel: &Rel) -> bool {
     rel.has_at_most_one_row(context) && rel.free().is_empty()
 }
 
