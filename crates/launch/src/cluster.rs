@@ -196,18 +196,16 @@ impl Cluster {
 
     /// Waits for a node to exit by itself.
     pub async fn exited(&mut self, name: &str) -> Result<ExitStatus> {
-        loop {
-            if let Some(status) = self.process(name)?.exit_status() {
-                return self.kill(name).map(|()| status);
-            }
-            tokio::time::sleep(POLL_PAUSE).await;
-        }
+        let status = self.process(name)?.exited().await;
+        self.kill(name).map(|()| status)
     }
 
     /// Fails, with its last words, if a node has ended without being asked to. It is reported only once.
     pub fn check_alive(&mut self) -> Result<()> {
         let death = self.nodes.iter_mut().find_map(|(name, node)| {
             let status = node.process.as_mut()?.exit_status()?;
+            // A worker may also be drained through a gateway.
+            node.leaving |= node.role == Role::Worker && status.success();
             (!node.leaving || !status.success()).then(|| (name.clone(), status))
         });
         let Some((name, status)) = death else { return Ok(()) };

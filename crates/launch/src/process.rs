@@ -86,6 +86,15 @@ impl Process {
         if self.throttle.is_some() { None } else { self.child.try_wait().ok().flatten() }
     }
 
+    pub async fn exited(&mut self) -> ExitStatus {
+        loop {
+            match self.exit_status() {
+                Some(status) => return status,
+                None => tokio::time::sleep(Duration::from_millis(50)).await,
+            }
+        }
+    }
+
     fn unthrottle(&mut self) {
         if let Some((stop, thread)) = self.throttle.take() {
             drop(stop);
