@@ -16,7 +16,7 @@ use tokio::{
 use crate::{
     Options, Record, Shard,
     meter::Meter,
-    pace::{self, Pace, Rendezvous, SHARDS_TABLE},
+    pace::{Pace, Rendezvous, SHARDS_TABLE},
     producers::Lane,
     record::{NEVER, Observed, Sent},
     schedule,
@@ -44,7 +44,7 @@ pub async fn set_up(client: &Client, options: &Options, replace: bool) -> Result
     created.context("can't create the tables (--replace drops those of an earlier run)")?;
     let began = Instant::now();
     let views: String = workload.views().iter().map(View::create).collect();
-    client.sql(&[workload.create_building_blocks(), &views].concat()).await.context("can't create the views")?;
+    client.sql(&[workload.create_building_blocks(false), &views].concat()).await.context("can't create the views")?;
     let creation = began.elapsed();
 
     let mut producer = Producer::new(client.clone(), unique_name());
@@ -56,8 +56,6 @@ pub async fn set_up(client: &Client, options: &Options, replace: bool) -> Result
         }
     }
     wait_until_visible(client, loaded).await;
-    // The other shards wait for this table.
-    client.sql(&pace::create_shards_table()).await?;
     Ok(creation)
 }
 

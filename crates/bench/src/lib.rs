@@ -12,12 +12,14 @@
 mod drive;
 mod freshness;
 mod meter;
+mod nexmark;
 mod options;
 mod pace;
 mod producers;
 mod record;
 mod report;
 mod schedule;
+mod skimmer;
 mod subscribers;
 mod text;
 mod verify;

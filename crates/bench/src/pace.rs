@@ -53,10 +53,6 @@ impl Pace {
     }
 }
 
-pub fn create_shards_table() -> String {
-    format!("CREATE TABLE {SHARDS_TABLE} (shard BIGINT PRIMARY KEY, ready_ms BIGINT, frontier BIGINT);")
-}
-
 /// One shard's line to the others.
 pub struct Rendezvous {
     client: Client,
@@ -66,13 +62,20 @@ pub struct Rendezvous {
 }
 
 impl Rendezvous {
-    /// Waits for the first shard to have set the workload up.
+    /// The first shard, which has set the workload up, creates the table. The others wait for one that no run has used.
     pub async fn open(client: &Client, shard: Shard, run: &str) -> Result<Rendezvous> {
-        while let Err(error) = client.select(&format!("SELECT * FROM {SHARDS_TABLE}"), 0).await {
-            match error {
-                Error::Refused { status: 400 | 404, .. } | Error::Unavailable { .. } => sleep(EXCHANGE_PAUSE).await,
-                error => return Err(error.into()),
+        if shard.index == 0 {
+            let columns = "shard BIGINT PRIMARY KEY, ready_ms BIGINT, frontier BIGINT";
+            client.sql(&format!("CREATE TABLE {SHARDS_TABLE} ({columns})")).await?;
+        }
+        let used = format!("SELECT shard FROM {SHARDS_TABLE} WHERE frontier > 0 OR shard = {}", shard.index);
+        loop {
+            match client.select(&used, 0).await {
+                Ok(reply) if reply.rows.is_empty() => break,
+                Ok(_) | Err(Error::Refused { status: 400 | 404, .. } | Error::Unavailable { .. }) => {}
+                Err(error) => return Err(error.into()),
             }
+            sleep(EXCHANGE_PAUSE).await;
         }
         Ok(Rendezvous { client: client.clone(), producer: Producer::new(client.clone(), run), shard, ready_ms: 0 })
     }

@@ -23,6 +23,7 @@ use tokio::{
 use crate::{
     Options, Shard,
     record::{Arrival, Audience, NEVER, digest},
+    skimmer::Skimmer,
 };
 
 /// The subscribers with the lowest numbers keep their rows, to be compared with the final answers.
@@ -47,9 +48,13 @@ struct Shared {
     held: Vec<AtomicU64>,
 }
 
+enum Reader {
+    Skimming(Skimmer),
+    Keeping(Box<Subscription>, Replica),
+}
+
 struct Subscriber {
-    subscription: Subscription,
-    replica: Option<Replica>,
+    reader: Reader,
     epoch: Epoch,
     snapshots: u64,
     breach: Option<String>,
@@ -58,13 +63,16 @@ struct Subscriber {
 impl Subscribers {
     /// Returns once each of the shard's subscribers has its snapshot.
     pub async fn connect(client: &Client, options: &Options, views: &[View], shard: Shard) -> Result<Subscribers> {
-        let dashboard = View::draw_dashboards(views, options.seed);
+        let (client, dashboard) = (Arc::new(client.clone()), View::draw_dashboards(views, options.seed));
         let connect = |number: u64| {
             // Counted within the shard, or a shard might use only one of the gateways.
-            let subscription =
-                Subscription::new(client.preferring((number / shard.count) as usize), &dashboard(number));
-            let replica = (number < KEEPING_ROWS).then(Replica::default);
-            let mut subscriber = Subscriber { subscription, replica, epoch: 0, snapshots: 0, breach: None };
+            let (gateway, views) = ((number / shard.count) as usize, dashboard(number));
+            let reader = if number >= KEEPING_ROWS && client.gateways().iter().all(|url| url.scheme() == "http") {
+                Reader::Skimming(Skimmer::new(client.clone(), gateway, &views))
+            } else {
+                Reader::Keeping(Subscription::new(client.preferring(gateway), &views).into(), Replica::default())
+            };
+            let mut subscriber = Subscriber { reader, epoch: 0, snapshots: 0, breach: None };
             async move {
                 timeout(SNAPSHOT_WAIT_MAX, subscriber.advance()).await.context(
                     "a subscriber got no snapshot\nhint: A process holds only so many files. Add gateways, or shards.",
@@ -111,7 +119,7 @@ impl Subscribers {
             audience.breaches.extend(subscriber.breach);
             if subscriber.epoch < last {
                 audience.stragglers += 1;
-            } else if let Some(replica) = subscriber.replica {
+            } else if let Reader::Keeping(_, replica) = subscriber.reader {
                 audience
                     .holdings
                     .extend(replica.views().iter().map(|(name, view)| (name.clone(), digest(view.rows()))));
@@ -154,10 +162,10 @@ impl Subscriber {
     }
 
     async fn advance(&mut self) -> Result<()> {
-        let Heading { kind, after, epoch } = match &mut self.replica {
-            None => self.subscription.skim().await?,
-            Some(replica) => {
-                let message = self.subscription.next().await?;
+        let Heading { kind, after, epoch } = match &mut self.reader {
+            Reader::Skimming(skimmer) => skimmer.next().await?,
+            Reader::Keeping(subscription, replica) => {
+                let message = Box::pin(subscription.next()).await?;
                 replica.apply(&message)?;
                 message.heading()
             }

@@ -9,6 +9,7 @@ use freshet_tidewater::{Fleet, Mix, Share, View, to_arrow, to_csv, to_ndjson};
 
 use crate::{
     Options,
+    nexmark::Nexmark,
     verify::{self, Expected, Input},
 };
 
@@ -25,8 +26,8 @@ pub trait Workload: Send + Sync {
 
     fn create_tables(&self) -> String;
 
-    /// Views that are not materialized, one statement a line.
-    fn create_building_blocks(&self) -> &'static str;
+    /// Views that are not materialized, one statement a line. If `portable`, in SQL that a batch engine knows too.
+    fn create_building_blocks(&self, portable: bool) -> &'static str;
 
     fn views(&self) -> Vec<View>;
 
@@ -39,6 +40,9 @@ pub trait Workload: Send + Sync {
 }
 
 pub fn choose(options: &Options) -> Result<Arc<dyn Workload>> {
+    if let Some(query) = options.mix.strip_prefix("nexmark-") {
+        return Ok(Arc::new(Nexmark::new(query, options.per_minute())?));
+    }
     let fleet = Fleet { hot_share: options.hot_share, ..Fleet::new(options.seed, options.per_minute()) };
     Ok(Arc::new(Tidewater { mix: options.mix.parse().map_err(|error| anyhow!("--mix: {error}"))?, fleet }))
 }
@@ -66,7 +70,7 @@ impl Workload for Tidewater {
         self.mix.create_tables()
     }
 
-    fn create_building_blocks(&self) -> &'static str {
+    fn create_building_blocks(&self, _: bool) -> &'static str {
         self.mix.create_building_blocks()
     }
 

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use reqwest::{Method, Response};
 
-use crate::{Client, Epoch, Error, Heading, Message};
+use crate::{Client, Epoch, Error, Message};
 
 const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
 /// A gateway sends something every second. One that is silent for this much longer is taken for lost.
@@ -66,13 +66,6 @@ impl Subscription {
         let message: Message = serde_json::from_slice(&self.next_line().await?)?;
         self.after = Some(message.epoch());
         Ok(message)
-    }
-
-    /// Like [`next`](Subscription::next), but passes over the rows, which is much cheaper.
-    pub async fn skim(&mut self) -> Result<Heading, Error> {
-        let heading: Heading = serde_json::from_slice(&self.next_line().await?)?;
-        self.after = Some(heading.epoch);
-        Ok(heading)
     }
 
     async fn next_line(&mut self) -> Result<Vec<u8>, Error> {

@@ -2,12 +2,13 @@
 
 use std::{ops::Range, sync::Arc};
 
-use arrow::array::{
-    ArrayRef, Decimal128Array, Float64Array, Int32Array, Int64Array, RecordBatch, StringArray,
-    TimestampMicrosecondArray,
-};
+use arrow::array::{Float64Array, RecordBatch};
 
-use crate::{CARGO, Fleet, KINDS, Move, Ping, REGIONS, STATUSES, Shipment, sizes::PORTS};
+use crate::{
+    CARGO, Fleet, KINDS, Move, Ping, REGIONS, STATUSES, Shipment,
+    columns::{batch, bigints, dollars, integers, texts, timestamps},
+    sizes::PORTS,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Table {
@@ -130,31 +131,4 @@ fn shipments(rows: &[Shipment]) -> RecordBatch {
         ("eta", timestamps(rows, |row| row.eta)),
         ("value_usd", dollars(rows, |row| row.value_cents)),
     ])
-}
-
-/// Every column is nullable, so that all batches of a table have one schema.
-pub fn batch<const N: usize>(columns: [(&str, ArrayRef); N]) -> RecordBatch {
-    RecordBatch::try_from_iter_with_nullable(columns.map(|(name, column)| (name, column, true)))
-        .expect("the columns come from the same rows")
-}
-
-pub fn integers<R>(rows: &[R], field: impl Fn(&R) -> i32) -> ArrayRef {
-    Arc::new(Int32Array::from_iter_values(rows.iter().map(field)))
-}
-
-pub fn bigints<R>(rows: &[R], field: impl Fn(&R) -> i64) -> ArrayRef {
-    Arc::new(Int64Array::from_iter_values(rows.iter().map(field)))
-}
-
-pub fn texts<R, T: AsRef<str>>(rows: &[R], field: impl Fn(&R) -> T) -> ArrayRef {
-    Arc::new(StringArray::from_iter_values(rows.iter().map(field)))
-}
-
-pub fn dollars<R>(rows: &[R], cents: impl Fn(&R) -> i64) -> ArrayRef {
-    let cents = Decimal128Array::from_iter_values(rows.iter().map(|row| cents(row).into()));
-    Arc::new(cents.with_precision_and_scale(12, 2).expect("a valid type"))
-}
-
-fn timestamps<R>(rows: &[R], field: impl Fn(&R) -> i64) -> ArrayRef {
-    Arc::new(TimestampMicrosecondArray::from_iter_values(rows.iter().map(field)))
 }

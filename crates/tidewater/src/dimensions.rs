@@ -6,7 +6,7 @@ use arrow::array::{Int32Array, RecordBatch};
 
 use crate::{
     Fleet, Share, Table,
-    batches::{batch, bigints, dollars, integers, texts},
+    columns::{batch, bigints, dollars, integers, texts},
     sizes::{CARRIERS, CUSTOMERS, PORTS, TRUCKS},
 };
 

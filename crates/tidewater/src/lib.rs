@@ -6,6 +6,7 @@
 
 mod batches;
 mod bi;
+pub mod columns;
 mod dimensions;
 mod encode;
 mod fleet;

@@ -33,7 +33,7 @@ pub async fn run(workload: Arc<dyn Workload>, input: Input, views_max: Option<us
         rows += contents.iter().map(RecordBatch::num_rows).sum::<usize>();
         session.register_table(table.name, Arc::new(MemTable::try_new(schema, vec![contents])?))?;
     }
-    for statement in workload.create_building_blocks().lines() {
+    for statement in workload.create_building_blocks(true).lines() {
         session.sql(statement).await?;
     }
     let views = workload.views();
@@ -115,6 +115,6 @@ mod tests {
     #[tokio::test(flavor = "multi_thread")]
     async fn the_batch_engine_runs_the_bi_mix() {
         let workload = workload::choose(&Options { mix: "bi".into(), ..Options::default() }).unwrap();
-        assert_eq!(run(workload, input(7, 20_000), Some(40)).await.unwrap().len(), Some(40));
+        assert_eq!(run(workload, input(7, 20_000), Some(40)).await.unwrap().len(), 40);
     }
 }

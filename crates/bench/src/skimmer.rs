@@ -1,0 +1,153 @@
+//! The cheapest real subscriber: a bare socket, and of each message only its heading.
+//!
+//! A general HTTP client spends as much on a message as the gateway does, and then the benchmark measures itself.
+
+use std::{io, sync::Arc, time::Duration};
+
+use anyhow::{Result, anyhow, bail};
+use freshet_client::{Client, Epoch, Heading};
+use httparse::Status::{Complete, Partial};
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+    time::{sleep, timeout},
+};
+
+const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
+/// A gateway sends something every second. One that is silent for this long is taken for lost.
+const SILENCE_MAX: Duration = Duration::from_secs(3);
+/// The first message may wait for a snapshot, or for the gateway to reach `after`.
+const FIRST_MESSAGE_WAIT_MAX: Duration = Duration::from_secs(10);
+const READ_BYTES: usize = 2048;
+
+pub struct Skimmer {
+    client: Arc<Client>,
+    gateway: usize,
+    views: String,
+    after: Option<Epoch>,
+    connection: Option<(TcpStream, Dechunker)>,
+}
+
+impl Skimmer {
+    /// The gateways must speak plain HTTP, and the views' names must need no escaping.
+    pub fn new(client: Arc<Client>, gateway: usize, views: &[String]) -> Skimmer {
+        Skimmer { client, gateway, views: views.join(","), after: None, connection: None }
+    }
+
+    /// After an interruption it resumes on the next gateway.
+    pub async fn next(&mut self) -> Result<Heading> {
+        loop {
+            let patience = if self.connection.is_some() { SILENCE_MAX } else { FIRST_MESSAGE_WAIT_MAX };
+            match timeout(patience, self.receive()).await {
+                Ok(Ok(heading)) => {
+                    self.after = Some(heading.epoch);
+                    return Ok(heading);
+                }
+                Ok(Err(error)) if !error.is::<io::Error>() => return Err(error),
+                _ => (self.connection, self.gateway) = (None, self.gateway + 1),
+            }
+            sleep(RECONNECT_PAUSE).await;
+        }
+    }
+
+    /// An `io::Error` is an interruption.
+    async fn receive(&mut self) -> Result<Heading> {
+        if self.connection.is_none() {
+            self.connection = Some(self.connect().await?);
+        }
+        let (socket, body) = self.connection.as_mut().expect("it was just made");
+        loop {
+            if let Some(heading) = body.next_line(|line| serde_json::from_slice(line))? {
+                return Ok(heading?);
+            }
+            read_more(socket, &mut body.wire).await?;
+        }
+    }
+
+    async fn connect(&self) -> Result<(TcpStream, Dechunker)> {
+        let url = &self.client.gateways()[self.gateway % self.client.gateways().len()];
+        let host = url.host_str().unwrap_or_default();
+        let mut socket = TcpStream::connect(format!("{host}:{}", url.port().unwrap_or(80))).await?;
+        let after = self.after.map(|epoch| format!("&after={epoch}")).unwrap_or_default();
+        let token = self.client.token().map(|token| format!("Authorization: Bearer {token}\r\n")).unwrap_or_default();
+        let target = format!("{}/v1/subscribe?views={}{after}", url.path().trim_end_matches('/'), self.views);
+        socket
+            .write_all(format!("GET {target} HTTP/1.1\r\nHost: {}\r\n{token}\r\n", url.authority()).as_bytes())
+            .await?;
+
+        let mut wire = Vec::new();
+        loop {
+            read_more(&mut socket, &mut wire).await?;
+            let mut headers = [httparse::EMPTY_HEADER; 32];
+            let mut reply = httparse::Response::new(&mut headers);
+            let Complete(length) = reply.parse(&wire)? else { continue };
+            let is_chunked = reply.headers.iter().any(|header| header.value.eq_ignore_ascii_case(b"chunked"));
+            return match reply.code {
+                Some(200) => Ok((socket, Dechunker::new(wire.split_off(length), is_chunked))),
+                Some(429 | 502..=504) => Err(io::Error::from(io::ErrorKind::ResourceBusy).into()),
+                _ => bail!("a subscription was refused: {}", String::from_utf8_lossy(&wire)),
+            };
+        }
+    }
+}
+
+async fn read_more(socket: &mut TcpStream, wire: &mut Vec<u8>) -> io::Result<()> {
+    wire.reserve(READ_BYTES);
+    match socket.read_buf(wire).await? {
+        0 => Err(io::ErrorKind::UnexpectedEof.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Finds the lines of a body, wherever its chunks and packets happen to end.
+struct Dechunker {
+    wire: Vec<u8>,
+    /// Of the current chunk, counting the line break that closes it.
+    chunk_left: usize,
+    text: Vec<u8>,
+}
+
+impl Dechunker {
+    fn new(wire: Vec<u8>, is_chunked: bool) -> Dechunker {
+        Dechunker { wire, chunk_left: if is_chunked { 0 } else { usize::MAX }, text: Vec::new() }
+    }
+
+    fn next_line<T>(&mut self, read: impl FnOnce(&[u8]) -> T) -> Result<Option<T>> {
+        let mut rest = &self.wire[..];
+        while !rest.is_empty() {
+            if self.chunk_left == 0 {
+                match httparse::parse_chunk_size(rest).map_err(|_| anyhow!("a chunk's size can't be read"))? {
+                    Partial => break,
+                    Complete((length, size)) => (rest, self.chunk_left) = (&rest[length..], size as usize + 2),
+                }
+            }
+            let taken = self.chunk_left.min(rest.len());
+            self.text.extend_from_slice(&rest[..taken.min(self.chunk_left.saturating_sub(2))]);
+            (rest, self.chunk_left) = (&rest[taken..], self.chunk_left - taken);
+        }
+        self.wire.drain(..self.wire.len() - rest.len());
+        let Some(end) = memchr::memchr(b'\n', &self.text) else { return Ok(None) };
+        let found = read(&self.text[..end]);
+        self.text.drain(..=end);
+        self.text.shrink_to(READ_BYTES.max(self.text.len()));
+        Ok(Some(found))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn lines_are_found_wherever_the_packets_end() {
+        let wire = b"3\r\nab\n\r\n2\r\ncd\r\n10\r\nefghijklmnopq\nr\n\r\n";
+        for packet in 1..wire.len() {
+            let (mut body, mut lines) = (Dechunker::new(Vec::new(), true), Vec::new());
+            for bytes in wire.chunks(packet) {
+                body.wire.extend(bytes);
+                lines.extend(std::iter::from_fn(|| body.next_line(<[u8]>::to_vec).unwrap()));
+            }
+            assert_eq!(lines, [&b"ab"[..], b"cdefghijklmnopq", b"r"]);
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! Arrow columns from a field of each row.
+
+use std::sync::Arc;
+
+use arrow::array::{
+    ArrayRef, Decimal128Array, Int32Array, Int64Array, RecordBatch, StringArray, TimestampMicrosecondArray,
+};
+
+/// Every column is nullable, so that all batches of a table have one schema.
+pub fn batch<const N: usize>(columns: [(&str, ArrayRef); N]) -> RecordBatch {
+    RecordBatch::try_from_iter_with_nullable(columns.map(|(name, column)| (name, column, true)))
+        .expect("the columns come from the same rows")
+}
+
+pub fn integers<R>(rows: &[R], field: impl Fn(&R) -> i32) -> ArrayRef {
+    Arc::new(Int32Array::from_iter_values(rows.iter().map(field)))
+}
+
+pub fn bigints<R>(rows: &[R], field: impl Fn(&R) -> i64) -> ArrayRef {
+    Arc::new(Int64Array::from_iter_values(rows.iter().map(field)))
+}
+
+pub fn texts<'a, R, T: AsRef<str>>(rows: &'a [R], field: impl Fn(&'a R) -> T) -> ArrayRef {
+    Arc::new(StringArray::from_iter_values(rows.iter().map(field)))
+}
+
+pub fn dollars<R>(rows: &[R], cents: impl Fn(&R) -> i64) -> ArrayRef {
+    let cents = Decimal128Array::from_iter_values(rows.iter().map(|row| cents(row).into()));
+    Arc::new(cents.with_precision_and_scale(12, 2).expect("a valid type"))
+}
+
+pub fn timestamps<R>(rows: &[R], field: impl Fn(&R) -> i64) -> ArrayRef {
+    Arc::new(TimestampMicrosecondArray::from_iter_values(rows.iter().map(field)))
+}
