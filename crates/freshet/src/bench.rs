@@ -1,10 +1,17 @@
 //! `freshet bench`: a benchmark against a running cluster, or against one that it starts and harms on schedule.
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    num::NonZeroU64,
+    path::{Path, PathBuf},
+    process::Command,
+    time::Duration,
+};
 
 use anyhow::{Result, bail, ensure};
 use freshet_bench::{Mark, Options, Record, Report, Shard};
 use freshet_client::Client;
+use freshet_launch::{Spawner, Step};
+use futures::future::try_join_all;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tokio::{sync::oneshot, time::Instant};
 
@@ -14,11 +21,17 @@ use crate::{
     target,
 };
 
+/// Each subscriber is an open file, and a process may be allowed as few as 20,000.
+const SUBSCRIBERS_PER_PROCESS: u64 = 15_000;
+
 #[derive(clap::Args)]
 pub struct Flags {
     /// Drop the workload's tables first, with all that reads them
     #[arg(long)]
     replace: bool,
+    /// Play the run as this many shards on this machine [default: as the subscribers need]
+    #[arg(long, conflicts_with = "shard")]
+    processes: Option<NonZeroU64>,
     /// Play only this part of the producers and subscribers. The shards find each other through the cluster, and start
     /// together; their clocks must agree
     #[arg(long, value_name = "INDEX/COUNT", requires = "record", conflicts_with = "spawn")]
@@ -35,30 +48,35 @@ pub struct Flags {
     /// Also write the report, with its series by the second, to this file
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
+    /// How a run hands its options to its other processes.
+    #[arg(long, hide = true, value_parser = |text: &str| serde_json::from_str::<Options>(text))]
+    inherited: Option<Options>,
     #[command(flatten)]
     options: Options,
     #[command(flatten)]
     target: target::Flags,
 }
 
-pub async fn run(flags: Flags) -> Result<()> {
+pub async fn run(mut flags: Flags) -> Result<()> {
     let style = ProgressStyle::with_template("{spinner} {elapsed:>4} {bar:30} {percent:>3}% {msg}")?;
-    let progress = ProgressBar::new(1).with_style(style).with_finish(ProgressFinish::AndClear);
+    let mut progress = ProgressBar::new(1).with_style(style).with_finish(ProgressFinish::AndClear);
+    if let Some(options) = flags.inherited.take() {
+        (flags.options, progress) = (options, ProgressBar::hidden());
+    }
     progress.enable_steady_tick(Duration::from_millis(200));
-    let records = if flags.merge.is_empty() {
-        let mut record =
-            flags.target.run(async |client, started| play(&flags, client, &progress, started).await).await?;
-        let mark =
-            |step: &freshet_launch::Step| Mark { at_ms: step.at.as_millis() as u64, label: step.fault.to_string() };
-        record.marks = flags.target.faults.iter().map(mark).collect();
-        flags.record.iter().try_for_each(|path| write_json(path, &record))?;
-        if record.shard.count > 1 {
-            return Ok(());
-        }
-        vec![record]
-    } else {
-        flags.merge.iter().map(|path| read_json(path)).collect::<Result<_>>()?
-    };
+    let mut records = Vec::new();
+    for path in &flags.merge {
+        records.extend(read_json::<Vec<Record>>(path)?);
+    }
+    if flags.merge.is_empty() {
+        records = flags.target.run(async |client, started| play(&flags, client, &progress, started).await).await?;
+        let mark = |step: &Step| Mark { at_ms: step.at.as_millis() as u64, label: step.fault.to_string() };
+        records[0].marks = flags.target.faults.iter().map(mark).collect();
+        flags.record.iter().try_for_each(|path| write_json(path, &records))?;
+    }
+    if flags.shard.is_some_and(|shard| shard.count > 1) {
+        return Ok(());
+    }
     progress.set_message("checking the answers");
     let report = tokio::select! {
         report = Report::judge(&records, flags.verify_views) => report?,
@@ -71,17 +89,45 @@ pub async fn run(flags: Flags) -> Result<()> {
     Ok(())
 }
 
+/// Returns this process's record first.
 async fn play(
     flags: &Flags,
     client: Client,
     progress: &ProgressBar,
     started: oneshot::Sender<Instant>,
-) -> Result<Record> {
-    let shard = flags.shard.unwrap_or(Shard::ONLY);
+) -> Result<Vec<Record>> {
+    let needed = flags.options.subscribers.div_ceil(SUBSCRIBERS_PER_PROCESS).max(1);
+    let shard = flags.shard.unwrap_or(Shard { index: 0, count: flags.processes.map_or(needed, NonZeroU64::get) });
     if shard.index == 0 {
         progress.set_message("creating the views");
         let creation = freshet_bench::set_up(&client, &flags.options, flags.replace).await?;
         progress.suspend(|| print(format_args!("set-up     the views were created in {creation:.2?}")))?;
     }
-    freshet_bench::drive(&client, &flags.options, shard, progress, started).await
+    let (spawner, directory) = (Spawner::default(), tempfile::tempdir()?);
+    let others = (1..shard.count).filter(|_| flags.shard.is_none());
+    let others =
+        others.map(|index| delegate(Shard { index, ..shard }, &flags.options, &client, &spawner, directory.path()));
+    let own = freshet_bench::drive(&client, &flags.options, shard, progress, started);
+    let (own, others) = tokio::try_join!(own, try_join_all(others))?;
+    Ok([own].into_iter().chain(others.into_iter().flatten()).collect())
+}
+
+/// Has another process play a shard.
+async fn delegate(
+    shard: Shard,
+    options: &Options,
+    client: &Client,
+    spawner: &Spawner,
+    directory: &Path,
+) -> Result<Vec<Record>> {
+    let record = directory.join(shard.index.to_string());
+    let mut command = Command::new(std::env::current_exe()?);
+    command.args(["bench", "--inherited", &serde_json::to_string(options)?]).arg("--record").arg(&record);
+    command.arg(format!("--shard={}/{}", shard.index, shard.count));
+    command.args(client.gateways().iter().map(|url| format!("--gateway={url}")));
+    command.env_clear().envs(std::env::vars_os().filter(|(name, _)| !name.as_encoded_bytes().starts_with(b"FRESHET_")));
+    command.envs(client.token().map(|token| ("FRESHET_TOKEN", token)));
+    let status = spawner.spawn(command)?.exited().await;
+    ensure!(status.success(), "shard {} failed ({status})", shard.index);
+    read_json(&record)
 }
