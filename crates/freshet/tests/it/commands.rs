@@ -1,0 +1,97 @@
+//! The commands that people type.
+
+use std::{
+    fs::{self, File},
+    net::SocketAddr,
+    path::Path,
+};
+
+use freshet_launch::{Process, Signal, free_address};
+
+use crate::support::{eventually, fails, freshet, spawn, succeeds};
+
+/// Starts a command in the background, and waits until it has printed `sign`.
+fn start(directory: &Path, arguments: &str, sign: &str) -> Process {
+    let output = directory.join(arguments.split(' ').next().unwrap());
+    let mut command = freshet(arguments);
+    command.current_dir(directory).env("TMPDIR", directory).stdout(File::create(&output).unwrap());
+    let mut process = spawn(command);
+    eventually(sign, || {
+        assert_eq!(process.exit_status(), None);
+        fs::read_to_string(&output).unwrap().contains(sign).then_some(())
+    });
+    process
+}
+
+fn up(directory: &Path) -> (Process, SocketAddr) {
+    let address = free_address().unwrap();
+    (start(directory, &format!("up --workers 2 --listen {address} --data {}", directory.display()), "is up"), address)
+}
+
+/// How many running processes have this directory in their arguments.
+fn nodes_in(directory: &Path) -> usize {
+    let arguments =
+        fs::read_dir("/proc").unwrap().filter_map(|entry| fs::read(entry.ok()?.path().join("cmdline")).ok());
+    let store = format!("--store\0{}/", directory.display());
+    arguments.filter(|arguments| String::from_utf8_lossy(arguments).contains(&store)).count()
+}
+
+#[test]
+fn a_first_session() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_up, address) = up(directory.path());
+    let here = |arguments: &str| {
+        let mut command = freshet(arguments);
+        command.current_dir(&directory).env("FRESHET_GATEWAY", address.to_string());
+        command
+    };
+    succeeds(here("sql").arg(
+        "CREATE TABLE sales (shop TEXT, amount INT);
+         CREATE MATERIALIZED VIEW takings AS SELECT shop, sum(amount) AS total FROM sales GROUP BY shop",
+    ));
+    let mut watch = start(directory.path(), &format!("watch takings -g {address}"), "snapshot");
+    fs::write(directory.path().join("sales.csv"), "shop,amount\n\"two\nlines\",1\nquay,40\nquay,2\n").unwrap();
+    assert!(succeeds(&mut here("ingest sales sales.csv --producer load")).starts_with("3 rows"));
+    succeeds(&mut here("ingest sales sales.csv --producer load"));
+    fs::write(directory.path().join("bad.ndjson"), "{\"shop\":\"quay\",\"amount\":1}\n{\"amount\":\"many\"}\n")
+        .unwrap();
+    assert!(fails(&mut here("ingest sales bad.ndjson")).contains("amount"));
+
+    let watched = || fs::read_to_string(directory.path().join("watch")).unwrap();
+    eventually("the delta is shown", || watched().contains(r#"["quay",42]"#).then_some(()));
+    assert!(succeeds(&mut here("drain w1")).contains("no vnodes"));
+    assert!(succeeds(&mut here("status")).contains("4096"));
+    assert!(succeeds(here("sql --json").arg("SELECT sum(total)::int FROM takings")).contains("[[43]]"));
+    assert!(fails(&mut here("drain nobody")).contains("nobody"));
+    succeeds(here("sql").arg("DROP MATERIALIZED VIEW takings"));
+    assert_eq!(eventually("the watch ends", || watch.exit_status()).code(), Some(1));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn up_leaves_no_process_behind_however_it_ends() {
+    for signal in [Signal::INT, Signal::TERM, Signal::KILL] {
+        let directory = tempfile::tempdir().unwrap();
+        let (mut up, _) = up(directory.path());
+        assert_eq!(nodes_in(directory.path()), 4);
+        up.signal(signal);
+        assert_eq!(eventually("it exits", || up.exit_status()).success(), signal != Signal::KILL);
+        eventually("its nodes are gone", || (nodes_in(directory.path()) == 0).then_some(()));
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn the_demo_shows_results_and_cleans_up() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut demo = start(directory.path(), &format!("demo --listen {}", free_address().unwrap()), "in_transit");
+    demo.signal(Signal::INT);
+    assert!(eventually("it exits", || demo.exit_status()).success());
+    assert_eq!(nodes_in(directory.path()), 0);
+    assert_eq!(fs::read_dir(&directory).unwrap().count(), 1, "only its output is left");
+}
+
+#[test]
+fn there_are_completions() {
+    assert!(succeeds(&mut freshet("completions bash")).contains("--subscribers"));
+}

@@ -1,0 +1,39 @@
+//! Every promise holds, at every epoch, while nodes come, go and fail. `freshet check` is the judge.
+
+use crate::support::{freshet, succeeds};
+
+fn check(workers: usize, faults: &str) -> std::process::Command {
+    freshet(&format!(
+        "check --spawn --workers {workers} --gateways 2 --coordinators 2 --duration 15s --faults {faults}"
+    ))
+}
+
+#[test]
+fn workers_join_and_leave() {
+    succeeds(&mut check(3, "1s:join,4s:drain:w1,8s:join,8s:join,8s:drain:w2"));
+}
+
+#[test]
+fn workers_crash_also_in_the_middle_of_a_move() {
+    succeeds(&mut check(4, "1s:kill:w1,4s:restart:w1,7s:join,7100ms:kill:w2,11s:drain:w3,11050ms:kill:w4"));
+}
+
+#[test]
+fn a_worker_and_the_leader_wake_after_they_were_given_up() {
+    succeeds(&mut check(3, "1s:pause:w2,5s:resume:w2,7s:pause:leader,12s:resume:c1,12s:resume:c2"));
+}
+
+#[test]
+fn the_leader_and_the_gateways_die() {
+    succeeds(&mut check(2, "1s:kill:leader,5s:kill:g1,7s:restart:g1,9s:pause:g2,13s:resume:g2"));
+}
+
+#[test]
+fn a_worker_turns_slow_and_recovers() {
+    succeeds(&mut check(4, "1s:slow:w1,11s:resume:w1"));
+}
+
+#[test]
+fn relays_die_like_any_worker() {
+    succeeds(check(9, "2s:kill:w5,6s:join,9s:pause:w1,13s:resume:w1").env("FRESHET_HOPS", "2"));
+}

@@ -1,0 +1,9 @@
+//! The `freshet` binary from outside: real processes, real sockets and real stores.
+
+mod bench;
+mod commands;
+mod durability;
+mod faults;
+mod refusals;
+mod s3;
+mod support;

@@ -1,0 +1,71 @@
+//! What the tests share.
+
+use std::{
+    process::{Command, Output},
+    sync::LazyLock,
+    time::{Duration, Instant},
+};
+
+use freshet_launch::{Cluster, Layout, Process, Spawner};
+use tempfile::TempDir;
+
+pub const BINARY: &str = env!("CARGO_BIN_EXE_freshet");
+
+/// The binary, with arguments that have no spaces in them.
+pub fn freshet(arguments: &str) -> Command {
+    let mut command = Command::new(BINARY);
+    command.args(arguments.split_whitespace());
+    command
+}
+
+/// Returns what it printed.
+#[track_caller]
+pub fn succeeds(command: &mut Command) -> String {
+    let (output, stdout, stderr) = run(command);
+    assert!(output.status.success(), "{command:?} failed:\n{stdout}{stderr}");
+    stdout
+}
+
+/// Returns its complaint, which must be an error and not a crash.
+#[track_caller]
+pub fn fails(command: &mut Command) -> String {
+    let (output, stdout, stderr) = run(command);
+    let is_clean =
+        matches!(output.status.code(), Some(1 | 2)) && stderr.contains("error") && !stderr.contains("panicked");
+    assert!(is_clean, "{command:?} ended with {}:\n{stdout}{stderr}", output.status);
+    stderr
+}
+
+fn run(command: &mut Command) -> (Output, String, String) {
+    let output = command.output().expect("the program can be run");
+    let (stdout, stderr) =
+        (String::from_utf8_lossy(&output.stdout).into(), String::from_utf8_lossy(&output.stderr).into());
+    (output, stdout, stderr)
+}
+
+/// Starts a process that outlives neither its handle nor the tests.
+pub fn spawn(command: Command) -> Process {
+    static SPAWNER: LazyLock<Spawner> = LazyLock::new(Spawner::default);
+    let program = command.get_program().to_owned();
+    SPAWNER.spawn(command).unwrap_or_else(|error| panic!("can't run {program:?}: {error}. scripts/test installs it."))
+}
+
+/// Waits for something that must happen. The limit only keeps a failure from hanging.
+#[track_caller]
+pub fn eventually<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
+    let began = Instant::now();
+    loop {
+        if let Some(found) = probe() {
+            return found;
+        }
+        assert!(began.elapsed() < Duration::from_secs(90), "gave up waiting until {what}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+}
+
+/// A settled cluster, and the directory with its store and logs.
+pub async fn cluster(adjust: impl FnOnce(Layout) -> Layout) -> (TempDir, Cluster) {
+    let directory = tempfile::tempdir().unwrap();
+    let cluster = Cluster::start(adjust(Layout::new(BINARY, directory.path()))).await.unwrap();
+    (directory, cluster)
+}
