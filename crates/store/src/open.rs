@@ -16,8 +16,10 @@ use crate::{Store, StoreError};
 /// The first object in every store. It holds the cluster's secret.
 const CLUSTER: &str = "cluster";
 const PROBE: &str = "probe";
-/// A store that fails for this long at start is more likely misconfigured than unwell.
-const OPEN_TIMEOUT: Duration = Duration::from_secs(30);
+/// How often a node that is waiting for its store says so.
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
+/// Errors that say that the store is there, and that we have asked for it wrongly.
+const REFUSALS: [&str; 5] = ["403 Forbidden", "401 Unauthorized", "NoSuchBucket", "Permission denied", "Read-only"];
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -55,7 +57,7 @@ fn directory(location: &str) -> Result<Arc<dyn ObjectStore>, String> {
 }
 
 impl Store {
-    /// An empty store becomes a new cluster's.
+    /// An empty store becomes a new cluster's. One that is down is waited for, so that nodes can start in an outage.
     pub async fn open(location: &str) -> Result<Store, OpenError> {
         let unusable = |reason| OpenError::Unusable { location: location.to_owned(), reason };
         // A disk is not hedged: a second attempt could see the first one's file before it is synced.
@@ -63,9 +65,16 @@ impl Store {
             Some(rest) => Store::new(bucket(rest).map_err(unusable)?, rand::random(), true),
             None => Store::new(directory(location).map_err(unusable)?, rand::random(), false),
         };
-        match timeout(OPEN_TIMEOUT, store.claim(location)).await {
-            Ok(outcome) => outcome.map(|()| store),
-            Err(_) => Err(unusable(store.trouble().unwrap_or_else(|| "it does not answer".to_owned()))),
+        let mut claim = std::pin::pin!(store.claim(location));
+        loop {
+            if let Ok(outcome) = timeout(COMPLAINT_INTERVAL, &mut claim).await {
+                return outcome.map(|()| store.clone());
+            }
+            let reason = store.trouble().unwrap_or_else(|| "it does not answer".to_owned());
+            if REFUSALS.iter().any(|refusal| reason.contains(refusal)) {
+                return Err(unusable(reason));
+            }
+            tracing::error!("still waiting: {}", unusable(reason));
         }
     }
 
