@@ -14,8 +14,10 @@ use crate::log::Members;
 
 /// A new leader gives the members this long to find it.
 const RECONNECT_GRACE: Duration = Duration::from_millis(1500);
-/// When there is no member left, workers get this long to gather before the first of them is given everything.
+/// When most members are gone, the first workers to come back are not given everything until no more have come for
+/// this long, or the wait has lasted the longer time.
 const GATHER: Duration = Duration::from_millis(400);
+const GATHER_MAX: Duration = Duration::from_secs(5);
 /// Complaints about peers are collected for this long, so that the one whom most of them name can be told.
 const HEARING: Duration = Duration::from_millis(250);
 /// A lost connection is put down to chance, unless the same worker was involved in one this recently.
@@ -131,8 +133,10 @@ impl Doctor {
             (restarted || !blamed.contains(&rank)).then(|| known.identity.clone())
         };
         let mut workers: Vec<Identity> = ranks(members).filter_map(stays).collect();
-        if workers.is_empty() || faults.iter().any(|(_, fault)| matches!(fault, Fault::OutOfMemory(_))) {
-            // No checkpoint can come, so newcomers can't wait for one to join at.
+        let survivors = workers.iter().filter(|worker| members.workers.contains(worker)).count();
+        let out_of_memory = faults.iter().any(|(_, fault)| matches!(fault, Fault::OutOfMemory(_)));
+        if 2 * survivors < members.workers.len().max(1) || out_of_memory {
+            // Most state must be loaded anyway, or no checkpoint can come at which newcomers could join.
             let newcomers = roster.wanted(now).into_iter().filter(|worker| !members.workers.contains(worker));
             let newcomers: Vec<_> = newcomers.filter(|worker| !workers.contains(worker)).collect();
             workers.extend(newcomers);
@@ -140,8 +144,11 @@ impl Doctor {
                 // Better a worker that has just failed than none.
                 workers.extend(roster.iter().filter(|it| roster.is_alive(now, it)).map(|it| it.identity.clone()));
             }
-            if workers.is_empty() || now - roster.changed < GATHER {
-                roster.dismiss(members, true);
+            if workers.is_empty() {
+                self.case.ailing_since = None;
+            }
+            if workers.is_empty() || now - roster.changed < GATHER && now - since < GATHER_MAX {
+                roster.dismiss(members, roster.wanted(now).is_empty());
                 return Diagnosis::Unclear;
             }
         }
