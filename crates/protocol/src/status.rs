@@ -16,6 +16,7 @@ pub struct Status {
     pub ingested_rows: u64,
     /// Rows that are acknowledged but not yet computed.
     pub backlog_rows: u64,
+    pub timings: Timings,
     pub coordinator: Name,
     pub coordinator_usage: Usage,
     pub workers: Vec<WorkerStatus>,
@@ -30,6 +31,19 @@ pub struct Status {
     pub stopped_views: Vec<ViewId>,
     /// The costliest views lately, in cores.
     pub view_costs: Vec<(ViewId, f32)>,
+}
+
+/// Where the time goes between a batch's offer and its results: the longest of each stage since the last status.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Timings {
+    /// Waiting for an epoch.
+    pub admission_ms: u32,
+    /// Writing an entry.
+    pub log_ms: u32,
+    /// From an epoch's entry until every worker has finished it.
+    pub compute_ms: u32,
+    /// From the order to save until the entry that names the checkpoint. Results do not wait for it.
+    pub checkpoint_ms: u32,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_protocol::gateway::Verdict;
-use freshet_protocol::status::Usage;
+use freshet_protocol::status::{Timings, Usage};
 use freshet_protocol::{Epoch, Extent, Message, Peer, Term, Timestamp};
 use tokio::time::Instant;
 
@@ -59,11 +59,16 @@ pub struct Leader {
     bulletin: Instant,
     yielded: Option<Instant>,
     late_rows: u64,
+    timings: Timings,
     /// What the driver knows of this process and its store.
     pub usage: Usage,
     pub problem: Option<String>,
     pub store_trouble: Option<String>,
     outbox: Vec<(Peer, Message)>,
+}
+
+fn note(longest_ms: &mut u32, took: Duration) {
+    *longest_ms = (took.as_millis() as u32).max(*longest_ms);
 }
 
 impl Leader {
@@ -84,6 +89,7 @@ impl Leader {
             gateway_heard: now,
             promised: Vec::new(),
             page: None,
+            timings: Timings::default(),
             changing_members: false,
             settling: false,
             ticked: now,
@@ -154,12 +160,15 @@ impl Leader {
         }
         self.observe(now);
         self.dispatch();
+        note(&mut self.timings.admission_ms, self.sealer.waited(now));
+        note(&mut self.timings.compute_ms, self.admission.backlog_age(now));
         let due = now - self.bulletin >= BULLETIN_INTERVAL;
         if due {
             self.bulletin = now;
             self.steering.roster.forget_departed(now, &self.ledger.members);
             self.steering.roster.tick_all(now, self.is_sure(now));
             self.send_status(now);
+            self.timings = Timings { checkpoint_ms: self.timings.checkpoint_ms, ..Timings::default() };
         }
         due
     }
@@ -201,6 +210,7 @@ impl Leader {
 
     pub fn committed(&mut self, now: Instant, entry: &Entry) {
         (self.committed, self.changing_members, self.settling) = (now, false, false);
+        note(&mut self.timings.log_ms, now - self.proposed);
         self.ledger.apply(entry);
         for record in &entry.records {
             match record {
@@ -210,6 +220,7 @@ impl Leader {
                 }
                 Record::Checkpoint(checkpoint) => {
                     self.admission.saved(checkpoint.epoch);
+                    self.timings.checkpoint_ms = (now - self.steering.last_save).as_millis() as u32;
                     self.steering.committed(&self.ledger);
                 }
                 Record::Members(_) => {

@@ -31,6 +31,7 @@ impl Leader {
             late_rows: self.late_rows,
             ingested_rows: ledger.ingested_rows,
             backlog_rows: self.admission.backlog_rows(),
+            timings: self.timings,
             coordinator: self.config.name.clone(),
             coordinator_usage: self.usage,
             bottleneck: self.bottleneck(now, &workers),

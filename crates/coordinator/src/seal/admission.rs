@@ -104,14 +104,17 @@ impl Admission {
         self.backlog().map(|admitted| admitted.rows).sum()
     }
 
+    pub fn backlog_age(&self, now: Instant) -> Duration {
+        self.backlog().next().map_or(Duration::ZERO, |admitted| now - admitted.sealed)
+    }
+
     pub fn restraint(&self, now: Instant) -> Option<Restraint> {
-        let older = |admitted: Option<&Admitted>, age| admitted.is_some_and(|admitted| now - admitted.sealed > age);
         if let Some(worker) = &self.short_of_memory {
             Some(Restraint::Memory(worker.clone()))
-        } else if self.backlog_rows() as f64 >= self.window || older(self.backlog().next(), BACKLOG_AGE_MAX) {
+        } else if self.backlog_rows() as f64 >= self.window || self.backlog_age(now) > BACKLOG_AGE_MAX {
             Some(Restraint::Compute)
         } else {
-            older(self.unsaved.front(), UNSAVED_AGE_MAX).then_some(Restraint::Checkpoint)
+            self.unsaved.front().filter(|oldest| now - oldest.sealed > UNSAVED_AGE_MAX).map(|_| Restraint::Checkpoint)
         }
     }
 

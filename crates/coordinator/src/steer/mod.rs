@@ -74,7 +74,7 @@ pub struct Steering {
     pub catch_up: Option<CatchUp>,
     /// The checkpoint that the members were told to write, and whether they may compact.
     saving: Option<(Epoch, bool)>,
-    last_save: Instant,
+    pub last_save: Instant,
     guests: BTreeMap<Name, Vec<Vnode>>,
     /// The newest round, and the newest that was for an older checkpoint than the present one.
     rounds: [Round; 2],
