@@ -6,7 +6,7 @@ use freshet_exchange::Budget;
 use freshet_protocol::Name;
 
 use crate::faults::Fault;
-use crate::model::Key;
+use crate::model::{Key, MEMORY_BUDGET};
 use crate::world::Dice;
 
 #[derive(Clone, Debug)]
@@ -82,7 +82,7 @@ impl Scenario {
 
             hops: (workers < 40 && dice.chance(0.6)).then_some(hops),
             exchange: if dice.chance(0.3) { Budget { reserved: 2000, lendable: 200 } } else { Budget::default() },
-            chain_sections_max: dice.pick(&[2, 4, 64]),
+            chain_sections_max: dice.pick(&[1, 2, 4, 64]),
             checkpoint_interval: millis(dice.pick(&[200, 2000])),
             warm_copies: workers < 20 && dice.chance(0.3),
             hasty_collector: dice.chance(0.7),
@@ -113,7 +113,7 @@ impl Scenario {
     }
 
     pub fn worker(&self, name: Name, threads: u16) -> freshet_worker::Config {
-        let usual = freshet_worker::Config::new(name.clone(), name, threads, 1 << 30);
+        let usual = freshet_worker::Config::new(name.clone(), name, threads, MEMORY_BUDGET);
         freshet_worker::Config { exchange: self.exchange, chain_sections_max: self.chain_sections_max, ..usual }
     }
 

@@ -10,7 +10,7 @@ use freshet_protocol::{Epoch, Level, ViewId, Vnode};
 use serde::{Deserialize, Serialize};
 
 use super::state::{Change, Relation, VnodeState};
-use super::{Catalog, KEYED, Key, Map, Rows, View, add, decode, encode, regroup, vnode};
+use super::{Catalog, KEYED, Key, MEMORY_BUDGET, Map, Rows, View, add, decode, encode, regroup, vnode};
 use crate::history::Recorder;
 
 /// Small, so that contents take several pages.
@@ -183,7 +183,8 @@ impl Engine for Model {
         let slices: Vec<Rows> = slices.iter().map(|slice| decode(slice)).collect();
         self.recorder.history().saw(work, self.catalog.as_ref().expect("the catalog is set first"), &slices);
 
-        let greedy: Vec<_> = self.views().filter(|view| view.greedy && view.created <= work.built).collect();
+        let greedy: Vec<_> =
+            self.views().filter(|view| view.greedy && view.stages == 1 && view.created <= work.built).collect();
         if !greedy.is_empty() && self.owns(vnode(epoch.0 as Key)) {
             return Err(Halt::OutOfMemory(greedy.iter().map(|view| view.id).collect()));
         }
@@ -282,6 +283,8 @@ impl Engine for Model {
     }
 
     fn meter(&mut self) -> Meter {
-        Meter { bytes: self.state.values().map(VnodeState::size).sum(), ..Meter::default() }
+        let greedy = self.last.as_ref().and_then(|last| self.views().find(|it| it.greedy && it.created <= last.built));
+        let bytes = if greedy.is_some() { MEMORY_BUDGET } else { self.state.values().map(VnodeState::size).sum() };
+        Meter { bytes, largest: greedy.map(|view| (view.id, bytes)), costliest: Vec::new() }
     }
 }

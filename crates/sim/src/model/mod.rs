@@ -24,6 +24,7 @@ pub const EVENTS: TableId = TableId(1);
 pub const RECENT: TableId = TableId(2);
 pub const KEYED: TableId = TableId(3);
 
+pub const MEMORY_BUDGET: u64 = 1 << 30;
 pub const RETENTION: Duration = Duration::from_secs(3);
 pub const WATERMARK_DELAY: Duration = Duration::from_secs(1);
 
@@ -72,7 +73,7 @@ pub struct View {
     pub table: TableId,
     pub stages: u8,
     pub created: CatalogVersion,
-    /// It runs its workers out of memory as soon as it is built.
+    /// Once it is built it takes all its workers' memory: a little too much if it has one stage, or else just enough.
     pub greedy: bool,
 }
 
