@@ -13,6 +13,9 @@ pub const STATEMENT_TOKENS_MAX: usize = 1_000_000;
 /// How deeply the parser may recurse: about one step for each pair of parentheses, two for a subquery.
 pub const SYNTAX_DEPTH_MAX: usize = 200;
 
+/// A chain of operators without commas: enough for `a = 1 OR ..` of 5,000 terms.
+pub const CHAIN_TOKENS_MAX: usize = 25_000;
+
 /// How deep an expression or a plan may be, with plain views inlined. Other crates recurse over both on small stacks.
 pub const DEPTH_MAX: usize = 200;
 
@@ -35,8 +38,7 @@ pub const INLINED_NODES_MAX: usize = 200;
 /// The expression nodes and columns that planning one statement may make or copy.
 const WORK_MAX: usize = 4_000_000;
 
-/// The parser builds `1 + 1 + ..` without recursing, so a syntax tree can be half as deep as it has tokens, and
-/// dropping it recurses. Only the pages that are touched cost memory.
+/// For recursion over [`CHAIN_TOKENS_MAX`] levels of syntax. Only the pages that are touched cost memory.
 const STACK_BYTES: usize = 256 << 20;
 
 /// Syntax trees are made, used and dropped only inside this call.

@@ -44,10 +44,10 @@ const OF_PAIRS: &[&str] = &[
     "regr_sxy",
     "regr_syy",
 ];
-const ORDERED: &[&str] = &["mode", "percentile_cont", "percentile_disc", "string_agg"];
+const WITHIN_GROUP: &[&str] = &["mode", "percentile_cont", "percentile_disc"];
 
 pub fn is_aggregate(name: &str) -> bool {
-    [OF_ONE, OF_PAIRS, ORDERED].iter().any(|names| names.contains(&name))
+    [OF_ONE, OF_PAIRS, WITHIN_GROUP, &["string_agg"]].iter().any(|names| names.contains(&name))
 }
 
 /// The variable of an equal item, or else `fresh`, with which the item is added.
@@ -99,7 +99,10 @@ impl Binder<'_> {
     }
 
     fn filter_and_order(&mut self, call: &Call) -> Result<(Option<Expr>, Vec<SortKey>)> {
-        let order = call.order.iter().map(|key| sort_key(self.expr(&key.expr)?, key)).collect::<Result<_>>()?;
+        let order = match call.order {
+            [] if !call.distinct && !WITHIN_GROUP.contains(&call.name.as_str()) => self.level().scope.order.clone(),
+            keys => keys.iter().map(|key| sort_key(self.expr(&key.expr)?, key)).collect::<Result<_>>()?,
+        };
         Ok((call.filter.map(|filter| self.condition(filter)).transpose()?, order))
     }
 

@@ -32,7 +32,7 @@ impl Binder<'_> {
     fn joins(&mut self, item: &ast::TableWithJoins, before: &Scope) -> Result<Tables> {
         let mut left = self.factor(&item.relation, before)?;
         for join in &item.joins {
-            let visible = Scope { columns: [&before.columns[..], &left.1.columns].concat() };
+            let visible = Scope { columns: [&before.columns[..], &left.1.columns].concat(), order: Vec::new() };
             let right = self.factor(&join.relation, &visible)?;
             left = self.join(left, right, &join.join_operator)?;
             check_depth(left.0.depth())?;
@@ -71,7 +71,7 @@ impl Binder<'_> {
         query.rename(&alias.map(alias_columns).unwrap_or_default())?;
         let name = alias.map(|alias| identifier(&alias.name)).or(name);
         let vars = self.context.name(&mut query.rel, query.outputs);
-        Ok((query.rel, Scope::new(name.as_deref(), query.names, &vars)))
+        Ok((query.rel, Scope { order: query.order, ..Scope::new(name.as_deref(), query.names, &vars) }))
     }
 
     pub(super) fn relation(&mut self, written: &ast::ObjectName) -> Result<Query> {
@@ -103,7 +103,7 @@ impl Binder<'_> {
         }
     }
 
-    fn source(&self, op: Op, columns: &[Column]) -> Result<Query> {
+    pub(super) fn source(&self, op: Op, columns: &[Column]) -> Result<Query> {
         self.context.budget.spend(8 * columns.len())?;
         let vars: Vec<Var> = columns.iter().map(|column| self.context.var(column.ty)).collect();
         let scope = Scope::new(None, columns.iter().map(|column| column.name.clone()), &vars);

@@ -73,7 +73,6 @@ pub struct Query {
     pub names: Vec<String>,
     /// Not yet columns of `rel`, so that a quoted literal can still take its type from a `UNION` or an `INSERT`.
     pub outputs: Vec<Expr>,
-    /// It matters only in the outermost query.
     pub order: Vec<SortKey>,
 }
 

@@ -103,7 +103,8 @@ impl Binder<'_> {
         rel.rename(&new_id);
         self.context.budget.spend(query.outputs.iter().map(crate::rel::exprs::size).sum())?;
         let outputs = query.outputs.iter().map(|expr| expr.remap(&new_id)).collect();
-        Ok(Some(Query { rel, names: query.names.clone(), outputs, order: Vec::new() }))
+        let order = query.order.iter().map(|key| SortKey { expr: key.expr.remap(&new_id), ..*key }).collect();
+        Ok(Some(Query { rel, names: query.names.clone(), outputs, order }))
     }
 
     /// `ORDER BY` after anything but a plain `SELECT` sees only the result's columns.

@@ -1,6 +1,6 @@
 //! The columns that a `FROM` clause makes visible, and how a name finds one.
 
-use freshet_plan::Expr;
+use freshet_plan::{Expr, SortKey};
 
 use super::{Binder, Query};
 use crate::rel::{Rel, Var};
@@ -9,6 +9,8 @@ use crate::{Condition, Error, Result};
 #[derive(Clone, Default)]
 pub struct Scope {
     pub columns: Vec<Named>,
+    /// Of a subquery that stands alone in `FROM`. SQL does not promise that it lasts, but people rely on it.
+    pub order: Vec<SortKey>,
 }
 
 #[derive(Clone)]
@@ -24,7 +26,7 @@ impl Scope {
     pub fn new(table: Option<&str>, names: impl IntoIterator<Item = String>, vars: &[Var]) -> Self {
         let named =
             |(name, var): (String, &Var)| Named { table: table.map(str::to_owned), name, var: *var, merged: false };
-        Self { columns: names.into_iter().zip(vars).map(named).collect() }
+        Self { columns: names.into_iter().zip(vars).map(named).collect(), order: Vec::new() }
     }
 
     /// What `*` or `table.*` stands for.
@@ -62,6 +64,7 @@ impl Scope {
                 .error(format!("table name \"{table}\" specified more than once"))
                 .hint("Give one of them an alias."));
         }
+        self.order = if self.columns.is_empty() { right.order } else { Vec::new() };
         self.columns.extend(right.columns);
         Ok(self)
     }

@@ -56,6 +56,8 @@ impl Binder<'_> {
             let exprs = outputs.iter_mut().chain(&mut distinct_on).chain(order.iter_mut().map(|key| &mut key.expr));
             let exprs = exprs.chain(having.iter_mut().flat_map(Conjunct::exprs_mut));
             rel = self.group(rel, sets.unwrap_or_else(|| vec![Vec::new()]), exprs.collect())?;
+        } else if order.is_empty() && select.distinct.is_none() {
+            order.clone_from(&level.scope.order);
         }
         rel = self.apply_conjuncts(rel, having)?;
         rel = self.apply_windows(rel)?;

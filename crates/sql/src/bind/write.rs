@@ -1,14 +1,18 @@
 //! `INSERT`, `UPDATE` and `DELETE`, each as the query for the batch that it ingests.
 
-use freshet_plan::{Expr, Relation, Table};
+use freshet_plan::{Comparison, Expr, JoinKind, Op, Relation, Table, TopN};
 use freshet_protocol::TableId;
 use freshet_scalar as scalar;
-use sqlparser::ast::{self, AssignmentTarget, FromTable, SetExpr, TableFactor, TableObject, UpdateTableFromKind};
+use sqlparser::ast::{
+    self, AssignmentTarget, ConflictTarget, FromTable, OnConflictAction, OnInsert, SetExpr, TableFactor, TableObject,
+    UpdateTableFromKind,
+};
 
+use super::scope::Scope;
 use super::{Binder, Query};
 use crate::error::refuse;
 use crate::rel::Rel;
-use crate::rel::exprs::null;
+use crate::rel::exprs::{boolean, compare, if_else, is_null, null, or};
 use crate::syntax::{identifier, name_parts, relation_name};
 use crate::{Condition, Error, Result};
 
@@ -18,9 +22,6 @@ pub type Batch = (TableId, Rel, Vec<Expr>);
 impl<'a> Binder<'a> {
     pub fn insert(&mut self, insert: &ast::Insert) -> Result<Batch> {
         refuse(insert.returning.is_some(), "RETURNING")?;
-        if insert.on.is_some() {
-            return Err(Error::unsupported("ON CONFLICT").hint("A plain INSERT replaces the row of the same key."));
-        }
         let (TableObject::TableName(name), Some(source)) = (&insert.table, &insert.source) else {
             return Err(Error::unsupported("INSERT without rows"));
         };
@@ -50,7 +51,63 @@ impl<'a> Binder<'a> {
         for (output, at) in outputs.into_iter().zip(targets) {
             row[at] = assign(output, table, at)?;
         }
-        Ok((id, rel, row))
+        match &insert.on {
+            None => Ok((id, rel, row)),
+            Some(OnInsert::OnConflict(conflict)) => {
+                let alias = insert.table_alias.as_ref().map_or(table.name.clone(), |alias| identifier(&alias.alias));
+                self.on_conflict((id, rel, row), &alias, conflict)
+            }
+            Some(other) => Err(Error::unsupported(other)),
+        }
+    }
+
+    /// Without this clause, a row replaces the one of its key.
+    fn on_conflict(&mut self, (id, mut rel, row): Batch, alias: &str, conflict: &ast::OnConflict) -> Result<Batch> {
+        let table = &self.context.catalog.tables[&id];
+        let key = table.key.as_deref().unwrap_or_default();
+        if let Some(ConflictTarget::Columns(columns)) = &conflict.conflict_target {
+            let is_named = |at: &usize| columns.iter().any(|column| identifier(column) == table.columns[*at].name);
+            let is_key = columns.len() == key.len() && key.iter().all(is_named);
+            Condition::INVALID_COLUMN_REFERENCE.unless(is_key, "ON CONFLICT must name the table's primary key")?;
+        }
+        if key.is_empty() {
+            return Ok((id, rel, row));
+        }
+        let (new, existing) = (self.context.name(&mut rel, row), self.source(Op::Table(id), &table.columns)?);
+        let (old, mut changed) = (existing.rel.columns(), existing.outputs);
+        let on = key.iter().map(|at| compare(new[*at].expr(), Comparison::Eq, old[*at].expr())).collect();
+        let (mut rel, is_new) = (rel.join(JoinKind::Left, existing.rel, on), is_null(old[key[0]].expr()));
+        let scope = Scope::new(Some("excluded"), existing.names.clone(), &new).beside(Scope::new(
+            Some(alias),
+            existing.names,
+            &old,
+        ))?;
+        self.within(scope, |binder| {
+            let mut is_changed = boolean(false);
+            if let OnConflictAction::DoUpdate(update) = &conflict.action {
+                is_changed =
+                    update.selection.as_ref().map_or(Ok(boolean(true)), |condition| binder.condition(condition))?;
+                binder.assign_all(&update.assignments, table, &mut changed)?;
+            }
+            binder.attach(&mut rel, changed.iter().chain([&is_changed]))?;
+            let row =
+                new.iter().zip(changed).map(|(new, changed)| if_else(is_new.clone(), new.expr(), changed)).collect();
+            Ok((id, rel.filter(vec![or(vec![is_new, is_changed])]), row))
+        })
+    }
+
+    fn assign_all(&mut self, assignments: &[ast::Assignment], table: &Table, row: &mut [Expr]) -> Result<()> {
+        for ast::Assignment { target, value } in assignments {
+            let AssignmentTarget::ColumnName(name) = target else { return Err(Error::unsupported("assigning a row")) };
+            let at = positions(table, [name].into_iter())?[0];
+            if table.key.iter().flatten().any(|key| *key == at) {
+                return Err(
+                    Error::unsupported("updating a primary key").hint("INSERT the new row and DELETE the old one.")
+                );
+            }
+            row[at] = self.stored(value, table, at)?;
+        }
+        Ok(())
     }
 
     pub fn update(&mut self, update: &ast::Update) -> Result<Batch> {
@@ -92,21 +149,10 @@ impl<'a> Binder<'a> {
             if !others.is_empty() {
                 // A row that joins with several is changed once.
                 let partition = key.iter().map(|at| row[*at].clone()).collect();
-                let first = freshet_plan::TopN::first(partition, Vec::new());
-                rel = rel.then(freshet_plan::Op::TopN(first), Vec::new());
+                let first = TopN::first(partition, Vec::new());
+                rel = rel.then(Op::TopN(first), Vec::new());
             }
-            for ast::Assignment { target, value } in assignments {
-                let AssignmentTarget::ColumnName(name) = target else {
-                    return Err(Error::unsupported("assigning a row"));
-                };
-                let at = positions(table, [name].into_iter())?[0];
-                if key.contains(&at) {
-                    return Err(
-                        Error::unsupported("updating a primary key").hint("INSERT the new row and DELETE the old one.")
-                    );
-                }
-                row[at] = binder.stored(value, table, at)?;
-            }
+            binder.assign_all(assignments, table, &mut row)?;
             binder.attach(&mut rel, &row)?;
             Ok((id, rel, row))
         })

@@ -17,6 +17,7 @@ use freshet_plan::{Expr, Plan};
 
 pub use predicates::opposite;
 use push_down::push_down;
+use trim::JoinOrder::{Final, Open};
 
 use crate::Result;
 use crate::limits::{OPERATORS_MAX, check_depth, too_complex};
@@ -33,18 +34,18 @@ pub fn optimize(context: &Context, rel: Rel, outputs: Vec<Expr>) -> Result<Optim
     let rel = rel.map(vars.iter().copied().zip(outputs).collect());
     check_size(&rel)?;
 
-    let trim = |rel| trim::trim(context, rel, ids(&vars));
+    let trim = |order, rel| trim::trim(context, order, rel, ids(&vars));
 
     // Filters go first, so that what decorrelation copies is small and has its join keys.
-    let rel = decorrelate::decorrelate(context, push_down(trim(rel)))?;
+    let rel = decorrelate::decorrelate(context, push_down(trim(Open, rel)))?;
     check_size(&rel)?;
-    let rel = push_down(trim(push_down(rel)));
-    let rel = trim(push_down(join_order::order_joins(context, rel)));
+    let rel = push_down(trim(Open, push_down(rel)));
+    let rel = trim(Final, push_down(join_order::order_joins(context, rel)));
     let key = rel.dependencies(context).key_among(&vars.iter().map(|var| var.id).collect::<Vec<_>>());
 
     // The rest makes the plan cheaper to maintain, and hides its keys.
-    let rel = join_order::sink_semi_joins(trim(moving::settle_moving_values(context, rel)?));
-    let rel = extremes::keep_extremes(context, trim(alternatives::split_alternatives(context, rel)?));
+    let rel = join_order::sink_semi_joins(trim(Final, moving::settle_moving_values(context, rel)?));
+    let rel = extremes::keep_extremes(context, trim(Final, alternatives::split_alternatives(context, rel)?));
     check_size(&rel)?;
     let plan = lower::lower(rel, &vars);
     check_plan(&plan, 1)?;

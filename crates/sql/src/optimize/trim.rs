@@ -8,7 +8,14 @@ use freshet_plan::{Expr, ExprKind, Function, JoinKind, Op};
 use super::predicates::normalize;
 use crate::rel::{Context, Ids, Rel, Var, exprs, never_null, op_exprs_mut, rejects_nulls};
 
-pub fn trim(context: &Context, mut rel: Rel, mut needed: Ids) -> Rel {
+/// A semi join would stand in the way of reordering the inner joins around it.
+#[derive(Clone, Copy, PartialEq)]
+pub enum JoinOrder {
+    Open,
+    Final,
+}
+
+pub fn trim(context: &Context, order: JoinOrder, mut rel: Rel, mut needed: Ids) -> Rel {
     settle_null_tests(context, &mut rel);
     match &mut rel.op {
         Op::Project(exprs) => retain(&mut rel.defines, exprs, &needed),
@@ -25,7 +32,7 @@ pub fn trim(context: &Context, mut rel: Rel, mut needed: Ids) -> Rel {
         Op::Union => rel.defines.retain(|var| needed.contains(&var.id)),
         Op::Filter(_) => {
             if let Some(rest) = as_anti_join(context, &mut rel, &needed) {
-                return trim(context, rel.into_input().filter(rest), needed);
+                return trim(context, order, rel.into_input().filter(rest), needed);
             }
         }
         Op::Join(_) => {
@@ -34,17 +41,22 @@ pub fn trim(context: &Context, mut rel: Rel, mut needed: Ids) -> Rel {
             let is_lookup = || right.dependencies(context).assume(&rel.conjuncts()).is_key(left.ids());
             match rel.join_kind() {
                 Some(JoinKind::Anti) if rel.conjuncts().contains(&exprs::boolean(false)) => {
-                    return trim(context, rel.into_input(), needed);
+                    return trim(context, order, rel.into_input(), needed);
                 }
                 Some(JoinKind::Left) if is_unused(right) && is_lookup() => {
-                    return trim(context, rel.into_input(), needed);
+                    return trim(context, order, rel.into_input(), needed);
                 }
-                Some(JoinKind::Inner) if is_unused(right) && is_single(context, right) => {
-                    let (left, right, on) = rel.into_sides();
-                    if on.is_empty() && right.has_exactly_one_row() {
-                        return trim(context, left, needed);
+                Some(JoinKind::Inner) if is_unused(right) && rel.reads().is_empty() && right.has_exactly_one_row() => {
+                    return trim(context, order, rel.into_input(), needed);
+                }
+                Some(JoinKind::Inner) if order == JoinOrder::Final => {
+                    if let Some(side) =
+                        [1, 0].into_iter().find(|side| is_unused(&rel.inputs[*side]) && is_bound(context, &rel, *side))
+                    {
+                        rel.inputs.swap(side, 1);
+                        let (left, right, on) = rel.into_sides();
+                        rel = left.join(JoinKind::Semi, right, on);
                     }
-                    rel = left.join(JoinKind::Semi, right, on);
                 }
                 _ => {}
             }
@@ -52,13 +64,13 @@ pub fn trim(context: &Context, mut rel: Rel, mut needed: Ids) -> Rel {
         _ => {}
     }
     if matches!(rel.op, Op::Project(_) | Op::Window(_)) && rel.defines.is_empty() {
-        return trim(context, rel.into_input(), needed);
+        return trim(context, order, rel.into_input(), needed);
     }
     needed.extend(rel.reads());
     // From the right, because the right side of a join may read the left one's columns.
     let is_join = rel.join_kind().is_some();
     for input in rel.inputs.iter_mut().rev() {
-        input.update(|input| trim(context, input, needed.clone()));
+        input.update(|input| trim(context, order, input, needed.clone()));
         if is_join {
             needed.extend(input.free());
         }
@@ -81,9 +93,15 @@ fn settle_null_tests(context: &Context, rel: &mut Rel) {
     }
 }
 
-/// Whether it has at most one row, whatever is around it.
-fn is_single(context: &Context, rel: &Rel) -> bool {
-    rel.has_at_most_one_row(context) && rel.free().is_empty()
+/// Whether one side of an inner join is a bound that the other's rows are compared with: a single row, or one for each
+/// key. When a bound moves, a semi join visits only the rows that cross it.
+fn is_bound(context: &Context, join: &Rel, side: usize) -> bool {
+    let (rows, bound, on) = (&join.inputs[1 - side], &join.inputs[side], join.conjuncts());
+    let (of_rows, of_bound) = (rows.ids(), bound.ids());
+    let is_compared = on.iter().any(|conjunct| exprs::as_key(conjunct, &of_rows, &of_bound).is_none());
+    let is_computed = bound.sum(&|rel| usize::from(matches!(rel.op, Op::Aggregate(_) | Op::View(_)))) > 0;
+    bound.has_at_most_one_row(context)
+        || is_compared && is_computed && bound.dependencies(context).assume(&on).is_key(of_rows)
 }
 
 fn retain<T>(vars: &mut Vec<Var>, items: &mut Vec<T>, needed: &Ids) {

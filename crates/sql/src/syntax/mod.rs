@@ -13,7 +13,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 pub use ddl::{CreateTable, CreateView, DropRelations, RelationKind};
 use tokens::{Offsets, tokenize};
 
-use crate::limits::{STATEMENT_TOKENS_MAX, SYNTAX_DEPTH_MAX, too_complex};
+use crate::limits::SYNTAX_DEPTH_MAX;
 use crate::{Condition, Error, Result, Statement};
 
 pub enum Syntax {
@@ -73,23 +73,21 @@ pub fn split(script: &str) -> Result<Vec<Statement>> {
     let statements = tokens.split(|token| token.token == Token::SemiColon).filter(|tokens| !tokens.is_empty());
     let statement = |tokens: &[TokenWithSpan]| {
         let sql = script[offsets.of(tokens[0].span.start)..offsets.of(tokens[tokens.len() - 1].span.end)].to_owned();
-        Ok(Statement { sql, tag: parse_all(tokens.to_vec(), statement)?.tag() })
+        Ok(Statement { sql, tag: parse_all(tokens, statement)?.tag() })
     };
     statements.map(statement).collect()
 }
 
 pub fn parse_statement(sql: &str) -> Result<Syntax> {
-    parse_all(tokenize(sql)?, statement)
+    parse_all(&tokenize(sql)?, statement)
 }
 
 pub fn parse_query(sql: &str) -> Result<Box<ast::Query>> {
-    parse_all(tokenize(sql)?, |parser| Ok(parser.parse_query()?))
+    parse_all(&tokenize(sql)?, |parser| Ok(parser.parse_query()?))
 }
 
-fn parse_all<T>(tokens: Vec<TokenWithSpan>, rule: impl FnOnce(&mut Parser) -> Result<T>) -> Result<T> {
-    if tokens.len() > STATEMENT_TOKENS_MAX {
-        return Err(too_complex("is too long"));
-    }
+fn parse_all<T>(tokens: &[TokenWithSpan], rule: impl FnOnce(&mut Parser) -> Result<T>) -> Result<T> {
+    tokens::check_size(tokens)?;
     let tokens = tokens::adapt(tokens)?;
     let mut parser =
         Parser::new(&PostgreSqlDialect {}).with_recursion_limit(SYNTAX_DEPTH_MAX).with_tokens_with_locations(tokens);

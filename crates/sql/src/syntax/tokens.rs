@@ -8,7 +8,7 @@ use sqlparser::parser::ParserError;
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 
 use crate::Result;
-use crate::limits::{SCRIPT_BYTES_MAX, SYNTAX_DEPTH_MAX, too_complex};
+use crate::limits::{CHAIN_TOKENS_MAX, SCRIPT_BYTES_MAX, STATEMENT_TOKENS_MAX, SYNTAX_DEPTH_MAX, too_complex};
 
 /// Keywords of other dialects, which the parser would not take for the ordinary names that they are here.
 const FOREIGN: &[Keyword] = {
@@ -34,10 +34,44 @@ fn is_word(token: Option<&TokenWithSpan>, words: &[&str]) -> bool {
         if word.quote_style.is_none() && words.iter().any(|other| word.value.eq_ignore_ascii_case(other)))
 }
 
-pub fn adapt(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
+/// The parser limits its own recursion, but builds `1 + 1 + ..` in a loop; and to copy, compare or drop a tree recurses.
+/// No tree is deeper than the tokens between two commas, with the deepest parentheses among them and the set operations
+/// around them.
+pub fn check_size(tokens: &[TokenWithSpan]) -> Result<()> {
+    #[derive(Default)]
+    struct Group {
+        run: usize,
+        inner: usize,
+        deepest: usize,
+        set_operations: usize,
+    }
+    if tokens.len() > STATEMENT_TOKENS_MAX {
+        return Err(too_complex("is too long"));
+    }
+    let (mut group, mut outer) = (Group::default(), Vec::new());
+    for token in tokens {
+        match token.token {
+            Token::LParen | Token::LBracket => outer.push(std::mem::take(&mut group)),
+            Token::RParen | Token::RBracket => {
+                let closed = std::mem::replace(&mut group, outer.pop().unwrap_or_default());
+                group.inner = group.inner.max(closed.deepest + closed.set_operations);
+            }
+            Token::Comma => (group.run, group.inner) = (0, 0),
+            _ => group.set_operations += usize::from(is_word(Some(token), &["union", "intersect", "except"])),
+        }
+        group.run += 1;
+        group.deepest = group.deepest.max(group.run + group.inner);
+        if outer.len() > SYNTAX_DEPTH_MAX || group.deepest + group.set_operations > CHAIN_TOKENS_MAX {
+            return Err(too_complex("is nested too deeply"));
+        }
+    }
+    Ok(())
+}
+
+/// Respells what the parser does not know.
+pub fn adapt(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
     let mut adapted: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
-    let mut depth = 0_usize;
-    let mut rest = tokens.into_iter().peekable();
+    let mut rest = tokens.iter().cloned().peekable();
     while let Some(mut token) = rest.next() {
         let back = |steps: usize| adapted.len().checked_sub(steps).map(|at| &adapted[at]);
         let after_parenthesis = back(1).is_some_and(|token| token.token == Token::LParen);
@@ -48,7 +82,7 @@ pub fn adapt(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
         if let (Token::Word(word), true) = (&mut token.token, is_name) {
             word.keyword = Keyword::NoKeyword;
         }
-        let respelled = match (&token.token, keyword) {
+        let respelled = match keyword {
             // ANY ((SELECT ..) UNION ..)
             (Token::LParen, _)
                 if after_parenthesis
@@ -59,13 +93,9 @@ pub fn adapt(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
                 depth += 1;
                 Some("SELECT * FROM (")
             }
-            (Token::LParen | Token::RParen, _) => {
-                depth = if token.token == Token::LParen { depth + 1 } else { depth.saturating_sub(1) };
-                None
-            }
             // TUMBLE(TABLE t, ..)
-            (_, Keyword::TABLE) if after_parenthesis && is_word(back(2), &["tumble", "hop", "session"]) => Some(""),
-            (_, Keyword::TABLE)
+            Keyword::TABLE if after_parenthesis && is_word(back(2), &["tumble", "hop", "session"]) => Some(""),
+            Keyword::TABLE
                 if (back(1).is_none()
                     || after_parenthesis
                     || is_word(back(1), &["as", "union", "intersect", "except", "all"]))
@@ -73,18 +103,15 @@ pub fn adapt(tokens: Vec<TokenWithSpan>) -> Result<Vec<TokenWithSpan>> {
             {
                 Some("SELECT * FROM")
             }
-            (_, Keyword::FROM) if is_word(back(3), &["trim"]) && is_word(back(1), &["both", "leading", "trailing"]) => {
+            Keyword::FROM if is_word(back(3), &["trim"]) && is_word(back(1), &["both", "leading", "trailing"]) => {
                 Some("")
             }
-            (_, Keyword::FROM) if after_parenthesis && is_word(back(2), &["trim"]) => Some(""),
-            (_, Keyword::ASYMMETRIC) => Some(""),
-            (_, Keyword::ONLY) if is_word(back(1), &["from", "join", "update"]) => Some(""),
+            Keyword::FROM if after_parenthesis && is_word(back(2), &["trim"]) => Some(""),
+            Keyword::ASYMMETRIC => Some(""),
+            Keyword::ONLY if is_word(back(1), &["from", "join", "update"]) => Some(""),
             _ if is_word(Some(&token), &["isnull"]) && !is_word(back(1), &["as"]) => Some("IS NULL"),
             _ => None,
         };
-        if depth > SYNTAX_DEPTH_MAX {
-            return Err(too_complex("is nested too deeply"));
-        }
         match respelled {
             Some(sql) => {
                 adapted.extend(tokenize(sql)?.into_iter().map(|new| TokenWithSpan::new(new.token, token.span)))

@@ -1,10 +1,11 @@
 //! Freshet as a database for sqllogictest: several workers in one process, shaken by moves and crashes after each write.
 //!
 //! A query is answered three times, and the answers must agree: by a view that has stood since before the data, by one
-//! built just now, and ad hoc. A view's key is checked after every write.
+//! built just now, and ad hoc. A view's key is checked after every write. `WAIT seconds` moves the clock.
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use freshet_dataflow::OneShot;
 use freshet_dataflow::local::Local;
@@ -103,6 +104,7 @@ impl Cluster {
         while let Some(plan) = unvisited.pop() {
             match plan.op {
                 Op::Table(table) => _ = sources.insert(Source::Table(table), &plan.types),
+                Op::Late(table) => _ = sources.insert(Source::Late(table), &plan.types),
                 Op::View(view) => _ = sources.insert(Source::View(view), &plan.types),
                 _ => unvisited.extend(&plan.inputs),
             }
@@ -155,6 +157,12 @@ impl DB for Cluster {
     type ColumnType = Letter;
 
     fn run(&mut self, sql: &str) -> Result<Output, Refusal> {
+        if let Some(seconds) = sql.strip_prefix("WAIT ") {
+            self.local.pass_time(Duration::from_secs(seconds.parse().expect("a number")));
+            self.local.seal();
+            self.local.shake();
+            return Ok(Output::StatementComplete(0));
+        }
         let statements = parse(sql)?;
         if statements[0].tag() == "SELECT" {
             return self.query(&statements[0]);

@@ -1,3 +1,5 @@
 mod cluster;
+mod limits;
+mod plans;
 mod postgres;
 mod slt;

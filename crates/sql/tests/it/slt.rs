@@ -1,4 +1,5 @@
 //! Runs `tests/slt/*.slt`. The expected results are PostgreSQL's, but for records marked `onlyif freshet`.
+//! The files in `own/` are about what PostgreSQL lacks, and theirs are written by hand.
 //!
 //! To write them anew, give the address of a scratch database with the collation "C", whose schema `public` is wiped:
 //! `FRESHET_SLT_POSTGRES='host=localhost user=postgres' cargo test -p freshet-sql slt`
@@ -105,17 +106,20 @@ fn rewrite(file: &Path, address: &str) {
     futures::executor::block_on(rewritten).expect("a writable file");
 }
 
-#[test]
-fn answers_are_postgresqls() {
-    let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/slt"))
-        .unwrap()
-        .map(|entry| entry.unwrap().path());
-    let mut files: Vec<PathBuf> =
-        files.filter(|file| file.extension().is_some_and(|extension| extension == "slt")).collect();
+fn files(directory: &str) -> Vec<PathBuf> {
+    let entries = std::fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join(directory)).unwrap();
+    let mut files: Vec<PathBuf> = entries.map(|entry| entry.unwrap().path()).collect();
+    files.retain(|file| file.extension().is_some_and(|extension| extension == "slt"));
     files.sort();
+    files
+}
+
+#[test]
+fn answers() {
     if let Ok(address) = std::env::var("FRESHET_SLT_POSTGRES") {
-        files.iter().for_each(|file| rewrite(file, &address));
+        files("tests/slt").iter().for_each(|file| rewrite(file, &address));
     }
+    let files = [files("tests/slt"), files("tests/slt/own")].concat();
     let first_seed = std::env::var("FRESHET_SLT_SEED").map_or(0, |seed| seed.parse().expect("a number"));
     let failures: Vec<String> = std::thread::scope(|scope| {
         let runs: Vec<_> =

@@ -1,0 +1,102 @@
+//! SQL that is made to be deep or huge is refused, on a small stack and without exhausting the memory.
+
+use freshet_plan::Catalog;
+use freshet_sql::{Condition, Result, define, parse};
+
+use crate::plans::catalog;
+
+/// Also does to the result what the other crates do: recurse over it.
+fn create(script: String) -> Result<()> {
+    let plan = move || {
+        let mut catalog = catalog();
+        define(&mut catalog, &parse(&script)?)?;
+        assert!(Catalog::decode(&catalog.encode()).unwrap() == catalog);
+        Ok(())
+    };
+    std::thread::Builder::new().stack_size(1 << 20).spawn(plan).unwrap().join().unwrap()
+}
+
+fn view(query: String) -> String {
+    format!("CREATE MATERIALIZED VIEW v AS {query}")
+}
+
+fn nest(open: &str, core: &str, close: &str, depth: usize) -> String {
+    format!("{}{core}{}", open.repeat(depth), close.repeat(depth))
+}
+
+fn list(count: usize, separator: &str, item: impl Fn(usize) -> String) -> String {
+    (0..count).map(item).collect::<Vec<_>>().join(separator)
+}
+
+#[test]
+fn too_much_is_refused() {
+    let doubling = |n: usize| format!("v{} AS (SELECT a.id FROM v{n} a JOIN v{n} b USING (id))", n + 1);
+    let scripts = [
+        view(format!("SELECT {}", "(".repeat(50_000))),
+        view(format!("SELECT id{} FROM users", " + 1".repeat(400_000))),
+        view(format!("SELECT id{} FROM users", "::int".repeat(400_000))),
+        view(format!("SELECT sum(id) OVER (ORDER BY id{}) FROM users", " + 1".repeat(12_000))),
+        view(format!("SELECT {}", nest("(", "1", &format!("{})", " + 1".repeat(10_000)), 40))),
+        view(format!("SELECT 1, 1{}", " UNION SELECT 1, 1".repeat(100_000))),
+        view(format!("SELECT {}true", "NOT ".repeat(100_000))),
+        view(format!("SELECT {}", nest("CASE WHEN true THEN ", "1", " END", 10_000))),
+        view(format!("SELECT {} FROM users", nest("(", "(id > 0)", " BETWEEN false AND true)", 60))),
+        view(format!("SELECT {}", nest("(SELECT ", "1", ")", 150))),
+        view(format!("SELECT 1{}", " EXCEPT SELECT 1".repeat(100_000))),
+        view(format!("SELECT 1{}", " UNION ALL SELECT id FROM users".repeat(20_000))),
+        view(format!("SELECT 1 FROM {}", list(5_000, ", ", |n| format!("users u{n}")))),
+        view(format!(
+            "SELECT 1 FROM users{}",
+            list(20_000, "", |n| format!(" JOIN users u{n}")) + &" ON true".repeat(20_000)
+        )),
+        view(format!("SELECT 1 FROM users WHERE {}", list(20_000, " AND ", |n| format!("id > (SELECT {n})")))),
+        view(format!("SELECT 1 FROM users GROUP BY CUBE ({})", list(70, ", ", |n| format!("id + {n}")))),
+        view(format!("WITH v0 AS (TABLE users), {} TABLE v60", list(60, ", ", doubling))),
+        format!("CREATE VIEW v0 AS TABLE users; {}", list(60, ";", |n| format!("CREATE VIEW {}", doubling(n)))),
+        format!(
+            "CREATE VIEW v0 AS TABLE users; {}",
+            list(300, ";", |n| format!("CREATE VIEW v{} AS TABLE v{n}", n + 1))
+        ),
+        view(format!("SELECT 1{}", " ".repeat(9 << 20))),
+    ];
+    for script in scripts {
+        let beginning = script[..90].to_owned();
+        let outcome = create(script).map_err(|error| error.condition);
+        assert!(matches!(outcome, Err(Condition::TOO_COMPLEX | Condition::SYNTAX)), "{beginning}: {outcome:?}");
+    }
+}
+
+#[test]
+fn what_generators_write_is_not_too_much() {
+    let doubling = |n: usize| format!("v{} AS (SELECT id + id AS id FROM v{n})", n + 1);
+    let queries = [
+        format!("SELECT id FROM users WHERE id IN ({})", list(50_000, ", ", |n| n.to_string())),
+        format!("SELECT id FROM users WHERE {}", list(5_000, " OR ", |n| format!("(id = {n} AND region = 'r{n}')"))),
+        format!("SELECT (SELECT 1 WHERE true{}) AS one", " OR true".repeat(12_000)),
+        format!("SELECT CASE id {} END FROM users", list(2_000, " ", |n| format!("WHEN {n} THEN 'n{n}'"))),
+        format!("SELECT id{} FROM users", " + id".repeat(150)),
+        format!(
+            "SELECT {} FROM orders",
+            list(1_000, ", ", |n| format!("sum(amount) FILTER (WHERE buyer = {n}) AS s{n}"))
+        ),
+        format!("SELECT id FROM users{}", " UNION ALL SELECT id FROM users".repeat(500)),
+        format!(
+            "SELECT u0.id FROM {} WHERE {}",
+            list(60, ", ", |n| format!("users u{n}")),
+            list(59, " AND ", |n| format!("u{n}.id = u59.id"))
+        ),
+        format!(
+            "SELECT {} FROM users u",
+            list(60, ", ", |n| format!("(SELECT count(*) FROM orders WHERE buyer < u.id + {n}) AS c{n}"))
+        ),
+        format!("WITH v0 AS (TABLE users), {} SELECT * FROM v60 WHERE id > 0", list(60, ", ", doubling)),
+        format!("SELECT * FROM {}", nest("(SELECT * FROM ", "users", ") x", 40)),
+        format!("SELECT 1 AS one FROM {}", nest("(", "users JOIN events ON true", ")", 60)),
+        format!("VALUES {}", list(50_000, ", ", |n| format!("({n}, 'row', -1.5)"))),
+    ];
+    for query in queries {
+        let beginning = query[..60].to_owned();
+        let outcome = create(view(query));
+        assert_eq!(outcome, Ok(()), "{beginning}");
+    }
+}

@@ -1,0 +1,135 @@
+//! What plans look like, and what is inferred about them. `FRESHET_BLESS=1` rewrites `plans.txt` from `plans.sql`.
+
+use freshet_plan::{Catalog, Materialized, Type, Value};
+use freshet_protocol::CatalogVersion;
+use freshet_sql::{Command, Condition, Explain, Parameter, bind, define, describe, parse};
+use freshet_tidewater::Mix;
+
+const SCRIPT: &str = include_str!("plans.sql");
+
+pub fn catalog() -> Catalog {
+    let mut catalog = Catalog::default();
+    define(&mut catalog, &parse(SCRIPT).unwrap()).unwrap();
+    catalog
+}
+
+fn materialize(query: &str) -> Materialized {
+    let mut catalog = catalog();
+    define(&mut catalog, &parse(&format!("CREATE MATERIALIZED VIEW v AS {query}")).unwrap()).expect(query);
+    catalog.views.pop_last().unwrap().1.materialized.unwrap()
+}
+
+#[test]
+fn snapshots() {
+    let (catalog, mut plans) = (catalog(), Vec::new());
+    for statement in parse(SCRIPT).unwrap() {
+        if let Command::Explain(Explain::Text(plan)) = bind(&catalog, &statement, &[]).unwrap() {
+            plans.push(format!("{}\n----\n{plan}", statement.sql()));
+        }
+    }
+    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/it/plans.txt");
+    if std::env::var_os("FRESHET_BLESS").is_some() {
+        std::fs::write(file, plans.join("\n")).unwrap();
+    }
+    let expected = std::fs::read_to_string(file).unwrap();
+    assert_eq!(plans.join("\n").lines().collect::<Vec<_>>(), expected.lines().collect::<Vec<_>>());
+}
+
+#[test]
+fn equal_queries_have_equal_plans() {
+    let spellings = [
+        "SELECT region, sum(amount + 1) FROM orders JOIN users ON buyer = users.id WHERE amount > 5 AND region IN ('a', 'b') GROUP BY region",
+        "SELECT u.region AS r, sum(o.more) FROM (SELECT *, amount + 1 AS more FROM orders WHERE NOT 2 + 3 >= amount) o, users u
+         WHERE u.id = o.buyer GROUP BY 1 HAVING u.region IN ('b', 'a')",
+        "WITH big AS (SELECT * FROM orders WHERE amount > '5')
+         SELECT region, sum FROM (SELECT count(*), sum(amount + 1), region FROM big LEFT JOIN users u ON u.id = buyer GROUP BY region) x
+         WHERE region = ANY ('{a,b}')",
+    ];
+    for other in &spellings[1..] {
+        assert_eq!(materialize(other), materialize(spellings[0]), "{other}");
+    }
+}
+
+#[test]
+fn keys() {
+    let cases: [(&str, Option<&[usize]>); 14] = [
+        ("SELECT region, id FROM users", Some(&[1])),
+        ("SELECT region FROM users", None),
+        ("SELECT region FROM users WHERE id = 7", Some(&[])),
+        ("SELECT id / 2 AS half FROM users", None),
+        ("SELECT * FROM events", None),
+        ("SELECT count(*) FROM events", Some(&[])),
+        ("SELECT count(*), who, at::date FROM events GROUP BY 2, 3", Some(&[1, 2])),
+        ("SELECT who, count(*) FROM events GROUP BY who, contact", None),
+        ("SELECT who, count(*) FROM events GROUP BY ROLLUP (who)", None),
+        ("SELECT DISTINCT ON (who) at, who FROM events ORDER BY who, at", Some(&[1])),
+        ("SELECT region, o.id FROM users u JOIN orders o ON buyer = u.id", Some(&[1])),
+        ("SELECT u.id AS who, o.id FROM users u LEFT JOIN orders o ON buyer = u.id", Some(&[0, 1])),
+        ("SELECT o.id FROM users u LEFT JOIN orders o ON buyer = u.id", None),
+        ("SELECT (SELECT max(at) FROM events WHERE who = u.id), id FROM users u", Some(&[1])),
+    ];
+    for (query, key) in cases {
+        assert_eq!(materialize(query).key.as_deref(), key, "{query}");
+    }
+}
+
+#[test]
+fn columns_have_postgresqls_names() {
+    let query = "SELECT id, u.email, upper(region), id::text, 1::int, 1 + 1, CASE WHEN true THEN 1 END, count(*) OVER (), \
+                 (SELECT max(amount) FROM orders), EXISTS (SELECT 1), trim(email), current_date, 1 AS \"One\" FROM users u";
+    let columns = describe(&catalog(), &parse(query).unwrap()[0], &[]).unwrap().columns;
+    let names: Vec<&str> = columns.iter().map(|column| column.name.as_str()).collect();
+    assert_eq!(names.join(" "), "id email upper id int4 ?column? case count max exists btrim current_date One");
+}
+
+#[test]
+fn parameters_take_their_types_from_where_they_stand() {
+    use Type::*;
+    let catalog = catalog();
+    let cases: [(&str, &[Type]); 4] = [
+        (
+            "SELECT $1, $2::date FROM orders WHERE $3 = id AND amount IN ($4, 1) LIMIT $5",
+            &[Text, Date, Int8, Int4, Int8],
+        ),
+        (
+            "SELECT amount + $1, left(region, $2) FROM orders, users WHERE $3 AND email LIKE $4",
+            &[Int4, Int4, Bool, Text],
+        ),
+        ("INSERT INTO events VALUES ($1, $2, $3)", &[Timestamp, Int4, Text]),
+        ("UPDATE orders SET amount = $2 WHERE id = $1", &[Int8, Int4]),
+    ];
+    for (sql, types) in cases {
+        assert_eq!(describe(&catalog, &parse(sql).unwrap()[0], &[]).unwrap().parameters, types, "{sql}");
+    }
+    let bound = |sql: &str, parameters: &[Parameter]| bind(&catalog, &parse(sql).unwrap()[0], parameters);
+    let values = [Parameter::Unknown(Some("7".to_owned())), Parameter::Typed(Value::Int(2), Int8)];
+    let with_parameters = "SELECT * FROM users WHERE id > $1 LIMIT $2";
+    assert_eq!(bound(with_parameters, &values), bound("SELECT * FROM users WHERE id > 7 LIMIT 2", &[]));
+    assert_eq!(bound(with_parameters, &values[..1]).unwrap_err().condition, Condition::UNDEFINED_PARAMETER);
+}
+
+#[test]
+fn a_dropped_view_is_remembered_and_its_number_is_not_used_again() {
+    let mut catalog = catalog();
+    let mut apply = |sql: &str| {
+        catalog.version = catalog.version.next();
+        define(&mut catalog, &parse(sql).unwrap()).unwrap()
+    };
+    assert!(apply(
+        "CREATE VIEW named AS -- all\n TABLE users; CREATE MATERIALIZED VIEW v AS SELECT 'é', id FROM named"
+    ));
+    assert!(!apply("DROP VIEW IF EXISTS nothing; CREATE VIEW IF NOT EXISTS named AS SELECT 1"));
+    assert!(apply("DROP VIEW named CASCADE; CREATE MATERIALIZED VIEW v AS\nSELECT 'ü' WITH DATA"));
+    let ([dropped], (id, view)) = (&catalog.dropped[..], catalog.views.first_key_value().unwrap()) else { panic!() };
+    assert_eq!((dropped.name.as_str(), dropped.created, dropped.dropped), ("v", CatalogVersion(1), CatalogVersion(3)));
+    assert_eq!((view.sql.as_str(), *id > dropped.id), ("SELECT 'ü'", true));
+}
+
+#[test]
+fn tidewater_plans() {
+    for mix in [Mix::Standard, Mix::Bi] {
+        let mut catalog = Catalog::default();
+        define(&mut catalog, &parse(&mix.script()).unwrap()).unwrap();
+        assert_eq!(catalog.views.values().filter(|view| view.materialized.is_some()).count(), mix.views().len());
+    }
+}

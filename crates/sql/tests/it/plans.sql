@@ -1,0 +1,22 @@
+CREATE TABLE users (id INT PRIMARY KEY, region TEXT, email TEXT, phone TEXT);
+CREATE TABLE orders (id BIGINT PRIMARY KEY, buyer INT, amount INT NOT NULL);
+CREATE TABLE events (at TIMESTAMP, who INT, contact TEXT);
+
+EXPLAIN SELECT e.at FROM events e, orders o, users u WHERE u.id = e.who AND o.buyer = u.id AND u.region = 'north';
+EXPLAIN SELECT u.id FROM users u, orders o WHERE (buyer = u.id AND region = 'north' AND amount > 5) OR (buyer = u.id AND region = 'south');
+EXPLAIN SELECT u.id FROM users u FULL JOIN orders o ON buyer = u.id WHERE amount > 5;
+EXPLAIN SELECT u.id FROM users u LEFT JOIN orders o ON buyer = u.id WHERE o.id IS NULL;
+EXPLAIN SELECT u.id FROM users u JOIN events e ON contact = email OR contact = phone;
+EXPLAIN SELECT u.id FROM users u JOIN events e ON contact = email OR (contact IS NULL AND email IS NULL);
+EXPLAIN SELECT o.id FROM orders o JOIN events e ON e.who < o.amount;
+EXPLAIN SELECT id, (SELECT count(*) FROM orders WHERE buyer = u.id) FROM users u;
+EXPLAIN SELECT id FROM orders o WHERE amount > (SELECT avg(amount) FROM orders WHERE buyer = o.buyer);
+EXPLAIN SELECT id, (SELECT sum(amount) FROM orders WHERE buyer < u.id) FROM users u;
+EXPLAIN SELECT id FROM orders WHERE amount > (SELECT min(amount) FROM orders) + (SELECT count(*) FROM users);
+EXPLAIN SELECT id FROM users WHERE id NOT IN (SELECT amount FROM orders);
+EXPLAIN SELECT id FROM users WHERE id NOT IN (SELECT buyer FROM orders);
+EXPLAIN SELECT u.id, o.id FROM users u, LATERAL (SELECT id FROM orders WHERE buyer = u.id ORDER BY amount DESC LIMIT 3) o;
+EXPLAIN SELECT who, at FROM (SELECT *, row_number() OVER (PARTITION BY who ORDER BY at DESC) AS n FROM events) e WHERE n = 1;
+EXPLAIN SELECT region FROM events JOIN users ON id = who WHERE now() - at < INTERVAL '1' HOUR AND at <= now();
+EXPLAIN SELECT who, count(*) FILTER (WHERE at > now() - INTERVAL '1' HOUR) FROM events GROUP BY who;
+EXPLAIN SELECT current_date - at::date FROM events;
