@@ -84,13 +84,12 @@ pub fn adapt(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
         }
         let respelled = match keyword {
             // ANY ((SELECT ..) UNION ..)
-            (Token::LParen, _)
-                if after_parenthesis
-                    && is_word(back(2), &["any", "some", "all"])
-                    && !is_word(back(3), &["union", "intersect", "except", "select"])
-                    && is_word(rest.peek(), &["select", "with"]) =>
+            _ if token.token == Token::LParen
+                && after_parenthesis
+                && is_word(back(2), &["any", "some", "all"])
+                && !is_word(back(3), &["union", "intersect", "except", "select"])
+                && is_word(rest.peek(), &["select", "with"]) =>
             {
-                depth += 1;
                 Some("SELECT * FROM (")
             }
             // TUMBLE(TABLE t, ..)
