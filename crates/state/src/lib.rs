@@ -1,10 +1,12 @@
 //! All that operators remember between epochs, as bytes. This is the one place that knows undo and checkpoints.
 //!
-//! A node has a few [`Tables`], each a [`Map`] or an [`Index`], and each cut into one shard for every vnode that has
+//! A node has a few [`Tables`], each a [`Map`], an [`Index`] or a [`Bag`], cut into one shard for every vnode that has
 //! any of its keys. Every change is also written to the table's journal, under its epoch and with enough to invert it.
 //! From the journals [`State`] steps back to a checkpoint, describes what changed between two epochs, and reads a table
 //! as it was. So an operator that keeps nothing else needs no thought for faults or moves.
 
+mod backlog;
+mod bag;
 mod entries;
 mod index;
 mod journal;
@@ -18,6 +20,7 @@ mod state;
 mod table;
 mod tree;
 
+pub use bag::Bag;
 pub use index::{Index, Rows};
 pub use key::{Key, PREFETCH_KEYS};
 pub use map::{Map, Update};

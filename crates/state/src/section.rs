@@ -8,6 +8,7 @@ use bytes::Bytes;
 use freshet_plan::NodeId;
 use freshet_protocol::{Epoch, VNODES, Vnode};
 
+use crate::backlog::Backlog;
 use crate::record::{Malformed, Reader, Record, tag, write_unsigned};
 use crate::shard::Shard;
 use crate::state::{SLOTS, State, flags};
@@ -53,7 +54,7 @@ impl State {
                     continue;
                 }
                 for (vnode, shard) in table.shards.iter() {
-                    if is_whole[vnode.index()] && shard.entries.len() > 0 {
+                    if is_whole[vnode.index()] && !shard.is_empty() {
                         dump(shard, kind, sections[vnode.index()].of(name));
                     }
                 }
@@ -89,13 +90,17 @@ impl State {
 }
 
 fn dump(shard: &Shard, kind: Kind, out: &mut Vec<u8>) {
-    out.push(tag::RESERVE);
-    write_unsigned(out, shard.entries.len() as u64);
-    write_unsigned(out, shard.entries.size() as u64);
+    if kind != Kind::Bag {
+        out.push(tag::RESERVE);
+        write_unsigned(out, shard.entries.len() as u64);
+        write_unsigned(out, shard.entries.size() as u64);
+    }
+    let deferred = shard.backlog().into_iter().flat_map(Backlog::iter);
+    deferred.for_each(|(key, row, count)| Record::Add { key, row, count }.write(out));
     for (key, value) in shard.entries.iter() {
         match kind {
             Kind::Map => Record::Set { key, value: Some(value) }.write(out),
-            Kind::Index => {
+            Kind::Index | Kind::Bag => {
                 shard.rows(key, value).iter().for_each(|(row, count)| Record::Add { key, row, count }.write(out))
             }
         }
@@ -105,7 +110,7 @@ fn dump(shard: &Shard, kind: Kind, out: &mut Vec<u8>) {
 fn read_name(input: &mut Reader) -> Option<TableName> {
     input.byte().filter(|byte| *byte == tag::TABLE)?;
     let node = NodeId(input.unsigned()?.try_into().ok()?);
-    let kind = *[Kind::Map, Kind::Index].get(usize::from(input.byte()?))?;
+    let kind = *Kind::ALL.get(usize::from(input.byte()?))?;
     Some((node, kind, input.byte().filter(|slot| *slot < SLOTS)?))
 }
 
@@ -118,8 +123,8 @@ fn apply_records(input: &mut Reader, kind: Kind, vnode: Vnode, shard: &mut Shard
             let (keys, bytes) = (input.unsigned()? as usize, input.unsigned()? as usize);
             let bytes = bytes.min(2 * input.0.len());
             shard.entries.reserve(keys.min(input.0.len()), bytes + bytes / 8);
-        } else if (tag == tag::ADD) == (kind == Kind::Index) {
-            shard.apply(vnode, Record::read(input)?, scratch);
+        } else if (tag == tag::ADD) == (kind != Kind::Map) {
+            shard.apply(kind, vnode, Record::read(input)?, scratch);
         } else {
             return None;
         }

@@ -3,11 +3,13 @@
 use freshet_protocol::{VNODES, Vnode};
 use hashbrown::HashMap;
 
+use crate::backlog::Backlog;
 use crate::entries::Entries;
 use crate::index::Rows;
 use crate::key::Key;
 use crate::record::Record;
 use crate::run::Run;
+use crate::table::Kind;
 use crate::tree::Tree;
 
 /// In an index an entry's value is the run of the key's rows, or else empty, and then the rows are in a tree.
@@ -16,6 +18,8 @@ use crate::tree::Tree;
 pub(crate) struct Shard {
     pub entries: Entries,
     trees: Option<Box<Trees>>,
+    /// Only a bag has one.
+    backlog: Option<Box<Backlog>>,
 }
 
 #[derive(Default)]
@@ -48,8 +52,35 @@ impl Weight {
 impl Shard {
     #[inline]
     pub fn weight(&self) -> Weight {
-        let trees = self.trees.as_ref().map_or(Weight::default(), |trees| trees.weight);
-        Weight { size: self.entries.size() + trees.size, footprint: self.entries.footprint() + trees.footprint }
+        let mut weight = Weight { size: self.entries.size(), footprint: self.entries.footprint() };
+        self.trees.as_ref().inspect(|trees| weight.adjust(Weight::default(), trees.weight));
+        self.backlog().inspect(|backlog| weight.adjust(Weight::default(), backlog.weight));
+        weight
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.len() == 0 && self.backlog.is_none()
+    }
+
+    #[inline]
+    pub fn backlog(&self) -> Option<&Backlog> {
+        self.backlog.as_deref()
+    }
+
+    /// Adds to a bag.
+    #[inline]
+    pub fn defer(&mut self, key: Key, row: &[u8], count: i64) {
+        self.backlog.get_or_insert_default().add(key, row, count);
+    }
+
+    /// Moves as much of a bag's backlog under its keys as one more scan of it pays for.
+    pub fn file_some(&mut self, vnode: Vnode, scratch: &mut Vec<u8>) {
+        let Some(mut backlog) = self.backlog.take() else { return };
+        backlog.charge();
+        while let Some(page) = backlog.take_due() {
+            page.iter().for_each(|(key, row, count)| _ = self.add(Key::new(vnode, key), row, count, scratch));
+        }
+        self.backlog = Some(backlog).filter(|backlog| !backlog.is_empty());
     }
 
     /// The rows of the index entry with this key and value.
@@ -88,13 +119,14 @@ impl Shard {
     }
 
     #[inline]
-    pub fn apply(&mut self, vnode: Vnode, record: Record, scratch: &mut Vec<u8>) {
+    pub fn apply(&mut self, kind: Kind, vnode: Vnode, record: Record, scratch: &mut Vec<u8>) {
         match record {
             Record::Set { key, value } => {
                 let key = Key::new(vnode, key);
                 let found = self.entries.find(key).map(|(found, _)| found);
                 self.entries.set(key, found, value);
             }
+            Record::Add { key, row, count } if kind == Kind::Bag => self.defer(Key::new(vnode, key), row, count),
             Record::Add { key, row, count } => {
                 self.add(Key::new(vnode, key), row, count, scratch);
             }

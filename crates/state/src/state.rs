@@ -7,9 +7,9 @@ use freshet_plan::NodeId;
 use freshet_protocol::{Epoch, VNODES, Vnode};
 
 use crate::table::{Kind, Table, Vnodes};
-use crate::{Index, Map};
+use crate::{Bag, Index, Map};
 
-/// How many maps a node may have, and how many indexes.
+/// How many tables of each kind a node may have.
 pub const SLOTS: u8 = 12;
 
 /// A new one is empty and owns every vnode.
@@ -22,7 +22,7 @@ pub struct State {
 #[derive(Default)]
 pub(crate) struct Node {
     /// By kind, then by slot.
-    tables: [[OnceCell<Box<RefCell<Table>>>; SLOTS as usize]; 2],
+    tables: [[OnceCell<Box<RefCell<Table>>>; SLOTS as usize]; Kind::ALL.len()],
     /// The first epoch without it. Its tables stay for as long as an earlier one can be returned to.
     pub dropped: Option<Epoch>,
 }
@@ -34,7 +34,7 @@ impl Node {
 
     /// Those that were ever opened.
     pub fn tables(&self) -> impl Iterator<Item = (Kind, u8, RefMut<'_, Table>)> {
-        [Kind::Map, Kind::Index].into_iter().zip(&self.tables).flat_map(|(kind, tables)| {
+        Kind::ALL.into_iter().zip(&self.tables).flat_map(|(kind, tables)| {
             tables.iter().zip(0..).filter_map(move |(table, slot)| Some((kind, slot, table.get()?.borrow_mut())))
         })
     }
@@ -42,7 +42,7 @@ impl Node {
 
 /// One node's tables. What is changed through them is journaled under one epoch.
 ///
-/// Any number may be open at once, but each only once. A map and an index with the same slot are different tables.
+/// Any number may be open at once, but each only once. Each kind of table has slots of its own.
 #[derive(Clone, Copy)]
 pub struct Tables<'a> {
     node: &'a Node,
@@ -57,6 +57,10 @@ impl<'a> Tables<'a> {
 
     pub fn index(&self, slot: u8) -> Index<'a> {
         Index { table: self.node.table(Kind::Index, slot), vnodes: self.vnodes, epoch: self.epoch }
+    }
+
+    pub fn bag(&self, slot: u8) -> Bag<'a> {
+        Bag(Index { table: self.node.table(Kind::Bag, slot), vnodes: self.vnodes, epoch: self.epoch })
     }
 
     /// Whether the vnode is owned here. [`Vnode::SHARED`] always is.
@@ -78,8 +82,8 @@ impl State {
         Vnode::all().for_each(|vnode| self.vnodes.owned[vnode.index()] = owned(vnode));
         for node in self.nodes.values_mut() {
             node.dropped.take_if(|dropped| *dropped > checkpoint);
-            for (_, _, mut table) in node.tables() {
-                table.undo(&self.vnodes, checkpoint);
+            for (kind, _, mut table) in node.tables() {
+                table.undo(kind, &self.vnodes, checkpoint);
                 table.retain(&self.vnodes, |vnode| kept[vnode.index()]);
             }
         }

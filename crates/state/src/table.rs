@@ -17,6 +17,12 @@ const SWEEP_STEPS_MAX: usize = 128;
 pub(crate) enum Kind {
     Map,
     Index,
+    Bag,
+}
+
+impl Kind {
+    /// In the order of their numbers, which are part of the stored format.
+    pub const ALL: [Kind; 3] = [Kind::Map, Kind::Index, Kind::Bag];
 }
 
 /// What is known of each vnode, [`Vnode::SHARED`] included, over all tables.
@@ -80,8 +86,7 @@ impl Table {
 
     /// The owned vnodes that have any key, in order.
     pub fn occupied(&self, vnodes: &Vnodes) -> Vec<Vnode> {
-        let occupied =
-            self.shards.iter().filter(|(vnode, shard)| vnodes.owned[vnode.index()] && shard.entries.len() > 0);
+        let occupied = self.shards.iter().filter(|(vnode, shard)| vnodes.owned[vnode.index()] && !shard.is_empty());
         let mut occupied: Vec<_> = occupied.map(|(vnode, _)| vnode).collect();
         occupied.sort_unstable();
         occupied
@@ -99,11 +104,11 @@ impl Table {
     }
 
     /// Steps back to `epoch`, which becomes the start of its history.
-    pub fn undo(&mut self, vnodes: &Vnodes, epoch: Epoch) {
+    pub fn undo(&mut self, kind: Kind, vnodes: &Vnodes, epoch: Epoch) {
         let journal = std::mem::take(&mut self.journal);
         let inverses: Vec<_> = journal.after(epoch).map(|change| (change.vnode, change.inverse)).collect();
         for (vnode, record) in inverses.into_iter().rev() {
-            self.change(vnodes, vnode, |shard, _, scratch| shard.apply(vnode, record, scratch));
+            self.change(vnodes, vnode, |shard, _, scratch| shard.apply(kind, vnode, record, scratch));
         }
         self.expiry.bounds.retain(|(since, _)| *since <= epoch);
     }

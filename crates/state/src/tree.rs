@@ -5,6 +5,8 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
+use smallvec::SmallVec;
+
 use crate::run::Run;
 
 /// About what a leaf costs beyond its rows: its bound, its place in the tree and its spare capacity.
@@ -12,14 +14,15 @@ const LEAF_OVERHEAD_BYTES: usize = 192;
 
 #[derive(Default)]
 pub(crate) struct Tree {
-    leaves: BTreeMap<Box<[u8]>, Vec<u8>>,
+    /// Bounds are short, so a search finds them in the tree's own nodes.
+    leaves: BTreeMap<SmallVec<[u8; 16]>, Vec<u8>>,
     size: usize,
 }
 
 impl Tree {
     pub fn new(run: Run) -> Self {
         let mut tree = Self::default();
-        tree.leaves.insert([].into(), run.0.to_vec());
+        tree.leaves.insert(SmallVec::new(), run.0.to_vec());
         tree.size = run.0.len();
         tree
     }
@@ -40,7 +43,7 @@ impl Tree {
     pub fn add(&mut self, row: &[u8], count: i64, scratch: &mut Vec<u8>) -> i64 {
         let Some((bound, leaf)) = self.leaves.range_mut::<[u8], _>((Unbounded, Included(row))).next_back() else {
             let first = self.leaves.pop_first().map(|(_, leaf)| leaf).unwrap_or_default();
-            self.leaves.insert([].into(), first);
+            self.leaves.insert(SmallVec::new(), first);
             return self.add(row, count, scratch);
         };
         let count = Run(leaf).add(row, count, scratch);

@@ -60,6 +60,34 @@ proptest! {
     }
 
     #[test]
+    fn a_bag_adds_up_however_it_is_read_saved_and_undone(steps in vec((0..4u8, 0..40u8, -1..3i64, 0..50u8), 0..1500)) {
+        let net = |state: &mut State| {
+            let (bag, mut sums) = (state.tables(INDEX, Epoch(9)).bag(0), BTreeMap::<_, i64>::new());
+            for key in 0..4 {
+                bag.rows(Key::new(Vnode(0), &[key])).iter().for_each(|(row, count)| *sums.entry((key, row[0])).or_default() += count);
+            }
+            sums.into_iter().filter(|(_, count)| *count != 0).collect::<Vec<_>>()
+        };
+        let (mut state, mut copy, mut model, mut halfway) = (State::default(), State::default(), BTreeMap::<_, i64>::new(), Vec::new());
+        for (steps, epoch) in steps.chunks(800).zip(1..) {
+            for &(key, row, count, luck) in steps {
+                let mut bag = state.tables(INDEX, Epoch(epoch)).bag(0);
+                bag.add(Key::new(Vnode(0), &[key]), &vec![row; if row == 0 { 70_000 } else { row.into() }], count);
+                *model.entry((key, row)).or_default() += count;
+                if luck == 0 {
+                    bag.prepare(Vnode(0));
+                }
+            }
+            model.retain(|_, count| *count != 0);
+            prop_assert_eq!(net(&mut state), Vec::from_iter(model.clone()));
+            halfway = if epoch == 1 { net(&mut state) } else { halfway };
+        }
+        load(&mut copy, true, state.save(Epoch(0), Epoch(1), &VNODES));
+        state.restart(Epoch(1), &VNODES, |_| true);
+        prop_assert_eq!([net(&mut state), net(&mut copy)], [halfway.clone(), halfway]);
+    }
+
+    #[test]
     fn ranges_read_both_ways(rows in vec((0..900u16, -1..2i64), 0..2000), bounds in vec((0..3u8, 0..900u16), 40)) {
         let (mut state, mut model) = (State::default(), BTreeMap::<_, i64>::new());
         let mut index = state.tables(INDEX, Epoch(1)).index(0);

@@ -1,0 +1,53 @@
+//! A table with an unordered multiset of rows for each key, for rows that are written far more often than read.
+
+use freshet_protocol::Vnode;
+
+use crate::index::Index;
+use crate::key::Key;
+use crate::record::Record;
+
+/// Key bytes to rows with signed counts, open for one epoch. Adding a row is a sequential write and no probe.
+///
+/// It is an [`Index`] whose shards put off filing their changes for as long as they are seldom read.
+pub struct Bag<'a>(pub(crate) Index<'a>);
+
+impl Bag<'_> {
+    #[inline]
+    pub fn add(&mut self, key: Key, row: &[u8], count: i64) {
+        let Index { table, vnodes, epoch } = &mut self.0;
+        table.change(vnodes, key.vnode, |shard, journal, _| {
+            journal.write(*epoch, key.vnode, Record::Add { key: key.bytes, row, count }, None);
+            shard.defer(key, row, count);
+        });
+    }
+
+    /// Announces a read of [`Bag::rows`], so that a vnode that is read often becomes quick to read.
+    pub fn prepare(&mut self, vnode: Vnode) {
+        if self.0.table.shards.get(vnode).is_some_and(|shard| shard.backlog().is_some()) {
+            self.0.table.change(self.0.vnodes, vnode, |shard, _, scratch| shard.file_some(vnode, scratch));
+        }
+    }
+
+    /// A key's rows, in no particular order. One may come several times, but is then never also retracted.
+    pub fn rows(&self, key: Key) -> Vec<(&[u8], i64)> {
+        let mut rows: Vec<_> = self.0.rows(key).iter().collect();
+        if let Some(backlog) = self.0.table.shards.get(key.vnode).and_then(|shard| shard.backlog()) {
+            backlog.find(key, &mut rows);
+        }
+        if rows.iter().any(|(_, count)| *count < 0) {
+            rows.sort_unstable_by_key(|(row, _)| *row);
+            rows.dedup_by(|next, kept| {
+                let is_same = next.0 == kept.0;
+                kept.1 += if is_same { next.1 } else { 0 };
+                is_same
+            });
+            rows.retain(|(_, count)| *count != 0);
+        }
+        rows
+    }
+
+    /// The owned vnodes that may have any key, in order. [`Vnode::SHARED`] counts as owned.
+    pub fn vnodes(&self) -> Vec<Vnode> {
+        self.0.vnodes()
+    }
+}
