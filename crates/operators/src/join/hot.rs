@@ -17,7 +17,9 @@ use freshet_rows::{Changes, key_hash, vnode_of};
 use freshet_state::{Key, Tables};
 use hashbrown::HashMap;
 
+use super::kept::Kept;
 use super::place::Place;
+use super::shape::Shape;
 use super::tag::{Inbox, Tag};
 use super::{LEFT, RIGHT};
 use crate::{Context, Outbox};
@@ -160,7 +162,7 @@ impl HotKeys {
     }
 
     /// Looks for hot keys among the changes that came home.
-    pub fn sample(&mut self, context: &Context, inbox: &Inbox) {
+    pub fn sample(&mut self, shape: &Shape, context: &Context, inbox: &Inbox) {
         for side in [LEFT, RIGHT].into_iter().filter(|side| self.watched[*side]) {
             for change in inbox.get(Tag::Change(Place::Home), side).iter().step_by(SAMPLE_STRIDE) {
                 let key = change.key.bytes();
@@ -168,7 +170,7 @@ impl HotKeys {
                     && self.keys.len() < HOT_KEYS_MAX
                     && !self.keys.contains_key(key)
                     && !self.notices.iter().any(|(_, noticed, _)| **noticed == *key)
-                    && Place::Home.rows(1 - side, context.tables).rows(change.key).size() <= REPLICA_BYTES_MAX
+                    && is_small(&Place::Home.rows(shape, 1 - side, context.tables), change.key)
                 {
                     self.notices.push((Notice::Hot, key.into(), side));
                 }
@@ -177,19 +179,27 @@ impl HotKeys {
     }
 
     /// To be called when the epoch's changes have been stored.
-    pub fn complete_replicas(&mut self, context: &Context) {
+    pub fn complete_replicas(&mut self, shape: &Shape, context: &Context) {
         let is_mirrored_by_all =
             |key: &mut Box<[u8]>| self.keys[&**key].since.0 + BEGUN_EPOCHS_MAX as u64 <= context.epoch.0 + 1;
         for key in self.unready.extract_if(.., is_mirrored_by_all) {
             let side = self.keys[&key].side;
             let [home, replica] =
-                [Place::Home, Place::spreading(side)].map(|place| place.rows(1 - side, context.tables));
-            let all = home.rows(Key::new(vnode_of(&key), &key)).iter();
-            let mirrored = replica.rows(Key::new(Vnode::SHARED, &key)).iter();
+                [Place::Home, Place::spreading(side)].map(|place| place.rows(shape, 1 - side, context.tables));
+            let all = home.rows(Key::new(vnode_of(&key), &key)).into_iter();
+            let mirrored = replica.rows(Key::new(Vnode::SHARED, &key)).into_iter();
             let lacking = Changes::net(all.chain(mirrored.map(|(row, count)| (row, -count))));
             self.notices.push((Notice::Ready(lacking), key, side));
         }
     }
+}
+
+fn is_small(kept: &Kept, key: Key) -> bool {
+    let size = match kept {
+        Kept::Ordered(index) => index.rows(key).size(),
+        Kept::Unordered(bag) => bag.rows(key).iter().map(|(row, _)| row.len() + 2).sum(),
+    };
+    size <= REPLICA_BYTES_MAX
 }
 
 impl Window {

@@ -11,6 +11,7 @@ use freshet_rows::{BATCH_ROWS_MAX, Batch};
 use freshet_state::{Index, Key, PREFETCH_KEYS, Tables};
 
 use super::crossing::Move;
+use super::kept::Kept;
 use super::matcher::Matcher;
 use super::place::Place;
 use super::shape::Shape;
@@ -24,13 +25,13 @@ const SCAN_BYTES_MAX: usize = 128;
 pub struct Meeting<'a> {
     shape: &'a Shape,
     place: Place,
-    rows: [Index<'a>; 2],
+    rows: [Kept<'a>; 2],
     matches: [Index<'a>; 2],
 }
 
 impl<'a> Meeting<'a> {
     pub fn open(shape: &'a Shape, place: Place, tables: Tables<'a>) -> Self {
-        let rows = [LEFT, RIGHT].map(|side| place.rows(side, tables));
+        let rows = [LEFT, RIGHT].map(|side| place.rows(shape, side, tables));
         Self { shape, place, rows, matches: [LEFT, RIGHT].map(|side| place.matches(side, tables)) }
     }
 
@@ -39,7 +40,8 @@ impl<'a> Meeting<'a> {
             return Ok(());
         }
         let shape = self.shape;
-        if !shape.sides[side].append_only {
+        let retracts = !shape.sides[side].append_only && changes.iter().any(|change| change.count < 0);
+        if retracts {
             // An update of columns that the join does not read cancels here, instead of redoing all its pairs.
             Change::net(&mut changes);
         }
@@ -49,7 +51,7 @@ impl<'a> Meeting<'a> {
             (moves, changes) = mover.part(&shape.sides, &changes);
             self.apply_moves(&moves, lanes.as_deref(), out)?;
         }
-        if !shape.sides[side].append_only && shape.sides[1 - side].alone.is_some() {
+        if retracts && shape.sides[1 - side].alone.is_some() {
             // So that a key whose row is replaced is never without one.
             changes.sort_by_key(|change| change.count < 0);
         }
@@ -74,8 +76,15 @@ impl<'a> Meeting<'a> {
         if !shape.yields_pairs && shape.condition.is_none() && side == RIGHT {
             return Ok(vec![0; changes.len()]);
         }
-        let index = &self.rows[other];
+        self.rows[other].prepare(changes.iter().flat_map(|change| probes(change.key, lanes)));
         let mut matcher = Matcher::new(shape, side, changes, &mut self.matches[other], out);
+        let Kept::Ordered(index) = &self.rows[other] else {
+            for (at, change) in changes.iter().enumerate() {
+                probes(change.key, lanes)
+                    .try_for_each(|key| matcher.offer(at, key, self.rows[other].rows(key).into_iter()))?;
+            }
+            return matcher.finish();
+        };
         let (mut positions, mut keys, mut large) = (Vec::new(), Vec::new(), Vec::new());
         for (at, change) in changes.iter().enumerate() {
             keys.extend(probes(change.key, lanes));
@@ -105,12 +114,13 @@ impl<'a> Meeting<'a> {
     }
 
     fn apply_moves(&mut self, moves: &[Move], lanes: Option<&[Vnode]>, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let Kept::Ordered(left) = &self.rows[LEFT] else { unreachable!("a bound moves through ordered rows") };
         let changes: Vec<_> = moves.iter().flat_map(|update| update.changes).collect();
         let mut matcher = Matcher::new(self.shape, RIGHT, &changes, &mut self.matches[LEFT], out);
         for (at, change) in changes.iter().enumerate() {
             for (from, to) in moves[at / 2].spans.iter().map(|span| span.bounds()) {
                 for key in probes(change.key, lanes) {
-                    matcher.offer(at, key, self.rows[LEFT].rows(key).range(from, to))?;
+                    matcher.offer(at, key, left.rows(key).range(from, to))?;
                 }
             }
         }
@@ -138,7 +148,14 @@ impl<'a> Meeting<'a> {
         let sides = &self.shape.sides;
         let counts_matches = self.shape.condition.is_some() && sides[side].alone.is_some();
         let watches_keys = self.shape.condition.is_none() && sides[1 - side].alone.is_some();
-        let (index, mut keys, mut flips) = (&mut self.rows[side], Vec::new(), Vec::new());
+        let (mut keys, mut flips) = (Vec::new(), Vec::new());
+        let index = match &mut self.rows[side] {
+            Kept::Ordered(index) => index,
+            Kept::Unordered(bag) => {
+                changes.iter().for_each(|change| bag.add(change.key, change.row, change.count));
+                return flips;
+            }
+        };
         for (changes, matched) in changes.chunks(PREFETCH_KEYS).zip(matched.chunks(PREFETCH_KEYS)) {
             keys.clear();
             keys.extend(changes.iter().map(|change| change.key));
@@ -160,17 +177,18 @@ impl<'a> Meeting<'a> {
 
     /// Emits what follows from all of a side's rows under some keys becoming matched (true) or unmatched.
     fn flip_keys(
-        &self,
+        &mut self,
         side: usize,
         flips: &[(Key, bool)],
         lanes: Option<&[Vnode]>,
         out: &mut dyn Emit,
     ) -> Result<(), OverBudget> {
         let Some(alone) = self.shape.sides[side].alone.filter(|_| !flips.is_empty()) else { return Ok(()) };
+        self.rows[side].prepare(flips.iter().flat_map(|(key, _)| probes(*key, lanes)));
         let (layout, mut pending) = (&self.shape.sides[side].layout, Pending::default());
         for (key, matched) in flips {
             let copies = alone.copies(*matched) - alone.copies(!matched);
-            for (row, count) in probes(*key, lanes).flat_map(|key| self.rows[side].rows(key).iter()) {
+            for (row, count) in probes(*key, lanes).flat_map(|key| self.rows[side].rows(key)) {
                 pending.push(key.bytes(), row, copies * count);
                 if pending.is_full() {
                     self.shape.emit_alone(side, pending.take(layout), out)?;
@@ -184,9 +202,11 @@ impl<'a> Meeting<'a> {
     /// since the condition is false for them.
     pub fn expire(&mut self, watermarks: &Watermarks) {
         for side in [LEFT, RIGHT] {
-            if let Some(horizon) = self.shape.horizon(side, watermarks) {
+            if let Some(horizon) = self.shape.horizon(side, watermarks)
+                && let Kept::Ordered(rows) = &mut self.rows[side]
+            {
                 let bound = self.shape.sides[side].layout.order().encode_values(&[freshet_plan::Value::Int(horizon)]);
-                self.rows[side].expire_below(&bound);
+                rows.expire_below(&bound);
                 self.matches[side].expire_below(&bound);
             }
         }

@@ -8,6 +8,7 @@
 mod condition;
 mod crossing;
 mod hot;
+mod kept;
 mod matcher;
 mod meeting;
 mod place;
@@ -138,14 +139,14 @@ impl Operator for Join {
             self.emit_unmatchable(side, &this.unmatchable, &inbox.take(Tag::Refused, side), out)?;
         }
         self.hot.take_notices(context, &mut inbox);
-        self.hot.sample(context, &inbox);
+        self.hot.sample(&self.shape, context, &inbox);
         for place in Place::ALL {
             let mut meeting = Meeting::open(&self.shape, place, context.tables);
             meeting.apply(RIGHT, inbox.take(Tag::Change(place), RIGHT), out)?;
             meeting.apply(LEFT, inbox.take(Tag::Change(place), LEFT), out)?;
             meeting.expire(context.watermarks);
         }
-        self.hot.complete_replicas(context);
+        self.hot.complete_replicas(&self.shape, context);
         Ok(())
     }
 

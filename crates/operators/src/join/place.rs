@@ -5,6 +5,8 @@ use freshet_protocol::{VNODES, Vnode};
 use freshet_rows::key_hash;
 use freshet_state::{Index, Tables};
 
+use super::kept::Kept;
+use super::shape::Shape;
 use super::{LEFT, RIGHT};
 
 /// Over how many vnodes spread rows are dealt. A change of the replicated side has to probe each.
@@ -30,8 +32,13 @@ impl Place {
         if side == LEFT { Place::LeftSpread } else { Place::RightSpread }
     }
 
-    pub fn rows<'a>(self, side: usize, tables: Tables<'a>) -> Index<'a> {
-        tables.index(4 * self as u8 + side as u8)
+    pub fn rows<'a>(self, shape: &Shape, side: usize, tables: Tables<'a>) -> Kept<'a> {
+        let slot = 4 * self as u8 + side as u8;
+        if side == LEFT && self != Place::RightSpread && shape.is_left_unordered() {
+            Kept::Unordered(tables.bag(slot))
+        } else {
+            Kept::Ordered(tables.index(slot))
+        }
     }
 
     pub fn matches<'a>(self, side: usize, tables: Tables<'a>) -> Index<'a> {
@@ -39,7 +46,7 @@ impl Place {
     }
 
     /// The vnodes in which a change of this side finds the `other` side's rows, unless that is its own.
-    pub fn lanes(self, side: usize, other: &Index) -> Option<Vec<Vnode>> {
+    pub fn lanes(self, side: usize, other: &Kept) -> Option<Vec<Vnode>> {
         match (self, side) {
             (Place::Home, _) => None,
             (Place::LeftSpread, LEFT) | (Place::RightSpread, RIGHT) => Some(vec![Vnode::SHARED]),

@@ -56,6 +56,12 @@ impl Shape {
         }
     }
 
+    /// Whether left rows are only ever read all at once for a key, and never asked for their counts.
+    pub fn is_left_unordered(&self) -> bool {
+        let [left, right] = &self.sides;
+        left.order.is_none() && right.alone.is_none() && (left.alone.is_none() || self.condition.is_none())
+    }
+
     /// Whether a watermark might let it forget rows.
     pub fn may_expire(&self) -> bool {
         self.lows.iter().any(Option::is_some)
