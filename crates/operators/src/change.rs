@@ -65,6 +65,12 @@ impl<'a> Change<'a> {
         changes.retain(|change| change.count != 0);
     }
 
+    /// Cuts changes into those of each key.
+    pub fn grouped(changes: &mut [Self]) -> Vec<&[Self]> {
+        changes.sort_unstable_by_key(|change| change.key);
+        changes.chunk_by(|a, b| a.key == b.key).collect()
+    }
+
     /// Cuts changes into those of each key, in the order of their rows and netted.
     pub fn by_key(changes: &mut Vec<Self>) -> Vec<&[Self]> {
         changes.sort_unstable_by(|a, b| (a.key, a.row).cmp(&(b.key, b.row)));

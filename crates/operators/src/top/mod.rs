@@ -1,8 +1,10 @@
 //! The first rows of each partition.
 //!
-//! Rows are kept in their [`Layout`]'s order, so that "first" is a comparison of bytes. How many are kept depends on
-//! the input: all if it retracts, since any may move up; else only as many as are wanted; and if that is one, as in
-//! "the latest row of each key", it is the value of a map.
+//! Rows are spelled in their [`Layout`]'s order, so that "first" is a comparison of bytes. How they are kept depends on
+//! what can happen to them:
+//! - If one row of an append-only input is wanted, as in "the latest row of each key", it is the value of a map.
+//! - If a few rows of an input that retracts are wanted, all are kept, since any may move up, but in lazy [`Heaps`].
+//! - Otherwise they are in an index: all of them if the input retracts, and else only those wanted.
 
 mod shrink;
 
@@ -10,15 +12,18 @@ use std::ops::Range;
 
 use freshet_plan::{Counting, TopN};
 use freshet_protocol::{VNODES, Vnode};
-use freshet_rows::{Batch, Changes, key_hash, vnode_of};
-use freshet_state::{Index, Key, Map, PREFETCH_KEYS, Rows, Update};
+use freshet_rows::{Batch, Changes, key_hash};
+use freshet_state::{Index, Key, Map, PREFETCH_KEYS, Tables, Update};
 
 use crate::change::{self, Change, Pending};
+use crate::heap::{Head, Heaps};
 use crate::layout::Layout;
 use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record};
 
 /// Into how many parts a shortlist cuts a partition. More would spread it more evenly, and pass more rows on.
-const LANES: usize = 64;
+const LANES: usize = 16;
+/// Beyond this many rows an index is better than a heap, whose head is written whole at every change.
+const HEAP_ROWS_MAX: i64 = 256;
 
 pub struct Top {
     layout: Layout,
@@ -48,9 +53,9 @@ impl Top {
         Self { offset: 0, in_lanes: true, ..Self::new(top, input) }
     }
 
-    fn vnode(&self, key: &[u8], row: &[u8]) -> Vnode {
+    fn vnode(&self, outbox: &Outbox, key: &[u8], row: &[u8]) -> Vnode {
         let lane = if self.in_lanes { key_hash(row) as usize % LANES } else { 0 };
-        Vnode(((vnode_of(key).index() + lane * (VNODES / LANES)) % VNODES) as u16)
+        Vnode(((outbox.own_vnode(key).index() + lane * (VNODES / LANES)) % VNODES) as u16)
     }
 
     fn receive_best(&self, mut best: Map, records: &[Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
@@ -70,6 +75,35 @@ impl Top {
                     pending.push(key.bytes(), row, 1);
                     new.extend_from_slice(row);
                     Update::Put
+                });
+            }
+            if pending.is_full() {
+                pending.emit(&self.layout, out)?;
+            }
+        }
+        pending.emit(&self.layout, out)
+    }
+
+    fn receive_heaps(
+        &self,
+        tables: Tables,
+        end: i64,
+        records: &[Record],
+        out: &mut dyn Emit,
+    ) -> Result<(), OverBudget> {
+        let (mut heads, mut heaps) = (tables.map(0), Heaps::new(tables.index(0)));
+        let (mut changes, mut pending) = (records.iter().map(Change::read).collect::<Vec<_>>(), Pending::default());
+        for partitions in Change::grouped(&mut changes).chunks(PREFETCH_KEYS) {
+            heads.prefetch(&partitions.iter().map(|changes| changes[0].key).collect::<Vec<Key>>());
+            for changes in partitions {
+                let key = changes[0].key;
+                heads.update(key, |old, new| {
+                    let old = Head::read(old.unwrap_or_default());
+                    heaps.update(key, end as usize, old, changes.iter().map(|change| (change.row, change.count)), new);
+                    let [before, after] =
+                        [old, Head::read(new)].map(|head| self.between(head.values(), self.offset, end));
+                    push_difference(key, before, after, &mut pending);
+                    if Head::read(new).values().next().is_some() { Update::Put } else { Update::Remove }
                 });
             }
             if pending.is_full() {
@@ -104,21 +138,22 @@ impl Top {
         }
         let is_ahead = |((row, _), _): &((&[u8], i64), _)| self.rank_of(row) < self.rank_of(changes[0].row);
         let reaches =
-            to > 0 && self.numbered(index.rows(key)).take_while(is_ahead).all(|(_, numbers)| numbers.end < to);
+            to > 0 && self.numbered(index.rows(key).iter()).take_while(is_ahead).all(|(_, numbers)| numbers.end < to);
         if !reaches && self.append_only {
             return;
         }
-        let before: Changes = self.between(index.rows(key), from, if reaches { to } else { 0 }).collect();
+        let before: Changes = self.between(index.rows(key).iter(), from, if reaches { to } else { 0 }).collect();
         for change in changes.iter().take(if self.is_bounded() { to as usize } else { usize::MAX }) {
             index.add(key, change.row, change.count);
         }
         if !reaches {
             return;
         }
-        let both = self.between(index.rows(key), from, to).chain(before.iter().map(|(row, count)| (row, -count)));
-        Changes::net(both).iter().for_each(|(row, count)| pending.push(key.bytes(), row, sign * count));
+        let after = self.between(index.rows(key).iter(), from, to);
+        let signed = |(row, count)| (row, sign * count);
+        push_difference(key, before.iter().map(signed), after.map(signed), pending);
         if self.append_only {
-            let surplus: Changes = self.between(index.rows(key), to, i64::MAX).collect();
+            let surplus: Changes = self.between(index.rows(key).iter(), to, i64::MAX).collect();
             for (row, count) in surplus.iter() {
                 index.add(key, row, -count);
             }
@@ -136,9 +171,12 @@ impl Top {
     }
 
     /// Each row and its count, with its number from 0 and the number that a row of a greater rank would get next.
-    fn numbered<'a>(&self, rows: Rows<'a>) -> impl Iterator<Item = ((&'a [u8], i64), Range<i64>)> {
+    fn numbered<'a>(
+        &self,
+        rows: impl Iterator<Item = (&'a [u8], i64)>,
+    ) -> impl Iterator<Item = ((&'a [u8], i64), Range<i64>)> {
         let (mut previous, mut numbers) = (None, 0..0);
-        rows.iter().map(move |(row, count)| {
+        rows.map(move |(row, count)| {
             if self.counting == Counting::Rows || previous.replace(self.rank_of(row)) != previous {
                 numbers.start = numbers.end;
             }
@@ -148,7 +186,12 @@ impl Top {
     }
 
     /// The copies whose numbers are in `from..to`.
-    fn between<'a>(&self, rows: Rows<'a>, from: i64, to: i64) -> impl Iterator<Item = (&'a [u8], i64)> {
+    fn between<'a>(
+        &self,
+        rows: impl Iterator<Item = (&'a [u8], i64)>,
+        from: i64,
+        to: i64,
+    ) -> impl Iterator<Item = (&'a [u8], i64)> {
         let copies = self.numbered(rows).take_while(move |(_, numbers)| numbers.start < to).map(
             move |((row, count), numbers)| match self.counting {
                 Counting::Rows => (row, to.min(numbers.end) - from.max(numbers.start)),
@@ -159,10 +202,33 @@ impl Top {
     }
 }
 
+/// Both are in order.
+fn push_difference<'a>(
+    key: Key,
+    before: impl Iterator<Item = (&'a [u8], i64)>,
+    after: impl Iterator<Item = (&'a [u8], i64)>,
+    pending: &mut Pending,
+) {
+    let mut before = before.peekable();
+    for (row, count) in after {
+        while let Some((gone, count)) = before.next_if(|(old, _)| *old < row) {
+            pending.push(key.bytes(), gone, -count);
+        }
+        let gained = count - before.next_if(|(old, _)| *old == row).map_or(0, |(_, count)| count);
+        if gained != 0 {
+            pending.push(key.bytes(), row, gained);
+        }
+    }
+    before.for_each(|(gone, count)| pending.push(key.bytes(), gone, -count));
+}
+
 impl Operator for Top {
     fn push(&mut self, _input: usize, batch: &Batch, outbox: &mut Outbox) {
         let encoded = self.layout.encode(batch, outbox);
-        let mut send = |key: &[u8], row: &[u8], count| change::send(outbox, self.vnode(key, row), 0, key, row, count);
+        let mut send = |key: &[u8], row: &[u8], count| {
+            let vnode = self.vnode(outbox, key, row);
+            change::send(outbox, vnode, 0, key, row, count);
+        };
         match self.end {
             Some(0) => {}
             Some(end) if self.is_bounded() => shrink::shrink(&encoded, end as usize, send),
@@ -171,10 +237,12 @@ impl Operator for Top {
     }
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
-        if self.is_bounded() && (self.offset, self.end) == (0, Some(1)) {
-            self.receive_best(context.tables.map(0), records, out)
-        } else {
-            self.receive_many(context.tables.index(0), records, out)
+        match (self.counting, self.append_only, self.offset, self.end) {
+            (Counting::Rows, true, 0, Some(1)) => self.receive_best(context.tables.map(0), records, out),
+            (Counting::Rows, false, _, Some(end @ ..=HEAP_ROWS_MAX)) => {
+                self.receive_heaps(context.tables, end, records, out)
+            }
+            _ => self.receive_many(context.tables.index(0), records, out),
         }
     }
 }

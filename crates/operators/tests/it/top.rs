@@ -29,7 +29,7 @@ fn random_top(rng: &mut StdRng) -> TopN {
         partition: vec![column(0); rng.random_range(0..2)],
         order: orders.choose(rng).unwrap().iter().map(|expr| random_sort(rng, expr.clone())).collect(),
         offset: *[0, 0, 1, 4].choose(rng).unwrap(),
-        limit: *[None, Some(0), Some(1), Some(1), Some(3), Some(10)].choose(rng).unwrap(),
+        limit: *[None, Some(0), Some(1), Some(1), Some(3), Some(10), Some(300)].choose(rng).unwrap(),
         counting: *[Counting::Rows, Counting::Rows, Counting::Ranks, Counting::DenseRanks].choose(rng).unwrap(),
     }
 }
