@@ -47,6 +47,9 @@ pub(crate) struct State {
     /// Recalled changes are old, so they need sparing until their subscribers have had their turn.
     pub spared_until: Instant,
     merges: Vec<Merge>,
+    /// The last unfiltered delta that was made, from one epoch to another. The next subscriber mostly wants the same,
+    /// and finds it here without a cache miss.
+    usual: Option<((Epoch, Epoch), Option<Arc<Delta>>)>,
 }
 
 /// The net change over the epochs with changes from `first` to `last`, divided by these filter columns.
@@ -58,9 +61,15 @@ struct Merge {
 }
 
 /// Changes taken from a ring, which stay good although it moves on.
-pub(crate) struct Pending {
+pub(crate) enum Found {
+    Ready(Arc<Delta>),
+    Unmerged(Box<Unmerged>),
+}
+
+pub(crate) struct Unmerged {
+    epochs: (Epoch, Epoch),
     deltas: Arc<OnceCell<Deltas>>,
-    /// Empty if the merge has been made.
+    /// Empty if the merge has been made after all.
     changes: Vec<bytes::Bytes>,
 }
 
@@ -77,6 +86,7 @@ impl Channel {
             changes_wanted: None,
             spared_until: Instant::now(),
             merges: Vec::new(),
+            usual: None,
         };
         Channel {
             id,
@@ -94,10 +104,17 @@ impl Channel {
 
 impl State {
     /// The changes of `after + 1 ..= upto`, which the ring must hold, or `None` if there are none.
-    pub fn take(&mut self, after: Epoch, upto: Epoch, filter: &Filter) -> Option<Pending> {
+    pub fn take(&mut self, after: Epoch, upto: Epoch, filter: &Filter) -> Option<Found> {
+        if let Some((epochs, delta)) = &self.usual
+            && *epochs == (after, upto)
+            && filter.columns.is_empty()
+        {
+            return delta.clone().map(Found::Ready);
+        }
         let changes = self.ring.between(after, upto);
         let (first, last) = (changes.clone().next()?.0, changes.clone().next_back()?.0);
-        let same = |merge: &&Merge| (merge.first, merge.last) == (first, last) && merge.columns == filter.columns;
+        let same =
+            |merge: &&Merge| (merge.first, merge.last) == (first, last) && merge.columns.iter().eq(&*filter.columns);
         let deltas = match self.merges.iter().rev().find(same) {
             Some(merge) => merge.deltas.clone(),
             None => {
@@ -110,11 +127,12 @@ impl State {
             }
         };
         let changes = if deltas.initialized() { Vec::new() } else { changes.map(|(_, rows)| rows.clone()).collect() };
-        Some(Pending { deltas, changes })
+        Some(Found::Unmerged(Unmerged { epochs: (after, upto), deltas, changes }.into()))
     }
 
     /// Subscribers always go to the newest epoch shown, so nobody will want a merge that a later change has outdated.
     pub fn forget_merges(&mut self, shown: Epoch) {
+        self.usual.take_if(|((_, upto), _)| *upto < shown);
         if !self.merges.is_empty() {
             let latest = self.ring.latest_change(shown);
             self.merges.retain(|merge| latest.is_some_and(|latest| merge.last >= latest));
@@ -122,15 +140,26 @@ impl State {
     }
 }
 
-impl Pending {
+impl Found {
     /// The net change of the rows that pass the filter, or `None` if it is empty. Only the first to ask computes it.
-    pub async fn net(self, shape: &Arc<Shape>, filter: &Filter) -> Option<Arc<Delta>> {
-        let Pending { deltas, changes } = self;
-        if !deltas.initialized() {
-            let (shape, columns) = (shape.clone(), filter.columns.clone());
-            let bytes = changes.iter().map(|rows| rows.len()).sum();
-            Box::pin(deltas.get_or_init(|| compute(bytes, move || Deltas::new(&shape, &changes, &columns)))).await;
+    pub async fn net(self, channel: &Channel, filter: &Filter) -> Option<Arc<Delta>> {
+        match self {
+            Found::Ready(delta) => Some(delta),
+            Found::Unmerged(unmerged) => Box::pin(unmerged.net(channel, filter)).await,
         }
-        deltas.get()?.get(filter)
+    }
+}
+
+impl Unmerged {
+    async fn net(self, channel: &Channel, filter: &Filter) -> Option<Arc<Delta>> {
+        let Unmerged { epochs, deltas, changes } = self;
+        let (shape, columns) = (channel.shape.clone(), filter.columns.clone());
+        let bytes = changes.iter().map(|rows| rows.len()).sum();
+        let merge = || compute(bytes, move || Deltas::new(&shape, &changes, &columns));
+        let delta = deltas.get_or_init(merge).await.get(filter);
+        if filter.columns.is_empty() {
+            channel.state().usual = Some((epochs, delta.clone()));
+        }
+        delta
     }
 }

@@ -33,22 +33,30 @@ pub struct Delta {
 }
 
 /// A net change, by the values of a filter's columns.
-pub(crate) struct Deltas(HashMap<Box<[u8]>, Arc<Delta>>);
+pub(crate) enum Deltas {
+    Whole(Option<Arc<Delta>>),
+    Divided(HashMap<Box<[u8]>, Arc<Delta>>),
+}
 
 impl Deltas {
     pub fn new(shape: &Arc<Shape>, changes: &[Bytes], columns: &[usize]) -> Deltas {
         let net = Changes::net(changes.iter().flat_map(|rows| Changes::read(rows)));
-        let groups = match columns {
-            [] if net.is_empty() => HashMap::default(),
-            [] => [(Box::default(), net)].into_iter().collect(),
-            _ => shape.divide(net.iter(), columns),
+        let delta = |changes| {
+            Arc::new(Delta { shape: shape.clone(), changes, json: OnceCell::new(), removals: OnceLock::new() })
         };
-        let delta = |changes| Delta { shape: shape.clone(), changes, json: OnceCell::new(), removals: OnceLock::new() };
-        Deltas(groups.into_iter().map(|(values, changes)| (values, Arc::new(delta(changes)))).collect())
+        if columns.is_empty() {
+            return Deltas::Whole((!net.is_empty()).then(|| delta(net)));
+        }
+        Deltas::Divided(
+            shape.divide(net.iter(), columns).into_iter().map(|(values, rows)| (values, delta(rows))).collect(),
+        )
     }
 
     pub fn get(&self, filter: &Filter) -> Option<Arc<Delta>> {
-        self.0.get(&filter.values).cloned()
+        match self {
+            Deltas::Whole(delta) => delta.clone(),
+            Deltas::Divided(groups) => groups.get(&filter.values).cloned(),
+        }
     }
 }
 

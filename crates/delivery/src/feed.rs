@@ -124,7 +124,7 @@ fn askable(shared: &Shared, visible: &Sealed) -> Vec<ViewId> {
 
 /// Brings every ring to the epoch and only then shows it, all under the lock that a new channel needs.
 fn publish(shared: &Shared, sealed: Sealed, asked: &[ViewId], mut runs: BTreeMap<ViewId, Run>, history: &mut History) {
-    let (now, shown) = (Instant::now(), shared.waves.latest().shown.epoch);
+    let (now, shown) = (Instant::now(), shared.visible().epoch);
     let (old, recent) = history.push(sealed.epoch, now);
     let mut channels = lock(&shared.channels.0);
     let bytes_max = RING_BYTES_MAX.min(RINGS_BYTES_MAX / channels.len().max(1));

@@ -66,7 +66,7 @@ pub fn start(uplink: Uplink) -> (Delivery, impl Future<Output = ()> + Send) {
         channels: feed::Channels::default(),
         recall,
         visible: watch::Sender::new(nothing),
-        waves: waves::Waves::new(nothing),
+        waves: waves::Waves::default(),
         subscribers: AtomicUsize::new(0),
     });
     let delivery = Delivery(shared.clone());

@@ -69,7 +69,8 @@ impl Ring {
     /// The changes of `after + 1 ..= upto`, which must be held.
     pub fn between(&self, after: Epoch, upto: Epoch) -> vec_deque::Iter<'_, (Epoch, Bytes)> {
         assert!(self.floor <= after && upto <= self.head, "{after}..={upto} is outside {}..={}", self.floor, self.head);
-        let index = |bound| self.changes.partition_point(|(epoch, _)| *epoch <= bound);
+        // From the back, since nearly all readers are within a few epochs of the head.
+        let index = |bound| self.changes.iter().rposition(|(epoch, _)| *epoch <= bound).map_or(0, |index| index + 1);
         self.changes.range(index(after)..index(upto))
     }
 

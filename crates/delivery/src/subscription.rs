@@ -13,7 +13,7 @@ use freshet_protocol::results::Failure;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::channel::{Channel, Pending, State};
+use crate::channel::{Channel, Found, State};
 use crate::delta::Filter;
 use crate::ring::{Coverage, End};
 use crate::waves::{WAVE_GAP_MAX, Wave};
@@ -88,9 +88,9 @@ impl Subscription {
             Box::pin(sleep_until(self.spoke + self.every)).await;
         }
         loop {
-            let wave = self.shared.waves.latest();
-            let recalled = match self.step(wave.shown).await? {
-                Step::Say(epoch, body) => return Some(self.say(epoch, body, &wave.shown)),
+            let (wave, shown) = (self.shared.waves.latest(), self.shared.visible());
+            let recalled = match self.step(shown).await? {
+                Step::Say(epoch, body) => return Some(self.say(epoch, body, &shown)),
                 Step::Again => continue,
                 Step::Idle => None,
                 Step::Lacking(recalled) => Some(recalled),
@@ -99,7 +99,7 @@ impl Subscription {
                 && self.spoke.elapsed() >= QUIET_MAX
                 && self.shared.uplink.cluster().sealed_epoch() >= Some(epoch)
             {
-                return Some(self.say(epoch, Body::Progress, &wave.shown));
+                return Some(self.say(epoch, Body::Progress, &shown));
             }
             self.wait(wave, recalled).await;
         }
@@ -109,9 +109,9 @@ impl Subscription {
     pub async fn poll(&mut self, wait: Duration) -> Option<Message> {
         let (start, held) = (Instant::now(), self.epoch());
         loop {
-            let wave = self.shared.waves.latest();
-            let (wait, recalled) = match self.step(wave.shown).await? {
-                Step::Say(epoch, body) => match self.say(epoch, body, &wave.shown) {
+            let (wave, shown) = (self.shared.waves.latest(), self.shared.visible());
+            let (wait, recalled) = match self.step(shown).await? {
+                Step::Say(epoch, body) => match self.say(epoch, body, &shown) {
                     Message { body: Body::Progress, .. } => continue,
                     // It never saw the progress in between.
                     mut message => {
@@ -172,37 +172,35 @@ impl Subscription {
         })
     }
 
-    /// Goes as far as all views are good, and only then ends.
-    async fn advance(&mut self, after: Epoch, shown: Epoch) -> Step {
-        let end = self.first_end();
-        let upto = end.as_ref().map_or(shown, |end| end.last.min(shown));
-        if upto <= after {
-            return end.filter(|end| end.last <= after).map_or(Step::Idle, |end| ending(end.failure, after));
-        }
-        let (mut pending, mut lacking) = (Vec::new(), None);
-        for followed in &self.followed {
+    async fn advance(&mut self, after: Epoch, mut upto: Epoch) -> Step {
+        let (mut found, mut lacking, mut rest) = (Vec::new(), None, self.followed.iter());
+        while after < upto
+            && let Some(followed) = rest.next()
+        {
             match self.take(followed, &mut followed.channel.state(), after, upto) {
-                Taken::Changes(changes) => pending.extend(changes.map(|changes| (followed, changes))),
+                Taken::Changes(changes) => found.extend(changes.map(|changes| (followed, changes))),
                 Taken::Lacking(recalled) => lacking = Some(recalled),
-                Taken::Ended => return Step::Again,
+                Taken::Ended(end) if end.last <= after => return ending(end.failure, after),
+                // Go as far as all the views are good, and end with the next message.
+                Taken::Ended(end) => (upto, found, lacking, rest) = (end.last, Vec::new(), None, self.followed.iter()),
                 Taken::Lost => {
                     self.position = Position::Empty(after);
                     return Step::Again;
                 }
             }
         }
-        if let Some(recalled) = lacking {
-            return Step::Lacking(recalled);
+        if after >= upto || lacking.is_some() {
+            return lacking.map_or(Step::Idle, Step::Lacking);
         }
         let mut deltas = Vec::new();
-        for (followed, changes) in pending {
-            deltas.extend(changes.net(&followed.channel.shape, &followed.filter).await);
+        for (Followed { channel, filter }, changes) in found {
+            deltas.extend(changes.net(channel, filter).await);
         }
         Step::Say(upto, if deltas.is_empty() { Body::Progress } else { Body::Delta { after, deltas } })
     }
 
     async fn snapshot(&self, least: Epoch) -> Step {
-        if let Some(end) = self.first_end() {
+        if let Some(end) = self.followed.iter().find_map(|followed| followed.channel.state().ring.end().cloned()) {
             return ending(end.failure, least);
         }
         let visible = self.shared.visible();
@@ -225,7 +223,7 @@ impl Subscription {
             match self.take(followed, &mut state, base.epoch, visible.epoch) {
                 Taken::Changes(since) => parts.push((followed, base, since)),
                 Taken::Lacking(recalled) => lacking = Some(recalled),
-                Taken::Ended => return Step::Again,
+                Taken::Ended(end) => return ending(end.failure, least),
                 Taken::Lost => {
                     state.base = None;
                     return Step::Again;
@@ -238,7 +236,7 @@ impl Subscription {
         let mut snapshots = Vec::new();
         for (Followed { channel, filter }, base, since) in parts {
             let since = match since {
-                Some(changes) => changes.net(&channel.shape, filter).await,
+                Some(changes) => changes.net(channel, filter).await,
                 None => None,
             };
             snapshots.push(Snapshot::new(&channel.shape, visible.epoch, base, since, filter).await);
@@ -247,8 +245,8 @@ impl Subscription {
     }
 
     fn take(&self, followed: &Followed, state: &mut State, after: Epoch, upto: Epoch) -> Taken {
-        if state.ring.end().is_some_and(|end| end.last < upto) {
-            return Taken::Ended;
+        if let Some(end) = state.ring.end().filter(|end| end.last < upto) {
+            return Taken::Ended(end.clone().into());
         }
         match state.ring.coverage(after) {
             _ if after == upto => Taken::Changes(None),
@@ -260,20 +258,14 @@ impl Subscription {
             Coverage::Lost => Taken::Lost,
         }
     }
-
-    fn first_end(&self) -> Option<Box<End>> {
-        let ends = self.followed.iter().filter_map(|followed| followed.channel.state().ring.end().cloned());
-        ends.min_by_key(|end| end.last).map(Box::new)
-    }
 }
 
 /// What one view's ring has for a range of epochs.
 enum Taken {
-    Changes(Option<Pending>),
+    Changes(Option<Found>),
     Lacking(watch::Receiver<()>),
     Lost,
-    /// Within the range, as has only just been learned.
-    Ended,
+    Ended(Box<End>),
 }
 
 /// A drop has no epoch of its own here, so its `end` names the one held, which is certain to be before it.

@@ -63,10 +63,10 @@ pub async fn serve(options: Options, store: Store, network: Network, shutdown: i
     let (gateway, background) = Gateway::new(options.name.clone(), store, network, Clock::System);
     let server = http::Server::bind(gateway, &options)?;
     tracing::info!(address = %options.listen, "listening");
-    let mut background = tokio::task::JoinSet::from_iter([background]);
+
     tokio::select! {
         () = server.run(shutdown, GRACE) => Ok(()),
-        Some(Err(error)) = background.join_next() => std::panic::resume_unwind(error.into_panic()),
+        () = background => unreachable!("it runs for as long as the gateway is held"),
     }
 }
 
@@ -99,7 +99,11 @@ impl Gateway {
         let cores = limits::Cores::share(1);
         let parts = Parts { name, uplink, delivery, cores, turns: Arc::default(), sql: sql::Limits::default() };
         (Gateway(parts.into()), async move {
-            futures::join!(linking, delivering);
+            // Apart, so that waking a crowd of subscribers never delays an acknowledgement.
+            let mut tasks = tokio::task::JoinSet::new();
+            tasks.spawn(linking);
+            tasks.spawn(delivering);
+            tasks.join_all().await;
         })
     }
 }
