@@ -2,6 +2,8 @@
 
 mod define;
 mod order;
+mod rows;
+mod scan;
 mod select;
 mod write;
 
@@ -12,7 +14,7 @@ use freshet_protocol::Epoch;
 use freshet_sql::{Command, Explain, Parameter, Statement};
 use tokio::sync::{Mutex, Semaphore};
 
-pub use select::Rows;
+pub use rows::Rows;
 
 use crate::limits::{Budget, Cores};
 use crate::{Error, Gateway, Kind, Result};

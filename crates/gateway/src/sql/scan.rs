@@ -1,0 +1,98 @@
+//! A query that only filters and projects one view or table. Each page is run by itself, and the next ones are asked
+//! for only when it has been taken, so a slow client slows the reading and its rows are never held whole.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray};
+use bytes::Bytes;
+use freshet_plan::Op;
+use freshet_protocol::Epoch;
+use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec};
+use freshet_scalar::Program;
+use freshet_sql::Select;
+use freshet_uplink::Contents;
+
+use super::select::{Stop, next_pages, source};
+use crate::{Gateway, Result};
+
+/// Small pages are run together up to this size, since each run is a trip to another thread.
+const RUN_BYTES: usize = 128 * 1024;
+
+pub(super) struct Scan {
+    gateway: Gateway,
+    contents: Contents,
+    pages: Vec<Bytes>,
+    pipeline: Arc<Pipeline>,
+}
+
+struct Pipeline {
+    codec: Codec,
+    steps: Vec<Step>,
+}
+
+enum Step {
+    Filter(Program),
+    Project(Vec<Program>),
+}
+
+impl Scan {
+    /// `None` if the query is of another kind.
+    pub fn of(gateway: &Gateway, select: &Select, epoch: Epoch) -> Option<Scan> {
+        let (mut plan, mut steps) = (select.order.is_empty().then_some(&select.plan)?, Vec::new());
+        while source(plan).is_none() {
+            steps.insert(
+                0,
+                match &plan.op {
+                    Op::Filter(condition) => Step::Filter(Program::compile(condition)),
+                    Op::Project(exprs) => Step::Project(exprs.iter().map(Program::compile).collect()),
+                    _ => return None,
+                },
+            );
+            plan = &plan.inputs[0];
+        }
+        let pipeline = Pipeline { codec: Codec::rows(&plan.types), steps }.into();
+        Some(Scan {
+            gateway: gateway.clone(),
+            contents: gateway.uplink.contents(source(plan)?, epoch),
+            pages: Vec::new(),
+            pipeline,
+        })
+    }
+
+    pub async fn next(&mut self) -> Result<Option<Vec<Batch>>, Stop> {
+        while self.pages.is_empty() {
+            let Some(pages) = next_pages(&mut self.contents).await? else { return Ok(None) };
+            self.pages = pages;
+        }
+        let (pipeline, mut pages, mut bytes) = (self.pipeline.clone(), Vec::new(), 0);
+        while let Some(page) = self.pages.pop_if(|_| bytes < RUN_BYTES) {
+            bytes += page.len();
+            pages.push(page);
+        }
+        Ok(Some(self.gateway.sql.cores.run(move || pipeline.run(&pages)).await?))
+    }
+}
+
+impl Pipeline {
+    fn run(&self, pages: &[Bytes]) -> Result<Vec<Batch>> {
+        let (mut changes, mut batches) = (pages.iter().flat_map(|page| Changes::read(page)).peekable(), Vec::new());
+        while changes.peek().is_some() {
+            let batch = self.codec.batch(changes.by_ref().take(BATCH_ROWS_MAX));
+            batches.push(self.steps.iter().try_fold(batch, |batch, step| step.apply(batch))?);
+        }
+        Ok(batches)
+    }
+}
+
+impl Step {
+    fn apply(&self, batch: Batch) -> Result<Batch> {
+        let evaluate = |program: &Program| -> Result<ArrayRef> {
+            let (values, failures) = program.evaluate(&batch.columns, batch.len());
+            failures.into_iter().next().map_or(Ok(values), |failure| Err(failure.error.into()))
+        };
+        Ok(match self {
+            Step::Filter(condition) => batch.filter(evaluate(condition)?.as_boolean()),
+            Step::Project(programs) => Batch::new(programs.iter().map(evaluate).collect::<Result<_>>()?, batch.counts),
+        })
+    }
+}
