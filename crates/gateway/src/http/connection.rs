@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::header::CONNECTION;
 use axum::response::IntoResponse;
 use futures::FutureExt;
 use hyper::server::conn::http1;
@@ -128,7 +129,9 @@ impl Front {
                 let Ok(response) = response.await;
                 let Some(stream) = response.extensions().get().and_then(Takeover::take) else { return response };
                 let Ok(seat) = subscribers.try_acquire_owned() else {
-                    return Error::unavailable("this gateway has all the subscribers that it can hold").into_response();
+                    // Kept alive, the refused connections would use up those that are reserved.
+                    let full = Error::unavailable("this gateway has all the subscribers that it can hold");
+                    return ([(CONNECTION, "close")], full).into_response();
                 };
                 hand_over.try_send((stream, encode_head(&response.into_parts().0), seat)).ok();
                 std::future::pending().await
