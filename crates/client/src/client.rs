@@ -162,6 +162,11 @@ impl Client {
         Err(error)
     }
 
+    /// Not the next, or all the subscribers of a gateway that died would fall on one other.
+    pub(crate) fn turn_to_any_other_gateway(&self) {
+        self.current.fetch_add(rand::random_range(1..self.gateways.len().max(2)), Relaxed);
+    }
+
     pub(crate) fn turn_to_next_gateway(&self) {
         self.current.fetch_add(1, Relaxed);
     }

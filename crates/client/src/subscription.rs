@@ -1,4 +1,4 @@
-//! A stream of messages that outlives its connections: after an interruption it resumes on the next gateway.
+//! A stream of messages that outlives its connections: after an interruption it resumes on another gateway.
 
 use std::time::Duration;
 
@@ -55,10 +55,10 @@ impl Subscription {
         self
     }
 
-    /// Hangs up. The next message comes from the next gateway.
+    /// Hangs up. The next message comes from another gateway.
     pub fn interrupt(&mut self) {
         self.connection = None;
-        self.client.turn_to_next_gateway();
+        self.client.turn_to_any_other_gateway();
     }
 
     /// Waits for as long as the cluster is away. Nothing follows a [`Message::End`]. Safe to cancel.
