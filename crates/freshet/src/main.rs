@@ -105,9 +105,14 @@ fn with_environment(command: clap::Command) -> clap::Command {
 fn main() -> ExitCode {
     let cli =
         Cli::from_arg_matches(&with_environment(Cli::command()).get_matches()).unwrap_or_else(|error| error.exit());
-    // Their loops are one future, which would only pass messages between threads if their sockets had others.
-    let one_thread = matches!(cli.command, Command::Coordinator(_) | Command::Worker(_));
-    match process::run(&cli.logs, one_thread, cli.command.run()) {
+    let threads = match cli.command {
+        // Their loops are one future, which would only pass messages between threads if their sockets had others.
+        Command::Coordinator(_) | Command::Worker(_) => Some(1),
+        // These only move bytes: decoding, queries and subscribers have threads of their own.
+        Command::Gateway(_) => Some(4),
+        _ => None,
+    };
+    match process::run(&cli.logs, threads, cli.command.run()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");

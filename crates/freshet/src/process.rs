@@ -19,7 +19,8 @@ pub struct LogFlags {
     log_json: bool,
 }
 
-pub fn run(logs: &LogFlags, one_thread: bool, command: impl Future<Output = Result<()>>) -> Result<()> {
+/// Without a number of `threads`, there is one for each core.
+pub fn run(logs: &LogFlags, threads: Option<usize>, command: impl Future<Output = Result<()>>) -> Result<()> {
     let filter = EnvFilter::try_new(&logs.log).context("--log is not a filter")?;
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
     match logs.log_json {
@@ -27,7 +28,10 @@ pub fn run(logs: &LogFlags, one_thread: bool, command: impl Future<Output = Resu
         false => logger.with_ansi(io::stderr().is_terminal()).init(),
     }
     raise_open_file_limit();
-    let mut runtime = if one_thread { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    let mut runtime = if threads == Some(1) { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    if let Some(threads) = threads {
+        runtime.worker_threads(threads);
+    }
     let runtime = runtime.enable_all().build()?;
     let outcome = runtime.block_on(command);
     // A blocked read of standard input, or a long computation, must not hold up the exit.
