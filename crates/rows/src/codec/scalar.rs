@@ -48,12 +48,19 @@ pub fn put_int(out: &mut [u8], value: i64) -> usize {
 #[inline(always)]
 pub fn take_int(bytes: &mut &[u8], mask: u8) -> i64 {
     let head = bytes[0] ^ mask;
-    let (tail, rest) = bytes[1..].split_at(int_tail(head));
+    let len = int_tail(head);
+    let (field, rest) = bytes.split_at(1 + len);
     *bytes = rest;
-    if tail.is_empty() {
-        return (head - SMALL_BASE).into();
-    }
-    tail.iter().fold(-i64::from(head < SMALL_BASE), |value, byte| value << 8 | i64::from(byte ^ mask))
+    // Lengths vary from row to row, so loads that may overlap take the place of a loop.
+    let word = match (field[1..].first_chunk(), field.last_chunk()) {
+        (Some(high), Some(low)) => {
+            u64::from(u32::from_be_bytes(*high)) << (8 * (len - 4)) | u64::from(u32::from_be_bytes(*low))
+        }
+        _ => u32::from_be_bytes([0, field[len.saturating_sub(2)], field[len.saturating_sub(1)], field[len]]).into(),
+    };
+    let sign = -i64::from(head < SMALL_BASE);
+    let magnitude = (word ^ i64::from(mask as i8) as u64 ^ sign as u64) & u64::MAX.wrapping_shr(64 - 8 * len as u32);
+    std::hint::select_unpredictable(len == 0, head.wrapping_sub(SMALL_BASE).into(), magnitude as i64 ^ sign)
 }
 
 /// The same bytes as [`put_int`] where both apply. Needs 17 bytes of room.
