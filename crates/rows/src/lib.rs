@@ -8,6 +8,7 @@
 mod batch;
 mod changes;
 mod codec;
+mod distinct;
 mod field;
 mod hash;
 mod slice;
@@ -17,6 +18,7 @@ pub mod varint;
 pub use batch::{BATCH_ROWS_MAX, Batch};
 pub use changes::Changes;
 pub use codec::{Codec, Rows};
+pub use distinct::Distinct;
 pub use field::Field;
 pub use hash::{key_hash, vnode_of, vnode_of_hash};
 pub use slice::{decode_slice, encode_slice};

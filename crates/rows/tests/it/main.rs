@@ -41,7 +41,9 @@ fn value(ty: Type) -> impl Strategy<Value = Value> {
         Type::Float4 => prop_oneof![special, any::<f32>().prop_map(f64::from)].prop_map(float).boxed(),
         Type::Float8 => prop_oneof![special, any::<f64>()].prop_map(float).boxed(),
         Type::Numeric { .. } => integer(126).prop_map(Value::Numeric).boxed(),
-        Type::Text => "[a\\x00\\x01é\\x{10ffff}]{0,20}".prop_map(Value::Text).boxed(),
+        Type::Text => {
+            prop_oneof![9 => "[ab\\x00]{0,2}", 1 => "[a\\x00\\x01é\\x{10ffff}]{0,20}"].prop_map(Value::Text).boxed()
+        }
         Type::Bytea => {
             prop::collection::vec(prop::sample::select(vec![0, 1, 255]), 0..4).prop_map(Value::Bytes).boxed()
         }

@@ -1,0 +1,65 @@
+//! Numbers a column's distinct values.
+
+use std::hash::{BuildHasher, Hash};
+
+use arrow::array::{Array, StringArray};
+use foldhash::fast::RandomState;
+
+/// Values are numbered in the order in which they first appear. NULL counts as one.
+pub struct Distinct {
+    /// For each row.
+    pub codes: Vec<u32>,
+    /// For each code, its first row.
+    pub examples: Vec<u32>,
+}
+
+impl Distinct {
+    /// `key` is equal just for equal values. Gives up if there are more than `limit`.
+    pub fn by<K: Copy + Eq + Hash>(array: &dyn Array, limit: usize, key: impl Fn(usize) -> K) -> Option<Self> {
+        const FREE: u32 = u32::MAX;
+        let (nulls, hasher) = (array.nulls().filter(|nulls| nulls.null_count() > 0), RandomState::default());
+        // At most a quarter full, since a collision between frequent values is a branch that is often mispredicted.
+        // The last slot is NULL's.
+        let mask = (4 * limit.min(array.len())).next_power_of_two() - 1;
+        let mut slots = vec![FREE; mask + 2];
+        let (mut codes, mut examples, mut keys) = (vec![0; array.len()], Vec::new(), Vec::new());
+        for (row, code) in codes.iter_mut().enumerate() {
+            let (key, mut slot) = (key(row), mask + 1);
+            if nulls.is_none_or(|nulls| nulls.is_valid(row)) {
+                slot = hasher.hash_one(key) as usize & mask;
+                while keys.get(slots[slot] as usize).is_some_and(|known| *known != key) {
+                    slot = (slot + 1) & mask;
+                }
+            }
+            if slots[slot] == FREE {
+                if keys.len() == limit {
+                    return None;
+                }
+                slots[slot] = keys.len() as u32;
+                keys.push(key);
+                examples.push(row as u32);
+            }
+            *code = slots[slot];
+        }
+        Some(Self { codes, examples })
+    }
+
+    /// Also gives up unless all texts are under 16 bytes. Such a text and its length make one number.
+    pub fn short_texts(texts: &StringArray, limit: usize) -> Option<Self> {
+        let (offsets, bytes) = (texts.value_offsets(), texts.value_data());
+        if offsets.windows(2).fold(0, |longest, ends| longest.max(ends[1] - ends[0])) >= 16 {
+            return None;
+        }
+        let masks: [u128; 16] = std::array::from_fn(|len| (1 << (8 * len)) - 1);
+        Self::by(texts, limit, |row| {
+            let (rest, len) = (&bytes[offsets[row] as usize..], (offsets[row + 1] - offsets[row]) as usize);
+            let word = rest.first_chunk().map_or_else(|| padded(rest), |word| u128::from_le_bytes(*word));
+            word & masks[len % 16] | (len as u128) << 120
+        })
+    }
+}
+
+#[cold]
+fn padded(bytes: &[u8]) -> u128 {
+    bytes.iter().rev().fold(0, |word, byte| word << 8 | u128::from(*byte))
+}
