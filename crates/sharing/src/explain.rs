@@ -2,16 +2,19 @@
 
 use std::collections::BTreeMap;
 
-use freshet_plan::{Catalog, Expr, Graph, NodeId, Op, Stream, Task};
+use freshet_plan::{Catalog, Expr, Graph, NodeId, Op, Partial, Selection, Stream, Task};
 use freshet_protocol::ViewId;
 
+/// Describes an operator in one line, given how many columns its first input has.
+pub type Describe = fn(&Catalog, &Op, usize) -> String;
+
 /// One line for each operator, with its inputs indented below it.
-pub fn explain(catalog: &Catalog, view: ViewId) -> String {
+pub fn explain(catalog: &Catalog, view: ViewId, describe: Describe) -> String {
     let graph = &catalog.graph;
     let Some(sink) = graph.nodes.values().find(|node| node.task == Task::Sink(view)) else { return String::new() };
-    let mut explainer = Explainer { catalog, views: views_by_node(graph), lines: Vec::new() };
+    let mut explainer = Explainer { catalog, describe, views: views_by_node(graph), text: String::new() };
     explainer.add(sink.inputs[0], 0);
-    explainer.lines.join("\n")
+    explainer.text
 }
 
 /// How many views each node works for, not counting those that read these.
@@ -33,40 +36,46 @@ fn views_by_node(graph: &Graph) -> BTreeMap<NodeId, usize> {
 
 struct Explainer<'a> {
     catalog: &'a Catalog,
+    describe: Describe,
+    /// A node is taken out when it is shown, and its inputs are not shown a second time.
     views: BTreeMap<NodeId, usize>,
-    lines: Vec<String>,
+    text: String,
 }
 
 impl Explainer<'_> {
-    fn add(&mut self, stream: Stream, depth: usize) {
-        let node = &self.catalog.graph.nodes[&stream.node];
-        let title = match &node.task {
-            Task::Op(Op::Table(table)) => format!("Table {}", self.catalog.tables[table].name),
-            Task::Op(Op::Late(table)) => format!("Table {}_late", self.catalog.tables[table].name),
-            Task::Op(op) => format!("{op:?}"),
-            Task::Sink(view) => format!("View {}", self.catalog.views[view].name),
+    fn add(&mut self, stream: Stream, mut depth: usize) {
+        let nodes = &self.catalog.graph.nodes;
+        let node = &nodes[&stream.node];
+        let width = node.inputs.first().map_or(0, |input| nodes[&input.node].outputs[input.output as usize].len());
+        let describe = |op: &Op| (self.describe)(self.catalog, op, width);
+        let filter = |conjuncts: &[Expr]| Expr::all(conjuncts.to_vec()).map(|all| describe(&Op::Filter(all)));
+        let (title, filter) = match &node.task {
+            Task::Op(op) => (describe(op), None),
+            Task::Sink(view) => (describe(&Op::View(*view)), None),
+            Task::Shortlist(top) => (format!("Partial {}", describe(&Op::TopN(top.clone()))), None),
+            Task::Totals(_) => ("Totals".to_owned(), None),
+            Task::Gate => unreachable!("only a build has gates"),
             Task::Select(members) => {
-                let selection = &members[stream.output as usize];
-                format!("Select {:?}{}", selection.columns, filter(&selection.filter))
+                let Selection { columns, filter: conjuncts } = &members[stream.output as usize];
+                (describe(&Op::Project(columns.clone())), filter(conjuncts))
             }
             Task::Partials(members) => {
-                let partial = &members[stream.output as usize];
-                format!("Partial {:?}{}", Op::Aggregate(partial.aggregate.clone()), filter(&partial.filter))
+                let Partial { aggregate, filter: conjuncts, .. } = &members[stream.output as usize];
+                (format!("Partial {}", describe(&Op::Aggregate(aggregate.clone()))), filter(conjuncts))
             }
-            Task::Totals(_) => "Totals".to_owned(),
-            other => format!("{other:?}"),
         };
-        let sharing = match self.views.get(&stream.node) {
-            Some(views @ 2..) => format!("  [shared by {views} views]"),
+        let is_fused = matches!(node.task, Task::Select(_) | Task::Partials(_));
+        let views = if is_fused { self.views.get(&stream.node).copied() } else { self.views.remove(&stream.node) };
+        let note = match views {
+            Some(views @ 2..) if is_fused => format!("  (in one pass for {views} views)"),
+            Some(views @ 2..) => format!("  (shared by {views} views)"),
+            None if !matches!(node.task, Task::Sink(_)) => "  (as above)".to_owned(),
             _ => String::new(),
         };
-        self.lines.push(format!("{:indent$}{title}{sharing}", "", indent = 2 * depth));
-        if !matches!(node.task, Task::Sink(_)) {
-            node.inputs.iter().for_each(|input| self.add(*input, depth + 1));
+        for line in [title + &note].into_iter().chain(filter) {
+            self.text += &format!("{}{line}\n", "  ".repeat(depth));
+            depth += 1;
         }
+        node.inputs.iter().filter(|_| views.is_some()).for_each(|input| self.add(*input, depth));
     }
-}
-
-fn filter(conjuncts: &[Expr]) -> String {
-    Expr::all(conjuncts.to_vec()).map_or_else(String::new, |condition| format!(" where {condition:?}"))
 }

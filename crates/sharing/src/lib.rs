@@ -21,7 +21,7 @@ mod update;
 
 use freshet_plan::{Catalog, Graph, NodeId, Plan, Stream};
 
-pub use explain::explain;
+pub use explain::{Describe, explain};
 pub use update::update;
 
 /// The graph of one query by itself, and the stream of its result. Tables and views stay leaves, for the caller to feed.

@@ -11,14 +11,16 @@ pub fn explain(catalog: &Catalog, plan: &Plan) -> String {
     let mut text = String::new();
     let mut unvisited = vec![(0, plan)];
     while let Some((depth, plan)) = unvisited.pop() {
-        text.push_str(&format!("{}{}\n", "  ".repeat(depth), operator(catalog, plan)));
+        let width = plan.inputs.first().map_or(0, |input| input.types.len());
+        text.push_str(&format!("{}{}\n", "  ".repeat(depth), describe_operator(catalog, &plan.op, width)));
         unvisited.extend(plan.inputs.iter().rev().map(|input| (depth + 1, input)));
     }
     text
 }
 
-fn operator(catalog: &Catalog, plan: &Plan) -> String {
-    match &plan.op {
+/// One line, given how many columns the first input has.
+pub fn describe_operator(catalog: &Catalog, op: &Op, width: usize) -> String {
+    match op {
         Op::Table(id) => format!("Table {}", catalog.tables[id].name),
         Op::Late(id) => format!("Late {}", catalog.tables[id].name),
         Op::View(id) => format!("View {}", catalog.views[id].name),
@@ -29,7 +31,6 @@ fn operator(catalog: &Catalog, plan: &Plan) -> String {
         Op::Union => "Union".to_owned(),
         Op::Series { start, stop, step } => format!("Series {}", list([start, stop, step], expr)),
         Op::Join(join) => {
-            let width = plan.inputs[0].types.len();
             let keys = join.keys.iter().map(|key| {
                 let equals = if key.nulls_equal { "IS NOT DISTINCT FROM" } else { "=" };
                 format!("{} {equals} {}", operand(&key.left), operand(&key.right.remap(&|at| at + width)))

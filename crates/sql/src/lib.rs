@@ -20,6 +20,7 @@ use bind::{Binder, Parameters};
 pub use command::*;
 use define::Definer;
 pub use error::{Condition, Error, Result};
+pub use explain::describe_operator;
 use limits::on_large_stack;
 use rel::Context;
 

@@ -145,9 +145,11 @@ impl Session {
                 return Ok(Outcome::Done { epoch: written.epoch, rows: written.rows });
             }
             Command::Explain(Explain::Text(text)) => Rows::of_text(epoch, "QUERY PLAN", &text),
-            Command::Explain(Explain::View(view)) => {
-                Rows::of_text(epoch, "QUERY PLAN", &freshet_sharing::explain(&version.catalog, view))
-            }
+            Command::Explain(Explain::View(view)) => Rows::of_text(
+                epoch,
+                "QUERY PLAN",
+                &freshet_sharing::explain(&version.catalog, view, freshet_sql::describe_operator),
+            ),
             Command::Show(name) => Rows::of_text(epoch, &name, setting(&name)?),
             Command::Define | Command::Nothing => return Ok(Outcome::Done { epoch, rows: 0 }),
         };

@@ -1,0 +1,84 @@
+//! What is shared, and what is kept from one catalog version to the next.
+
+use freshet_plan::{Op, Task};
+use freshet_protocol::work::Operation::Insert;
+
+use crate::harness::Cluster;
+
+const TABLES: &str = "CREATE TABLE sales (shop INT, item INT, price INT);
+    CREATE TABLE shops (shop INT PRIMARY KEY, city TEXT, size INT);
+    CREATE TABLE items (item INT PRIMARY KEY, kind TEXT);";
+
+const VIEWS: [&str; 4] = [
+    "SELECT city, sum(price) FROM sales JOIN shops USING (shop) WHERE price > 10 GROUP BY 1",
+    "SELECT kind, max(size) FROM sales LEFT JOIN items USING (item) JOIN shops USING (shop) GROUP BY 1",
+    "SELECT count(*) FROM shops JOIN sales USING (shop) WHERE city IN ('oslo', 'rome')",
+    "SELECT count(*) FROM sales s WHERE NOT EXISTS (SELECT 1 FROM items i WHERE i.item = s.item)",
+];
+
+fn create(index: usize) -> String {
+    format!("CREATE MATERIALIZED VIEW v{index} AS {};", VIEWS[index])
+}
+
+fn is_join(task: &Task) -> bool {
+    matches!(task, Task::Op(Op::Join(_)))
+}
+
+fn explain(cluster: &Cluster, view: &str) -> String {
+    freshet_sharing::explain(cluster.catalog(), cluster.view(view), freshet_sql::describe_operator)
+}
+
+#[test]
+fn views_made_one_by_one_share_as_much_as_those_made_together() {
+    let together = Cluster::new(1, &(TABLES.to_owned() + &(0..VIEWS.len()).map(create).collect::<String>()));
+    let mut one_by_one = Cluster::new(1, TABLES);
+    (0..VIEWS.len()).for_each(|index| one_by_one.define(&create(index)));
+    assert_eq!(together.count(is_join), 2);
+    assert_eq!(one_by_one.count(|_| true), together.count(|_| true));
+    for view in ["v0", "v1", "v2", "v3"] {
+        assert_eq!(explain(&one_by_one, view), explain(&together, view));
+    }
+}
+
+#[test]
+fn a_view_alone_filters_before_it_joins() {
+    let mut cluster = Cluster::new(1, &(TABLES.to_owned() + &create(0)));
+    assert_eq!(explain(&cluster, "v0"), include_str!("alone.plan"));
+    cluster.define(&create(2));
+    assert_eq!(explain(&cluster, "v0"), include_str!("shared.plan"));
+}
+
+#[test]
+fn a_drop_frees_what_the_view_alone_used() {
+    let mut cluster = Cluster::new(1, &(TABLES.to_owned() + &create(0) + &create(1)));
+    cluster.define("DROP MATERIALIZED VIEW v1");
+    assert_eq!(cluster.count(is_join), 1);
+    let used = cluster.catalog().graph.next;
+    cluster.define("DROP MATERIALIZED VIEW v0");
+    assert_eq!(cluster.count(|_| true), 0);
+    cluster.define(&create(0));
+    assert!(cluster.catalog().graph.nodes.keys().all(|id| *id >= used));
+}
+
+#[test]
+fn views_that_cover_different_history_share_no_state() {
+    let table = "CREATE TABLE log (x INT) WITH (retention = '1 day');";
+    let view = |name: &str| format!("CREATE MATERIALIZED VIEW {name} AS SELECT x, count(*) FROM log GROUP BY x;");
+    let mut cluster = Cluster::new(1, &(table.to_owned() + &view("a") + &view("b")));
+    cluster.define(&view("c"));
+    assert_eq!(cluster.count(|task| matches!(task, Task::Totals(_))), 2);
+    assert_eq!(cluster.count(|task| matches!(task, Task::Partials(_))), 1);
+}
+
+#[test]
+fn an_error_fails_only_the_views_that_want_its_row() {
+    let view = |shop| {
+        format!(
+            "CREATE MATERIALIZED VIEW v{shop} AS SELECT sum(100 / price) FROM sales JOIN shops USING (shop) WHERE shop = {shop};"
+        )
+    };
+    let mut cluster = Cluster::new(1, &(TABLES.to_owned() + &(1..=12).map(view).collect::<String>()));
+    cluster.write("shops", Insert, "1,oslo; 2,rome");
+    cluster.write("sales", Insert, "1,1,50; 2,1,0; 3,1,0");
+    assert_eq!(["v1", "v2", "v3"].map(|view| cluster.read(view)), ["2", "division_by_zero", ""]);
+}

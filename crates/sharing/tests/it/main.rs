@@ -1,0 +1,5 @@
+mod aggregates;
+mod graphs;
+mod harness;
+mod queries;
+mod unshared;
