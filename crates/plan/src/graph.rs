@@ -70,6 +70,8 @@ pub struct Selection {
     /// A row passes if all are true. If one is false or NULL, the row can't make another fail.
     pub filter: Vec<Expr>,
     pub columns: Vec<Expr>,
+    /// A row for which the filter fails passes, without an error: whoever wants it will test it again.
+    pub lenient: bool,
 }
 
 impl Selection {

@@ -16,11 +16,13 @@ pub struct Read {
     pub rows: Rows,
     /// Besides those of the filter.
     pub columns: Columns,
+    /// As [`freshet_plan::Selection::lenient`].
+    pub lenient: bool,
 }
 
 impl Read {
     pub fn new<'a>(rows: &Rows, exprs: impl IntoIterator<Item = &'a Expr>) -> Self {
-        Self { rows: rows.clone(), columns: columns_of(exprs) }
+        Self { rows: rows.clone(), columns: columns_of(exprs), lenient: false }
     }
 
     /// The last lookup that it needs, as a position in [`Sources::lookups`].
@@ -52,12 +54,15 @@ pub fn shapes(sources: &Sources) -> HashMap<Fingerprint, Shape> {
     for (index, lookup) in sources.lookups.values().enumerate() {
         chains.entry(lookup.source).or_default().push(index);
     }
-    // Lookups read nothing but tables, which need nothing of anyone. So every reader is known before it matters.
-    for (&contents, source) in sources.sources.iter().rev() {
+    // Readers come first, so that each join knows all of them.
+    let mut ordered: Vec<_> = sources.sources.iter().rev().collect();
+    ordered.sort_by_key(|(_, source)| if let Source::Dimension { depth, .. } = source { *depth } else { 0 });
+    for (&contents, source) in ordered {
         for index in chains.remove(&contents).unwrap_or_default().into_iter().rev() {
             shapes.extend(demand.lookup(index).map(|shape| (shape.alias, shape)));
         }
         match source {
+            Source::Dimension { .. } => {}
             Source::Step { inputs, .. } => {
                 inputs.iter().for_each(|input| demand.add(Read::new(&input.rows, &input.columns)))
             }
@@ -93,7 +98,7 @@ impl Demand<'_> {
         let join = Join {
             kind: if inner { JoinKind::Inner } else { JoinKind::Left },
             left: Rows { source: lookup.source, filter: Conjuncts::new() },
-            right: Rows { source: lookup.table, filter: Conjuncts::new() },
+            right: Rows { source: lookup.dimension, filter: Conjuncts::new() },
             keys: lookup.keys.clone(),
             condition: None,
             alias,
@@ -108,21 +113,20 @@ impl Demand<'_> {
             let is_movable = |conjunct: &&Expr| {
                 !holds.contains(conjunct)
                     && conjunct.columns().into_iter().all(|name| on_the_right(name).is_some() == right)
-                    && !can_fail(conjunct)
             };
             let filters = readers.iter().map(|reader| reader.rows.filter.iter().filter(is_movable).cloned().collect());
             let pushed = implied(&filters.collect::<BTreeSet<Conjuncts>>());
-            holds.extend(pushed.iter().cloned());
+            holds.extend(pushed.iter().filter(|conjunct| !can_fail(conjunct)).cloned());
             pushed
         };
         let mut left = Read::new(&join.left, join.keys.iter().map(|key| &key.left));
         let mut right = Read::new(&join.right, join.keys.iter().map(|key| &key.right));
         if join.filters_commute_left() {
-            left.rows.filter.extend(push(false));
+            (left.rows.filter, left.lenient) = (push(false), true);
         }
         if join.filters_commute_right() {
             let inner = |conjunct: &Expr| conjunct.remap(&|name| on_the_right(name).expect("a right column"));
-            right.rows.filter.extend(push(true).iter().map(inner));
+            (right.rows.filter, right.lenient) = (push(true).iter().map(inner).collect(), true);
         }
 
         let mut columns =

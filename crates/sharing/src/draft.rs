@@ -9,18 +9,17 @@ use indexmap::IndexMap;
 
 use crate::circuit::{Edge, Part, Via};
 use crate::demand::{Read, Shape, shapes};
+use crate::predicates::can_fail;
 use crate::sources::{Columns, Conjuncts, Name, Query, Source, Sources, aliased, fingerprint};
 
 /// Nodes by their contents, each after its inputs. Two nodes with the same contents have the same state, whatever
 /// their inputs are.
 pub type Draft = IndexMap<Fingerprint, Part<Fingerprint>>;
 
-pub fn draft(sources: &Sources) -> Draft {
+/// The nodes that these sources need.
+pub fn draft(sources: &Sources, roots: impl IntoIterator<Item = Fingerprint>) -> Draft {
     let mut drafter = Drafter { sources, shapes: shapes(sources), taps: HashMap::new(), draft: Draft::new() };
-    for (&contents, source) in &sources.sources {
-        let tap = drafter.source(contents, source);
-        drafter.taps.insert(contents, tap);
-    }
+    roots.into_iter().for_each(|root| _ = drafter.tap_of(root));
     drafter.draft
 }
 
@@ -50,9 +49,15 @@ struct Drafter<'a> {
 }
 
 impl Drafter<'_> {
-    fn source(&mut self, contents: Fingerprint, source: &Source) -> Tap {
+    /// `contents` name a source, or are the alias of a lookup.
+    fn drafted(&mut self, contents: Fingerprint) -> Tap {
+        let Some(source) = self.sources.sources.get(&contents) else { return self.join(contents) };
         let (node, part) = match source {
             Source::Join(_) => return self.join(contents),
+            Source::Dimension { table, types, .. } => {
+                let task = Task::Op(Op::Table(*table));
+                (fingerprint(&task), Part { task, inputs: Vec::new(), types: types.clone() })
+            }
             Source::Step { task, inputs, types, .. } => {
                 // Views of any age read one node of a table. It is their own nodes that hold different ranges of it.
                 let node =
@@ -119,8 +124,8 @@ impl Drafter<'_> {
 
     fn select(&mut self, read: &Read, columns: &[Expr]) -> Edge<Fingerprint> {
         let tap = self.tap(read);
-        let selection =
-            Selection { filter: tap.filter(read), columns: columns.iter().map(|expr| tap.place(expr)).collect() };
+        let (filter, columns) = (tap.filter(read), columns.iter().map(|expr| tap.place(expr)).collect());
+        let selection = Selection { lenient: read.lenient && filter.iter().any(can_fail), filter, columns };
         let is_whole = selection.filter.is_empty()
             && selection.columns.iter().map(Expr::as_column).eq((0..tap.columns.len()).map(Some));
         Edge { from: tap.node, via: if is_whole { Via::Whole } else { Via::Select(selection) } }
@@ -128,9 +133,12 @@ impl Drafter<'_> {
 
     fn tap(&mut self, read: &Read) -> &Tap {
         let lookup = read.last_lookup(self.sources).and_then(|index| self.sources.lookups.get_index(index));
-        let name = lookup.map_or(read.rows.source, |(alias, _)| *alias);
+        self.tap_of(lookup.map_or(read.rows.source, |(alias, _)| *alias))
+    }
+
+    fn tap_of(&mut self, name: Fingerprint) -> &Tap {
         if !self.taps.contains_key(&name) {
-            let tap = self.join(name);
+            let tap = self.drafted(name);
             self.taps.insert(name, tap);
         }
         &self.taps[&name]

@@ -56,7 +56,7 @@ impl Explainer<'_> {
             Task::Totals(_) => ("Totals".to_owned(), None),
             Task::Gate => unreachable!("only a build has gates"),
             Task::Select(members) => {
-                let Selection { columns, filter: conjuncts } = &members[stream.output as usize];
+                let Selection { columns, filter: conjuncts, .. } = &members[stream.output as usize];
                 (describe(&Op::Project(columns.clone())), filter(conjuncts))
             }
             Task::Partials(members) => {

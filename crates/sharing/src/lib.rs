@@ -29,7 +29,7 @@ pub fn lower(plan: &Plan) -> (Graph, Stream) {
     let catalog = Catalog::default();
     let mut sources = sources::Sources::default();
     let result = normalize::query(&mut sources, &catalog, plan);
-    let draft = draft::draft(&sources);
+    let draft = draft::draft(&sources, [result]);
     let id = |contents| NodeId(draft.get_index_of(&contents).expect("a node of the draft") as u32);
     let circuit = draft.iter().map(|(contents, part)| (id(*contents), part.renamed(id))).collect();
     let graph = circuit::fuse(&circuit, &mut NodeId(draft.len() as u32));

@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use freshet_plan::{Aggregate, Expr, ExprKind, Fingerprint, JoinKey, JoinKind, Op, Task, Type};
-use freshet_protocol::{CatalogVersion, ViewId};
+use freshet_protocol::{CatalogVersion, TableId, ViewId};
 use indexmap::IndexMap;
 use serde::Serialize;
 
@@ -58,6 +58,12 @@ pub enum Source {
         types: Vec<Type>,
         since: Option<CatalogVersion>,
     },
+    /// A keyed table as the right side of lookups. It has lookups of its own, one step further from the facts.
+    Dimension {
+        table: TableId,
+        types: Vec<Type>,
+        depth: usize,
+    },
     Join(Join),
     /// The sum of its parts, which have the same groups and calls but for their arguments and filters.
     Aggregate {
@@ -83,7 +89,7 @@ pub struct Join {
 #[derive(Debug, Serialize)]
 pub struct Lookup {
     pub source: Fingerprint,
-    pub table: Fingerprint,
+    pub dimension: Fingerprint,
     pub keys: Vec<JoinKey>,
     /// A right column that is NULL only if nothing matched, by its name in the table.
     pub witness: Expr,
@@ -135,14 +141,20 @@ impl Sources {
         self.origins.get(&name).filter(|origin| origin.0 == alias).map(|origin| origin.1)
     }
 
+    /// The lookup of this source that a column comes from, and the column's name in its dimension.
+    pub fn looked_up(&self, source: Fingerprint, name: Name) -> Option<(Fingerprint, Name)> {
+        self.origins
+            .get(&name)
+            .copied()
+            .filter(|(alias, _)| self.lookups.get(alias).is_some_and(|lookup| lookup.source == source))
+    }
+
     /// The lookups of a source that these columns need, as positions in [`Sources::lookups`].
     pub fn lookups_for(&self, source: Fingerprint, columns: &Columns) -> BTreeSet<usize> {
         let mut found = BTreeSet::new();
-        for (alias, _) in columns.keys().filter_map(|name| self.origins.get(name)) {
-            if let Some((index, _, lookup)) = self.lookups.get_full(alias)
-                && lookup.source == source
-                && found.insert(index)
-            {
+        for (alias, _) in columns.keys().filter_map(|name| self.looked_up(source, *name)) {
+            let (index, _, lookup) = self.lookups.get_full(&alias).expect("it was just found");
+            if found.insert(index) {
                 found.extend(self.lookups_for(source, &columns_of(lookup.keys.iter().map(|key| &key.left))));
             }
         }

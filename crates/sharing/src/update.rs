@@ -156,8 +156,8 @@ fn start(catalog: &Catalog, scaffolding: &Circuit) -> BuildChange {
 
 fn draft_of(catalog: &Catalog, views: impl Iterator<Item = ViewId>) -> Draft {
     let mut sources = Sources::default();
-    views.for_each(|id| normalize::view(&mut sources, catalog, id, &catalog.views[&id]));
-    draft(&sources)
+    let sinks: Vec<_> = views.map(|id| normalize::view(&mut sources, catalog, id, &catalog.views[&id])).collect();
+    draft(&sources, sinks)
 }
 
 /// Oldest first, so each comes after those that it reads.

@@ -45,7 +45,7 @@ impl Partials {
             Member { group, calls: calls.collect() }
         });
         let members = members.collect();
-        let selector = Selector::new(partials.iter().map(|partial| &partial.filter[..]), terms);
+        let selector = Selector::new(partials.iter().map(|partial| (&partial.filter[..], false)), terms);
         Self { selector, members, grouper: Grouper::default() }
     }
 }

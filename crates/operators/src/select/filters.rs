@@ -33,19 +33,20 @@ pub struct Filter {
     fallible: Vec<Term>,
     /// For that case, as they were written.
     conjuncts: Vec<Term>,
+    lenient: bool,
 }
 
 impl Filters {
-    pub fn new<'a>(members: impl Iterator<Item = &'a [Expr]>, terms: &mut Terms) -> Self {
-        let mut distinct: IndexMap<&[Expr], Vec<u32>> = IndexMap::new();
+    pub fn new<'a>(members: impl Iterator<Item = (&'a [Expr], bool)>, terms: &mut Terms) -> Self {
+        let mut distinct: IndexMap<(&[Expr], bool), Vec<u32>> = IndexMap::new();
         members.zip(0..).for_each(|(filter, member)| distinct.entry(filter).or_default().push(member));
-        let mut conditions = Conditions::new(distinct.keys().copied().flatten(), terms);
-        let filter = |(filter, members): (&[Expr], _)| {
+        let mut conditions = Conditions::new(distinct.keys().flat_map(|(filter, _)| *filter), terms);
+        let filter = |((filter, lenient), members): ((&[Expr], _), _)| {
             let fallible: Vec<Term> =
                 filter.iter().flat_map(leaves).filter(|leaf| can_fail(leaf)).map(|leaf| terms.add(leaf)).collect();
             let conjuncts =
                 filter.iter().filter(|_| !fallible.is_empty()).map(|conjunct| terms.add(conjunct)).collect();
-            Filter { members, conditions: conditions.add(filter, terms), fallible, conjuncts }
+            Filter { members, conditions: conditions.add(filter, terms), fallible, conjuncts, lenient }
         };
         let filters = distinct.into_iter().map(filter).collect();
         let Conditions { conditions, classifiers } = conditions;
@@ -111,6 +112,9 @@ impl<'a> Matcher<'a> {
                 rows,
                 |row| if truth.is_valid(row) { truth.value(row) } else { conjunct.failure(row as u32).is_some() },
             );
+        }
+        if filter.lenient {
+            return;
         }
         rows.retain(|row| {
             let Some(failure) = conjuncts.iter().find_map(|conjunct| conjunct.failure(*row)) else { return true };

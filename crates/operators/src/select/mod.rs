@@ -36,7 +36,7 @@ impl Select {
         let mut terms = Terms::default();
         let columns =
             members.iter().map(|member| member.columns.iter().map(|expr| terms.add(expr)).collect()).collect();
-        let selector = Selector::new(members.iter().map(|member| &member.filter[..]), terms);
+        let selector = Selector::new(members.iter().map(|member| (&member.filter[..], member.lenient)), terms);
         Self { selector, members: members.to_vec(), columns }
     }
 }

@@ -30,8 +30,8 @@ pub struct Selector {
 }
 
 impl Selector {
-    /// `terms` are what the members will ask a chunk for.
-    pub fn new<'a>(filters: impl Iterator<Item = &'a [Expr]>, mut terms: Terms) -> Self {
+    /// Each filter comes with whether it is lenient. `terms` are what the members will ask a chunk for.
+    pub fn new<'a>(filters: impl Iterator<Item = (&'a [Expr], bool)>, mut terms: Terms) -> Self {
         let filters = Filters::new(filters, &mut terms);
         let (read, programs) = terms.compile();
         Self { read, programs, filters, gathered: Vec::new(), rows: 0, bytes: 0 }

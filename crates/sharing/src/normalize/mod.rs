@@ -5,6 +5,7 @@
 
 mod aggregate;
 mod join;
+mod lookup;
 mod step;
 
 use std::collections::BTreeSet;
@@ -22,10 +23,10 @@ const INLINED_SIZE_MAX: usize = 200;
 type Needed = BTreeSet<usize>;
 
 /// Adds a materialized view, after the views that it reads.
-pub fn view(sources: &mut Sources, catalog: &Catalog, id: ViewId, view: &View) {
+pub fn view(sources: &mut Sources, catalog: &Catalog, id: ViewId, view: &View) -> Fingerprint {
     let plan = &view.materialized.as_ref().expect("a materialized view").plan;
     let query = Normalizer { sources, catalog, version: view.created }.whole(plan);
-    sources.add(Source::Sink(id, query), false);
+    sources.add(Source::Sink(id, query), false)
 }
 
 pub fn query(sources: &mut Sources, catalog: &Catalog, plan: &Plan) -> Fingerprint {
@@ -112,6 +113,10 @@ impl Query {
     /// An expression over its columns, as one over its source.
     fn inline(&self, expr: &Expr) -> Expr {
         expr.substitute(&|position, _| self.columns[position].clone())
+    }
+
+    fn exprs(&self) -> impl Iterator<Item = &Expr> {
+        self.rows.filter.iter().chain(&self.columns)
     }
 
     pub fn types(&self) -> Vec<Type> {
