@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use freshet_protocol::ViewId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Aggregate, AggregateCall, AggregateFunction, Expr, Op, TopN, Type};
+use crate::{Aggregate, AggregateCall, AggregateFunction, Expr, Op, SortKey, TopN, Type};
 
 /// Names a node and its state for as long as it lives. Never reused.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -102,6 +102,16 @@ pub struct Totals {
     pub calls: Vec<TotalsCall>,
     /// No input row is ever retracted, so of a minimum nothing need be kept but itself.
     pub append_only: bool,
+    pub cutoff: Option<Cutoff>,
+}
+
+/// Lets an aggregate leave out rows, as long as it yields the first so many and their ties.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Cutoff {
+    pub order: Vec<SortKey>,
+    pub rows: u64,
+    /// Evaluated for every row, so that no error is left out with it.
+    pub checks: Vec<Expr>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

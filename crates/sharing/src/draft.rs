@@ -68,7 +68,7 @@ impl Drafter<'_> {
             Source::Sink(view, input) => {
                 (contents, Part { task: Task::Sink(*view), inputs: vec![self.query(input)], types: input.types() })
             }
-            Source::Aggregate { parts, append_only } => {
+            Source::Aggregate { parts, append_only, cutoff } => {
                 let mut inputs = Vec::new();
                 for (rows, part) in parts {
                     let read = Read::new(rows, part.exprs());
@@ -82,6 +82,7 @@ impl Drafter<'_> {
                     group: parts[0].1.group.iter().map(|expr| expr.ty).collect(),
                     calls: parts[0].1.calls.iter().map(TotalsCall::of).collect(),
                     append_only: *append_only,
+                    cutoff: cutoff.clone(),
                 };
                 (contents, Part { types: totals.types(), task: Task::Totals(totals), inputs })
             }

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use freshet_plan::{Aggregate, Expr, ExprKind, Fingerprint, JoinKey, JoinKind, Op, Task, Type};
+use freshet_plan::{Aggregate, Cutoff, Expr, ExprKind, Fingerprint, JoinKey, JoinKind, Op, Task, Type};
 use freshet_protocol::{CatalogVersion, TableId, ViewId};
 use indexmap::IndexMap;
 use serde::Serialize;
@@ -69,6 +69,7 @@ pub enum Source {
     Aggregate {
         parts: Vec<(Rows, Aggregate)>,
         append_only: bool,
+        cutoff: Option<Cutoff>,
     },
     Sink(ViewId, Query),
 }

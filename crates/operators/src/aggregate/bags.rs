@@ -4,7 +4,7 @@ use freshet_plan::{AggregateFunction, TotalsCall, Value};
 use freshet_rows::{Changes, Codec, Field, varint};
 use freshet_state::{Key, Rows, Tables};
 
-use super::totals::{Stored, Written, take_bytes};
+use super::group::{Stored, Written, take_bytes};
 use crate::heap::{Head, Heaps};
 
 const VALUES: u8 = 0;

@@ -1,6 +1,8 @@
 //! From what is kept for a call to its result, with PostgreSQL's types and rounding. Only here can a sum overflow.
 
-use arrow::array::ArrayRef;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array};
 use freshet_plan::{AggregateFunction, TotalsCall, Type, Value};
 use freshet_rows::{Codec, array_of};
 use freshet_scalar::{Code, Decimal, Error, Interval, Result};
@@ -9,7 +11,7 @@ use num_bigint::{BigInt, Sign};
 use super::Accumulation;
 use super::bags::result_field;
 use super::exact::Exact;
-use super::totals::take_bytes;
+use super::group::take_bytes;
 
 /// Reads one call from the front of each state. A result that fails is NULL.
 pub fn column(
@@ -26,6 +28,15 @@ pub fn column(
         });
         return codec.decode(results).remove(0);
     };
+    if call.ty == Type::Int8 {
+        // A count, or a sum of integers: the commonest by far.
+        let results = states.iter_mut().enumerate().map(|(row, state)| {
+            let len = Exact::read(state);
+            let total = if lanes.len() == 1 { len } else { Some(Exact::read(state)).filter(|_| !len.is_zero())? };
+            bigint(&total).map_err(|error| failed(row, error)).ok()
+        });
+        return Arc::new(Int64Array::from_iter(results));
+    }
     let mut sums = Vec::with_capacity(lanes.len());
     let results = states.iter_mut().enumerate().map(|(row, state)| {
         sums.clear();
@@ -54,6 +65,9 @@ pub fn result(call: &TotalsCall, sums: &[Exact]) -> Result<Value> {
         (BoolOr, _, [trues]) => Ok(Value::Bool(!trues.is_zero())),
         (Sum, Type::Int8, [total]) => bigint(total).map(Value::Int),
         (Sum | Avg, Type::Numeric { scale: to, .. }, [total]) => {
+            if let Some(units) = total.to_i128().filter(|_| divisor == 1 && to == scale) {
+                return Decimal { units, scale }.fit(38, to).map(Value::Numeric);
+            }
             let quick =
                 total.to_i128().map(|units| Decimal { units, scale }.divide(Decimal::integer(divisor), to.max(scale)));
             match quick.filter(|_| to >= scale) {

@@ -4,8 +4,10 @@
 //! A record is the group's key, its number of rows, and then for each call what its [`Accumulation`] says.
 
 mod bags;
+mod cutoff;
 mod exact;
 mod finish;
+mod group;
 mod grouping;
 mod lanes;
 mod partials;

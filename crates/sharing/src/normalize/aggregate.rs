@@ -49,7 +49,8 @@ impl Normalizer<'_> {
         }
 
         let append_only = self.sources.is_append_only(rows, aggregate.exprs());
-        self.sources.add(Source::Aggregate { parts, append_only }, append_only && aggregate.calls.is_empty())
+        self.sources
+            .add(Source::Aggregate { parts, append_only, cutoff: None }, append_only && aggregate.calls.is_empty())
     }
 
     fn distinct_part(&mut self, rows: &Rows, arg: &Expr, mut part: Aggregate, calls: &[usize]) -> (Rows, Aggregate) {

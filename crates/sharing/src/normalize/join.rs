@@ -92,7 +92,7 @@ pub(super) fn inline_keys(join: &freshet_plan::Join, left: &Query, right: &Query
 }
 
 /// Whether it compares something of one side with something of the other. Only that can narrow a join's probes.
-fn compares_sides(conjunct: &Expr, left_width: usize) -> bool {
+pub(super) fn compares_sides(conjunct: &Expr, left_width: usize) -> bool {
     let ExprKind::Call(Function::Compare(_), args) = &conjunct.kind else { return false };
     let sides = |arg: &Expr| arg.columns().into_iter().map(|column| column < left_width).collect::<BTreeSet<_>>();
     let (first, second) = (sides(&args[0]), sides(&args[1]));

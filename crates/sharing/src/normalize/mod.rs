@@ -7,6 +7,7 @@ mod aggregate;
 mod join;
 mod lookup;
 mod step;
+mod top;
 
 use std::collections::BTreeSet;
 

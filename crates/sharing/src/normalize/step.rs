@@ -26,12 +26,8 @@ impl Normalizer<'_> {
             Query { rows, columns: kept.iter().map(|&position| columns[position].clone()).collect() }
         };
         let mut inputs: Vec<Query> = plan.inputs.iter().map(narrow).collect();
-        // Under retraction a top-N keeps all rows, and no one worker should have to.
-        if let Op::TopN(top) = &op
-            && top.limit.is_some_and(|limit| limit > 1 || top.partition.is_empty())
-            && !self.sources.is_append_only(&inputs[0].rows, &inputs[0].columns)
-        {
-            inputs = vec![self.through(Task::Shortlist(top.clone()), inputs.remove(0), false)];
+        if let Op::TopN(top) = &op {
+            inputs = inputs.into_iter().map(|input| self.candidates(top, input)).collect();
         }
 
         let append_only = matches!(op, Op::Union | Op::Series { .. })

@@ -1,7 +1,7 @@
 //! What is shared, and what is kept from one catalog version to the next.
 
 use freshet_plan::{Op, Task};
-use freshet_protocol::work::Operation::Insert;
+use freshet_protocol::work::Operation::{Delete, Insert};
 
 use crate::harness::Cluster;
 
@@ -68,6 +68,24 @@ fn views_that_cover_different_history_share_no_state() {
     cluster.define(&view("c"));
     assert_eq!(cluster.count(|task| matches!(task, Task::Totals(_))), 2);
     assert_eq!(cluster.count(|task| matches!(task, Task::Partials(_))), 1);
+}
+
+#[test]
+fn a_top_n_of_many_groups_follows_its_leaders_out() {
+    let view = "SELECT item, sum(price) s FROM stock GROUP BY 1 HAVING item % 3 > 0 ORDER BY s DESC LIMIT 2";
+    let table = "CREATE TABLE stock (item INT PRIMARY KEY, price INT);";
+    let mut cluster = Cluster::new(1, &format!("{table} CREATE MATERIALIZED VIEW v AS {view}"));
+    let rows = |items: std::ops::Range<i32>| items.map(|item| format!("{item},{item}")).collect::<Vec<_>>().join(";");
+    let expected = |end: i32| format!("{0},{0}; {1},{1}", end - 2, end - 1);
+    for end in (600..=6000).step_by(600) {
+        cluster.write("stock", Insert, &rows(end - 600..end));
+        assert_eq!(cluster.read("v"), expected(end));
+    }
+    for end in (300..6000).step_by(300).rev() {
+        cluster.write("stock", Delete, &rows(end..end + 300));
+        cluster.0.shake();
+        assert_eq!(cluster.read("v"), expected(end));
+    }
 }
 
 #[test]
