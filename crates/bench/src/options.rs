@@ -1,6 +1,10 @@
 //! What a run is to do. All shards of a run have the same options, and its records keep them.
 
-use std::{num::NonZeroU64, str::FromStr, time::Duration};
+use std::{
+    num::{NonZeroU64, NonZeroUsize},
+    str::FromStr,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, ensure};
 use freshet_client::Format;
@@ -41,6 +45,9 @@ pub struct Options {
     /// How often a producer sends what is due
     #[arg(long, default_value = "50ms", value_parser = humantime::parse_duration)]
     pub tick: Duration,
+    /// How many batches of one table a producer may have unacknowledged. When they are all out, what falls due waits
+    #[arg(long, default_value = "16")]
+    pub in_flight: NonZeroUsize,
     /// Each has a connection of its own
     #[arg(long, default_value = "100", value_parser = count)]
     pub subscribers: u64,

@@ -22,9 +22,6 @@ use crate::{
     workload::{self, Workload},
 };
 
-/// For one lane. When they are all out, what falls due waits and then goes in larger batches. A lane that is turned away
-/// halves its allowance, and wins it back one acknowledgement at a time.
-const IN_FLIGHT_MAX: usize = 16;
 /// Events that one batch may cover, for each producer. It keeps an NDJSON body far below the gateway's limit.
 const BATCH_EVENTS_MAX: u64 = 100_000;
 /// An attempt is given up after four times the lane's last wait, within these bounds.
@@ -58,6 +55,8 @@ struct Window {
     starts: VecDeque<u64>,
     /// The next identity under each name that may be used now.
     free: Vec<Identity>,
+    size: usize,
+    /// A lane that is turned away halves its window, and wins it back one acknowledgement at a time.
     withheld: usize,
     last_wait: Duration,
     sent: Vec<Sent>,
@@ -66,8 +65,9 @@ struct Window {
 impl Lane {
     pub async fn run(self) -> Result<Vec<Sent>> {
         let ordered = self.workload.tables()[self.table].is_keyed;
-        let free = (0..IN_FLIGHT_MAX).map(|name| Identity { name, seq: 1 }).collect();
-        let mut window = Window { ordered, free, ..Window::default() };
+        let size = self.options.in_flight.get();
+        let free = (0..size).map(|name| Identity { name, seq: 1 }).collect();
+        let mut window = Window { ordered, size, free, ..Window::default() };
         sleep_until(self.start).await;
         for phase in schedule::phases(&self.options) {
             let unsent = self.play(&phase, &mut window).await?;
@@ -90,7 +90,7 @@ impl Lane {
         while next < phase.events.end && self.start.elapsed() < phase.deadline {
             self.pace.advance(self.index, window.starts.front().copied().unwrap_or(next));
             let end = due.min(self.pace.limit()).min(next + BATCH_EVENTS_MAX * self.share.count);
-            if end > next && window.starts.len() + window.withheld < IN_FLIGHT_MAX {
+            if end > next && window.starts.len() + window.withheld < window.size {
                 self.send(phase, next..end, window).await?;
                 next = end;
                 continue;
@@ -162,7 +162,7 @@ impl Window {
         }
         self.withheld = match sent.attempts {
             1 => self.withheld.saturating_sub(1),
-            _ => ((IN_FLIGHT_MAX + self.withheld) / 2).min(IN_FLIGHT_MAX - 2),
+            _ => ((self.size + self.withheld) / 2).min(self.size.saturating_sub(2)),
         };
         self.last_wait = wait / sent.attempts;
         self.sent.push(sent);
