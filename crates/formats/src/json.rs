@@ -8,7 +8,7 @@ use arrow::datatypes::{
 };
 use freshet_plan::{Type, Value};
 use freshet_rows::value_at;
-use freshet_scalar::{print, text};
+use freshet_scalar::{QUOTIENT, print, text};
 use serde::Serialize;
 
 /// Writes rows of some columns as JSON arrays.
@@ -68,7 +68,7 @@ fn writer(array: &ArrayRef, ty: Type) -> WriteRow {
         Type::Int8 => each::<Int64Type>(array, write_plain),
         Type::Float4 => each::<Float32Type>(array, write_float),
         Type::Float8 => each::<Float64Type>(array, write_float),
-        Type::Numeric { scale, .. } => {
+        Type::Numeric { scale, .. } if ty != QUOTIENT => {
             each::<Decimal128Type>(array, move |units, out| write_decimal(units, scale, out))
         }
         Type::Date => each::<Date32Type>(array, |days, out| in_quotes(out, |out| text::write_date(days.into(), out))),

@@ -17,7 +17,7 @@ const LAST_DAY: i64 = Civil { year: YEAR_MAX, month: 12, day: 31 }.days();
 
 /// The days from 1 March of year 0, where a cycle of leap years starts, to 1970.
 const CYCLE_START_TO_1970: i64 = 719_468;
-const DAYS_IN_400_YEARS: i64 = 146_097;
+pub(crate) const DAYS_IN_400_YEARS: i64 = 146_097;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Civil {

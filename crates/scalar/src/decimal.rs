@@ -16,7 +16,8 @@ pub(crate) const DIGITS_MAX: u8 = 38;
 /// The largest scale that leaves room for every `bigint` before the point.
 pub(crate) const QUOTIENT_SCALE: u8 = 18;
 
-/// The type of a `numeric` whose scale nothing bounds: a quotient, an average, a square root.
+/// The type of a `numeric` whose scale nothing bounds: a quotient, an average, a square root. Its places mean nothing,
+/// so it is printed without trailing zeros.
 pub const QUOTIENT: Type = numeric(QUOTIENT_SCALE);
 
 /// The type of a computed `numeric`.
@@ -155,6 +156,18 @@ impl Decimal {
                 multiply(kept, POWERS_OF_TEN[places.unsigned_abs() as usize]).map(Self::integer).ok_or_else(overflow)
             }
         }
+    }
+
+    /// Without the zeros at the end of its fraction.
+    pub(crate) fn trimmed(mut self) -> Self {
+        for digits in [16, 8, 4, 2, 1] {
+            if self.scale >= digits
+                && let (units, 0) = div_rem(self.units, power_of_ten(digits))
+            {
+                self = Self { units, scale: self.scale - digits };
+            }
+        }
+        self
     }
 
     /// The nearest float.

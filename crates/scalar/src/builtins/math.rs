@@ -45,10 +45,14 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "acos"(x: Float8) -> Float8 = within(x, 1.0)?.acos();
     total "atan"(x: Float8) -> Float8 = x.atan();
     total "atan2"(y: Float8, x: Float8) -> Float8 = y.atan2(x);
+    total "sinh"(x: Float8) -> Float8 = x.sinh();
+    total "cosh"(x: Float8) -> Float8 = x.cosh();
     total "tanh"(x: Float8) -> Float8 = x.tanh();
 
     partial "gcd"(a: Int4, b: Int4) -> Int4 = i32::narrow(gcd(a.into(), b.into()))?;
     partial "gcd"(a: Int8, b: Int8) -> Int8 = i64::narrow(gcd(a, b))?;
+    partial "lcm"(a: Int4, b: Int4) -> Int4 = i32::narrow(lcm(a.into(), b.into()))?;
+    partial "lcm"(a: Int8, b: Int8) -> Int8 = i64::narrow(lcm(a, b))?;
     partial "width_bucket"(x: Float8, from: Float8, to: Float8, count: Int4) -> Int4 = float_bucket(x, from, to, count)?;
     partial "width_bucket"(x: Numeric, from: Numeric, to: Numeric, count: Int4) -> Int4 = decimal_bucket(x, from, to, count)?;
 
@@ -115,6 +119,10 @@ fn gcd(a: i64, b: i64) -> u64 {
     a
 }
 
+fn lcm(a: i64, b: i64) -> u128 {
+    u128::from(a.unsigned_abs() / gcd(a, b).max(1)) * u128::from(b.unsigned_abs())
+}
+
 fn check_buckets(count: i32, has_width: bool) -> Result<()> {
     Code::InvalidWidthBucket.unless(count > 0, "count must be greater than zero")?;
     Code::InvalidWidthBucket.unless(has_width, "lower bound cannot equal upper bound")
@@ -124,8 +132,9 @@ fn float_bucket(x: f64, from: f64, to: f64, count: i32) -> Result<i32> {
     let are_numbers = !x.is_nan() && from.is_finite() && to.is_finite();
     Code::InvalidWidthBucket.unless(are_numbers, "the bounds must be finite, and the operand a number")?;
     check_buckets(count, from != to)?;
-    let before = (f64::from(count) * (x - from) / (to - from)).floor();
-    i32::narrow(before.clamp(-1.0, count.into()) as i64 + 1)
+    let is_past = x == to || (x > to) == (to > from);
+    let before = (f64::from(count) * (x - from) / (to - from)).floor().clamp(-1.0, (count - 1).into());
+    i32::narrow(if is_past { count.into() } else { before as i64 } + 1)
 }
 
 fn decimal_bucket(x: Decimal, from: Decimal, to: Decimal, count: i32) -> Result<i32> {

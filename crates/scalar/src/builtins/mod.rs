@@ -38,6 +38,7 @@ mod number_template;
 mod patterns;
 mod strings;
 mod time_template;
+mod zone;
 
 use std::sync::LazyLock;
 
@@ -46,6 +47,7 @@ use freshet_plan::{Expr, Function, Type};
 
 pub(crate) use self::arithmetic::{Integer, narrow_float};
 pub(crate) use self::field::Field;
+pub(crate) use self::zone::Zone;
 use crate::decimal::{numeric, scale_of};
 use crate::eval::kernel::Kernel;
 
@@ -63,6 +65,7 @@ const TABLES: &[&[Builtin]] = &[
     patterns::FUNCTIONS,
     strings::FUNCTIONS,
     time_template::FUNCTIONS,
+    zone::FUNCTIONS,
 ];
 
 pub(crate) struct Builtin {

@@ -4,7 +4,7 @@ use md5::{Digest, Md5};
 
 use super::Builtin;
 use crate::eval::kernel::{Bool, Bytea, Int4, Int8, Text};
-use crate::text::hex;
+use crate::text::{bytea, hex};
 use crate::{Code, Result};
 
 pub(super) const FUNCTIONS: &[Builtin] = builtins! {
@@ -16,6 +16,7 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     total "length"(bytes: Bytea) -> Int4 = bytes.len() as i32;
     total "octet_length"(s: Text) -> Int4 = s.len() as i32;
     total "octet_length"(bytes: Bytea) -> Int4 = bytes.len() as i32;
+    total "bit_length"(s: Text) -> Int4 = (s.len() as i32).saturating_mul(8);
     total "strpos"(s: Text, part: Text) -> Int4 = s.find(part).map_or(0, |at| s[..at].chars().count() as i32 + 1);
     total "starts_with"(s: Text, prefix: Text) -> Bool = s.starts_with(prefix);
     total "ascii"(s: Text) -> Int4 = s.chars().next().map_or(0, |first| first as i32);
@@ -50,6 +51,8 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
 
     total "md5"(s: Text) -> Text = hex(&Md5::digest(s));
     total "md5"(bytes: Bytea) -> Text = hex(&Md5::digest(bytes));
+    partial "encode"(bytes: Bytea, format: Text) -> Text = only_hex(format).map(|()| hex(bytes))?;
+    partial "decode"(s: Text, format: Text) -> Bytea = only_hex(format).and_then(|()| bytea(&format!("\\x{s}")))?;
     total "to_hex"(value: Int4) -> Text = format!("{value:x}");
     total "to_hex"(value: Int8) -> Text = format!("{value:x}");
 };
@@ -59,6 +62,10 @@ const GROWTH_BYTES_MAX: usize = 1 << 20;
 
 pub(super) fn check_growth(bytes: usize) -> Result<()> {
     Code::LimitExceeded.unless(bytes <= GROWTH_BYTES_MAX, "requested length too large")
+}
+
+fn only_hex(format: &str) -> Result<()> {
+    Code::NotSupported.unless(format.eq_ignore_ascii_case("hex"), "the only encoding is hex")
 }
 
 fn length(s: &str) -> i64 {

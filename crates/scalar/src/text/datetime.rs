@@ -3,6 +3,7 @@
 use freshet_plan::Type;
 
 use super::invalid;
+use crate::builtins::Zone;
 use crate::calendar::{self, Civil, DAY, HOUR, MINUTE, SECOND};
 use crate::error::quoted;
 use crate::{Code, Error, Result};
@@ -35,6 +36,11 @@ pub fn timestamp(text: &str) -> Result<i64> {
 pub fn timestamptz(text: &str) -> Result<i64> {
     if let Some(micros) = usual_timestamp(text.as_bytes()) {
         return Ok(micros);
+    }
+    if let Some((local, zone)) = text.trim_ascii().rsplit_once(' ')
+        && zone.starts_with(char::is_alphabetic)
+    {
+        return zone.parse::<Zone>()?.to_utc(timestamp(local)?);
     }
     let Moment { days, time, offset } = moment(text, Type::TimestampTz)?;
     calendar::timestamp(days * DAY + time - offset)

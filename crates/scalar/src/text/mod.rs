@@ -11,7 +11,7 @@ use freshet_plan::{Type, Value};
 pub use interval::interval;
 pub use number::{decimal, float4, float8, integer};
 
-use crate::decimal::DIGITS_MAX;
+use crate::decimal::{DIGITS_MAX, QUOTIENT, scale_of};
 use crate::error::quoted;
 use crate::{Code, Decimal, Error, Interval, Result};
 
@@ -83,7 +83,8 @@ pub fn print(value: &Value, ty: Type) -> String {
         (Value::Int(value), _) => value.to_string(),
         (Value::Float(bits), Type::Float4) => number::print_float(f64::from_bits(*bits) as f32, f32::DIGITS),
         (Value::Float(bits), _) => number::print_float(f64::from_bits(*bits), f64::DIGITS),
-        (Value::Numeric(units), _) => Decimal { units: *units, scale: crate::decimal::scale_of(ty) }.to_string(),
+        (Value::Numeric(units), QUOTIENT) => Decimal { units: *units, scale: scale_of(ty) }.trimmed().to_string(),
+        (Value::Numeric(units), _) => Decimal { units: *units, scale: scale_of(ty) }.to_string(),
         (Value::Text(text), _) => text.clone(),
         (Value::Bytes(bytes), Type::Uuid) => [0..4, 4..6, 6..8, 8..10, 10..16].map(|part| hex(&bytes[part])).join("-"),
         (Value::Bytes(bytes), _) => format!("\\x{}", hex(bytes)),

@@ -2,10 +2,10 @@
 
 use freshet_plan::{Expr, ExprKind, Function, Type, Value};
 
-use super::coerce::{cast, coerce, common_type, comparable, exactly_as, is_literal, unify};
+use super::coerce::{cast, coerce, common_type, comparable, exactly_as, unify};
 use super::operators::binary;
-use super::overload::{self, undefined};
-use crate::builtins::Field;
+use super::overload;
+use crate::builtins::{Field, Zone};
 use crate::decimal::numeric;
 use crate::{Code, Result, fold};
 
@@ -24,10 +24,17 @@ pub fn resolve(name: &str, mut args: Vec<Expr>) -> Result<Expr> {
             resolve(name, vec![args.remove(0), midnight])
         }
         ("date_part", 2) => cast(extract(args)?, Type::Float8),
-        ("timezone", 2) => at_time_zone(args),
+        ("timezone", 2) => at_time_zone(args.remove(0), args.remove(0)),
+        ("date_trunc", 3) => {
+            args[1] = coerce(args[1].clone(), Type::TimestampTz)?;
+            overload::call(named(name), args)
+        }
+        ("format", 1..) => format(args.remove(0), args),
+        ("num_nulls", 1..) => count_nulls(args),
+        ("num_nonnulls", 1..) => binary("-", integer(args.len() as i64), count_nulls(args)?),
         ("date", 1) => cast(args.remove(0), Type::Date),
         ("to_timestamp", _) => Ok(Expr { ty: Type::TimestampTz, ..overload::call(named(name), args)? }),
-        ("make_interval", ..7) => resolve(name, [args, vec![Expr::literal(Value::Int(0), Type::Int4)]].concat()),
+        ("make_interval", ..7) => resolve(name, [args, vec![integer(0)]].concat()),
         ("mod", 2) => overload::call(Function::Modulo, args),
         ("round" | "trunc", 2) => {
             // The places decide the result's scale, if they are known.
@@ -98,18 +105,49 @@ fn text(text: &str) -> Expr {
     Expr::literal(Value::Text(text.to_owned()), Type::Text)
 }
 
+fn integer(value: i64) -> Expr {
+    Expr::literal(Value::Int(value), Type::Int4)
+}
+
+/// Joins them two by two, so that many arguments do not make a deep expression.
+fn balanced(op: &str, mut parts: Vec<Expr>) -> Result<Expr> {
+    if parts.len() == 1 {
+        return Ok(parts.remove(0));
+    }
+    let later = parts.split_off(parts.len() / 2);
+    binary(op, balanced(op, parts)?, balanced(op, later)?)
+}
+
+fn count_nulls(args: Vec<Expr>) -> Result<Expr> {
+    let is_null = |arg| cast(Expr::call(Function::IsNull, vec![arg], Type::Bool), Type::Int4);
+    balanced("+", args.into_iter().map(is_null).collect::<Result<_>>()?)
+}
+
+/// With a constant template of `%s` and `%%`.
+fn format(template: Expr, args: Vec<Expr>) -> Result<Expr> {
+    let unsupported = || Code::NotSupported.error("format takes only a constant template, with %s and %% in it");
+    let ExprKind::Literal(Value::Text(template)) = fold(template).kind else { return Err(unsupported()) };
+    let (mut parts, mut args, mut rest) = (Vec::new(), args.into_iter(), &*template);
+    while let Some((before, after)) = rest.split_once('%') {
+        let part = match after.bytes().next() {
+            Some(b'%') => text("%"),
+            Some(b's') => output(args.next().ok_or(Code::InvalidParameter.error("too few arguments for format()"))?)?,
+            _ => return Err(unsupported()),
+        };
+        parts.extend([text(before), part]);
+        rest = &after[1..];
+    }
+    concat([parts, vec![text(rest)]].concat())
+}
+
 /// A value as a client would see it, which for a boolean is not what a cast gives.
 fn output(arg: Expr) -> Result<Expr> {
     if arg.ty == Type::Bool { resolve("boolout", vec![arg]) } else { cast(arg, Type::Text) }
 }
 
-/// Leaves out the NULLs. The tree is balanced, so that many arguments do not make it deep.
-fn concat(mut parts: Vec<Expr>) -> Result<Expr> {
-    if parts.len() == 1 {
-        return resolve("coalesce", vec![parts.remove(0), text("")]);
-    }
-    let later = parts.split_off(parts.len() / 2);
-    resolve("textcat", vec![concat(parts)?, concat(later)?])
+/// Leaves out the NULLs.
+fn concat(parts: Vec<Expr>) -> Result<Expr> {
+    balanced("||", parts.into_iter().map(|part| resolve("coalesce", vec![part, text("")])).collect::<Result<_>>()?)
 }
 
 /// Puts the separator before every part that is not NULL, and cuts off the first.
@@ -117,7 +155,7 @@ fn concat_with(separator: Expr, parts: Vec<Expr>) -> Result<Expr> {
     let simple = !matches!(fold(separator.clone()).kind, ExprKind::Call(..));
     Code::NotSupported.unless(simple, "the separator of concat_ws must be a constant or a column")?;
     let parts = parts.into_iter().map(|part| binary("||", separator.clone(), output(part)?)).collect::<Result<_>>()?;
-    let start = binary("+", resolve("length", vec![separator])?, Expr::literal(Value::Int(1), Type::Int4))?;
+    let start = binary("+", resolve("length", vec![separator])?, integer(1))?;
     resolve("substring", vec![concat(parts)?, start])
 }
 
@@ -134,13 +172,18 @@ fn extract(args: Vec<Expr>) -> Result<Expr> {
 }
 
 /// `timestamp AT TIME ZONE zone`, which adds the zone to a type without one and takes it from a type with one.
-fn at_time_zone(args: Vec<Expr>) -> Result<Expr> {
-    let Ok([zone, timestamp]) = <[Expr; 2]>::try_from(args.clone()) else { return Err(undefined("timezone", &args)) };
-    let is_utc = |zone: &str| ["utc", "gmt", "z", "etc/utc"].contains(&&*zone.to_ascii_lowercase());
-    let known = is_literal(&zone) && matches!(&zone.kind, ExprKind::Literal(Value::Text(zone)) if is_utc(zone));
-    Code::NotSupported.unless(known, "the only time zone is UTC; add an interval to shift a timestamp")?;
-    match timestamp.ty {
-        Type::Timestamp => cast(timestamp, Type::TimestampTz),
-        _ => cast(coerce(timestamp, Type::TimestampTz)?, Type::Timestamp),
-    }
+fn at_time_zone(zone: Expr, at: Expr) -> Result<Expr> {
+    let (at, ty, name, op) = match at.ty {
+        Type::Timestamp => (at, Type::TimestampTz, "local_to_utc", "-"),
+        _ => (coerce(at, Type::TimestampTz)?, Type::Timestamp, "utc_to_local", "+"),
+    };
+    let shifted = match &zone.kind {
+        ExprKind::Literal(Value::Text(name)) if name.eq_ignore_ascii_case("utc") => at,
+        _ if zone.ty == Type::Interval => binary(op, at, zone)?,
+        ExprKind::Literal(Value::Text(known)) => {
+            known.parse::<Zone>().and_then(|_| resolve(name, vec![zone.clone(), at]))?
+        }
+        _ => resolve(name, vec![zone, at])?,
+    };
+    cast(shifted, ty)
 }

@@ -1,0 +1,109 @@
+//! What the fuzzers can't ask PostgreSQL: which rows fail, and the limits of our own numerics.
+
+use freshet_plan::{Expr, Type, Value};
+use freshet_rows::{array_of, value_at};
+use freshet_scalar::{Program, Result, binary, can_fail, case, cast, constant, fold, in_list, number, print, resolve};
+
+fn x() -> Expr {
+    Expr::column(0, Type::Int4)
+}
+
+fn op(left: Expr, op: &str, right: &str) -> Expr {
+    binary(op, left, number(right).unwrap()).unwrap()
+}
+
+/// It fails where `x` is zero.
+fn ten_over_x() -> Expr {
+    binary("/", number("10").unwrap(), x()).unwrap()
+}
+
+/// For an `x` of 0, 5 and NULL.
+fn evaluate(expr: Result<Expr>) -> Vec<String> {
+    let expr = expr.unwrap();
+    let column = array_of(Type::Int4, &[Value::Int(0), Value::Int(5), Value::Null]);
+    let (values, failures) = Program::compile(&expr).evaluate(&[column], 3);
+    let mut rows: Vec<_> = (0..3).map(|row| print(&value_at(&values, row), expr.ty)).collect();
+    for failure in failures {
+        assert_eq!(rows[failure.row], "NULL");
+        rows[failure.row] = failure.error.code.name().to_owned();
+    }
+    rows
+}
+
+#[test]
+fn an_error_belongs_to_its_row() {
+    assert_eq!(evaluate(Ok(ten_over_x())), ["division_by_zero", "2", "NULL"]);
+    assert_eq!(
+        evaluate(Ok(op(ten_over_x(), "*", "2000000000"))),
+        ["division_by_zero", "numeric_value_out_of_range", "NULL"]
+    );
+}
+
+#[test]
+fn what_hides_a_null_does_not_hide_an_error() {
+    assert_eq!(evaluate(resolve("coalesce", vec![ten_over_x(), x()])), ["division_by_zero", "2", "NULL"]);
+    assert_eq!(evaluate(resolve("greatest", vec![ten_over_x(), x()])), ["division_by_zero", "5", "NULL"]);
+    assert_eq!(evaluate(binary("is distinct from", ten_over_x(), x())), ["division_by_zero", "t", "f"]);
+    assert_eq!(evaluate(case(vec![(op(ten_over_x(), ">", "1"), x())], Some(x()))), ["division_by_zero", "5", "NULL"]);
+}
+
+#[test]
+fn only_the_branch_taken_can_fail() {
+    assert_eq!(evaluate(case(vec![(op(x(), "=", "0"), x())], Some(ten_over_x()))), ["0", "2", "NULL"]);
+    assert_eq!(evaluate(resolve("coalesce", vec![x(), ten_over_x()])), ["0", "5", "NULL"]);
+    let always_fails = op(number("1").unwrap(), "/", "0");
+    assert_eq!(evaluate(case(vec![(op(x(), ">", "0"), always_fails)], None)), ["NULL", "division_by_zero", "NULL"]);
+}
+
+#[test]
+fn a_decisive_operand_excuses_the_others_in_any_order() {
+    let risky = || op(ten_over_x(), ">", "1");
+    assert_eq!(evaluate(binary("and", risky(), op(x(), "<>", "0"))), ["f", "t", "NULL"]);
+    assert_eq!(evaluate(binary("or", risky(), op(x(), "=", "0"))), ["t", "t", "NULL"]);
+    assert_eq!(evaluate(binary("and", op(x(), "=", "0"), risky())), ["division_by_zero", "f", "NULL"]);
+}
+
+#[test]
+fn a_null_in_a_list_makes_a_miss_unknown() {
+    for other in ["7", "70000"] {
+        let list = vec![number("5").unwrap(), number(other).unwrap(), Expr::literal(Value::Null, Type::Text)];
+        assert_eq!(evaluate(in_list(x(), list)), ["NULL", "t", "NULL"]);
+    }
+}
+
+#[test]
+fn a_column_is_compared_without_a_cast_where_the_constant_allows() {
+    let price = Expr::column(0, Type::Numeric { precision: 12, scale: 2 });
+    let expected = Expr::literal(Value::Numeric(900_000), price.ty);
+    assert_eq!(op(price.clone(), ">=", "9000"), binary(">=", price, expected).unwrap());
+    assert_eq!(evaluate(Ok(op(x(), "<", "5.4"))), ["t", "t", "NULL"]);
+}
+
+#[test]
+fn quotients_keep_room_for_any_bigint() {
+    let text =
+        |expr: Expr| constant(&expr).map(|value| print(&value, expr.ty)).unwrap_or_else(|error| error.to_string());
+    let third = || op(number("1.0").unwrap(), "/", "3");
+    assert_eq!(text(third()), "0.333333333333333333");
+    assert_eq!(text(op(number("25").unwrap(), "/", "2.0")), "12.5");
+    assert_eq!(text(op(number("9223372036854775807").unwrap(), "/", "1.0")), "9223372036854775807");
+    assert_eq!(text(binary("*", op(third(), "*", "3e15"), third()).unwrap()), "333333333333333.332666666666666667");
+    assert_eq!(text(op(number("1e20").unwrap(), "/", "1.0")), "numeric field overflow");
+}
+
+#[test]
+fn it_is_known_what_can_fail() {
+    let hour = Expr::literal(Value::Text("hour".into()), Type::Text);
+    let truncated = resolve("date_trunc", vec![hour, Expr::column(0, Type::Timestamp)]).unwrap();
+    for safe in [op(x(), "/", "2"), cast(x(), Type::Int8).unwrap(), op(x(), "<", "1.5"), truncated] {
+        assert!(!can_fail(&safe), "{safe:?}");
+    }
+    for risky in [
+        op(x(), "/", "-1"),
+        op(x(), "+", "1"),
+        cast(x(), Type::Int2).unwrap(),
+        fold(op(number("1").unwrap(), "/", "0")),
+    ] {
+        assert!(can_fail(&risky), "{risky:?}");
+    }
+}
