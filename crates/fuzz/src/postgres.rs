@@ -16,7 +16,7 @@ use crate::cells::Row;
 const NOBODY: u32 = 65_534;
 const START_TIME_MAX: Duration = Duration::from_secs(60);
 const SETTINGS: &[&str] =
-    &["listen_addresses=", "fsync=off", "synchronous_commit=off", "jit=off", "timezone=UTC", "statement_timeout=5s"];
+    &["listen_addresses=", "fsync=off", "synchronous_commit=off", "jit=off", "timezone=UTC", "statement_timeout=2s"];
 
 pub struct Server {
     process: Child,

@@ -30,6 +30,8 @@ pub(super) enum Expected {
 impl<'a> Oracle<'a> {
     pub fn new(session: &'a mut Session, tables: &'a [Table]) -> Result<Self, Refusal> {
         session.query("DISCARD ALL")?;
+        // A view's plan is kept from when its tables were small.
+        session.query("SET enable_nestloop = off")?;
         for table in tables {
             session.query(&format!("CREATE TEMP TABLE {} ({})", table.name, table.columns()))?;
             if let Kind::Watermarked(_) = table.kind {

@@ -85,7 +85,9 @@ impl<P: FnMut(&Scenario) -> Option<Finding>> Shrinker<P> {
 
 fn fewer_items(step: &Step) -> Vec<Step> {
     fn without_each<T: Clone>(items: &[T]) -> impl Iterator<Item = Vec<T>> {
-        (0..items.len()).filter(|_| items.len() > 1).map(|at| [&items[..at], &items[at + 1..]].concat())
+        let run = items.len().div_ceil(8).max(1);
+        let starts = (0..items.len()).step_by(run).filter(|_| items.len() > 1);
+        starts.map(move |start| [&items[..start], &items[items.len().min(start + run)..]].concat())
     }
     match step {
         &Step::Write { table, operation, ref rows } => {

@@ -40,7 +40,7 @@ impl Generator {
         let usual = class.literal(&mut self.shape);
         if self.chance(0.02) {
             format!("NULL::{}", class.column_types()[0])
-        } else if self.variant.random_bool(0.3) {
+        } else if self.variant.random_bool(self.variety) {
             class.literal(&mut self.variant)
         } else {
             usual

@@ -1,11 +1,15 @@
 //! `FROM` clauses: tables, views, subqueries and joins of every kind.
 
+use rand::prelude::*;
+
 use super::expression::{Atom, COMPARISONS, Scope};
-use super::{Class, Generator, Relation};
+use super::{Class, Generator, Relation, Scale};
 use crate::queries::marks;
 
 /// A guess at a clause's rows, beyond which nothing more is joined to it.
 const JOINED_ROWS_MAX: f64 = 200.0;
+
+const JOINS: &[&str] = &["JOIN", "JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"];
 
 pub(super) struct From {
     pub sql: String,
@@ -28,6 +32,10 @@ impl Generator {
         let mut from = self.item();
         let with_commas = self.chance(0.15);
         for _ in 0..self.pick(&[0, 0, 0, 0, 1, 1, 1, 2, 2, 3]) {
+            if self.scale == Scale::Large {
+                from = self.lookup(from);
+                continue;
+            }
             if from.rows > JOINED_ROWS_MAX {
                 break;
             }
@@ -44,6 +52,24 @@ impl Generator {
         from
     }
 
+    /// A join to a table's key, which can't multiply the rows.
+    fn lookup(&mut self, left: From) -> From {
+        let (Some(reference), Some(table)) =
+            (self.atom(Class::Int, &left.atoms), self.dimensions.clone().choose(&mut self.shape).copied())
+        else {
+            return left;
+        };
+        let right = self.aliased(self.relations[table].clone());
+        let (kind, atoms) = (self.pick(JOINS), [&left.atoms[..], &right.atoms].concat());
+        let extra = if self.chance(0.2) {
+            marks::optional(&format!(" AND {}", self.condition(Scope::of(&atoms))))
+        } else {
+            String::new()
+        };
+        let sql = format!("{} {kind} {} ON {reference} = {}{extra}", left.sql, right.sql, right.atoms[0].sql);
+        From { sql, atoms, ..left }
+    }
+
     /// Two items joined in parentheses.
     fn pair(&mut self) -> From {
         let (left, right) = (self.item(), self.item());
@@ -52,7 +78,7 @@ impl Generator {
     }
 
     fn join(&mut self, left: From, right: From, with_commas: bool) -> From {
-        let kind = self.pick(&["JOIN", "JOIN", "JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]);
+        let kind = self.pick(JOINS);
         let atoms = [&left.atoms[..], &right.atoms].concat();
         // PostgreSQL needs a key for a full join.
         let key =
@@ -134,7 +160,7 @@ impl Generator {
         From { sql, atoms: [left.atoms, right.atoms].concat(), rows: left.rows * right.rows.min(8.0), ..left }
     }
 
-    fn item(&mut self) -> From {
+    pub(super) fn item(&mut self) -> From {
         let relation = match self.below(60) {
             _ if self.may_nest(0.25) => {
                 let query = self.query(None, &[]);
@@ -142,7 +168,7 @@ impl Generator {
             }
             0 => self.values(),
             1 | 2 => self.first_of_each(),
-            3 => self.using(),
+            3 if self.scale != Scale::Large => self.using(),
             4..8 => self.time_windows(),
             _ => self.relation(),
         };
@@ -150,6 +176,9 @@ impl Generator {
     }
 
     fn relation(&mut self) -> Relation {
+        if self.scale == Scale::Large && self.chance(0.6) {
+            return self.relations[0].clone();
+        }
         let among = if self.chance(0.6) { self.tables } else { self.relations.len() };
         let position = self.below(among);
         self.relations[position].clone()

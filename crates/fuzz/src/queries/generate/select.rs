@@ -85,6 +85,9 @@ impl Generator {
         for _ in 0..self.pick(&[0, 0, 0, 1, 1, 1, 2]) {
             conditions.push(self.condition(Scope::of(&from.atoms)));
         }
+        if self.may_nest(0.15) {
+            conditions.extend(self.semi_join(&from.atoms));
+        }
         let Some((first, rest)) = conditions.split_first() else { return String::new() };
         let rest: String = rest.iter().map(|condition| marks::optional(&format!(" AND {condition}"))).collect();
         marks::optional(&format!(" WHERE {first}{rest}"))

@@ -1,14 +1,14 @@
 //! Subqueries in expressions, correlated or not.
 
 use super::expression::{Atom, COMPARISONS, Scope};
-use super::{Class, Generator};
+use super::{Class, Generator, Scale};
 
 impl Generator {
     /// The columns that a subquery may refer to, if it is to be correlated.
     fn correlated(&mut self, scope: Scope, probability: f64) -> Vec<Atom> {
         // PostgreSQL does not recognize a grouped expression inside a subquery.
         let is_column = |atom: &&Atom| atom.sql.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'.');
-        let is_correlated = self.chance(probability);
+        let is_correlated = self.chance(probability) && self.scale != Scale::Large;
         scope.atoms.iter().filter(is_column).filter(|_| is_correlated).cloned().collect()
     }
 
@@ -26,13 +26,20 @@ impl Generator {
                 let second = self.expression(Class::Int, scope);
                 format!("(({left}, {second}) {not}IN ({}))", self.query(Some(&[class, Class::Int]), &outer).sql)
             }
-            6 => format!(
+            6 if self.scale != Scale::Large => format!(
                 "({left} {comparison} {} ({}))",
                 self.pick(&["ANY", "ALL"]),
                 self.query(Some(&[class]), &outer).sql
             ),
             _ => format!("({left} {comparison} {})", self.scalar_subquery(class, scope)),
         }
+    }
+
+    /// The one form of correlation that PostgreSQL runs as a join.
+    pub(super) fn semi_join(&mut self, outer: &[Atom]) -> Option<String> {
+        let (inner, not) = (self.item(), self.pick(&["", "NOT "]));
+        let (link, condition) = (self.link(outer, &inner.atoms, "=")?, self.condition(Scope::of(&inner.atoms)));
+        Some(format!("{not}EXISTS (SELECT 1 FROM {} WHERE {link} AND {condition})", inner.sql))
     }
 
     /// It has at most one row.
