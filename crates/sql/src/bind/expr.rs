@@ -62,7 +62,7 @@ impl Binder<'_> {
             E::UnaryOp { op, expr } => scalar::unary(&op.to_string(), self.expr(expr)?)?,
             E::BinaryOp { left, op: BinaryOperator::Overlaps, right } => self.overlaps(left, right)?,
             E::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
-                let operands = chain(written, op).into_iter().map(|operand| self.condition(operand));
+                let operands = left_chain(written, op).into_iter().map(|operand| self.condition(operand));
                 let function = if *op == BinaryOperator::And { Function::And } else { Function::Or };
                 Expr::call(function, operands.collect::<Result<_>>()?, Type::Bool)
             }
@@ -257,6 +257,21 @@ pub fn chain<'a>(expr: &'a ast::Expr, operator: &BinaryOperator) -> Vec<&'a ast:
         }
     }
     operands
+}
+
+/// Like [`chain`], but `a AND (b AND c)` has two operands, so that the second is still known if it is a `GROUP BY` key.
+fn left_chain<'a>(mut expr: &'a ast::Expr, operator: &BinaryOperator) -> Vec<&'a ast::Expr> {
+    let mut later = Vec::new();
+    loop {
+        expr = match expr {
+            ast::Expr::BinaryOp { left, op, right } if op == operator => {
+                later.push(&**right);
+                left
+            }
+            ast::Expr::Nested(inner) => inner,
+            _ => return [expr].into_iter().chain(later.into_iter().rev()).collect(),
+        }
+    }
 }
 
 /// The fields of `(a, b)` or `ROW(a, b)`. Anything else is a row of one.
