@@ -57,7 +57,7 @@ enum Command {
     /// Have a worker hand over its vnodes and leave
     Drain(drain::Flags),
     /// Load a cluster, measure its freshness and cost, and check its answers
-    Bench(bench::Flags),
+    Bench(Box<bench::Flags>),
     /// Record what clients send and get, and judge that against each promise
     Check(check::Flags),
     /// Run Tidewater on a cluster on this machine, and watch its results change
@@ -78,7 +78,7 @@ impl Command {
             Command::Watch(flags) => watch::run(flags).await,
             Command::Status(flags) => status::run(flags).await,
             Command::Drain(flags) => drain::run(flags).await,
-            Command::Bench(flags) => bench::run(flags).await,
+            Command::Bench(flags) => bench::run(*flags).await,
             Command::Check(flags) => check::run(flags).await,
             Command::Demo(flags) => demo::run(flags).await,
             Command::Completions { shell } => {
