@@ -23,7 +23,7 @@ const DOUBLINGS_MAX: u32 = 6;
 /// A worker that is less busy than this holds nobody up by computing slowly.
 const BUSY: f32 = 0.4;
 /// Round trips count as this much longer than they are, so that only one that adds noticeably to an epoch stands out.
-const ROUND_TRIP_SLACK: Duration = Duration::from_millis(60);
+const ROUND_TRIP_SLACK: Duration = Duration::from_millis(40);
 /// A longer one counts as this, so that one hiccup has faded well before [`SLOW_FOR`].
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(300);
 
