@@ -1,0 +1,172 @@
+//! Delivery on a simulated clock, against a cluster that knows the right answer at every epoch.
+
+mod world;
+
+use std::time::Duration;
+
+use freshet_client::{Message, Replica};
+use freshet_delivery::{Delivery, Interest, Json, Subscription};
+use freshet_protocol::Epoch;
+use futures::future::join_all;
+use rand::rngs::SmallRng;
+use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::{Rng, SeedableRng};
+use tokio::time::{Instant, sleep, timeout};
+use world::{EPOCH_INTERVAL, Handle, Rows, VIEWS};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Checks each message against the interface, and what it then holds against the truth.
+struct Reader {
+    world: Handle,
+    interest: Interest,
+    subscription: Subscription,
+    replica: Replica,
+}
+
+impl Reader {
+    async fn new(world: &Handle, delivery: &Delivery, views: &[u32], value: Option<i64>) -> Reader {
+        let filters = value.iter().map(|value| ("value".into(), value.to_string())).collect();
+        let interest =
+            Interest { views: views.iter().map(|id| format!("v{id}")).collect(), filters, ..Interest::default() };
+        let subscription = delivery.subscribe(interest.clone()).await.unwrap();
+        Reader { world: world.clone(), interest, subscription, replica: Replica::default() }
+    }
+
+    /// Hangs up, and comes back later.
+    async fn leave(self, delivery: &Delivery, time: Duration) -> Reader {
+        drop(self.subscription);
+        sleep(time).await;
+        let interest = Interest { after: self.replica.epoch().map(Epoch), ..self.interest.clone() };
+        Reader { subscription: delivery.subscribe(interest).await.unwrap(), ..self }
+    }
+
+    async fn next(&mut self) -> Message {
+        let message = self.subscription.next().await.unwrap();
+        self.take(message).await
+    }
+
+    async fn take(&mut self, message: freshet_delivery::Message) -> Message {
+        let (mut json, mut bytes) = (Json::from(message), Vec::new());
+        while !json.fill(&mut bytes).await {}
+        let message: Message = serde_json::from_slice(&bytes).unwrap();
+        self.replica.apply(&message).unwrap();
+        for (name, view) in self.replica.views() {
+            let mut truth =
+                self.world.world().history[message.epoch() as usize][name[1..].parse::<usize>().unwrap()].clone();
+            truth.retain(|_, value| self.interest.filters.iter().all(|(_, wanted)| value.to_string() == *wanted));
+            let held: Rows = view.rows().map(|row| (row[0].as_i64().unwrap(), row[1].as_i64().unwrap())).collect();
+            assert_eq!((view.rows().count(), &held), (truth.len(), &truth), "{name} after {message:?}");
+        }
+        message
+    }
+
+    /// Reads on to the present. Gives the number of snapshots on the way.
+    async fn catch_up(&mut self) -> usize {
+        let (now, mut snapshots) = (self.world.world().history.len() as u64, 0);
+        while self.replica.epoch() < Some(now) {
+            snapshots += usize::from(matches!(self.next().await, Message::Snapshot { .. }));
+        }
+        snapshots
+    }
+}
+
+#[test]
+fn every_message_is_right_whatever_the_cluster_and_the_readers_do() {
+    for seed in 0..12 {
+        println!("seed {seed}");
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
+        runtime.block_on(async {
+            let (world, delivery) = world::start(seed).await;
+            let readers =
+                (0..2 + seed * 2).map(|reader| wander(&world, &delivery, SmallRng::seed_from_u64(seed << 8 | reader)));
+            tokio::select! {
+                biased;
+                finished = timeout(3600 * SECOND, join_all(readers)) => drop(finished.expect("a reader is stuck")),
+                () = misbehave(&world, SmallRng::seed_from_u64(seed)) => {}
+            }
+        });
+    }
+}
+
+async fn wander(world: &Handle, delivery: &Delivery, mut random: SmallRng) {
+    for _ in 0..3 {
+        let count = random.random_range(1..4);
+        let views = (0..VIEWS).choose_multiple(&mut random, count);
+        let value = random.random_bool(0.4).then(|| random.random_range(1..4));
+        let mut reader = Reader::new(world, delivery, &views, value).await;
+        for _ in 0..8 {
+            let time = EPOCH_INTERVAL * *[0, 1, 3, 20, 100, 170, 250, 700].choose(&mut random).unwrap();
+            match random.random_range(0..4) {
+                0 => sleep(time).await,
+                1 => reader = reader.leave(delivery, time).await,
+                2 => drop(timeout(time, reader.catch_up()).await),
+                _ => {
+                    if let Some(message) = reader.subscription.poll(time / 10).await {
+                        reader.take(message).await;
+                    }
+                    reader = reader.leave(delivery, Duration::ZERO).await;
+                }
+            }
+            reader.catch_up().await;
+        }
+    }
+}
+
+async fn misbehave(world: &Handle, mut random: SmallRng) {
+    loop {
+        let (stalled, mishaps, seconds) =
+            *[(false, 0.0, 20), (false, 0.02, 10), (false, 0.3, 3), (true, 0.0, 4), (false, 1.0, 25), (true, 0.0, 70)]
+                .choose(&mut random)
+                .unwrap();
+        world.world().stalled = stalled;
+        world.world().mishaps = mishaps;
+        sleep(SECOND * seconds).await;
+        if random.random() {
+            world.world().next_generation();
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_snapshot_comes_again_only_to_one_whose_changes_nobody_has() {
+    let (world, delivery) = world::start(1).await;
+    let absence = async |view, seconds| {
+        let mut reader = Reader::new(&world, &delivery, &[view], None).await;
+        reader.catch_up().await;
+        reader.leave(&delivery, SECOND * seconds).await.catch_up().await
+    };
+    // The first two come back together, and the view that is over its budget must not spoil it for the other.
+    assert_eq!(join_all([absence(0, 55), absence(1, 55), absence(2, 5), absence(3, 65)]).await, [1, 0, 0, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn in_a_stall_progress_comes_every_second_and_tells_the_lag() {
+    let (world, delivery) = world::start(2).await;
+    let mut reader = Reader::new(&world, &delivery, &[1], None).await;
+    reader.catch_up().await;
+    world.world().stalled = true;
+    let start = Instant::now();
+    while start.elapsed() < 10 * SECOND {
+        let message = timeout(SECOND, reader.next()).await.unwrap();
+        assert!(Duration::from_millis(message.lag_ms().unwrap()) >= start.elapsed());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_crowd_costs_the_workers_no_more_questions_than_one_subscriber_of_each_view() {
+    let questions = async |crowd: u32| {
+        let (world, delivery) = world::start(3).await;
+        let arrive = async |number: u32| {
+            let mut reader =
+                Reader::new(&world, &delivery, &[number % VIEWS], Some(number.into()).filter(|_| number >= VIEWS))
+                    .await;
+            reader.catch_up().await;
+            reader.leave(&delivery, 40 * SECOND).await.catch_up().await;
+        };
+        join_all((0..crowd).map(arrive)).await;
+        world.world().questions
+    };
+    let (few, many) = (questions(VIEWS).await, questions(5000).await);
+    assert!(many <= few + few / 20, "{many} questions for a crowd, and {few} for a few");
+}

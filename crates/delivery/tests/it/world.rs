@@ -1,0 +1,230 @@
+//! A cluster as a gateway hears it, which knows every view at every epoch and misbehaves on request.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll};
+use std::time::Duration;
+
+use freshet_delivery::Delivery;
+use freshet_net::{Clock, Event, Network, Transport};
+use freshet_plan::{Catalog, Column, Materialized, Op, Plan, Type, Value, View};
+use freshet_protocol::gateway::{Notice, Request, Sealed, Verdict};
+use freshet_protocol::results::{Answer, Change, Query, Question, Reply, Source};
+use freshet_protocol::status::Status;
+use freshet_protocol::*;
+use freshet_rows::{Changes, Codec};
+use freshet_store::{Block, LeaderHint, Store};
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep};
+
+pub const VIEWS: u32 = 8;
+pub const EPOCH_INTERVAL: Duration = Duration::from_millis(100);
+/// In epochs. View 0 is over its budget, and keeps less.
+pub const RETENTION: u64 = 600;
+const RETENTION_OF_VIEW_0: u64 = 200;
+/// How far back contents can be read.
+const READABLE: u64 = 20;
+const WORKERS: i64 = 3;
+const KEYS: i64 = 30;
+const TYPES: [Type; 2] = [Type::Int8; 2];
+
+/// Each view has a key and a value.
+pub type Rows = BTreeMap<i64, i64>;
+
+pub struct World {
+    /// By epoch, then by view.
+    pub history: Vec<Vec<Rows>>,
+    /// Epochs are sealed, but the workers finish none.
+    pub stalled: bool,
+    /// The share of questions that are lost, refused, or answered by closing the connection.
+    pub mishaps: f64,
+    pub questions: usize,
+    random: SmallRng,
+    clock: Clock,
+    catalog: CatalogRef,
+    done: Epoch,
+    generation: Generation,
+    waiting: Vec<(Peer, Query)>,
+    events: mpsc::UnboundedSender<Event>,
+}
+
+#[derive(Clone)]
+pub struct Handle(Arc<Mutex<World>>);
+
+struct Wire(Handle, mpsc::UnboundedReceiver<Event>);
+
+impl Handle {
+    pub fn world(&self) -> MutexGuard<'_, World> {
+        self.0.lock().unwrap()
+    }
+}
+
+pub async fn start(seed: u64) -> (Handle, Delivery) {
+    let store = Store::over(Arc::new(object_store::memory::InMemory::new()), seed);
+    store.set_leader(&LeaderHint { term: Term(1), name: "c".into(), address: "c".into() }).await;
+    let mut object = store.object(Kind::Catalog, Epoch(0));
+    let extent = Some(object.push(Block::pack(&catalog().encode())));
+    store.put(object).await;
+
+    let ((events, inbox), clock) =
+        (mpsc::unbounded_channel(), Clock::Simulated { origin: Timestamp(0), at: Instant::now() });
+    let handle = Handle(Arc::new(Mutex::new(World {
+        history: vec![vec![Rows::new(); VIEWS as usize]],
+        stalled: false,
+        mishaps: 0.0,
+        questions: 0,
+        random: SmallRng::seed_from_u64(seed),
+        clock,
+        catalog: CatalogRef { version: CatalogVersion(1), extent, since: Epoch(1) },
+        done: Epoch(0),
+        generation: Generation(0),
+        waiting: Vec::new(),
+        events,
+    })));
+    let (uplink, linking) =
+        freshet_uplink::connect("g".into(), store, Network::over(Wire(handle.clone(), inbox)), clock);
+    let (delivery, delivering) = freshet_delivery::start(uplink);
+    let sealer = handle.clone();
+    tokio::spawn(linking);
+    tokio::spawn(delivering);
+    sleep(EPOCH_INTERVAL).await;
+    handle.world().next_generation();
+    tokio::spawn(async move {
+        loop {
+            sealer.world().seal();
+            sleep(EPOCH_INTERVAL).await;
+        }
+    });
+    (handle, delivery)
+}
+
+fn catalog() -> Catalog {
+    let view = |id| View {
+        name: format!("v{id}"),
+        sql: String::new(),
+        columns: ["key", "value"].map(|name| Column { name: name.into(), ty: Type::Int8 }).into(),
+        reads: Vec::new(),
+        created: CatalogVersion(1),
+        materialized: Some(Materialized {
+            plan: Plan { op: Op::Values(Vec::new()), inputs: Vec::new(), types: TYPES.into() },
+            key: (id % 2 == 0).then(|| vec![0]),
+        }),
+    };
+    Catalog {
+        version: CatalogVersion(1),
+        views: (0..VIEWS).map(|id| (ViewId(id), view(id))).collect(),
+        ..Catalog::default()
+    }
+}
+
+impl World {
+    pub fn next_generation(&mut self) {
+        self.generation = self.generation.next();
+        let addresses = (0..WORKERS).map(|worker| worker.to_string().into()).collect();
+        self.notify(Notice::Members { generation: self.generation, addresses });
+    }
+
+    /// View `v` changes in about one epoch of `v + 1`, and often back to what it was.
+    fn seal(&mut self) {
+        let (epoch, mut views) = (Epoch(self.history.len() as u64), self.history.last().unwrap().clone());
+        for (view, rows) in (1..).zip(&mut views) {
+            if self.random.random_ratio(1, view) {
+                let (key, value) = (self.random.random_range(0..KEYS), self.random.random_range(0..4));
+                _ = if value == 0 { rows.remove(&key) } else { rows.insert(key, value) };
+            }
+        }
+        self.history.push(views);
+        self.done = if self.stalled { self.done } else { epoch };
+        let sealed = Sealed { epoch, time: self.clock.now(), catalog: self.catalog, ready: CatalogVersion(1) };
+        self.notify(Notice::Sealed(vec![sealed]));
+        self.notify(Notice::Status(
+            Status { sealed_epoch: epoch, computed_epoch: self.done, ..Status::default() }.into(),
+        ));
+        std::mem::take(&mut self.waiting).into_iter().for_each(|(worker, query)| self.consider(worker, query));
+    }
+
+    fn notify(&self, notice: Notice) {
+        self.events.send(Event::Message(Peer::Dialed("c".into()), Message::Notice(Term(1), notice))).ok();
+    }
+
+    fn consider(&mut self, peer: Peer, query: Query) {
+        let (Question::Changes { upto: epoch, .. } | Question::Contents { epoch, .. }) = query.question;
+        if epoch > self.done {
+            return self.waiting.push((peer, query));
+        }
+        let reply = match self.random.random_bool(self.mishaps).then(|| self.random.random_range(0..9)) {
+            Some(0) => return,
+            Some(1..5) => return drop(self.events.send(Event::Closed(peer))),
+            None if query.generation == self.generation => self.reply(&peer, &query),
+            _ => Reply::Superseded,
+        };
+        self.events.send(Event::Message(peer, Message::Answer(Answer { id: query.id, done: self.done, reply }))).ok();
+    }
+
+    /// Keys move between workers with each generation, and a worker's contents come in two pages.
+    fn reply(&self, peer: &Peer, query: &Query) -> Reply {
+        let owner = |key: i64| Peer::Dialed(((key + query.generation.0 as i64) % WORKERS).to_string().into());
+        let rows = |view: ViewId, epoch: u64, count: i64| {
+            let owned = self.history[epoch as usize][view.0 as usize].iter().filter(|(key, _)| owner(**key) == *peer);
+            owned.map(move |(key, value)| {
+                (*key, Codec::rows(&TYPES).encode_values(&[Value::Int(*key), Value::Int(*value)]), count)
+            })
+        };
+        let net = |rows: Vec<(i64, Vec<u8>, i64)>| {
+            Changes::net(rows.iter().map(|(_, row, count)| (&row[..], *count))).into_bytes()
+        };
+        match &query.question {
+            Question::Changes { views, after, upto } => {
+                let retention = if views.contains(&ViewId(0)) { RETENTION_OF_VIEW_0 } else { RETENTION };
+                if !views.is_empty() && after.0 + retention < self.done.0 {
+                    return Reply::TooOld;
+                }
+                let asked = (after.0 + 1..=upto.0).flat_map(|epoch| views.iter().map(move |view| (epoch, *view)));
+                let changed = |(epoch, view): &(u64, ViewId)| {
+                    self.history[*epoch as usize][view.0 as usize] != self.history[*epoch as usize - 1][view.0 as usize]
+                };
+                let change = |(epoch, view)| Change {
+                    epoch: Epoch(epoch),
+                    view,
+                    rows: net(rows(view, epoch - 1, -1).chain(rows(view, epoch, 1)).collect()),
+                };
+                Reply::Changes { changes: asked.filter(changed).map(change).collect(), failures: Vec::new() }
+            }
+            Question::Contents { source: Source::View(view), epoch, from } if epoch.0 + READABLE >= self.done.0 => {
+                let page = rows(*view, epoch.0, 1).filter(|(key, ..)| (*key < KEYS / 2) == (*from == Vnode(0)));
+                Reply::Contents {
+                    rows: net(page.collect()),
+                    next: (*from == Vnode(0)).then_some(Vnode(1)),
+                    failure: None,
+                }
+            }
+            Question::Contents { .. } => Reply::TooOld,
+        }
+    }
+}
+
+impl Transport for Wire {
+    fn send(&mut self, peer: &Peer, message: Message) {
+        let mut world = self.0.world();
+        match message {
+            Message::Query(query) => {
+                world.questions += 1;
+                world.consider(peer.clone(), query);
+            }
+            Message::Request(Request::Sync(ticket)) => {
+                world.notify(Notice::Verdicts(vec![(ticket, Verdict::Applied(world.done))]));
+            }
+            _ => {}
+        }
+    }
+
+    fn close(&mut self, peer: &Peer) {
+        self.0.world().waiting.retain(|(worker, _)| worker != peer);
+    }
+
+    fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<Event> {
+        self.1.poll_recv(cx).map(|event| event.expect("the world outlives its wire"))
+    }
+}
