@@ -115,6 +115,7 @@ impl Engine for Dataflow {
         match question {
             Question::Changes { views, after, upto } => answer::changes(&mut self.lanes, views, *after, *upto),
             Question::Contents { source, epoch, from } => answer::contents(&mut self.lanes, *source, *epoch, *from),
+            Question::SmallViews { views, epoch } => Reply::small_views(views, *epoch, |page| self.answer(page)),
         }
     }
 

@@ -17,6 +17,9 @@ use crate::{Delta, compute, lock};
 /// Subscribers in step share one merge. This many leaves room for those of every `every_ms` and a few stragglers.
 const MERGES_MAX: usize = 32;
 
+/// From one epoch to a later one.
+type Span = (Epoch, Epoch);
+
 /// What a view's rows look like.
 #[derive(Debug)]
 pub struct Shape {
@@ -47,9 +50,9 @@ pub(crate) struct State {
     /// Recalled changes are old, so they need sparing until their subscribers have had their turn.
     pub spared_until: Instant,
     merges: Vec<Merge>,
-    /// The last unfiltered delta that was made, from one epoch to another. The next subscriber mostly wants the same,
-    /// and finds it here without a cache miss.
-    usual: Option<((Epoch, Epoch), Option<Arc<Delta>>)>,
+    /// The last unfiltered delta that was made. The next subscriber mostly wants the same, and finds it here without a
+    /// cache miss.
+    usual: Option<(Span, Option<Arc<Delta>>)>,
 }
 
 /// The net change over the epochs with changes from `first` to `last`, divided by these filter columns.
@@ -67,7 +70,7 @@ pub(crate) enum Found {
 }
 
 pub(crate) struct Unmerged {
-    epochs: (Epoch, Epoch),
+    epochs: Span,
     deltas: Arc<OnceCell<Deltas>>,
     /// Empty if the merge has been made after all.
     changes: Vec<bytes::Bytes>,

@@ -23,6 +23,18 @@ pub enum Question {
     Changes { views: Vec<ViewId>, after: Epoch, upto: Epoch },
     /// A page of the rows at `epoch`: whole vnodes, from `from` upwards.
     Contents { source: Source, epoch: Epoch, from: Vnode },
+    /// All rows at `epoch` of those of these views that are small. It saves a question for each.
+    SmallViews { views: Vec<ViewId>, epoch: Epoch },
+}
+
+impl Question {
+    /// The epoch that must have finished.
+    pub fn epoch(&self) -> Epoch {
+        match *self {
+            Question::Changes { upto, .. } => upto,
+            Question::Contents { epoch, .. } | Question::SmallViews { epoch, .. } => epoch,
+        }
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -50,10 +62,37 @@ pub enum Reply {
     Changes { changes: Vec<Change>, failures: Vec<Failure> },
     /// `next` is where the following page starts. `failure` is set by the worker that keeps the view's failure.
     Contents { rows: Bytes, next: Option<Vnode>, failure: Option<Failure> },
+    /// Of a view in neither list this worker has no rows. For one that is left out, ask for its contents.
+    SmallViews { rows: Vec<(ViewId, Bytes)>, left_out: Vec<ViewId> },
     /// That is no longer retained. Ask about a later epoch.
     TooOld,
     /// This worker has left that generation. Ask the members of the next.
     Superseded,
+}
+
+/// Once a worker has read this much for [`Question::SmallViews`], it leaves out the remaining views.
+const SMALL_VIEWS_BYTES_MAX: usize = 1 << 20;
+
+impl Reply {
+    /// Answers [`Question::SmallViews`] from the answers about each view's first page.
+    pub fn small_views(views: &[ViewId], epoch: Epoch, mut answer: impl FnMut(&Question) -> Reply) -> Reply {
+        let (mut small, mut left_out, mut bytes) = (Vec::new(), Vec::new(), 0);
+        for &view in views {
+            let first_page = Question::Contents { source: Source::View(view), epoch, from: Vnode(0) };
+            let Some(Reply::Contents { rows, next, failure: None }) =
+                (bytes < SMALL_VIEWS_BYTES_MAX).then(|| answer(&first_page))
+            else {
+                left_out.push(view);
+                continue;
+            };
+            bytes += rows.len();
+            match next {
+                Some(_) => left_out.push(view),
+                None => small.extend((!rows.is_empty()).then_some((view, rows))),
+            }
+        }
+        Reply::SmallViews { rows: small, left_out }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

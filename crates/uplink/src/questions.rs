@@ -139,8 +139,7 @@ impl Questions {
 
 impl Inquiry {
     fn overdue(&mut self, computed: Epoch, now: Instant) -> Vec<Rank> {
-        let (Question::Changes { upto: epoch, .. } | Question::Contents { epoch, .. }) = self.question;
-        if epoch > computed || now < *self.answerable.get_or_insert(now) + self.patience {
+        if self.question.epoch() > computed || now < *self.answerable.get_or_insert(now) + self.patience {
             return Vec::new();
         }
         (self.answerable, self.patience) = (Some(now), PATIENCE_MAX.min(self.patience * 2));

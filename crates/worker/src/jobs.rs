@@ -100,12 +100,9 @@ impl Worker {
     fn answer(&mut self, live: bool) -> Option<Task> {
         let (done, readable) = self.sound_member().map(|member| (member.pipeline.done(), member.readable))?;
         let (peer, query) = self.questions.next_due(self.generation, done, live)?;
-        let mut too_old = false;
-        if let Question::Contents { epoch, .. } = query.question {
-            too_old = epoch < readable;
-            if !too_old {
-                self.questions.pin(Instant::now(), epoch);
-            }
+        let too_old = !live && query.question.epoch() < readable;
+        if let (Question::Contents { epoch, .. }, false) = (&query.question, too_old) {
+            self.questions.pin(Instant::now(), *epoch);
         }
         task(move |engine| {
             let reply = if too_old { Reply::TooOld } else { engine.answer(&query.question) };

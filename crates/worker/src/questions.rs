@@ -25,13 +25,6 @@ pub struct Questions {
     pins: BTreeMap<Epoch, Pin>,
 }
 
-fn epoch(question: &Question) -> Epoch {
-    match *question {
-        Question::Changes { upto, .. } => upto,
-        Question::Contents { epoch, .. } => epoch,
-    }
-}
-
 impl Questions {
     pub fn push(&mut self, peer: Peer, query: Query) {
         self.waiting.push_back((peer, query));
@@ -51,7 +44,7 @@ impl Questions {
     /// One that can be answered now: about changes if `live`, otherwise about contents.
     pub fn next_due(&mut self, generation: Generation, done: Epoch, live: bool) -> Option<(Peer, Query)> {
         let position = self.waiting.iter().position(|(_, Query { generation: asked, question, .. })| {
-            *asked == generation && epoch(question) <= done && matches!(question, Question::Changes { .. }) == live
+            *asked == generation && question.epoch() <= done && matches!(question, Question::Changes { .. }) == live
         })?;
         self.waiting.remove(position)
     }
@@ -63,7 +56,7 @@ impl Questions {
     /// The oldest epoch that somebody is still reading, or waiting to.
     pub fn oldest_needed(&mut self, now: Instant) -> Option<Epoch> {
         self.pins.retain(|_, pin| now - pin.last < PIN_IDLE && now - pin.first < PIN_MAX);
-        let reads = self.waiting.iter().filter(|(_, query)| matches!(query.question, Question::Contents { .. }));
-        reads.map(|(_, query)| epoch(&query.question)).chain(self.pins.keys().next().copied()).min()
+        let reads = self.waiting.iter().filter(|(_, query)| !matches!(query.question, Question::Changes { .. }));
+        reads.map(|(_, query)| query.question.epoch()).chain(self.pins.keys().next().copied()).min()
     }
 }

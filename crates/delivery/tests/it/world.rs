@@ -150,8 +150,7 @@ impl World {
     }
 
     fn consider(&mut self, peer: Peer, query: Query) {
-        let (Question::Changes { upto: epoch, .. } | Question::Contents { epoch, .. }) = query.question;
-        if epoch > self.done {
+        if query.question.epoch() > self.done {
             return self.waiting.push((peer, query));
         }
         let reply = match self.random.random_bool(self.mishaps).then(|| self.random.random_range(0..9)) {
@@ -163,7 +162,7 @@ impl World {
         self.events.send(Event::Message(peer, Message::Answer(Answer { id: query.id, done: self.done, reply }))).ok();
     }
 
-    /// Keys move between workers with each generation, and a worker's contents come in two pages.
+    /// Keys move between workers with each generation, and every third view's contents come in two pages.
     fn reply(&self, peer: &Peer, query: &Query) -> Reply {
         let owner = |key: i64| Peer::Dialed(((key + query.generation.0 as i64) % WORKERS).to_string().into());
         let rows = |view: ViewId, epoch: u64, count: i64| {
@@ -193,14 +192,18 @@ impl World {
                 Reply::Changes { changes: asked.filter(changed).map(change).collect(), failures: Vec::new() }
             }
             Question::Contents { source: Source::View(view), epoch, from } if epoch.0 + READABLE >= self.done.0 => {
-                let page = rows(*view, epoch.0, 1).filter(|(key, ..)| (*key < KEYS / 2) == (*from == Vnode(0)));
+                let cut = if view.0 % 3 == 0 { KEYS / 2 } else { KEYS };
+                let page = rows(*view, epoch.0, 1).filter(|(key, ..)| (*key < cut) == (*from == Vnode(0)));
                 Reply::Contents {
                     rows: net(page.collect()),
-                    next: (*from == Vnode(0)).then_some(Vnode(1)),
+                    next: (*from == Vnode(0) && cut < KEYS).then_some(Vnode(1)),
                     failure: None,
                 }
             }
-            Question::Contents { .. } => Reply::TooOld,
+            Question::SmallViews { views, epoch } if epoch.0 + READABLE >= self.done.0 => {
+                Reply::small_views(views, *epoch, |page| self.reply(peer, &Query { question: page.clone(), ..*query }))
+            }
+            Question::Contents { .. } | Question::SmallViews { .. } => Reply::TooOld,
         }
     }
 }

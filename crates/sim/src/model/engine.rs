@@ -268,6 +268,7 @@ impl Engine for Model {
                 assert!(upto <= self.finished(), "epoch {upto} is asked about before it has finished");
                 self.changes(views, after, upto)
             }
+            Question::SmallViews { ref views, epoch } => Reply::small_views(views, epoch, |page| self.answer(page)),
             Question::Contents { source, epoch, from } => {
                 self.assert_readable(epoch);
                 match if let Source::View(view) = source { self.sink(view) } else { Ok(Relation::Keyed) } {

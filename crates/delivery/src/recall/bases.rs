@@ -1,0 +1,125 @@
+//! Reads views' contents, for snapshots.
+//!
+//! Nearly all views that people watch are small, and what costs is the question to every worker. So all that are wanted
+//! are first asked for together, and only those that this leaves out are read one by one, in pages.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use freshet_protocol::results::{Failure, Question, Reply, Source};
+use freshet_protocol::{Epoch, ViewId};
+use freshet_uplink::Unread;
+use futures::{FutureExt, StreamExt, stream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::time::Instant;
+
+use super::{Queue, rounds};
+use crate::Shared;
+use crate::channel::Channel;
+use crate::snapshot::Base;
+
+/// Keeps a question to a few milliseconds of a worker's time, which it takes from the epochs.
+const VIEWS_A_QUESTION_MAX: usize = 256;
+const QUESTIONS_IN_FLIGHT_MAX: usize = 4;
+/// Each holds a page from every worker.
+const PAGED_READS_MAX: usize = 16;
+/// For all bases together, including those that only slow readers still hold. Beyond it a snapshot is refused.
+const BASES_KIB_MAX: usize = 4 * 1024 * 1024;
+
+struct Reader<'a> {
+    shared: &'a Shared,
+    memory: Arc<Semaphore>,
+    /// Holds a watched view at most once.
+    left_out: mpsc::UnboundedSender<Arc<Channel>>,
+}
+
+pub(super) async fn serve(shared: &Shared, queue: Queue) {
+    let (left_out, mut large) = mpsc::unbounded_channel();
+    let reader = Reader { shared, memory: Semaphore::new(BASES_KIB_MAX).into(), left_out };
+    let cut =
+        |channels: Vec<Arc<Channel>>| channels.chunks(VIEWS_A_QUESTION_MAX).map(<[_]>::to_vec).collect::<Vec<_>>();
+    let groups = rounds(queue).flat_map(move |channels| stream::iter(cut(channels))).boxed();
+    let large = stream::poll_fn(|cx| large.poll_recv(cx));
+    futures::join!(
+        groups.for_each_concurrent(QUESTIONS_IN_FLIGHT_MAX, |channels| reader.read_together(channels)).boxed(),
+        large.for_each_concurrent(PAGED_READS_MAX, |channel| reader.read_alone(channel)).boxed(),
+    );
+}
+
+impl Reader<'_> {
+    async fn read_together(&self, channels: Vec<Arc<Channel>>) {
+        let mut epoch = Epoch(0);
+        let (mut pages, left_out) = loop {
+            epoch = self.visible_after(epoch).await;
+            let question = Question::SmallViews { views: channels.iter().map(|channel| channel.id).collect(), epoch };
+            let answers = self.shared.uplink.ask(question).await.answers;
+            if let Some(gathered) = gather(answers.into_iter().map(|answer| answer.reply)) {
+                break gathered;
+            }
+        };
+        for channel in channels {
+            if left_out.contains(&channel.id) {
+                self.left_out.send(channel).ok();
+            } else {
+                let pages = pages.remove(&channel.id).unwrap_or_default();
+                let room = self.make_room(&channel, epoch, &pages);
+                deliver(&channel, room.map(|room| Base::new(epoch, pages, vec![room])));
+            }
+        }
+    }
+
+    async fn read_alone(&self, channel: Arc<Channel>) {
+        let mut epoch = Epoch(0);
+        loop {
+            epoch = self.visible_after(epoch).await;
+            match self.read_pages(&channel, epoch).await {
+                Ok(base) => return deliver(&channel, Ok(base)),
+                Err(Unread::Failed(failure)) => return deliver(&channel, Err(failure)),
+                Err(Unread::TooOld) => {}
+            }
+        }
+    }
+
+    async fn read_pages(&self, channel: &Channel, epoch: Epoch) -> Result<Base, Unread> {
+        let mut contents = self.shared.uplink.contents(Source::View(channel.id), epoch);
+        let (mut pages, mut rooms) = (Vec::new(), Vec::new());
+        while let Some(more) = contents.next().await? {
+            rooms.push(self.make_room(channel, epoch, &more).map_err(Unread::Failed)?);
+            pages.extend(more);
+        }
+        Ok(Base::new(epoch, pages, rooms))
+    }
+
+    async fn visible_after(&self, tried: Epoch) -> Epoch {
+        self.shared.until_visible(|visible| visible.epoch > tried).await.epoch
+    }
+
+    fn make_room(&self, channel: &Channel, epoch: Epoch, pages: &[Bytes]) -> Result<OwnedSemaphorePermit, Failure> {
+        let kib = pages.iter().map(Bytes::len).sum::<usize>() / 1024;
+        self.memory.clone().try_acquire_many_owned(kib.try_into().unwrap_or(u32::MAX)).map_err(|_| {
+            let message = format!("this gateway has no room for a snapshot of \"{}\"", channel.shape.name);
+            Failure { view: channel.id, epoch, code: "out_of_memory".into(), message }
+        })
+    }
+}
+
+type Pages = BTreeMap<ViewId, Vec<Bytes>>;
+
+/// Each view's pages, and the views that any worker left out. `None` if the epoch was too old.
+fn gather(replies: impl Iterator<Item = Reply>) -> Option<(Pages, BTreeSet<ViewId>)> {
+    let (mut pages, mut all_left_out) = (Pages::new(), BTreeSet::new());
+    for reply in replies {
+        let Reply::SmallViews { rows, left_out } = reply else { return None };
+        rows.into_iter().for_each(|(view, page)| pages.entry(view).or_default().push(page));
+        all_left_out.extend(left_out);
+    }
+    Some((pages, all_left_out))
+}
+
+fn deliver(channel: &Channel, base: Result<Base, Failure>) {
+    let mut state = channel.state();
+    (state.base, state.base_wanted) = (Some((base.map(Arc::new), Instant::now())), false);
+    drop(state);
+    channel.recalled.send_replace(());
+}

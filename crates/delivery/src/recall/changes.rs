@@ -1,0 +1,65 @@
+//! Extends rings into the past, for subscribers who resume or have fallen behind.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_protocol::Epoch;
+use futures::{FutureExt, StreamExt, stream};
+use tokio::time::Instant;
+
+use super::{Queue, rounds};
+use crate::Shared;
+use crate::channel::Channel;
+
+/// Each goes to every worker, and shares their time with the epochs.
+const QUESTIONS_IN_FLIGHT_MAX: usize = 8;
+/// How long recalled changes are kept for those who wanted them.
+const SPARING: Duration = Duration::from_secs(3);
+/// How long the workers keep changes, unless a view is over its budget.
+const RETENTION: Duration = Duration::from_secs(60);
+
+pub(super) async fn serve(shared: &Shared, queue: Queue) {
+    let groups = rounds(queue).flat_map(|channels| stream::iter(by_epoch(channels))).boxed();
+    groups
+        .for_each_concurrent(QUESTIONS_IN_FLIGHT_MAX, |(after, channels)| recall(shared, after, channels))
+        .boxed()
+        .await;
+}
+
+/// By the epoch that they want changes after.
+fn by_epoch(channels: Vec<Arc<Channel>>) -> BTreeMap<Epoch, Vec<Arc<Channel>>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for channel in channels {
+        let after = channel.state().changes_wanted.expect("it is queued only while it wants");
+        groups.entry(after).or_default().push(channel);
+    }
+    groups
+}
+
+async fn recall(shared: &Shared, after: Epoch, channels: Vec<Arc<Channel>>) {
+    let mut groups = vec![&channels[..]];
+    while let Some(group) = groups.pop() {
+        let upto = group.iter().map(|channel| channel.state().ring.floor()).fold(after.next(), Epoch::max);
+        let views = group.iter().map(|channel| channel.id).collect();
+        let (mut runs, _) = shared.ask_changes(views, after, upto).await;
+        // One view over its budget spoils the answer for all, so find it by halves.
+        if runs.is_none() && group.len() > 1 && shared.age(after) < RETENTION {
+            groups.extend(group.chunks(group.len().div_ceil(2)));
+            continue;
+        }
+        for channel in group {
+            let mut state = channel.state();
+            match &mut runs {
+                Some(runs) => {
+                    state.ring.prepend(runs.remove(&channel.id).unwrap_or_default(), after, upto);
+                    state.spared_until = Instant::now() + SPARING;
+                }
+                None => state.ring.lose(after),
+            }
+            state.changes_wanted = None;
+            drop(state);
+            channel.recalled.send_replace(());
+        }
+    }
+}
