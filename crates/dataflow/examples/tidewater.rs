@@ -23,6 +23,9 @@ struct Flags {
     /// `standard`, `core`, `bi`, or a number of family views.
     #[arg(long, default_value = "standard", value_parser = mix)]
     mix: Mix,
+    /// SQL for views to run over the mix's tables, in place of its own.
+    #[arg(long)]
+    views: Option<String>,
     #[arg(long, default_value_t = 4)]
     members: usize,
     #[arg(long, default_value_t = 50)]
@@ -91,7 +94,8 @@ struct Bench {
 impl Bench {
     fn new(flags: Flags) -> Self {
         let mut catalog = Catalog { version: CatalogVersion(1), ..Catalog::default() };
-        freshet_sql::define(&mut catalog, &freshet_sql::parse(&flags.mix.script()).unwrap()).unwrap();
+        let script = flags.views.as_ref().map_or(flags.mix.script(), |views| flags.mix.create_tables() + views);
+        freshet_sql::define(&mut catalog, &freshet_sql::parse(&script).unwrap()).unwrap();
         freshet_sharing::update(&Catalog::default(), &mut catalog, false, &[]);
         let (members, encoded) = (flags.members, Bytes::from(catalog.encode()));
         let owners: Owners = (0..VNODES).map(|vnode| Rank((vnode % members) as u16)).collect();
