@@ -5,7 +5,7 @@ use std::hash::BuildHasher;
 use foldhash::fast::FixedState;
 use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_ROWS_MAX, Batch, varint};
-use freshet_state::Key;
+use freshet_state::{Key, compare};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
@@ -73,7 +73,7 @@ impl<'a> Change<'a> {
 
     /// Cuts changes into those of each key, in the order of their rows and netted.
     pub fn by_key(changes: &mut Vec<Self>) -> Vec<&[Self]> {
-        changes.sort_unstable_by(|a, b| (a.key, a.row).cmp(&(b.key, b.row)));
+        changes.sort_unstable_by(|a, b| a.key.cmp(&b.key).then_with(|| compare(a.row, b.row)));
         changes.dedup_by(|next, kept| {
             let same = (next.key, next.row) == (kept.key, kept.row);
             kept.count += if same { next.count } else { 0 };

@@ -11,6 +11,7 @@ use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
+use crate::entries::prefetch;
 use crate::key::{self, Key};
 use crate::record::{Reader, write_bytes, write_signed};
 use crate::shard::Weight;
@@ -26,6 +27,7 @@ const NETTED_LEN_MIN: usize = 32;
 const RETRACTION_WEIGHT: usize = 12;
 
 #[derive(Default)]
+#[repr(align(64))]
 pub(crate) struct Backlog {
     /// The newest page is apart, so that appending follows one pointer less.
     last: Page,
@@ -68,6 +70,20 @@ impl Page {
 impl Backlog {
     pub fn is_empty(&self) -> bool {
         self.len == 0
+    }
+
+    #[inline]
+    pub fn prefetch_head(&self) {
+        prefetch(self);
+        prefetch(std::ptr::from_ref(self).wrapping_byte_add(64));
+    }
+
+    /// Asks for the memory that the next record will take.
+    #[inline]
+    pub fn prefetch_end(&self) {
+        prefetch(self.last.slots.as_ptr_range().end);
+        prefetch(self.last.bytes.as_ptr_range().end);
+        prefetch(self.last.bytes.as_ptr_range().end.wrapping_add(64));
     }
 
     #[inline]

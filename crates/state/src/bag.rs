@@ -12,6 +12,11 @@ use crate::record::Record;
 pub struct Bag<'a>(pub(crate) Index<'a>);
 
 impl Bag<'_> {
+    /// Overlaps the cache misses of the next additions. Give it about [`crate::PREFETCH_KEYS`] keys at a time.
+    pub fn prefetch(&self, keys: &[Key]) {
+        self.0.table.shards.prefetch_backlogs(keys);
+    }
+
     #[inline]
     pub fn add(&mut self, key: Key, row: &[u8], count: i64) {
         let Index { table, vnodes, epoch } = &mut self.0;

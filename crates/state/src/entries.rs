@@ -6,6 +6,7 @@
 //! - Iteration follows the arena. Bucket order would pile up in any smaller table that it was copied to.
 
 use crate::key::{self, Key};
+use crate::order::compare;
 use crate::record::{Reader, unsigned_len, write_unsigned};
 
 /// Entries start at multiples of this. The padding lets most updates stay in place.
@@ -131,7 +132,7 @@ impl Entries {
             bucket = self.seek(bucket, key.hash)?;
             let offset = self.buckets[bucket].offset();
             let entry = Entry::at(&self.arena, offset);
-            if entry.key == key.bytes {
+            if compare(entry.key, key.bytes).is_eq() {
                 return Some((Found { bucket, offset, size: entry.size, value_len: entry.value.len() }, entry.value));
             }
             bucket = self.after(bucket);
@@ -278,7 +279,7 @@ impl Entries {
 }
 
 #[inline]
-fn prefetch<T>(address: *const T) {
+pub(crate) fn prefetch<T>(address: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch is only a hint, and is harmless at any address.
     unsafe {

@@ -1,9 +1,12 @@
 //! Where an entry lives.
 
+use std::cmp::Ordering;
 use std::hash::{BuildHasher, Hash, Hasher};
 
 use foldhash::quality::FixedState;
 use freshet_protocol::Vnode;
+
+use crate::order::compare;
 
 /// How many keys to prefetch at once: enough to overlap their cache misses, and few enough to stay in the first cache.
 pub const PREFETCH_KEYS: usize = 64;
@@ -11,7 +14,7 @@ pub const PREFETCH_KEYS: usize = 64;
 /// A key, hashed once for any number of probes of any table. Equal bytes in two vnodes are two keys.
 ///
 /// Keys have an order, which brings equal ones together and means nothing else.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, Eq)]
 pub struct Key<'a> {
     pub(crate) hash: u32,
     pub(crate) vnode: Vnode,
@@ -36,6 +39,29 @@ impl<'a> Key<'a> {
 
     pub fn bytes(self) -> &'a [u8] {
         self.bytes
+    }
+}
+
+impl Ord for Key<'_> {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        // In the order of their buckets, new keys would pile up at one end of a table that is about to grow.
+        let place = |key: &Self| u64::from(key.vnode.0) << 32 | u64::from(key.hash.swap_bytes());
+        place(self).cmp(&place(other)).then_with(|| compare(self.bytes, other.bytes))
+    }
+}
+
+impl PartialOrd for Key<'_> {
+    #[inline]
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl PartialEq for Key<'_> {
+    #[inline]
+    fn eq(&self, other: &Self) -> bool {
+        self.cmp(other).is_eq()
     }
 }
 

@@ -1,7 +1,9 @@
 //! A few rows with their counts, in order and back to back. No count is zero and no row is there twice.
 
-use std::ops::Bound;
+use std::cmp::Ordering;
+use std::ops::{Bound, Range};
 
+use crate::order::compare;
 use crate::record::{Reader, write_bytes, write_signed};
 
 /// A run of several rows is split when it outgrows this. Runs are searched linearly and copied when they change.
@@ -25,33 +27,48 @@ impl<'a> Run<'a> {
     pub fn within(self, from: Bound<&[u8]>, to: Bound<&[u8]>) -> Run<'a> {
         let rest = match from {
             Bound::Unbounded => self,
-            Bound::Included(from) => self.split(|row| row < from).1,
-            Bound::Excluded(from) => self.split(|row| row <= from).1,
+            Bound::Included(from) => self.split(|row| compare(row, from).is_lt()).1,
+            Bound::Excluded(from) => self.split(|row| compare(row, from).is_le()).1,
         };
         match to {
             Bound::Unbounded => rest,
-            Bound::Included(to) => rest.split(|row| row <= to).0,
-            Bound::Excluded(to) => rest.split(|row| row < to).0,
+            Bound::Included(to) => rest.split(|row| compare(row, to).is_le()).0,
+            Bound::Excluded(to) => rest.split(|row| compare(row, to).is_lt()).0,
+        }
+    }
+
+    /// The bytes that a row takes, and its count; or else where it would go, and zero.
+    #[inline]
+    pub fn locate(self, row: &[u8]) -> (Range<usize>, i64) {
+        let mut rest = self;
+        loop {
+            let start = self.0.len() - rest.0.len();
+            match rest.next().map(|(other, count)| (compare(other, row), count)) {
+                Some((Ordering::Less, _)) => {}
+                Some((Ordering::Equal, count)) => return (start..self.0.len() - rest.0.len(), count),
+                _ => return (start..start, 0),
+            }
+        }
+    }
+
+    /// Appends a row, unless its count is zero.
+    #[inline]
+    pub fn write(out: &mut Vec<u8>, row: &[u8], count: i64) {
+        if count != 0 {
+            write_bytes(out, row);
+            write_signed(out, count);
         }
     }
 
     /// Makes `out` this run with `count` more of `row`, and returns the row's new count.
     #[inline]
-    pub fn add(self, row: &[u8], mut count: i64, out: &mut Vec<u8>) -> i64 {
-        let (before, mut after) = self.split(|other| other < row);
-        let mut ahead = after;
-        if let Some((_, old)) = ahead.next().filter(|(other, _)| *other == row) {
-            count = count.wrapping_add(old);
-            after = ahead;
-        }
+    pub fn add(self, row: &[u8], count: i64, out: &mut Vec<u8>) -> i64 {
+        let (place, old) = self.locate(row);
         out.clear();
-        out.extend_from_slice(before.0);
-        if count != 0 {
-            write_bytes(out, row);
-            write_signed(out, count);
-        }
-        out.extend_from_slice(after.0);
-        count
+        out.extend_from_slice(&self.0[..place.start]);
+        Run::write(out, row, count.wrapping_add(old));
+        out.extend_from_slice(&self.0[place.end..]);
+        count.wrapping_add(old)
     }
 
     #[inline]

@@ -2,11 +2,13 @@
 
 use freshet_protocol::{VNODES, Vnode};
 use hashbrown::HashMap;
+use smallvec::SmallVec;
 
 use crate::backlog::Backlog;
 use crate::entries::Entries;
 use crate::index::Rows;
 use crate::key::Key;
+use crate::order::compare;
 use crate::record::Record;
 use crate::run::Run;
 use crate::table::Kind;
@@ -24,7 +26,7 @@ pub(crate) struct Shard {
 
 #[derive(Default)]
 struct Trees {
-    by_key: HashMap<Box<[u8]>, Tree>,
+    by_key: HashMap<SmallVec<[u8; 16]>, Tree>,
     weight: Weight,
 }
 
@@ -144,9 +146,13 @@ impl Shard {
             });
         }
         let in_tree = |key: &[u8]| self.trees.as_ref().is_some_and(|trees| trees.by_key.contains_key(key));
-        if self.entries.iter().any(|(key, run)| Run(run).next().map_or_else(|| !in_tree(key), |(row, _)| row < bound)) {
+        if self
+            .entries
+            .iter()
+            .any(|(key, run)| Run(run).next().map_or_else(|| !in_tree(key), |(row, _)| compare(row, bound).is_lt()))
+        {
             self.entries.rebuild(self.entries.size() / 8, |key, run| {
-                let rest = Run(run).split(|row| row < bound).1.0;
+                let rest = Run(run).split(|row| compare(row, bound).is_lt()).1.0;
                 (!rest.is_empty() || (run.is_empty() && in_tree(key))).then_some(rest)
             });
         }
@@ -215,6 +221,12 @@ impl Shards {
     /// The bytes that it holds apart from what the shards allocate.
     pub fn footprint(&self) -> usize {
         self.shards.capacity() * size_of::<Shard>() + size_of_val(&*self.places)
+    }
+
+    pub fn prefetch_backlogs(&self, keys: &[Key]) {
+        let backlogs = keys.iter().filter_map(|key| self.get(key.vnode)?.backlog());
+        backlogs.clone().for_each(Backlog::prefetch_head);
+        backlogs.for_each(Backlog::prefetch_end);
     }
 
     pub fn prefetch(&self, keys: &[Key]) {

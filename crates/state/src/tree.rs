@@ -5,26 +5,29 @@
 use std::collections::BTreeMap;
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
-use smallvec::SmallVec;
+use crate::order::{Sorted, SortedBuf, compare};
+use crate::run::{RUN_BYTES_MAX, Run};
 
-use crate::run::Run;
-
+/// A leaf is allocated once, with room to outgrow the limit by a row.
+const LEAF_BYTES: usize = RUN_BYTES_MAX + RUN_BYTES_MAX / 4;
 /// About what a leaf costs beyond its rows: its bound, its place in the tree and its spare capacity.
-const LEAF_OVERHEAD_BYTES: usize = 192;
+const LEAF_OVERHEAD_BYTES: usize = 320;
 
 #[derive(Default)]
 pub(crate) struct Tree {
-    /// Bounds are short, so a search finds them in the tree's own nodes.
-    leaves: BTreeMap<SmallVec<[u8; 16]>, Vec<u8>>,
+    leaves: BTreeMap<SortedBuf, Vec<u8>>,
     size: usize,
+}
+
+fn leaf_of(run: Run) -> Vec<u8> {
+    let mut leaf = Vec::with_capacity(LEAF_BYTES.max(run.0.len()));
+    leaf.extend_from_slice(run.0);
+    leaf
 }
 
 impl Tree {
     pub fn new(run: Run) -> Self {
-        let mut tree = Self::default();
-        tree.leaves.insert(SmallVec::new(), run.0.to_vec());
-        tree.size = run.0.len();
-        tree
+        Self { leaves: [(SortedBuf::default(), leaf_of(run))].into(), size: run.0.len() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -41,30 +44,31 @@ impl Tree {
 
     /// Returns the row's new count.
     pub fn add(&mut self, row: &[u8], count: i64, scratch: &mut Vec<u8>) -> i64 {
-        let Some((bound, leaf)) = self.leaves.range_mut::<[u8], _>((Unbounded, Included(row))).next_back() else {
+        let upto = (Unbounded, Included(Sorted::new(row)));
+        let Some((bound, leaf)) = self.leaves.range_mut::<Sorted, _>(upto).next_back() else {
             let first = self.leaves.pop_first().map(|(_, leaf)| leaf).unwrap_or_default();
-            self.leaves.insert(SmallVec::new(), first);
+            self.leaves.insert(SortedBuf::default(), first);
             return self.add(row, count, scratch);
         };
-        let count = Run(leaf).add(row, count, scratch);
-        self.size = self.size + scratch.len() - leaf.len();
-        let run = Run(scratch);
-        if run.0.is_empty() {
+        let (place, old) = Run(leaf).locate(row);
+        let (count, is_last) = (count.wrapping_add(old), place.end == leaf.len());
+        scratch.clear();
+        Run::write(scratch, row, count);
+        self.size = self.size + scratch.len() - place.len();
+        let len = leaf.len();
+        leaf.resize(len.max(len + scratch.len() - place.len()), 0);
+        leaf.copy_within(place.end..len, place.start + scratch.len());
+        leaf[place.start..][..scratch.len()].copy_from_slice(scratch);
+        leaf.truncate(len + scratch.len() - place.len());
+
+        if leaf.is_empty() {
             let bound = bound.clone();
             self.leaves.remove(&bound);
-        } else if run.is_too_long() {
+        } else if Run(leaf).is_too_long() {
             // Rows often arrive in order. Cutting before a new last row then leaves full leaves behind.
-            let last = Run(scratch).next_back().filter(|(last, _)| *last == row);
-            let (middle, _) = last.or_else(|| Run(scratch).nth(run.count() / 2)).expect("a long run has two rows");
-            let (low, high) = run.split(|row| row < middle);
-            *leaf = low.0.to_vec();
-            // Rows may be long, and the bound need only tell the two leaves apart.
-            let (before, _) = { low }.next_back().expect("the middle row is not the first");
-            let common = before.iter().zip(middle).take_while(|(a, b)| a == b).count();
-            self.leaves.insert(middle[..=common].into(), high.0.to_vec());
-        } else {
-            leaf.clear();
-            leaf.extend_from_slice(run.0);
+            let near = if is_last { place.start } else { leaf.len() / 2 };
+            let (bound, high) = split(leaf, near);
+            self.leaves.insert(bound, high);
         }
         count
     }
@@ -75,22 +79,22 @@ impl Tree {
         from: Bound<&[u8]>,
         to: Bound<&[u8]>,
     ) -> impl DoubleEndedIterator<Item = Run<'a>> + Clone + use<'a> {
-        let mut first: &[u8] = &[];
-        if let Included(from) | Excluded(from) = from
-            && let Some((bound, _)) = self.leaves.range::<[u8], _>((Unbounded, Included(from))).next_back()
+        let mut first = Sorted::new(&[]);
+        if let Included(from) | Excluded(from) = from.map(Sorted::new)
+            && let Some((bound, _)) = self.leaves.range::<Sorted, _>((Unbounded, Included(from))).next_back()
         {
-            first = bound;
+            first = Sorted::new(&bound.0);
         }
-        let to = match to {
+        let to = match to.map(Sorted::new) {
             Included(to) | Excluded(to) if to < first => Excluded(first),
             to => to,
         };
-        self.leaves.range::<[u8], _>((Included(first), to)).map(|(_, leaf)| Run(leaf))
+        self.leaves.range::<Sorted, _>((Included(first), to)).map(|(_, leaf)| Run(leaf))
     }
 
     pub fn remove_below(&mut self, bound: &[u8]) {
         while let Some(mut leaf) = self.leaves.first_entry() {
-            let gone = Run(leaf.get()).split(|row| row < bound).0.0.len();
+            let gone = Run(leaf.get()).split(|row| compare(row, bound).is_lt()).0.0.len();
             self.size -= gone;
             if gone < leaf.get().len() {
                 leaf.get_mut().drain(..gone);
@@ -99,4 +103,22 @@ impl Tree {
             leaf.remove();
         }
     }
+}
+
+/// Cuts a leaf of several rows near an offset, and returns the later part with its bound.
+fn split(leaf: &mut Vec<u8>, near: usize) -> (SortedBuf, Vec<u8>) {
+    let mut high = Run(leaf);
+    let (before, first) = loop {
+        let (before, mut ahead) = (high.next(), high);
+        let first = ahead.next();
+        if leaf.len() - high.0.len() >= near || ahead.0.is_empty() {
+            break before.zip(first).map(|(before, first)| (before.0, first.0)).expect("the leaf has two rows");
+        }
+    };
+    // Rows may be long, and the bound need only tell the two leaves apart.
+    let common = before.iter().zip(first).take_while(|(a, b)| a == b).count();
+    let (bound, high) = (SortedBuf(first[..=common].into()), leaf_of(high));
+    leaf.truncate(leaf.len() - high.len());
+    leaf.shrink_to(LEAF_BYTES);
+    (bound, high)
 }

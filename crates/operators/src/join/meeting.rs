@@ -51,6 +51,10 @@ impl<'a> Meeting<'a> {
             (moves, changes) = mover.part(&shape.sides, &changes);
             self.apply_moves(&moves, lanes.as_deref(), out)?;
         }
+        if shape.sides[side].order.is_some() && self.place != Place::Home {
+            // Each lane has one large tree, whose end stays in cache while its changes are stored together.
+            changes.sort_by_key(|change| change.key.vnode());
+        }
         if retracts && shape.sides[1 - side].alone.is_some() {
             // So that a key whose row is replaced is never without one.
             changes.sort_by_key(|change| change.count < 0);
@@ -152,7 +156,12 @@ impl<'a> Meeting<'a> {
         let index = match &mut self.rows[side] {
             Kept::Ordered(index) => index,
             Kept::Unordered(bag) => {
-                changes.iter().for_each(|change| bag.add(change.key, change.row, change.count));
+                for changes in changes.chunks(PREFETCH_KEYS) {
+                    keys.clear();
+                    keys.extend(changes.iter().map(|change| change.key));
+                    bag.prefetch(&keys);
+                    changes.iter().for_each(|change| bag.add(change.key, change.row, change.count));
+                }
                 return flips;
             }
         };

@@ -1,7 +1,7 @@
 //! A join is linear in each side that it does not count matches of. So that side's rows can be dealt out at will, as
 //! long as each share meets all of the other side, and the shares' outputs add up to the answer.
 
-use freshet_protocol::{VNODES, Vnode};
+use freshet_protocol::Vnode;
 use freshet_rows::key_hash;
 use freshet_state::{Index, Tables};
 
@@ -10,9 +10,9 @@ use super::shape::Shape;
 use super::{LEFT, RIGHT};
 
 /// Over how many vnodes spread rows are dealt. A change of the replicated side has to probe each.
-const LANES: usize = 256;
+const LANES: u64 = 256;
 /// So many appended rows go to one lane together, to find the same part of its state in cache.
-const RUN_ROWS: usize = 32;
+const RUN_ROWS: usize = 64;
 
 /// Each is a join of its own, with its own tables.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -57,27 +57,26 @@ impl Place {
 
 /// Picks the lanes of one batch's rows.
 pub struct Dealer {
-    /// How many rows in a row get one lane.
-    run: usize,
-    left: usize,
-    lane: Vnode,
+    append_only: bool,
+    dealt: usize,
+    lane: u64,
 }
 
 impl Dealer {
-    /// A row that may be retracted gets a lane by its bytes, so that the two cancel in the state too.
     pub fn new(append_only: bool) -> Self {
-        Self { run: if append_only { RUN_ROWS } else { 1 }, left: 0, lane: Vnode(0) }
+        Self { append_only, dealt: 0, lane: 0 }
     }
 
     #[inline]
     pub fn lane(&mut self, key: &[u8], row: &[u8]) -> Vnode {
-        if self.left == 0 {
-            let hash = key_hash(key) ^ key_hash(row).rotate_left(32);
-            // Appended rows may all be alike, so their lane also follows from the one before.
-            let lane = hash as usize % LANES + if self.run > 1 { self.lane.index() / (VNODES / LANES) + 1 } else { 0 };
-            (self.left, self.lane) = (self.run, Vnode((lane % LANES * (VNODES / LANES)) as u16));
+        let hash = || key_hash(key) ^ key_hash(row).rotate_left(32);
+        if !self.append_only {
+            // So that a row and its retraction cancel in the state too.
+            self.lane = hash();
+        } else if self.dealt.is_multiple_of(RUN_ROWS) {
+            self.lane = if self.dealt == 0 { hash() } else { self.lane.wrapping_add(1) };
         }
-        self.left -= 1;
-        self.lane
+        self.dealt += 1;
+        Vnode((self.lane % LANES) as u16)
     }
 }

@@ -13,7 +13,7 @@ use std::ops::Range;
 use freshet_plan::{Counting, TopN};
 use freshet_protocol::{VNODES, Vnode};
 use freshet_rows::{Batch, Changes, key_hash};
-use freshet_state::{Index, Key, Map, PREFETCH_KEYS, Tables, Update};
+use freshet_state::{Index, Key, Map, PREFETCH_KEYS, Tables, Update, compare};
 
 use crate::change::{self, Change, Pending};
 use crate::heap::{Head, Heaps};
@@ -55,7 +55,7 @@ impl Top {
 
     fn vnode(&self, outbox: &Outbox, key: &[u8], row: &[u8]) -> Vnode {
         let lane = if self.in_lanes { key_hash(row) as usize % LANES } else { 0 };
-        Vnode(((outbox.own_vnode(key).index() + lane * (VNODES / LANES)) % VNODES) as u16)
+        Vnode(((outbox.own_vnode(key).index() + lane) % VNODES) as u16)
     }
 
     fn receive_best(&self, mut best: Map, records: &[Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
@@ -68,7 +68,7 @@ impl Top {
             best.prefetch(&keys);
             for (key, row) in keys.drain(..).zip(rows.drain(..)) {
                 best.update(key, |old, new| {
-                    if old.is_some_and(|old| old <= row) {
+                    if old.is_some_and(|old| compare(old, row).is_le()) {
                         return Update::Keep;
                     }
                     old.inspect(|old| pending.push(key.bytes(), old, -1));

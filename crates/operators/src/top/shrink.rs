@@ -4,6 +4,7 @@
 //! evict each other and pass through at next to no cost. So there is no guess to make about the number of partitions.
 
 use freshet_rows::key_hash;
+use freshet_state::compare;
 
 use crate::layout::Encoded;
 
@@ -32,10 +33,10 @@ pub fn shrink(batch: &Encoded, wanted: usize, mut send: impl FnMut(&[u8], &[u8],
     };
     for at in (0..batch.counts.len() as u32).filter(|at| batch.counts[*at as usize] > 0) {
         let slot = &mut slots[key_hash(key(at)) as usize & mask];
-        if slot.head != NONE && key(slot.head) != key(at) {
+        if slot.head != NONE && compare(key(slot.head), key(at)).is_ne() {
             evict(slot, &links);
         }
-        if slot.bar != NONE && row(slot.bar) <= row(at) {
+        if slot.bar != NONE && compare(row(slot.bar), row(at)).is_le() {
             continue;
         }
         links[at as usize] = std::mem::replace(&mut slot.head, at);

@@ -1,0 +1,82 @@
+//! Byte order, without a call to `memcmp`. Keys and rows are short and mostly differ in their first word, so the call
+//! would cost more than the comparison.
+
+use std::borrow::Borrow;
+use std::cmp::Ordering;
+
+use smallvec::SmallVec;
+
+/// As `a.cmp(b)`.
+#[inline(always)]
+pub fn compare(mut a: &[u8], mut b: &[u8]) -> Ordering {
+    while let (Some((x, a_rest)), Some((y, b_rest))) = (a.split_first_chunk(), b.split_first_chunk()) {
+        if x != y {
+            return u64::from_be_bytes(*x).cmp(&u64::from_be_bytes(*y));
+        }
+        (a, b) = (a_rest, b_rest);
+    }
+    let common = a.len().min(b.len());
+    word(&a[..common]).cmp(&word(&b[..common])).then(a.len().cmp(&b.len()))
+}
+
+/// Of up to 8 bytes: a number that sorts as they do among others of their length. Some count twice.
+#[inline(always)]
+fn word(bytes: &[u8]) -> u64 {
+    match (bytes.first_chunk(), bytes.last_chunk(), bytes) {
+        (Some(first), Some(last), _) => {
+            u64::from(u32::from_be_bytes(*first)) << 32 | u64::from(u32::from_be_bytes(*last))
+        }
+        (.., []) => 0,
+        _ => u32::from_be_bytes([0, bytes[0], bytes[bytes.len() / 2], bytes[bytes.len() - 1]]).into(),
+    }
+}
+
+/// Bytes that a B-tree orders by [`compare`].
+#[derive(PartialEq, Eq)]
+#[repr(transparent)]
+pub(crate) struct Sorted(pub [u8]);
+
+/// An owned [`Sorted`]. A short one lies in the tree's own node.
+#[derive(Clone, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SortedBuf(pub SmallVec<[u8; 16]>);
+
+impl Sorted {
+    #[inline]
+    pub fn new(bytes: &[u8]) -> &Self {
+        // SAFETY: the type is a transparent wrapper of the slice.
+        unsafe { &*(std::ptr::from_ref(bytes) as *const Self) }
+    }
+}
+
+impl Ord for Sorted {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        compare(&self.0, &other.0)
+    }
+}
+
+impl PartialOrd for Sorted {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
+
+impl Borrow<Sorted> for SortedBuf {
+    #[inline]
+    fn borrow(&self) -> &Sorted {
+        Sorted::new(&self.0)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::collection::vec;
+
+    proptest::proptest! {
+        #[test]
+        fn agrees_with_slices(front in vec(0..2u8, 0..20), a in vec(254..=255u8, 0..9), b in vec(254..=255u8, 0..9)) {
+            let [a, b] = [a, b].map(|back| [&front[..], &back].concat());
+            assert_eq!(super::compare(&a, &b), a.cmp(&b));
+        }
+    }
+}
