@@ -70,8 +70,9 @@ impl<'a> Context<'a> {
 
     /// Makes each expression a column of `rel`, unless it is one.
     pub fn name(&self, rel: &mut Rel, exprs: impl IntoIterator<Item = Expr>) -> Vec<Var> {
-        let (columns, mut added) = (rel.ids(), Vec::new());
-        let name = |expr: Expr| match expr.as_column().filter(|id| columns.contains(id)) {
+        let (mut unnamed, mut added) = (rel.ids(), Vec::new());
+        // A column that is listed twice becomes two, since a grouping set may have one and not the other.
+        let name = |expr: Expr| match expr.as_column().filter(|id| unnamed.remove(id)) {
             Some(id) => Var { id, ty: expr.ty },
             None => {
                 let var = self.var(expr.ty);
