@@ -17,6 +17,14 @@ impl Generator {
                 let (fraction, arg) = (self.pick(&["0", "0.25", "0.5", "0.9", "1"]), self.expression(class, scope));
                 format!("percentile_disc({fraction}) WITHIN GROUP (ORDER BY {arg}{direction}){filter}")
             }
+            (_, 3) if self.chance(0.3) => {
+                format!("mode() WITHIN GROUP (ORDER BY {}{direction}){filter}", self.expression(class, scope))
+            }
+            (_, 4) if self.chance(0.3) => {
+                let (arg, key) = (self.expression(class, scope), self.column_expression(columns).sql);
+                let tie = format!("coalesce({arg})");
+                format!("(array_agg({arg} ORDER BY {key}{direction}, {tie}){filter})[{}]", self.pick(&[1, 1, 2]))
+            }
             (_, choice) => {
                 let distinct = if choice == 1 || choice == 2 { "DISTINCT " } else { "" };
                 self.common_call(class, scope, distinct, &filter)
@@ -37,10 +45,17 @@ impl Generator {
             (Class::Bool, _) => (self.pick(&["bool_and", "bool_or"]), class),
             _ => (self.pick(&["min", "max"]), class),
         };
-        let call = format!("{function}({distinct}{}){suffix}", self.expression(arg_class, scope));
+        let arg = match self.expression(arg_class, scope) {
+            // PostgreSQL keeps too few places of a large variance for them to be rounded again.
+            arg if function.contains('_') && arg_class == Class::Int => format!("{arg} % 1000"),
+            arg if function != "count" && arg_class == Class::Uuid => format!("{arg}::text"),
+            arg => arg,
+        };
+        let call = format!("{function}({distinct}{arg}){suffix}");
         match (function, class) {
             // The sum of a `bigint` is a `numeric`.
             ("sum", Class::Int) => format!("({call})::bigint"),
+            (_, Class::Uuid) => format!("({call})::uuid"),
             ("sum" | "count" | "min" | "max" | "bool_and" | "bool_or", _) => call,
             _ => format!("round({call}, 3)"),
         }
@@ -50,6 +65,17 @@ impl Generator {
     pub(super) fn inexact_call(&mut self, columns: &[Atom]) -> String {
         let (scope, class) = (Scope::of(columns), self.pick(&[Class::Int, Class::Decimal, Class::Float]));
         let (arg, filter) = (self.expression(class, scope), self.filter(scope));
+        if self.chance(0.3) {
+            // These need more than 128 bits to be summed exactly.
+            let wide = self.pick(&[
+                "sum(exp({i} % 8 * 20))",
+                "avg(exp({i} % 8 * 30))",
+                "stddev({n} % 100 / 3)",
+                "sum({f} * 0.1)",
+                "avg({i} % 90 * 100000000000000000)",
+            ]);
+            return self.fill(wide, scope, 0) + &filter;
+        }
         match self.pick(&["avg", "avg", "sum", "variance", "stddev", "var_pop", "stddev_pop", "percentile_cont"]) {
             "percentile_cont" => {
                 format!("percentile_cont(0.3) WITHIN GROUP (ORDER BY {arg}{}){filter}", self.direction())
@@ -128,6 +154,7 @@ impl Generator {
                 let rest = [String::new(), String::new(), ", 2".to_owned(), format!(", 1, {}", self.constant(class))];
                 format!("{function}({arg}{}) OVER ({total})", self.pick(&rest))
             }
+            (Class::Text, 6) => format!("string_agg({}, ','){framed}", self.expression(class, scope)),
             (_, 5) => {
                 format!("{}({}){framed}", self.pick(&["first_value", "last_value"]), self.expression(class, scope))
             }

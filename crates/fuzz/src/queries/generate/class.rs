@@ -14,6 +14,7 @@ pub(in crate::queries) enum Class {
     Timestamp,
     Date,
     Interval,
+    Uuid,
 }
 
 /// When an in-process cluster's clock starts: 2027-01-01.
@@ -21,17 +22,26 @@ const START: i64 = 1_798_761_600 * SECOND;
 const TEXTS: &[&str] = &["a", "b", "ab", "", "A", "a b", "abc", "é", "a longer text, past any inline buffer"];
 
 impl Class {
-    pub const ALL: [Self; 8] =
-        [Self::Int, Self::Decimal, Self::Float, Self::Text, Self::Bool, Self::Timestamp, Self::Date, Self::Interval];
+    pub const ALL: [Self; 9] = [
+        Self::Int,
+        Self::Decimal,
+        Self::Float,
+        Self::Text,
+        Self::Bool,
+        Self::Timestamp,
+        Self::Date,
+        Self::Interval,
+        Self::Uuid,
+    ];
 
     pub fn random(rng: &mut SmallRng) -> Self {
-        let weights = [12, 4, 2, 5, 2, 4, 1, 1];
+        let weights = [12, 4, 2, 5, 2, 4, 1, 1, 1];
         *Self::ALL.choose_weighted(rng, |class| weights[*class as usize]).unwrap()
     }
 
     /// Stands for it in templates and marks.
     pub fn letter(self) -> char {
-        b"infsbtdv"[self as usize].into()
+        b"infsbtdvu"[self as usize].into()
     }
 
     pub fn column_types(self) -> &'static [&'static str] {
@@ -44,6 +54,7 @@ impl Class {
             Self::Timestamp => &["timestamp", "timestamp", "timestamptz"],
             Self::Date => &["date"],
             Self::Interval => &["interval"],
+            Self::Uuid => &["uuid"],
         }
     }
 
@@ -57,6 +68,7 @@ impl Class {
             "'20270101'::timestamp",
             "'20270101'::date",
             "'1h'::interval",
+            "NULL::uuid",
         ][self as usize]
     }
 
@@ -75,6 +87,7 @@ impl Class {
             Self::Float => (f64::from(rng.random_range(-4..14)) / 4.0).to_string(),
             Self::Text => TEXTS[rng.random_range(0..TEXTS.len()).min(rng.random_range(0..TEXTS.len()))].to_owned(),
             Self::Bool => one_of(&["true", "false"]),
+            Self::Uuid => one_of(&["00", "0f", "f0", "ff"]).repeat(16),
             Self::Timestamp => {
                 let fraction = if rng.random_bool(0.15) { *[1, -1, 30 * SECOND].choose(rng).unwrap() } else { 0 };
                 let micros = START + (minute + rng.random_range(-10..=4)) * MINUTE + fraction;
@@ -204,6 +217,7 @@ impl Class {
                 "{d}::timestamp",
                 "({t} + interval '1 month')",
             ],
+            Self::Uuid => &["md5({s})::uuid"],
             Self::Date => &["{t}::date", "({d} + ({i} % 40)::int)", "date_trunc('month', {d})::date"],
             Self::Interval => &["({t} - {t})", "({v} + {v})", "({v} * ({i} % 5))", "(- {v})"],
         }

@@ -35,7 +35,7 @@ impl Source {
             Scale::Large if position == 0 => 800,
             _ => 10,
         };
-        let wide = classes.iter().map(|_| scale == Scale::Large && rng.random_bool(0.6)).collect();
+        let wide = classes.iter().map(|_| scale == Scale::Large && rng.random_bool(0.7)).collect();
         let types = classes.iter().map(|class| *class.column_types().choose(rng).unwrap()).collect();
         let name = format!("t{position}");
         let relation = Relation { sql: name.clone(), classes, rows: 16.0 * bulk as f64 };
@@ -53,6 +53,7 @@ impl Source {
             (0, 1) => Some(rng.random_range(0..12 * self.bulk).to_string()),
             _ if column < key => Some(class.key(rng)),
             _ if operation == Operation::Delete || rng.random_bool(0.15) => None,
+            _ if self.table.types[column] == "bigint" && rng.random_bool(0.03) => Some("3000000000".to_owned()),
             _ if self.wide[column] => Some(wide_value(class, minute, rng)),
             _ => Some(class.value(minute, rng)),
         };
@@ -64,7 +65,7 @@ impl Source {
 /// Half are the hot key, which changes after a while. The others thin out over a few thousand.
 fn wide_value(class: Class, minute: i64, rng: &mut SmallRng) -> String {
     let bound = 3000 >> rng.random_range(0..8);
-    let number = if rng.random_bool(0.5) { 1 + minute / 30 } else { rng.random_range(0..bound) };
+    let number = if rng.random_bool(0.5) { 1 + minute / 70 } else { rng.random_range(0..bound) };
     match class {
         Class::Int => number.to_string(),
         Class::Decimal | Class::Float => (number as f64 / 4.0).to_string(),

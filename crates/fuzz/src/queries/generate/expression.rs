@@ -2,7 +2,7 @@
 
 use rand::prelude::*;
 
-use super::{Class, Generator};
+use super::{Class, Generator, Scale};
 use crate::queries::marks;
 
 /// A column, or an expression that a query groups by.
@@ -148,6 +148,12 @@ impl Generator {
             15 => format!("({left} IS {not}DISTINCT FROM {})", self.nested(class, scope, depth)),
             16 => format!("({left} {not}BETWEEN {} AND {})", self.constant(class), self.constant(class)),
             17 if class == Class::Int => format!("(CASE WHEN {left} <> 0 THEN 10 / {left} END {comparison} 3)"),
+            18 if self.chance(0.5) => {
+                let other = self.pick(&["", "", " AND {i} = {I}", " AND {b}"]);
+                let alternative = |_| format!("{left} = {}{}", self.constant(class), self.fill(other, scope, 0));
+                format!("({})", (0..3).map(alternative).collect::<Vec<_>>().join(" OR "))
+            }
+            19 if class == Class::Int && self.chance(0.5) => format!("({left} <> 0 AND 10 / {left} {comparison} 3)"),
             _ => {
                 let list: Vec<_> = (0..1 + self.below(5)).map(|_| self.constant(class)).collect();
                 format!("({left} {not}IN ({}))", list.join(", "))
@@ -157,11 +163,11 @@ impl Generator {
 
     /// An integer that fails for some values of a column, or NULL if there is none.
     pub(super) fn hazard(&mut self, scope: Scope) -> String {
-        let Some(column) = self.atom(Class::Int, scope.atoms) else { return "NULL::int".to_owned() };
+        let Some(column) = self.atom(Class::Int, scope.atoms) else { return "nullif(1, 1)".to_owned() };
         let constant = self.variant.random_range(-1..12);
         match self.below(4) {
             0 => format!("({column} * 100000000)::int"),
-            1 => format!("(SELECT one.c0 FROM t0 one WHERE one.c0 / 2 + 4 = {column})"),
+            1 if self.scale != Scale::Large => format!("(SELECT one.c0 FROM t0 one WHERE one.c0 / 2 + 4 = {column})"),
             _ => format!("(100 / ({column} - {constant}))").replace("- -", "+ "),
         }
     }

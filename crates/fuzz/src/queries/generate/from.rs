@@ -85,6 +85,9 @@ impl Generator {
             (kind == "FULL JOIN" || self.chance(0.85)).then(|| self.link(&left.atoms, &right.atoms, "=")).flatten();
         let rows = (left.rows * right.rows / if key.is_some() { 8.0 } else { 2.0 }).max(left.rows);
         let mut condition = key.unwrap_or("true".to_owned());
+        if kind != "FULL JOIN" && self.chance(0.08) {
+            condition = self.or_link(condition, &left.atoms, &right.atoms);
+        }
         for _ in 0..self.pick(&[0, 0, 1, 1, 2]) + usize::from(condition == "true") {
             let comparison = self.pick(&[COMPARISONS, &["IS NOT DISTINCT FROM"]].concat());
             let extra = match self.below(4) {
@@ -118,6 +121,10 @@ impl Generator {
         Some(format!("{}{offset} {comparison} {}", left.sql, right.sql))
     }
 
+    pub(super) fn or_link(&mut self, first: String, left: &[Atom], right: &[Atom]) -> String {
+        self.link(left, right, "=").map_or(first.clone(), |second| format!("({first} OR {second})"))
+    }
+
     /// The kind of condition that lets a join probe a range, and forget rows behind a watermark.
     pub(super) fn band(&mut self, left: &[Atom], right: &[Atom]) -> Option<String> {
         [Class::Timestamp, Class::Int].into_iter().find_map(|class| {
@@ -130,6 +137,7 @@ impl Generator {
             let (before, after) = (self.pick(&widths), self.pick(&widths));
             Some(match self.below(3) {
                 0 => format!("{left} > {right} - {before} AND {left} - {after} < {right}"),
+                1 if self.chance(0.3) => format!("{right} - {left} <= {after} AND {before} >= {left} - {right}"),
                 _ => format!("{right} BETWEEN {left} - {before} AND {left} + {after}"),
             })
         })

@@ -25,11 +25,18 @@ pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
     if rng.random_bool(0.7) {
         steps.extend(sources.iter().cycle().take(3 * tables).map(|source| source.write(minute, &mut rng)));
     }
-    for epoch in 0..rng.random_range(6..18) {
+    // A hot key is spread only some epochs after it is noticed.
+    for epoch in 0..rng.random_range(if scale == Scale::Large { 16..28 } else { 6..18 }) {
         for _ in 0..rng.random_range(0..=2 * tables) {
             steps.push(sources.choose(&mut rng).unwrap().write(minute, &mut rng));
         }
-        if rng.random_bool(if epoch == 0 { 0.8 } else { 0.25 }) {
+        if rng.random_bool(if epoch == 0 {
+            0.8
+        } else if scale == Scale::Large {
+            0.1
+        } else {
+            0.25
+        }) {
             steps.push(Step::Create(views.create(&mut rng)));
         }
         steps.extend(rng.random_bool(0.25).then(|| Step::Drop(views.drop(&mut rng))));

@@ -17,10 +17,25 @@ struct Request<'a> {
 
 impl Generator {
     pub(super) fn view(&mut self, is_materialized: bool) -> Relation {
-        if self.chance(0.5) {
+        if is_materialized && self.chance(0.03) {
+            self.hazardous_filter()
+        } else if self.chance(0.5) {
             self.select(Request { classes: None, outer: &[], is_whole: is_materialized })
         } else {
             self.query(None, &[])
+        }
+    }
+
+    /// Only over a table alone, and as its only condition, is a filter sure to see every row.
+    fn hazardous_filter(&mut self) -> Relation {
+        let position = self.below(self.tables);
+        let (table, key) = (self.relations[position].clone(), Atom { sql: "r.c0".to_owned(), class: Class::Int });
+        let hazard = self.hazard(Scope::of(&[key]));
+        let select = self.pick(&["r.c0", "count(*)", "sum(r.c0)::bigint"]);
+        Relation {
+            sql: format!("SELECT {select} AS c0 FROM {} r WHERE {hazard} > 3", table.sql),
+            classes: vec![Class::Int],
+            ..table
         }
     }
 
@@ -75,7 +90,9 @@ impl Generator {
         let mut conditions = from.conditions.clone();
         if !outer.is_empty() {
             let comparison = if self.chance(0.7) { "=" } else { self.pick(COMPARISONS) };
-            conditions.extend(self.link(outer, &from.atoms, comparison));
+            let link = self.link(outer, &from.atoms, comparison);
+            conditions
+                .extend(link.map(|link| if self.chance(0.08) { self.or_link(link, outer, &from.atoms) } else { link }));
             match self.below(8) {
                 0 => conditions.push(self.condition(Scope::of(&[outer, &from.atoms].concat()))),
                 1 => conditions.extend(self.band(outer, &from.atoms)),
@@ -130,7 +147,16 @@ impl Generator {
 
         if is_hazardous {
             let hazard = self.hazard(Scope::of(&from.atoms));
-            extras.push(if is_grouped { format!("{}({hazard})", self.pick(&["sum", "max", "count"])) } else { hazard });
+            let call = format!("{}({hazard})", self.pick(&["sum", "max", "count"]));
+            extras.push(match (is_grouped, self.below(4)) {
+                (true, 0) if !has_sets && !group.is_empty() => {
+                    tail += &format!(", {hazard}");
+                    hazard
+                }
+                (true, _) => call,
+                (false, 0) => format!("{call} OVER (PARTITION BY {})", self.pick(&from.atoms).sql),
+                (false, _) => hazard,
+            });
         } else if request.is_whole && is_grouped && self.chance(0.3) {
             extras.push(self.inexact_call(&from.atoms));
         } else if self.chance(if is_grouped { 0.03 } else { 0.2 }) {
