@@ -5,6 +5,7 @@
 
 use freshet_plan::{Expr, JoinKind, Op};
 
+use super::as_of::rewrite_as_of;
 use super::push_down::inline;
 use super::unnest::{Unnester, group_by_outer};
 use crate::Result;
@@ -30,16 +31,13 @@ fn join(context: &Context, left: Rel, mut kind: JoinKind, mut right: Rel, mut on
     if outer.is_empty() {
         return Ok(left.join(kind, right, on));
     }
+    rewrite_as_of(context, &mut right, &outer);
     let is_filter = matches!(kind, JoinKind::Semi | JoinKind::Anti);
     match &right.op {
-        Op::Filter(_) | Op::Project(_) | Op::Series { .. }
-            if kind == JoinKind::Inner && (hoistable(&right, &outer).is_none() || right.inputs[0].is_unit()) =>
-        {
-            if !matches!(right.op, Op::Filter(_)) || is_per_row(&right.inputs[0]) {
-                let input = right.inputs.remove(0);
-                right.inputs.push(join(context, left, kind, input, Vec::new())?);
-                return Ok(right.filter(on));
-            }
+        Op::Filter(_) | Op::Project(_) | Op::Series { .. } if kind == JoinKind::Inner && moves_up(&right, &outer) => {
+            let input = right.inputs.remove(0);
+            right.inputs.push(join(context, left, kind, input, Vec::new())?);
+            return Ok(right.filter(on));
         }
         Op::Project(exprs) if is_filter => {
             if let Some(on) = on.iter().map(|conjunct| inline(conjunct, &right.defines, exprs)).collect() {
@@ -70,6 +68,14 @@ fn join(context: &Context, left: Rel, mut kind: JoinKind, mut right: Rel, mut on
     let (right, copies) = unnester.unnest(right)?;
     on.extend(unnester.matches(&right, &copies));
     Ok(left.join(kind, right, on))
+}
+
+/// Whether the right side's topmost operator should move above an inner join. A filter usually stays: it may hold the
+/// equalities that spare a domain.
+fn moves_up(right: &Rel, outer: &Ids) -> bool {
+    let input = &right.inputs[0];
+    let may_move = !matches!(right.op, Op::Filter(_)) || is_per_row(input);
+    may_move && (input.is_unit() || hoistable(right, outer).is_none())
 }
 
 /// Whether moving it above the join, operator by operator, ends at something that the left rows can stand in for.

@@ -1,5 +1,6 @@
 //! The order of joins. The written one stands if each join in it has a key: its author knows the data, and views that
-//! begin alike then share their first joins.
+//! begin alike then share their first joins. The exception is a join that multiplies entities, such as customers with the
+//! suppliers of their country. It waits for the others, which may give it a better key.
 
 use std::cmp::Reverse;
 
@@ -38,7 +39,7 @@ fn size(context: &Context, rel: &Rel) -> Size {
 
 /// Leaves the conditions of reordered joins in a filter above them, to be pushed down again.
 pub fn order_joins(context: &Context, rel: Rel) -> Rel {
-    if rel.join_kind() != Some(JoinKind::Inner) || has_all_keys(&rel) {
+    if rel.join_kind() != Some(JoinKind::Inner) || has_all_keys(&rel) && !has_early_product(context, &rel) {
         return rel.map_inputs(|input| order_joins(context, input));
     }
     let (mut all, mut conjuncts) = (Vec::new(), Vec::new());
@@ -46,12 +47,17 @@ pub fn order_joins(context: &Context, rel: Rel) -> Rel {
     let (singles, others): (Vec<_>, Vec<_>) = all.into_iter().partition(|rel| size(context, rel) == Size::One);
 
     // The single rows that one conjunct reads make one bound, as in `x > (SELECT avg ..) + (SELECT stddev ..)`.
-    let bounds = components(singles, |left, right| {
-        let (left, right) = (left.ids(), right.ids());
-        conjuncts.iter().any(|conjunct| reads_any(conjunct, &left) && reads_any(conjunct, &right))
+    let bounds = components(singles, |left, rest| {
+        let reads_both = |right: &Rel| {
+            let (left, right) = (left.ids(), right.ids());
+            conjuncts.iter().any(|conjunct| reads_any(conjunct, &left) && reads_any(conjunct, &right))
+        };
+        rest.iter().position(reads_both)
     });
-    let mut rest =
-        components(others.into_iter().chain(bounds).collect(), |left, right| has_key(left, right, &conjuncts));
+    let mut rest = components(others.into_iter().chain(bounds).collect(), |left, rest| {
+        let mut keyed = (0..rest.len()).filter(|at| has_key(left, &rest[*at], &conjuncts));
+        keyed.clone().find(|at| !multiplies(context, left, &rest[*at], &conjuncts)).or_else(|| keyed.next())
+    });
 
     // A join without a key copies its right side to every worker.
     rest.sort_by_cached_key(|rel| Reverse(size(context, rel)));
@@ -63,12 +69,12 @@ pub fn order_joins(context: &Context, rel: Rel) -> Rel {
     joined.filter(conjuncts)
 }
 
-/// Joins the relations that are connected, each as early as it is connected with those before it.
-fn components(mut rest: Vec<Rel>, are_connected: impl Fn(&Rel, &Rel) -> bool) -> Vec<Rel> {
+/// Starts with the first relation and joins those that are chosen for it, then starts again with the first that is left.
+fn components(mut rest: Vec<Rel>, choose: impl Fn(&Rel, &[Rel]) -> Option<usize>) -> Vec<Rel> {
     let mut components = Vec::new();
     while !rest.is_empty() {
         let mut joined = rest.remove(0);
-        while let Some(next) = rest.iter().position(|next| are_connected(&joined, next)) {
+        while let Some(next) = choose(&joined, &rest) {
             joined = joined.join(JoinKind::Inner, rest.remove(next), Vec::new());
         }
         components.push(joined);
@@ -79,6 +85,22 @@ fn components(mut rest: Vec<Rel>, are_connected: impl Fn(&Rel, &Rel) -> bool) ->
 fn has_all_keys(rel: &Rel) -> bool {
     rel.join_kind() != Some(JoinKind::Inner)
         || has_key(&rel.inputs[0], &rel.inputs[1], &rel.conjuncts()) && rel.inputs.iter().all(has_all_keys)
+}
+
+/// Whether a join below the topmost one multiplies entities.
+fn has_early_product(context: &Context, rel: &Rel) -> bool {
+    rel.inputs.iter().filter(|input| input.join_kind() == Some(JoinKind::Inner)).any(|join| {
+        multiplies(context, &join.inputs[0], &join.inputs[1], &join.conjuncts()) || has_early_product(context, join)
+    })
+}
+
+fn multiplies(context: &Context, left: &Rel, right: &Rel, conjuncts: &[Expr]) -> bool {
+    let (of_left, of_right) = (left.ids(), right.ids());
+    let keys: Vec<Expr> = conjuncts.iter().filter(|it| as_key(it, &of_left, &of_right).is_some()).cloned().collect();
+    let has_many = |side: &Rel, other: &Rel| {
+        size(context, side) == Size::Entities && !side.dependencies(context).assume(&keys).is_key(other.ids())
+    };
+    has_many(right, left) && has_many(left, right)
 }
 
 fn has_key(left: &Rel, right: &Rel, conjuncts: &[Expr]) -> bool {

@@ -94,9 +94,6 @@ impl Lowered {
     fn join(Join { kind, condition, .. }: Join, left: Self, right: Self) -> Self {
         let Self { plan: left, vars: left_vars } = if kind == JoinKind::Full { left.nullable() } else { left };
         let mut right = if matches!(kind, JoinKind::Left | JoinKind::Full) { right.nullable() } else { right };
-        if kind == JoinKind::Inner && right.plan.op == Op::Now {
-            right = right.compute(|expr| expr.as_column().is_none());
-        }
         let width = left.types.len();
         let mut all_vars = left_vars.clone();
         all_vars.extend(right.vars.iter().map(|(id, expr)| (*id, expr.remap(&|at| at + width))));

@@ -2,6 +2,7 @@
 //! that are right for all data, and the result depends on nothing but the query.
 
 mod alternatives;
+mod as_of;
 mod decorrelate;
 mod differences;
 mod extremes;
@@ -35,13 +36,17 @@ pub fn optimize(context: &Context, rel: Rel, outputs: Vec<Expr>) -> Result<Optim
     check_size(&rel)?;
 
     let trim = |order, rel| trim::trim(context, order, rel, ids(&vars));
+    let outputs: Vec<usize> = vars.iter().map(|var| var.id).collect();
+    let key = |rel: &Rel| rel.dependencies(context).key_among(&outputs);
 
     // Filters go first, so that what decorrelation copies is small and has its join keys.
-    let rel = decorrelate::decorrelate(context, push_down(trim(Open, rel)))?;
+    let rel = push_down(trim(Open, rel));
+    let correlated_key = key(&rel);
+    let rel = decorrelate::decorrelate(context, rel)?;
     check_size(&rel)?;
     let rel = push_down(trim(Open, push_down(rel)));
     let rel = trim(Final, push_down(join_order::order_joins(context, rel)));
-    let key = rel.dependencies(context).key_among(&vars.iter().map(|var| var.id).collect::<Vec<_>>());
+    let key = key(&rel).or(correlated_key);
 
     // The rest makes the plan cheaper to maintain, and hides its keys.
     let rel = join_order::sink_semi_joins(trim(Final, moving::settle_moving_values(context, rel)?));

@@ -22,8 +22,11 @@ pub fn settle_moving_values(context: &Context, mut rel: Rel) -> Result<Rel> {
         let mut attempt = context.copy(&rel)?;
         if mark_comparisons(context, &mut attempt, value)? {
             rel = attempt;
-        } else if value.op == Op::Now {
-            compute_before_join(context, &mut rel, value);
+            continue;
+        }
+        let mut attempt = context.copy(&rel)?;
+        if value.op == Op::Now && compute_before_join(context, &mut attempt, value) {
+            rel = attempt;
         }
     }
     Ok(rel)
@@ -142,13 +145,12 @@ impl Mark {
     }
 }
 
-/// What is computed from the time alone is computed on its one row, since `current_date` moves only once a day.
-fn compute_before_join(context: &Context, rel: &mut Rel, now: &Rel) {
-    let (time, mut columns) = (now.ids(), Vec::<(Var, Expr)>::new());
-    visit(rel, &mut |rel| {
-        if rel.inputs.get(1) == Some(now) {
-            return;
-        }
+/// Computes on the time's one row all that is read of it, since `current_date` moves only once a day. The row passes
+/// through an aggregate, which yields nothing in an epoch that leaves it as it was.
+fn compute_before_join(context: &Context, rel: &mut Rel, now: &Rel) -> bool {
+    let (time, mut columns, mut is_all) = (now.ids(), Vec::<(Var, Expr)>::new(), true);
+    let is_bound = |rel: &Rel| rel.join_kind() == Some(JoinKind::Semi) && rel.inputs[1] == *now;
+    visit(rel, &is_bound, &mut |rel| {
         for expr in rel.exprs_mut().into_iter().filter(|expr| reads_any(expr, &time)) {
             *expr = replace(expr, &mut |part| {
                 let fits =
@@ -158,16 +160,22 @@ fn compute_before_join(context: &Context, rel: &mut Rel, now: &Rel) {
                 }
                 columns.iter().find(|(_, known)| known == part).map(|(var, _)| var.expr())
             });
+            is_all &= !reads_any(expr, &time);
         }
     });
-    visit(rel, &mut |rel| {
+    visit(rel, &is_bound, &mut |rel| {
         if rel == now {
-            rel.update(|now| now.map(columns.clone()));
+            rel.update(|now| now.aggregate(columns.clone(), Vec::new()));
         }
     });
+    is_all && !columns.is_empty()
 }
 
-fn visit(rel: &mut Rel, action: &mut impl FnMut(&mut Rel)) {
-    rel.inputs.iter_mut().for_each(|input| visit(input, action));
+/// From the sources up, leaving out the joins that are `skipped` and their right sides.
+fn visit(rel: &mut Rel, skipped: &impl Fn(&Rel) -> bool, action: &mut impl FnMut(&mut Rel)) {
+    if skipped(rel) {
+        return visit(&mut rel.inputs[0], skipped, action);
+    }
+    rel.inputs.iter_mut().for_each(|input| visit(input, skipped, action));
     action(rel);
 }

@@ -7,6 +7,7 @@ use super::{Context, Ids, Rel};
 /// The named functions that are NULL when any argument is, as far as they matter in conditions.
 const STRICT: &[&str] = &[
     "abs",
+    "age",
     "date_bin",
     "date_part",
     "date_trunc",

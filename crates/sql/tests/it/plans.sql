@@ -20,3 +20,5 @@ EXPLAIN SELECT who, at FROM (SELECT *, row_number() OVER (PARTITION BY who ORDER
 EXPLAIN SELECT region FROM events JOIN users ON id = who WHERE now() - at < INTERVAL '1' HOUR AND at <= now();
 EXPLAIN SELECT who, count(*) FILTER (WHERE at > now() - INTERVAL '1' HOUR) FROM events GROUP BY who;
 EXPLAIN SELECT current_date - at::date FROM events;
+EXPLAIN SELECT at, (SELECT contact FROM events WHERE who = e.who AND at < e.at ORDER BY at DESC LIMIT 1) FROM events e;
+EXPLAIN SELECT o.id FROM users a, users b, orders o WHERE a.region = b.region AND o.buyer = a.id AND o.amount = b.id;

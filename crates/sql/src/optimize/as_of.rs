@@ -1,0 +1,73 @@
+//! The subquery for "the newest row of this key as of that time": `WHERE k = t.k AND at <= t.at ORDER BY at DESC LIMIT 1`.
+//!
+//! Unnested as it stands, it would pair each outer row with its key's whole past. Instead each inner row is given the
+//! time of its successor, and an outer row joins the one whose span holds it. The mirror image, "the next row", works alike.
+
+use freshet_plan::{Comparison, Expr, ExprKind, Function, Op, TopN, Type, Value, WindowCall};
+use freshet_scalar::calendar::{DAY, YEAR_MAX};
+
+use super::decorrelate::hoistable;
+use super::predicates::opposite;
+use crate::rel::exprs::{ascending, compare, equalities, is_not_null, is_over, reads_any};
+use crate::rel::{Context, Ids, Rel};
+
+/// Days since 1970 that no date or timestamp reaches.
+const BEFORE_ALL_DAYS: i64 = -1970 * 366;
+const AFTER_ALL_DAYS: i64 = (YEAR_MAX + 1 - 1970) * 366;
+
+/// Leaves a relation whose only correlation is a filter.
+pub fn rewrite_as_of(context: &Context, rel: &mut Rel, outer: &Ids) {
+    match &rel.op {
+        Op::Project(_) | Op::Filter(_) => rewrite_as_of(context, &mut rel.inputs[0], outer),
+        Op::TopN(top) => {
+            if let Some(spans) = spans(context, top, &rel.inputs[0], outer) {
+                *rel = spans;
+            }
+        }
+        _ => {}
+    }
+}
+
+fn spans(context: &Context, top: &TopN, input: &Rel, outer: &Ids) -> Option<Rel> {
+    let (time, descending) = top.order.first().map(|key| (&key.expr, key.descending))?;
+    let is_first_row = *top == TopN::first(Vec::new(), top.order.clone());
+    let is_fit = matches!(time.ty, Type::Date | Type::Timestamp | Type::TimestampTz);
+    if !is_first_row || !is_fit || top.order.iter().any(|key| reads_any(&key.expr, outer)) {
+        return None;
+    }
+    let (input, mut conjuncts) = hoistable(input, outer)?;
+    let (inner, mut keys, mut bounds) = (input.ids(), Vec::new(), Vec::new());
+    for conjunct in &conjuncts {
+        match equalities(conjunct).find(|it| is_over(it.left, &inner) && !reads_any(it.right, &inner)) {
+            Some(key) => keys.push(key.left.clone()),
+            None => bounds.push(as_bound(conjunct, time).filter(|(_, bound)| !reads_any(bound, &inner))?),
+        }
+    }
+    let [(comparison, bound)] = bounds[..] else { return None };
+    if descending != matches!(comparison, Comparison::Lt | Comparison::LtEq) {
+        return None;
+    }
+
+    // The neighbour that would come before a row in the order must be beyond the bound.
+    let (offset, days) = if descending { (1, AFTER_ALL_DAYS) } else { (-1, BEFORE_ALL_DAYS) };
+    let default = if time.ty == Type::Date { days } else { days * DAY };
+    let call = WindowCall::Shift { arg: time.clone(), offset, default: Expr::literal(Value::Int(default), time.ty) };
+    let neighbour = context.var(time.ty);
+    conjuncts.push(compare(neighbour.expr(), opposite(comparison), bound.clone()));
+
+    let one_for_each_time = TopN::first([&keys[..], std::slice::from_ref(time)].concat(), top.order[1..].to_vec());
+    let rows = input.filter(vec![is_not_null(time.clone())]).then(Op::TopN(one_for_each_time), Vec::new());
+    Some(rows.window(keys, vec![ascending(time.clone())], vec![(neighbour, call)]).filter(conjuncts))
+}
+
+/// The conjunct as an inequality of `time` with something.
+fn as_bound<'a>(conjunct: &'a Expr, time: &Expr) -> Option<(Comparison, &'a Expr)> {
+    match &conjunct.kind {
+        ExprKind::Call(Function::Compare(Comparison::Eq | Comparison::NotEq), _) => None,
+        ExprKind::Call(Function::Compare(comparison), sides) if sides[0] == *time => Some((*comparison, &sides[1])),
+        ExprKind::Call(Function::Compare(comparison), sides) if sides[1] == *time => {
+            Some((comparison.flipped(), &sides[0]))
+        }
+        _ => None,
+    }
+}
