@@ -31,6 +31,9 @@ const OPEN_EPOCHS_MAX: u64 = 32;
 /// A batch that has waited this long for room is refused. Gateways' buffers bound how many wait.
 const OFFER_WAIT_MAX: Duration = Duration::from_secs(6);
 
+/// A producer with several batches in flight may have one overtake another. It waits this long for its turn.
+const EARLY_WAIT_MAX: Duration = Duration::from_millis(500);
+
 /// Whom a verdict goes to.
 pub type Asker = (Peer, Ticket);
 
@@ -42,6 +45,8 @@ struct Offer {
 
 pub struct Sealer {
     offers: VecDeque<Offer>,
+    /// Offers that skip ahead of their producer's next batch.
+    early: Vec<Offer>,
     changes: VecDeque<(Asker, CatalogChange)>,
     last: Instant,
     epoch_interval: Duration,
@@ -64,6 +69,7 @@ impl Sealer {
     pub fn new(config: &Config, now: Instant) -> Sealer {
         Sealer {
             offers: VecDeque::new(),
+            early: Vec::new(),
             changes: VecDeque::new(),
             last: now,
             epoch_interval: config.epoch_interval,
@@ -125,7 +131,7 @@ impl Sealer {
             }
         }
         let tables = change.map(|change| change.tables);
-        let intake = self.take_batches(ledger, tables.as_deref(), room);
+        let intake = self.take_batches(now, ledger, tables.as_deref(), room);
         let built = build.as_ref().map_or(catalog.version, |build| CatalogVersion(build.version.0 - 1));
         let step = build.as_mut().map(|build| self.builder.step(now, ledger, build, admission));
         let work = Work {
@@ -162,19 +168,37 @@ impl Sealer {
     }
 
     /// In the order offered. A producer waits for its verdict, so that is also a turn for each.
-    fn take_batches(&mut self, ledger: &Ledger, new_tables: Option<&[TableRules]>, room: u64) -> Intake {
+    fn take_batches(&mut self, now: Instant, ledger: &Ledger, new_tables: Option<&[TableRules]>, room: u64) -> Intake {
         let (mut intake, epoch) = (Intake::default(), ledger.sealed().epoch.next());
-        while let Some(Offer { asker, batch, .. }) = self.offers.pop_front_if(|_| intake.rows < room) {
+        let overdue = |offer: &Offer| now - offer.since > EARLY_WAIT_MAX;
+        let given_up: Vec<Offer> = self.early.extract_if(.., |offer| overdue(offer)).collect();
+        given_up.into_iter().for_each(|offer| self.offers.push_front(offer));
+        while let Some(offer) = self.offers.pop_front_if(|_| intake.rows < room) {
+            let misplaced = offer.batch.sequence.as_ref().and_then(|sequence| intake.misplaced(sequence, ledger));
+            if matches!(misplaced, Some(Verdict::Gap { .. })) && !overdue(&offer) {
+                self.early.push(offer);
+                continue;
+            }
+            let Offer { asker, batch, .. } = offer;
             let exists = new_tables.map_or(ledger.tables.contains_key(&batch.table), |tables| {
                 tables.iter().any(|rules| rules.id == batch.table)
             });
-            let verdict = match batch.sequence.as_ref().and_then(|sequence| intake.misplaced(sequence, ledger)) {
+            let verdict = match misplaced {
                 Some(verdict) => verdict,
                 None if !exists => Verdict::Unknown,
                 None if batch.slices.iter().any(|slice| self.is_too_old(slice.extent.object, ledger)) => {
                     Verdict::Overloaded
                 }
                 None => {
+                    let follows = |early: &Offer| {
+                        let sequences = early.batch.sequence.as_ref().zip(batch.sequence.as_ref());
+                        sequences.is_some_and(|(next, this)| {
+                            next.producer == this.producer && next.first == this.last.saturating_add(1)
+                        })
+                    };
+                    if let Some(next) = self.early.iter().position(follows) {
+                        self.offers.push_front(self.early.swap_remove(next));
+                    }
                     intake.push(batch, ledger);
                     Verdict::Applied(epoch)
                 }
