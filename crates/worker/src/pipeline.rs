@@ -10,6 +10,7 @@ use bytes::Bytes;
 use freshet_protocol::engine::BEGUN_EPOCHS_MAX;
 use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Level};
+use tokio::time::Instant;
 
 /// Epochs whose input is read or being read. A few more than may begin, so that the store's latency is hidden too.
 const FETCHED_EPOCHS_MAX: usize = 12;
@@ -59,6 +60,20 @@ struct Open {
     new_catalog: bool,
     alone: bool,
     stage: Stage,
+    /// When it was received, and when it entered each later stage.
+    marks: Vec<Instant>,
+}
+
+impl Open {
+    fn enter(&mut self, stage: Stage) -> Stage {
+        self.marks.push(Instant::now());
+        std::mem::replace(&mut self.stage, stage)
+    }
+
+    /// Until the read began, reading, and then for each level waiting and running.
+    fn stage_millis(&self) -> Vec<u128> {
+        self.marks.windows(2).map(|pair| (pair[1] - pair[0]).as_millis()).collect()
+    }
 }
 
 pub struct Pipeline {
@@ -102,12 +117,12 @@ impl Pipeline {
         }
         let before = std::mem::replace(&mut self.dataflow, (work.catalog.version, work.built));
         let (new_catalog, alone) = (before.0 != self.dataflow.0, before != self.dataflow || work.build.is_some());
-        self.open.push_back(Open { work, new_catalog, alone, stage: Stage::Unfetched });
+        self.open.push_back(Open { work, new_catalog, alone, stage: Stage::Unfetched, marks: vec![Instant::now()] });
     }
 
     pub fn next_fetch(&mut self) -> Option<Fetch> {
         let open = self.open.iter_mut().take(FETCHED_EPOCHS_MAX).find(|open| matches!(open.stage, Stage::Unfetched))?;
-        open.stage = Stage::Fetching;
+        open.enter(Stage::Fetching);
         Some(Fetch {
             epoch: open.work.epoch,
             slices: open.work.all_inputs().map(|input| input.slice.extent).collect(),
@@ -116,7 +131,7 @@ impl Pipeline {
     }
 
     pub fn fetched(&mut self, epoch: Epoch, fetched: Fetched) {
-        *self.stage(epoch) = Stage::Fetched(fetched);
+        self.epoch(epoch).enter(Stage::Fetched(fetched));
     }
 
     /// `take` gives a level's payloads once all have come.
@@ -127,14 +142,14 @@ impl Pipeline {
             match self.open[i].stage {
                 Stage::Fetched(_) if in_turn(Level(0)) && (i == 0 || !alone) => {
                     let open = &mut self.open[i];
-                    let Stage::Fetched(fetched) = std::mem::replace(&mut open.stage, Stage::Running(Level(0))) else {
+                    let Stage::Fetched(fetched) = open.enter(Stage::Running(Level(0))) else {
                         unreachable!("just matched")
                     };
                     return Some(Runnable::Begin(open.work.clone(), fetched));
                 }
                 Stage::Waiting(level) if in_turn(level) => {
                     if let Some(payloads) = take(epoch, level) {
-                        self.open[i].stage = Stage::Running(level);
+                        self.open[i].enter(Stage::Running(level));
                         return Some(Runnable::Resume(epoch, level, payloads));
                     }
                 }
@@ -146,11 +161,13 @@ impl Pipeline {
 
     /// The level before this one has run.
     pub fn wait_at(&mut self, epoch: Epoch, level: Level) {
-        *self.stage(epoch) = Stage::Waiting(level);
+        self.epoch(epoch).enter(Stage::Waiting(level));
     }
 
     pub fn finish(&mut self, epoch: Epoch, late_rows: u64) {
-        *self.stage(epoch) = Stage::Finished { late_rows };
+        let open = self.epoch(epoch);
+        open.enter(Stage::Finished { late_rows });
+        tracing::debug!(%epoch, stage_millis = ?open.stage_millis(), "finished");
         while let Some(&Open { stage: Stage::Finished { late_rows }, .. }) = self.open.front() {
             self.open.pop_front();
             self.done = self.done.next();
@@ -160,7 +177,7 @@ impl Pipeline {
         }
     }
 
-    fn stage(&mut self, epoch: Epoch) -> &mut Stage {
-        &mut self.open[(epoch.0 - self.done.0 - 1) as usize].stage
+    fn epoch(&mut self, epoch: Epoch) -> &mut Open {
+        &mut self.open[(epoch.0 - self.done.0 - 1) as usize]
     }
 }
