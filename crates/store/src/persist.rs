@@ -11,7 +11,8 @@ use tokio::time::{Instant, sleep_until, timeout};
 const ATTEMPTS_MAX: usize = 3;
 /// An attempt is abandoned after this, to make room for one on a new connection.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
-const HEDGE_AFTER_MIN: Duration = Duration::from_millis(100);
+/// Every epoch waits for the slowest of its reads, so a second attempt comes early.
+const HEDGE_AFTER_MIN: Duration = Duration::from_millis(30);
 /// A large request gets the time that it would take at this speed before it counts as slow.
 const BYTES_PER_SECOND_MIN: f64 = 20e6;
 const BACKOFF_MIN: Duration = Duration::from_millis(20);
