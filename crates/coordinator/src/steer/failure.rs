@@ -95,7 +95,13 @@ impl Doctor {
             self.case = Case { generation: members.generation, ..Case::default() };
         }
         let alive = |worker| roster.process(worker).is_some_and(|known| roster.is_alive(now, known));
-        let lost: Vec<Rank> = ranks(members).filter(|(_, worker)| !alive(worker)).map(|(rank, _)| rank).collect();
+        let mut lost: Vec<Rank> = ranks(members).filter(|(_, worker)| !alive(worker)).map(|(rank, _)| rank).collect();
+        if !lost.is_empty() {
+            // Workers of one machine fall silent together, but their last heartbeats came at different times.
+            let fading = |known: &Known| now - known.heard > roster.failure_timeout * 2 / 3;
+            let fading = ranks(members).filter(|(_, it)| alive(it) && roster.process(it).is_some_and(fading));
+            lost.extend(fading.map(|(rank, _)| rank));
+        }
         let faults = roster.progress(members).zip(0..).filter_map(|(it, rank)| Some((Rank(rank), it?.fault.clone()?)));
         let faults: Vec<(Rank, Fault)> = faults.collect();
         let mut storeless = cut_off_from_store(roster, members);
