@@ -3,6 +3,8 @@
 //! Reports are cumulative and orders may be repeated, so a new connection, even to a new leader, starts by saying it
 //! all again and loses nothing. Every order refers to the generation of the `Start` before it.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::status::Usage;
@@ -109,12 +111,8 @@ pub enum Order {
     Rest,
     /// Epochs come in order from the checkpoint's successor on.
     Run(Work),
-    /// Write your part of a checkpoint once this epoch has finished.
-    Save {
-        epoch: Epoch,
-        /// Whether long chains may be rewritten. Not while guests are catching up, who would have to start over.
-        compact: bool,
-    },
+    /// Write your part of a checkpoint.
+    Save(SaveOrder),
     /// The log has named this part of yours in a checkpoint.
     Committed(Extent),
     Host(Hosting),
@@ -128,6 +126,16 @@ pub enum Order {
         /// Milliseconds since the term began. It comes back as an [`Echo`].
         stamp: u64,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct SaveOrder {
+    /// It is taken once this epoch has finished.
+    pub epoch: Epoch,
+    /// Whether long chains may be rewritten. Not while guests are catching up, who would have to start over.
+    pub compact: bool,
+    /// The members save one after another over this long, so that the epochs' reads do not queue behind a burst.
+    pub spread: Duration,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -113,12 +113,12 @@ impl Worker {
     fn save(&mut self) -> Option<Task> {
         let sections_max = self.config.chain_sections_max;
         let member = self.sound_member().filter(|member| member.pipeline.done() >= member.save_ordered)?;
-        let compact = member.save_pending.take()?;
+        let (order, _) = member.save_pending.take_if(|(_, turn)| *turn <= Instant::now())?;
         let save = Save {
             after: member.committed[0],
             upto: member.save_ordered,
             late_rows: member.pipeline.late_rows(member.save_ordered),
-            chain_sections_max: compact.then_some(sections_max),
+            chain_sections_max: order.compact.then_some(sections_max),
             chains: self.holdings.owned_chains(),
         };
         task(|engine| Outcome::Captured(save.capture(engine)))

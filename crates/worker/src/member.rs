@@ -6,13 +6,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_exchange::{Budget, Exchange, Route};
-use freshet_protocol::control::{Assignment, Fault};
+use freshet_protocol::control::{Assignment, Fault, SaveOrder};
 use freshet_protocol::peer::Envelope;
 use freshet_protocol::{CatalogRef, Epoch};
 use freshet_store::{Store, StoreError};
 use futures::FutureExt;
 use futures::future::{BoxFuture, try_join};
 use futures::stream::FuturesUnordered;
+use tokio::time::Instant;
 use tokio::time::Instant;
 
 use crate::holdings::Part;
@@ -55,8 +56,8 @@ pub struct Member {
     pub readable: Epoch,
     /// The newest epoch that we were told to save.
     pub save_ordered: Epoch,
-    /// That save is yet to begin; whether it may compact.
-    pub save_pending: Option<bool>,
+    /// That save, until it begins, and when our turn for it comes.
+    pub save_pending: Option<(SaveOrder, Instant)>,
     pub fault: Option<Fault>,
 }
 

@@ -17,15 +17,16 @@ impl Worker {
             (Order::Start(assignment), _) => assignment.part.into_iter().for_each(|part| self.commit(part)),
             (Order::Rest, Some(_)) => self.rest(),
             (Order::Run(work), Some(member)) => member.pipeline.push(work),
-            (Order::Save { epoch, compact }, Some(member)) if epoch > member.save_ordered => {
-                (member.save_ordered, member.save_pending) = (epoch, Some(compact));
+            (Order::Save(save), Some(member)) if save.epoch > member.save_ordered => {
+                let turn = save.spread * u32::from(member.assignment.me.0) / u32::from(member.assignment.members);
+                (member.save_ordered, member.save_pending) = (save.epoch, Some((save, Instant::now() + turn)));
             }
             (Order::Committed(part), _) => self.commit(part),
             (Order::Host(hosting), _) => self.to_host = Some(hosting),
             (Order::Drain, _) => self.progress.draining = true,
             (Order::Exit, _) => self.exit = true,
             (Order::Tick { stamp, .. }, _) => self.leader_tick = Some((stamp, Instant::now())),
-            (Order::Rest | Order::Run(_) | Order::Save { .. }, _) => {}
+            (Order::Rest | Order::Run(_) | Order::Save(_), _) => {}
         }
     }
 

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_protocol::control::{Hosting, Order, Round};
+use freshet_protocol::control::{Hosting, Order, Round, SaveOrder};
 use freshet_protocol::status::{Cause, Rebalance};
 use freshet_protocol::{Epoch, Name, Term, Vnode};
 use tokio::time::Instant;
@@ -29,6 +29,8 @@ use failure::{Diagnosis, Doctor};
 
 /// Without input a checkpoint only shortens the replay of empty epochs.
 const IDLE_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+/// Between two members' uploads of a checkpoint that nothing waits for.
+const UPLOAD_SPACING: Duration = Duration::from_millis(5);
 /// A move begins once no worker has come or gone for this long, so that many become one.
 const SETTLE: Duration = Duration::from_millis(150);
 /// But it is not put off for longer than this.
@@ -72,8 +74,8 @@ pub struct Steering {
     /// Since when the members have differed from what they should be.
     unbalanced: Option<Instant>,
     pub catch_up: Option<CatchUp>,
-    /// The checkpoint that the members were told to write, and whether they may compact.
-    saving: Option<(Epoch, bool)>,
+    /// The checkpoint that the members were told to write.
+    saving: Option<SaveOrder>,
     pub last_save: Instant,
     guests: BTreeMap<Name, Vec<Vnode>>,
     /// The newest round, and the newest that was for an older checkpoint than the present one.
@@ -114,8 +116,8 @@ impl Steering {
 
     /// What a worker that has just connected must be told about checkpoints and guests.
     pub fn repeat_orders(&mut self, name: &Name, member: bool, ledger: &Ledger) {
-        if let Some((epoch, compact)) = self.saving.filter(|_| member) {
-            self.roster.order(name, Order::Save { epoch, compact });
+        if let Some(save) = self.saving.filter(|_| member) {
+            self.roster.order(name, Order::Save(save));
         }
         self.send_guests(name, &ledger.checkpoint);
     }
@@ -124,7 +126,7 @@ impl Steering {
     pub fn decide(&mut self, now: Instant, ledger: &Ledger, computed: Epoch, has_input: bool) -> Vec<Record> {
         slow::review(now, &mut self.roster);
         let mut records = Vec::new();
-        let checkpoint = self.saving.and_then(|(epoch, _)| self.roster.checkpoint(epoch, ledger)).map(Arc::new);
+        let checkpoint = self.saving.and_then(|save| self.roster.checkpoint(save.epoch, ledger)).map(Arc::new);
         records.extend(checkpoint.clone().map(Record::Checkpoint));
         let checkpoint = checkpoint.unwrap_or_else(|| Arc::clone(&ledger.checkpoint));
 
@@ -211,10 +213,17 @@ impl Steering {
         let interval = if has_input { self.config.checkpoint_interval } else { IDLE_CHECKPOINT_INTERVAL };
         let due = now - self.last_save >= interval || self.is_handing_over();
         if due && self.saving.is_none() && self.dispatched > ledger.checkpoint.epoch {
-            let (epoch, compact) = (self.dispatched, has_input && self.moving.is_none());
-            (self.saving, self.last_save) = (Some((epoch, compact)), now);
+            let save = SaveOrder {
+                epoch: self.dispatched,
+                compact: has_input && self.moving.is_none(),
+                spread: match self.is_handing_over() {
+                    true => Duration::ZERO,
+                    false => (UPLOAD_SPACING * ledger.members.workers.len() as u32).min(interval * 2 / 3),
+                },
+            };
+            (self.saving, self.last_save) = (Some(save), now);
             for worker in &ledger.members.workers {
-                self.roster.order_member(worker, Order::Save { epoch, compact });
+                self.roster.order_member(worker, Order::Save(save));
             }
         }
     }
