@@ -14,7 +14,6 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, try_join};
 use futures::stream::FuturesUnordered;
 use tokio::time::Instant;
-use tokio::time::Instant;
 
 use crate::holdings::Part;
 use crate::peers::Peers;
