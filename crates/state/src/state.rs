@@ -81,7 +81,8 @@ impl State {
         let kept = flags(keep);
         Vnode::all().for_each(|vnode| self.vnodes.owned[vnode.index()] = owned(vnode));
         for node in self.nodes.values_mut() {
-            node.dropped.take_if(|dropped| *dropped > checkpoint);
+            // Even an older mark may be wrong by now: the node may have been born since, in epochs not run here.
+            node.dropped = None;
             for (kind, _, mut table) in node.tables() {
                 table.undo(kind, &self.vnodes, checkpoint);
                 table.retain(&self.vnodes, |vnode| kept[vnode.index()]);
@@ -99,8 +100,7 @@ impl State {
         }
     }
 
-    /// Frees a node's tables at once and for good: neither a restart nor a save brings them back.
-    pub fn discard_node(&mut self, node: NodeId) {
+    fn discard_node(&mut self, node: NodeId) {
         if let Some(node) = self.nodes.remove(&node) {
             node.tables().for_each(|(_, _, mut table)| table.retain(&self.vnodes, |_| false));
         }

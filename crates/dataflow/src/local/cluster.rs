@@ -19,6 +19,8 @@ pub struct Cluster {
     /// By rank.
     pub engines: Vec<Dataflow>,
     pub stopped: Vec<ViewId>,
+    /// Engines that were given up, and may come back with whatever they held.
+    spares: Vec<Dataflow>,
     owners: Owners,
     checkpoint: Epoch,
     /// Of the checkpoint, oldest first.
@@ -42,9 +44,10 @@ type Member = (Dataflow, Vec<Vnode>);
 
 impl Cluster {
     pub fn new(members: usize, budget: u64, rng: SmallRng, log: &Log) -> Self {
-        let (engines, stopped, sections, open) = Default::default();
+        let (engines, stopped, spares, sections, open) = Default::default();
         let (owners, checkpoint, begun, catalog) = Default::default();
-        let mut cluster = Self { engines, stopped, owners, checkpoint, sections, begun, open, catalog, budget, rng };
+        let mut cluster =
+            Self { engines, stopped, spares, owners, checkpoint, sections, begun, open, catalog, budget, rng };
         cluster.crash(log, members);
         cluster
     }
@@ -147,7 +150,7 @@ impl Cluster {
 
     pub fn crash(&mut self, log: &Log, count: usize) {
         let mut members = self.dissolve();
-        members.retain(|_| self.rng.random_bool(0.7));
+        self.spares.extend(members.extract_if(.., |_| self.rng.random_bool(0.3)).map(|(engine, _)| engine));
         members.truncate(count);
         let owners = self.regroup(&mut members, count);
         self.start(log, members, owners);
@@ -188,11 +191,16 @@ impl Cluster {
         self.engines.drain(..).zip(0..).map(|(engine, rank)| (engine, owned(Rank(rank)))).collect()
     }
 
-    /// Adds fresh members until there are `count`, and deals the vnodes to the first so many. Some stay where they are.
+    /// Adds members that own nothing until there are `count`, and deals the vnodes to the first so many. Some stay where they are.
     fn regroup(&mut self, members: &mut Vec<Member>, count: usize) -> Owners {
         while members.len() < count {
             let threads = if self.rng.random_bool(0.1) { 2 } else { 1 };
-            members.push((Dataflow::new(threads, self.budget), Vec::new()));
+            let spare = self.spares.pop_if(|_| self.rng.random_bool(0.7));
+            let mut engine = spare.unwrap_or_else(|| Dataflow::new(threads, self.budget));
+            let (owners, stopped, built) = (vec![Rank(0); VNODES].into(), Vec::new(), self.catalog);
+            engine
+                .restart(Layout { me: Rank(1), members: 1, owners, checkpoint: self.checkpoint, stopped, built }, &[]);
+            members.push((engine, Vec::new()));
         }
         let mut owners: Vec<_> = (0..VNODES).map(|_| Rank(self.rng.random_range(0..count as u16))).collect();
         for ((_, kept), rank) in members.iter().zip(0..count as u16) {
@@ -222,6 +230,10 @@ impl Cluster {
         for (engine, missing) in engines.iter_mut().zip(missing) {
             for vnode in missing {
                 self.load(engine, vnode, 0);
+            }
+            if self.rng.random_bool(0.5) {
+                engine.forget(self.checkpoint);
+                engine.meter();
             }
         }
         self.engines = engines;
