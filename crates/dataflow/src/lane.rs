@@ -18,12 +18,14 @@ use freshet_state::State;
 use crate::circuit::{Circuit, with_readers};
 use crate::history::History;
 use crate::ledger;
-use crate::run::{Flight, Run};
+use crate::run::{Flight, Room, Run};
 use crate::source::Reading;
 
 /// Open epochs may always hold this fraction of the memory budget. When state alone fills the rest, no epoch is to
 /// blame, and the coordinator sees that from the meter.
 const OPEN_SHARE_MIN: u64 = 4;
+/// No operator may emit more rows in one call than would fit the budget at this size.
+const ROW_BYTES_MIN: u64 = 4;
 
 #[derive(Default)]
 pub struct Lane {
@@ -118,7 +120,8 @@ impl Lane {
         epoch: Epoch,
         task: impl FnOnce(&mut Run, &mut State, &mut History) -> Result<(), Stop>,
     ) -> Result<(), Halt> {
-        let room = self.budget.saturating_sub(self.held).max(self.budget / OPEN_SHARE_MIN);
+        let bytes = self.budget.saturating_sub(self.held).max(self.budget / OPEN_SHARE_MIN);
+        let room = Room { bytes, rows: self.budget / ROW_BYTES_MIN };
         let layout = self.layout.as_ref().expect("a generation has started");
         let flight = self.flights.get_mut(&epoch).expect("the epoch is open");
         let mut run = Run::new(&self.circuit, layout, &self.owned, flight, room);

@@ -74,20 +74,37 @@ impl Flight {
     }
 }
 
+/// How much an epoch may make on this lane.
+#[derive(Clone, Copy)]
+pub struct Room {
+    /// Of records that wait to be sent.
+    pub bytes: u64,
+    /// Emitted by one call of an operator. Rows that are counted at once take no memory, but they would hold up the
+    /// epoch, and with it the DROP that could end them.
+    pub rows: u64,
+}
+
 pub struct Run<'a> {
     pub circuit: &'a Circuit,
     pub flight: &'a mut Flight,
     layout: &'a Layout,
     owned: &'a [bool],
-    /// How many bytes of records the epoch may hold.
-    room: u64,
+    room: Room,
+    /// The vertex that emitted too many rows.
+    runaway: Option<usize>,
     /// The vertex that the time since then is charged to.
     running: Option<(usize, Instant)>,
 }
 
 impl<'a> Run<'a> {
-    pub fn new(circuit: &'a Circuit, layout: &'a Layout, owned: &'a [bool], flight: &'a mut Flight, room: u64) -> Self {
-        Self { circuit, flight, layout, owned, room, running: None }
+    pub fn new(
+        circuit: &'a Circuit,
+        layout: &'a Layout,
+        owned: &'a [bool],
+        flight: &'a mut Flight,
+        room: Room,
+    ) -> Self {
+        Self { circuit, flight, layout, owned, room, runaway: None, running: None }
     }
 
     pub fn level(
@@ -158,7 +175,7 @@ impl<'a> Run<'a> {
                 let wanted = operator.wake() == Wake::OnWatermark;
                 let watermarks = &if wanted { self.input_watermarks(vertex, known) } else { Watermarks::default() };
                 let context = Context { epoch, time, tables, watermarks };
-                operator.receive(&context, records, &mut Emitter { run: self, vertex })
+                operator.receive(&context, records, &mut Emitter::new(self, vertex))
             }
             Role::Bag(bag) => {
                 let changes = Bag::receive(tables, records);
@@ -179,7 +196,7 @@ impl<'a> Run<'a> {
     pub fn push(&mut self, Port { vertex, index }: Port, batch: &Batch) -> Result<(), OverBudget> {
         self.flight.unflushed.insert(vertex);
         self.timed(vertex, |run| match &mut *run.circuit.vertices[vertex].role.borrow_mut() {
-            Role::Stateless(transform) => transform.push(index, batch, &mut Emitter { run, vertex }),
+            Role::Stateless(transform) => transform.push(index, batch, &mut Emitter::new(run, vertex)),
             Role::Stateful(operator) => run.send(vertex, |outbox| operator.push(index, batch, outbox)),
             Role::Bag(bag) => run.send(vertex, |outbox| bag.push(batch, outbox)),
             Role::Gate(gate) => run.emit(Port { vertex, index: 0 }, &gate.admit(batch, run.flight.feeding.end)),
@@ -189,7 +206,7 @@ impl<'a> Run<'a> {
 
     fn flush(&mut self, vertex: usize) -> Result<(), OverBudget> {
         match &mut *self.circuit.vertices[vertex].role.borrow_mut() {
-            Role::Stateless(transform) => transform.flush(&mut Emitter { run: self, vertex }),
+            Role::Stateless(transform) => transform.flush(&mut Emitter::new(self, vertex)),
             Role::Stateful(operator) => self.send(vertex, |outbox| operator.flush(outbox)),
             Role::Source(_) | Role::Gate(_) | Role::Bag(_) => Ok(()),
         }
@@ -203,7 +220,11 @@ impl<'a> Run<'a> {
             *self.flight.waiting[this.level].bytes.entry(vertex).or_default() += sent;
             self.flight.waiting_bytes += sent;
         }
-        if self.flight.waiting_bytes > self.room && !self.culprits().is_empty() { Err(OverBudget) } else { Ok(()) }
+        if self.flight.waiting_bytes > self.room.bytes && !self.culprits().is_empty() {
+            Err(OverBudget)
+        } else {
+            Ok(())
+        }
     }
 
     /// Returns how many bytes were written.
@@ -216,10 +237,11 @@ impl<'a> Run<'a> {
         outbox.sent() as u64
     }
 
-    /// The views behind the vertex with the most records waiting.
+    /// The views behind the vertex that emitted too much, or else has the most records waiting.
     pub fn culprits(&self) -> Vec<ViewId> {
         let waiting = self.flight.waiting.iter().flat_map(|waiting| &waiting.bytes);
-        waiting.max_by_key(|(_, bytes)| **bytes).map_or_else(Vec::new, |(vertex, _)| self.blame(*vertex))
+        let greediest = || waiting.max_by_key(|(_, bytes)| **bytes).map(|(vertex, _)| *vertex);
+        self.runaway.or_else(greediest).map_or_else(Vec::new, |vertex| self.blame(vertex))
     }
 
     /// The views behind the vertex that was running when the run was cut short. A table is no view's fault.
@@ -228,13 +250,9 @@ impl<'a> Run<'a> {
         running.map_or_else(Vec::new, |(vertex, _)| self.blame(vertex))
     }
 
-    /// Scaffolding that no view reads yet is the fault of the views being built.
     fn blame(&self, vertex: usize) -> Vec<ViewId> {
-        let mut views = self.circuit.views_after(vertex, None);
-        if views.is_empty() && self.circuit.vertices[vertex].gated {
-            views.extend(self.circuit.unborn.union(&self.flight.births));
-        }
-        views.into_iter().collect()
+        let views = self.circuit.views_after(vertex, None);
+        if views.is_empty() { self.circuit.wanting(self.circuit.vertices[vertex].node) } else { Vec::from_iter(views) }
     }
 
     fn input_watermarks(&self, vertex: usize, known: &mut BTreeMap<Port, Vec<Option<i64>>>) -> Watermarks {
@@ -287,6 +305,13 @@ impl<'a> Run<'a> {
 struct Emitter<'r, 'a> {
     run: &'r mut Run<'a>,
     vertex: usize,
+    rows: u64,
+}
+
+impl<'r, 'a> Emitter<'r, 'a> {
+    fn new(run: &'r mut Run<'a>, vertex: usize) -> Self {
+        Self { run, vertex, rows: 0 }
+    }
 }
 
 impl Errors for Emitter<'_, '_> {
@@ -297,6 +322,11 @@ impl Errors for Emitter<'_, '_> {
 
 impl Emit for Emitter<'_, '_> {
     fn emit(&mut self, output: u32, batch: Batch) -> Result<(), OverBudget> {
+        self.rows += batch.len() as u64;
+        if self.rows > self.run.room.rows && !self.run.circuit.vertices[self.vertex].inputs.is_empty() {
+            self.run.runaway = Some(self.vertex);
+            return Err(OverBudget);
+        }
         self.run.emit(Port { vertex: self.vertex, index: output as usize }, &batch)
     }
 }

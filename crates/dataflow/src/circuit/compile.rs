@@ -1,6 +1,7 @@
 //! From a catalog to a circuit.
 
 use std::collections::BTreeSet;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -29,10 +30,20 @@ struct Compiler<'a> {
 impl Circuit {
     pub fn compile(catalog: &Arc<Catalog>, built: CatalogVersion, stopped: &BTreeSet<ViewId>) -> Result<Circuit, Halt> {
         let (graph, nodes) = select::nodes(catalog, built, stopped);
-        let circuit = Circuit { catalog: catalog.clone(), levels: vec![Operators::default()], ..Circuit::default() };
+        let circuit = Circuit {
+            catalog: catalog.clone(),
+            built,
+            stopped: stopped.clone(),
+            levels: vec![Operators::default()],
+            ..Circuit::default()
+        };
         let mut compiler = Compiler { circuit, catalog, graph, aliases: HashMap::default() };
         catalog.tables.iter().for_each(|(id, table)| compiler.add_table(*id, table));
-        nodes.into_iter().for_each(|id| compiler.add_node(id));
+        for id in nodes {
+            // Every worker would meet the same bug, in every generation.
+            catch_unwind(AssertUnwindSafe(|| compiler.add_node(id)))
+                .map_err(|_| Halt::Broken(compiler.circuit.wanting(id)))?;
+        }
 
         let circuit = compiler.circuit;
         let too_deep = circuit.vertices.iter().filter(|vertex| vertex.level >= u8::MAX.into());

@@ -15,7 +15,7 @@ use foldhash::HashMap;
 use freshet_operators::{Operator, Transform, Wake};
 use freshet_plan::{Catalog, NodeId, Type};
 use freshet_protocol::results::Source;
-use freshet_protocol::{Epoch, TableId, ViewId};
+use freshet_protocol::{CatalogVersion, Epoch, TableId, ViewId};
 use freshet_state::State;
 pub use select::with_readers;
 
@@ -26,6 +26,8 @@ use crate::ledger::Ledger;
 #[derive(Default)]
 pub struct Circuit {
     pub catalog: Arc<Catalog>,
+    built: CatalogVersion,
+    stopped: BTreeSet<ViewId>,
     pub vertices: Vec<Vertex>,
     pub entrances: BTreeMap<TableId, Entrance>,
     pub gates: Vec<usize>,
@@ -141,6 +143,23 @@ impl Circuit {
             }
         }
         seen.into_iter().filter_map(|vertex| self.vertices[vertex].view).collect()
+    }
+
+    /// The views to stop so as to be rid of a node of the graph. Scaffolding that no view reads yet is first blamed on
+    /// the views being built, and only then on the older ones that would come to share it.
+    pub fn wanting(&self, node: NodeId) -> Vec<ViewId> {
+        let mut views = Vec::new();
+        if let Some(build) = self.catalog.build.as_ref().filter(|build| build.version > self.built) {
+            views = select::dependents(&build.graph, node, &self.stopped);
+            if views.is_empty() {
+                let new = self.catalog.views.iter().filter(|(_, view)| view.created == build.version);
+                views.extend(
+                    new.filter(|(id, view)| view.materialized.is_some() && !self.stopped.contains(id))
+                        .map(|(id, _)| *id),
+                );
+            }
+        }
+        if views.is_empty() { select::dependents(&self.catalog.graph, node, &self.stopped) } else { views }
     }
 
     /// Reads what a new circuit must know of the state. All earlier epochs have finished.

@@ -26,6 +26,20 @@ pub fn nodes<'a>(catalog: &'a Catalog, built: CatalogVersion, stopped: &BTreeSet
     }
 }
 
+/// The views that depend on a node, and are not stopped.
+pub fn dependents(graph: &Graph, node: NodeId, stopped: &BTreeSet<ViewId>) -> Vec<ViewId> {
+    let (mut reached, mut views) = (BTreeSet::new(), Vec::new());
+    for id in needed(graph, stopped, &[]) {
+        if id == node || graph.nodes[&id].inputs.iter().any(|input| reached.contains(&input.node)) {
+            reached.insert(id);
+            if let Task::Sink(view) = graph.nodes[&id].task {
+                views.push(view);
+            }
+        }
+    }
+    views
+}
+
 /// What the sinks of views that are not stopped depend on, and what those nodes do that are wanted `later`.
 fn needed(graph: &Graph, stopped: &BTreeSet<ViewId>, later: &[NodeId]) -> Vec<NodeId> {
     let sinks = graph.nodes.iter().filter_map(|(id, node)| match node.task {

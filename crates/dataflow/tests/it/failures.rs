@@ -55,6 +55,7 @@ fn an_exploding_join_is_stopped_by_name() {
         "CREATE TABLE t (k INT, v INT);
          CREATE MATERIALIZED VIEW pairs AS SELECT a.v AS x, b.v AS y FROM t a JOIN t b ON a.k = b.k;
          CREATE MATERIALIZED VIEW reader AS SELECT count(*) FROM pairs;
+         CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM t a JOIN t b ON a.k = b.k AND a.v % 7 <> b.v % 5;
          CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM t",
     );
     local.settle();
@@ -62,5 +63,6 @@ fn an_exploding_join_is_stopped_by_name() {
     local.seal();
     assert_eq!(local.select("pairs").unwrap_err().code, "out_of_memory");
     assert_eq!(local.select("reader").unwrap_err().code, "out_of_memory");
+    assert_eq!(local.select("counted").unwrap_err().code, "out_of_memory");
     assert_eq!(local.select("total").unwrap(), [[5000]]);
 }
