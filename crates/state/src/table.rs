@@ -12,6 +12,8 @@ use crate::shard::{Shard, Shards, Weight};
 const SWEPT_PER_BYTE_ADDED: usize = 2;
 /// An index that no longer grows is still swept once in so many moves of its bound.
 const SWEEP_STEPS_MAX: usize = 128;
+/// One that has grown at a stroke, as by loading, is swept in no fewer, so that no epoch has to wait long.
+const SWEEP_STEPS_MIN: usize = 8;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -125,7 +127,8 @@ impl Table {
         let settled = self.expiry.bounds.partition_point(|(since, _)| *since <= epoch);
         let Some((_, bound)) = self.expiry.bounds.drain(..settled).next_back() else { return };
         let added = self.size().saturating_sub(self.expiry.size);
-        self.expiry.credit += (added * SWEPT_PER_BYTE_ADDED + self.size().div_ceil(SWEEP_STEPS_MAX)) as isize;
+        let [least, most] = [SWEEP_STEPS_MAX, SWEEP_STEPS_MIN].map(|steps| self.size().div_ceil(steps));
+        self.expiry.credit += (added * SWEPT_PER_BYTE_ADDED).clamp(least, most) as isize;
         for _ in 0..self.shards.vnodes().len() {
             if self.expiry.credit <= 0 {
                 break;
