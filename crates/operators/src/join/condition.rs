@@ -4,7 +4,7 @@
 //! Whether a pair matches or fails must not depend on which of its rows came first. So a probe may skip a pair only if
 //! a conjunct is false for it, and rows whose compared values are NULL are turned away before they meet any.
 
-use freshet_plan::{Comparison, Expr, ExprKind, Function, Type, Value};
+use freshet_plan::{Comparison, Expr, ExprKind, Function, Join, JoinKey, Type, Value};
 use freshet_scalar::can_fail;
 
 use super::{LEFT, RIGHT};
@@ -137,8 +137,20 @@ fn is_tame(expr: &Expr) -> bool {
 }
 
 impl Condition {
+    pub fn of(join: &Join, left_columns: usize) -> Self {
+        let analyze = |conjuncts| Expr::all(conjuncts).map(|all| Self::new(&all, left_columns, !join.keys.is_empty()));
+        let written = Vec::from_iter(join.condition.clone());
+        let plain = analyze(written.clone()).unwrap_or_default();
+        // A key that is a time, such as a window's start, is also a range. Only as that can a watermark pass it.
+        let is_time = |key: &&JoinKey| matches!(key.left.ty, Type::Timestamp | Type::TimestampTz) && !key.nulls_equal;
+        let Some(key) = join.keys.iter().find(is_time).filter(|_| plain.orders[RIGHT].is_none()) else { return plain };
+        let operands = vec![key.left.clone(), key.right.remap(&|column| left_columns + column)];
+        let equal = Expr::call(Function::Compare(Comparison::Eq), operands, Type::Bool);
+        analyze([written, vec![equal]].concat()).filter(|ranged| ranged.orders[RIGHT].is_some()).unwrap_or(plain)
+    }
+
     /// In a join that is not `keyed` all rows meet, so computing an operand early makes nothing fail that would not.
-    pub fn new(condition: &Expr, left_columns: usize, keyed: bool) -> Self {
+    fn new(condition: &Expr, left_columns: usize, keyed: bool) -> Self {
         let width = Width(left_columns);
         let (mut this, mut rest, mut ranges) = (Self::default(), Vec::new(), Vec::new());
         for conjunct in condition.conjuncts() {

@@ -23,8 +23,7 @@ pub struct Shape {
 impl Shape {
     pub fn new(join: &freshet_plan::Join, inputs: &[Input]) -> Self {
         let widths = [LEFT, RIGHT].map(|side| inputs[side].types.len());
-        let analyze = |condition| Condition::new(condition, widths[LEFT], !join.keys.is_empty());
-        let Condition { gates, rest, mut orders, crossing } = join.condition.as_ref().map(analyze).unwrap_or_default();
+        let Condition { gates, rest, mut orders, crossing } = Condition::of(join, widths[LEFT]);
         let yields_pairs = !matches!(join.kind, JoinKind::Semi | JoinKind::Anti);
 
         // A semi or anti join keeps of its right side only what the condition reads.

@@ -14,7 +14,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use freshet_plan::{Expr, ExprKind, Type, Value};
 use freshet_rows::{Batch, Changes, Codec, Field, array_of, varint, vnode_of};
-use freshet_scalar::Result;
+use freshet_scalar::{Code, Result};
 use freshet_state::{Index, Key, PREFETCH_KEYS, Rows};
 
 use self::call::{Call, starts_peers};
@@ -26,6 +26,8 @@ use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record, Wake, Wa
 
 /// At least so many rows lie between two marks. An appended row costs half as many on average.
 const MARK_ROWS: usize = 12;
+/// The most repeated rows in a stretch. Each copy takes memory here, while a product can make billions for nothing.
+const REPEATS_MAX: u64 = 10_000_000;
 
 pub struct Window {
     layout: Layout,
@@ -66,6 +68,12 @@ impl Window {
     ) -> usize {
         let key = changes[0].key;
         let stretch = self.reach.stretch(&self.layout, index.rows(key), marks.rows(key), changes);
+        if stretch.repeats() > REPEATS_MAX {
+            let message = format!("a window's partition can have at most {REPEATS_MAX} rows that repeat others");
+            // It is never retracted: the view fails in this epoch, and what it holds no longer matters.
+            out.error(None, &Code::InvalidParameter.error(message), 1);
+            return changes.len();
+        }
         let mut summaries = stretch.mark.map(|mark| self.layout.split(mark).1).unwrap_or_default();
         let summaries: Vec<_> =
             self.calls.iter().map(|_| varint::take_bytes(&mut summaries).unwrap_or_default()).collect();

@@ -163,6 +163,12 @@ fn take_while<'a>(
 }
 
 impl<'a> Stretch<'a> {
+    /// About how many more copies there are than entries.
+    pub fn repeats(&self) -> u64 {
+        let repeats = |entry: &Entry| (entry.counts[0] as u64).max(entry.counts[1] as u64).saturating_sub(1);
+        self.entries.iter().map(repeats).fold(0, u64::saturating_add)
+    }
+
     /// Its rows before (0) or after (1) the changes, one for each copy, and which of those are affected.
     pub fn rows(&self, when: usize) -> (Vec<Row<'a>>, Range<usize>) {
         let copies = |entry: &Entry<'a>| std::iter::repeat_n(entry.row, entry.counts[when] as usize);

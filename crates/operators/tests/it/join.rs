@@ -14,7 +14,10 @@ fn recompute(join: &Join, inputs: &[Input], contents: &[Bag]) -> Bag {
     let types = [&inputs[0].types[..], &inputs[1].types[..]].concat();
     let yields_pairs = !matches!(join.kind, JoinKind::Semi | JoinKind::Anti);
     let keys_match = |left: &Row, right: &Row| {
-        join.keys.iter().all(|key| left[0] == right[0] && (key.nulls_equal || left[0] != Value::Null))
+        let column = |key: &JoinKey| key.left.as_column().unwrap();
+        join.keys
+            .iter()
+            .all(|key| left[column(key)] == right[column(key)] && (key.nulls_equal || left[column(key)] != Value::Null))
     };
     let all = contents[0].rows.iter().flat_map(|left| contents[1].rows.iter().map(move |right| (left, right)));
     let all = all.filter(|(left, right)| keys_match(left.0, right.0));
@@ -122,16 +125,21 @@ fn timed_row(key: i64, micros: i64) -> Row {
 }
 
 #[test]
-fn an_interval_join_forgets_without_changing_an_answer() {
-    for (kind, seed) in KINDS.into_iter().cycle().zip(0..10) {
+fn a_join_on_time_forgets_without_changing_an_answer() {
+    for (kind, seed) in KINDS.into_iter().cycle().zip(0..20) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let condition = op(op(time(4, 0), ">=", time(1, -1)), "and", op(time(4, 0), "<=", time(1, 2)));
-        let join = Join { kind, keys: keys(false), condition: Some(condition) };
+        let mut join = Join { kind, keys: keys(false), condition: Some(condition) };
+        if seed >= 10 {
+            let time = Expr::column(1, Type::Timestamp);
+            join.keys.push(JoinKey { left: time.clone(), right: time, nulls_equal: false });
+            join.condition = None;
+        }
         let inputs = [timed(true), timed(true)];
         let mut history = History::new(2, 60, |epoch, _, _| {
             let mut row = || {
                 timed_row(
-                    rng.random_range(0..[30, 4][seed as usize / 5]),
+                    rng.random_range(0..[30, 4][seed as usize / 5 % 2]),
                     (epoch as i64 + rng.random_range(0..3)) * SECOND,
                 )
             };
