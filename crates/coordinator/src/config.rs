@@ -1,5 +1,6 @@
 use std::time::Duration;
 
+use freshet_exchange::Routing;
 use freshet_protocol::{Address, Name};
 
 #[derive(Clone, Debug)]
@@ -13,8 +14,8 @@ pub struct Config {
     pub checkpoint_interval: Duration,
     /// A worker that is silent for this long is given up. Being wrong costs a recovery, never an answer.
     pub failure_timeout: Duration,
-    /// Of the exchange's route. By default it follows the size of the cluster.
-    pub hops: Option<u8>,
+    /// By default it follows the size of the cluster.
+    pub routing: Option<Routing>,
     /// Whether each vnode's heir keeps a copy of it, as of the last checkpoint.
     pub warm_copies: bool,
     /// The log is summed up in a snapshot, and later deleted, in blocks of this many entries. It must be the same on
@@ -34,7 +35,7 @@ impl Config {
             epoch_interval: Duration::from_millis(100),
             checkpoint_interval: Duration::from_secs(2),
             failure_timeout: Duration::from_secs(1),
-            hops: None,
+            routing: None,
             warm_copies: false,
             log_block_entries: 256,
             orphan_epochs: 300,

@@ -16,5 +16,6 @@ mod seal;
 mod steer;
 
 pub use config::Config;
+pub use freshet_exchange::Routing;
 pub use log::{Entry, Ledger};
 pub use node::run;

@@ -53,16 +53,16 @@ impl Exchange {
         let sorted = |links: BTreeSet<Link>| links.into_iter().collect();
         Self {
             me,
-            route,
             budget,
             inbound: sorted(route.inbound(me).collect()),
             outbound: sorted(route.outbound(me).collect()),
             levels: BTreeMap::new(),
-            ledger: Ledger::new(budget, route),
+            ledger: Ledger::new(budget, route.clone()),
             allowances: BTreeMap::new(),
             unfinished: BTreeMap::new(),
             stirred: BTreeSet::new(),
             queued: 0,
+            route,
         }
     }
 

@@ -12,8 +12,10 @@
 mod credit;
 mod exchange;
 mod frame;
+mod grid;
 mod parcel;
 mod route;
+mod routing;
 mod shuffle;
 
 use freshet_protocol::{Epoch, Level};
@@ -21,6 +23,7 @@ use freshet_protocol::{Epoch, Level};
 pub use crate::credit::Budget;
 pub use crate::exchange::Exchange;
 pub use crate::route::Route;
+pub use crate::routing::Routing;
 
 /// A peer broke the protocol. Its frame had no effect, and the generation can't go on without it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -1,23 +1,27 @@
-//! Who talks to whom. A level costs a message for each link, so a large cluster relays through a grid.
+//! Who talks to whom. A level costs a message for each link, so a large cluster relays.
 //!
-//! A rank is read as a number with one digit for each hop, and hop `h` corrects digit `h` to the destination's. Unless
-//! the members fill the grid, its last slab has holes; the member just below a hole does its relaying.
+//! The *hubs* reach each other through a [`Grid`]. If some members are not hubs, there is a hop before it, in which they
+//! hand all they have to their hub, and a hop after it, in which they get all that is theirs.
+
+use std::sync::Arc;
 
 use freshet_protocol::Rank;
+use freshet_protocol::control::Topology;
 
-/// Up to this many members, each sends directly to every other.
-const DIRECT_MEMBERS_MAX: usize = 32;
-
-/// Up to this many members, one relay is enough. Beyond, a second saves more messages than it costs.
-const TWO_HOP_MEMBERS_MAX: usize = 400;
+use crate::grid::Grid;
 
 /// The paths between the members of one generation. All of them must use the same.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Route {
-    members: usize,
-    hops: u8,
-    /// The base of all digits but the last.
-    side: usize,
+    /// By their positions in the grid.
+    hubs: Arc<[Rank]>,
+    /// For each member, its hub's position in the grid.
+    positions: Arc<[Rank]>,
+    grid: Grid,
+    /// The hops before the grid's, and after them: none if every member is a hub, otherwise one.
+    spokes: u8,
+    /// No member has more inbound links than this.
+    inbound_max: usize,
 }
 
 /// One end's name for a direction of traffic between two members.
@@ -28,25 +32,23 @@ pub(crate) struct Link {
 }
 
 impl Route {
-    /// Takes fewer than `hops` if there are too few members for so many dimensions.
-    pub fn new(members: usize, hops: u8) -> Self {
-        assert!((1..=usize::from(u16::MAX)).contains(&members) && (1..=3).contains(&hops));
-        let side = (1..).find(|side: &usize| side.pow(hops.into()) >= members).expect("some side is long enough");
-        let route = Self { members, hops, side };
-        if hops > 1 && route.stride(hops - 1) >= members { Self::new(members, hops - 1) } else { route }
-    }
-
-    /// The number of hops that suits a cluster of this size.
-    pub fn hops_for(members: usize) -> u8 {
-        1 + u8::from(members > DIRECT_MEMBERS_MAX) + u8::from(members > TWO_HOP_MEMBERS_MAX)
+    pub fn new(Topology { hub_of, hops }: &Topology) -> Self {
+        let hubs: Arc<[Rank]> = (0..).map(Rank).zip(hub_of).filter(|(rank, hub)| rank == *hub).map(|it| it.0).collect();
+        let position = |hub| Rank(hubs.binary_search(hub).expect("a hub is its own hub") as u16);
+        let positions: Arc<[Rank]> = hub_of.iter().map(position).collect();
+        let mut group_sizes = vec![0; hubs.len()];
+        positions.iter().for_each(|position| group_sizes[position.index()] += 1);
+        let grid = Grid::new(hubs.len(), *hops);
+        let inbound_max = grid.inbound_max() + group_sizes.into_iter().max().unwrap_or(1) - 1;
+        Self { spokes: u8::from(hubs.len() < hub_of.len()), hubs, positions, grid, inbound_max }
     }
 
     pub fn members(&self) -> usize {
-        self.members
+        self.positions.len()
     }
 
     pub fn hops(&self) -> u8 {
-        self.hops
+        self.grid.hops + 2 * self.spokes
     }
 
     /// Everyone that `me` ever sends a frame to, who are also those that send to it. Sorted, and without `me`.
@@ -59,52 +61,46 @@ impl Route {
 
     /// Where bytes for `to` are after hop `hop`, if they were at `at` before it. That may be `at` again.
     pub(crate) fn next(&self, at: Rank, to: Rank, hop: u8) -> Rank {
-        let position = self.with_digit(at, hop, self.digit(to, hop));
-        self.host(position)
+        if at == to || hop == self.spokes + self.grid.hops {
+            to
+        } else if hop < self.spokes {
+            self.hub_of(at)
+        } else {
+            self.hubs[self.grid.next(self.positions[at.index()], self.positions[to.index()], hop - self.spokes).index()]
+        }
     }
 
     /// The links on which `me` sends.
     pub(crate) fn outbound(&self, me: Rank) -> impl Iterator<Item = Link> {
-        (0..self.hops).flat_map(move |hop| {
-            (0..self.side)
-                .map(move |digit| self.with_digit(me, hop, digit))
-                .filter(move |&position| position < self.members || hop + 1 < self.hops)
-                .map(move |position| Link { hop, peer: self.host(position) })
-                .filter(move |link| link.peer != me)
-        })
+        self.links(me, self.grid.outbound(self.positions[me.index()]), 0, self.hops() - 1)
     }
 
     /// The links on which `me` receives.
     pub(crate) fn inbound(&self, me: Rank) -> impl Iterator<Item = Link> {
-        (0..self.hops).flat_map(move |hop| {
-            let senders = (0..self.members as u16).map(Rank).filter(move |&peer| peer != me);
-            senders.filter(move |&peer| self.next(peer, me, hop) == me).map(move |peer| Link { hop, peer })
-        })
+        self.links(me, self.grid.inbound(self.positions[me.index()]), self.hops() - 1, 0)
     }
 
-    /// No member has more inbound links than this. One that stands in for a hole has that hole's too.
     pub(crate) fn inbound_max(&self) -> usize {
-        let is_full = self.members.is_multiple_of(self.stride(self.hops - 1));
-        let relaying_hops = usize::from(self.hops - 1);
-        (self.side - 1) * (1 + relaying_hops * if is_full { 1 } else { 2 })
+        self.inbound_max
     }
 
-    fn stride(&self, hop: u8) -> usize {
-        self.side.pow(hop.into())
+    fn hub_of(&self, member: Rank) -> Rank {
+        self.hubs[self.positions[member.index()].index()]
     }
 
-    fn digit(&self, rank: Rank, hop: u8) -> usize {
-        rank.index() / self.stride(hop) % self.side
-    }
-
-    fn with_digit(&self, rank: Rank, hop: u8, digit: usize) -> usize {
-        rank.index() - self.digit(rank, hop) * self.stride(hop) + digit * self.stride(hop)
-    }
-
-    /// The member that acts for a position of the grid.
-    fn host(&self, position: usize) -> Rank {
-        let below = if position < self.members { 0 } else { self.stride(self.hops - 1) };
-        Rank((position - below) as u16)
+    /// A hub's links in the grid and with its group, or else the one with its hub, given the hop of each kind.
+    fn links(
+        &self,
+        me: Rank,
+        in_grid: impl Iterator<Item = Link>,
+        with_hub: u8,
+        with_group: u8,
+    ) -> impl Iterator<Item = Link> {
+        let hub = self.hub_of(me);
+        let in_grid = in_grid.map(|link| Link { hop: link.hop + self.spokes, peer: self.hubs[link.peer.index()] });
+        let group = (0..self.members() as u16).map(Rank).filter(move |&peer| peer != me && self.hub_of(peer) == me);
+        let as_hub = (hub == me).then(|| in_grid.chain(group.map(move |peer| Link { hop: with_group, peer })));
+        as_hub.into_iter().flatten().chain((hub != me).then_some(Link { hop: with_hub, peer: hub }))
     }
 }
 
@@ -113,11 +109,13 @@ mod tests {
     use std::collections::BTreeSet;
 
     use super::*;
+    use crate::Routing;
 
     #[test]
     fn every_path_arrives_over_links_that_both_ends_know() {
-        for (members, hops) in (1..=70).chain([127, 300]).flat_map(|members| [1, 2, 3].map(|hops| (members, hops))) {
-            let route = Route::new(members, hops);
+        for (members, routing) in (1..=70).chain([127, 300]).flat_map(|members| Routing::ALL.map(|it| (members, it))) {
+            let machines: Vec<usize> = (0..members).map(|rank| rank * rank % (members / 2 + 1)).collect();
+            let route = Route::new(&routing.topology(&machines));
             let ranks = || (0..members as u16).map(Rank);
             let sent: BTreeSet<_> =
                 ranks().flat_map(|me| route.outbound(me).map(move |l| (me, l.peer, l.hop))).collect();
@@ -126,7 +124,7 @@ mod tests {
             assert_eq!(sent, heard, "{route:?}");
             assert!(ranks().all(|me| route.inbound(me).count() <= route.inbound_max()), "{route:?}");
             for (from, to) in ranks().flat_map(|from| ranks().map(move |to| (from, to))) {
-                let end = (0..route.hops).fold(from, |at, hop| {
+                let end = (0..route.hops()).fold(from, |at, hop| {
                     let next = route.next(at, to, hop);
                     assert!(next == at || sent.contains(&(at, next, hop)), "{route:?}");
                     next

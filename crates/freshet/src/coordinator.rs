@@ -23,9 +23,9 @@ pub struct Flags {
     /// A worker that is silent for this long is given up [default: 1s]
     #[arg(long, value_parser = parse_duration, value_name = "TIME")]
     failure_timeout: Option<Duration>,
-    /// 1 connects every worker to every other; 2 and 3 relay through a grid [default: by the cluster's size]
-    #[arg(long, value_parser = clap::value_parser!(u8).range(1..=3))]
-    hops: Option<u8>,
+    /// How workers reach each other: direct, grid2, grid3, hubs or hub-grid [default: chosen to suit the cluster]
+    #[arg(long)]
+    route: Option<freshet_coordinator::Routing>,
     /// Have each vnode's heir keep a copy of it
     #[arg(long)]
     warm_copies: bool,
@@ -40,7 +40,7 @@ pub async fn run(flags: Flags) -> Result<()> {
         epoch_interval: flags.epoch_interval.unwrap_or(usual.epoch_interval),
         checkpoint_interval: flags.checkpoint_interval.unwrap_or(usual.checkpoint_interval),
         failure_timeout: flags.failure_timeout.unwrap_or(usual.failure_timeout),
-        hops: flags.hops,
+        routing: flags.route,
         warm_copies: flags.warm_copies,
         ..usual
     };

@@ -142,9 +142,7 @@ pub struct SaveOrder {
 pub struct Assignment {
     pub generation: Generation,
     pub me: Rank,
-    pub members: u16,
-    /// Of the exchange's route.
-    pub hops: u8,
+    pub topology: Topology,
     /// The members that this one talks to.
     pub peers: Vec<(Rank, Contact)>,
     pub owners: Owners,
@@ -156,6 +154,15 @@ pub struct Assignment {
     /// At the checkpoint.
     pub catalog: CatalogRef,
     pub built: CatalogVersion,
+}
+
+/// How the members reach each other.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Topology {
+    /// For each member, the one that relays all its traffic. A hub is its own.
+    pub hub_of: Vec<Rank>,
+    /// Between two hubs: the dimensions of their grid.
+    pub hops: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use freshet_exchange::Budget;
+use freshet_exchange::{Budget, Routing};
 use freshet_protocol::Name;
 
 use crate::faults::Fault;
@@ -36,7 +36,7 @@ pub struct Scenario {
     /// Each row is declared as this many, so that a few can fill an epoch.
     pub row_weight: u32,
 
-    pub hops: Option<u8>,
+    pub routing: Option<Routing>,
     pub exchange: Budget,
     pub chain_sections_max: usize,
     pub checkpoint_interval: Duration,
@@ -57,7 +57,7 @@ impl Scenario {
         };
         let workers = workers.unwrap_or(drawn);
         let share = dice.pick(&[0.15, 0.4, 1.0]);
-        let hops = dice.within(1..=3);
+        let routing = dice.pick(&Routing::ALL);
         Scenario {
             coordinators: dice.within(1..=3),
             workers,
@@ -80,7 +80,7 @@ impl Scenario {
             keys: dice.pick(&[8, 100, 400]),
             row_weight: dice.pick(&[1, 1, 1000, 20_000]),
 
-            hops: (workers < 40 && dice.chance(0.6)).then_some(hops),
+            routing: ((workers < 40 || routing != Routing::Direct) && dice.chance(0.6)).then_some(routing),
             exchange: if dice.chance(0.3) { Budget { reserved: 2000, lendable: 200 } } else { Budget::default() },
             chain_sections_max: dice.pick(&[1, 2, 4, 64]),
             checkpoint_interval: millis(dice.pick(&[200, 2000])),
@@ -119,8 +119,8 @@ impl Scenario {
 
     pub fn coordinator(&self, name: Name) -> freshet_coordinator::Config {
         let usual = freshet_coordinator::Config::new(name.clone(), name);
-        let Scenario { hops, warm_copies, checkpoint_interval, .. } = *self;
-        let config = freshet_coordinator::Config { hops, warm_copies, checkpoint_interval, ..usual };
+        let Scenario { routing, warm_copies, checkpoint_interval, .. } = *self;
+        let config = freshet_coordinator::Config { routing, warm_copies, checkpoint_interval, ..usual };
         if !self.hasty_collector {
             return config;
         }

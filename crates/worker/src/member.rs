@@ -70,7 +70,7 @@ async fn read_catalog(store: &Store, catalog: Option<CatalogRef>) -> Result<Opti
 impl Member {
     pub fn new(assignment: Assignment, before: Option<&Member>, budget: Budget, store: &Store) -> Member {
         let checkpoint = assignment.checkpoint.epoch;
-        let route = Route::new(assignment.members.into(), assignment.hops);
+        let route = Route::new(&assignment.topology);
         let mut member = Member {
             phase: Phase::Starting,
             pipeline: Pipeline::new(checkpoint, assignment.catalog.version, assignment.built),

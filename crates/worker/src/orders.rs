@@ -18,7 +18,8 @@ impl Worker {
             (Order::Rest, Some(_)) => self.rest(),
             (Order::Run(work), Some(member)) => member.pipeline.push(work),
             (Order::Save(save), Some(member)) if save.epoch > member.save_ordered => {
-                let turn = save.spread * u32::from(member.assignment.me.0) / u32::from(member.assignment.members);
+                let turn =
+                    save.spread * u32::from(member.assignment.me.0) / member.assignment.topology.hub_of.len() as u32;
                 (member.save_ordered, member.save_pending) = (save.epoch, Some((save, Instant::now() + turn)));
             }
             (Order::Committed(part), _) => self.commit(part),
@@ -37,11 +38,12 @@ impl Worker {
     }
 
     fn start(&mut self, assignment: Assignment) {
-        let Assignment { generation, me, members, built, .. } = assignment;
+        let Assignment { generation, me, built, .. } = assignment;
+        let members = assignment.topology.hub_of.len();
         tracing::info!(%generation, members, checkpoint = %assignment.checkpoint.epoch, "starting a generation");
         let layout = Layout {
             me,
-            members: members.into(),
+            members,
             owners: assignment.owners.clone(),
             checkpoint: assignment.checkpoint.epoch,
             stopped: assignment.stopped.clone(),

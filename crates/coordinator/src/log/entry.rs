@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use freshet_protocol::control::Identity;
+use freshet_protocol::control::{Identity, Topology};
 use freshet_protocol::gateway::{Sequence, TableRules};
 use freshet_protocol::status::Rebalance;
 use freshet_protocol::work::Work;
@@ -87,7 +87,7 @@ pub struct Members {
     /// By rank.
     pub workers: Vec<Identity>,
     pub owners: Owners,
-    pub hops: u8,
+    pub topology: Topology,
     pub stopped: Vec<ViewId>,
     /// The checkpoint that it started from, and the late rows up to it.
     pub start: Epoch,

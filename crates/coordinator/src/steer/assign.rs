@@ -33,9 +33,8 @@ pub fn assignment(members: &Members, checkpoint: &Checkpoint, me: Rank) -> Assig
     Assignment {
         generation: members.generation,
         me,
-        members: members.workers.len() as u16,
-        hops: members.hops,
-        peers: Route::new(members.workers.len(), members.hops).peers(me).into_iter().map(contact).collect(),
+        topology: members.topology.clone(),
+        peers: Route::new(&members.topology).peers(me).into_iter().map(contact).collect(),
         owners: members.owners.clone(),
         stopped: members.stopped.clone(),
         checkpoint: checkpoint.sources(owned),

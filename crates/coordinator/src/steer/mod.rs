@@ -149,7 +149,7 @@ impl Steering {
             },
         };
         records.extend(self.finish_catch_up(now));
-        let (members, rebalances) = target.into_members(&ledger.members, &checkpoint, self.config.hops);
+        let (members, rebalances) = target.into_members(&ledger.members, &checkpoint, self.config.routing);
         tracing::info!(
             generation = %members.generation,
             members = members.workers.len(),

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_exchange::Route;
+use freshet_exchange::Routing;
 use freshet_placement::{Candidate, place};
 use freshet_protocol::control::Identity;
 use freshet_protocol::status::{Cause, Rebalance};
@@ -22,6 +22,11 @@ pub struct Target {
 fn candidates(workers: &[Identity]) -> Vec<Candidate> {
     let candidate = |it: &Identity| Candidate { name: it.name.clone(), weight: 1000 * u32::from(it.threads.max(1)) };
     workers.iter().map(candidate).collect()
+}
+
+/// The hosts of their addresses.
+fn machines(workers: &[Identity]) -> Vec<&str> {
+    workers.iter().map(|it| it.address.rsplit_once(':').map_or(&*it.address, |(host, _)| host)).collect()
 }
 
 /// Keeps as many workers as possible at their ranks, since a worker's rank decides whom it has connections to.
@@ -97,7 +102,12 @@ impl Target {
     }
 
     /// The rebalances still lack their bytes and duration.
-    pub fn into_members(self, before: &Members, start: &Checkpoint, hops: Option<u8>) -> (Members, Vec<Rebalance>) {
+    pub fn into_members(
+        self,
+        before: &Members,
+        start: &Checkpoint,
+        routing: Option<Routing>,
+    ) -> (Members, Vec<Rebalance>) {
         let mut moved: BTreeMap<&Name, u16> = BTreeMap::new();
         for (_, from, to) in self.moves(before) {
             let names = from.map(|from| &from.name).filter(|name| **name != to.name).into_iter().chain([&to.name]);
@@ -115,7 +125,7 @@ impl Target {
         let stopped: BTreeSet<ViewId> = before.stopped.iter().copied().chain(self.newly_stopped).collect();
         let members = Members {
             generation: before.generation.next(),
-            hops: hops.unwrap_or_else(|| Route::hops_for(self.workers.len())),
+            topology: routing.unwrap_or(Routing::flat(self.workers.len())).topology(&machines(&self.workers)),
             workers: self.workers,
             owners: self.owners,
             stopped: stopped.into_iter().collect(),

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use freshet_exchange::{Budget, Exchange, Route};
+use freshet_exchange::{Budget, Exchange, Route, Routing};
 use freshet_protocol::{Epoch, Level, Rank};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -30,7 +30,7 @@ impl Cluster {
     pub fn new(route: Route, budget: Budget, epochs: Vec<(Epoch, u8)>, sizes: Sizes) -> Self {
         let members = route.members();
         Self {
-            exchanges: (0..members).map(|rank| Exchange::new(Rank(rank as u16), route, budget)).collect(),
+            exchanges: (0..members).map(|rank| Exchange::new(Rank(rank as u16), route.clone(), budget)).collect(),
             begun: vec![0; members],
             open: vec![BTreeMap::new(); members],
             epochs,
@@ -168,6 +168,15 @@ impl Cluster {
             assert_eq!((exchange.held_bytes(), exchange.queued_bytes(), exchange.waiting_for()), (0, 0, vec![]));
         }
     }
+}
+
+/// With five members to a machine.
+pub fn route(members: usize, routing: Routing) -> Route {
+    Route::new(&routing.topology(&(0..members).map(|rank| rank % members.div_ceil(5)).collect::<Vec<_>>()))
+}
+
+pub fn any_route(members: usize, rng: &mut StdRng) -> Route {
+    route(members, Routing::ALL[rng.random_range(0..Routing::ALL.len())])
 }
 
 /// Epochs 1 to `count`, all equally deep.

@@ -1,14 +1,16 @@
 //! What a level costs in frames and network delays.
 
-use freshet_exchange::{Budget, Route};
+use freshet_exchange::Budget;
+use freshet_exchange::Routing::{self, Direct, Grid2, Grid3, HubGrid, Hubs};
 use freshet_protocol::Rank;
 
-use crate::cluster::{Cluster, epochs};
+use crate::cluster::{Cluster, epochs, route};
 
 #[test]
 fn an_empty_level_is_one_tiny_frame_for_each_peer() {
-    for (members, hops, peers) in [(8, 1, 7), (100, 2, 18), (1000, 3, 27)] {
-        let route = Route::new(members, hops);
+    for (members, routing, peers) in [(8, Direct, 7), (100, Grid2, 18), (1000, Grid3, 27)] {
+        let route = route(members, routing);
+        let hops = route.hops();
         assert_eq!(route.peers(Rank(3)).len(), peers);
         let mut cluster = Cluster::new(route, Budget::default(), epochs(1, 1), Box::new(|_, _, _, _| 0));
         assert_eq!(cluster.run_in_step(1), usize::from(hops));
@@ -19,26 +21,37 @@ fn an_empty_level_is_one_tiny_frame_for_each_peer() {
 
 #[test]
 fn ordinary_traffic_needs_no_more_frames_and_no_round_trips() {
-    for (members, hops, peers) in [(4, 1, 3), (16, 2, 6), (27, 3, 6)] {
+    for (members, routing, hops, peers) in [(4, Direct, 1u8, 3), (16, Grid2, 2, 6), (27, Grid3, 3, 6)] {
         // Over the run, each channel carries many times its reserve.
         let budget = Budget { reserved: 1_000_000, lendable: 0 };
-        let mut cluster = Cluster::new(Route::new(members, hops), budget, epochs(100, 3), Box::new(|_, _, _, _| 600));
+        let mut cluster = Cluster::new(route(members, routing), budget, epochs(100, 3), Box::new(|_, _, _, _| 600));
         assert_eq!(cluster.run_in_step(1), 300 * usize::from(hops));
         assert_eq!(cluster.frames, 300 * (members * peers) as u64);
     }
 }
 
 #[test]
+fn a_member_behind_a_hub_sends_and_gets_one_frame_a_level() {
+    for (routing, hops, between_hubs) in [(Hubs, 3, 35), (HubGrid, 4, 10)] {
+        let route = route(180, routing);
+        assert_eq!(route.peers(Rank(36 + 7)), [Rank(7)], "the hub is on its machine");
+        let mut cluster = Cluster::new(route, Budget::default(), epochs(3, 2), Box::new(|_, _, _, _| 50));
+        assert_eq!(cluster.run_in_step(1), 6 * hops);
+        assert_eq!(cluster.frames, 6 * 36 * (2 * 4 + between_hubs));
+    }
+}
+
+#[test]
 fn a_burst_costs_one_round_trip() {
     let budget = Budget { reserved: 1000, lendable: 0 };
-    let mut cluster = Cluster::new(Route::new(4, 1), budget, epochs(1, 1), Box::new(|_, _, _, _| 100_000));
+    let mut cluster = Cluster::new(route(4, Direct), budget, epochs(1, 1), Box::new(|_, _, _, _| 100_000));
     assert_eq!(cluster.run_in_step(1), 3);
 }
 
 #[test]
 fn peers_are_mutual() {
-    for (members, hops) in (1..60).flat_map(|members| [1, 2, 3].map(|hops| (members, hops))) {
-        let route = Route::new(members, hops);
+    for (members, routing) in (1..60).flat_map(|members| Routing::ALL.map(|routing| (members, routing))) {
+        let route = route(members, routing);
         for me in (0..members as u16).map(Rank) {
             assert!(route.peers(me).iter().all(|&peer| peer != me && route.peers(peer).contains(&me)));
         }

@@ -1,11 +1,11 @@
 //! Everything arrives, within the budget, whatever the timing.
 
-use freshet_exchange::{Budget, Route};
+use freshet_exchange::{Budget, Routing};
 use freshet_protocol::{Epoch, Rank};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
-use crate::cluster::{Cluster, Sizes, epochs};
+use crate::cluster::{Cluster, Sizes, any_route, epochs, route};
 
 /// Mostly empty or small, and now and then `most`.
 fn skewed(seed: u64, most: usize) -> Sizes {
@@ -34,7 +34,7 @@ fn uneven_epochs(rng: &mut StdRng) -> Vec<(Epoch, u8)> {
 fn one_byte_of_credit_is_enough_with_relays_and_open_epochs() {
     for seed in 0..300 {
         let mut rng = StdRng::seed_from_u64(seed);
-        let route = Route::new(rng.random_range(1..15), rng.random_range(1..=3));
+        let route = any_route(rng.random_range(1..15), &mut rng);
         let budget = Budget { reserved: 0, lendable: [0, 0, 3, 50][rng.random_range(0..4)] };
         Cluster::new(route, budget, uneven_epochs(&mut rng), skewed(seed, 20)).run_at_random(seed, 5);
     }
@@ -44,7 +44,7 @@ fn one_byte_of_credit_is_enough_with_relays_and_open_epochs() {
 fn no_worker_holds_more_than_its_budget() {
     for seed in 0..100 {
         let mut rng = StdRng::seed_from_u64(seed);
-        let route = Route::new(rng.random_range(2..30), rng.random_range(1..=3));
+        let route = any_route(rng.random_range(2..30), &mut rng);
         let budget = Budget { reserved: 10_000, lendable: rng.random_range(0..20_000) };
         let mut cluster = Cluster::new(route, budget, uneven_epochs(&mut rng), skewed(seed, 1000));
         cluster.run_at_random(seed, 8);
@@ -54,8 +54,8 @@ fn no_worker_holds_more_than_its_budget() {
 
 #[test]
 fn payloads_larger_than_a_frame_arrive_whole() {
-    for hops in 1..=3 {
-        Cluster::new(Route::new(7, hops), Budget::default(), epochs(2, 1), skewed(1, 3_000_000)).run_at_random(1, 2);
+    for routing in Routing::ALL {
+        Cluster::new(route(7, routing), Budget::default(), epochs(2, 1), skewed(1, 3_000_000)).run_at_random(1, 2);
     }
 }
 
@@ -64,7 +64,7 @@ fn a_slow_sender_among_300_neither_floods_the_receiver_nor_stops_the_others() {
     const SLOW: usize = 7;
     let budget = Budget { reserved: 400_000, lendable: 900_000 };
     let to_first: Sizes = Box::new(|_, _, _, to| if to == 0 { 1000 } else { 0 });
-    let mut cluster = Cluster::new(Route::new(301, 1), budget, epochs(12, 1), to_first);
+    let mut cluster = Cluster::new(route(301, Routing::Direct), budget, epochs(12, 1), to_first);
     for tick in 1..=60 {
         for worker in (0..301).filter(|&worker| worker != SLOW || tick % 5 == 0) {
             cluster.begin(worker, usize::MAX);

@@ -1,13 +1,15 @@
 //! Frames come from outside, so they get errors, never panics.
 
 use bytes::Bytes;
-use freshet_exchange::{Budget, Exchange, ExchangeError, Route};
+use freshet_exchange::{Budget, Exchange, ExchangeError, Routing};
 use freshet_protocol::{Epoch, Level, Rank};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use crate::cluster::{any_route, route};
+
 fn first_frame(budget: Budget) -> Bytes {
-    let mut sender = Exchange::new(Rank(1), Route::new(2, 1), budget);
+    let mut sender = Exchange::new(Rank(1), route(2, Routing::Direct), budget);
     sender.send(Epoch(1), Level(1), vec![Bytes::from(vec![0; 100]); 2]);
     sender.poll_frame().unwrap().1
 }
@@ -15,14 +17,14 @@ fn first_frame(budget: Budget) -> Bytes {
 #[test]
 fn each_breach_has_its_error() {
     let frame = first_frame(Budget::default());
-    let mut receiver = Exchange::new(Rank(0), Route::new(2, 1), Budget::default());
+    let mut receiver = Exchange::new(Rank(0), route(2, Routing::Direct), Budget::default());
     assert_eq!(receiver.receive(Rank(1), frame.slice(..50)), Err(ExchangeError::Malformed));
     assert_eq!(receiver.receive(Rank(9), frame.clone()), Err(ExchangeError::Misrouted));
     assert_eq!(receiver.receive(Rank(1), frame.clone()), Ok(()));
     let repeated = ExchangeError::OutOfOrder { epoch: Epoch(1), level: Level(1) };
     assert_eq!(receiver.receive(Rank(1), frame.clone()), Err(repeated));
 
-    let mut frugal = Exchange::new(Rank(0), Route::new(2, 1), Budget { reserved: 120, lendable: 0 });
+    let mut frugal = Exchange::new(Rank(0), route(2, Routing::Direct), Budget { reserved: 120, lendable: 0 });
     assert_eq!(frugal.receive(Rank(1), frame), Err(ExchangeError::CreditExceeded { bytes: 100, available: 10 }));
 }
 
@@ -31,9 +33,9 @@ fn damaged_repeated_and_misdelivered_frames_never_panic() {
     for seed in 0..3000 {
         let mut rng = StdRng::seed_from_u64(seed);
         let members = rng.random_range(2..12u16);
-        let route = Route::new(members.into(), rng.random_range(1..=3));
+        let route = any_route(members.into(), &mut rng);
         let budget = Budget { reserved: rng.random_range(0..2000), lendable: rng.random_range(0..50) };
-        let mut exchanges: Vec<_> = (0..members).map(|rank| Exchange::new(Rank(rank), route, budget)).collect();
+        let mut exchanges: Vec<_> = (0..members).map(|rank| Exchange::new(Rank(rank), route.clone(), budget)).collect();
         let mut sent = vec![0; members.into()];
         for _ in 0..300 {
             let from = Rank(rng.random_range(0..members));

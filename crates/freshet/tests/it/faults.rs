@@ -35,5 +35,5 @@ fn a_worker_turns_slow_and_recovers() {
 
 #[test]
 fn relays_die_like_any_worker() {
-    succeeds(check(9, "2s:kill:w5,6s:join,9s:pause:w1,13s:resume:w1").env("FRESHET_HOPS", "2"));
+    succeeds(check(9, "2s:kill:w5,6s:join,9s:pause:w1,13s:resume:w1").env("FRESHET_ROUTE", "grid2"));
 }

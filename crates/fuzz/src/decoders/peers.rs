@@ -1,7 +1,7 @@
 //! What nodes send each other.
 
 use bytes::Bytes;
-use freshet_exchange::{Budget, Exchange, Route};
+use freshet_exchange::{Budget, Exchange, Route, Routing};
 use freshet_protocol::{Epoch, Level, Message, Rank};
 use rand::prelude::*;
 
@@ -14,9 +14,10 @@ pub(super) fn message(rng: &mut SmallRng) -> bool {
 /// Runs a few shuffles, in which some frames are damaged or come from the wrong peer. A refusal ends a generation.
 pub(super) fn frame(rng: &mut SmallRng) -> bool {
     let members = rng.random_range(2..10);
-    let (route, ranks) = (Route::new(members, rng.random_range(1..=3)), || (0..members as u16).map(Rank));
+    let routing = Routing::ALL[rng.random_range(0..Routing::ALL.len())];
+    let (route, ranks) = (Route::new(&routing.topology(&vec![(); members])), || (0..members as u16).map(Rank));
     let budget = Budget { reserved: rng.random_range(1..10_000), lendable: rng.random_range(0..1000) };
-    let mut exchanges: Vec<_> = ranks().map(|me| Exchange::new(me, route, budget)).collect();
+    let mut exchanges: Vec<_> = ranks().map(|me| Exchange::new(me, route.clone(), budget)).collect();
     let shuffles = [(Epoch(1), Level(1)), (Epoch(2), Level(1)), (Epoch(1), Level(2))];
     for (exchange, (epoch, level)) in (0..members).flat_map(|member| shuffles.map(|shuffle| (member, shuffle))) {
         exchanges[exchange].send(
