@@ -95,7 +95,7 @@ impl Lane {
             assert!(self.flights.is_empty(), "the circuit can change only between epochs");
             self.circuit = Circuit::compile(&self.catalog, work.built, &self.stopped)?;
             self.state.retain_nodes(work.epoch, |node| node == ledger::NODE || self.circuit.find(node).is_some());
-            self.circuit.start(&mut self.state, work.epoch);
+            self.circuit.start(&mut self.state, work.epoch)?;
             self.measure();
         }
         self.history.note_time(work.epoch, work.time);

@@ -4,7 +4,10 @@
 //! up. A view fails, for good, at the first epoch in which one that it depends on does not cancel. While it is being
 //! built it sees partial data, so its errors are only summed, and judged at the end.
 //!
-//! All of this is journaled state: births in [`Vnode::SHARED`], the rest in [`HOME`].
+//! It also lists the nodes that have *lapsed*: they were left out of an epoch, because only stopped views read them.
+//! A view that was planned before that was known may count on their state, and must not be given it.
+//!
+//! All of this is journaled state: births and lapses in [`Vnode::SHARED`], the rest in [`HOME`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -56,25 +59,30 @@ impl Errors for RaisedBy<'_> {
     }
 }
 
-/// Every key starts with a view.
+/// Every key starts with a view, but for those of `lapsed`.
 pub struct Ledger<'a> {
     epoch: Epoch,
     births: Map<'a>,
     failures: Map<'a>,
     /// The count of each view and cause, while the view is being built.
     sums: Map<'a>,
+    lapsed: Map<'a>,
 }
 
 impl<'a> Ledger<'a> {
     pub fn open(state: &'a mut State, epoch: Epoch) -> Self {
         let tables = state.tables(NODE, epoch);
-        Self { epoch, births: tables.map(0), failures: tables.map(1), sums: tables.map(2) }
+        Self { epoch, births: tables.map(0), failures: tables.map(1), sums: tables.map(2), lapsed: tables.map(3) }
     }
 
     /// The first epoch at which the view was exact.
     pub fn birth(&self, view: ViewId) -> Option<Epoch> {
         let key = &mut [0; 5];
         self.births.get(Key::new(Vnode::SHARED, postcard::to_slice(&view, key).expect("it fits"))).map(decode)
+    }
+
+    pub fn lapsed(&self) -> BTreeSet<NodeId> {
+        self.lapsed.scan(Vnode::SHARED).map(|(node, _)| decode(node)).collect()
     }
 
     /// Empty but where [`HOME`] is owned.
@@ -85,6 +93,7 @@ impl<'a> Ledger<'a> {
     pub fn close_epoch(&mut self, circuit: &Circuit, flight: &Flight, records: &[Record]) -> Result<(), Stop> {
         if flight.first {
             self.retain(|view| circuit.sinks.contains_key(&view));
+            self.note_lapses(circuit);
         }
         let mut errors = BTreeMap::<Origin, BTreeMap<Cause, i64>>::new();
         for record in records {
@@ -145,6 +154,14 @@ impl<'a> Ledger<'a> {
             }
             self.sums.remove(Key::new(HOME, &key));
         }
+    }
+
+    fn note_lapses(&mut self, circuit: &Circuit) {
+        // A lapsed node stays left out for as long as it is in the graph.
+        for node in self.lapsed().difference(&circuit.left_out) {
+            self.lapsed.remove(Key::new(Vnode::SHARED, &encode(node)));
+        }
+        circuit.left_out.iter().for_each(|node| self.lapsed.put(Key::new(Vnode::SHARED, &encode(node)), &[]));
     }
 
     fn retain(&mut self, keep: impl Fn(ViewId) -> bool) {

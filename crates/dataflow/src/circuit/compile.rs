@@ -30,7 +30,9 @@ struct Compiler<'a> {
 impl Circuit {
     pub fn compile(catalog: &Arc<Catalog>, built: CatalogVersion, stopped: &BTreeSet<ViewId>) -> Result<Circuit, Halt> {
         let (graph, nodes) = select::nodes(catalog, built, stopped);
+        let left_out = &graph.nodes.keys().copied().collect::<BTreeSet<_>>() - &nodes.iter().copied().collect();
         let circuit = Circuit {
+            left_out,
             catalog: catalog.clone(),
             built,
             stopped: stopped.clone(),

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use foldhash::HashMap;
 use freshet_operators::{Operator, Transform, Wake};
 use freshet_plan::{Catalog, NodeId, Type};
+use freshet_protocol::engine::Halt;
 use freshet_protocol::results::Source;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, ViewId};
 use freshet_state::State;
@@ -32,6 +33,8 @@ pub struct Circuit {
     pub entrances: BTreeMap<TableId, Entrance>,
     pub gates: Vec<usize>,
     pub sinks: BTreeMap<ViewId, usize>,
+    /// The graph's nodes that only stopped views read.
+    pub left_out: BTreeSet<NodeId>,
     /// The views whose build has not ended.
     pub unborn: BTreeSet<ViewId>,
     /// The vertices that may be called without records, by level.
@@ -163,7 +166,12 @@ impl Circuit {
     }
 
     /// Reads what a new circuit must know of the state. All earlier epochs have finished.
-    pub fn start(&mut self, state: &mut State, epoch: Epoch) {
+    pub fn start(&mut self, state: &mut State, epoch: Epoch) -> Result<(), Halt> {
+        let is_stateful = |vertex: usize| matches!(*self.vertices[vertex].role.borrow(), Role::Stateful(_));
+        let lapsed = Ledger::open(state, epoch).lapsed();
+        if let Some(node) = lapsed.into_iter().find(|node| self.find(*node).is_some_and(is_stateful)) {
+            return Err(Halt::Broken(self.wanting(node)));
+        }
         for vertex in &mut self.vertices {
             if let Role::Stateful(operator) = vertex.role.get_mut() {
                 operator.start(state.tables(vertex.node, epoch));
@@ -172,6 +180,7 @@ impl Circuit {
         let ledger = Ledger::open(state, epoch);
         self.unborn = self.sinks.keys().copied().filter(|view| ledger.birth(*view).is_none()).collect();
         self.set_births(self.unborn.clone(), Epoch(u64::MAX));
+        Ok(())
     }
 
     /// The views that were being built are complete with this epoch. Returns them.

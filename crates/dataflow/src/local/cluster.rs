@@ -72,7 +72,8 @@ impl Cluster {
         };
         match result {
             Ok(()) => {}
-            Err(Halt::OutOfMemory(views)) => {
+            // Without a budget no view is ever stopped, so there a broken one is a bug for the test to report.
+            Err(Halt::OutOfMemory(views) | Halt::Broken(views)) if self.budget < u64::MAX => {
                 assert!(views.iter().any(|view| !self.stopped.contains(view)), "stopping {views:?} does not help");
                 self.stopped.extend(views);
                 self.crash(log, self.engines.len());

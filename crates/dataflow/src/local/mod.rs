@@ -68,8 +68,6 @@ impl Local {
         let mut catalog = self.log.catalog.clone();
         catalog.version = catalog.version.next();
         let result = change(&mut catalog)?;
-        // Whether a view is stopped bears on what new ones may share, and shows only once its epochs have run.
-        self.cluster.run(&self.log);
         self.log.alter(catalog, &self.cluster.stopped);
         Ok(result)
     }

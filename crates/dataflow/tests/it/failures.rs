@@ -66,3 +66,27 @@ fn an_exploding_join_is_stopped_by_name() {
     assert_eq!(local.select("counted").unwrap_err().code, "out_of_memory");
     assert_eq!(local.select("total").unwrap(), [[5000]]);
 }
+
+/// The gateway plans `sharer` before any worker has come to the epoch that stops `pairs`.
+#[test]
+fn a_view_never_takes_over_state_that_has_missed_epochs() {
+    let mut local = Local::with_budget(2, 0, 4 << 20);
+    local.define(
+        "CREATE TABLE t (k INT, v INT);
+         CREATE VIEW sizes AS SELECT v, count(*) AS n FROM t GROUP BY v;
+         CREATE MATERIALIZED VIEW pairs AS SELECT a.v AS x, b.v AS y FROM sizes a JOIN sizes b ON a.n = b.n",
+    );
+    local.settle();
+    local.insert("t", &(0..5000).map(|v| [0, v]).collect::<Vec<_>>());
+    local.seal();
+    let sharer = "AS SELECT sum(n)::bigint FROM sizes WHERE n > 1";
+    local.define(&format!("CREATE MATERIALIZED VIEW sharer {sharer}"));
+    local.settle();
+    local.insert("t", &[[0, 7]]);
+    local.seal();
+    assert_eq!(local.select("sharer").unwrap_err().code, "out_of_memory");
+
+    local.define(&format!("CREATE MATERIALIZED VIEW again {sharer}"));
+    local.settle();
+    assert_eq!(local.select("again").unwrap(), [[2]]);
+}
