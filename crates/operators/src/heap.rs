@@ -7,16 +7,19 @@
 //! Every value in the head is less than every value in a page. What is stored depends on the order of the changes, but
 //! the wanted values do not.
 
+use crate::recycled;
+use foldhash::fast::FixedState;
 use freshet_rows::{Changes, key_hash, varint};
-use freshet_state::{Index, Key};
+use freshet_state::{Index, Key, compare};
+use hashbrown::HashMap;
 
 /// How many values the head keeps beyond those wanted, so that retractions seldom exhaust it. It may grow to twice that.
-const SPARE_VALUES: usize = 8;
+pub const SPARE_VALUES: usize = 8;
 
 /// Refilling the head reads about a page for each value that it gains.
 const PAGE_BYTES_MAX: usize = 4096;
 
-/// Pages are checked for values that repeat or cancel when they take this much, and then whenever they have doubled.
+/// Pages are checked for values that repeat or cancel when they take this much, and then as they multiply.
 const CHECKED_BYTES_MIN: usize = 4096;
 
 /// A check looks at about so many bytes' worth of the values.
@@ -47,14 +50,82 @@ impl<'a> Head<'a> {
 
 /// One heap for each key. No value may be a prefix of another.
 pub struct Heaps<'a> {
-    /// A row is a page's least value, its changes, and the length of that value.
     pages: Index<'a>,
     page: Vec<u8>,
+    /// Empty, and kept for its allocation.
+    entries: Vec<Entry<'static>>,
+}
+
+/// One epoch's changes to one heap.
+pub struct Update<'h, 'a, 'b> {
+    heaps: &'h mut Heaps<'a>,
+    key: Key<'h>,
+    /// The old head, and the changes.
+    entries: Vec<Entry<'b>>,
+    /// As [`Head::pages`].
+    pages: Option<(&'b [u8], usize)>,
+    has_grown: bool,
+}
+
+impl<'b> Update<'_, '_, 'b> {
+    pub fn change(&mut self, changes: impl Iterator<Item = Entry<'b>>) {
+        self.entries.extend(changes);
+    }
+
+    /// Adds the changes that [`write_page`] wrote, without reading them.
+    pub fn file(&mut self, page: &'b [u8]) {
+        let least = split_page(page).0;
+        let (bound, _) = self.pages.get_or_insert((least, CHECKED_BYTES_MIN));
+        *bound = least.min(*bound);
+        self.heaps.pages.add(self.key, page, 1);
+        self.has_grown = true;
+    }
+
+    /// Writes the new head.
+    pub fn close(self, wanted: usize, out: &mut Vec<u8>) {
+        let Self { heaps, key, entries: mut least, pages, has_grown } = self;
+        let is_paged = |entry: &mut Entry| pages.is_some_and(|(bound, _)| compare(entry.0, bound).is_ge());
+        let mut spilled: Vec<Entry> = least.extract_if(.., is_paged).collect();
+        let kept = wanted.saturating_add(SPARE_VALUES);
+        if least.len() / 8 > kept {
+            let (_, &mut (pivot, _), _) = least.select_nth_unstable_by(4 * kept, |a, b| compare(a.0, b.0));
+            spilled.extend(least.extract_if(4 * kept.., |entry| compare(entry.0, pivot).is_gt()));
+        }
+        net(&mut least);
+        if least.len() / 2 > kept {
+            spilled.extend(least.drain(kept..));
+        }
+        heaps.page.clear();
+        write_entries(&least, &mut heaps.page);
+        if spilled.is_empty() && !has_grown && (pages.is_none() || least.len() >= wanted) {
+            write_head(&heaps.page, pages, out);
+        } else {
+            let mut head = heaps.page.clone();
+            heaps.spill(key, &spilled);
+            let mut check_at = pages.map_or(CHECKED_BYTES_MIN, |(_, check_at)| check_at);
+            if heaps.pages.rows(key).size() > check_at {
+                check_at = heaps.compact(key);
+            }
+            if least.len() < wanted {
+                heaps.refill(key, kept - least.len(), &mut head);
+            }
+            let first = heaps.pages.rows(key).iter().next();
+            write_head(&head, first.map(|(page, _)| (split_page(page).0, check_at)), out);
+        }
+        heaps.entries = recycled(least);
+    }
 }
 
 impl<'a> Heaps<'a> {
     pub fn new(pages: Index<'a>) -> Self {
-        Self { pages, page: Vec::new() }
+        Self { pages, page: Vec::new(), entries: Vec::new() }
+    }
+
+    pub fn open<'h, 'b>(&'h mut self, key: Key<'h>, old: Head<'b>) -> Update<'h, 'a, 'b> {
+        let entries = std::mem::take(&mut self.entries);
+        let mut update = Update { heaps: self, key, entries, pages: old.pages, has_grown: false };
+        update.change(old.values());
+        update
     }
 
     /// Applies all of an epoch's changes to a heap, and writes its new head.
@@ -66,34 +137,9 @@ impl<'a> Heaps<'a> {
         changes: impl Iterator<Item = Entry<'b>>,
         out: &mut Vec<u8>,
     ) {
-        let (mut least, mut spilled): (Vec<Entry>, Vec<Entry>) = (old.values().collect(), Vec::new());
-        for change in changes {
-            if old.pages.is_none_or(|(bound, _)| change.0 < bound) { least.push(change) } else { spilled.push(change) }
-        }
-        let kept = wanted.saturating_add(SPARE_VALUES);
-        if least.len() / 8 > kept {
-            let (_, &mut (pivot, _), _) = least.select_nth_unstable_by_key(4 * kept, |entry| entry.0);
-            spilled.extend(least.extract_if(4 * kept.., |entry| entry.0 > pivot));
-        }
-        net(&mut least);
-        if least.len() / 2 > kept {
-            spilled.extend(least.drain(kept..));
-        }
-        let mut head: Changes = least.iter().copied().collect();
-        if spilled.is_empty() && (old.pages.is_none() || least.len() >= wanted) {
-            return write_head(&head, old.pages, out);
-        }
-
-        self.spill(key, &spilled);
-        let mut check_at = old.pages.map_or(CHECKED_BYTES_MIN, |(_, check_at)| check_at);
-        if self.pages.rows(key).size() > check_at {
-            check_at = self.compact(key);
-        }
-        if least.len() < wanted {
-            self.refill(key, kept - least.len(), &mut head);
-        }
-        let first = self.pages.rows(key).iter().next();
-        write_head(&head, first.map(|(page, _)| (split_page(page).0, check_at)), out);
+        let mut update = self.open(key, old);
+        update.change(changes);
+        update.close(wanted, out);
     }
 
     fn spill(&mut self, key: Key, mut entries: &[Entry]) {
@@ -105,14 +151,8 @@ impl<'a> Heaps<'a> {
                 has_room
             });
             let page = entries.split_off(..fitting.count()).expect("no more than there are");
-            let least = page.iter().map(|entry| entry.0).min().expect("one at least fits");
-            self.page.clear();
-            self.page.extend_from_slice(least);
-            for (value, count) in page {
-                varint::put_bytes(&mut self.page, value);
-                varint::put_signed(&mut self.page, *count);
-            }
-            self.page.extend_from_slice(&(least.len() as u32).to_le_bytes());
+            let least = page.iter().map(|entry| entry.0).min_by(|a, b| compare(a, b)).expect("one at least fits");
+            write_page(least, &mut self.page, |out| write_entries(page, out));
             self.pages.add(key, &self.page, 1);
         }
     }
@@ -125,7 +165,7 @@ impl<'a> Heaps<'a> {
     }
 
     /// Moves values from the pages to the head until it has gained so many, or there are no more.
-    fn refill(&mut self, key: Key, mut missing: usize, head: &mut Changes) {
+    fn refill(&mut self, key: Key, mut missing: usize, head: &mut Vec<u8>) {
         let mut pages = SPARE_VALUES;
         while missing > 0 && !self.pages.rows(key).is_empty() {
             let taken = self.take_pages(key, pages);
@@ -135,7 +175,7 @@ impl<'a> Heaps<'a> {
             let next = self.pages.rows(key).iter().next().map(|(page, _)| split_page(page).0);
             let gained =
                 next.map_or(entries.len(), |next| entries.partition_point(|entry| entry.0 < next)).min(missing);
-            head.extend(entries[..gained].iter().copied());
+            write_entries(&entries[..gained], head);
             self.spill(key, &entries[gained..]);
             (missing, pages) = (missing - gained, 2 * pages);
         }
@@ -150,20 +190,38 @@ impl<'a> Heaps<'a> {
         let sampled = sample.len();
         net(&mut sample);
         // A sample misses everything only if the values are few.
-        if sample.len() * 3 <= sampled * 2 {
+        let is_wasteful = sample.len() * 3 <= sampled * 2;
+        if is_wasteful {
+            let distinct = sample.len() * one_in as usize;
             let taken = self.take_pages(key, usize::MAX);
-            let mut entries: Vec<Entry> = taken.iter().flat_map(entries_of).collect();
-            net(&mut entries);
-            self.spill(key, &entries);
+            let mut counts = HashMap::with_capacity_and_hasher(distinct, FixedState::default());
+            taken.iter().flat_map(entries_of).for_each(|(value, count)| *counts.entry(value).or_insert(0) += count);
+            self.spill(key, &counts.into_iter().filter(|entry| entry.1 != 0).collect::<Vec<_>>());
         }
         // Heaps grow at one pace. A varying margin keeps them from all being netted in the same epoch.
         let size = self.pages.rows(key).size();
-        CHECKED_BYTES_MIN + size * (28 + key_hash(key.bytes()).wrapping_add(size as u64) as usize % 16) / 16
+        let margin = size * (16 + key_hash(key.bytes()).wrapping_add(size as u64) as usize % 16) / 16;
+        size + CHECKED_BYTES_MIN + if is_wasteful { margin } else { 2 * margin }
     }
 }
 
-fn write_head(values: &Changes, pages: Option<(&[u8], usize)>, out: &mut Vec<u8>) {
-    varint::put_bytes(out, values.as_bytes());
+/// Makes `page` its least value, the [`Changes`] that are written, and the length of that value.
+pub fn write_page(least: &[u8], page: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+    page.clear();
+    page.extend_from_slice(least);
+    write(page);
+    page.extend_from_slice(&(least.len() as u32).to_le_bytes());
+}
+
+fn write_entries(entries: &[Entry], out: &mut Vec<u8>) {
+    for (value, count) in entries {
+        varint::put_bytes(out, value);
+        varint::put_signed(out, *count);
+    }
+}
+
+fn write_head(values: &[u8], pages: Option<(&[u8], usize)>, out: &mut Vec<u8>) {
+    varint::put_bytes(out, values);
     if let Some((bound, check_at)) = pages {
         varint::put(out, check_at as u64);
         out.extend_from_slice(bound);
@@ -181,9 +239,9 @@ fn entries_of((page, copies): (&[u8], i64)) -> impl Iterator<Item = Entry<'_>> {
 }
 
 fn net(entries: &mut Vec<Entry>) {
-    entries.sort_unstable_by_key(|entry| entry.0);
+    entries.sort_unstable_by(|a, b| compare(a.0, b.0));
     entries.dedup_by(|next, kept| {
-        let is_same = next.0 == kept.0;
+        let is_same = compare(next.0, kept.0).is_eq();
         kept.1 += if is_same { next.1 } else { 0 };
         is_same
     });
@@ -194,9 +252,12 @@ fn net(entries: &mut Vec<Entry>) {
 mod tests {
     use std::collections::BTreeMap;
 
+    use crate::recycled;
+    use foldhash::fast::FixedState;
     use freshet_plan::NodeId;
     use freshet_protocol::{Epoch, Vnode};
     use freshet_state::State;
+    use hashbrown::HashMap;
 
     use super::*;
 

@@ -65,3 +65,9 @@ fn stateless(transform: impl Transform + 'static) -> Built {
 fn stateful(operator: impl Operator + 'static) -> Built {
     Built::Stateful(Box::new(operator))
 }
+
+/// An empty vector with the same allocation, for items that borrow from elsewhere.
+#[expect(clippy::unnecessary_filter_map, reason = "it changes the type")]
+fn recycled<T, U>(items: Vec<T>) -> Vec<U> {
+    items.into_iter().filter_map(|_| None).collect()
+}

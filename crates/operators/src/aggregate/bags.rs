@@ -29,14 +29,14 @@ impl<'a> Bags<'a> {
         &mut self,
         (group, index): (Key, usize),
         (call, fields): (&TotalsCall, &[Field]),
-        changes: impl Iterator<Item = &'b [u8]>,
+        parts: impl Iterator<Item = &'b [u8]>,
         old: &mut Option<Stored<'b>>,
         new: &mut Written,
     ) {
         let is_heap = matches!(call.function, AggregateFunction::Min | AggregateFunction::Max);
         let result = old.as_mut().map(|old| take_bytes(&mut old.shown)).unwrap_or_default();
         let head = old.as_mut().filter(|_| is_heap).map(|old| take_bytes(&mut old.hidden)).unwrap_or_default();
-        let mut changes = changes.flat_map(Changes::read).peekable();
+        let mut parts = parts.filter(|part| !part.is_empty()).peekable();
         self.key.clear();
         self.key.extend_from_slice(group.bytes());
         varint::put(&mut self.key, index as u64);
@@ -45,11 +45,17 @@ impl<'a> Bags<'a> {
         if is_heap {
             self.head.clear();
             let heaps = self.heaps.get_or_insert_with(|| Heaps::new(self.tables.index(PAGES)));
-            heaps.update(key, 1, Head::read(head), changes, &mut self.head);
+            let mut update = heaps.open(key, Head::read(head));
+            for mut part in parts {
+                update.change(Changes::read(take_bytes(&mut part)));
+                std::iter::from_fn(|| varint::take_bytes(&mut part)).for_each(|page| update.file(page));
+            }
+            update.close(1, &mut self.head);
             varint::put_bytes(&mut new.hidden, &self.head);
             varint::put_bytes(&mut new.shown, Head::read(&self.head).values().next().unwrap_or_default().0);
-        } else if changes.peek().is_some() {
+        } else if parts.peek().is_some() {
             let mut table = self.tables.index(VALUES);
+            let changes = parts.flat_map(|mut part| Changes::read(take_bytes(&mut part)));
             changes.for_each(|(value, count)| _ = table.add(key, value, count));
             varint::put_bytes(&mut new.shown, &result_of(call, fields, table.rows(key)));
         } else {

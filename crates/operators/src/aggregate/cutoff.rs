@@ -8,7 +8,7 @@
 use freshet_protocol::{VNODES, Vnode};
 use freshet_rows::{Batch, Codec, Field, Rows, varint};
 use freshet_scalar::Program;
-use freshet_state::{Key, Map};
+use freshet_state::{Key, Map, compare};
 
 use crate::Errors;
 
@@ -71,7 +71,7 @@ impl Cutoff {
     pub fn bounded(&self, keys: &Rows) -> Lane {
         let mut keys: Vec<&[u8]> = keys.iter().collect();
         let wanted = (keys.len() / SHOWN_ONE_IN).max(2 * self.wanted as usize);
-        let bound = (wanted < keys.len()).then(|| keys.select_nth_unstable(wanted).1.to_vec());
+        let bound = (wanted < keys.len()).then(|| keys.select_nth_unstable_by(wanted, |a, b| compare(a, b)).1.to_vec());
         let lane = Lane { bound, ..Lane::default() };
         let shown = keys.iter().filter(|key| lane.shows(key)).count() as i64;
         Lane { shown, shown_at_first: shown, ..lane }
@@ -81,7 +81,7 @@ impl Cutoff {
 impl Lane {
     #[inline]
     pub fn shows(&self, key: &[u8]) -> bool {
-        self.bound.as_deref().is_none_or(|bound| key <= bound)
+        self.bound.as_deref().is_none_or(|bound| compare(key, bound).is_le())
     }
 
     /// Whether a change is to be passed on.

@@ -1,7 +1,7 @@
 //! Numbers the groups of one view's rows, from the dictionaries that all views share.
 //!
-//! A row's codes are the digits of one number, its slot. While there are few slots they index a table, and no row is
-//! hashed.
+//! A row's codes are the digits of one number, its slot. While there are few slots they are the groups, or index a
+//! table of them, and no row is hashed.
 
 use std::rc::Rc;
 
@@ -11,6 +11,9 @@ use crate::select::Dictionary;
 
 /// The table takes four bytes a slot, and only those that are used are touched.
 const SLOTS_MAX: u64 = 1 << 18;
+
+/// With so many rows for each slot, unused slots cost less than it would to leave them out.
+const ROWS_A_SLOT_MIN: u64 = 8;
 
 const UNUSED: u32 = u32::MAX;
 
@@ -27,12 +30,25 @@ impl Grouped<'_> {
     pub fn pairs(self) -> impl Iterator<Item = (usize, usize)> {
         self.rows.iter().zip(self.groups).map(|(row, group)| (*row as usize, *group as usize))
     }
+
+    /// The rows and groups of those that are kept.
+    pub fn filter(self, keep: impl Fn(usize) -> bool) -> (Vec<u32>, Vec<u32>) {
+        let (mut rows, mut groups) = (vec![0; self.rows.len()], vec![0; self.rows.len()]);
+        let mut kept = 0;
+        for (row, group) in self.pairs() {
+            (rows[kept], groups[kept]) = (row as u32, group as u32);
+            kept += usize::from(keep(row));
+        }
+        rows.truncate(kept);
+        groups.truncate(kept);
+        (rows, groups)
+    }
 }
 
 pub struct Groups {
     /// For each row that was given.
     pub of_row: Vec<u32>,
-    /// For each group, the position of one of its rows among those given.
+    /// One row of each group. Any row, if the group has none.
     pub examples: Vec<u32>,
 }
 
@@ -44,42 +60,49 @@ pub struct Grouper {
 }
 
 impl Grouper {
-    /// Splits groups further, until the rows of each have equal values in all the dictionaries.
-    pub fn refine(&mut self, coarse: Grouped, dictionaries: &[Rc<Dictionary>]) -> Groups {
-        let mut slots: Vec<u64> = coarse.groups.iter().map(|group| u64::from(*group)).collect();
-        let mut bound = coarse.len as u64;
-        for dictionary in dictionaries {
+    /// Two rows are in one group just if they have equal values in all the dictionaries.
+    pub fn group(&mut self, rows: &[u32], dictionaries: &[Rc<Dictionary>]) -> Groups {
+        let Some((first, rest)) = dictionaries.split_first() else {
+            return Groups { of_row: vec![0; rows.len()], examples: vec![0] };
+        };
+        let mut slots: Vec<u32> = rows.iter().map(|row| first.codes[*row as usize]).collect();
+        let mut bound = first.values.len() as u64;
+        for dictionary in rest {
             let radix = dictionary.values.len() as u64;
-            if bound.checked_mul(radix).is_none() {
-                let groups = self.number(&slots, bound);
-                (slots, bound) = (groups.of_row.into_iter().map(u64::from).collect(), groups.examples.len() as u64);
+            let digits = rows.iter().map(|row| dictionary.codes[*row as usize]);
+            if bound * radix <= SLOTS_MAX {
+                slots.iter_mut().zip(digits).for_each(|(slot, digit)| *slot = *slot * radix as u32 + digit);
+                bound *= radix;
+                continue;
             }
-            let digits = coarse.rows.iter().map(|row| u64::from(dictionary.codes[*row as usize]));
-            slots.iter_mut().zip(digits).for_each(|(slot, digit)| *slot = *slot * radix + digit);
-            bound *= radix;
+            for (slot, digit) in slots.iter_mut().zip(digits) {
+                let next = self.hashed.len() as u32;
+                *slot = *self.hashed.entry(u64::from(*slot) << 32 | u64::from(digit)).or_insert(next);
+            }
+            bound = self.hashed.len() as u64;
+            self.hashed.clear();
         }
-        self.number(&slots, bound)
+        if bound * ROWS_A_SLOT_MIN > rows.len() as u64 {
+            return self.used(rows, slots, bound as usize);
+        }
+        let mut examples = vec![0; bound as usize];
+        slots.iter().zip(rows).for_each(|(slot, row)| examples[*slot as usize] = *row);
+        Groups { of_row: slots, examples }
     }
 
-    fn number(&mut self, slots: &[u64], bound: u64) -> Groups {
-        let mut examples = Vec::new();
-        let mut group = |known: &mut u32, position| {
-            if *known == UNUSED {
-                *known = examples.len() as u32;
-                examples.push(position as u32);
-            }
-            *known
-        };
-        let positions = slots.iter().enumerate();
-        if bound > SLOTS_MAX {
-            let of_row = positions.map(|(at, slot)| group(self.hashed.entry(*slot).or_insert(UNUSED), at)).collect();
-            self.hashed.clear();
-            return Groups { of_row, examples };
+    /// Numbers just the slots that are used. It has no branch, as whether a slot is new could not be predicted.
+    fn used(&mut self, rows: &[u32], mut slots: Vec<u32>, bound: usize) -> Groups {
+        self.table.resize(self.table.len().max(bound), UNUSED);
+        let (mut firsts, mut len) = (vec![(0, 0); rows.len().min(bound) + 1], 0);
+        for (slot, row) in slots.iter_mut().zip(rows) {
+            let group = &mut self.table[*slot as usize];
+            firsts[len as usize] = (*slot, *row);
+            *group = len.min(*group);
+            len += u32::from(*group == len);
+            *slot = *group;
         }
-        self.table.resize(self.table.len().max(bound as usize), UNUSED);
-        let table = &mut self.table[..];
-        let of_row = positions.map(|(at, slot)| group(&mut table[*slot as usize], at)).collect();
-        examples.iter().for_each(|position| table[slots[*position as usize] as usize] = UNUSED);
-        Groups { of_row, examples }
+        firsts.truncate(len as usize);
+        firsts.iter().for_each(|(slot, _)| self.table[*slot as usize] = UNUSED);
+        Groups { of_row: slots, examples: firsts.iter().map(|(_, row)| *row).collect() }
     }
 }

@@ -160,6 +160,12 @@ impl Addends {
 
     pub fn sum(&self, grouped: Grouped, counts: &[i64]) -> Sums {
         let narrow = |addends: &[i64], exponent| {
+            if grouped.len == 1 {
+                return Sums::Narrow(
+                    vec![grouped.rows.iter().map(|row| i128::from(addends[*row as usize])).sum()],
+                    exponent,
+                );
+            }
             let mut sums = vec![0; grouped.len];
             grouped.pairs().for_each(|(row, group)| sums[group] += i128::from(addends[row]));
             Sums::Narrow(sums, exponent)

@@ -13,6 +13,7 @@ mod lanes;
 mod partials;
 mod sliding;
 mod totals;
+mod values;
 
 use freshet_plan::{AggregateFunction, TotalsCall, Type};
 use freshet_rows::Field;

@@ -9,9 +9,10 @@ use freshet_plan::{AggregateCall, AggregateFunction, Partial, TotalsCall};
 use freshet_rows::{BATCH_ROWS_MAX, Batch, Field, Rows, varint};
 
 use super::Accumulation;
-use super::grouping::{Grouped, Grouper, Groups};
+use super::grouping::{Grouped, Grouper};
 use super::lanes::{Addends, Lane, Sums};
-use crate::select::{Chunk, Dictionary, Memo, Selector, Term, Terms, sort_by_bucket};
+use super::values::{Scratch, Values};
+use crate::select::{Chunk, Dictionary, Memo, Selector, Term, Terms};
 use crate::{Emit, OverBudget, Transform};
 
 /// Records are emitted when they take this much, even if they are few.
@@ -21,6 +22,7 @@ pub struct Partials {
     selector: Selector,
     members: Vec<Member>,
     grouper: Grouper,
+    scratch: Scratch,
 }
 
 struct Member {
@@ -34,6 +36,7 @@ struct Call {
     terms: Vec<Term>,
     filter: Option<Term>,
     skips_nulls: bool,
+    is_extreme: bool,
 }
 
 impl Partials {
@@ -46,7 +49,7 @@ impl Partials {
         });
         let members = members.collect();
         let selector = Selector::new(partials.iter().map(|partial| (&partial.filter[..], false)), terms);
-        Self { selector, members, grouper: Grouper::default() }
+        Self { selector, members, grouper: Grouper::default(), scratch: Scratch::default() }
     }
 }
 
@@ -58,6 +61,7 @@ impl Call {
             accumulation: Accumulation::of(&TotalsCall::of(call), append_only),
             filter: call.filter.as_ref().map(|filter| terms.add(filter)),
             terms: order.iter().map(|key| &key.expr).chain(&call.arg).map(|expr| terms.add(expr)).collect(),
+            is_extreme: matches!(call.function, AggregateFunction::Min | AggregateFunction::Max),
             skips_nulls: !matches!(call.function, AggregateFunction::Nth { .. }),
         }
     }
@@ -71,42 +75,35 @@ impl Transform for Partials {
     fn flush(&mut self, out: &mut dyn Emit) -> Result<(), OverBudget> {
         let Some(selected) = self.selector.select(out) else { return Ok(()) };
         let chunk = &selected.chunk;
-        let mut pass =
-            Pass { chunk, grouper: &mut self.grouper, addends: Memo::default(), zeros: &vec![0; chunk.len()] };
+        let (grouper, scratch) = (&mut self.grouper, &mut self.scratch);
+        let mut pass = Pass { chunk, grouper, scratch, addends: Memo::default() };
         selected.for_each(out, |output, rows, out| pass.member(&self.members[output as usize], output, rows, out))
     }
 }
 
 /// One of a record's fields, for each group.
-enum Piece {
+enum Piece<'a> {
     Sums(Rc<Sums>),
     /// The row with the least value, if there is one.
     Least(Vec<Option<u32>>, Rc<Rows>),
-    Bag(Bag),
-}
-
-/// The distinct values of each group, with their counts.
-struct Bag {
-    dictionaries: Vec<Rc<Dictionary>>,
-    /// A row that has the value, and the count, in the order of the groups.
-    entries: Vec<(u32, i64)>,
-    starts: Vec<u32>,
+    /// For a heap, with the rows' ordinals and what turns them into its order.
+    Bag(Values, Option<(&'a [i64], i64)>),
 }
 
 /// The work on one chunk.
 struct Pass<'a> {
     chunk: &'a Chunk<'a>,
     grouper: &'a mut Grouper,
+    scratch: &'a mut Scratch,
     addends: Memo<(Term, Lane), Addends>,
-    zeros: &'a [u32],
 }
 
-impl Pass<'_> {
+impl<'a> Pass<'a> {
     fn member(&mut self, member: &Member, output: u32, rows: &[u32], out: &mut dyn Emit) -> Result<(), OverBudget> {
         let (chunk, counts) = (self.chunk, self.chunk.counts());
         member.group.iter().for_each(|(term, _)| chunk.column(*term).report_failures(rows, counts, output, out));
         let key: Vec<_> = member.group.iter().map(|(term, field)| chunk.column(*term).dictionary(*field)).collect();
-        let groups = self.grouper.refine(Grouped { rows, groups: &self.zeros[..rows.len()], len: 1 }, &key);
+        let groups = self.grouper.group(rows, &key);
         let all = Grouped { rows, groups: &groups.of_row, len: groups.examples.len() };
 
         let sizes = Rc::new(Addends::Counts.sum(all, counts));
@@ -116,7 +113,7 @@ impl Pass<'_> {
                 let column = chunk.column(filter);
                 column.report_failures(rows, counts, output, out);
                 let truth = column.array.as_boolean();
-                filtered(all, |row| truth.is_valid(row) & truth.value(row))
+                all.filter(|row| truth.is_valid(row) & truth.value(row))
             });
             let grouped = filtered.as_ref().map_or(all, |(rows, groups)| Grouped { rows, groups, ..all });
             call.terms.iter().for_each(|term| chunk.column(*term).report_failures(grouped.rows, counts, output, out));
@@ -126,10 +123,10 @@ impl Pass<'_> {
                     pieces.extend(lanes.iter().map(|lane| Piece::Sums(self.sums(call, *lane, grouped, sizes))));
                 }
                 Accumulation::Least(field) => pieces.push(self.least(call.terms[0], *field, grouped)),
-                Accumulation::Bag(fields) => pieces.push(Piece::Bag(self.bag(call, fields, grouped))),
+                Accumulation::Bag(fields) => pieces.push(self.bag(call, fields, grouped)),
             }
         }
-        emit_records(&key, groups.examples.iter().map(|position| rows[*position as usize]), &pieces, output, out)
+        self.emit(&key, &groups.examples, &pieces, output, out)
     }
 
     /// `sizes` are the numbers of rows in the groups, if those are known.
@@ -148,7 +145,7 @@ impl Pass<'_> {
         }
     }
 
-    fn least(&self, arg: Term, field: Field, grouped: Grouped) -> Piece {
+    fn least(&self, arg: Term, field: Field, grouped: Grouped) -> Piece<'a> {
         fn by<K: Ord + Copy>(array: &dyn Array, grouped: Grouped, key: impl Fn(usize) -> K) -> Vec<Option<u32>> {
             let nulls = array.nulls();
             let mut least: Vec<Option<(K, u32)>> = vec![None; grouped.len];
@@ -168,96 +165,67 @@ impl Pass<'_> {
         Piece::Least(rows, encoded)
     }
 
-    fn bag(&mut self, call: &Call, fields: &[Field], grouped: Grouped) -> Bag {
+    fn bag(&mut self, call: &Call, fields: &[Field], grouped: Grouped) -> Piece<'a> {
         let columns = call.terms.iter().map(|term| self.chunk.column(*term));
-        let nulls = columns.clone().next_back().and_then(|arg| arg.array.nulls()).filter(|_| call.skips_nulls);
-        let present = nulls.map(|nulls| filtered(grouped, |row| nulls.is_valid(row)));
+        let arg = columns.clone().next_back().expect("a bag has an argument");
+        let nulls = arg.array.nulls().filter(|nulls| call.skips_nulls && nulls.null_count() > 0);
+        let present = nulls.map(|nulls| grouped.filter(|row| nulls.is_valid(row)));
         let grouped = present.as_ref().map_or(grouped, |(rows, groups)| Grouped { rows, groups, ..grouped });
-
-        let dictionaries: Vec<_> = columns.zip(fields).map(|(column, field)| column.dictionary(*field)).collect();
-        let Groups { of_row, examples } = self.grouper.refine(grouped, &dictionaries);
-        let mut counts = vec![0; examples.len()];
-        grouped
-            .rows
-            .iter()
-            .zip(of_row)
-            .for_each(|(row, entry)| counts[entry as usize] += self.chunk.counts()[*row as usize]);
-        let groups: Vec<u32> = examples.iter().map(|position| grouped.groups[*position as usize]).collect();
-        let (order, starts) = sort_by_bucket(&groups, grouped.len);
-        let entries =
-            order.iter().map(|entry| (grouped.rows[examples[*entry as usize] as usize], counts[*entry as usize]));
-        Bag { dictionaries, entries: entries.collect(), starts }
+        let dictionaries = columns.zip(fields).map(|(column, field)| column.dictionary(*field)).collect();
+        let order =
+            arg.ordinals().filter(|_| call.is_extreme).map(|ordinals| (ordinals, -i64::from(fields[0].descending)));
+        Piece::Bag(Values::new(grouped, dictionaries, self.grouper), order)
     }
-}
 
-fn filtered(grouped: Grouped, keep: impl Fn(usize) -> bool) -> (Vec<u32>, Vec<u32>) {
-    let (mut rows, mut groups) = (vec![0; grouped.rows.len()], vec![0; grouped.rows.len()]);
-    let mut kept = 0;
-    for (row, group) in grouped.pairs() {
-        (rows[kept], groups[kept]) = (row as u32, group as u32);
-        kept += usize::from(keep(row));
-    }
-    rows.truncate(kept);
-    groups.truncate(kept);
-    (rows, groups)
-}
-
-/// `examples` are a row of each group.
-fn emit_records(
-    key: &[Rc<Dictionary>],
-    examples: impl ExactSizeIterator<Item = u32>,
-    pieces: &[Piece],
-    output: u32,
-    out: &mut dyn Emit,
-) -> Result<(), OverBudget> {
-    let groups = examples.len();
-    let (mut bytes, mut ends) = (Vec::with_capacity(32 * groups.min(BATCH_ROWS_MAX)), vec![0]);
-    for (group, row) in examples.enumerate() {
-        let start = bytes.len();
-        write_values(key, row, &mut bytes);
-        let key_end = bytes.len();
-        pieces.iter().for_each(|piece| piece.write(group, &mut bytes));
-        // A row that was replaced by one that is the same to this view leaves nothing but zeros.
-        if bytes[key_end..].iter().all(|byte| *byte == 0) {
-            bytes.truncate(start);
-        } else {
-            ends.push(i32::try_from(bytes.len()).expect("a chunk is far smaller"));
+    /// `examples` are a row of each group.
+    fn emit(
+        &mut self,
+        key: &[Rc<Dictionary>],
+        examples: &[u32],
+        pieces: &[Piece],
+        output: u32,
+        out: &mut dyn Emit,
+    ) -> Result<(), OverBudget> {
+        let room = || Vec::with_capacity(32 * examples.len().min(BATCH_ROWS_MAX));
+        let (mut bytes, mut ends) = (room(), vec![0]);
+        for (group, row) in examples.iter().enumerate() {
+            let start = bytes.len();
+            Dictionary::write_row(key, *row, &mut bytes);
+            let key_end = bytes.len();
+            pieces.iter().for_each(|piece| self.write(piece, group, &mut bytes));
+            // So it is for a group without rows, or whose rows were replaced by some that are the same to this view.
+            if bytes[key_end..].iter().all(|byte| *byte == 0) {
+                bytes.truncate(start);
+            } else {
+                ends.push(i32::try_from(bytes.len()).expect("a chunk is far smaller"));
+            }
+            if ends.len() > BATCH_ROWS_MAX || bytes.len() > BATCH_BYTES_MAX {
+                out.emit(
+                    output,
+                    records(std::mem::replace(&mut bytes, room()), std::mem::replace(&mut ends, vec![0])),
+                )?;
+            }
         }
-        if group + 1 == groups || ends.len() > BATCH_ROWS_MAX || bytes.len() > BATCH_BYTES_MAX {
-            let offsets = OffsetBuffer::new(std::mem::replace(&mut ends, vec![0]).into());
-            let records = BinaryArray::new(offsets, std::mem::take(&mut bytes).into(), None);
-            let len = records.len();
-            out.emit(output, Batch::inserts(vec![Arc::new(records)], len))?;
-        }
+        out.emit(output, records(bytes, ends))
     }
-    Ok(())
-}
 
-/// One row's values, after their length.
-#[inline]
-fn write_values(dictionaries: &[Rc<Dictionary>], row: u32, out: &mut Vec<u8>) {
-    varint::put(out, dictionaries.iter().map(|dictionary| dictionary.value(row).len() as u64).sum());
-    dictionaries.iter().for_each(|dictionary| out.extend_from_slice(dictionary.value(row)));
-}
-
-impl Piece {
     /// Nothing, be it no sum, no value or no change, is one zero byte.
     #[inline]
-    fn write(&self, group: usize, out: &mut Vec<u8>) {
-        match self {
-            Self::Sums(sums) => sums.write(group, out),
-            Self::Least(rows, encoded) => {
+    fn write(&mut self, piece: &Piece, group: usize, out: &mut Vec<u8>) {
+        match piece {
+            Piece::Sums(sums) => sums.write(group, out),
+            Piece::Least(rows, encoded) => {
                 varint::put_bytes(out, rows[group].map_or(&[], |row| encoded.get(row as usize)))
             }
-            Self::Bag(Bag { dictionaries, entries, starts }) => {
-                let mut changes = Vec::new();
-                let entries = &entries[starts[group] as usize..starts[group + 1] as usize];
-                for (row, count) in entries.iter().filter(|(_, count)| *count != 0) {
-                    write_values(dictionaries, *row, &mut changes);
-                    varint::put_signed(&mut changes, *count);
-                }
-                varint::put_bytes(out, &changes);
+            Piece::Bag(values, order) => {
+                let rank = order.map(|(ordinals, flip)| move |row: u32| ordinals[row as usize] ^ flip);
+                values.write(group, self.chunk.counts(), rank, self.scratch, out);
             }
         }
     }
+}
+
+fn records(bytes: Vec<u8>, ends: Vec<i32>) -> Batch {
+    let len = ends.len() - 1;
+    Batch::inserts(vec![Arc::new(BinaryArray::new(OffsetBuffer::new(ends.into()), bytes.into(), None))], len)
 }

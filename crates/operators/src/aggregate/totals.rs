@@ -1,16 +1,19 @@
 //! One aggregate's groups.
 
+use std::hash::BuildHasher;
+
 use arrow::array::AsArray;
+use foldhash::fast::FixedState;
 use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_ROWS_MAX, Batch, varint};
 use freshet_scalar::Error;
-use freshet_state::{Key, Map, PREFETCH_KEYS, Update};
-use hashbrown::HashMap;
+use freshet_state::{Key, Map, PREFETCH_KEYS, Update, compare};
+use hashbrown::HashTable;
 
 use super::bags::Bags;
 use super::cutoff::{Cutoff, Lane, Lanes};
 use super::group::{Schema, Stored, Unfinished, Written, take_bytes};
-use crate::{Context, Emit, Errors, Operator, Outbox, OverBudget, Record};
+use crate::{Context, Emit, Errors, Operator, Outbox, OverBudget, Record, recycled};
 
 const GROUPS: u8 = 0;
 const LANES: u8 = 1;
@@ -83,7 +86,7 @@ impl Operator for Totals {
         let (keys, latest, earlier) = by_key(records);
         let (mut groups, mut bags) = (context.tables.map(GROUPS), Bags::new(context.tables));
         let mut lanes = self.cutoff.as_ref().map(|_| Lanes::new(context.tables.map(LANES)));
-        let (mut changed, mut new, mut spare) = (Unfinished::default(), Written::default(), Vec::new());
+        let (mut changed, mut new, mut spare) = (Unfinished::default(), Written::default(), Vec::<&[u8]>::new());
         for (keys, latest) in keys.chunks(PREFETCH_KEYS).zip(latest.chunks(PREFETCH_KEYS)) {
             groups.prefetch(keys);
             for (&key, &latest) in keys.iter().zip(latest) {
@@ -96,7 +99,7 @@ impl Operator for Totals {
                     spare = recycled(parts);
 
                     let (before, after) = (old.map(|old| old.shown), has_rows.then_some(&new.shown[..]));
-                    if before != after {
+                    if before.zip(after).is_none_or(|(before, after)| compare(before, after).is_ne()) {
                         before.inspect(|shown| changed.push(key.vnode(), key.bytes(), shown, -1));
                         after.inspect(|shown| changed.push(key.vnode(), key.bytes(), shown, 1));
                     }
@@ -124,24 +127,19 @@ impl Operator for Totals {
 /// Takes the keys off the records. Returns the distinct ones, the last record of each, and for each record the one
 /// before it with the same key.
 fn by_key<'a>(records: &mut [Record<'a>]) -> (Vec<Key<'a>>, Vec<u32>, Vec<Option<u32>>) {
-    let mut known = HashMap::with_capacity(records.len());
-    let (mut keys, mut latest) = (Vec::new(), Vec::new());
+    let mut known = HashTable::<u32>::with_capacity(records.len());
+    let (mut keys, mut latest) = (Vec::with_capacity(records.len()), Vec::with_capacity(records.len()));
+    let hash = |key: Key| FixedState::default().hash_one(key);
     let earlier = records.iter_mut().zip(0..).map(|(record, at)| {
-        let key = take_bytes(&mut record.bytes);
-        let group = *known.entry(key).or_insert(keys.len());
-        if group < keys.len() {
-            return Some(std::mem::replace(&mut latest[group], at));
+        let key = Key::new(record.vnode, take_bytes(&mut record.bytes));
+        if let Some(group) = known.find(hash(key), |group| keys[*group as usize] == key) {
+            return Some(std::mem::replace(&mut latest[*group as usize], at));
         }
-        keys.push(Key::new(record.vnode, key));
+        known.insert_unique(hash(key), keys.len() as u32, |group| hash(keys[*group as usize]));
+        keys.push(key);
         latest.push(at);
         None
     });
     let earlier = earlier.collect();
     (keys, latest, earlier)
-}
-
-/// The same allocation, for slices that live elsewhere.
-#[expect(clippy::unnecessary_filter_map, reason = "it changes the lifetime")]
-fn recycled<'a>(slices: Vec<&[u8]>) -> Vec<&'a [u8]> {
-    slices.into_iter().filter_map(|_| None).collect()
 }

@@ -1,11 +1,12 @@
 //! A column as small numbers. Its values are hashed at most once, however many views group by it or compare it.
 
 use std::hash::Hash;
+use std::rc::Rc;
 
 use arrow::array::{Array, AsArray, UInt32Array};
 use arrow::compute::take;
 use freshet_plan::Type;
-use freshet_rows::{Codec, Distinct, Field, Rows};
+use freshet_rows::{Codec, Distinct, Field, Rows, varint};
 
 use super::Column;
 
@@ -14,6 +15,8 @@ pub struct Dictionary {
     pub codes: Vec<u32>,
     /// For each code. Some codes may be unused.
     pub values: Rows,
+    /// Each value after its length, as far as that fits. It is quicker to copy too much than to call `memcpy`.
+    framed: Vec<[u8; 16]>,
 }
 
 impl Dictionary {
@@ -33,12 +36,41 @@ impl Dictionary {
         };
         let len = examples.len();
         let examples = take(array, &UInt32Array::from(examples), None).expect("a column under 2 GiB");
-        Self { codes, values: Codec::new([field]).encode(&[examples], len) }
+        let values = Codec::new([field]).encode(&[examples], len);
+        let frame = |value: &[u8]| {
+            let mut framed = [value.len().min(16) as u8; 16];
+            framed[1..].iter_mut().zip(value).for_each(|(to, from)| *to = *from);
+            framed
+        };
+        Self { codes, framed: values.iter().map(frame).collect(), values }
     }
 
     #[inline]
     pub fn value(&self, row: u32) -> &[u8] {
         self.values.get(self.codes[row as usize] as usize)
+    }
+
+    /// Writes a value after its length.
+    #[inline]
+    pub fn write(&self, code: u32, out: &mut Vec<u8>) {
+        let framed = &self.framed[code as usize];
+        let len = 1 + usize::from(framed[0]);
+        if len > framed.len() {
+            return varint::put_bytes(out, self.values.get(code as usize));
+        }
+        let end = out.len() + len;
+        out.extend_from_slice(framed);
+        out.truncate(end);
+    }
+
+    /// Writes one row's values after their length.
+    #[inline]
+    pub fn write_row(dictionaries: &[Rc<Self>], row: u32, out: &mut Vec<u8>) {
+        if let [only] = dictionaries {
+            return only.write(only.codes[row as usize], out);
+        }
+        varint::put(out, dictionaries.iter().map(|dictionary| dictionary.value(row).len() as u64).sum());
+        dictionaries.iter().for_each(|dictionary| out.extend_from_slice(dictionary.value(row)));
     }
 }
 

@@ -1,0 +1,116 @@
+//! What a chunk changes in the bags of one call: each group's distinct values, with their net counts.
+
+use std::rc::Rc;
+
+use freshet_rows::varint;
+
+use super::grouping::{Grouped, Grouper};
+use crate::heap::{self, SPARE_VALUES};
+use crate::select::{Dictionary, sort_by_bucket};
+
+/// Fewer values are not worth a page of their own.
+const PAGE_VALUES_MIN: usize = 48;
+const PAGE_VALUES_MAX: usize = 512;
+
+#[derive(Clone, Copy, Default)]
+struct Entry {
+    /// One that has the value.
+    row: u32,
+    code: u32,
+    count: i64,
+}
+
+/// Reused from one call to the next.
+#[derive(Default)]
+pub struct Scratch {
+    /// For each code, where it was last entered. That may have been for another group or call.
+    positions: Vec<u32>,
+    entries: Vec<Entry>,
+    changes: Vec<u8>,
+    page: Vec<u8>,
+}
+
+pub struct Values {
+    dictionaries: Vec<Rc<Dictionary>>,
+    /// Each row and the code of its value, in the order of the groups.
+    sorted: Vec<(u32, u32)>,
+    starts: Vec<u32>,
+    codes: usize,
+}
+
+impl Values {
+    pub fn new(grouped: Grouped, dictionaries: Vec<Rc<Dictionary>>, grouper: &mut Grouper) -> Self {
+        let (order, starts) = sort_by_bucket(grouped.groups, grouped.len);
+        let rows = order.iter().map(|position| grouped.rows[*position as usize]);
+        let (sorted, codes) = if let [only] = &dictionaries[..] {
+            (rows.map(|row| (row, only.codes[row as usize])).collect(), only.values.len())
+        } else {
+            let values = grouper.group(grouped.rows, &dictionaries);
+            (rows.zip(order.iter().map(|at| values.of_row[*at as usize])).collect(), values.examples.len())
+        };
+        Self { dictionaries, sorted, starts, codes }
+    }
+
+    /// Writes nothing, or a group's changes and then pages of a heap with the rest of them.
+    ///
+    /// There are pages only if there is a `rank`, which orders rows as their values' bytes are. The receiver files
+    /// them unread, so most values are touched only here.
+    pub fn write(
+        &self,
+        group: usize,
+        counts: &[i64],
+        rank: Option<impl Fn(u32) -> i64>,
+        scratch: &mut Scratch,
+        out: &mut Vec<u8>,
+    ) {
+        self.net(group, counts, scratch);
+        let Scratch { entries, changes, page, .. } = scratch;
+        if entries.is_empty() {
+            return out.push(0);
+        }
+        let rank = rank.filter(|_| entries.len() >= PAGE_VALUES_MIN);
+        let paged_from = rank.as_ref().map_or(entries.len(), |rank| {
+            entries.select_nth_unstable_by_key(SPARE_VALUES, |entry| rank(entry.row));
+            SPARE_VALUES
+        });
+        changes.clear();
+        page.clear();
+        self.write_entries(&entries[..paged_from], page);
+        varint::put_bytes(changes, page);
+        for entries in entries[paged_from..].chunks(PAGE_VALUES_MAX) {
+            let least = entries.iter().min_by_key(|entry| rank.as_ref().map(|rank| rank(entry.row))).expect("a chunk");
+            heap::write_page(self.dictionaries[0].value(least.row), page, |page| self.write_entries(entries, page));
+            varint::put_bytes(changes, page);
+        }
+        varint::put_bytes(out, changes);
+    }
+
+    fn net(&self, group: usize, counts: &[i64], Scratch { positions, entries, .. }: &mut Scratch) {
+        let rows = &self.sorted[self.starts[group] as usize..self.starts[group + 1] as usize];
+        positions.resize(positions.len().max(self.codes), 0);
+        entries.clear();
+        for &(row, code) in rows {
+            let (position, count) = (&mut positions[code as usize], counts[row as usize]);
+            match entries.get_mut(*position as usize).filter(|entry| entry.code == code) {
+                Some(entry) => entry.count += count,
+                None => {
+                    *position = entries.len() as u32;
+                    entries.push(Entry { row, code, count });
+                }
+            }
+        }
+        entries.retain(|entry| entry.count != 0);
+    }
+
+    /// As [`freshet_rows::Changes`].
+    #[inline]
+    fn write_entries(&self, entries: &[Entry], out: &mut Vec<u8>) {
+        for entry in entries {
+            match &self.dictionaries[..] {
+                [only] => only.write(entry.code, out),
+                several => Dictionary::write_row(several, entry.row, out),
+            }
+            varint::put_signed(out, entry.count);
+        }
+    }
+}
