@@ -14,8 +14,10 @@ pub struct Config {
     pub checkpoint_interval: Duration,
     /// A worker that is silent for this long is given up. Being wrong costs a recovery, never an answer.
     pub failure_timeout: Duration,
-    /// By default it follows the size of the cluster.
+    /// By default it follows the size of the cluster and its traffic.
     pub routing: Option<Routing>,
+    /// More than this is too much for one worker to relay.
+    pub hub_bytes_per_second_max: u64,
     /// Whether each vnode's heir keeps a copy of it, as of the last checkpoint.
     pub warm_copies: bool,
     /// The log is summed up in a snapshot, and later deleted, in blocks of this many entries. It must be the same on
@@ -36,6 +38,7 @@ impl Config {
             checkpoint_interval: Duration::from_secs(2),
             failure_timeout: Duration::from_secs(1),
             routing: None,
+            hub_bytes_per_second_max: 60_000_000,
             warm_copies: false,
             log_block_entries: 256,
             orphan_epochs: 300,

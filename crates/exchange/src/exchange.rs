@@ -31,6 +31,7 @@ pub struct Exchange {
     /// The outbound channels that may have a frame to send.
     stirred: BTreeSet<Channel>,
     queued: u64,
+    traffic: u64,
 }
 
 /// The epochs that are open at one level.
@@ -62,6 +63,7 @@ impl Exchange {
             unfinished: BTreeMap::new(),
             stirred: BTreeSet::new(),
             queued: 0,
+            traffic: 0,
             route,
         }
     }
@@ -74,6 +76,7 @@ impl Exchange {
         let lane = self.levels.entry(level).or_default();
         assert!(epoch > lane.sent, "epoch {epoch} follows {} at level {level}", lane.sent);
         lane.sent = epoch;
+        self.traffic += payloads.iter().map(|payload| payload.len() as u64).sum::<u64>();
         self.shuffle(epoch, level).sent = true;
         for (bytes, rank) in payloads.into_iter().zip(0..).filter(|(bytes, _)| !bytes.is_empty()) {
             self.forward(epoch, level, 0, Piece { origin: self.me, destination: Rank(rank), bytes, charged_to: None });
@@ -130,6 +133,7 @@ impl Exchange {
         let lane = self.levels.get_mut(&level).filter(|lane| lane.due() == Some(epoch))?;
         let shuffle = lane.shuffles.get_mut(&epoch).filter(|shuffle| shuffle.has_all_for(self.route.hops()))?;
         let payloads = shuffle.take();
+        self.traffic += payloads.iter().map(|payload| payload.len() as u64).sum::<u64>();
         if shuffle.is_over() {
             lane.shuffles.remove(&epoch);
         }
@@ -142,6 +146,11 @@ impl Exchange {
     /// The bytes that wait to be sent, this worker's own and relayed ones. Stop opening epochs when they are many.
     pub fn queued_bytes(&self) -> u64 {
         self.queued
+    }
+
+    /// The bytes of the payloads that were sent or taken here since the last call.
+    pub fn take_traffic(&mut self) -> u64 {
+        std::mem::take(&mut self.traffic)
     }
 
     /// The bytes that count against the [`Budget`].

@@ -4,16 +4,20 @@ use std::str::FromStr;
 
 use freshet_protocol::Rank;
 use freshet_protocol::control::Topology;
+use serde::{Deserialize, Serialize};
 
 /// Up to this many members, each sends directly to every other.
 const DIRECT_MEMBERS_MAX: usize = 32;
 /// Up to this many members, one relay is enough. Beyond, a second saves more messages than it costs.
 const GRID2_MEMBERS_MAX: usize = 400;
+/// Up to this many members, there are few enough hubs for each to talk to all.
+const HUBS_MEMBERS_MAX: usize = 200;
 /// With fewer members than this to a machine, a hub for each saves too little, and groups span machines.
 const MACHINE_MEMBERS_MIN: usize = 2;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Routing {
+    #[default]
     Direct,
     Grid2,
     Grid3,
@@ -36,8 +40,17 @@ impl Routing {
         }
     }
 
-    /// The best for so many members, of those in which all relay alike.
-    pub fn flat(members: usize) -> Routing {
+    /// The best for so many members while levels carry little, and wait for messages.
+    pub fn for_latency(members: usize) -> Routing {
+        match members {
+            ..=DIRECT_MEMBERS_MAX => Self::Direct,
+            ..=HUBS_MEMBERS_MAX => Self::Hubs,
+            _ => Self::HubGrid,
+        }
+    }
+
+    /// The best of those in which all members share the relaying.
+    pub fn for_bulk(members: usize) -> Routing {
         match members {
             ..=DIRECT_MEMBERS_MAX => Self::Direct,
             ..=GRID2_MEMBERS_MAX => Self::Grid2,

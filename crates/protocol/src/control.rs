@@ -76,6 +76,8 @@ pub struct Vitals {
     /// The share of the time in which the process did not run at all.
     pub frozen: f32,
     pub echo: Option<Echo>,
+    /// Its own payloads, sent and taken. What it relays does not count, so the figure is the same on any route.
+    pub exchange_bytes_per_second: u64,
     pub state_bytes: u64,
     pub largest_view: Option<(ViewId, u64)>,
     /// In cores.

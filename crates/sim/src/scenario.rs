@@ -37,6 +37,7 @@ pub struct Scenario {
     pub row_weight: u32,
 
     pub routing: Option<Routing>,
+    pub hub_bytes_per_second_max: u64,
     pub exchange: Budget,
     pub chain_sections_max: usize,
     pub checkpoint_interval: Duration,
@@ -86,6 +87,7 @@ impl Scenario {
             checkpoint_interval: millis(dice.pick(&[200, 2000])),
             warm_copies: workers < 20 && dice.chance(0.3),
             hasty_collector: dice.chance(0.7),
+            hub_bytes_per_second_max: dice.pick(&[100, 1000, 1_000_000]),
         }
     }
 
@@ -104,6 +106,7 @@ impl Scenario {
             patience: vec![Duration::from_millis(500)],
             greedy_share: 0.0,
             row_weight: 1,
+            hub_bytes_per_second_max: u64::MAX,
             exchange: Budget::default(),
             checkpoint_interval: freshet_coordinator::Config::new("".into(), "".into()).checkpoint_interval,
             warm_copies: false,
@@ -119,8 +122,14 @@ impl Scenario {
 
     pub fn coordinator(&self, name: Name) -> freshet_coordinator::Config {
         let usual = freshet_coordinator::Config::new(name.clone(), name);
-        let Scenario { routing, warm_copies, checkpoint_interval, .. } = *self;
-        let config = freshet_coordinator::Config { routing, warm_copies, checkpoint_interval, ..usual };
+        let Scenario { routing, hub_bytes_per_second_max, warm_copies, checkpoint_interval, .. } = *self;
+        let config = freshet_coordinator::Config {
+            routing,
+            hub_bytes_per_second_max,
+            warm_copies,
+            checkpoint_interval,
+            ..usual
+        };
         if !self.hasty_collector {
             return config;
         }

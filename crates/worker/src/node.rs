@@ -100,6 +100,7 @@ pub async fn run(
                 let now = Instant::now();
                 worker.tick(now, pulse.tick(now));
                 if pulse.window(now) >= HEARTBEAT {
+                    worker.note_traffic(pulse.window(now));
                     let vitals = worker.take_vitals(now, pulse.take_frozen(now));
                     leader.send(&mut worker.network, Message::Report(Report::Heartbeat(vitals)));
                 }
@@ -253,6 +254,13 @@ impl Worker {
         if let Some(fault) = member.peers.watch(now, &waiting_for) {
             member.fail(fault);
         }
+    }
+
+    /// Smoothed over a second or two, since one window may fall between two epochs.
+    fn note_traffic(&mut self, window: Duration) {
+        let bytes = self.member.as_mut().map_or(0, |member| member.exchange.take_traffic());
+        let rate = &mut self.vitals.exchange_bytes_per_second;
+        *rate = (*rate * 7 + (bytes as f64 / window.as_secs_f64()) as u64) / 8;
     }
 
     fn take_vitals(&mut self, now: Instant, frozen: f32) -> Vitals {

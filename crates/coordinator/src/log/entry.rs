@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use freshet_exchange::Routing;
 use freshet_protocol::control::{Identity, Topology};
 use freshet_protocol::gateway::{Sequence, TableRules};
 use freshet_protocol::status::Rebalance;
@@ -87,6 +88,7 @@ pub struct Members {
     /// By rank.
     pub workers: Vec<Identity>,
     pub owners: Owners,
+    pub routing: Routing,
     pub topology: Topology,
     pub stopped: Vec<ViewId>,
     /// The checkpoint that it started from, and the late rows up to it.

@@ -9,6 +9,7 @@ mod failure;
 mod roster;
 mod slow;
 mod target;
+mod traffic;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,6 +27,7 @@ pub use target::Target;
 use crate::Config;
 use crate::log::{Checkpoint, Ledger, Record};
 use failure::{Diagnosis, Doctor};
+use traffic::Traffic;
 
 /// Without input a checkpoint only shortens the replay of empty epochs.
 const IDLE_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
@@ -70,6 +72,7 @@ pub struct Steering {
     config: Config,
     pub roster: Roster,
     doctor: Doctor,
+    traffic: Traffic,
     moving: Option<Move>,
     /// Since when the members have differed from what they should be.
     unbalanced: Option<Instant>,
@@ -90,6 +93,7 @@ impl Steering {
             config: config.clone(),
             roster: Roster::new(config.failure_timeout, now),
             doctor: Doctor::new(now),
+            traffic: Traffic::new(config, now, &ledger.members),
             moving: None,
             unbalanced: None,
             catch_up: None,
@@ -125,6 +129,7 @@ impl Steering {
     /// The records for the next entry. `has_input` is whether any rows have come since the last checkpoint.
     pub fn decide(&mut self, now: Instant, ledger: &Ledger, computed: Epoch, has_input: bool) -> Vec<Record> {
         slow::review(now, &mut self.roster);
+        self.traffic.review(now, &self.roster, &ledger.members);
         let mut records = Vec::new();
         let checkpoint = self.saving.and_then(|save| self.roster.checkpoint(save.epoch, ledger)).map(Arc::new);
         records.extend(checkpoint.clone().map(Record::Checkpoint));
@@ -149,10 +154,11 @@ impl Steering {
             },
         };
         records.extend(self.finish_catch_up(now));
-        let (members, rebalances) = target.into_members(&ledger.members, &checkpoint, self.config.routing);
+        let (members, rebalances) = target.into_members(&ledger.members, &checkpoint, &self.traffic);
         tracing::info!(
             generation = %members.generation,
             members = members.workers.len(),
+            route = members.routing.name(),
             checkpoint = %checkpoint.epoch,
             changed = ?rebalances.iter().take(8).map(|change| (change.cause, &change.worker)).collect::<Vec<_>>(),
             "new generation"
@@ -194,7 +200,8 @@ impl Steering {
     fn consider_move(&mut self, now: Instant, ledger: &Ledger) {
         let wanted = self.roster.wanted(now);
         self.roster.dismiss(&ledger.members, wanted.is_empty());
-        if wanted.is_empty() || Target::is_met(&ledger.members, &wanted) {
+        let is_well_routed = ledger.members.routing == self.traffic.routing(wanted.len());
+        if wanted.is_empty() || is_well_routed && Target::is_met(&ledger.members, &wanted) {
             self.unbalanced = None;
             return;
         }

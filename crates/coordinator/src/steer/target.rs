@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_exchange::Routing;
 use freshet_placement::{Candidate, place};
 use freshet_protocol::control::Identity;
 use freshet_protocol::status::{Cause, Rebalance};
 use freshet_protocol::{Name, Owners, ViewId, Vnode};
 use tokio::time::Instant;
 
+use super::traffic::Traffic;
 use super::{Known, Roster};
 use crate::log::{Checkpoint, Members};
 
@@ -25,7 +25,7 @@ fn candidates(workers: &[Identity]) -> Vec<Candidate> {
 }
 
 /// The hosts of their addresses.
-fn machines(workers: &[Identity]) -> Vec<&str> {
+pub fn machines(workers: &[Identity]) -> Vec<&str> {
     workers.iter().map(|it| it.address.rsplit_once(':').map_or(&*it.address, |(host, _)| host)).collect()
 }
 
@@ -102,12 +102,7 @@ impl Target {
     }
 
     /// The rebalances still lack their bytes and duration.
-    pub fn into_members(
-        self,
-        before: &Members,
-        start: &Checkpoint,
-        routing: Option<Routing>,
-    ) -> (Members, Vec<Rebalance>) {
+    pub fn into_members(self, before: &Members, start: &Checkpoint, traffic: &Traffic) -> (Members, Vec<Rebalance>) {
         let mut moved: BTreeMap<&Name, u16> = BTreeMap::new();
         for (_, from, to) in self.moves(before) {
             let names = from.map(|from| &from.name).filter(|name| **name != to.name).into_iter().chain([&to.name]);
@@ -123,9 +118,11 @@ impl Target {
         };
         let rebalances = self.changes.iter().map(rebalance).collect();
         let stopped: BTreeSet<ViewId> = before.stopped.iter().copied().chain(self.newly_stopped).collect();
+        let routing = traffic.routing(self.workers.len());
         let members = Members {
             generation: before.generation.next(),
-            topology: routing.unwrap_or(Routing::flat(self.workers.len())).topology(&machines(&self.workers)),
+            routing,
+            topology: routing.topology(&machines(&self.workers)),
             workers: self.workers,
             owners: self.owners,
             stopped: stopped.into_iter().collect(),
