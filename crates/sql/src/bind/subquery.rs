@@ -130,9 +130,18 @@ impl Binder<'_> {
             }
         }
         rel = rel.filter(plain);
+        // Those about subqueries alone. Each may end up in a join of its own, so what they guard must repeat them.
+        let guards = others.iter().filter_map(|conjunct| match conjunct {
+            Conjunct::Predicate(predicate) if predicate.columns().is_subset(&attached) => Some(predicate.clone()),
+            _ => None,
+        });
+        let guards: Vec<_> = guards.filter(|guard| !scalar::can_fail(guard)).collect();
         for conjunct in others {
             rel = match conjunct {
-                Conjunct::Predicate(predicate) => {
+                Conjunct::Predicate(mut predicate) => {
+                    if !guards.is_empty() && scalar::can_fail(&predicate) {
+                        predicate = if_else(and(guards.clone()), predicate, boolean(false));
+                    }
                     self.attach(&mut rel, [&predicate])?;
                     rel.filter(vec![predicate])
                 }
