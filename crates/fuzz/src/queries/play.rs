@@ -219,10 +219,13 @@ impl Player<'_> {
             (Err(Unread::Failed(failure)), Expected::Rows(_)) => {
                 return found("spurious failure", format!("{place}: {}", failure.message));
             }
-            (Err(Unread::Failed(_)), Expected::Failure(_)) => {
-                return Ok(self.tally.add("answers compared: failures", 1));
+            (Err(unread), _) => {
+                self.tally.add(
+                    if unread == Unread::TooOld { "answers no longer retained" } else { "answers compared: failures" },
+                    1,
+                );
+                return Ok(());
             }
-            (Err(Unread::TooOld), _) => return Ok(self.tally.add("answers no longer retained", 1)),
         };
         self.tally.add(if expected.is_empty() { "answers compared: empty" } else { "answers compared: with rows" }, 1);
         let types: Vec<Type> = view.columns.iter().map(|column| column.ty).collect();
