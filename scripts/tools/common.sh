@@ -3,7 +3,8 @@
 
 TOOLS=$PWD/.tools
 mkdir -p "$TOOLS/bin"
-export PATH=$TOOLS/bin:$TOOLS/python/bin:$PATH PYTHONPATH=$TOOLS/python
+export PATH=$TOOLS/bin:$TOOLS/python/bin:$PATH:$TOOLS/debian/usr/bin PYTHONPATH=$TOOLS/python
+export LD_LIBRARY_PATH=${LD_LIBRARY_PATH:+$LD_LIBRARY_PATH:}$TOOLS/debian/usr/lib/$(uname -m)-linux-gnu
 
 step() {
     printf '\n== %s\n' "$*" >&2
@@ -30,4 +31,16 @@ from_pypi() {
     rm -rf "$staging"
     "${pip[@]}" install --quiet --disable-pip-version-check --no-warn-script-location --target "$staging" "$@"
     mkdir -p "$TOOLS/python" && cp -a "$staging/." "$TOOLS/python" && rm -rf "$staging"
+}
+
+# from_debian PACKAGE...: unpacks them, and whatever they need that this machine lacks, under $TOOLS/debian.
+from_debian() {
+    command -v apt-get >/dev/null || { echo "error: please install $*, or what your system calls it" >&2; return 1; }
+    local apt=$TOOLS/apt
+    local options=(-qq -o Dir::State::Lists="$apt/lists" -o Dir::Cache="$apt/cache" -o Debug::NoLocking=true)
+    mkdir -p "$apt/lists/partial" "$apt/cache" "$apt/packages/partial"
+    apt-get "${options[@]}" update
+    apt-get "${options[@]}" -o Dir::Cache::Archives="$apt/packages" \
+        install --download-only --reinstall --no-install-recommends "$@"
+    find "$apt/packages" -name '*.deb' -exec dpkg-deb --extract {} "$TOOLS/debian" \; -delete
 }
