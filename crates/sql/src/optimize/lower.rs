@@ -147,11 +147,11 @@ fn sorted<T: Ord>(mut items: Vec<T>) -> Vec<T> {
     items
 }
 
-fn identity(types: &[Type]) -> Vec<Expr> {
+pub fn identity(types: &[Type]) -> Vec<Expr> {
     types.iter().enumerate().map(|(at, ty)| Expr::column(at, *ty)).collect()
 }
 
-fn filter(mut input: Plan, predicate: Expr) -> Plan {
+pub fn filter(mut input: Plan, predicate: Expr) -> Plan {
     let mut predicates = vec![predicate];
     if let Op::Filter(earlier) = input.op {
         predicates.push(earlier);
@@ -163,7 +163,7 @@ fn filter(mut input: Plan, predicate: Expr) -> Plan {
     }
 }
 
-fn project(mut input: Plan, mut exprs: Vec<Expr>) -> Plan {
+pub fn project(mut input: Plan, mut exprs: Vec<Expr>) -> Plan {
     if let Op::Project(earlier) = &input.op
         && let Some(picked) = exprs.iter().map(|expr| Some(earlier[expr.as_column()?].clone())).collect()
     {

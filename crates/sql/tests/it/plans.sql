@@ -22,3 +22,4 @@ EXPLAIN SELECT who, count(*) FILTER (WHERE at > now() - INTERVAL '1' HOUR) FROM 
 EXPLAIN SELECT current_date - at::date FROM events;
 EXPLAIN SELECT at, (SELECT contact FROM events WHERE who = e.who AND at < e.at ORDER BY at DESC LIMIT 1) FROM events e;
 EXPLAIN SELECT o.id FROM users a, users b, orders o WHERE a.region = b.region AND o.buyer = a.id AND o.amount = b.id;
+EXPLAIN SELECT * FROM events e WHERE at = (SELECT max(at) FROM events WHERE who = e.who) AND contact <> '';
