@@ -7,7 +7,7 @@ use sqlparser::ast;
 use super::expr::row_fields;
 use super::function::Call;
 use super::query::sort_key;
-use super::{Binder, Clause, regression};
+use super::{Binder, Clause, bits, regression};
 use crate::error::refuse;
 use crate::rel::Var;
 use crate::rel::exprs::{self, coalesce, compare, count_rows, if_else, is_not_null, null, text};
@@ -16,6 +16,8 @@ use crate::{Condition, Error, Result};
 const OF_ONE: &[&str] = &[
     "any_value",
     "avg",
+    "bit_and",
+    "bit_or",
     "bool_and",
     "bool_or",
     "count",
@@ -98,6 +100,14 @@ impl Binder<'_> {
         Ok(if_else(compare(rows?, Comparison::Gt, exprs::bigint(0)), coalesce(joined?, text("")), null(Type::Text)))
     }
 
+    /// `count(table.*)`, which leaves out the rows that an outer join made up.
+    fn count_of(&self, table: &str, call: &Call) -> Result<AggregateCall> {
+        let fields: Vec<Expr> = self.wildcard(Some(table))?.into_iter().map(|(_, field)| field).collect();
+        let filter = Some(exprs::or(fields.iter().cloned().map(is_not_null).collect()));
+        let arg = if call.distinct { row_as_text(fields)? } else { exprs::integer(1) };
+        Ok(AggregateCall { filter, ..of_one("count", arg)? })
+    }
+
     fn filter_and_order(&mut self, call: &Call) -> Result<(Option<Expr>, Vec<SortKey>)> {
         let order = match call.order {
             [] if !call.distinct && !WITHIN_GROUP.contains(&call.name.as_str()) => self.level().scope.order.clone(),
@@ -139,16 +149,15 @@ impl Binder<'_> {
         let name = call.name.as_str();
         let (filter, order) = self.filter_and_order(call)?;
         let mut calls = match (name, &call.args[..]) {
-            ("count", []) => match &call.table {
-                None => vec![count_rows(None)],
-                Some(table) => {
-                    let fields = self.wildcard(Some(table))?.into_iter().map(|(_, field)| field);
-                    let (present, fields): (Vec<_>, _) =
-                        fields.map(|field| (is_not_null(field.clone()), field)).unzip();
-                    let arg = if call.distinct { row_as_text(fields)? } else { exprs::integer(1) };
-                    vec![AggregateCall { filter: Some(exprs::or(present)), ..of_one(name, arg)? }]
-                }
-            },
+            ("count", []) => {
+                vec![call.table.as_ref().map_or(Ok(count_rows(None)), |table| self.count_of(table, call))?]
+            }
+            ("count", [row]) if let Some(table) = self.table_named(row) => vec![self.count_of(&table, call)?],
+            ("bit_and" | "bit_or", [arg]) => {
+                let arg = self.expr(arg)?;
+                self.context.budget.spend(64 * exprs::size(&arg))?;
+                bits::calls(name, &arg)?
+            }
             ("count", [row]) if row_fields(row).len() > 1 => {
                 let fields = row_fields(row).into_iter().map(|field| self.expr(field)).collect::<Result<_>>()?;
                 vec![of_one(name, row_as_text(fields)?)?]
@@ -252,9 +261,10 @@ impl Formula {
             _ => call,
         };
         let mut results: Vec<Expr> = self.calls.into_iter().map(counting_rows).map(result).collect();
-        if results.len() == 1 {
-            return Ok(results.remove(0));
+        match self.name.as_str() {
+            "bit_and" | "bit_or" => bits::value(results),
+            name if OF_PAIRS.contains(&name) => regression::value(name, results),
+            _ => Ok(results.remove(0)),
         }
-        regression::value(&self.name, results)
     }
 }

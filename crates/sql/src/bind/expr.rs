@@ -6,7 +6,7 @@ use sqlparser::ast::{self, BinaryOperator, FunctionArguments, UnaryOperator};
 
 use super::Binder;
 use super::function::positional;
-use super::literal::{array_elements, cast, literal};
+use super::literal::{cast, literal};
 use super::parameter::parameter_index;
 use crate::error::refuse;
 use crate::limits::check_depth;
@@ -83,14 +83,7 @@ impl Binder<'_> {
                 let same = left.into_iter().zip(right).map(|(left, right)| binary("is not distinct from", left, right));
                 negate(matches!(written, E::IsDistinctFrom(..)), and(same.collect::<scalar::Result<_>>()?))
             }
-            E::Between { expr, negated, low, high } => {
-                let ((value, low), high) = (self.operands(expr, low)?, high);
-                let high = self.row_near(high, &value)?;
-                let bounds = [(Comparison::GtEq, low), (Comparison::LtEq, high)];
-                let within =
-                    bounds.into_iter().map(|(comparison, bound)| compare_rows(value.clone(), comparison, bound));
-                negate(*negated, and(within.collect::<Result<_>>()?))
-            }
+            E::Between { expr, negated, low, high } => negate(*negated, self.between(expr, low, high)?),
             E::InList { expr, list, negated } => negate(*negated, self.in_list(expr, list)?),
             E::AnyOp { left, compare_op, right, .. } => self.over_array(left, compare_op, right, false)?,
             E::AllOp { left, compare_op, right } => self.over_array(left, compare_op, right, true)?,
@@ -155,7 +148,11 @@ impl Binder<'_> {
         Ok((left, right))
     }
 
-    fn row(&mut self, written: &ast::Expr) -> Result<Vec<Expr>> {
+    /// The fields of a row, which may be a table's by its name.
+    pub(super) fn row(&mut self, written: &ast::Expr) -> Result<Vec<Expr>> {
+        if let Some(table) = self.table_named(written) {
+            return Ok(self.wildcard(Some(&table))?.into_iter().map(|(_, field)| field).collect());
+        }
         row_fields(written).into_iter().map(|field| self.expr(field)).collect()
     }
 
@@ -170,6 +167,21 @@ impl Binder<'_> {
         fields.into_iter().zip(other).map(|(field, other)| self.expr_near(field, other.ty)).collect()
     }
 
+    fn between(&mut self, value: &ast::Expr, low: &ast::Expr, high: &ast::Expr) -> Result<Expr> {
+        let (low, is_symmetric) = match low {
+            // So the syntax module spells SYMMETRIC.
+            ast::Expr::UnaryOp { op: UnaryOperator::Not, expr } => (&**expr, true),
+            _ => (low, false),
+        };
+        let (value, low) = self.operands(value, low)?;
+        let high = self.row_near(high, &value)?;
+        let within = |low: &[Expr], high: &[Expr]| -> Result<Expr> {
+            let above = compare_rows(value.clone(), Comparison::GtEq, low.to_vec())?;
+            Ok(and(vec![above, compare_rows(value.clone(), Comparison::LtEq, high.to_vec())?]))
+        };
+        if is_symmetric { Ok(or(vec![within(&low, &high)?, within(&high, &low)?])) } else { within(&low, &high) }
+    }
+
     fn in_list(&mut self, left: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
         let mut left = self.row(left)?;
         let rows = list.iter().map(|item| self.row_near(item, &left)).collect::<Result<Vec<_>>>()?;
@@ -178,32 +190,6 @@ impl Binder<'_> {
         }
         let equal = |row| self.charge(compare_rows(left.clone(), Comparison::Eq, row)?);
         Ok(or(rows.into_iter().map(equal).collect::<Result<_>>()?))
-    }
-
-    /// `left op ANY (array)` and `left op ALL (array)`.
-    fn over_array(&mut self, left: &ast::Expr, op: &impl ToString, array: &ast::Expr, all: bool) -> Result<Expr> {
-        let (left, op, items) = (self.expr(left)?, op.to_string(), self.array_items(array)?);
-        match (op.as_str(), all, items.len()) {
-            ("=", false, 1..) => Ok(scalar::in_list(left, items)?),
-            ("<>", true, 1..) => Ok(not(scalar::in_list(left, items)?)),
-            _ => {
-                let each = items.into_iter().map(|item| self.charge(binary(&op, left.clone(), item)?));
-                each.collect::<Result<_>>().map(if all { and } else { or })
-            }
-        }
-    }
-
-    /// There is no array type, but an array that is written out is a list.
-    pub(super) fn array_items(&mut self, array: &ast::Expr) -> Result<Vec<Expr>> {
-        use ast::ArrayElemTypeDef::SquareBracket;
-        match array {
-            ast::Expr::Nested(inner) => self.array_items(inner),
-            ast::Expr::Array(array) => array.elem.iter().map(|item| self.expr(item)).collect(),
-            ast::Expr::Cast { expr, data_type: ast::DataType::Array(SquareBracket(ty, _)), .. } => {
-                self.nested(|binder| binder.array_items(expr))?.into_iter().map(|item| cast(item, ty)).collect()
-            }
-            _ => array_elements(&self.expr(array)?),
-        }
     }
 
     fn like(

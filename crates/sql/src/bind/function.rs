@@ -3,13 +3,13 @@
 use freshet_plan::{Comparison, Expr, Type};
 use freshet_scalar as scalar;
 use sqlparser::ast::{
-    self, AccessExpr, CeilFloorKind, DateTimeField, DuplicateTreatment, FunctionArg, FunctionArgExpr,
-    FunctionArgumentClause, FunctionArguments, Subscript,
+    self, AccessExpr, CeilFloorKind, DataType, DateTimeField, DuplicateTreatment, FunctionArg, FunctionArgExpr,
+    FunctionArgumentClause, FunctionArguments, Subscript, TimezoneInfo,
 };
 
 use super::aggregate::is_aggregate;
 use super::expr::row_fields;
-use super::literal::named_type;
+use super::literal::{cast, named_type};
 use super::names::trim_function;
 use super::{Binder, Clause};
 use crate::error::refuse;
@@ -112,6 +112,12 @@ impl Binder<'_> {
             .unless(is_plain, format_args!("{name} is not an aggregate function that Freshet has"))?;
         match (name, &call.args[..]) {
             ("now" | "transaction_timestamp" | "statement_timestamp" | "current_timestamp", []) => self.now(),
+            ("current_timestamp" | "localtimestamp", [places]) => {
+                let zone = if name == "localtimestamp" { TimezoneInfo::None } else { TimezoneInfo::Tz };
+                let ty = DataType::Timestamp(self.row_count(Some(places), "a precision")?, zone);
+                cast(self.now()?, &ty)
+            }
+            ("array_position", [array, wanted]) => self.array_position(array, wanted),
             ("localtimestamp", []) => Ok(scalar::cast(self.now()?, Type::Timestamp)?),
             ("current_date", []) => Ok(scalar::cast(self.now()?, Type::Date)?),
             ("localtime" | "current_time", []) => Ok(scalar::cast(self.now()?, Type::Time)?),
@@ -250,10 +256,12 @@ impl Binder<'_> {
                 self.call(trim_function(trim_where.as_ref()), &args)
             }
             E::CompoundFieldAccess { root, access_chain }
-                if let (Some(array), [AccessExpr::Subscript(Subscript::Index { index })]) =
-                    (Call::array_agg(root), &access_chain[..]) =>
+                if let [AccessExpr::Subscript(Subscript::Index { index })] = &access_chain[..] =>
             {
-                self.element(&array, index)
+                match Call::array_agg(root) {
+                    Some(array) => self.element(&array, index),
+                    None => self.array_item(root, index),
+                }
             }
             E::Array(_) | E::Tuple(_) => Err(Error::unsupported(format_args!("{written} as a value"))
                 .hint("There are no array or row types. An array can follow ANY or ALL, and rows can be compared.")),

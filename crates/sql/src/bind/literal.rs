@@ -4,6 +4,7 @@ use freshet_plan::{Expr, Type, Value};
 use freshet_scalar as scalar;
 use sqlparser::ast::{self, CharacterLength, DataType, DateTimeField, ExactNumberInfo, TimezoneInfo};
 
+use crate::error::refuse;
 use crate::rel::exprs::{as_literal, boolean, integer, null, text};
 use crate::syntax::builtin_name;
 use crate::{Condition, Error, Result};
@@ -32,7 +33,7 @@ pub fn data_type(written: &DataType) -> Result<Option<Type>> {
         D::Time(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Type::Time,
         D::Timestamp(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Type::Timestamp,
         D::Timestamp(..) => Type::TimestampTz,
-        D::Interval { fields: None, .. } => Type::Interval,
+        D::Interval { fields: None, precision: None } => Type::Interval,
         D::Custom(name, modifiers) if modifiers.is_empty() => match builtin_name(name).as_str() {
             "numeric" => return Ok(None),
             name => named_type(name).ok_or_else(|| unsupported_type(written))?,
@@ -128,6 +129,7 @@ fn value(written: &ast::Value) -> Result<Expr> {
 
 /// In `INTERVAL '15' MINUTE` the last field is the unit of a bare number, and only seconds have fractions.
 fn interval(written: &ast::Interval) -> Result<Expr> {
+    refuse(written.leading_precision.or(written.fractional_seconds_precision).is_some(), "an interval's precision")?;
     let mut amount = scalar::cast(literal(&written.value)?, Type::Text)?;
     if let (Some(unit), Some(Value::Text(number))) =
         (written.last_field.as_ref().or(written.leading_field.as_ref()), as_literal(&amount))
@@ -139,36 +141,4 @@ fn interval(written: &ast::Interval) -> Result<Expr> {
         };
     }
     Ok(scalar::cast(amount, Type::Interval)?)
-}
-
-/// The elements of an array constant such as `'{1,"a b",NULL}'`, still of unknown type.
-pub fn array_elements(array: &Expr) -> Result<Vec<Expr>> {
-    let body = match as_literal(array) {
-        Some(Value::Null) => return Ok(vec![null(Type::Text)]),
-        Some(Value::Text(array)) => array.trim().strip_prefix('{').and_then(|array| array.strip_suffix('}')),
-        _ => None,
-    };
-    let body =
-        body.ok_or_else(|| Error::unsupported("an array value").hint("Write ARRAY[..], '{..}' or a subquery."))?;
-    let (mut elements, mut element) = (Vec::new(), String::new());
-    let (mut in_quotes, mut was_quoted) = (false, false);
-    let mut chars = body.chars().chain((!body.trim().is_empty()).then_some(','));
-    while let Some(char) = chars.next() {
-        match char {
-            '\\' => element.extend(chars.next()),
-            '"' => (in_quotes, was_quoted) = (!in_quotes, true),
-            ',' if !in_quotes => {
-                let element = std::mem::take(&mut element);
-                elements.push(match std::mem::take(&mut was_quoted) {
-                    true => text(element),
-                    false if element.trim_end().eq_ignore_ascii_case("null") => null(Type::Text),
-                    false => text(element.trim_end()),
-                });
-            }
-            ' ' if !in_quotes && (was_quoted || element.is_empty()) => {}
-            _ => element.push(char),
-        }
-    }
-    Condition::SYNTAX.unless(!in_quotes && element.is_empty(), "malformed array literal")?;
-    Ok(elements)
 }

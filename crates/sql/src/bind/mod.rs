@@ -4,6 +4,8 @@
 //! variables in their place; the query then builds the operators that define the variables, clause by clause.
 
 mod aggregate;
+mod array;
+mod bits;
 mod expr;
 mod from;
 mod function;

@@ -1,9 +1,11 @@
 //! The columns that a `FROM` clause makes visible, and how a name finds one.
 
 use freshet_plan::{Expr, SortKey};
+use sqlparser::ast;
 
 use super::{Binder, Query};
 use crate::rel::{Rel, Var};
+use crate::syntax::identifier;
 use crate::{Condition, Error, Result};
 
 #[derive(Clone, Default)]
@@ -93,6 +95,15 @@ impl Binder<'_> {
             Some(table) => no_such_table(table),
             None => no_such_column(name, scopes().flat_map(|scope| scope.all(None))),
         })
+    }
+
+    /// The table that a bare name means, if it is no column's.
+    pub(super) fn table_named(&self, written: &ast::Expr) -> Option<String> {
+        let ast::Expr::Identifier(name) = written else { return None };
+        let name = identifier(name);
+        let columns = || self.levels.iter().flat_map(|level| &level.scope.columns);
+        let is_table = columns().any(|column| column.table.as_ref() == Some(&name));
+        (is_table && columns().all(|column| column.name != name)).then_some(name)
     }
 
     pub(super) fn wildcard(&self, table: Option<&str>) -> Result<Vec<(String, Expr)>> {

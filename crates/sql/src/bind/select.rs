@@ -4,13 +4,14 @@
 use freshet_plan::{Expr, Op, SortKey, TopN};
 use sqlparser::ast::{self, Distinct, SelectItem, SelectItemQualifiedWildcardKind};
 
+use super::expr::row_fields;
 use super::names::column_name;
 use super::query::sort_key;
 use super::subquery::Conjunct;
 use super::{Binder, Clause, Query};
 use crate::error::refuse;
 use crate::limits::{COLUMNS_MAX, too_complex};
-use crate::rel::exprs::{reads_any, replace};
+use crate::rel::exprs::{ascending, reads_any, replace};
 use crate::rel::{Rel, op_exprs};
 use crate::syntax::{identifier, relation_name};
 use crate::{Condition, Error, Result};
@@ -41,10 +42,15 @@ impl Binder<'_> {
         self.name_windows(&select.named_window)?;
         self.level().clause = Clause::Output;
         let (names, mut outputs) = self.select_list(&select.projection)?;
-        let key = |key: &ast::OrderByExpr| sort_key(self.output_or_expr(&key.expr, &names, &outputs)?, key);
-        let mut order = order_by.iter().map(key).collect::<Result<Vec<_>>>()?;
+        let mut order = Vec::new();
+        for key in order_by {
+            for field in row_fields(&key.expr) {
+                order.push(sort_key(self.output_or_expr(field, &names, &outputs)?, key)?);
+            }
+        }
         let distinct_on = if let Some(Distinct::On(exprs)) = &select.distinct { &exprs[..] } else { &[] };
-        let distinct_on = distinct_on.iter().map(|expr| self.output_or_expr(expr, &names, &outputs));
+        let distinct_on =
+            distinct_on.iter().flat_map(row_fields).map(|expr| self.output_or_expr(expr, &names, &outputs));
         let mut distinct_on = distinct_on.collect::<Result<Vec<_>>>()?;
         self.level().clause = Clause::Having;
         let mut having = self.conjuncts(select.having.as_ref())?;
@@ -56,8 +62,11 @@ impl Binder<'_> {
             let exprs = outputs.iter_mut().chain(&mut distinct_on).chain(order.iter_mut().map(|key| &mut key.expr));
             let exprs = exprs.chain(having.iter_mut().flat_map(Conjunct::exprs_mut));
             rel = self.group(rel, sets.unwrap_or_else(|| vec![Vec::new()]), exprs.collect())?;
-        } else if order.is_empty() && select.distinct.is_none() {
+        } else if order.is_empty() && select.distinct != Some(Distinct::Distinct) {
             order.clone_from(&level.scope.order);
+            if after_partition(&order, &distinct_on).is_none() {
+                order.splice(..0, distinct_on.iter().cloned().map(ascending));
+            }
         }
         rel = self.apply_conjuncts(rel, having)?;
         rel = self.apply_windows(rel)?;
@@ -137,11 +146,15 @@ impl Binder<'_> {
 
 /// `DISTINCT ON`
 fn first_of_each(query: Query, partition: Vec<Expr>) -> Result<Query> {
-    let leading = query.order.iter().take_while(|key| partition.contains(&key.expr)).count();
-    let (leading, order) = query.order.split_at(leading);
-    let matches = order.is_empty() || partition.iter().all(|expr| leading.iter().any(|key| key.expr == *expr));
-    Condition::INVALID_COLUMN_REFERENCE
-        .unless(matches, "SELECT DISTINCT ON expressions must match initial ORDER BY expressions")?;
+    let message = "SELECT DISTINCT ON expressions must match initial ORDER BY expressions";
+    let order =
+        after_partition(&query.order, &partition).ok_or_else(|| Condition::INVALID_COLUMN_REFERENCE.error(message))?;
     let top = TopN::first(partition, order.to_vec());
     Ok(Query { rel: query.rel.then(Op::TopN(top), Vec::new()), ..query })
+}
+
+/// The keys that order the rows within a partition, unless one of them comes before a part of the partition.
+fn after_partition<'a>(order: &'a [SortKey], partition: &[Expr]) -> Option<&'a [SortKey]> {
+    let (leading, rest) = order.split_at(order.iter().take_while(|key| partition.contains(&key.expr)).count());
+    (rest.is_empty() || partition.iter().all(|expr| leading.iter().any(|key| key.expr == *expr))).then_some(rest)
 }

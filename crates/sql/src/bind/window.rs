@@ -5,6 +5,7 @@ use freshet_scalar::{self as scalar, binary};
 use sqlparser::ast::{self, NamedWindowExpr, WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType};
 
 use super::aggregate::is_aggregate;
+use super::expr::row_fields;
 use super::function::Call;
 use super::query::sort_key;
 use super::{Binder, Clause};
@@ -80,7 +81,8 @@ impl Binder<'_> {
             WindowType::NamedWindow(name) => self.named_window(name)?,
             WindowType::WindowSpec(spec) => self.complete(spec)?,
         };
-        let partition = spec.partition_by.iter().map(|expr| self.expr(expr)).collect::<Result<_>>()?;
+        let partition =
+            spec.partition_by.iter().flat_map(row_fields).map(|expr| self.expr(expr)).collect::<Result<_>>()?;
         let order = spec.order_by.iter().map(|key| sort_key(self.expr(&key.expr)?, key)).collect::<Result<Vec<_>>>()?;
         let mut over = Over { partition, order, frame: UP_TO_PEERS };
         if let Some(ast::WindowFrame { units, start_bound: start, end_bound }) = &spec.window_frame {

@@ -68,6 +68,14 @@ pub fn check_size(tokens: &[TokenWithSpan]) -> Result<()> {
     Ok(())
 }
 
+/// `>=-` is `>=` and a sign: only an operator with an unusual character can end in one.
+fn with_sign_apart(token: &Token) -> Option<String> {
+    let Token::CustomBinaryOperator(symbol) = token else { return None };
+    let operator = symbol.trim_end_matches(['+', '-']);
+    let is_usual = !symbol.contains(|char| "~!@#%^&|`?".contains(char));
+    (is_usual && operator != symbol).then(|| format!("{operator} {}", &symbol[operator.len()..]))
+}
+
 /// Respells what the parser does not know.
 pub fn adapt(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
     let mut adapted: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
@@ -82,7 +90,11 @@ pub fn adapt(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
         if let (Token::Word(word), true) = (&mut token.token, is_name) {
             word.keyword = Keyword::NoKeyword;
         }
+        let signed = with_sign_apart(&token.token);
         let respelled = match keyword {
+            _ if signed.is_some() => signed.as_deref(),
+            // No bound can begin with NOT, so that can stand for the word.
+            Keyword::SYMMETRIC if is_word(back(1), &["between"]) => Some("NOT"),
             // ANY ((SELECT ..) UNION ..)
             _ if token.token == Token::LParen
                 && after_parenthesis
