@@ -27,6 +27,8 @@ rewrite skipped.
 | | **a keyed join for each branch** | 19, 19, 18 | | 0.25 MB |
 | the newest earlier row of a key, 20,000 rows | join with all earlier rows, then top-1 | 591, 566, 573 | | 1.9 MB |
 | | **`lead` gives each row a span** | 143, 145, 142 | | 1.7 MB |
+| `at = (SELECT max(at) .. WHERE k = o.k)`, 500,000 rows | join with the aggregate | 949, 856, 1,005 | | 16.9 MB |
+| | **a top-1 with ties** | 763, 759, 836 | | 4.8 MB |
 
 The first rewrite has a real price: ten times the work for each new row (these came in random order of time), and three
 times the state. It pays that back in 17 epochs, about three seconds, since the plain plan touches every row in every
@@ -41,4 +43,5 @@ mistake grows with the table.
 
 ## Left as it is
 A running total written as a correlated `sum(..) WHERE at <= t.at` is quadratic in a key's rows, as it is in PostgreSQL.
-A window function is not.
+A window function is not. And the last rewrite in the table needs both sides to be equal plans: it misses rows that are
+themselves aggregates, when a filter has moved below only one of the two copies.
