@@ -1,7 +1,7 @@
 //! Decides what each join keeps: the columns that any reader needs, of the rows that any reader may want.
 //!
 //! With one reader this puts its filters back below the join, where they were. All lookups of a source form one chain,
-//! in the order of their first use, and each reader leaves the chain after the last lookup that it needs.
+//! narrow tables first, and each reader leaves the chain after the last lookup that it needs.
 
 use std::collections::{BTreeSet, HashMap};
 

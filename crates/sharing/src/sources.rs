@@ -162,6 +162,25 @@ impl Sources {
         found
     }
 
+    /// Puts the lookups that add the most columns last, since each lookup keeps all columns of those before it.
+    pub fn order_lookups(&mut self) {
+        let weights: HashMap<_, _> = self.lookups.iter().map(|(alias, lookup)| (*alias, self.weight(lookup))).collect();
+        self.lookups.sort_by_key(|alias, _| weights[alias]);
+    }
+
+    fn weight(&self, lookup: &Lookup) -> usize {
+        let Source::Dimension { types, .. } = &self.sources[&lookup.dimension] else {
+            unreachable!("it is a dimension")
+        };
+        let needed = self.lookups_for(lookup.source, &columns_of(lookup.keys.iter().map(|key| &key.left)));
+        let nested = self.lookups.values().filter(|nested| nested.source == lookup.dimension);
+        types.len()
+            + nested
+                .chain(needed.iter().map(|index| &self.lookups[*index]))
+                .map(|other| self.weight(other))
+                .sum::<usize>()
+    }
+
     /// Whether rows with these expressions, once there, are never retracted.
     pub fn is_append_only<'a>(&self, rows: &'a Rows, exprs: impl IntoIterator<Item = &'a Expr>) -> bool {
         self.append_only.contains(&rows.source)

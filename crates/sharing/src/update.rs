@@ -157,6 +157,7 @@ fn start(catalog: &Catalog, scaffolding: &Circuit) -> BuildChange {
 fn draft_of(catalog: &Catalog, views: impl Iterator<Item = ViewId>) -> Draft {
     let mut sources = Sources::default();
     let sinks: Vec<_> = views.map(|id| normalize::view(&mut sources, catalog, id, &catalog.views[&id])).collect();
+    sources.order_lookups();
     draft(&sources, sinks)
 }
 
