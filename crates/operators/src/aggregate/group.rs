@@ -110,6 +110,11 @@ pub struct Unfinished {
 }
 
 impl Unfinished {
+    pub fn with_capacity(rows: usize) -> Self {
+        let (ends, counts, vnodes) = (Vec::with_capacity(rows), Vec::with_capacity(rows), Vec::with_capacity(rows));
+        Self { bytes: Vec::with_capacity(32 * rows), ends, counts, vnodes }
+    }
+
     #[inline]
     pub fn push(&mut self, vnode: Vnode, key: &[u8], shown: &[u8], count: i64) {
         self.bytes.extend_from_slice(key);

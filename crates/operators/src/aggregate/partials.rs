@@ -12,7 +12,7 @@ use super::Accumulation;
 use super::grouping::{Grouped, Grouper};
 use super::lanes::{Addends, Lane, Sums};
 use super::values::{Scratch, Values};
-use crate::select::{Chunk, Dictionary, Memo, Selector, Term, Terms};
+use crate::select::{Chunk, Dictionary, Memo, Selector, Term, Terms, Wants};
 use crate::{Emit, OverBudget, Transform};
 
 /// Records are emitted when they take this much, even if they are few.
@@ -47,8 +47,13 @@ impl Partials {
             let calls = aggregate.calls.iter().map(|call| Call::new(call, *append_only, &mut terms));
             Member { group, calls: calls.collect() }
         });
-        let members = members.collect();
-        let selector = Selector::new(partials.iter().map(|partial| (&partial.filter[..], false)), terms);
+        let members: Vec<Member> = members.collect();
+        let wants = partials.iter().zip(&members).map(|(partial, Member { group, calls })| {
+            let of_calls = calls.iter().flat_map(|call| call.terms.iter().chain(&call.filter));
+            let terms = group.iter().map(|(term, _)| term).chain(of_calls).copied().collect();
+            Wants { filter: &partial.filter, lenient: false, terms }
+        });
+        let selector = Selector::new(&wants.collect::<Vec<_>>(), terms);
         Self { selector, members, grouper: Grouper::default(), scratch: Scratch::default() }
     }
 }
@@ -73,11 +78,12 @@ impl Transform for Partials {
     }
 
     fn flush(&mut self, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let Some(selected) = self.selector.select(out) else { return Ok(()) };
-        let chunk = &selected.chunk;
-        let (grouper, scratch) = (&mut self.grouper, &mut self.scratch);
-        let mut pass = Pass { chunk, grouper, scratch, addends: Memo::default() };
-        selected.for_each(out, |output, rows, out| pass.member(&self.members[output as usize], output, rows, out))
+        let shared = Memo::default();
+        self.selector.select(out, |members, chunk, rows, out| {
+            let addends = if chunk.is_whole() { &shared } else { &Memo::default() };
+            let mut pass = Pass { chunk, grouper: &mut self.grouper, scratch: &mut self.scratch, addends };
+            members.iter().try_for_each(|&member| pass.member(&self.members[member as usize], member, rows, out))
+        })
     }
 }
 
@@ -95,7 +101,7 @@ struct Pass<'a> {
     chunk: &'a Chunk<'a>,
     grouper: &'a mut Grouper,
     scratch: &'a mut Scratch,
-    addends: Memo<(Term, Lane), Addends>,
+    addends: &'a Memo<(Term, Lane), Addends>,
 }
 
 impl<'a> Pass<'a> {
@@ -107,7 +113,8 @@ impl<'a> Pass<'a> {
         let all = Grouped { rows, groups: &groups.of_row, len: groups.examples.len() };
 
         let sizes = Rc::new(Addends::Counts.sum(all, counts));
-        let mut pieces = vec![Piece::Sums(sizes.clone())];
+        let mut pieces = Vec::with_capacity(1 + 2 * member.calls.len());
+        pieces.push(Piece::Sums(sizes.clone()));
         for call in &member.calls {
             let filtered = call.filter.map(|filter| {
                 let column = chunk.column(filter);
@@ -186,13 +193,13 @@ impl<'a> Pass<'a> {
         output: u32,
         out: &mut dyn Emit,
     ) -> Result<(), OverBudget> {
-        let room = || Vec::with_capacity(32 * examples.len().min(BATCH_ROWS_MAX));
-        let (mut bytes, mut ends) = (room(), vec![0]);
+        let mut records = Records::with_capacity(examples.len());
         for (group, row) in examples.iter().enumerate() {
+            let Records { bytes, ends } = &mut records;
             let start = bytes.len();
-            Dictionary::write_row(key, *row, &mut bytes);
+            Dictionary::write_row(key, *row, bytes);
             let key_end = bytes.len();
-            pieces.iter().for_each(|piece| self.write(piece, group, &mut bytes));
+            pieces.iter().for_each(|piece| self.write(piece, group, bytes));
             // So it is for a group without rows, or whose rows were replaced by some that are the same to this view.
             if bytes[key_end..].iter().all(|byte| *byte == 0) {
                 bytes.truncate(start);
@@ -200,13 +207,11 @@ impl<'a> Pass<'a> {
                 ends.push(i32::try_from(bytes.len()).expect("a chunk is far smaller"));
             }
             if ends.len() > BATCH_ROWS_MAX || bytes.len() > BATCH_BYTES_MAX {
-                out.emit(
-                    output,
-                    records(std::mem::replace(&mut bytes, room()), std::mem::replace(&mut ends, vec![0])),
-                )?;
+                let full = std::mem::replace(&mut records, Records::with_capacity(examples.len() - group));
+                out.emit(output, full.into_batch())?;
             }
         }
-        out.emit(output, records(bytes, ends))
+        out.emit(output, records.into_batch())
     }
 
     /// Nothing, be it no sum, no value or no change, is one zero byte.
@@ -225,7 +230,23 @@ impl<'a> Pass<'a> {
     }
 }
 
-fn records(bytes: Vec<u8>, ends: Vec<i32>) -> Batch {
-    let len = ends.len() - 1;
-    Batch::inserts(vec![Arc::new(BinaryArray::new(OffsetBuffer::new(ends.into()), bytes.into(), None))], len)
+struct Records {
+    bytes: Vec<u8>,
+    /// After a zero.
+    ends: Vec<i32>,
+}
+
+impl Records {
+    fn with_capacity(records: usize) -> Self {
+        let records = records.min(BATCH_ROWS_MAX) + 1;
+        let mut ends = Vec::with_capacity(records);
+        ends.push(0);
+        Self { bytes: Vec::with_capacity(32 * records), ends }
+    }
+
+    fn into_batch(self) -> Batch {
+        let records = BinaryArray::new(OffsetBuffer::new(self.ends.into()), self.bytes.into(), None);
+        let len = records.len();
+        Batch::inserts(vec![Arc::new(records)], len)
+    }
 }

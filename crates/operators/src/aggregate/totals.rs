@@ -86,7 +86,8 @@ impl Operator for Totals {
         let (keys, latest, earlier) = by_key(records);
         let (mut groups, mut bags) = (context.tables.map(GROUPS), Bags::new(context.tables));
         let mut lanes = self.cutoff.as_ref().map(|_| Lanes::new(context.tables.map(LANES)));
-        let (mut changed, mut new, mut spare) = (Unfinished::default(), Written::default(), Vec::<&[u8]>::new());
+        let mut changed = Unfinished::with_capacity((2 * keys.len()).min(BATCH_ROWS_MAX + 2 * PREFETCH_KEYS));
+        let (mut new, mut spare) = (Written::default(), Vec::<&[u8]>::new());
         for (keys, latest) in keys.chunks(PREFETCH_KEYS).zip(latest.chunks(PREFETCH_KEYS)) {
             groups.prefetch(keys);
             for (&key, &latest) in keys.iter().zip(latest) {

@@ -3,8 +3,9 @@
 use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 
-use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::buffer::ScalarBuffer;
+use arrow::compute::take;
 use arrow::datatypes::*;
 use freshet_plan::Expr;
 use freshet_rows::{Batch, Codec, Field, Rows};
@@ -26,41 +27,66 @@ impl Terms {
         Term(self.0.get_index_of(expr).unwrap_or_else(|| self.0.insert_full(expr.clone()).0))
     }
 
-    /// The input columns that they read, and their programs over just those.
-    pub(super) fn compile(&self) -> (Vec<usize>, Vec<Program>) {
+    /// The input columns that any of them reads, and each term compiled over just those.
+    pub(super) fn compile(&self) -> (Vec<usize>, Vec<Compiled>) {
         let read: IndexSet<usize> = self.0.iter().flat_map(Expr::columns).collect();
-        let position = |column| read.get_index_of(&column).expect("a column that is read");
-        let programs = self.0.iter().map(|expr| Program::compile(&expr.remap(&position))).collect();
-        (read.into_iter().collect(), programs)
+        let compile = |expr: &Expr| {
+            let columns = expr.columns();
+            let inputs = columns.iter().filter_map(|column| read.get_index_of(column)).collect();
+            Compiled { program: Program::compile(&expr.remap(&|column| columns.range(..column).count())), inputs }
+        };
+        let compiled = self.0.iter().map(compile).collect();
+        (read.into_iter().collect(), compiled)
     }
 }
 
+pub(super) struct Compiled {
+    program: Program,
+    inputs: Vec<usize>,
+}
+
 pub struct Chunk<'a> {
-    pub(super) batch: Batch,
-    programs: &'a [Program],
+    terms: &'a [Compiled],
+    inputs: &'a [ArrayRef],
+    /// The rows of the inputs that it has, unless it has all.
+    rows: Option<UInt32Array>,
+    counts: ScalarBuffer<i64>,
     columns: Vec<OnceCell<Box<Column>>>,
 }
 
 impl<'a> Chunk<'a> {
-    pub(super) fn new(batch: Batch, programs: &'a [Program]) -> Self {
-        Self { batch, programs, columns: programs.iter().map(|_| OnceCell::new()).collect() }
+    pub(super) fn new(batch: &'a Batch, terms: &'a [Compiled]) -> Self {
+        let columns = terms.iter().map(|_| OnceCell::new()).collect();
+        Self { terms, inputs: &batch.columns, rows: None, counts: batch.counts.clone(), columns }
     }
 
-    pub(super) fn take(&self, rows: Vec<u32>) -> Self {
-        Self::new(self.batch.take(rows), self.programs)
+    /// Some rows of a whole chunk, for which nothing is computed yet.
+    pub(super) fn narrowed(&self, rows: &[u32]) -> Self {
+        let counts = rows.iter().map(|row| self.counts[*row as usize]).collect();
+        let columns = self.terms.iter().map(|_| OnceCell::new()).collect();
+        Self { rows: Some(rows.to_vec().into()), counts, columns, ..*self }
+    }
+
+    pub fn is_whole(&self) -> bool {
+        self.rows.is_none()
     }
 
     pub fn len(&self) -> usize {
-        self.batch.len()
+        self.counts.len()
     }
 
     pub fn counts(&self) -> &ScalarBuffer<i64> {
-        &self.batch.counts
+        &self.counts
     }
 
     pub fn column(&self, term: Term) -> &Column {
         self.columns[term.0].get_or_init(|| {
-            let (array, failures) = self.programs[term.0].evaluate(&self.batch.columns, self.len());
+            let Compiled { program, inputs } = &self.terms[term.0];
+            let input = |&input: &usize| match &self.rows {
+                Some(rows) => take(&self.inputs[input], rows, None).expect("fewer rows than it had"),
+                None => self.inputs[input].clone(),
+            };
+            let (array, failures) = program.evaluate(&inputs.iter().map(input).collect::<Vec<_>>(), self.len());
             let (ordinals, encoded, dictionaries) = Default::default();
             Box::new(Column { array, failures, ordinals, encoded, dictionaries })
         })

@@ -52,10 +52,6 @@ impl Filters {
         let Conditions { conditions, classifiers } = conditions;
         Self { filters, conditions: conditions.into_iter().collect(), classifiers: classifiers.into_values().collect() }
     }
-
-    pub fn are_trivial(&self) -> bool {
-        self.conditions.is_empty()
-    }
 }
 
 /// The filters at work on one chunk.

@@ -11,14 +11,12 @@ mod dictionary;
 mod filters;
 mod selector;
 
-use arrow::array::UInt32Array;
-use arrow::compute::take;
 pub(crate) use chunk::{Chunk, Column, Memo, Term, Terms};
 pub(crate) use classes::sort_by_bucket;
 pub(crate) use dictionary::Dictionary;
 use freshet_plan::Selection;
 use freshet_rows::{BATCH_ROWS_MAX, Batch};
-pub(crate) use selector::Selector;
+pub(crate) use selector::{Selector, Wants};
 
 use crate::{Emit, OverBudget, Transform, Watermarks, watermark_of};
 
@@ -32,13 +30,27 @@ pub struct Select {
 }
 
 impl Select {
-    pub fn new(members: &[Selection]) -> Self {
+    pub fn new<'a>(members: &'a [Selection]) -> Self {
         let mut terms = Terms::default();
-        let columns =
-            members.iter().map(|member| member.columns.iter().map(|expr| terms.add(expr)).collect()).collect();
-        let selector = Selector::new(members.iter().map(|member| (&member.filter[..], member.lenient)), terms);
-        Self { selector, members: members.to_vec(), columns }
+        let mut wants = |member: &'a Selection| {
+            let terms = member.columns.iter().map(|expr| terms.add(expr)).collect();
+            Wants { filter: &member.filter, lenient: member.lenient, terms }
+        };
+        let wants: Vec<Wants> = members.iter().map(&mut wants).collect();
+        let selector = Selector::new(&wants, terms);
+        Self { selector, members: members.to_vec(), columns: wants.into_iter().map(|wants| wants.terms).collect() }
     }
+}
+
+fn project(terms: &[Term], chunk: &Chunk, rows: &[u32], output: u32, out: &mut dyn Emit) -> Result<(), OverBudget> {
+    let columns = terms.iter().map(|term| chunk.column(*term));
+    columns.clone().for_each(|column| column.report_failures(rows, chunk.counts(), output, out));
+    let all = Batch::new(columns.map(|column| column.array.clone()).collect(), chunk.counts().clone());
+    let batch = if rows.len() == all.len() { all } else { all.take(rows.to_vec()) };
+    if batch.len() <= BATCH_ROWS_MAX {
+        return out.emit(output, batch);
+    }
+    batch.chunks().try_for_each(|part| out.emit(output, part))
 }
 
 impl Transform for Select {
@@ -48,24 +60,8 @@ impl Transform for Select {
     }
 
     fn flush(&mut self, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let Some(selected) = self.selector.select(out) else { return Ok(()) };
-        let chunk = &selected.chunk;
-        selected.for_each(out, |member, rows, out| {
-            let columns = self.columns[member as usize].iter().map(|term| chunk.column(*term));
-            columns.clone().for_each(|column| column.report_failures(rows, chunk.counts(), member, out));
-            let batch = if rows.len() == chunk.len() {
-                Batch::new(columns.map(|column| column.array.clone()).collect(), chunk.counts().clone())
-            } else {
-                let counts: Vec<i64> = rows.iter().map(|row| chunk.counts()[*row as usize]).collect();
-                let rows = UInt32Array::from(rows.to_vec());
-                let taken = columns.map(|column| take(&column.array, &rows, None).expect("fewer rows than it had"));
-                Batch::new(taken.collect(), counts)
-            };
-            if batch.len() <= BATCH_ROWS_MAX {
-                out.emit(member, batch)
-            } else {
-                batch.chunks().try_for_each(|part| out.emit(member, part))
-            }
+        self.selector.select(out, |members, chunk, rows, out| {
+            members.iter().try_for_each(|&member| project(&self.columns[member as usize], chunk, rows, member, out))
         })
     }
 

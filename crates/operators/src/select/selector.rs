@@ -1,13 +1,15 @@
 //! Gathers a node's input into chunks, and hands each member its rows.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::compute::concat;
 use freshet_plan::Expr;
 use freshet_rows::Batch;
-use freshet_scalar::Program;
 
-use super::filters::{Filters, Matcher};
-use super::{Chunk, Terms};
+use super::chunk::Compiled;
+use super::filters::{Filter, Filters, Matcher};
+use super::{Chunk, Term, Terms};
 use crate::{Emit, OverBudget};
 
 /// A full chunk is worked off at once. A larger one would make fewer records of pre-aggregates, but miss the cache.
@@ -16,25 +18,49 @@ const CHUNK_ROWS_MAX: usize = 64 * 1024;
 /// Of texts and byteas, far below the 2 GiB that a column can hold.
 const CHUNK_BYTES_MAX: usize = 32 * 1024 * 1024;
 
-/// So few filters may leave most rows unwanted, and then the other expressions should not be evaluated for those.
-const NARROWING_FILTERS_MAX: usize = 8;
+/// Computing terms for a filter's rows alone costs about as much as for twice as many rows of the whole, and these.
+const NARROWING_ROWS: usize = 64;
 
 pub struct Selector {
     /// The input columns that anything reads.
     read: Vec<usize>,
-    programs: Vec<Program>,
+    terms: Vec<Compiled>,
     filters: Filters,
+    /// For each filter, its share in computing its members' terms for a whole chunk.
+    shares: Vec<f32>,
     gathered: Vec<Batch>,
     rows: usize,
     bytes: usize,
 }
 
+/// One output of a node.
+pub struct Wants<'a> {
+    pub filter: &'a [Expr],
+    pub lenient: bool,
+    /// What it will ask a chunk for.
+    pub terms: Vec<Term>,
+}
+
 impl Selector {
-    /// Each filter comes with whether it is lenient. `terms` are what the members will ask a chunk for.
-    pub fn new<'a>(filters: impl Iterator<Item = (&'a [Expr], bool)>, mut terms: Terms) -> Self {
-        let filters = Filters::new(filters, &mut terms);
-        let (read, programs) = terms.compile();
-        Self { read, programs, filters, gathered: Vec::new(), rows: 0, bytes: 0 }
+    pub fn new(members: &[Wants], mut terms: Terms) -> Self {
+        let filters = Filters::new(members.iter().map(|member| (member.filter, member.lenient)), &mut terms);
+        let terms_of =
+            |filter: &Filter| filter.members.iter().flat_map(|member| &members[*member as usize].terms).collect();
+        let wanted: Vec<BTreeSet<&Term>> = filters.filters.iter().map(terms_of).collect();
+        let mut sharers: BTreeMap<&Term, f32> = BTreeMap::new();
+        wanted.iter().flatten().for_each(|term| *sharers.entry(term).or_default() += 1.0);
+        let share =
+            |terms: &BTreeSet<_>| terms.iter().map(|term| 1.0 / sharers[term]).sum::<f32>() / terms.len().max(1) as f32;
+        let (read, terms) = terms.compile();
+        Self {
+            read,
+            terms,
+            filters,
+            shares: wanted.iter().map(share).collect(),
+            gathered: Vec::new(),
+            rows: 0,
+            bytes: 0,
+        }
     }
 
     /// Returns whether the chunk is full.
@@ -46,50 +72,27 @@ impl Selector {
         self.rows >= CHUNK_ROWS_MAX || self.bytes >= CHUNK_BYTES_MAX
     }
 
-    /// Takes all that was gathered, if that is anything.
-    pub fn select(&mut self, out: &mut dyn Emit) -> Option<Selected<'_>> {
-        (self.rows, self.bytes) = (0, 0);
-        let batch = joined(std::mem::take(&mut self.gathered)).filter(|batch| !batch.is_empty())?;
-        let (filters, mut chunk) = (&self.filters, Chunk::new(batch, &self.programs));
-        if filters.are_trivial() || filters.filters.len() > NARROWING_FILTERS_MAX {
-            return Some(Selected { chunk, filters, found: None });
-        }
-        let matcher = Matcher::new(filters, &chunk);
-        let mut found = vec![Vec::new(); filters.filters.len()];
-        filters.filters.iter().zip(&mut found).for_each(|(filter, rows)| matcher.find(filter, rows, out));
-        if found.iter().map(Vec::len).sum::<usize>() < chunk.len() / 2 {
-            chunk = chunk.take(found.concat());
-            found.iter_mut().flatten().zip(0..).for_each(|(row, position)| *row = position);
-        }
-        Some(Selected { chunk, filters, found: Some(found) })
-    }
-}
-
-pub struct Selected<'a> {
-    pub chunk: Chunk<'a>,
-    filters: &'a Filters,
-    /// The rows of each filter, if they had to be found beforehand.
-    found: Option<Vec<Vec<u32>>>,
-}
-
-impl Selected<'_> {
-    /// Visits the members that have any rows.
-    pub fn for_each(
-        &self,
+    /// Works off all that was gathered. Visits the members of each filter that has any rows, with those rows of a chunk.
+    pub fn select(
+        &mut self,
         out: &mut dyn Emit,
-        mut visit: impl FnMut(u32, &[u32], &mut dyn Emit) -> Result<(), OverBudget>,
+        mut visit: impl FnMut(&[u32], &Chunk, &[u32], &mut dyn Emit) -> Result<(), OverBudget>,
     ) -> Result<(), OverBudget> {
-        let matcher = Matcher::new(self.filters, &self.chunk);
-        let mut scratch = Vec::new();
-        for (index, filter) in self.filters.filters.iter().enumerate() {
-            let rows = if let Some(found) = &self.found {
-                &found[index]
+        (self.rows, self.bytes) = (0, 0);
+        let Some(batch) = joined(std::mem::take(&mut self.gathered)) else { return Ok(()) };
+        let chunk = Chunk::new(&batch, &self.terms);
+        let (matcher, mut rows) = (Matcher::new(&self.filters, &chunk), Vec::new());
+        for (filter, share) in self.filters.filters.iter().zip(&self.shares) {
+            matcher.find(filter, &mut rows, out);
+            if rows.is_empty() {
+                continue;
+            }
+            if ((2 * rows.len() + NARROWING_ROWS) as f32) < share * chunk.len() as f32 {
+                let narrowed = chunk.narrowed(&rows);
+                rows.iter_mut().zip(0..).for_each(|(row, position)| *row = position);
+                visit(&filter.members, &narrowed, &rows, out)?;
             } else {
-                matcher.find(filter, &mut scratch, out);
-                &scratch
-            };
-            if !rows.is_empty() {
-                filter.members.iter().try_for_each(|member| visit(*member, rows, out))?;
+                visit(&filter.members, &chunk, &rows, out)?;
             }
         }
         Ok(())
