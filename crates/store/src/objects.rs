@@ -7,7 +7,7 @@ use bytes::Bytes;
 use freshet_protocol::{Epoch, Extent, Kind, ObjectKey};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{GetOptions, ObjectStoreExt, PutPayload};
+use object_store::{GetOptions, ObjectStoreExt, PutPayload, PutPayloadMut};
 use serde::de::DeserializeOwned;
 
 use crate::{Block, Store, StoreError};
@@ -18,11 +18,14 @@ const GAP_BYTES_MAX: u64 = 128 * 1024;
 const REQUEST_BYTES_MAX: u64 = 4 * 1024 * 1024;
 /// Requests in flight for one call of [`Store::read`].
 const REQUESTS_MAX: usize = 32;
+/// An object is gathered in chunks, each of which is one write. So a checkpoint's thousands of blocks are not a system
+/// call each, and are never held twice.
+const CHUNK_BYTES: usize = 512 * 1024;
 
 /// An object in the making.
 pub struct Object {
     key: ObjectKey,
-    blocks: Vec<Bytes>,
+    payload: PutPayloadMut,
     size: u64,
 }
 
@@ -38,7 +41,7 @@ impl Object {
     pub fn push(&mut self, block: Block) -> Extent {
         let extent = Extent { object: self.key, offset: self.size, len: block.size() as u32 };
         self.size += u64::from(extent.len);
-        self.blocks.push(block.place(&self.key.to_string(), extent.offset).into());
+        self.payload.extend_from_slice(&block.place(&self.key.to_string(), extent.offset));
         extent
     }
 }
@@ -75,19 +78,22 @@ fn coalesce(extents: &[Extent]) -> Vec<Request> {
 impl Store {
     /// Starts an object under a fresh key. See [`ObjectKey::born`].
     pub fn object(&self, kind: Kind, born: Epoch) -> Object {
-        Object { key: ObjectKey { kind, born, nonce: self.nonce() }, blocks: Vec::new(), size: 0 }
+        Object {
+            key: ObjectKey { kind, born, nonce: self.nonce() },
+            payload: PutPayloadMut::new().with_block_size(CHUNK_BYTES),
+            size: 0,
+        }
     }
 
     /// Returns once the object is durable.
     pub async fn put(&self, object: Object) {
-        // One buffer is one write; a checkpoint's thousands of blocks would each be a system call.
-        self.write(&object.key.to_string(), Bytes::from(object.blocks.concat())).await;
+        self.write(&object.key.to_string(), object.payload.freeze()).await;
     }
 
-    pub(crate) async fn write(&self, path: &str, bytes: Bytes) {
+    pub(crate) async fn write(&self, path: &str, payload: PutPayload) {
         let path = Path::from(path);
-        self.0.bytes_written.fetch_add(bytes.len() as u64, Relaxed);
-        self.0.writes.persist(bytes.len(), || self.0.backend.put(&path, PutPayload::from(bytes.clone()))).await;
+        self.0.bytes_written.fetch_add(payload.content_length() as u64, Relaxed);
+        self.0.writes.persist(payload.content_length(), || self.0.backend.put(&path, payload.clone())).await;
     }
 
     /// The unpacked blocks, in the order asked for.
