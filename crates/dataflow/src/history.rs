@@ -179,7 +179,8 @@ impl History {
         whole: &[Vnode],
     ) -> impl Iterator<Item = (Vnode, Vec<u8>)> + use<> {
         self.merge();
-        let whole: Vec<_> = whole.iter().copied().filter(|vnode| self.owned[vnode.index()]).collect();
+        let is_here = |vnode: &Vnode| *vnode != Vnode::SHARED && self.owned[vnode.index()];
+        let whole: Vec<_> = whole.iter().copied().filter(is_here).collect();
         let (is_whole, mut sections) = (flags(&whole), vec![Vec::new(); VNODES + 1]);
         let mut floors = Vec::new();
         Item::Floor(None, self.floor).write(&mut floors);
