@@ -1,51 +1,14 @@
-//! The recent net changes of each view, from which any gateway can resume a subscription.
-//!
-//! They belong to their vnodes, and are saved, moved and undone with them. But they are only ever appended and read by
-//! epoch, so they are a log of their own and not a journaled table.
-//!
-//! A *floor* is an epoch after which nothing is missing. There is one for all views, raised by age, and one for each
-//! view that has overrun its budget. A whole section carries them, so the next owner is as honest as the last.
+//! How recent changes follow their vnodes: through checkpoints, to guests, and back to an earlier epoch.
 
-use std::collections::{BTreeMap, VecDeque};
-use std::time::Duration;
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use freshet_protocol::{Epoch, Timestamp, VNODES, ViewId, Vnode};
+use freshet_protocol::{Epoch, VNODES, ViewId, Vnode};
 use freshet_rows::{Changes, Malformed, varint};
 
-use crate::bag::Change;
+use super::{History, VIEW_BYTES_MAX, VIEW_SHARE_MIN, entries, put_entry};
 
-/// The interface promises 60 s. The rest is for a subscriber who reconnects just in time.
-const AGE_MAX: Duration = Duration::from_secs(65);
-/// For one view, over all workers. Past it the oldest epochs go early, though none that is not yet in a checkpoint.
-const VIEW_BYTES_MAX: usize = 64 << 20;
-/// The least share of that for one worker, since a view's changes may all be in a few vnodes.
-const VIEW_SHARE_MIN: usize = 1 << 20;
-
-#[derive(Default)]
-pub struct History {
-    views: BTreeMap<ViewId, Log>,
-    floor: Epoch,
-    /// Of the epochs that began here and are above the floor.
-    times: VecDeque<(Epoch, Timestamp)>,
-    /// Sections that were loaded and not yet merged into the logs. Those of guests stay here.
-    loaded: BTreeMap<Vnode, Vec<Vec<u8>>>,
-    unmerged: bool,
-    owned: Vec<bool>,
-    /// How many bytes of the logs are of each vnode.
-    sizes: Vec<usize>,
-    view_budget: usize,
-}
-
-#[derive(Default)]
-struct Log {
-    /// Ascending. Each is a run of changes, each after its vnode.
-    epochs: VecDeque<(Epoch, Box<[u8]>)>,
-    bytes: usize,
-    floor: Epoch,
-}
-
-/// A section is a run of these, each as three numbers or byte strings.
+/// A section is a run of these, each as a view, an epoch and some bytes.
 enum Item<'a> {
     Floor(Option<ViewId>, Epoch),
     Change(ViewId, Epoch, &'a [u8]),
@@ -72,71 +35,7 @@ impl<'a> Item<'a> {
     }
 }
 
-fn put_entry(run: &mut Vec<u8>, vnode: Vnode, change: &[u8]) {
-    run.extend_from_slice(&vnode.0.to_le_bytes());
-    run.extend_from_slice(change);
-}
-
-/// Each change of a run, as [`Changes`] has it.
-fn entries(mut run: &[u8]) -> impl Iterator<Item = (Vnode, &[u8])> {
-    std::iter::from_fn(move || {
-        let (vnode, change) = run.split_first_chunk()?;
-        run = change;
-        varint::take_bytes(&mut run)?;
-        varint::take(&mut run)?;
-        Some((Vnode(u16::from_le_bytes(*vnode)), &change[..change.len() - run.len()]))
-    })
-}
-
-impl Log {
-    fn between(&self, after: Epoch, upto: Epoch) -> impl Iterator<Item = &(Epoch, Box<[u8]>)> {
-        // Most questions are about the newest epoch, and most views did not change in it.
-        let newer = self.epochs.iter().rev().take_while(|(epoch, _)| *epoch > after).count();
-        self.epochs.range(self.epochs.len() - newer..).take_while(move |(epoch, _)| *epoch <= upto)
-    }
-}
-
 impl History {
-    pub fn note_time(&mut self, epoch: Epoch, time: Timestamp) {
-        self.merge();
-        self.times.push_back((epoch, time));
-    }
-
-    pub fn record(&mut self, view: ViewId, epoch: Epoch, changes: &[Change]) {
-        let mut run = Vec::new();
-        for (vnode, row, count) in changes {
-            let start = run.len();
-            put_entry(&mut run, *vnode, &[]);
-            varint::put_bytes(&mut run, row);
-            varint::put_signed(&mut run, *count);
-            self.sizes[vnode.index()] += run.len() - start;
-        }
-        if !run.is_empty() {
-            let log = self.views.entry(view).or_default();
-            log.bytes += run.len();
-            log.epochs.push_back((epoch, run.into()));
-        }
-    }
-
-    /// The changes of each epoch in `after + 1 ..= upto` that has any, or `None` if some may be missing.
-    pub fn changes(
-        &mut self,
-        view: ViewId,
-        after: Epoch,
-        upto: Epoch,
-    ) -> Option<impl Iterator<Item = (Epoch, Vec<u8>)>> {
-        self.merge();
-        let log = self.views.get(&view);
-        let strip = |run: &[u8]| {
-            let mut changes = Vec::with_capacity(run.len());
-            entries(run).for_each(|(_, change)| changes.extend_from_slice(change));
-            changes
-        };
-        let changes = log.into_iter().flat_map(move |log| log.between(after, upto));
-        let complete = after >= self.floor && log.is_none_or(|log| after >= log.floor);
-        complete.then_some(changes.map(move |(epoch, run)| (*epoch, strip(run))))
-    }
-
     pub fn restart(&mut self, checkpoint: Epoch, keep: &[Vnode], owned: &[bool], members: usize) {
         let kept = flags(keep);
         self.loaded.retain(|vnode, _| kept[vnode.index()]);
@@ -221,7 +120,7 @@ impl History {
     }
 
     /// Merges what was loaded of owned vnodes into the logs. It waits until they are used, to do so once for all.
-    fn merge(&mut self) {
+    pub(super) fn merge(&mut self) {
         if !std::mem::take(&mut self.unmerged) {
             return;
         }
@@ -249,35 +148,6 @@ impl History {
             log.epochs.drain(..).for_each(|(epoch, run)| runs.entry(epoch).or_default().extend_from_slice(&run));
             log.epochs.extend(runs.into_iter().map(|(epoch, run)| (epoch, run.into())));
         }
-    }
-
-    /// Later epochs may yet be saved, so they stay whatever their age or size.
-    pub fn forget(&mut self, before: Epoch) {
-        self.merge();
-        let now = self.times.back().map_or(Timestamp(0), |(_, time)| *time);
-        while let Some((epoch, _)) =
-            self.times.pop_front_if(|(epoch, time)| *epoch <= before && now.since(*time) > AGE_MAX)
-        {
-            self.floor = self.floor.max(epoch);
-        }
-        self.views.retain(|_, log| {
-            let spare = |epoch, bytes| epoch <= self.floor || (epoch <= before && bytes > self.view_budget);
-            while let Some((epoch, run)) = log.epochs.pop_front_if(|(epoch, _)| spare(*epoch, log.bytes)) {
-                entries(&run)
-                    .for_each(|(vnode, change)| self.sizes[vnode.index()] -= size_of::<Vnode>() + change.len());
-                (log.bytes, log.floor) = (log.bytes - run.len(), log.floor.max(epoch));
-            }
-            !log.epochs.is_empty() || log.floor > self.floor
-        });
-    }
-
-    pub fn size(&self, vnode: Vnode) -> u64 {
-        self.sizes.get(vnode.index()).map_or(0, |size| *size as u64)
-    }
-
-    pub fn footprint(&self) -> u64 {
-        let logs = self.views.values().map(|log| log.bytes + log.epochs.capacity() * size_of::<(Epoch, Box<[u8]>)>());
-        logs.chain(self.loaded.values().flatten().map(Vec::len)).sum::<usize>() as u64
     }
 }
 

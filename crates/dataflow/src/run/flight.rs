@@ -1,0 +1,87 @@
+//! What an epoch keeps from one level to the next.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use bytes::Bytes;
+use freshet_operators::{Outbox, Payloads};
+use freshet_plan::NodeId;
+use freshet_protocol::engine::Layout;
+use freshet_protocol::work::Work;
+use freshet_protocol::{Epoch, TableId, Timestamp, ViewId};
+
+use crate::ledger::Raised;
+
+/// An open epoch.
+#[derive(Default)]
+pub struct Flight {
+    pub epoch: Epoch,
+    pub(super) time: Timestamp,
+    pub previous_time: Option<Timestamp>,
+    pub(super) watermarks: Vec<(TableId, Timestamp)>,
+    pub watermarks_moved: bool,
+    /// It is the circuit's first.
+    pub first: bool,
+    /// The vnodes that gates feed in it.
+    pub feeding: Range<u16>,
+    /// The views that are complete with it.
+    pub births: BTreeSet<ViewId>,
+    pub late_rows: u64,
+    pub(super) raised: Raised,
+    /// The vertices that were pushed to and not yet flushed.
+    pub(super) unflushed: BTreeSet<usize>,
+    /// Records wait here, by the level that receives them, until the level before it has run.
+    waiting: Vec<Waiting>,
+    waiting_bytes: u64,
+}
+
+#[derive(Default)]
+struct Waiting {
+    payloads: Option<Payloads>,
+    /// How many of their bytes are for each vertex.
+    bytes: BTreeMap<usize, u64>,
+}
+
+impl Flight {
+    pub fn new(work: &Work, depth: usize) -> Self {
+        Self {
+            epoch: work.epoch,
+            time: work.time,
+            watermarks: work.watermarks.clone(),
+            feeding: work.build.as_ref().map_or(0..0, |step| step.vnodes.clone()),
+            waiting: (0..=depth).map(|_| Waiting::default()).collect(),
+            ..Self::default()
+        }
+    }
+
+    pub fn take_payloads(&mut self, level: usize, members: usize) -> Vec<Bytes> {
+        let Waiting { payloads, bytes } = std::mem::take(&mut self.waiting[level]);
+        self.waiting_bytes -= bytes.values().sum::<u64>();
+        payloads.map_or_else(|| vec![Bytes::new(); members], Payloads::finish)
+    }
+
+    /// Lets `write` add records for a level, and returns how many bytes it did.
+    pub(super) fn send(&mut self, layout: &Layout, node: NodeId, level: usize, write: impl FnOnce(&mut Outbox)) -> u64 {
+        let payloads = self.waiting[level].payloads.get_or_insert_with(|| Payloads::new(layout.members));
+        let mut errors = self.raised.by(node);
+        let mut outbox = Outbox::new(node, &layout.owners, payloads, &mut errors);
+        write(&mut outbox);
+        outbox.sent() as u64
+    }
+
+    /// Counts records that wait for a vertex against the memory budget.
+    pub(super) fn charge(&mut self, vertex: usize, level: usize, bytes: u64) {
+        *self.waiting[level].bytes.entry(vertex).or_default() += bytes;
+        self.waiting_bytes += bytes;
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.waiting_bytes
+    }
+
+    /// The vertex with the most bytes waiting.
+    pub(super) fn greediest(&self) -> Option<usize> {
+        let waiting = self.waiting.iter().flat_map(|waiting| &waiting.bytes);
+        waiting.max_by_key(|(_, bytes)| **bytes).map(|(vertex, _)| *vertex)
+    }
+}
