@@ -73,7 +73,7 @@ pub enum BuildChange {
         /// The tables behind the keyed tables and older views that are read. Their size paces the build.
         scan: Vec<TableId>,
     },
-    /// The views of the running build were all dropped.
+    /// The views of the running build were all dropped. If it has ended meanwhile, the verdict is `Conflict`.
     Cancel,
 }
 

@@ -157,9 +157,14 @@ impl Sealer {
     fn next_change(&mut self, ledger: &Ledger, epoch: Epoch) -> Option<CatalogChange> {
         loop {
             let (asker, change) = self.changes.pop_front()?;
-            let second_build = matches!(change.build, BuildChange::Start { .. }) && ledger.build.is_some();
+            let crosses_build = match change.build {
+                BuildChange::Keep => false,
+                BuildChange::Start { .. } => ledger.build.is_some(),
+                // It would go back to nodes that the end of the build has freed.
+                BuildChange::Cancel => ledger.build.is_none(),
+            };
             let stale = change.base != ledger.sealed().catalog.version || self.is_too_old(change.extent.object, ledger);
-            if !second_build && !stale {
+            if !crosses_build && !stale {
                 self.verdicts.push((asker, Verdict::Applied(epoch)));
                 return Some(change);
             }
