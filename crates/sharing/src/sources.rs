@@ -102,6 +102,10 @@ pub struct Sources {
     pub sources: IndexMap<Fingerprint, Source>,
     /// By alias. Each comes after those that its keys name.
     pub lookups: IndexMap<Fingerprint, Lookup>,
+    /// For each source, its aggregates that are done before its lookups.
+    pub eager: BTreeMap<Fingerprint, BTreeSet<Fingerprint>>,
+    /// The sources that are to have none of those.
+    pub crowded: BTreeSet<Fingerprint>,
     append_only: BTreeSet<Fingerprint>,
     origins: HashMap<Name, (Fingerprint, Name)>,
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use freshet_plan::{Aggregate, AggregateCall, AggregateFunction, Expr, Op, Plan, Type};
+use freshet_plan::{Aggregate, AggregateCall, AggregateFunction, Expr, Fingerprint, Op, Plan, Type};
 
 use super::{Needed, Normalizer};
 use crate::predicates::{conjuncts, null, truth};
@@ -18,11 +18,16 @@ impl Normalizer<'_> {
         let mut aggregate = Aggregate { group: aggregate.group.clone(), calls };
         let input = self.normalize(&plan.inputs[0], &aggregate.exprs().flat_map(Expr::columns).collect());
         aggregate.exprs_mut().for_each(|expr| *expr = input.inline(expr));
-        let source = self.totals(&input.rows, aggregate);
-        Query::of(source, &plan.types, (0..width).chain(needed.range(width..).copied()))
+        let positions = (0..width).chain(needed.range(width..).copied());
+        let Some(eager) = self.eager(&input.rows, &aggregate) else {
+            return Query::of(self.totals(&input.rows, aggregate), &plan.types, positions);
+        };
+        let mut columns: Vec<Expr> = plan.types.iter().copied().map(null).collect();
+        positions.zip(eager.columns).for_each(|(position, column)| columns[position] = column);
+        Query { rows: eager.rows, columns }
     }
 
-    fn totals(&mut self, rows: &Rows, mut aggregate: Aggregate) -> freshet_plan::Fingerprint {
+    pub(super) fn totals(&mut self, rows: &Rows, mut aggregate: Aggregate) -> Fingerprint {
         use AggregateFunction::{BoolAnd, BoolOr, Max, Min};
         let mut distinct: BTreeMap<(Expr, Option<Expr>), Vec<usize>> = BTreeMap::new();
         for (index, call) in aggregate.calls.iter_mut().enumerate() {

@@ -4,6 +4,7 @@
 //! evaluated only for the rows that need it, and only these can make it fail.
 
 mod aggregate;
+mod eager;
 mod join;
 mod lookup;
 mod step;

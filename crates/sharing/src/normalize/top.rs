@@ -1,9 +1,8 @@
 //! Under retraction a top-N keeps every row that it is given, each partition in one vnode. So it is given few.
 
-use freshet_plan::{Counting, Cutoff, Expr, Function, SortKey, Task, TopN};
+use freshet_plan::{Counting, Cutoff, SortKey, Task, TopN};
 
 use super::Normalizer;
-use crate::predicates::{all, can_fail, null, truth};
 use crate::sources::{Query, Source, columns_of};
 
 impl Normalizer<'_> {
@@ -20,30 +19,22 @@ impl Normalizer<'_> {
         }
     }
 
-    /// If the input is an aggregate, it can itself hold back most of its rows.
+    /// If the input is an aggregate, it can itself hold back most of its rows. It is then no use to other views, so
+    /// this is not done after a HAVING: many views may differ in just that.
     fn with_cutoff(&self, top: &TopN, rows: u64, input: &Query) -> Option<Source> {
         let Source::Aggregate { parts, append_only, .. } = &self.sources.sources[&input.rows.source] else {
             return None;
         };
         if !top.partition.is_empty()
             || top.counting == Counting::DenseRanks
-            || input.rows.filter.iter().any(can_fail)
+            || !input.rows.filter.is_empty()
             || !self.sources.lookups_for(input.rows.source, &columns_of(input.exprs())).is_empty()
         {
             return None;
         }
-        // A row that is filtered out comes after all others, and can't fail.
-        let passes = (!input.rows.filter.is_empty()).then(|| all(input.rows.filter.iter().cloned()));
-        let guarded = |expr: Expr| match &passes {
-            Some(passes) => Expr::call(Function::Case, vec![passes.clone(), expr.clone(), null(expr.ty)], expr.ty),
-            None => expr,
-        };
-        let filter =
-            passes.iter().map(|_| SortKey { expr: guarded(truth(true)), descending: false, nulls_first: false });
-        let order = top.order.iter().map(|key| SortKey { expr: guarded(input.inline(&key.expr)), ..*key });
-        let checks =
-            input.columns.iter().filter(|column| freshet_scalar::can_fail(column)).cloned().map(guarded).collect();
-        let cutoff = Cutoff { order: filter.chain(order).collect(), rows, checks };
+        let order = top.order.iter().map(|key| SortKey { expr: input.inline(&key.expr), ..*key }).collect();
+        let checks = input.columns.iter().filter(|column| freshet_scalar::can_fail(column)).cloned().collect();
+        let cutoff = Cutoff { order, rows, checks };
         Some(Source::Aggregate { parts: parts.clone(), append_only: *append_only, cutoff: Some(cutoff) })
     }
 }
