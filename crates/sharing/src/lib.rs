@@ -4,7 +4,7 @@
 //! 1. `normalize` rewrites each plan, by itself, over `sources`: relations named by a fingerprint of their contents.
 //! 2. `demand` decides which rows and columns each join must keep to serve all its readers.
 //! 3. `draft` turns the sources into a `circuit` of nodes, with filters and pre-aggregations on its edges.
-//! 4. `update` gives each node the id of an older one with the same contents, or has it built.
+//! 4. `update` gives each node the id of an older one with the same contents, or has it built on `scaffolding`.
 //! 5. `circuit` fuses the edges that leave one node into one operator, which shares predicates and groupings.
 //!
 //! Sharing never changes an answer, nor whether a view fails: only step 1 moves an expression that can fail, and it
@@ -16,6 +16,7 @@ mod draft;
 mod explain;
 mod normalize;
 mod predicates;
+mod scaffolding;
 mod sources;
 mod update;
 

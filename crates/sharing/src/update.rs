@@ -1,43 +1,58 @@
 //! Carries the graph from one catalog version to the next.
 //!
-//! A DROP only removes nodes. A CREATE plans all views afresh, as if they came together. A node whose contents are
-//! already there keeps its id and its state, and the others are built: those of the new views, but also any join that
-//! older views now share with them. So the order in which views are created makes no difference to the graph.
+//! A CREATE plans all views afresh, as if they came together. A node whose contents are already there keeps its id and
+//! its state, and the others are built: those of the new views, but also any join that older views now share with
+//! them. So the order in which views are created makes no difference to the graph.
+//!
+//! A DROP removes the nodes that no view reads any more. If the joins that are left keep much that only the dropped
+//! views wanted, narrower ones are built in their place.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use freshet_plan::{Build, Catalog, Fingerprint, Graph, NodeId, Op, Plan, Relation, Task};
+use freshet_protocol::ViewId;
 use freshet_protocol::gateway::BuildChange;
-use freshet_protocol::{TableId, ViewId};
 
 use crate::circuit::{Circuit, Edge, Part, Via, fuse, prune, split, upstream};
 use crate::draft::{Draft, draft};
 use crate::normalize;
+use crate::scaffolding::{erect, start};
 use crate::sources::Sources;
+
+/// Of one table, before its lookups. If its keys are many, each costs about as much as all would by sharing lookups.
+const EAGER_AGGREGATES_MAX: usize = 4;
 
 /// Sets `graph` and `build` for the views of `new`. The state of `stopped` views is gone, so nobody shares it.
 pub fn update(old: &Catalog, new: &mut Catalog, old_build_running: bool, stopped: &[ViewId]) -> BuildChange {
     let fresh: Vec<ViewId> = materialized(new).map(|(id, _)| id).filter(|id| !old.views.contains_key(id)).collect();
     let running = old.build.as_ref().filter(|_| old_build_running);
-    let mut change = Change { circuit: split(&old.graph), contents: old.graph.contents.clone(), next: old.graph.next };
+    let is_live = |task: &Task| matches!(task, Task::Sink(view) if new.views.contains_key(view));
+    let builds_views =
+        |catalog: &Catalog, version| materialized(catalog).any(|(id, _)| catalog.views[&id].created == version);
+
+    let mut change = Change::of(&old.graph, old.graph.next);
     let (build, verdict) = match running {
-        _ if !fresh.is_empty() => {
-            let scaffolding = change.create(new, &fresh, stopped);
-            let verdict = start(new, &scaffolding);
-            (Some((new.version, scaffolding)), verdict)
+        Some(build) if fresh.is_empty() && builds_views(old, build.version) && !builds_views(new, build.version) => {
+            change = Change::of(&build.graph, old.graph.next);
+            (None, BuildChange::Cancel)
         }
-        None => (None, BuildChange::Keep),
-        Some(build) if materialized(new).any(|(id, _)| new.views[&id].created == build.version) => {
+        Some(build) if fresh.is_empty() => {
             change.contents.extend(&build.graph.contents);
             (Some((build.version, split(&build.graph))), BuildChange::Keep)
         }
-        Some(build) => {
-            (change.circuit, change.contents) = (split(&build.graph), build.graph.contents.clone());
-            (None, BuildChange::Cancel)
+        _ => {
+            let scaffolding = if !fresh.is_empty() {
+                Some(change.replan(new, &fresh, stopped))
+            } else if materialized(new).count() < materialized(old).count() && stopped.is_empty() {
+                change.narrow(new, is_live)
+            } else {
+                None
+            };
+            let verdict = scaffolding.as_ref().map_or(BuildChange::Keep, |scaffolding| start(new, scaffolding));
+            (scaffolding.map(|scaffolding| (new.version, scaffolding)), verdict)
         }
     };
 
-    let is_live = |task: &Task| matches!(task, Task::Sink(view) if new.views.contains_key(view));
     let mut circuit = std::mem::take(&mut change.circuit);
     prune(&mut circuit, |_, task| is_live(task));
     let build = build.map(|(version, mut scaffolding)| {
@@ -48,6 +63,7 @@ pub fn update(old: &Catalog, new: &mut Catalog, old_build_running: bool, stopped
     verdict
 }
 
+#[derive(Clone)]
 struct Change {
     circuit: Circuit,
     contents: BTreeMap<NodeId, Fingerprint>,
@@ -55,8 +71,29 @@ struct Change {
 }
 
 impl Change {
+    fn of(graph: &Graph, next: NodeId) -> Self {
+        Self { circuit: split(graph), contents: graph.contents.clone(), next }
+    }
+
+    /// Replans the circuit if that frees a quarter of the joins that it replaces, and then returns as [`Self::replan`].
+    fn narrow(&mut self, catalog: &Catalog, is_live: impl Fn(&Task) -> bool) -> Option<Circuit> {
+        prune(&mut self.circuit, |_, task| is_live(task));
+        self.contents.retain(|id, _| self.circuit.contains_key(id));
+        let mut narrowed = self.clone();
+        let scaffolding = narrowed.replan(catalog, &[], &[]);
+        prune(&mut narrowed.circuit, |_, task| is_live(task));
+        let weight_of = |these: &Circuit, not_in: &Circuit| -> usize {
+            these.iter().filter(|(id, _)| !not_in.contains_key(id)).map(|(_, part)| weight(part)).sum()
+        };
+        let (freed, added) = (weight_of(&self.circuit, &narrowed.circuit), weight_of(&narrowed.circuit, &self.circuit));
+        (freed > 0 && 4 * added <= 3 * freed).then(|| {
+            *self = narrowed;
+            scaffolding
+        })
+    }
+
     /// Replans the circuit, and returns the one to run until the fresh views are built.
-    fn create(&mut self, catalog: &Catalog, fresh: &[ViewId], stopped: &[ViewId]) -> Circuit {
+    fn replan(&mut self, catalog: &Catalog, fresh: &[ViewId], stopped: &[ViewId]) -> Circuit {
         let stopped = with_readers(catalog, stopped);
         self.forget_stopped(&stopped);
         let older = self.circuit.clone();
@@ -66,7 +103,8 @@ impl Change {
         // What an older view has seen of a table that forgets could not be built again, so its nodes stay as they are.
         let replanned = materialized(catalog)
             .filter(|(id, plan)| fresh.binary_search(id).is_ok() || !(stopped.contains(id) || forgets(catalog, plan)));
-        let together = draft_of(catalog, replanned.map(|(id, _)| id));
+        let mut crowded = BTreeSet::new();
+        let together = draft_of(catalog, &replanned.map(|(id, _)| id).collect::<Vec<_>>(), &mut crowded);
         let mut missing = BTreeSet::new();
         for (&contents, part) in &together {
             let id = *ids.entry(contents).or_insert_with(|| {
@@ -80,14 +118,9 @@ impl Change {
         }
 
         // If the joins that are there will do, the fresh views are built on narrower ones.
-        let alone = draft_of(catalog, fresh.iter().copied());
+        let alone = draft_of(catalog, fresh, &mut crowded);
         let draft = if missing.iter().all(|contents| alone.contains_key(contents)) { alone } else { together };
-        let mut scaffolding =
-            Scaffolding { circuit: older, draft, missing: &missing, ids: &ids, built: HashMap::new() };
-        for &contents in &missing {
-            scaffolding.build(contents, &mut self.next);
-        }
-        scaffolding.circuit
+        erect(older, draft, &missing, &ids, &mut self.next)
     }
 
     fn forget_stopped(&mut self, stopped: &BTreeSet<ViewId>) {
@@ -103,62 +136,28 @@ impl Change {
     }
 }
 
-struct Scaffolding<'a> {
-    circuit: Circuit,
-    draft: Draft,
-    missing: &'a BTreeSet<Fingerprint>,
-    /// In the graph after the build.
-    ids: &'a HashMap<Fingerprint, NodeId>,
-    built: HashMap<Fingerprint, NodeId>,
+/// A guess at how much a join keeps, in a unit of no meaning.
+fn weight(part: &Part<NodeId>) -> usize {
+    let is_unfiltered = |edge: &&Edge<_>| !matches!(&edge.via, Via::Select(selection) if !selection.filter.is_empty());
+    let Task::Op(Op::Join(_)) = part.task else { return 0 };
+    part.types.len() * (1 + part.inputs.iter().filter(is_unfiltered).count())
 }
 
-impl Scaffolding<'_> {
-    /// Adds a node that is fed these contents from their beginning, behind gates. It outlives the build if it is missing.
-    fn build(&mut self, contents: Fingerprint, next: &mut NodeId) -> NodeId {
-        if let Some(id) = self.built.get(&contents) {
-            return *id;
-        }
-        let part = self.draft[&contents].clone();
-        let is_missing = self.missing.contains(&contents);
-        let is_gated = match part.task {
-            Task::Op(Op::Table(_) | Op::Late(_) | Op::View(_)) => true,
-            Task::Sink(_) => !is_missing,
-            _ => false,
-        };
-        let (id, part) = if is_gated {
-            let from = self.ids[&contents];
-            self.circuit.entry(from).or_insert_with(|| part.renamed(|input| self.ids[&input]));
-            (next.take(), Part { task: Task::Gate, inputs: vec![Edge { from, via: Via::Whole }], types: part.types })
-        } else {
-            (if is_missing { self.ids[&contents] } else { next.take() }, part.renamed(|input| self.build(input, next)))
-        };
-        self.circuit.insert(id, part);
-        self.built.insert(contents, id);
-        id
-    }
-}
-
-/// Says what the gates need to be fed.
-fn start(catalog: &Catalog, scaffolding: &Circuit) -> BuildChange {
-    let (mut replay, mut scan) = (BTreeSet::new(), BTreeSet::new());
-    let table = |id: &NodeId| -> Option<TableId> {
-        if let Task::Op(Op::Table(table) | Op::Late(table)) = scaffolding[id].task { Some(table) } else { None }
-    };
-    let gated = scaffolding.values().filter(|part| part.task == Task::Gate).map(|gate| gate.inputs[0].from);
-    for from in gated {
-        match table(&from) {
-            Some(table) if catalog.tables[&table].key.is_none() => drop(replay.insert(table)),
-            _ => scan.extend(upstream([from], scaffolding).iter().filter_map(table)),
+/// Adds to `crowded` the sources that turn out to be.
+fn draft_of(catalog: &Catalog, views: &[ViewId], crowded: &mut BTreeSet<Fingerprint>) -> Draft {
+    loop {
+        let mut sources = Sources::default();
+        sources.crowded.clone_from(crowded);
+        let sinks: Vec<_> =
+            views.iter().map(|id| normalize::view(&mut sources, catalog, *id, &catalog.views[id])).collect();
+        crowded.extend(
+            sources.eager.iter().filter(|(_, eager)| eager.len() > EAGER_AGGREGATES_MAX).map(|(facts, _)| facts),
+        );
+        if *crowded == sources.crowded {
+            sources.order_lookups();
+            return draft(&sources, sinks);
         }
     }
-    BuildChange::Start { replay: replay.into_iter().collect(), scan: scan.into_iter().collect() }
-}
-
-fn draft_of(catalog: &Catalog, views: impl Iterator<Item = ViewId>) -> Draft {
-    let mut sources = Sources::default();
-    let sinks: Vec<_> = views.map(|id| normalize::view(&mut sources, catalog, id, &catalog.views[&id])).collect();
-    sources.order_lookups();
-    draft(&sources, sinks)
 }
 
 /// Oldest first, so each comes after those that it reads.

@@ -50,7 +50,8 @@ impl Gateway {
             }
             let hint = "The statements may or may not have been applied. Look, or use IF NOT EXISTS and IF EXISTS.";
             match self.uplink.alter(base, catalog, tables, build).await.map_err(|why| Error::from(why).hint(hint))? {
-                Verdict::Applied(_) if starts => return Ok(self.built(version).await),
+                // A DROP may start a build too, but nothing waits for that.
+                Verdict::Applied(_) if starts && builds => return Ok(self.built(version).await),
                 Verdict::Applied(epoch) => {
                     return Ok(self.uplink.until(|cluster| cluster.at_or_after(epoch)).await.epoch);
                 }

@@ -5,7 +5,7 @@ use freshet_protocol::work::Operation::{Delete, Insert};
 
 use crate::harness::Cluster;
 
-const TABLES: &str = "CREATE TABLE sales (shop INT, item INT, price INT);
+const TABLES: &str = "CREATE TABLE sales (shop INT, item INT, price INT, id SMALLINT PRIMARY KEY);
     CREATE TABLE shops (shop INT PRIMARY KEY, city TEXT, size INT);
     CREATE TABLE items (item INT PRIMARY KEY, kind TEXT);";
 
@@ -71,8 +71,27 @@ fn views_that_cover_different_history_share_no_state() {
 }
 
 #[test]
+fn a_few_aggregates_go_before_their_lookups_and_many_share_them() {
+    let view = |n: usize| {
+        let query = format!(
+            "SELECT city, count(*), avg(n), max(n) FROM visits JOIN shops USING (shop) WHERE n > {n} GROUP BY 1"
+        );
+        format!("CREATE MATERIALIZED VIEW v{n} AS {query};")
+    };
+    let mut cluster = Cluster::new(1, &format!("{TABLES} CREATE TABLE visits (shop INT, n INT);"));
+    cluster.write("shops", Insert, "1,oslo; 2,oslo");
+    cluster.write("visits", Insert, "1,10; 1,10; 2,12; 3,50");
+    cluster.0.seal();
+    for (n, joins) in [1, 2, 3, 4, 1].into_iter().enumerate() {
+        cluster.define(&view(n));
+        assert_eq!(cluster.count(is_join), joins);
+        assert_eq!(cluster.read("v0"), "oslo,3,10.666666666666666667,12");
+    }
+}
+
+#[test]
 fn a_top_n_of_many_groups_follows_its_leaders_out() {
-    let view = "SELECT item, sum(price) s FROM stock GROUP BY 1 HAVING item % 3 > 0 ORDER BY s DESC LIMIT 2";
+    let view = "SELECT item, sum(price) s FROM stock GROUP BY 1 ORDER BY s DESC LIMIT 2";
     let table = "CREATE TABLE stock (item INT PRIMARY KEY, price INT);";
     let mut cluster = Cluster::new(1, &format!("{table} CREATE MATERIALIZED VIEW v AS {view}"));
     let rows = |items: std::ops::Range<i32>| items.map(|item| format!("{item},{item}")).collect::<Vec<_>>().join(";");
@@ -97,6 +116,6 @@ fn an_error_fails_only_the_views_that_want_its_row() {
     };
     let mut cluster = Cluster::new(1, &(TABLES.to_owned() + &(1..=12).map(view).collect::<String>()));
     cluster.write("shops", Insert, "1,oslo; 2,rome");
-    cluster.write("sales", Insert, "1,1,50; 2,1,0; 3,1,0");
+    cluster.write("sales", Insert, "1,1,50,1; 2,1,0,2; 3,1,0,3");
     assert_eq!(["v1", "v2", "v3"].map(|view| cluster.read(view)), ["2", "division_by_zero", ""]);
 }

@@ -123,6 +123,10 @@ impl Writer {
     }
 
     fn call(&mut self) -> String {
+        let all = self.aliases.clone();
+        if self.chance(60) {
+            self.aliases.truncate(1);
+        }
         let call = match self.pick(&["count", "count", "sum", "avg", "min", "max"]) {
             "count" if self.chance(50) => "count(*)".to_owned(),
             name @ ("sum" | "avg") => {
@@ -130,6 +134,7 @@ impl Writer {
             }
             name => format!("{name}({} {})", self.pick(&["", "DISTINCT"]), self.term(&["k", "w", "x", "f", "d"]).0),
         };
+        self.aliases = all;
         if self.chance(20) { format!("{call} FILTER (WHERE {})", self.condition()) } else { call }
     }
 

@@ -57,7 +57,7 @@ impl Run {
             catalog.views.iter().filter(|(id, view)| view.name.starts_with("rows") && !self.failed.contains(id));
         let (mut readable, mut sql): (Vec<_>, _) =
             (readable.map(|(_, view)| view.name.clone()).collect(), String::new());
-        for number in catalog.next_id..catalog.next_id + [1, 2, 30].choose(&mut self.writer.rng).unwrap() {
+        for number in catalog.next_id..catalog.next_id + [1, 2, 4, 30].choose(&mut self.writer.rng).unwrap() {
             if self.writer.rng.random_ratio(1, 4) {
                 sql += &format!("CREATE MATERIALIZED VIEW rows{number} AS {};", self.writer.rows(&[]));
                 readable.push(format!("rows{number}"));

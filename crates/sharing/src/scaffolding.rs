@@ -1,0 +1,74 @@
+//! The circuit that runs during a build: the older one as it was, and beside it private nodes behind gates.
+
+use std::collections::{BTreeSet, HashMap};
+
+use freshet_plan::{Catalog, Fingerprint, NodeId, Op, Task};
+use freshet_protocol::TableId;
+use freshet_protocol::gateway::BuildChange;
+
+use crate::circuit::{Circuit, Edge, Part, Via, upstream};
+use crate::draft::Draft;
+
+/// Adds to the `older` circuit what it takes to build the `missing` nodes of a draft.
+pub fn erect(
+    older: Circuit,
+    draft: Draft,
+    missing: &BTreeSet<Fingerprint>,
+    ids: &HashMap<Fingerprint, NodeId>,
+    next: &mut NodeId,
+) -> Circuit {
+    let mut scaffolding = Scaffolding { circuit: older, draft, missing, ids, built: HashMap::new() };
+    missing.iter().for_each(|contents| _ = scaffolding.build(*contents, next));
+    scaffolding.circuit
+}
+
+struct Scaffolding<'a> {
+    circuit: Circuit,
+    draft: Draft,
+    missing: &'a BTreeSet<Fingerprint>,
+    /// In the graph after the build.
+    ids: &'a HashMap<Fingerprint, NodeId>,
+    built: HashMap<Fingerprint, NodeId>,
+}
+
+impl Scaffolding<'_> {
+    /// Adds a node that is fed these contents from their beginning, behind gates. It outlives the build if it is missing.
+    fn build(&mut self, contents: Fingerprint, next: &mut NodeId) -> NodeId {
+        if let Some(id) = self.built.get(&contents) {
+            return *id;
+        }
+        let part = self.draft[&contents].clone();
+        let is_missing = self.missing.contains(&contents);
+        let is_gated = match part.task {
+            Task::Op(Op::Table(_) | Op::Late(_) | Op::View(_)) => true,
+            Task::Sink(_) => !is_missing,
+            _ => false,
+        };
+        let (id, part) = if is_gated {
+            let from = self.ids[&contents];
+            self.circuit.entry(from).or_insert_with(|| part.renamed(|input| self.ids[&input]));
+            (next.take(), Part { task: Task::Gate, inputs: vec![Edge { from, via: Via::Whole }], types: part.types })
+        } else {
+            (if is_missing { self.ids[&contents] } else { next.take() }, part.renamed(|input| self.build(input, next)))
+        };
+        self.circuit.insert(id, part);
+        self.built.insert(contents, id);
+        id
+    }
+}
+
+/// Says what the gates need to be fed.
+pub fn start(catalog: &Catalog, scaffolding: &Circuit) -> BuildChange {
+    let (mut replay, mut scan) = (BTreeSet::new(), BTreeSet::new());
+    let table = |id: &NodeId| -> Option<TableId> {
+        if let Task::Op(Op::Table(table) | Op::Late(table)) = scaffolding[id].task { Some(table) } else { None }
+    };
+    let gated = scaffolding.values().filter(|part| part.task == Task::Gate).map(|gate| gate.inputs[0].from);
+    for from in gated {
+        match table(&from) {
+            Some(table) if catalog.tables[&table].key.is_none() => drop(replay.insert(table)),
+            _ => scan.extend(upstream([from], scaffolding).iter().filter_map(table)),
+        }
+    }
+    BuildChange::Start { replay: replay.into_iter().collect(), scan: scan.into_iter().collect() }
+}
