@@ -31,6 +31,8 @@ pub struct Input {
     pub types: Vec<Type>,
     /// No count is ever negative.
     pub append_only: bool,
+    /// It always has exactly one row, computed from `now()`.
+    pub is_clock: bool,
 }
 
 pub enum Built {

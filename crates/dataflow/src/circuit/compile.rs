@@ -96,6 +96,7 @@ impl Compiler<'_> {
                 let known = known.map(|(stream, port)| Input {
                     types: self.types(*port).to_vec(),
                     append_only: self.is_append_only(*stream),
+                    is_clock: self.is_clock(*stream),
                 });
                 let known: Vec<_> = known.collect();
                 let (role, level, append_only) = match freshet_operators::build(node, &known) {
@@ -166,6 +167,16 @@ impl Compiler<'_> {
             Source::Late(_) | Source::View(_) => self.circuit.vertices[vertex].inputs[0],
         };
         self.aliases.insert(id, (source, port));
+    }
+
+    fn is_clock(&self, stream: Stream) -> bool {
+        let node = &self.graph.nodes[&stream.node];
+        match &node.task {
+            Task::Op(Op::Now) => true,
+            Task::Op(Op::Project(_)) => self.is_clock(node.inputs[0]),
+            Task::Select(members) => members[stream.output as usize].filter.is_empty() && self.is_clock(node.inputs[0]),
+            _ => false,
+        }
     }
 
     fn port(&self, stream: Stream) -> Port {

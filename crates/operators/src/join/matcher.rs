@@ -89,8 +89,12 @@ impl<'a, 'b> Matcher<'a, 'b> {
             if let Some(alone) = shape.sides[other].alone {
                 for pair in &self.pairs {
                     let gained = self.changes[pair.change].count;
-                    let now = self.matches.add(pair.key, pair.row, gained);
-                    let copies = alone.copies(now != 0) - alone.copies(now != gained);
+                    let copies = if shape.counts_matches {
+                        let now = self.matches.add(pair.key, pair.row, gained);
+                        alone.copies(now != 0) - alone.copies(now != gained)
+                    } else {
+                        gained * (alone.copies(true) - alone.copies(false))
+                    };
                     if copies != 0 {
                         self.flipped.push(pair.key.bytes(), pair.row, copies * pair.count);
                     }

@@ -150,7 +150,7 @@ impl<'a> Meeting<'a> {
     /// Returns the keys that got their first row (true) or lost their last, if that decides the other side's matches.
     fn store<'k>(&mut self, side: usize, changes: &[Change<'k>], matched: &[i64]) -> Vec<(Key<'k>, bool)> {
         let sides = &self.shape.sides;
-        let counts_matches = self.shape.condition.is_some() && sides[side].alone.is_some();
+        let counts_matches = self.shape.counts_matches && sides[side].alone.is_some();
         let watches_keys = self.shape.condition.is_none() && sides[1 - side].alone.is_some();
         let (mut keys, mut flips) = (Vec::new(), Vec::new());
         let index = match &mut self.rows[side] {
@@ -208,7 +208,7 @@ impl<'a> Meeting<'a> {
     }
 
     /// Lets go of the rows that no change of the other side can match any more. Until they are gone they are harmless,
-    /// since the condition is false for them.
+    /// since the condition is false for them or no probe reaches them.
     pub fn expire(&mut self, watermarks: &Watermarks) {
         for side in [LEFT, RIGHT] {
             if let Some(horizon) = self.shape.horizon(side, watermarks)

@@ -1,8 +1,8 @@
 //! A join, compiled.
 
-use freshet_plan::{Expr, JoinKind};
+use freshet_plan::{Expr, Join, JoinKind};
 
-use super::condition::Condition;
+use super::condition::{Condition, Crossing};
 use super::crossing::Mover;
 use super::side::{Alone, Side};
 use super::{LEFT, RIGHT};
@@ -16,25 +16,36 @@ pub struct Shape {
     /// False for semi and anti joins.
     pub yields_pairs: bool,
     pub mover: Option<Mover>,
-    /// For each side, over the other's input: no row that matches is ordered below this.
-    lows: [Option<Expr>; 2],
+    /// Whether the matches of each row that can be in the output alone are counted. Without a condition they need not
+    /// be, nor against a clock, whose one row makes every gain the first and every loss the last.
+    pub counts_matches: bool,
+    /// For each side, over the other's input: a change of that concerns no row that is ordered below all of these.
+    lows: [Vec<Expr>; 2],
 }
 
 impl Shape {
-    pub fn new(join: &freshet_plan::Join, inputs: &[Input]) -> Self {
-        let widths = [LEFT, RIGHT].map(|side| inputs[side].types.len());
-        let Condition { gates, rest, mut orders, crossing } = Condition::of(join, widths[LEFT]);
+    pub fn new(join: &Join, inputs: &[Input]) -> Self {
+        let width = inputs[LEFT].types.len();
+        let Condition { gates, rest, mut orders, crossing } = Condition::of(join, width);
         let yields_pairs = !matches!(join.kind, JoinKind::Semi | JoinKind::Anti);
+        let crossing = crossing.filter(|_| !yields_pairs && !inputs[RIGHT].append_only);
+        let mut lows =
+            orders.each_ref().map(|order| Vec::from_iter(order.as_ref().and_then(|order| order.low.clone())));
+        if let Some(crossing) = &crossing
+            && lows[LEFT].is_empty()
+            && only_moves(join, inputs, crossing)
+        {
+            // A move leaves alone even those earlier rows that it matches, as in `due < now()`.
+            lows[LEFT].clone_from(&crossing.pivots);
+        }
 
         // A semi or anti join keeps of its right side only what the condition reads.
         let read = rest.as_ref().map(Expr::columns).unwrap_or_default();
-        let kept: Vec<_> =
-            (0..widths[RIGHT]).filter(|column| yields_pairs || read.contains(&(widths[LEFT] + column))).collect();
+        let is_kept = |column: &usize| yields_pairs || read.contains(&(width + column));
+        let kept: Vec<_> = (0..inputs[RIGHT].types.len()).filter(is_kept).collect();
         let among_kept = |column: usize| kept.binary_search(&column).expect("the condition reads it");
         let place = |expr: &Expr| expr.remap(&among_kept);
-        let in_pair =
-            |column: usize| column.checked_sub(widths[LEFT]).map_or(column, |right| widths[LEFT] + among_kept(right));
-        let lows = orders.each_ref().map(|order| order.as_ref()?.low.clone());
+        let in_pair = |column: usize| column.checked_sub(width).map_or(column, |right| width + among_kept(right));
         if let Some(order) = &mut orders[LEFT] {
             (order.low, order.high) = (order.low.as_ref().map(place), order.high.as_ref().map(place));
         }
@@ -43,14 +54,13 @@ impl Shape {
         let ([left_gate, right_gate], [left_order, right_order], alone) = (gates, orders, Alone::of(join.kind));
         Self {
             sides: [
-                Side::new(&inputs[LEFT], &keys.0, left_gate, left_order, (0..widths[LEFT]).collect(), alone[LEFT]),
+                Side::new(&inputs[LEFT], &keys.0, left_gate, left_order, (0..width).collect(), alone[LEFT]),
                 Side::new(&inputs[RIGHT], &keys.1, right_gate, right_order, kept.clone(), alone[RIGHT]),
             ],
+            counts_matches: rest.is_some() && (!inputs[RIGHT].is_clock || join.kind == JoinKind::Full),
             condition: rest.map(|rest| Predicate::new(&rest.remap(&in_pair))),
             yields_pairs,
-            mover: crossing
-                .filter(|_| !yields_pairs && !inputs[RIGHT].append_only)
-                .map(|crossing| Mover::new(&crossing, place)),
+            mover: crossing.map(|crossing| Mover::new(&crossing, place)),
             lows,
         }
     }
@@ -58,16 +68,24 @@ impl Shape {
     /// Whether left rows are only ever read all at once for a key, and never asked for their counts.
     pub fn is_left_unordered(&self) -> bool {
         let [left, right] = &self.sides;
-        left.order.is_none() && right.alone.is_none() && (left.alone.is_none() || self.condition.is_none())
+        left.order.is_none() && right.alone.is_none() && (left.alone.is_none() || !self.counts_matches)
     }
 
     /// Whether a watermark might let it forget rows.
     pub fn may_expire(&self) -> bool {
-        self.lows.iter().any(Option::is_some)
+        self.lows.iter().any(|lows| !lows.is_empty())
     }
 
-    /// No change of the other side, in this epoch or a later one, matches a row that is ordered below this.
+    /// No change of the other side, in this epoch or a later one, concerns a row that is ordered below this.
     pub fn horizon(&self, side: usize, watermarks: &Watermarks) -> Option<i64> {
-        watermark_of(self.lows[side].as_ref()?, 1 - side, watermarks)
+        self.lows[side].iter().map(|low| watermark_of(low, 1 - side, watermarks)).min()?
     }
+}
+
+/// Whether every change of the right side, after the first, is a move that its pivots fully describe.
+fn only_moves(join: &Join, inputs: &[Input], crossing: &Crossing) -> bool {
+    let reads_left =
+        |conjunct: &Expr| conjunct.columns().first().is_some_and(|first| *first < inputs[LEFT].types.len());
+    let is_always_admitted = join.condition.iter().flat_map(Expr::conjuncts).all(reads_left);
+    inputs[RIGHT].is_clock && join.keys.is_empty() && is_always_admitted && crossing.steady.is_empty()
 }

@@ -154,20 +154,36 @@ fn a_join_on_time_forgets_without_changing_an_answer() {
 }
 
 #[test]
-fn a_moving_bound_costs_the_rows_that_cross_it_and_frees_them() {
-    let join = Join { kind: JoinKind::Semi, keys: Vec::new(), condition: Some(op(time(1, 0), ">", time(4, -10))) };
-    let inputs = [timed(true), timed(false)];
-    let mut history = History::new(2, 100, |epoch, input, contents| match input {
-        0 => (0..20).map(|key| (timed_row(key, epoch as i64 * SECOND + key + 1), 1)).collect(),
-        _ => contents.copies().map(|old| (old.clone(), -1)).chain([(timed_row(0, epoch as i64 * SECOND), 1)]).collect(),
+fn a_clock_costs_the_rows_that_cross_it_and_frees_them() {
+    let recent = op(time(1, 0), ">", time(4, -10));
+    let conditions = [
+        op(time(1, 0), "<", time(4, -10)),
+        op(recent.clone(), "and", op(time(1, 0), "<=", time(4, 0))),
+        op(recent.clone(), "or", op(column(0), "=", int(3))),
+        recent,
+    ];
+    let mut history = History::new(2, 80, |epoch, input, contents| {
+        let now = epoch as i64 * SECOND;
+        let old = contents.copies().take(1).map(|old| (old.clone(), -1));
+        let new = (0..[20, 1][input]).map(|key| (timed_row(key, now + [key + 1, 0][input]), 1));
+        old.chain(new).collect()
     });
-    let unbounded = check(&join, &inputs, &history, 0).size();
     for (step, epoch) in history.steps.iter_mut().zip(-1..) {
         step.watermarks = Watermarks(vec![vec![], vec![None, Some(epoch * SECOND), None]]);
     }
-    let cluster = check(&join, &inputs, &history, 0);
-    assert!(cluster.emitted <= 2 * 20 * 100);
-    assert!(cluster.size() < unbounded / 3);
+    let inputs = [timed(false), Input { is_clock: true, ..timed(false) }];
+    for (condition, kind) in conditions.iter().flat_map(|condition| KINDS.map(|kind| (condition, kind))) {
+        let cluster = check(&Join { kind, keys: Vec::new(), condition: Some(condition.clone()) }, &inputs, &history, 0);
+        if matches!(kind, JoinKind::Semi | JoinKind::Anti) {
+            let rows = 20 * history.steps.len();
+            assert!(
+                cluster.emitted <= 4 * rows && cluster.size() < 8 * rows as u64,
+                "{} {}",
+                cluster.emitted,
+                cluster.size()
+            );
+        }
+    }
 }
 
 #[test]
