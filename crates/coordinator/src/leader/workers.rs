@@ -92,7 +92,7 @@ impl Leader {
         }
         let stalled = self.steering.catch_up.is_some() || self.steering.is_handing_over();
         self.admission.short_of_memory = short_of_memory;
-        self.admission.observe(now, computed, (!stalled).then_some(busiest));
+        self.admission.observe(now, computed, members.workers.len(), (!stalled).then_some(busiest));
         self.sealer.builder.observe(now, computed);
     }
 }

@@ -9,8 +9,10 @@ use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, Name};
 use tokio::time::Instant;
 
-/// The backlog that is allowed before anything has been measured, and however slow the workers are.
-const WINDOW_ROWS_MIN: f64 = 100_000.0;
+/// The backlog that is allowed for each member before anything has been measured, and however slow they are.
+const MEMBER_ROWS_MIN: f64 = 25_000.0;
+/// Members beyond this many add nothing to that: a hot key may leave all the work to a few.
+const COUNTED_MEMBERS_MAX: usize = 64;
 /// No more is admitted while an acknowledged row has waited this long.
 const BACKLOG_AGE_MAX: Duration = Duration::from_secs(3);
 /// Nor while a row has gone this long without a checkpoint, since a crash would have to replay it.
@@ -53,7 +55,7 @@ impl Admission {
         Admission {
             unsaved: VecDeque::new(),
             computed,
-            window: WINDOW_ROWS_MIN,
+            window: MEMBER_ROWS_MIN,
             measured: now,
             rows_since_measured: 0,
             short_of_memory: None,
@@ -81,7 +83,7 @@ impl Admission {
 
     /// `computed` goes back in a recovery. `busy` is the busiest worker's share, or `None` while the cluster is
     /// stalled for a reason that says nothing about its speed.
-    pub fn observe(&mut self, now: Instant, computed: Epoch, busy: Option<f32>) {
+    pub fn observe(&mut self, now: Instant, computed: Epoch, members: usize, busy: Option<f32>) {
         let finished = self.backlog().take_while(|admitted| admitted.epoch <= computed);
         self.rows_since_measured += finished.map(|admitted| admitted.rows).sum::<u64>();
         self.computed = computed;
@@ -91,7 +93,7 @@ impl Admission {
                 Some(busy) => (rate * f64::from(busy).recip().min(HEADROOM_MAX)).max(self.window * DECAY),
                 None => self.window.max(rate),
             }
-            .max(WINDOW_ROWS_MIN);
+            .max(MEMBER_ROWS_MIN * members.clamp(2, COUNTED_MEMBERS_MAX) as f64);
             (self.measured, self.rows_since_measured) = (now, 0);
         }
     }
