@@ -10,8 +10,8 @@ use serde::{Deserialize, Serialize};
 const DIRECT_MEMBERS_MAX: usize = 32;
 /// Up to this many members, one relay is enough. Beyond, a second saves more messages than it costs.
 const GRID2_MEMBERS_MAX: usize = 400;
-/// Up to this many members, there are few enough hubs for each to talk to all.
-const HUBS_MEMBERS_MAX: usize = 200;
+/// Up to this many hubs, each sends directly to every other.
+const DIRECT_HUBS_MAX: usize = 64;
 /// With fewer members than this to a machine, a hub for each saves too little, and groups span machines.
 const MACHINE_MEMBERS_MIN: usize = 2;
 
@@ -40,11 +40,11 @@ impl Routing {
         }
     }
 
-    /// The best for so many members while levels carry little, and wait for messages.
-    pub fn for_latency(members: usize) -> Routing {
-        match members {
+    /// The best for members on these machines while levels carry little, and wait for messages.
+    pub fn for_latency(machines: &[impl Ord]) -> Routing {
+        match machines.len() {
             ..=DIRECT_MEMBERS_MAX => Self::Direct,
-            ..=HUBS_MEMBERS_MAX => Self::Hubs,
+            _ if groups(machines).len() <= DIRECT_HUBS_MAX => Self::Hubs,
             _ => Self::HubGrid,
         }
     }

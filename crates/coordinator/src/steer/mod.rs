@@ -200,7 +200,7 @@ impl Steering {
     fn consider_move(&mut self, now: Instant, ledger: &Ledger) {
         let wanted = self.roster.wanted(now);
         self.roster.dismiss(&ledger.members, wanted.is_empty());
-        let is_well_routed = ledger.members.routing == self.traffic.routing(wanted.len());
+        let is_well_routed = ledger.members.routing == self.traffic.routing(&target::machines(&wanted));
         if wanted.is_empty() || is_well_routed && Target::is_met(&ledger.members, &wanted) {
             self.unbalanced = None;
             return;

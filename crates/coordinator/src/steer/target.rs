@@ -118,7 +118,7 @@ impl Target {
         };
         let rebalances = self.changes.iter().map(rebalance).collect();
         let stopped: BTreeSet<ViewId> = before.stopped.iter().copied().chain(self.newly_stopped).collect();
-        let routing = traffic.routing(self.workers.len());
+        let routing = traffic.routing(&machines(&self.workers));
         let members = Members {
             generation: before.generation.next(),
             routing,

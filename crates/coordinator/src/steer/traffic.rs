@@ -36,8 +36,12 @@ impl Traffic {
         Traffic { forced, hub_bytes_per_second_max, heavy, contradicted: None, reviewed: now }
     }
 
-    pub fn routing(&self, members: usize) -> Routing {
-        self.forced.unwrap_or(if self.heavy { Routing::for_bulk(members) } else { Routing::for_latency(members) })
+    pub fn routing(&self, machines: &[&str]) -> Routing {
+        self.forced.unwrap_or(if self.heavy {
+            Routing::for_bulk(machines.len())
+        } else {
+            Routing::for_latency(machines)
+        })
     }
 
     pub fn review(&mut self, now: Instant, roster: &Roster, members: &Members) {
@@ -77,7 +81,7 @@ mod tests {
         let config = Config { hub_bytes_per_second_max: 90, ..Config::new("c".into(), "c".into()) };
         let mut now = Instant::now();
         let mut traffic = Traffic::new(&config, now, &Members::default());
-        let (light, heavy) = (Routing::for_latency(300), Routing::for_bulk(300));
+        let (light, heavy) = (Routing::Hubs, Routing::Grid2);
         let story =
             [(4, 900, light), (1, 90, light), (4, 900, light), (2, 91, heavy), (99, 30, heavy), (61, 29, light)];
         for (seconds, busiest, routing) in story {
@@ -85,7 +89,7 @@ mod tests {
                 now += REVIEW_INTERVAL;
                 traffic.note(now, busiest);
             }
-            assert_eq!((traffic.routing(300), traffic.routing(8)), (routing, Routing::Direct));
+            assert_eq!((traffic.routing(&["m"; 300]), traffic.routing(&["m"; 8])), (routing, Routing::Direct));
         }
     }
 }
