@@ -206,6 +206,7 @@ impl Worker {
     }
 
     fn wake(&mut self, wake: Wake) {
+        let is_input = matches!(wake, Wake::Io(Io::Fetched(..)));
         match wake {
             Wake::Computed(generation, outcome) => return self.computed(generation, outcome),
             Wake::Loaded(Ok(())) => {}
@@ -230,7 +231,10 @@ impl Worker {
                 }
             }
         }
-        self.store_served = Instant::now();
+        // Input that is read ahead is of no use to a member whose vnodes have not come.
+        if !is_input || self.member.as_ref().is_some_and(Member::is_running) {
+            self.store_served = Instant::now();
+        }
     }
 
     /// The problem is reported until an epoch finishes again.
