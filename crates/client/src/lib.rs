@@ -11,6 +11,7 @@ mod producer;
 mod replica;
 mod status;
 mod subscription;
+mod token;
 
 pub use client::{Client, Rows};
 pub use error::{Error, Refusal};
@@ -19,6 +20,7 @@ pub use producer::{Ack, Batch, Format, Producer};
 pub use replica::{Breach, Replica, View};
 pub use status::{Placement, Rebalance, Status, Usage, WorkerStatus};
 pub use subscription::Subscription;
+pub use token::Token;
 
 /// A position in the stream. A view at an epoch is its query over the batches of all epochs up to it.
 pub type Epoch = u64;

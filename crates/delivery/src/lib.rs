@@ -56,7 +56,10 @@ struct Shared {
 }
 
 /// Nothing is published unless the future runs. It never ends.
-pub fn start(uplink: Uplink) -> (Delivery, impl Future<Output = ()> + Send) {
+///
+/// When the subscribers are so many that a message for each epoch would be costly, their messages are spaced further
+/// apart, up to `pacing_max`.
+pub fn start(uplink: Uplink, pacing_max: Duration) -> (Delivery, impl Future<Output = ()> + Send) {
     let nothing =
         Sealed { epoch: Epoch(0), time: uplink.clock().now(), catalog: Default::default(), ready: Default::default() };
     let (recall, wants) = recall::Recall::new();
@@ -71,7 +74,11 @@ pub fn start(uplink: Uplink) -> (Delivery, impl Future<Output = ()> + Send) {
     });
     let delivery = Delivery(shared.clone());
     (delivery, async move {
-        futures::join!(feed::run(&shared), shared.waves.run(shared.visible.subscribe()), wants.serve(&shared));
+        futures::join!(
+            feed::run(&shared),
+            shared.waves.run(shared.visible.subscribe(), pacing_max),
+            wants.serve(&shared)
+        );
     })
 }
 

@@ -84,7 +84,7 @@ impl Subscription {
 
     /// The next message of a stream, or `None` after its `end`.
     pub async fn next(&mut self) -> Option<Message> {
-        if self.started && !self.every.is_zero() {
+        if self.started && !self.every.is_zero() && !matches!(self.position, Position::Ended(_)) {
             Box::pin(sleep_until(self.spoke + self.every)).await;
         }
         loop {

@@ -19,7 +19,7 @@ use crate::lock;
 
 /// In a stall there are waves all the same, for subscribers to send `progress` on.
 pub(crate) const WAVE_GAP_MAX: Duration = Duration::from_millis(400);
-/// A wave and its rest last this many times as long as the wave, but never longer than [`WAVE_GAP_MAX`].
+/// A wave and its rest last this many times as long as the wave, up to a limit.
 const PERIOD_IN_WAVES: u32 = 6;
 /// A wave that takes longer than this for each subscriber was kept from the CPU, and should not wait for it twice.
 const WAKE_TIME_MAX: Duration = Duration::from_micros(8);
@@ -58,7 +58,7 @@ impl Waves {
         }
     }
 
-    pub async fn run(&self, mut visible: watch::Receiver<Sealed>) {
+    pub async fn run(&self, mut visible: watch::Receiver<Sealed>, period_max: Duration) {
         let mut finished = oneshot::channel().1;
         for number in 1.. {
             visible.mark_unchanged();
@@ -69,7 +69,7 @@ impl Waves {
             signal.start.notify_waiters();
             drop(signal);
             timeout(WAVE_GAP_MAX, std::mem::replace(&mut finished, next_finished)).await.ok();
-            let rest = rest_after(start.elapsed(), waiters);
+            let rest = rest_after(start.elapsed(), waiters, period_max.min(WAVE_GAP_MAX));
             if rest >= REST_MIN {
                 sleep(rest).await;
             }
@@ -78,6 +78,6 @@ impl Waves {
     }
 }
 
-fn rest_after(wave: Duration, waiters: u32) -> Duration {
-    (wave.min(WAKE_TIME_MAX * waiters) * PERIOD_IN_WAVES).min(WAVE_GAP_MAX).saturating_sub(wave)
+fn rest_after(wave: Duration, waiters: u32, period_max: Duration) -> Duration {
+    (wave.min(WAKE_TIME_MAX * waiters) * PERIOD_IN_WAVES).min(period_max).saturating_sub(wave)
 }

@@ -2,6 +2,8 @@
 
 use std::net::ToSocketAddrs;
 use std::num::NonZeroUsize;
+use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
 use freshet_gateway::Options;
@@ -23,18 +25,30 @@ pub struct Flags {
     /// The address for PostgreSQL clients
     #[arg(long, value_name = "HOST:PORT")]
     pg_listen: Option<String>,
-    /// Refuse requests that do not carry `Authorization: Bearer TOKEN`
-    #[arg(long)]
+    /// An administrator's token, best given in the environment. Every request then needs it, or one from `freshet token`
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     token: Option<String>,
     /// Let in anybody who can reach the address, although it is not on loopback
     #[arg(long)]
     insecure: bool,
+    /// Speak TLS to clients, with this certificate chain in PEM
+    #[arg(long, value_name = "FILE", requires = "tls_key")]
+    tls_cert: Option<PathBuf>,
+    /// The certificate's private key in PEM
+    #[arg(long, value_name = "FILE", requires = "tls_cert")]
+    tls_key: Option<PathBuf>,
+    /// Let web pages of these origins use the gateway, such as https://board.example.com, or * for any
+    #[arg(long, value_delimiter = ',', value_name = "ORIGINS")]
+    allow_origin: Vec<String>,
     /// The most clients at once [default: as many as the limit on open files allows]
     #[arg(long)]
     max_connections: Option<NonZeroUsize>,
     /// Threads that write to subscribers. One serves about 20,000
     #[arg(long, default_value = "4")]
     threads: NonZeroUsize,
+    /// Thousands of subscribers get merged deltas up to this far apart. Less is fresher, and costs more CPU
+    #[arg(long, default_value = "400ms", value_parser = humantime::parse_duration, value_name = "TIME")]
+    max_pacing: Duration,
 }
 
 pub async fn run(flags: Flags) -> Result<()> {
@@ -46,8 +60,15 @@ pub async fn run(flags: Flags) -> Result<()> {
         listen: listen.with_context(|| format!("--listen needs HOST:PORT, not {}", flags.node.listen))?,
         token: flags.token,
         insecure: flags.insecure,
+        tls: flags
+            .tls_cert
+            .zip(flags.tls_key)
+            .map(|(chain, key)| freshet_gateway::load_tls(&chain, &key))
+            .transpose()?,
+        allowed_origins: flags.allow_origin,
         connections_max: flags.max_connections.map_or((files - FILES_RESERVED.min(files / 2)) as usize, Into::into),
         delivery_threads: flags.threads,
+        pacing_max: flags.max_pacing,
     };
     if let Some(address) = &flags.pg_listen {
         let listener = TcpListener::bind(address).await.with_context(|| format!("can't listen on {address}"))?;

@@ -15,6 +15,7 @@ mod sql;
 mod status;
 mod table;
 mod target;
+mod token;
 mod up;
 mod watch;
 mod worker;
@@ -56,6 +57,8 @@ enum Command {
     Status(status::Flags),
     /// Have a worker hand over its vnodes and leave
     Drain(drain::Flags),
+    /// Make, list and revoke clients' tokens
+    Token(token::Flags),
     /// Load a cluster, measure its freshness and cost, and check its answers
     Bench(Box<bench::Flags>),
     /// Record what clients send and get, and judge that against each promise
@@ -78,6 +81,7 @@ impl Command {
             Command::Watch(flags) => watch::run(flags).await,
             Command::Status(flags) => status::run(flags).await,
             Command::Drain(flags) => drain::run(flags).await,
+            Command::Token(flags) => token::run(flags).await,
             Command::Bench(flags) => bench::run(*flags).await,
             Command::Check(flags) => check::run(flags).await,
             Command::Demo(flags) => demo::run(flags).await,

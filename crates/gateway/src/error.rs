@@ -25,6 +25,7 @@ pub struct Error {
 pub enum Kind {
     Invalid,
     Unauthorized,
+    Forbidden,
     NotFound,
     WrongMethod,
     TooSlow,
@@ -45,6 +46,7 @@ impl Error {
         let (sqlstate, hint) = match kind {
             Kind::Invalid | Kind::WrongMethod | Kind::UnknownFormat => ("22000", "Mend the request and send it again."),
             Kind::Unauthorized => ("28000", "Send a token, as `Authorization: Bearer TOKEN`."),
+            Kind::Forbidden => ("42501", "Ask an administrator for a token with that right."),
             Kind::NotFound => ("42P01", "Check the name."),
             Kind::TooSlow => ("57014", "Send the request again, without pausing."),
             Kind::TooLarge => ("54000", "Ask for less at a time."),

@@ -3,12 +3,14 @@
 //! A gateway holds nothing that matters: any request may go to any gateway, and one that dies loses only connections.
 //! [`Gateway`] does the work and knows no protocol; `http` is one way in.
 
+mod access;
 mod error;
 mod http;
 mod ingest;
 mod limits;
 mod sql;
 mod status;
+mod tls;
 mod turns;
 
 use std::net::SocketAddr;
@@ -23,26 +25,33 @@ use freshet_protocol::Name;
 use freshet_store::Store;
 use freshet_uplink::Uplink;
 
+pub use access::Grant;
 pub use error::{Error, Kind, Result};
 pub use ingest::{Acknowledgement, Admission, Destination};
 pub use sql::{Outcome, Rows, Session};
 pub use status::Status;
+pub use tls::load_tls;
 
 /// After a request to stop, how long requests in flight have to finish. An acknowledgement takes far less.
 const GRACE: Duration = Duration::from_secs(3);
 
-#[derive(Clone, Debug)]
+#[derive(Clone)]
 pub struct Options {
     pub name: Name,
     pub listen: SocketAddr,
-    /// If set, every request must carry it.
+    /// An administrator's token. With one, every request must carry it or one that was made with it.
     pub token: Option<String>,
     /// Serve other machines although there is no token.
     pub insecure: bool,
+    pub tls: Option<Arc<tokio_rustls::rustls::ServerConfig>>,
+    /// Of the web pages that may use this gateway, besides its own. `*` is any.
+    pub allowed_origins: Vec<String>,
     /// Clients of all kinds. Each is an open file.
     pub connections_max: usize,
     /// The threads that write to subscribers. They are apart from all others, so a crowd can't slow ingestion.
     pub delivery_threads: NonZeroUsize,
+    /// How far apart a crowd's messages may be spaced to save CPU.
+    pub pacing_max: Duration,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -51,6 +60,8 @@ pub enum StartError {
     OpenDoor(SocketAddr),
     #[error("can't listen on {0}: {1}")]
     Listen(SocketAddr, std::io::Error),
+    #[error("can't use {0} for TLS, which needs a PEM certificate chain and its key: {1}")]
+    Tls(std::path::PathBuf, String),
     #[error("can't start threads: {0}")]
     Threads(std::io::Error),
 }
@@ -60,9 +71,12 @@ pub async fn serve(options: Options, store: Store, network: Network, shutdown: i
     if !options.listen.ip().is_loopback() && options.token.is_none() && !options.insecure {
         return Err(StartError::OpenDoor(options.listen));
     }
-    let (gateway, background) = Gateway::new(options.name.clone(), store, network, Clock::System);
+    let (gateway, background) = Gateway::new(&options, store, network);
     let server = http::Server::bind(gateway, &options)?;
     tracing::info!(address = %options.listen, "listening");
+    if !options.listen.ip().is_loopback() && options.tls.is_none() {
+        tracing::warn!("rows and tokens cross the network in the clear; give --tls-cert and --tls-key, or use a proxy");
+    }
 
     tokio::select! {
         () = server.run(shutdown, GRACE) => Ok(()),
@@ -77,6 +91,7 @@ pub struct Parts {
     pub name: Name,
     pub uplink: Uplink,
     pub delivery: Delivery,
+    access: access::Access,
     /// For decoding batches and planning statements. Queries, which have no bound on their time, have their own.
     cores: limits::Cores,
     turns: Arc<turns::Turns>,
@@ -93,16 +108,23 @@ impl Deref for Gateway {
 
 impl Gateway {
     /// The future talks to the cluster. It must run for as long as the gateway is used.
-    pub fn new(name: Name, store: Store, network: Network, clock: Clock) -> (Gateway, impl Future<Output = ()> + Send) {
-        let (uplink, linking) = freshet_uplink::connect(name.clone(), store, network, clock);
-        let (delivery, delivering) = freshet_delivery::start(uplink.clone());
+    pub fn new(
+        options: &Options,
+        store: Store,
+        network: Network,
+    ) -> (Gateway, impl Future<Output = ()> + Send + use<>) {
+        let (name, access) = (options.name.clone(), access::Access::new(options.token.as_deref()));
+        let (uplink, linking) = freshet_uplink::connect(name.clone(), store, network, Clock::System);
+        let (delivery, delivering) = freshet_delivery::start(uplink.clone(), options.pacing_max);
         let cores = limits::Cores::share(1);
-        let parts = Parts { name, uplink, delivery, cores, turns: Arc::default(), sql: sql::Limits::default() };
-        (Gateway(parts.into()), async move {
+        let parts = Parts { name, uplink, delivery, access, cores, turns: Arc::default(), sql: sql::Limits::default() };
+        let gateway = Gateway(parts.into());
+        (gateway.clone(), async move {
             // Apart, so that waking a crowd of subscribers never delays an acknowledgement.
             let mut tasks = tokio::task::JoinSet::new();
             tasks.spawn(linking);
             tasks.spawn(delivering);
+            tasks.spawn(gateway.clone().watch_revocations());
             tasks.join_all().await;
         })
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, Graph, Plan};
+use crate::{Column, Graph, Plan, Token};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
@@ -19,6 +19,8 @@ pub struct Catalog {
     pub epochs: BTreeMap<CatalogVersion, Epoch>,
     /// The next table or view gets this number.
     pub next_id: u32,
+    /// By name.
+    pub tokens: BTreeMap<String, Token>,
     /// The dataflow once the newest build has ended.
     pub graph: Graph,
     /// The newest build.

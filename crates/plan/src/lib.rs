@@ -8,6 +8,7 @@ mod depth;
 mod expr;
 mod graph;
 mod op;
+mod token;
 mod types;
 mod visit;
 
@@ -15,4 +16,5 @@ pub use catalog::*;
 pub use expr::*;
 pub use graph::*;
 pub use op::*;
+pub use token::*;
 pub use types::*;

@@ -85,7 +85,7 @@ pub async fn start(seed: u64) -> (Handle, Delivery) {
     })));
     let (uplink, linking) =
         freshet_uplink::connect("g".into(), store, Network::over(Wire(handle.clone(), inbox)), clock);
-    let (delivery, delivering) = freshet_delivery::start(uplink);
+    let (delivery, delivering) = freshet_delivery::start(uplink, Duration::MAX);
     let sealer = handle.clone();
     tokio::spawn(linking);
     tokio::spawn(delivering);

@@ -20,6 +20,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
@@ -29,6 +30,7 @@ use crate::{Error, Gateway, Options, StartError};
 
 /// All the subscribers of a gateway that died may come at once. The system caps this at `net.core.somaxconn`.
 const BACKLOG: u32 = 65_535;
+const HANDSHAKE_MAX: Duration = Duration::from_secs(10);
 /// For a request's head, and between two requests.
 const IDLE_MAX: Duration = Duration::from_secs(75);
 /// A client that takes no byte for this long is cut off. A subscriber resumes when it wakes.
@@ -50,6 +52,7 @@ pub(crate) struct Server {
 /// What every connection needs.
 struct Front {
     routes: Router,
+    tls: Option<TlsAcceptor>,
     subscribers: Arc<Semaphore>,
     delivery_threads: Handle,
     stopping: CancellationToken,
@@ -72,6 +75,7 @@ impl Server {
         let threads = threads.build().map_err(StartError::Threads)?;
         let front = Front {
             routes: super::routes(gateway, options),
+            tls: options.tls.clone().map(TlsAcceptor::from),
             subscribers: Semaphore::new(options.connections_max - options.connections_max.div_ceil(RESERVED_SHARE))
                 .into(),
             delivery_threads: threads.handle().clone(),
@@ -88,7 +92,7 @@ impl Server {
             tokio::select! {
                 biased;
                 _ = &mut shutdown => break,
-                (socket, client, place) = self.accept() => tasks.spawn(self.front.clone().serve(socket, client, place)),
+                (socket, client, place) = self.accept() => tasks.spawn(self.front.clone().greet(socket, client, place)),
             };
         }
         drop((self.listener, self.threads));
@@ -116,6 +120,13 @@ impl Server {
 }
 
 impl Front {
+    async fn greet(self: Arc<Self>, socket: TcpStream, client: IpAddr, place: OwnedSemaphorePermit) {
+        let Some(tls) = &self.tls else { return self.serve(socket, client, place).await };
+        if let Ok(Ok(socket)) = timeout(HANDSHAKE_MAX, tls.accept(socket).boxed()).await {
+            self.serve(Box::new(socket), client, place).await;
+        }
+    }
+
     async fn serve<S>(self: Arc<Self>, socket: S, client: IpAddr, place: OwnedSemaphorePermit)
     where
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,

@@ -2,21 +2,23 @@
 
 mod body;
 mod connection;
+mod origins;
 mod rows;
 mod sql;
 mod stream;
 mod subscribe;
+mod tokens;
 
 use std::str::FromStr;
 
 use axum::extract::rejection::PathRejection;
-use axum::extract::{FromRequestParts, Path, Request, State};
-use axum::http::header::{AUTHORIZATION, RETRY_AFTER, WWW_AUTHENTICATE};
+use axum::extract::{FromRequestParts, Path, State};
+use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
 use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
-use axum::middleware::{Next, from_fn_with_state};
+use axum::middleware::{from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
+use axum::routing::{delete, get, post};
 use axum::{Json, Router};
 use freshet_protocol::gateway::Verdict;
 use serde_json::{Value, json};
@@ -26,6 +28,11 @@ pub(crate) use connection::Server;
 use crate::{Error, Gateway, Kind, Options, Result};
 
 fn routes(gateway: Gateway, options: &Options) -> Router {
+    let administration = Router::new()
+        .route("/v1/workers/{name}/drain", post(drain))
+        .route("/v1/tokens", get(tokens::list).post(tokens::create))
+        .route("/v1/tokens/{name}", delete(tokens::revoke))
+        .route_layer(from_fn(tokens::administrators_only));
     Router::new()
         .route("/v1/sql", post(sql::run))
         .route("/v1/tables/{table}/rows", post(rows::ingest))
@@ -33,23 +40,14 @@ fn routes(gateway: Gateway, options: &Options) -> Router {
         .route("/v1/fetch", get(subscribe::fetch))
         .route("/v1/status", get(async |State(gateway): State<Gateway>| Json(gateway.status())))
         .route("/v1/placement", get(placement))
-        .route("/v1/workers/{name}/drain", post(drain))
+        .merge(administration)
         .fallback(async || Error::new(Kind::NotFound, "not_found", "there is nothing at this path"))
         .method_not_allowed_fallback(async || {
             Error::new(Kind::WrongMethod, "method_not_allowed", "this path takes another method")
         })
-        .layer(from_fn_with_state(options.token.clone(), authorize))
+        .layer(from_fn_with_state(gateway.clone(), tokens::authenticate))
+        .layer(from_fn_with_state(origins::Origins::new(options), origins::check))
         .with_state(gateway)
-}
-
-async fn authorize(State(token): State<Option<String>>, request: Request, next: Next) -> Result<Response> {
-    let given = request.headers().get(AUTHORIZATION).and_then(|value| value.as_bytes().strip_prefix(b"Bearer "));
-    // Every byte is compared, so that the time taken does not tell how much of a guess was right.
-    let same = |a: &[u8], b: &[u8]| a.len() == b.len() && a.iter().zip(b).fold(0, |odd, (a, b)| odd | (a ^ b)) == 0;
-    if token.is_some_and(|token| !given.is_some_and(|given| same(given, token.as_bytes()))) {
-        return Err(Error::new(Kind::Unauthorized, "unauthorized", "the token is missing or wrong"));
-    }
-    Ok(next.run(request).await)
 }
 
 async fn placement(State(gateway): State<Gateway>) -> Result<Json<Value>> {
@@ -73,6 +71,7 @@ impl IntoResponse for Error {
         let (status, header) = match self.kind {
             Kind::Invalid => (StatusCode::BAD_REQUEST, None),
             Kind::Unauthorized => (StatusCode::UNAUTHORIZED, Some((WWW_AUTHENTICATE, "Bearer"))),
+            Kind::Forbidden => (StatusCode::FORBIDDEN, None),
             Kind::NotFound => (StatusCode::NOT_FOUND, None),
             Kind::WrongMethod => (StatusCode::METHOD_NOT_ALLOWED, None),
             Kind::TooSlow => (StatusCode::REQUEST_TIMEOUT, None),

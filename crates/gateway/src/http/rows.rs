@@ -14,7 +14,7 @@ use freshet_protocol::work::Operation;
 
 use super::body::Upload;
 use super::{Parameters, invalid};
-use crate::{Acknowledgement, Destination, Error, Gateway, Kind, Result};
+use crate::{Acknowledgement, Destination, Error, Gateway, Grant, Kind, Result};
 
 const BATCH_BYTES_MAX: usize = 64 * 1024 * 1024;
 /// The cluster remembers every producer's name.
@@ -23,6 +23,7 @@ const PRODUCER_BYTES_MAX: usize = 256;
 pub(super) async fn ingest(
     State(gateway): State<Gateway>,
     Extension(client): Extension<IpAddr>,
+    Extension(grant): Extension<Grant>,
     table: Result<Path<String>, PathRejection>,
     parameters: Parameters,
     headers: HeaderMap,
@@ -31,7 +32,8 @@ pub(super) async fn ingest(
     let (upload, client) = (Upload::new(&headers, body, BATCH_BYTES_MAX)?, client.to_string());
     let length = upload.length;
     let admit = async {
-        let (destination, format) = (destination(table?.0, &parameters)?, format(&headers)?);
+        let (mut destination, format) = (destination(table?.0, &parameters)?, format(&headers)?);
+        grant.scope(&mut destination)?;
         Ok((gateway.admit(destination, &client, length).await?, format))
     };
     match admit.await {

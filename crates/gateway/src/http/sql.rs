@@ -15,7 +15,7 @@ use serde_json::{Value, json};
 
 use super::Parameters;
 use super::body::Upload;
-use crate::{Error, Gateway, Kind, Outcome, Result, Rows};
+use crate::{Error, Gateway, Grant, Kind, Outcome, Result, Rows};
 
 /// Room for tens of thousands of views.
 const SQL_BYTES_MAX: usize = 8 * 1024 * 1024;
@@ -25,6 +25,7 @@ const PIECE_BYTES: usize = 128 * 1024;
 pub(super) async fn run(
     State(gateway): State<Gateway>,
     Extension(client): Extension<IpAddr>,
+    Extension(grant): Extension<Grant>,
     parameters: Parameters,
     headers: HeaderMap,
     body: Body,
@@ -36,7 +37,7 @@ pub(super) async fn run(
     if statements.is_empty() {
         return Err(Error::new(Kind::Invalid, "syntax_error", "the body holds no statement"));
     }
-    let mut session = gateway.session(client.to_string(), Epoch(parameters.number("min_epoch")?.unwrap_or(0)));
+    let mut session = gateway.session(client.to_string(), Epoch(parameters.number("min_epoch")?.unwrap_or(0)), grant);
     let rows = match session.run_script(statements).await? {
         Outcome::Rows(rows) => rows,
         Outcome::Done { epoch, rows } => {

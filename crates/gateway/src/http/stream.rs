@@ -8,10 +8,12 @@ use std::io::{self, Cursor, Write};
 use std::sync::{Arc, Mutex};
 
 use axum::http::response::Parts;
-use freshet_delivery::{Json, Message, Subscription};
+use freshet_delivery::{Json, Message, Reason, Subscription};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
+
+use crate::Grant;
 
 /// Left free before a piece, for the length of its chunk or the header of its frame.
 const PREFIX_BYTES: usize = 10;
@@ -38,12 +40,13 @@ pub(super) struct Takeover(Arc<Mutex<Option<Stream>>>);
 
 pub(super) struct Stream {
     subscription: Subscription,
+    grant: Grant,
     framing: Framing,
 }
 
 impl Takeover {
-    pub fn new(subscription: Subscription, framing: Framing) -> Takeover {
-        Takeover(Arc::new(Mutex::new(Some(Stream { subscription, framing }))))
+    pub fn new(subscription: Subscription, grant: Grant, framing: Framing) -> Takeover {
+        Takeover(Arc::new(Mutex::new(Some(Stream { subscription, grant, framing }))))
     }
 
     pub fn take(&self) -> Option<Stream> {
@@ -65,9 +68,11 @@ impl Stream {
     pub async fn run(&mut self, socket: &mut (impl AsyncRead + AsyncWrite + Unpin), head: Vec<u8>) -> io::Result<()> {
         write(socket, &{ head }).await?;
         let (mut inbound, mut filled) = ([0; INBOUND_BYTES_MAX], 0);
+        let mut revoked = std::pin::pin!(self.grant.revoked());
         loop {
             tokio::select! {
                 biased;
+                () = &mut revoked => break self.framing.send(socket, self.subscription.end(Reason::Unauthorized)).await?,
                 message = self.subscription.next() => match message {
                     Some(message) => self.framing.send(socket, message).await?,
                     None => break,

@@ -2,18 +2,19 @@
 
 use std::time::Duration;
 
+use axum::Extension;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::*;
 use axum::http::{StatusCode, Version};
 use axum::response::{IntoResponse, Response};
-use freshet_delivery::{Interest, Json};
+use freshet_delivery::{Interest, Json, Reason};
 use freshet_protocol::Epoch;
 use futures::stream;
 
 use super::stream::{Framing, Takeover};
 use super::{Parameters, invalid, number};
-use crate::{Gateway, Result};
+use crate::{Gateway, Grant, Result};
 
 const EVERY_MAX: Duration = Duration::from_secs(3600);
 const WAIT_DEFAULT: Duration = Duration::from_secs(5);
@@ -21,6 +22,7 @@ const WAIT_MAX: Duration = Duration::from_secs(120);
 
 pub(super) async fn subscribe(
     State(gateway): State<Gateway>,
+    Extension(grant): Extension<Grant>,
     parameters: Parameters,
     version: Version,
     headers: HeaderMap,
@@ -53,14 +55,22 @@ pub(super) async fn subscribe(
             (head, chunked.then_some([(TRANSFER_ENCODING, "chunked")]), ()).into_response(),
         )
     };
-    response.extensions_mut().insert(Takeover::new(gateway.delivery.subscribe(interest).await?, framing));
+    response.extensions_mut().insert(Takeover::new(gateway.subscribe(&grant, interest).await?, grant, framing));
     Ok(response)
 }
 
-pub(super) async fn fetch(State(gateway): State<Gateway>, parameters: Parameters) -> Result<Response> {
+pub(super) async fn fetch(
+    State(gateway): State<Gateway>,
+    Extension(grant): Extension<Grant>,
+    parameters: Parameters,
+) -> Result<Response> {
     let wait = parameters.number("wait_ms")?.map_or(WAIT_DEFAULT, Duration::from_millis).min(WAIT_MAX);
-    let mut subscription = gateway.delivery.subscribe(interest(&parameters)?).await?;
-    let message = subscription.poll(wait).await;
+    let mut subscription = gateway.subscribe(&grant, interest(&parameters)?).await?;
+    let message = tokio::select! {
+        biased;
+        () = grant.revoked() => Some(subscription.end(Reason::Unauthorized)),
+        message = subscription.poll(wait) => message,
+    };
     let epoch = subscription.epoch().unwrap_or_default();
     let mut first = format!(r#"{{"epoch":{epoch},"messages":["#).into_bytes();
     let body = match piece(message.map(Json::from), &mut first).await {

@@ -17,6 +17,10 @@ const CONFLICTS_MAX: u32 = 200;
 /// A lost race is run again after up to this long, so that the same gateway does not always lose.
 const BACKOFF_MAX_MS: u64 = 50;
 
+pub(crate) trait Change: Fn(&mut Catalog) -> Result<bool> + Send + 'static {}
+
+impl<F: Fn(&mut Catalog) -> Result<bool> + Send + 'static> Change for F {}
+
 struct Draft {
     version: CatalogVersion,
     catalog: Block,
@@ -28,6 +32,12 @@ impl Gateway {
     /// Applies all of the statements or none. Returns the first epoch at which what they made can be used.
     pub(super) async fn define(&self, statements: Arc<[Statement]>) -> Result<Epoch> {
         let builds = statements.iter().any(|statement| statement.tag() == "CREATE MATERIALIZED VIEW");
+        self.change_catalog(builds, move |catalog| Ok(freshet_sql::define(catalog, &statements)?)).await
+    }
+
+    /// `change` tells whether it changed anything, and is run again if another change comes first. `builds` is whether it
+    /// may make materialized views.
+    pub(crate) async fn change_catalog(&self, builds: bool, change: impl Change + Clone) -> Result<Epoch> {
         let _turn = if builds { Some(self.sql.building.lock().await) } else { None };
         for _ in 0..CONFLICTS_MAX {
             let old = self.delivery.catalogs().certain().await?;
@@ -37,8 +47,8 @@ impl Gateway {
                 (cluster.newest().expect("a catalog came from it"), stopped.unwrap_or_default())
             };
             let running = old.catalog.build.as_ref().map(|build| build.version).filter(|build| *build > sealed.ready);
-            let (base, statements) = (old.catalog.version, statements.clone());
-            let draft = self.cores.run(move || draft(&old, &statements, running.is_some(), &stopped)).await?;
+            let (base, change) = (old.catalog.version, change.clone());
+            let draft = self.cores.run(move || draft(&old, change, running.is_some(), &stopped)).await?;
             let Some(Draft { version, catalog, tables, build }) = draft else {
                 // `IF NOT EXISTS` found its view, which may be one that is still being built.
                 return Ok(if builds { self.built(base).await } else { sealed.epoch });
@@ -48,7 +58,7 @@ impl Gateway {
                 self.uplink.until(|cluster| cluster.newest().filter(|sealed| sealed.ready >= running)).await;
                 continue;
             }
-            let hint = "The statements may or may not have been applied. Look, or use IF NOT EXISTS and IF EXISTS.";
+            let hint = "The change may or may not have been made. Look first, or use IF NOT EXISTS and IF EXISTS.";
             match self.uplink.alter(base, catalog, tables, build).await.map_err(|why| Error::from(why).hint(hint))? {
                 // A DROP may start a build too, but nothing waits for that.
                 Verdict::Applied(_) if starts && builds => return Ok(self.built(version).await),
@@ -66,11 +76,11 @@ impl Gateway {
     }
 }
 
-/// `None` if the statements change nothing.
-fn draft(old: &Version, statements: &[Statement], building: bool, stopped: &[ViewId]) -> Result<Option<Draft>> {
+/// `None` if nothing changes.
+fn draft(old: &Version, change: impl Change, building: bool, stopped: &[ViewId]) -> Result<Option<Draft>> {
     let mut new = old.catalog.clone();
     new.version = old.catalog.version.next();
-    if !freshet_sql::define(&mut new, statements)? {
+    if !change(&mut new)? {
         return Ok(None);
     }
     new.epochs.insert(old.catalog.version, old.since);

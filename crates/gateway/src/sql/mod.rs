@@ -2,6 +2,7 @@
 
 mod define;
 mod order;
+mod rights;
 mod rows;
 mod scan;
 mod select;
@@ -14,10 +15,11 @@ use freshet_protocol::Epoch;
 use freshet_sql::{Command, Explain, Parameter, Statement};
 use tokio::sync::{Mutex, Semaphore};
 
+use rights::permit;
 pub use rows::Rows;
 
 use crate::limits::{Budget, Cores};
-use crate::{Error, Gateway, Kind, Result};
+use crate::{Error, Gateway, Grant, Kind, Result};
 
 /// Queries that read from the workers at once. Each may hold a page from every worker.
 const QUERIES_MAX: usize = 64;
@@ -53,6 +55,7 @@ pub struct Session {
     /// Whose share of the ingest buffer its writes take.
     client: String,
     min_epoch: Epoch,
+    grant: Grant,
 }
 
 pub enum Outcome {
@@ -65,8 +68,8 @@ pub enum Outcome {
 }
 
 impl Gateway {
-    pub fn session(&self, client: String, min_epoch: Epoch) -> Session {
-        Session { gateway: self.clone(), client, min_epoch }
+    pub fn session(&self, client: String, min_epoch: Epoch, grant: Grant) -> Session {
+        Session { gateway: self.clone(), client, min_epoch, grant }
     }
 
     pub async fn parse(&self, sql: String) -> Result<Vec<Statement>> {
@@ -81,6 +84,9 @@ impl Session {
     /// ahead of a query or a write, so one that follows them starts another change. Either way nothing runs unless
     /// every statement is valid.
     pub async fn run_script(&mut self, statements: Vec<Statement>) -> Result<Outcome> {
+        if statements.iter().any(Statement::is_ddl) {
+            self.grant.may_administer()?;
+        }
         if statements.len() > 1 && !statements.iter().all(Statement::is_ddl) {
             self.rehearse(statements.clone()).await?;
         }
@@ -122,6 +128,7 @@ impl Session {
     }
 
     async fn define(&mut self, statements: Arc<[Statement]>) -> Result<Outcome> {
+        self.grant.may_administer()?;
         let epoch = self.gateway.define(statements).await?;
         self.min_epoch = self.min_epoch.max(epoch);
         Ok(Outcome::Done { epoch, rows: 0 })
@@ -137,6 +144,7 @@ impl Session {
         let (catalog, statement, parameters) = (version.clone(), statement.clone(), parameters.to_vec());
         let command =
             gateway.cores.run(move || Ok(freshet_sql::bind(&catalog.catalog, &statement, &parameters)?)).await?;
+        permit(&self.grant, &version.catalog, &command)?;
         let rows = match command {
             Command::Select(select) => gateway.select(version, select, self.min_epoch).await?,
             Command::Write(write) => {
@@ -160,6 +168,7 @@ impl Session {
     /// Goes through the statements on a copy of the catalog.
     async fn rehearse(&self, statements: Vec<Statement>) -> Result<()> {
         let version = self.gateway.delivery.catalogs().certain().await?;
+        let grant = self.grant.clone();
         let rehearsal = move || {
             let mut catalog = version.catalog.clone();
             catalog.version = catalog.version.next();
@@ -167,7 +176,7 @@ impl Session {
                 if run[0].is_ddl() {
                     freshet_sql::define(&mut catalog, run)?;
                 } else {
-                    freshet_sql::bind(&catalog, &run[0], &[])?;
+                    permit(&grant, &catalog, &freshet_sql::bind(&catalog, &run[0], &[])?)?;
                 }
             }
             Ok(())

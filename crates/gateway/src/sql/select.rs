@@ -140,7 +140,7 @@ pub(super) fn source(plan: &Plan) -> Option<Source> {
     }
 }
 
-fn sources(plan: &Plan) -> BTreeSet<(Source, Vec<Type>)> {
+pub(super) fn sources(plan: &Plan) -> BTreeSet<(Source, Vec<Type>)> {
     let own = source(plan).map(|source| (source, plan.types.clone()));
     plan.inputs.iter().flat_map(sources).chain(own).collect()
 }

@@ -108,7 +108,17 @@ impl Cluster {
 
 pub fn options(listen: SocketAddr) -> Options {
     let delivery_threads = 2.try_into().unwrap();
-    Options { name: "g".into(), listen, token: None, insecure: false, connections_max: 500, delivery_threads }
+    Options {
+        name: "g".into(),
+        listen,
+        token: None,
+        insecure: false,
+        tls: None,
+        allowed_origins: Vec::new(),
+        pacing_max: Duration::MAX,
+        connections_max: 500,
+        delivery_threads,
+    }
 }
 
 /// The status and the JSON, which has the one shape if it is an error.

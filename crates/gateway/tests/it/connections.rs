@@ -1,12 +1,8 @@
-use std::future::pending;
-
 use freshet_client::Subscription;
-use freshet_gateway::StartError;
-use freshet_net::Network;
 use serde_json::Value;
 use tungstenite::Message;
 
-use crate::cluster::{Cluster, answer, options};
+use crate::cluster::Cluster;
 
 const SCHEMA: &str = "CREATE TABLE t (n BIGINT); CREATE MATERIALIZED VIEW v AS SELECT n FROM t";
 
@@ -61,16 +57,4 @@ async fn subscribers_can_not_take_the_last_connections() {
     }
     assert_eq!(cluster.get(small, "/v1/subscribe?views=v").await.0, 503);
     assert_eq!(cluster.get(small, "/v1/status").await.1["subscribers"], 2);
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn the_door_is_never_open_by_accident() {
-    let mut cluster = Cluster::start(SCHEMA).await;
-    let open = options("0.0.0.0:0".parse().unwrap());
-    let refused = freshet_gateway::serve(open, cluster.store(), Network::tcp(None, [0; 32]), pending::<()>()).await;
-    assert!(matches!(refused, Err(StartError::OpenDoor(_))));
-    let guarded = cluster.add_gateway(|options| options.token = Some("sesame".into())).await;
-    for (token, status) in [("", 401), ("sesamf", 401), ("sesame", 200)] {
-        assert_eq!(answer(cluster.http.get(cluster.url(guarded, "/v1/status")).bearer_auth(token)).await.0, status);
-    }
 }

@@ -1,5 +1,6 @@
 //! The HTTP interface, against a whole cluster in this process.
 
+mod access;
 mod cluster;
 mod connections;
 mod ingest;

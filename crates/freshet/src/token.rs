@@ -1,0 +1,61 @@
+//! `freshet token`: makes, lists and revokes the tokens that clients show.
+
+use anyhow::Result;
+use freshet_client::Token;
+
+use crate::{gateways, process::print, table};
+
+#[derive(clap::Args)]
+pub struct Flags {
+    #[command(subcommand)]
+    action: Action,
+}
+
+#[derive(clap::Subcommand)]
+enum Action {
+    /// Make a token and print its secret, which can't be had again
+    Create {
+        name: String,
+        /// It may do everything
+        #[arg(long)]
+        admin: bool,
+        /// The tables that it may write. A name that ends in * is a prefix
+        #[arg(long, value_delimiter = ',', value_name = "TABLES")]
+        ingest: Vec<String>,
+        /// The views that it may follow, and what it may select from. A name that ends in * is a prefix
+        #[arg(long, value_delimiter = ',', value_name = "VIEWS")]
+        subscribe: Vec<String>,
+        #[command(flatten)]
+        gateways: gateways::Flags,
+    },
+    /// Show each token's rights
+    List {
+        #[command(flatten)]
+        gateways: gateways::Flags,
+    },
+    /// Refuse a token from now on, and end its streams
+    Revoke {
+        name: String,
+        #[command(flatten)]
+        gateways: gateways::Flags,
+    },
+}
+
+pub async fn run(flags: Flags) -> Result<()> {
+    match flags.action {
+        Action::Create { name, admin, ingest, subscribe, gateways } => {
+            print(gateways.client()?.create_token(&Token { name, admin, ingest, subscribe }).await?)
+        }
+        Action::List { gateways } => {
+            let row = |token: Token| {
+                vec![token.name, token.admin.to_string(), token.ingest.join(","), token.subscribe.join(",")]
+            };
+            let tokens = gateways.client()?.tokens().await?.into_iter().map(row);
+            print(table::grid(["token", "admin", "ingest", "subscribe"], tokens, |_| false))
+        }
+        Action::Revoke { name, gateways } => {
+            gateways.client()?.revoke_token(&name).await?;
+            print(format_args!("{name} is revoked"))
+        }
+    }
+}

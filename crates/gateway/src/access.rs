@@ -1,0 +1,191 @@
+//! Who a client is, and what it may do.
+//!
+//! A gateway is either open or has a root token, given at its start. Either way an administrator can make further
+//! tokens with narrower rights, which hold on every gateway. A token that is shown is always checked, also where none
+//! is needed. Secrets are compared by their digests, so the time that it takes tells nothing about them.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use freshet_delivery::{Interest, Subscription, Version};
+use freshet_plan::{Rights, Token};
+use freshet_protocol::{CatalogVersion, Epoch};
+use sha2::{Digest as _, Sha256};
+use tokio_util::sync::CancellationToken;
+
+use crate::{Destination, Error, Gateway, Kind, Result};
+
+/// Lets a secret that has strayed into a log or a repository be recognized.
+const SECRET_PREFIX: &str = "freshet_";
+const NAME_BYTES_MAX: usize = 64;
+/// Every version of the catalog holds them all.
+const TOKENS_MAX: usize = 10_000;
+/// Between attempts to read a catalog that may revoke a token.
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+type Digest = [u8; 32];
+
+pub(crate) struct Access {
+    root: Option<Digest>,
+    /// The catalog's tokens by their digests, as of this version.
+    tokens: Mutex<(CatalogVersion, HashMap<Digest, Arc<Bearer>>)>,
+}
+
+struct Bearer {
+    name: String,
+    rights: Rights,
+    revoked: CancellationToken,
+}
+
+/// What one client may do. Without a bearer that is everything, for good.
+#[derive(Clone)]
+pub struct Grant(Option<Arc<Bearer>>);
+
+impl Access {
+    pub fn new(root: Option<&str>) -> Access {
+        Access { root: root.map(digest), tokens: Mutex::default() }
+    }
+
+    /// Catches up with a catalog, revoking what it lacks, and then looks a token up.
+    fn find(&self, version: &Version, wanted: Option<&Digest>) -> Option<Arc<Bearer>> {
+        let (known, bearers) = &mut *self.tokens.lock().expect("its holders do not panic");
+        if version.catalog.version > *known {
+            let mut old = std::mem::take(bearers);
+            for (name, Token { digest, rights }) in &version.catalog.tokens {
+                let new = || Bearer { name: name.clone(), rights: rights.clone(), revoked: Default::default() }.into();
+                bearers.insert(*digest, old.remove(digest).unwrap_or_else(new));
+            }
+            old.values().for_each(|bearer| bearer.revoked.cancel());
+            *known = version.catalog.version;
+        }
+        bearers.get(wanted?).cloned()
+    }
+}
+
+impl Gateway {
+    pub async fn authenticate(&self, secret: Option<&str>) -> Result<Grant> {
+        let given = secret.map(digest);
+        if given == self.access.root {
+            return Ok(Grant(None));
+        }
+        let given =
+            given.ok_or_else(|| Error::new(Kind::Unauthorized, "unauthorized", "this gateway needs a token"))?;
+        let mut bearer = None;
+        if secret.is_some_and(|secret| secret.starts_with(SECRET_PREFIX)) {
+            bearer = self.access.find(&*self.delivery.catalogs().newest().await?, Some(&given));
+            if bearer.is_none() {
+                bearer = self.access.find(&*self.delivery.catalogs().certain().await?, Some(&given));
+            }
+        }
+        let wrong = || Error::new(Kind::Unauthorized, "unauthorized", "the token is wrong, or has been revoked");
+        Ok(Grant(Some(bearer.ok_or_else(wrong)?)))
+    }
+
+    /// The caller ends it when the grant is revoked.
+    pub async fn subscribe(&self, grant: &Grant, interest: Interest) -> Result<Subscription> {
+        interest.views.iter().try_for_each(|view| grant.may_read(view))?;
+        Ok(self.delivery.subscribe(interest).await?)
+    }
+
+    /// Gives its secret, which can't be had again.
+    pub(crate) async fn create_token(&self, name: String, rights: Rights) -> Result<String> {
+        let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte);
+        if !(1..=NAME_BYTES_MAX).contains(&name.len()) || !name.bytes().all(plain) {
+            let message =
+                format!("a token's name is 1 to {NAME_BYTES_MAX} letters, digits, dots, dashes or underscores");
+            return Err(Error::new(Kind::Invalid, "invalid_name", message));
+        }
+        let secret = format!("{SECRET_PREFIX}{:032x}", rand::random::<u128>());
+        let token = Token { digest: digest(&secret), rights };
+        let create = move |catalog: &mut freshet_plan::Catalog| {
+            if catalog.tokens.len() >= TOKENS_MAX {
+                return Err(Error::new(Kind::Invalid, "program_limit_exceeded", "there are too many tokens"));
+            }
+            let taken =
+                |_| Error::new(Kind::Invalid, "duplicate_object", format!("there is a token \"{name}\" already"));
+            catalog.tokens.insert(name.clone(), token.clone()).map(taken).map_or(Ok(true), Err)
+        };
+        self.change_catalog(false, create).await?;
+        Ok(secret)
+    }
+
+    pub(crate) async fn revoke_token(&self, name: String) -> Result<Epoch> {
+        let revoke = move |catalog: &mut freshet_plan::Catalog| {
+            let missing = || Error::new(Kind::NotFound, "undefined_object", format!("there is no token \"{name}\""));
+            catalog.tokens.remove(&name).map(|_| true).ok_or_else(missing)
+        };
+        self.change_catalog(false, revoke).await
+    }
+
+    /// Follows the catalog, so that streams end when their token is revoked although no request comes.
+    pub(crate) async fn watch_revocations(self) {
+        let mut seen = CatalogVersion(0);
+        loop {
+            self.uplink.until(|cluster| cluster.newest().filter(|sealed| sealed.catalog.version > seen)).await;
+            match self.delivery.catalogs().newest().await {
+                Ok(version) => {
+                    self.access.find(&version, None);
+                    seen = version.catalog.version;
+                }
+                Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
+            }
+        }
+    }
+}
+
+impl Grant {
+    pub fn may_administer(&self) -> Result<()> {
+        self.check(|_| false, format_args!("do this, which is for administrators"))
+    }
+
+    pub fn may_ingest(&self, table: &str) -> Result<()> {
+        self.check(|rights| covers(&rights.ingest, table), format_args!("write to \"{table}\""))
+    }
+
+    pub fn may_read(&self, name: &str) -> Result<()> {
+        self.check(|rights| covers(&rights.subscribe, name), format_args!("read \"{name}\""))
+    }
+
+    /// Checks a batch's destination, and gives a limited token producers of its own. If it could use another's name, it
+    /// could have that producer's batches taken for duplicates, in any table.
+    pub fn scope(&self, destination: &mut Destination) -> Result<()> {
+        if let (Some(bearer), Some(sequence)) = (self.limited(), &mut destination.sequence) {
+            sequence.producer = format!("token:{}/{}", bearer.name, sequence.producer).into();
+        }
+        self.may_ingest(&destination.table)
+    }
+
+    /// Resolves when the token is revoked, which may be never.
+    pub async fn revoked(&self) {
+        match &self.0 {
+            Some(bearer) => bearer.revoked.cancelled().await,
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Fails once the token has been revoked.
+    pub fn is_valid(&self) -> Result<()> {
+        self.check(|_| true, format_args!(""))
+    }
+
+    fn limited(&self) -> Option<&Bearer> {
+        self.0.as_deref().filter(|bearer| !bearer.rights.admin)
+    }
+
+    fn check(&self, allows: impl FnOnce(&Rights) -> bool, what: std::fmt::Arguments) -> Result<()> {
+        if self.0.as_ref().is_some_and(|bearer| bearer.revoked.is_cancelled()) {
+            return Err(Error::new(Kind::Unauthorized, "unauthorized", "the token has been revoked"));
+        }
+        let Some(bearer) = self.limited().filter(|bearer| !allows(&bearer.rights)) else { return Ok(()) };
+        Err(Error::new(Kind::Forbidden, "forbidden", format!("the token \"{}\" may not {what}", bearer.name)))
+    }
+}
+
+fn covers(patterns: &[String], name: &str) -> bool {
+    patterns.iter().any(|pattern| pattern.strip_suffix('*').map_or(pattern == name, |prefix| name.starts_with(prefix)))
+}
+
+fn digest(secret: &str) -> Digest {
+    Sha256::digest(secret).into()
+}

@@ -1,0 +1,83 @@
+//! Which web pages may use the gateway: its own, and those of the origins that were allowed.
+//!
+//! A browser lets any page send a request to any address, loopback included, and only hides the reply. So a request
+//! from another origin is refused before it can do anything. A page can also have its own name resolve to this machine,
+//! which makes it "the same origin"; so a gateway that trusts whoever reaches it answers to no name that others can own.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use axum::extract::{Request, State};
+use axum::http::header::*;
+use axum::http::uri::Authority;
+use axum::http::{Method, StatusCode};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+
+use crate::{Error, Kind, Options, Result};
+
+pub(super) struct Origins {
+    allowed: Vec<String>,
+    /// Being on this machine is all that is asked of a client.
+    trusts_locals: bool,
+}
+
+impl Origins {
+    pub fn new(options: &Options) -> Arc<Origins> {
+        let allowed = options.allowed_origins.iter().map(|origin| origin.trim_end_matches('/').to_ascii_lowercase());
+        Arc::new(Origins { allowed: allowed.collect(), trusts_locals: options.token.is_none() && !options.insecure })
+    }
+
+    fn allows(&self, origin: &str, host: &str) -> bool {
+        authority(origin).eq_ignore_ascii_case(host)
+            || self.allowed.iter().any(|allowed| allowed == "*" || allowed == origin)
+    }
+
+    fn answers_to(&self, host: &str) -> bool {
+        let is_local = |authority: Authority| {
+            let name = authority.host();
+            !name.contains('.') || name.ends_with(".localhost") || name.parse::<IpAddr>().is_ok()
+        };
+        !self.trusts_locals
+            || host.is_empty()
+            || host.parse().is_ok_and(is_local)
+            || self.allowed.iter().any(|allowed| authority(allowed).eq_ignore_ascii_case(host))
+    }
+}
+
+fn authority(origin: &str) -> &str {
+    origin.split_once("://").map_or(origin, |(_, authority)| authority)
+}
+
+pub(super) async fn check(State(origins): State<Arc<Origins>>, request: Request, next: Next) -> Result<Response> {
+    let headers = request.headers();
+    let text = |name| headers.get(name).map(|value| String::from_utf8_lossy(value.as_bytes()).into_owned());
+    let (host, origin) = (text(HOST).unwrap_or_default(), text(ORIGIN));
+    let refused = |message: String, origin: &str| {
+        Error::new(Kind::Forbidden, "forbidden_origin", message)
+            .hint(format!("If you trust it, start the gateway with --allow-origin {origin}."))
+    };
+    if !origins.answers_to(&host) {
+        return Err(refused(
+            format!("a gateway without tokens does not answer to \"{host}\""),
+            &format!("http://{host}"),
+        ));
+    }
+    let Some(origin) = origin else { return Ok(next.run(request).await) };
+    if !origins.allows(&origin, &host) {
+        return Err(refused(format!("pages of {origin} may not use this gateway"), &origin));
+    }
+    let echo = request.headers()[ORIGIN].clone();
+    let response = if request.method() == Method::OPTIONS {
+        let leave = [
+            (ACCESS_CONTROL_ALLOW_METHODS, "GET, POST, DELETE"),
+            (ACCESS_CONTROL_ALLOW_HEADERS, "authorization, content-type, content-encoding, last-event-id"),
+            (ACCESS_CONTROL_MAX_AGE, "3600"),
+        ];
+        (StatusCode::NO_CONTENT, leave).into_response()
+    } else {
+        next.run(request).await
+    };
+    let readable = [(ACCESS_CONTROL_EXPOSE_HEADERS, "retry-after"), (VARY, "origin")];
+    Ok(([(ACCESS_CONTROL_ALLOW_ORIGIN, echo)], readable, response).into_response())
+}

@@ -1,0 +1,80 @@
+//! A request's token, and `/v1/tokens`.
+
+use axum::body::Body;
+use axum::extract::rejection::PathRejection;
+use axum::extract::{Path, Request, State};
+use axum::http::header::{AUTHORIZATION, CACHE_CONTROL};
+use axum::http::{HeaderMap, Method};
+use axum::middleware::Next;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
+use freshet_plan::Rights;
+use serde_json::{Value, json};
+
+use super::body::Upload;
+use super::{Parameters, invalid};
+use crate::{Gateway, Grant, Result};
+
+/// Room for a few thousand names. A prefix covers more.
+const DESCRIPTION_BYTES_MAX: usize = 64 * 1024;
+
+/// Lets only those through who have a [`Grant`], and gives it to their handler.
+pub(super) async fn authenticate(
+    State(gateway): State<Gateway>,
+    parameters: Parameters,
+    mut request: Request,
+    next: Next,
+) -> Result<Response> {
+    let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok()?.split_once(' '));
+    let bearer = header.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")).map(|(_, secret)| secret.trim());
+    // A browser's EventSource and WebSocket can't send headers.
+    let in_url = parameters.text("access_token").filter(|_| request.method() == Method::GET);
+    let secret = bearer.or(in_url).map(str::to_owned);
+    request.extensions_mut().insert(gateway.authenticate(secret.as_deref()).await?);
+    Ok(next.run(request).await)
+}
+
+pub(super) async fn administrators_only(
+    Extension(grant): Extension<Grant>,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    grant.may_administer()?;
+    Ok(next.run(request).await)
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Description {
+    name: String,
+    #[serde(flatten)]
+    rights: Rights,
+}
+
+pub(super) async fn create(State(gateway): State<Gateway>, headers: HeaderMap, body: Body) -> Result<Response> {
+    let body = Upload::new(&headers, body, DESCRIPTION_BYTES_MAX)?.read(&gateway, |_| Ok(())).await?;
+    let example = r#"Send JSON such as {"name": "board", "subscribe": ["late_*"], "ingest": [], "admin": false}."#;
+    let description: Description = serde_json::from_slice(&body).map_err(|error| invalid(error).hint(example))?;
+    if description.rights == Rights::default() {
+        return Err(invalid("the token would have no rights").hint(example));
+    }
+    let mut reply = json!(description);
+    reply["token"] = gateway.create_token(description.name, description.rights).await?.into();
+    Ok(([(CACHE_CONTROL, "no-store")], Json(reply)).into_response())
+}
+
+pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> {
+    let version = gateway.delivery.catalogs().certain().await?;
+    let tokens = version
+        .catalog
+        .tokens
+        .iter()
+        .map(|(name, token)| Description { name: name.clone(), rights: token.rights.clone() });
+    Ok(Json(json!({"tokens": tokens.collect::<Vec<_>>()})))
+}
+
+pub(super) async fn revoke(
+    State(gateway): State<Gateway>,
+    name: Result<Path<String>, PathRejection>,
+) -> Result<Json<Value>> {
+    Ok(Json(json!({"epoch": gateway.revoke_token(name?.0).await?})))
+}

@@ -1,0 +1,24 @@
+//! What a statement needs of a token. It is judged by its plan, so a view that only names a query hides nothing.
+
+use freshet_plan::{Catalog, Plan};
+use freshet_protocol::results::Source;
+use freshet_sql::Command;
+
+use super::select::sources;
+use crate::{Grant, Result};
+
+pub(super) fn permit(grant: &Grant, catalog: &Catalog, command: &Command) -> Result<()> {
+    let may_read = |plan: &Plan| {
+        sources(plan).into_iter().try_for_each(|(source, _)| match source {
+            Source::View(id) => grant.may_read(&catalog.views[&id].name),
+            Source::Table(id) | Source::Late(id) => grant.may_read(&catalog.tables[&id].name),
+        })
+    };
+    grant.is_valid()?;
+    match command {
+        Command::Select(select) => may_read(&select.plan),
+        Command::Write(write) => grant.may_ingest(&catalog.tables[&write.table].name).and(may_read(&write.plan)),
+        Command::Define | Command::Explain(_) => grant.may_administer(),
+        Command::Show(_) | Command::Nothing => Ok(()),
+    }
+}

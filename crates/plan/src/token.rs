@@ -1,0 +1,22 @@
+//! Who may do what. The catalog holds tokens so that they are made and revoked like everything else in it.
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Token {
+    /// SHA-256 of the secret, which is stored nowhere.
+    pub digest: [u8; 32],
+    pub rights: Rights,
+}
+
+/// They go by name, and so outlive a table or view that is made anew. A name that ends in `*` is a prefix.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Rights {
+    /// Everything.
+    pub admin: bool,
+    /// The tables that it may write.
+    pub ingest: Vec<String>,
+    /// The views that it may follow, and the views and tables that it may select from.
+    pub subscribe: Vec<String>,
+}
