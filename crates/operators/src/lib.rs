@@ -69,7 +69,6 @@ fn stateful(operator: impl Operator + 'static) -> Built {
 }
 
 /// An empty vector with the same allocation, for items that borrow from elsewhere.
-#[expect(clippy::unnecessary_filter_map, reason = "it changes the type")]
 fn recycled<T, U>(items: Vec<T>) -> Vec<U> {
     items.into_iter().filter_map(|_| None).collect()
 }

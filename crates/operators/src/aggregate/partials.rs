@@ -3,10 +3,11 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use arrow::array::{Array, AsArray, BinaryArray};
+use arrow::array::{Array, AsArray, BinaryArray, UInt32Array};
 use arrow::buffer::OffsetBuffer;
+use arrow::compute::take;
 use freshet_plan::{AggregateCall, AggregateFunction, Partial, TotalsCall};
-use freshet_rows::{BATCH_ROWS_MAX, Batch, Field, Rows, varint};
+use freshet_rows::{BATCH_ROWS_MAX, Batch, Codec, Field, Rows, varint};
 
 use super::Accumulation;
 use super::grouping::{Grouped, Grouper};
@@ -90,8 +91,7 @@ impl Transform for Partials {
 /// One of a record's fields, for each group.
 enum Piece<'a> {
     Sums(Rc<Sums>),
-    /// The row with the least value, if there is one.
-    Least(Vec<Option<u32>>, Rc<Rows>),
+    Least(Rows, Field),
     /// For a heap, with the rows' ordinals and what turns them into its order.
     Bag(Values, Option<(&'a [i64], i64)>),
 }
@@ -153,7 +153,7 @@ impl<'a> Pass<'a> {
     }
 
     fn least(&self, arg: Term, field: Field, grouped: Grouped) -> Piece<'a> {
-        fn by<K: Ord + Copy>(array: &dyn Array, grouped: Grouped, key: impl Fn(usize) -> K) -> Vec<Option<u32>> {
+        fn by<K: Ord + Copy>(array: &dyn Array, grouped: Grouped, key: impl Fn(usize) -> K) -> UInt32Array {
             let nulls = array.nulls();
             let mut least: Vec<Option<(K, u32)>> = vec![None; grouped.len];
             for (row, group) in grouped.pairs().filter(|(row, _)| nulls.is_none_or(|nulls| nulls.is_valid(*row))) {
@@ -164,12 +164,15 @@ impl<'a> Pass<'a> {
             least.into_iter().map(|least| Some(least?.1)).collect()
         }
         let column = self.chunk.column(arg);
-        let (encoded, flip) = (column.encoded(field), -i64::from(field.descending));
-        let rows = match column.ordinals() {
-            Some(ordinals) => by(&column.array, grouped, |row| ordinals[row] ^ flip),
-            None => by(&column.array, grouped, |row| encoded.get(row)),
+        let flip = -i64::from(field.descending);
+        let rows = if let Some(ordinals) = column.ordinals() {
+            by(&column.array, grouped, |row| ordinals[row] ^ flip)
+        } else {
+            let encoded = column.encoded(field);
+            by(&column.array, grouped, |row| encoded.get(row))
         };
-        Piece::Least(rows, encoded)
+        let least = take(&column.array, &rows, None).expect("no more rows than it had");
+        Piece::Least(Codec::new([field]).encode(&[least], rows.len()), field)
     }
 
     fn bag(&mut self, call: &Call, fields: &[Field], grouped: Grouped) -> Piece<'a> {
@@ -219,8 +222,8 @@ impl<'a> Pass<'a> {
     fn write(&mut self, piece: &Piece, group: usize, out: &mut Vec<u8>) {
         match piece {
             Piece::Sums(sums) => sums.write(group, out),
-            Piece::Least(rows, encoded) => {
-                varint::put_bytes(out, rows[group].map_or(&[], |row| encoded.get(row as usize)))
+            Piece::Least(least, field) => {
+                varint::put_bytes(out, Some(least.get(group)).filter(|least| !field.is_null(least)).unwrap_or_default())
             }
             Piece::Bag(values, order) => {
                 let rank = order.map(|(ordinals, flip)| move |row: u32| ordinals[row as usize] ^ flip);
