@@ -5,7 +5,11 @@
 
 use std::collections::BTreeMap;
 
-use freshet_plan::{Aggregate, AggregateCall, AggregateFunction, Expr, Fingerprint, Op, Plan, Type};
+use freshet_plan::{
+    Aggregate, AggregateCall, AggregateFunction, Comparison, Expr, ExprKind, Fingerprint, Function, Op, Plan, Type,
+    Value,
+};
+use indexmap::IndexSet;
 
 use super::{Needed, Normalizer};
 use crate::predicates::{conjuncts, null, truth};
@@ -18,13 +22,20 @@ impl Normalizer<'_> {
         let mut aggregate = Aggregate { group: aggregate.group.clone(), calls };
         let input = self.normalize(&plan.inputs[0], &aggregate.exprs().flat_map(Expr::columns).collect());
         aggregate.exprs_mut().for_each(|expr| *expr = input.inline(expr));
-        let positions = (0..width).chain(needed.range(width..).copied());
-        let Some(eager) = self.eager(&input.rows, &aggregate) else {
-            return Query::of(self.totals(&input.rows, aggregate), &plan.types, positions);
-        };
+        let labels: Vec<_> = aggregate.group.iter_mut().map(number_labels).collect();
+
+        let types: Vec<Type> =
+            aggregate.group.iter().map(|expr| expr.ty).chain(aggregate.calls.iter().map(|call| call.ty)).collect();
+        let eager = self.eager(&input.rows, &aggregate);
+        let totals = eager.unwrap_or_else(|| Query::of(self.totals(&input.rows, aggregate), &types, 0..types.len()));
         let mut columns: Vec<Expr> = plan.types.iter().copied().map(null).collect();
-        positions.zip(eager.columns).for_each(|(position, column)| columns[position] = column);
-        Query { rows: eager.rows, columns }
+        for (position, column) in (0..width).chain(needed.range(width..).copied()).zip(totals.columns) {
+            columns[position] = match labels.get(position) {
+                Some(Some(labels)) => labelled(&column, labels),
+                _ => column,
+            };
+        }
+        Query { rows: totals.rows, columns }
     }
 
     pub(super) fn totals(&mut self, rows: &Rows, mut aggregate: Aggregate) -> Fingerprint {
@@ -71,6 +82,29 @@ impl Normalizer<'_> {
         }
         (pairs.rows, part)
     }
+}
+
+/// Makes a CASE that picks among constant texts pick their numbers, which are cheaper to group by. Returns the texts.
+fn number_labels(expr: &mut Expr) -> Option<IndexSet<Expr>> {
+    let ExprKind::Call(Function::Case, branches) = &mut expr.kind else { return None };
+    let mut results: Vec<&mut Expr> = branches.chunks_mut(2).filter_map(<[Expr]>::last_mut).collect();
+    if expr.ty != Type::Text || !results.iter().all(|result| matches!(result.kind, ExprKind::Literal(_))) {
+        return None;
+    }
+    let mut labels = IndexSet::new();
+    results.iter_mut().for_each(|result| **result = number(labels.insert_full(result.clone()).0));
+    expr.ty = Type::Int4;
+    Some(labels)
+}
+
+fn labelled(column: &Expr, labels: &IndexSet<Expr>) -> Expr {
+    let is = |index| Expr::call(Function::Compare(Comparison::Eq), vec![column.clone(), number(index)], Type::Bool);
+    let branches = labels.iter().enumerate().flat_map(|(index, label)| [is(index), label.clone()]);
+    Expr::call(Function::Case, branches.chain([null(Type::Text)]).collect(), Type::Text)
+}
+
+fn number(index: usize) -> Expr {
+    Expr::literal(Value::Int(index as i64), Type::Int4)
 }
 
 /// The aggregate with all but some of its calls seeing no rows.

@@ -58,6 +58,9 @@ impl Writer {
         let term = match column {
             "x" if self.chance(15) => format!("40 / {alias}.x"),
             "k" if self.chance(15) => format!("coalesce({alias}.k, 3)"),
+            "w" if self.chance(15) => {
+                format!("CASE WHEN {alias}.k < 2 THEN 'a' WHEN {alias}.k < 4 THEN 'b' WHEN {alias}.x > 9 THEN 'a' END")
+            }
             _ => format!("{alias}.{column}"),
         };
         (term, column)
