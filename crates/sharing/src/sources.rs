@@ -10,6 +10,8 @@ use freshet_protocol::{CatalogVersion, TableId, ViewId};
 use indexmap::IndexMap;
 use serde::Serialize;
 
+use crate::crowds::Crowds;
+
 /// What stands in `ExprKind::Column`: a position in the leftmost source, or a hash for a column that was joined to it.
 pub type Name = usize;
 
@@ -102,10 +104,7 @@ pub struct Sources {
     pub sources: IndexMap<Fingerprint, Source>,
     /// By alias. Each comes after those that its keys name.
     pub lookups: IndexMap<Fingerprint, Lookup>,
-    /// For each source, its aggregates that are done before its lookups.
-    pub eager: BTreeMap<Fingerprint, BTreeSet<Fingerprint>>,
-    /// The sources that are to have none of those.
-    pub crowded: BTreeSet<Fingerprint>,
+    pub crowds: Crowds,
     append_only: BTreeSet<Fingerprint>,
     origins: HashMap<Name, (Fingerprint, Name)>,
 }

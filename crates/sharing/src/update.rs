@@ -14,13 +14,11 @@ use freshet_protocol::ViewId;
 use freshet_protocol::gateway::BuildChange;
 
 use crate::circuit::{Circuit, Edge, Part, Via, fuse, prune, split, upstream};
+use crate::crowds::Crowds;
 use crate::draft::{Draft, draft};
 use crate::normalize;
 use crate::scaffolding::{erect, start};
 use crate::sources::Sources;
-
-/// Of one table, before its lookups. If its keys are many, each costs about as much as all would by sharing lookups.
-const EAGER_AGGREGATES_MAX: usize = 4;
 
 /// Sets `graph` and `build` for the views of `new`. The state of `stopped` views is gone, so nobody shares it.
 pub fn update(old: &Catalog, new: &mut Catalog, old_build_running: bool, stopped: &[ViewId]) -> BuildChange {
@@ -42,7 +40,7 @@ pub fn update(old: &Catalog, new: &mut Catalog, old_build_running: bool, stopped
         }
         _ => {
             let scaffolding = if !fresh.is_empty() {
-                Some(change.replan(new, &fresh, stopped))
+                Some(change.replan(new, &fresh, &with_readers(old, stopped)))
             } else if materialized(new).count() < materialized(old).count() && stopped.is_empty() {
                 change.narrow(new, is_live)
             } else {
@@ -80,7 +78,7 @@ impl Change {
         prune(&mut self.circuit, |_, task| is_live(task));
         self.contents.retain(|id, _| self.circuit.contains_key(id));
         let mut narrowed = self.clone();
-        let scaffolding = narrowed.replan(catalog, &[], &[]);
+        let scaffolding = narrowed.replan(catalog, &[], &BTreeSet::new());
         prune(&mut narrowed.circuit, |_, task| is_live(task));
         let weight_of = |these: &Circuit, not_in: &Circuit| -> usize {
             these.iter().filter(|(id, _)| !not_in.contains_key(id)).map(|(_, part)| weight(part)).sum()
@@ -93,9 +91,8 @@ impl Change {
     }
 
     /// Replans the circuit, and returns the one to run until the fresh views are built.
-    fn replan(&mut self, catalog: &Catalog, fresh: &[ViewId], stopped: &[ViewId]) -> Circuit {
-        let stopped = with_readers(catalog, stopped);
-        self.forget_stopped(&stopped);
+    fn replan(&mut self, catalog: &Catalog, fresh: &[ViewId], stopped: &BTreeSet<ViewId>) -> Circuit {
+        self.forget_stopped(stopped);
         let older = self.circuit.clone();
         let mut ids: HashMap<Fingerprint, NodeId> =
             self.contents.iter().map(|(id, contents)| (*contents, *id)).collect();
@@ -103,8 +100,8 @@ impl Change {
         // What an older view has seen of a table that forgets could not be built again, so its nodes stay as they are.
         let replanned = materialized(catalog)
             .filter(|(id, plan)| fresh.binary_search(id).is_ok() || !(stopped.contains(id) || forgets(catalog, plan)));
-        let mut crowded = BTreeSet::new();
-        let together = draft_of(catalog, &replanned.map(|(id, _)| id).collect::<Vec<_>>(), &mut crowded);
+        let mut crowds = Crowds::default();
+        let together = draft_of(catalog, &replanned.map(|(id, _)| id).collect::<Vec<_>>(), &mut crowds);
         let mut missing = BTreeSet::new();
         for (&contents, part) in &together {
             let id = *ids.entry(contents).or_insert_with(|| {
@@ -118,7 +115,7 @@ impl Change {
         }
 
         // If the joins that are there will do, the fresh views are built on narrower ones.
-        let alone = draft_of(catalog, fresh, &mut crowded);
+        let alone = draft_of(catalog, fresh, &mut crowds);
         let draft = if missing.iter().all(|contents| alone.contains_key(contents)) { alone } else { together };
         erect(older, draft, &missing, &ids, &mut self.next)
     }
@@ -143,17 +140,14 @@ fn weight(part: &Part<NodeId>) -> usize {
     part.types.len() * (1 + part.inputs.iter().filter(is_unfiltered).count())
 }
 
-/// Adds to `crowded` the sources that turn out to be.
-fn draft_of(catalog: &Catalog, views: &[ViewId], crowded: &mut BTreeSet<Fingerprint>) -> Draft {
+fn draft_of(catalog: &Catalog, views: &[ViewId], crowds: &mut Crowds) -> Draft {
     loop {
         let mut sources = Sources::default();
-        sources.crowded.clone_from(crowded);
+        std::mem::swap(&mut sources.crowds, crowds);
         let sinks: Vec<_> =
             views.iter().map(|id| normalize::view(&mut sources, catalog, *id, &catalog.views[id])).collect();
-        crowded.extend(
-            sources.eager.iter().filter(|(_, eager)| eager.len() > EAGER_AGGREGATES_MAX).map(|(facts, _)| facts),
-        );
-        if *crowded == sources.crowded {
+        std::mem::swap(&mut sources.crowds, crowds);
+        if !crowds.thin() {
             sources.order_lookups();
             return draft(&sources, sinks);
         }

@@ -1,7 +1,7 @@
 //! Aggregates an append-only table before its lookups, and again after them.
 //!
 //! Otherwise the join would keep every fact for good, and redo all facts of a key whenever its dimension row changes.
-//! But each such aggregate needs joins of its own, so a table with many is *crowded*, and they share its lookups instead.
+//! But each such aggregate needs joins of its own, so if a table has many they share its lookups instead.
 //! Only what gives exactly the same answer either way is split: no floats, and nothing that can fail below the join.
 
 use std::collections::BTreeMap;
@@ -10,6 +10,7 @@ use freshet_plan::{Aggregate, AggregateCall, AggregateFunction, Expr, Fingerprin
 use indexmap::IndexSet;
 
 use super::Normalizer;
+use crate::crowds::Rewrite;
 use crate::sources::{Conjuncts, Lookup, Query, Rows, columns_of};
 
 /// No number of rows that a count can hold makes a sum of these overflow.
@@ -21,7 +22,9 @@ impl Normalizer<'_> {
         let facts = rows.source;
         let lookups = self.sources.lookups_for(facts, &columns_of(rows.filter.iter().chain(aggregate.exprs())));
         let unfiltered = Rows { source: facts, filter: Conjuncts::new() };
-        if lookups.is_empty() || self.sources.crowded.contains(&facts) || !self.sources.is_append_only(&unfiltered, [])
+        if lookups.is_empty()
+            || !self.sources.crowds.allow(Rewrite::AggregateBeforeLookups, facts)
+            || !self.sources.is_append_only(&unfiltered, [])
         {
             return None;
         }
@@ -46,7 +49,7 @@ impl Normalizer<'_> {
         let results: Vec<Expr> = aggregate.calls.iter().map(|call| split.add(call)).collect::<Option<_>>()?;
         let inner = Aggregate { group: group.iter().cloned().collect(), calls: split.below };
         let source = self.totals(&Rows { source: facts, filter: below }, inner);
-        self.sources.eager.entry(facts).or_default().insert(source);
+        self.sources.crowds.count(Rewrite::AggregateBeforeLookups, facts, source);
 
         let mut lift = |expr: &Expr| self.over_groups(expr, facts, source, &group);
         let rows = Rows { source, filter: above.iter().map(&mut lift).collect() };

@@ -3,6 +3,7 @@
 use freshet_plan::{Counting, Cutoff, SortKey, Task, TopN};
 
 use super::Normalizer;
+use crate::crowds::Rewrite;
 use crate::sources::{Query, Source, columns_of};
 
 impl Normalizer<'_> {
@@ -14,8 +15,13 @@ impl Normalizer<'_> {
         } else if let Some(aggregate) = self.with_cutoff(top, top.offset.saturating_add(limit), &input) {
             input.rows.source = self.sources.add(aggregate, false);
             input
+        } else if self.sources.crowds.allow(Rewrite::Shortlist, input.rows.source) {
+            let source = input.rows.source;
+            let shortlist = self.through(Task::Shortlist(top.clone()), input, false);
+            self.sources.crowds.count(Rewrite::Shortlist, source, shortlist.rows.source);
+            shortlist
         } else {
-            self.through(Task::Shortlist(top.clone()), input, false)
+            input
         }
     }
 

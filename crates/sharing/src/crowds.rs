@@ -1,0 +1,50 @@
+//! Some rewrites pay for a few views of a source, and no longer when there are many.
+//!
+//! Views are normalized one by one, so they are counted as they go. If a rewrite turns out to be crowded, all are
+//! normalized again without it. Any such rewrite gives the same answers and errors whether it is done or not.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_plan::Fingerprint;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Rewrite {
+    /// If the keys are many, each such aggregate costs about as much as all would by sharing the lookups.
+    AggregateBeforeLookups,
+    /// Many top-Ns spread over the workers by themselves.
+    Shortlist,
+}
+
+impl Rewrite {
+    fn uses_max(self) -> usize {
+        match self {
+            Self::AggregateBeforeLookups => 4,
+            Self::Shortlist => 32,
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Crowds {
+    crowded: BTreeSet<(Rewrite, Fingerprint)>,
+    /// The distinct sources that each has made.
+    uses: BTreeMap<(Rewrite, Fingerprint), BTreeSet<Fingerprint>>,
+}
+
+impl Crowds {
+    pub fn allow(&self, rewrite: Rewrite, source: Fingerprint) -> bool {
+        !self.crowded.contains(&(rewrite, source))
+    }
+
+    pub fn count(&mut self, rewrite: Rewrite, source: Fingerprint, made: Fingerprint) {
+        self.uses.entry((rewrite, source)).or_default().insert(made);
+    }
+
+    /// Forbids the rewrites that were used too often, and starts counting anew. Returns whether there were any.
+    pub fn thin(&mut self) -> bool {
+        let before = self.crowded.len();
+        let uses = std::mem::take(&mut self.uses).into_iter();
+        self.crowded.extend(uses.filter(|((rewrite, _), made)| made.len() > rewrite.uses_max()).map(|(used, _)| used));
+        self.crowded.len() > before
+    }
+}
