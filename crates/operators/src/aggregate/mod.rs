@@ -11,6 +11,7 @@ mod group;
 mod grouping;
 mod lanes;
 mod partials;
+mod pass;
 mod sliding;
 mod totals;
 mod values;
@@ -28,8 +29,8 @@ enum Accumulation {
     Sums(&'static [Lane]),
     /// The least value so far, by its bytes in this field.
     Least(Field),
-    /// Every value with its count, as these fields, the last of which is the argument. A record has the changes; the
-    /// state has only the call's result, and the values are in a table of their own.
+    /// Every value with its count, as these fields, the last of which is the argument. A record has the changes, as
+    /// [`values`] writes them. The state has the call's result, and [`bags`] keeps the values apart from it.
     Bag(Vec<Field>),
 }
 

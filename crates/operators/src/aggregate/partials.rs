@@ -1,23 +1,14 @@
 //! The pre-aggregation of all views over one input.
 
-use std::rc::Rc;
-use std::sync::Arc;
-
-use arrow::array::{Array, AsArray, BinaryArray, UInt32Array};
-use arrow::buffer::OffsetBuffer;
-use arrow::compute::take;
 use freshet_plan::{AggregateCall, AggregateFunction, Partial, TotalsCall};
-use freshet_rows::{BATCH_ROWS_MAX, Batch, Codec, Field, Rows, varint};
+use freshet_rows::{Batch, Field};
 
 use super::Accumulation;
-use super::grouping::{Grouped, Grouper};
-use super::lanes::{Addends, Lane, Sums};
-use super::values::{Scratch, Values};
-use crate::select::{Chunk, Dictionary, Memo, Selector, Term, Terms, Wants};
+use super::grouping::Grouper;
+use super::pass::Pass;
+use super::values::Scratch;
+use crate::select::{Memo, Selector, Term, Terms, Wants};
 use crate::{Emit, OverBudget, Transform};
-
-/// Records are emitted when they take this much, even if they are few.
-const BATCH_BYTES_MAX: usize = 1024 * 1024;
 
 pub struct Partials {
     selector: Selector,
@@ -26,18 +17,18 @@ pub struct Partials {
     scratch: Scratch,
 }
 
-struct Member {
-    group: Vec<(Term, Field)>,
-    calls: Vec<Call>,
+pub(super) struct Member {
+    pub group: Vec<(Term, Field)>,
+    pub calls: Vec<Call>,
 }
 
-struct Call {
-    accumulation: Accumulation,
+pub(super) struct Call {
+    pub accumulation: Accumulation,
     /// What it is ordered by, and then its argument.
-    terms: Vec<Term>,
-    filter: Option<Term>,
-    skips_nulls: bool,
-    is_extreme: bool,
+    pub terms: Vec<Term>,
+    pub filter: Option<Term>,
+    pub skips_nulls: bool,
+    pub is_extreme: bool,
 }
 
 impl Partials {
@@ -85,171 +76,5 @@ impl Transform for Partials {
             let mut pass = Pass { chunk, grouper: &mut self.grouper, scratch: &mut self.scratch, addends };
             members.iter().try_for_each(|&member| pass.member(&self.members[member as usize], member, rows, out))
         })
-    }
-}
-
-/// One of a record's fields, for each group.
-enum Piece<'a> {
-    Sums(Rc<Sums>),
-    Least(Rows, Field),
-    /// For a heap, with the rows' ordinals and what turns them into its order.
-    Bag(Values, Option<(&'a [i64], i64)>),
-}
-
-/// The work on one chunk.
-struct Pass<'a> {
-    chunk: &'a Chunk<'a>,
-    grouper: &'a mut Grouper,
-    scratch: &'a mut Scratch,
-    addends: &'a Memo<(Term, Lane), Addends>,
-}
-
-impl<'a> Pass<'a> {
-    fn member(&mut self, member: &Member, output: u32, rows: &[u32], out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let (chunk, counts) = (self.chunk, self.chunk.counts());
-        member.group.iter().for_each(|(term, _)| chunk.column(*term).report_failures(rows, counts, output, out));
-        let key: Vec<_> = member.group.iter().map(|(term, field)| chunk.column(*term).dictionary(*field)).collect();
-        let groups = self.grouper.group(rows, &key);
-        let all = Grouped { rows, groups: &groups.of_row, len: groups.examples.len() };
-
-        let sizes = Rc::new(Addends::Counts.sum(all, counts));
-        let mut pieces = Vec::with_capacity(1 + 2 * member.calls.len());
-        pieces.push(Piece::Sums(sizes.clone()));
-        for call in &member.calls {
-            let filtered = call.filter.map(|filter| {
-                let column = chunk.column(filter);
-                column.report_failures(rows, counts, output, out);
-                let truth = column.array.as_boolean();
-                all.filter(|row| truth.is_valid(row) & truth.value(row))
-            });
-            let grouped = filtered.as_ref().map_or(all, |(rows, groups)| Grouped { rows, groups, ..all });
-            call.terms.iter().for_each(|term| chunk.column(*term).report_failures(grouped.rows, counts, output, out));
-            match &call.accumulation {
-                Accumulation::Sums(lanes) => {
-                    let sizes = filtered.is_none().then_some(&sizes);
-                    pieces.extend(lanes.iter().map(|lane| Piece::Sums(self.sums(call, *lane, grouped, sizes))));
-                }
-                Accumulation::Least(field) => pieces.push(self.least(call.terms[0], *field, grouped)),
-                Accumulation::Bag(fields) => pieces.push(self.bag(call, fields, grouped)),
-            }
-        }
-        self.emit(&key, &groups.examples, &pieces, output, out)
-    }
-
-    /// `sizes` are the numbers of rows in the groups, if those are known.
-    fn sums(&self, call: &Call, lane: Lane, grouped: Grouped, sizes: Option<&Rc<Sums>>) -> Rc<Sums> {
-        if grouped.rows.is_empty() {
-            return Rc::new(Sums::Zeros);
-        }
-        let counts = self.chunk.counts();
-        let addends = call
-            .terms
-            .first()
-            .map(|&arg| self.addends.get((arg, lane), || Addends::new(self.chunk.column(arg), lane, counts)));
-        match (addends.as_deref().unwrap_or(&Addends::Counts), sizes) {
-            (Addends::Counts, Some(sizes)) => sizes.clone(),
-            (addends, _) => Rc::new(addends.sum(grouped, counts)),
-        }
-    }
-
-    fn least(&self, arg: Term, field: Field, grouped: Grouped) -> Piece<'a> {
-        fn by<K: Ord + Copy>(array: &dyn Array, grouped: Grouped, key: impl Fn(usize) -> K) -> UInt32Array {
-            let nulls = array.nulls();
-            let mut least: Vec<Option<(K, u32)>> = vec![None; grouped.len];
-            for (row, group) in grouped.pairs().filter(|(row, _)| nulls.is_none_or(|nulls| nulls.is_valid(*row))) {
-                if least[group].is_none_or(|(least, _)| key(row) < least) {
-                    least[group] = Some((key(row), row as u32));
-                }
-            }
-            least.into_iter().map(|least| Some(least?.1)).collect()
-        }
-        let column = self.chunk.column(arg);
-        let flip = -i64::from(field.descending);
-        let rows = if let Some(ordinals) = column.ordinals() {
-            by(&column.array, grouped, |row| ordinals[row] ^ flip)
-        } else {
-            let encoded = column.encoded(field);
-            by(&column.array, grouped, |row| encoded.get(row))
-        };
-        let least = take(&column.array, &rows, None).expect("no more rows than it had");
-        Piece::Least(Codec::new([field]).encode(&[least], rows.len()), field)
-    }
-
-    fn bag(&mut self, call: &Call, fields: &[Field], grouped: Grouped) -> Piece<'a> {
-        let columns = call.terms.iter().map(|term| self.chunk.column(*term));
-        let arg = columns.clone().next_back().expect("a bag has an argument");
-        let nulls = arg.array.nulls().filter(|nulls| call.skips_nulls && nulls.null_count() > 0);
-        let present = nulls.map(|nulls| grouped.filter(|row| nulls.is_valid(row)));
-        let grouped = present.as_ref().map_or(grouped, |(rows, groups)| Grouped { rows, groups, ..grouped });
-        let dictionaries = columns.zip(fields).map(|(column, field)| column.dictionary(*field)).collect();
-        let order =
-            arg.ordinals().filter(|_| call.is_extreme).map(|ordinals| (ordinals, -i64::from(fields[0].descending)));
-        Piece::Bag(Values::new(grouped, dictionaries, self.grouper), order)
-    }
-
-    /// `examples` are a row of each group.
-    fn emit(
-        &mut self,
-        key: &[Rc<Dictionary>],
-        examples: &[u32],
-        pieces: &[Piece],
-        output: u32,
-        out: &mut dyn Emit,
-    ) -> Result<(), OverBudget> {
-        let mut records = Records::with_capacity(examples.len());
-        for (group, row) in examples.iter().enumerate() {
-            let Records { bytes, ends } = &mut records;
-            let start = bytes.len();
-            Dictionary::write_row(key, *row, bytes);
-            let key_end = bytes.len();
-            pieces.iter().for_each(|piece| self.write(piece, group, bytes));
-            // So it is for a group without rows, or whose rows were replaced by some that are the same to this view.
-            if bytes[key_end..].iter().all(|byte| *byte == 0) {
-                bytes.truncate(start);
-            } else {
-                ends.push(i32::try_from(bytes.len()).expect("a chunk is far smaller"));
-            }
-            if ends.len() > BATCH_ROWS_MAX || bytes.len() > BATCH_BYTES_MAX {
-                let full = std::mem::replace(&mut records, Records::with_capacity(examples.len() - group));
-                out.emit(output, full.into_batch())?;
-            }
-        }
-        out.emit(output, records.into_batch())
-    }
-
-    /// Nothing, be it no sum, no value or no change, is one zero byte.
-    #[inline]
-    fn write(&mut self, piece: &Piece, group: usize, out: &mut Vec<u8>) {
-        match piece {
-            Piece::Sums(sums) => sums.write(group, out),
-            Piece::Least(least, field) => {
-                varint::put_bytes(out, Some(least.get(group)).filter(|least| !field.is_null(least)).unwrap_or_default())
-            }
-            Piece::Bag(values, order) => {
-                let rank = order.map(|(ordinals, flip)| move |row: u32| ordinals[row as usize] ^ flip);
-                values.write(group, self.chunk.counts(), rank, self.scratch, out);
-            }
-        }
-    }
-}
-
-struct Records {
-    bytes: Vec<u8>,
-    /// After a zero.
-    ends: Vec<i32>,
-}
-
-impl Records {
-    fn with_capacity(records: usize) -> Self {
-        let records = records.min(BATCH_ROWS_MAX) + 1;
-        let mut ends = Vec::with_capacity(records);
-        ends.push(0);
-        Self { bytes: Vec::with_capacity(32 * records), ends }
-    }
-
-    fn into_batch(self) -> Batch {
-        let records = BinaryArray::new(OffsetBuffer::new(self.ends.into()), self.bytes.into(), None);
-        let len = records.len();
-        Batch::inserts(vec![Arc::new(records)], len)
     }
 }
