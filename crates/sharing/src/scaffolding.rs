@@ -17,8 +17,10 @@ pub fn erect(
     ids: &HashMap<Fingerprint, NodeId>,
     next: &mut NodeId,
 ) -> Circuit {
+    // In the draft's order, so that a long line of views on views is no deep recursion.
+    let wanted: Vec<Fingerprint> = draft.keys().copied().filter(|contents| missing.contains(contents)).collect();
     let mut scaffolding = Scaffolding { circuit: older, draft, missing, ids, built: HashMap::new() };
-    missing.iter().for_each(|contents| _ = scaffolding.build(*contents, next));
+    wanted.into_iter().for_each(|contents| _ = scaffolding.build(contents, next));
     scaffolding.circuit
 }
 

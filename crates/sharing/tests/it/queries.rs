@@ -135,7 +135,9 @@ impl Writer {
             name @ ("sum" | "avg") => {
                 format!("{name}({} {})", self.pick(&["", "", "DISTINCT"]), self.term(&["x", "f", "d"]).0)
             }
-            name => format!("{name}({} {})", self.pick(&["", "DISTINCT"]), self.term(&["k", "w", "x", "f", "d"]).0),
+            name => {
+                format!("{name}({} {})", self.pick(&["", "DISTINCT"]), self.term(&["id", "k", "w", "x", "f", "d"]).0)
+            }
         };
         self.aliases = all;
         if self.chance(20) { format!("{call} FILTER (WHERE {})", self.condition()) } else { call }

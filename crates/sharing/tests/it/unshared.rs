@@ -77,7 +77,12 @@ impl Run {
 
     fn write(&mut self) {
         for (name, keyed) in TABLES {
-            let (ids, most) = if name == "near" || name == "far" { (7, 3) } else { (60, 16) };
+            let (ids, most) = match name {
+                "near" | "far" => (7, 3),
+                // Enough at once for the ways of large chunks.
+                "events" if self.writer.rng.random_ratio(1, 20) => (1000, 1000),
+                _ => (60, 16),
+            };
             let rows: Vec<_> = (0..self.writer.rng.random_range(1..most)).map(|_| self.writer.row(ids)).collect();
             let operation =
                 if keyed && self.writer.rng.random_ratio(1, 5) { Operation::Delete } else { Operation::Insert };
