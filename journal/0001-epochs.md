@@ -1,12 +1,12 @@
 # 0001: An epoch is decided before it is computed
 
 **Problem.** Exactly-once engines usually show a result once the checkpoint that holds it is durable. With 300 workers that
-is the slowest of 300 uploads: we measured 0.7 to 1.2 s for a checkpoint on a store that wrote one small object in 20 ms.
+is the slowest of 300 uploads: we measured 0.35 to 0.9 s for a checkpoint on a store that wrote one small object in 20 ms.
 Freshness would have been that, plus the interval.
 
 **Decision.** One log entry lists an epoch's batches, time and watermarks, and every view is a pure function of the log. A
-result can then be shown as soon as it is computed, since a replay gives the same one. On the same cluster results were
-visible 60 ms after their entry.
+result can then be shown as soon as it is computed, since a replay gives the same one. On a like cluster an epoch was
+computed 60 ms after its entry.
 
 **Price.** Two store writes in a row (segment, entry) before any work starts, and no operator may depend on arrival order, a
 clock or placement. That rule shaped float sums, ties, watermarks and errors.
