@@ -47,3 +47,7 @@ call on every tick.
 Skew swaps first chose the trade that left the busier of the two workers least busy. With two hot vnodes left on a
 worker, that is a tie between an idle partner and one that has just been given a hot vnode, and a test caught it picking
 the latter. Ties now go to the idler partner.
+
+## Skew swaps were not kept
+They were written (last in `ba66bba`) and never used. Operators shrink and spread hot keys before they reach a vnode, and with
+300 workers the busiest were those that relay, not those with heavy vnodes. So `skew` never appears as a cause.

@@ -7,7 +7,6 @@
 //! - The result depends on names, weights and the previous table alone. All arithmetic is on integers.
 
 mod quota;
-mod skew;
 mod straw;
 
 use std::collections::BTreeMap;
@@ -15,7 +14,6 @@ use std::collections::BTreeMap;
 use freshet_protocol::{Name, Rank, VNODES, Vnode};
 
 use crate::quota::Quotas;
-pub use crate::skew::swaps;
 use crate::straw::Drawer;
 
 /// A worker that can be given vnodes.

@@ -1,5 +1,4 @@
 mod membership;
-mod skew;
 
 use freshet_placement::{Candidate, place};
 use freshet_protocol::{Name, Rank};
