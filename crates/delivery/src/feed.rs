@@ -145,8 +145,6 @@ fn publish(shared: &Shared, sealed: Sealed, asked: &[ViewId], mut runs: BTreeMap
         now < *used + LINGER
     });
     shared.visible.send_replace(sealed);
-    drop(channels);
-    shared.uplink.published(sealed.epoch);
 }
 
 /// When the recent epochs were published.

@@ -13,11 +13,8 @@ use crate::{Address, CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
-    /// First on a connection, then a few times a second. `visible` is the newest epoch that the gateway has published.
-    Hello {
-        name: Name,
-        visible: Epoch,
-    },
+    /// First on a connection, then a few times a second.
+    Hello(Name),
     /// Batches whose rows are durable in a segment. Each gets a [`Notice::Verdicts`] entry, by its ticket.
     Offer(Vec<(Ticket, Batch)>),
     Alter(Ticket, CatalogChange),

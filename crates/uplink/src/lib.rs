@@ -148,11 +148,6 @@ impl Uplink {
         self.request(Request::Sync).await.map(drop)
     }
 
-    /// Tells the coordinator the newest epoch that this gateway has published.
-    pub fn published(&self, epoch: Epoch) {
-        self.command(Command::Published(epoch));
-    }
-
     /// Asks every worker, for as long as it takes, through any fault. No answer is `Superseded`.
     pub async fn ask(&self, question: Question) -> Answers {
         or_never(self.inquire(question, Audience::Everyone).await).await

@@ -22,7 +22,6 @@ pub(crate) enum Command {
     Ingest(Upload, Waiter),
     Request(MakeRequest, Waiter),
     Ask(Question, Audience, oneshot::Sender<Answers>),
-    Published(Epoch),
 }
 
 pub(crate) struct Node {
@@ -31,7 +30,6 @@ pub(crate) struct Node {
     link: LeaderLink,
     /// The other end of the link has shown that it leads. Until then requests stay here, where their outcome is known.
     greeted: bool,
-    visible: Epoch,
     cluster: watch::Sender<Cluster>,
     segments: Segments,
     requests: Requests,
@@ -45,7 +43,6 @@ impl Node {
             network,
             link: LeaderLink::new(store.clone()),
             greeted: false,
-            visible: Epoch(0),
             cluster,
             segments: Segments::new(store),
             requests: Requests::default(),
@@ -88,7 +85,6 @@ impl Node {
             Command::Ingest(upload, waiter) => self.segments.push(upload, waiter, Instant::now()),
             Command::Request(make, waiter) => self.requests.push(Unsent::Other(make), waiter, Instant::now()),
             Command::Ask(question, audience, reply) => self.questions.ask(question, audience, reply),
-            Command::Published(epoch) => self.visible = epoch,
         }
     }
 
@@ -130,7 +126,7 @@ impl Node {
     }
 
     fn greet(&mut self) {
-        let hello = Request::Hello { name: self.name.clone(), visible: self.visible };
+        let hello = Request::Hello(self.name.clone());
         self.link.send(&mut self.network, Message::Request(hello));
     }
 

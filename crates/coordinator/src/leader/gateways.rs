@@ -13,12 +13,14 @@ use super::Leader;
 impl Leader {
     pub(super) fn request(&mut self, now: Instant, peer: &Peer, request: Request) {
         self.gateway_heard = now;
-        if self.gateways.insert(peer.clone(), now).is_none() {
-            self.welcome(now, peer);
-        }
         let sealed = self.ledger.sealed().epoch;
         match request {
-            Request::Hello { .. } => {}
+            Request::Hello(name) => {
+                if self.gateways.insert(peer.clone()) {
+                    tracing::info!(%name, "a gateway has connected");
+                    self.welcome(now, peer);
+                }
+            }
             Request::Offer(batches) => {
                 batches.into_iter().for_each(|(ticket, batch)| self.sealer.offer(now, (peer.clone(), ticket), batch));
             }
@@ -40,7 +42,7 @@ impl Leader {
     }
 
     pub(super) fn notify_all(&mut self, notice: &Notice) {
-        self.notify(&self.gateways.keys().cloned().collect::<Vec<_>>(), notice);
+        self.notify(&self.gateways.iter().cloned().collect::<Vec<_>>(), notice);
     }
 
     fn welcome(&mut self, now: Instant, peer: &Peer) {

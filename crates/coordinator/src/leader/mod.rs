@@ -7,7 +7,7 @@ mod gateways;
 mod status;
 mod workers;
 
-use std::collections::BTreeMap;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_protocol::gateway::Verdict;
@@ -42,9 +42,8 @@ pub struct Leader {
     sealer: Sealer,
     admission: Admission,
     steering: Steering,
-    /// When each was last heard from.
-    gateways: BTreeMap<Peer, Instant>,
-    /// When any was.
+    gateways: BTreeSet<Peer>,
+    /// When any of them was last heard from.
     gateway_heard: Instant,
     /// To be sent when the entry in flight is durable.
     promised: Vec<(Asker, Verdict)>,
@@ -85,7 +84,7 @@ impl Leader {
             late_rows: ledger.checkpoint.late_rows,
             ledger,
             config,
-            gateways: BTreeMap::new(),
+            gateways: BTreeSet::new(),
             gateway_heard: now,
             promised: Vec::new(),
             page: None,
@@ -225,7 +224,7 @@ impl Leader {
                 }
                 Record::Members(_) => {
                     self.start_generation(now);
-                    self.announce_members(&self.gateways.keys().cloned().collect::<Vec<_>>());
+                    self.announce_members(&self.gateways.iter().cloned().collect::<Vec<_>>());
                 }
                 Record::Rebalanced(_) | Record::Paged(_) => {}
             }

@@ -28,7 +28,6 @@ pub async fn read(host: Host, uplink: Uplink, recorder: Recorder, mut dice: Dice
         let sealed = reader.uplink.until(|cluster| cluster.newest().filter(|sealed| sealed.epoch > published)).await;
         reader.follow(published, sealed.epoch).await;
         published = sealed.epoch;
-        reader.uplink.published(published);
         reader.recorder.history().published.insert(host, published);
 
         for view in reader.unfollowed(sealed) {
