@@ -1,5 +1,6 @@
 mod failures;
 mod histories;
+mod hot_keys;
 mod results;
 mod tables;
 
