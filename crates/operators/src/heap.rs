@@ -252,12 +252,9 @@ fn net(entries: &mut Vec<Entry>) {
 mod tests {
     use std::collections::BTreeMap;
 
-    use crate::recycled;
-    use foldhash::fast::FixedState;
     use freshet_plan::NodeId;
     use freshet_protocol::{Epoch, Vnode};
     use freshet_state::State;
-    use hashbrown::HashMap;
 
     use super::*;
 

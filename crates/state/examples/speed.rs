@@ -62,7 +62,7 @@ fn measure(name: &str, rows: &[Row], write: Write) {
     let sections = state.save(last, last, &Vnode::all().collect::<Vec<_>>());
     let megabytes = sections.iter().map(|(_, section)| section.len()).sum::<usize>() as f64 / 1e6;
     let (mut copy, started) = (State::default(), Instant::now());
-    sections.into_iter().for_each(|(vnode, section)| copy.load(vnode, true, &[section.into()]).expect("it was saved"));
+    sections.into_iter().for_each(|(vnode, section)| copy.load(vnode, true, &[section]).expect("it was saved"));
     println!(
         "{name:28} {each:5} ns {bytes:4} bytes, loads at {:5.0} MB/s",
         megabytes / started.elapsed().as_secs_f64()
