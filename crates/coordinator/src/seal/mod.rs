@@ -180,7 +180,8 @@ impl Sealer {
         given_up.into_iter().for_each(|offer| self.offers.push_front(offer));
         while let Some(offer) = self.offers.pop_front_if(|_| intake.rows < room) {
             let misplaced = offer.batch.sequence.as_ref().and_then(|sequence| intake.misplaced(sequence, ledger));
-            if matches!(misplaced, Some(Verdict::Gap { .. })) && !overdue(&offer) {
+            let first = offer.batch.sequence.as_ref().map_or(0, |sequence| sequence.first);
+            if matches!(misplaced, Some(Verdict::Gap { expected }) if first > expected) && !overdue(&offer) {
                 self.early.push(offer);
                 continue;
             }
