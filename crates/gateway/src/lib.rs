@@ -7,6 +7,7 @@ mod access;
 mod error;
 mod http;
 mod ingest;
+mod kafka;
 mod limits;
 mod sql;
 mod status;
@@ -96,6 +97,7 @@ pub struct Parts {
     cores: limits::Cores,
     turns: Arc<turns::Turns>,
     sql: sql::Limits,
+    kafka: kafka::Problems,
 }
 
 impl Deref for Gateway {
@@ -117,7 +119,16 @@ impl Gateway {
         let (uplink, linking) = freshet_uplink::connect(name.clone(), store, network, Clock::System);
         let (delivery, delivering) = freshet_delivery::start(uplink.clone(), options.pacing_max);
         let cores = limits::Cores::share(1);
-        let parts = Parts { name, uplink, delivery, access, cores, turns: Arc::default(), sql: sql::Limits::default() };
+        let parts = Parts {
+            name,
+            uplink,
+            delivery,
+            access,
+            cores,
+            turns: Arc::default(),
+            sql: sql::Limits::default(),
+            kafka: Default::default(),
+        };
         let gateway = Gateway(parts.into());
         (gateway.clone(), async move {
             // Apart, so that waking a crowd of subscribers never delays an acknowledgement.
@@ -125,6 +136,7 @@ impl Gateway {
             tasks.spawn(linking);
             tasks.spawn(delivering);
             tasks.spawn(gateway.clone().watch_revocations());
+            tasks.spawn(kafka::run(gateway));
             tasks.join_all().await;
         })
     }

@@ -6,12 +6,14 @@ use std::time::Duration;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, Graph, Plan, Token};
+use crate::{Column, Graph, KafkaSource, Plan, Token};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
     pub version: CatalogVersion,
     pub tables: BTreeMap<TableId, Table>,
+    /// Of the tables that gateways feed by themselves.
+    pub sources: BTreeMap<TableId, KafkaSource>,
     pub views: BTreeMap<ViewId, View>,
     /// Materialized views that are gone, so that a subscriber who comes back is told. Only the latest are kept.
     pub dropped: Vec<Dropped>,

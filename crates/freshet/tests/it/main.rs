@@ -1,9 +1,11 @@
 //! The `freshet` binary from outside: real processes, real sockets and real stores.
 
 mod bench;
+mod broker;
 mod commands;
 mod durability;
 mod faults;
+mod kafka;
 mod refusals;
 mod s3;
 mod support;

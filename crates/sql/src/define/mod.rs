@@ -1,10 +1,11 @@
 //! Applies DDL to a catalog. A view's `reads` always exist, so nothing is dropped from under its readers.
 
+mod kafka;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use freshet_plan::{Catalog, Column, Dropped, Materialized, Relation, View};
+use freshet_plan::{Catalog, Column, Dropped, KafkaSource, Materialized, Relation, Table, View};
 use freshet_protocol::{TableId, ViewId};
 
 use crate::bind::{Binder, LATE_SUFFIX, Parameters, find_late_rows};
@@ -73,9 +74,19 @@ impl<'a> Definer<'a> {
             self.claim(&format!("{}{LATE_SUFFIX}", table.name))?;
         }
         let id = TableId(self.next_id());
+        if let Some(source) = kafka::source(&create.options, || TableId(self.next_id()))? {
+            let errors = KafkaSource::errors_table(&table.name);
+            self.claim(&errors.name)?;
+            self.add_table(source.errors, errors);
+            self.catalog.sources.insert(id, source);
+        }
+        self.add_table(id, table);
+        Ok(true)
+    }
+
+    fn add_table(&mut self, id: TableId, table: Table) {
         self.names.insert(table.name.clone(), Relation::Table(id));
         self.catalog.tables.insert(id, table);
-        Ok(true)
     }
 
     fn create_view(&mut self, create: &CreateView, statement: &str) -> Result<bool> {
@@ -130,6 +141,15 @@ impl<'a> Definer<'a> {
                     .unless(drop.if_exists, format_args!("{} \"{name}\" does not exist", drop.kind.name()))?,
             }
         }
+        for (&table, source) in &self.catalog.sources {
+            if doomed.contains(&Relation::Table(table)) {
+                doomed.insert(Relation::Table(source.errors));
+            } else if doomed.contains(&Relation::Table(source.errors)) {
+                return Err(Condition::DEPENDENT_OBJECTS
+                    .error(format!("\"{}\" holds a table's bad records", self.catalog.tables[&source.errors].name))
+                    .hint("It goes when its table is dropped. DELETE empties it."));
+            }
+        }
         let mut unvisited: Vec<Relation> = doomed.iter().copied().collect();
         while let Some(relation) = unvisited.pop() {
             for reader in self.readers.remove(&relation).into_iter().flatten() {
@@ -151,7 +171,10 @@ impl<'a> Definer<'a> {
         let (name, _) = self.describe(relation);
         self.names.remove(&name);
         match relation {
-            Relation::Table(id) => _ = self.catalog.tables.remove(&id),
+            Relation::Table(id) => {
+                self.catalog.tables.remove(&id);
+                self.catalog.sources.remove(&id);
+            }
             Relation::View(id) => {
                 let View { created, materialized, .. } = self.catalog.views.remove(&id).expect("it has a name");
                 // One made in this very version was never seen by anyone.

@@ -7,6 +7,7 @@ use freshet_scalar::{self as scalar, QUOTIENT};
 use sqlparser::ast::{self, BinaryOperator, ColumnOption, SqlOption, TableConstraint};
 
 use super::check_columns;
+use super::kafka::is_kafka_option;
 use crate::bind::{data_type, literal};
 use crate::limits::{COLUMNS_MAX, too_complex};
 use crate::syntax::{CreateTable, identifier};
@@ -51,7 +52,13 @@ pub fn table(create: &CreateTable) -> Result<Table> {
     required.dedup();
 
     let watermark = create.watermarks.first().map(|(column, expr)| watermark(&columns, column, expr)).transpose()?;
-    let retention = create.options.iter().map(retention).collect::<Result<Vec<_>>>()?.pop();
+    let retention = create
+        .options
+        .iter()
+        .filter(|option| !is_kafka_option(option))
+        .map(retention)
+        .collect::<Result<Vec<_>>>()?
+        .pop();
     if key.is_some() && (watermark.is_some() || retention.is_some()) {
         return Err(INVALID
             .error("a table with a primary key can have neither a watermark nor a retention")
@@ -89,9 +96,10 @@ fn watermark(columns: &[Column], name: &str, expr: &ast::Expr) -> Result<Waterma
 fn retention(option: &SqlOption) -> Result<Duration> {
     match option {
         SqlOption::KeyValue { key, value } if identifier(key) == "retention" => duration(value),
+        // Only its name is repeated, since its value might be a password.
         _ => Err(Condition::INVALID_PARAMETER
-            .error(format!("unrecognized option {option}"))
-            .hint("The only option is retention, as in WITH (retention = '1 day').")),
+            .error(format!("unrecognized option {}", option.to_string().split(' ').next().unwrap_or_default()))
+            .hint("A table can have a retention, as in WITH (retention = '1 day'), or kafka_brokers and kafka_topic.")),
     }
 }
 

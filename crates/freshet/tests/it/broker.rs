@@ -1,0 +1,120 @@
+//! A broker that speaks Kafka's protocol for one test, Tansu, and a way to write to any.
+
+use std::net::{SocketAddr, TcpStream};
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+
+use freshet_launch::{Process, free_address};
+use rdkafka::ClientConfig;
+use rdkafka::producer::{FutureProducer, FutureRecord};
+use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpListener;
+use tokio_rustls::{TlsAcceptor, rustls};
+
+use crate::support::{eventually, spawn, succeeds};
+
+pub struct Broker {
+    pub address: SocketAddr,
+    _server: Process,
+}
+
+impl Broker {
+    /// Clients are sent on to `advertised`, if there is such an address.
+    pub fn start(advertised: Option<SocketAddr>) -> Broker {
+        let (address, mut command) = (free_address().unwrap(), Command::new("tansu"));
+        command.arg("broker").arg(format!("--listener-url=tcp://{address}")).stdout(Stdio::null());
+        command.arg(format!("--advertised-listener-url=tcp://{}", advertised.unwrap_or(address)));
+        let server = spawn(command);
+        eventually("the broker listens", || TcpStream::connect(address).ok());
+        Broker { address, _server: server }
+    }
+
+    /// Makes the topic `events`.
+    pub fn create_topic(&self, partitions: usize) {
+        let flags = [format!("--partitions={partitions}"), format!("--broker=tcp://{}", self.address)];
+        succeeds(Command::new("tansu").args(["topic", "create", "events"]).args(flags));
+    }
+}
+
+/// Puts TLS and a password in front of a broker, and returns the certificate. Tansu has flags for both, but does not
+/// start with the one, and knows no user under the other.
+pub fn guard(listener: TcpListener, broker: SocketAddr, password: &'static str) -> String {
+    let identity = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+    let key = identity.signing_key.serialize_der().try_into().unwrap();
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    let config = rustls::ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions().unwrap();
+    let config = config.with_no_client_auth().with_single_cert(vec![identity.cert.der().clone()], key);
+    let acceptor = TlsAcceptor::from(Arc::new(config.unwrap()));
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let handshake = acceptor.accept(client);
+            tokio::spawn(async move {
+                let (mut client, mut broker) = (handshake.await?, tokio::net::TcpStream::connect(broker).await?);
+                authenticate(&mut client, &mut broker, password).await?;
+                tokio::io::copy_bidirectional(&mut client, &mut broker).await
+            });
+        }
+    });
+    identity.cert.pem()
+}
+
+/// Plays the broker's part in SASL PLAIN. Before that, only the question for its versions gets through.
+async fn authenticate(client: &mut impl Stream, broker: &mut impl Stream, password: &str) -> io::Result<()> {
+    const HANDSHAKE: u8 = 17;
+    const VERSIONS: u8 = 18;
+    const AUTHENTICATE: u8 = 36;
+    loop {
+        let request = read_frame(client).await?;
+        let reply = |body: &[u8]| [&request[4..8], body].concat();
+        match request[1] {
+            VERSIONS => {
+                write_frame(broker, &request).await?;
+                write_frame(client, &read_frame(broker).await?).await?;
+            }
+            HANDSHAKE => write_frame(client, &reply(b"\0\0\0\0\0\x01\0\x05PLAIN")).await?,
+            AUTHENTICATE if request.ends_with(format!("\0reader\0{password}").as_bytes()) => {
+                return write_frame(client, &reply(&[0; 16])).await;
+            }
+            _ => return Err(io::ErrorKind::PermissionDenied.into()),
+        }
+    }
+}
+
+trait Stream: AsyncRead + AsyncWrite + Unpin {}
+
+impl<T: AsyncRead + AsyncWrite + Unpin> Stream for T {}
+
+async fn read_frame(stream: &mut impl Stream) -> io::Result<Vec<u8>> {
+    let mut frame = vec![0; stream.read_u32().await? as usize];
+    stream.read_exact(&mut frame).await.map(|_| frame)
+}
+
+async fn write_frame(stream: &mut impl Stream, frame: &[u8]) -> io::Result<()> {
+    stream.write_all(&[&(frame.len() as u32).to_be_bytes(), frame].concat()).await?;
+    stream.flush().await
+}
+
+/// Writes to the topic `events`.
+#[derive(Clone)]
+pub struct Producer(FutureProducer);
+
+impl Producer {
+    pub fn new(brokers: impl ToString, settings: &[(&str, &str)]) -> Producer {
+        let mut config = ClientConfig::new();
+        config.set("bootstrap.servers", brokers.to_string()).set("enable.idempotence", "true");
+        settings.iter().for_each(|&(setting, value)| _ = config.set(setting, value));
+        Producer(config.create().unwrap())
+    }
+
+    /// Each record is a partition, a key and a value. Returns when the broker has them all.
+    pub async fn send(&self, records: impl IntoIterator<Item = (i32, String, Option<String>)>) {
+        let send = |(partition, key, payload): (i32, String, Option<String>)| {
+            let record =
+                FutureRecord { payload: payload.as_ref(), ..FutureRecord::to("events").partition(partition).key(&key) };
+            self.0.send_result(record).expect("the queue has room")
+        };
+        for delivery in records.into_iter().map(send).collect::<Vec<_>>() {
+            delivery.await.unwrap().unwrap();
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Tables that are fed from Kafka topics.
+
+use std::time::{Duration, Instant};
+
+use freshet_launch::{Cluster, Layout};
+use rdkafka::mocking::MockCluster;
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use crate::broker::{Broker, Producer, guard};
+use crate::support::cluster;
+
+/// It only keeps a failure from hanging.
+const WAIT_MAX: Duration = Duration::from_secs(90);
+
+fn source(brokers: impl ToString) -> String {
+    format!("kafka_brokers = '{}', kafka_topic = 'events'", brokers.to_string())
+}
+
+fn event(partition: i32, id: i64) -> (i32, String, Option<String>) {
+    (partition, id.to_string(), Some(json!({ "id": id }).to_string()))
+}
+
+async fn until_rows(cluster: &Cluster, query: &str, expected: Value) {
+    let began = Instant::now();
+    loop {
+        let rows = cluster.client().sql(query).await.map(|answer| json!(answer.rows));
+        if rows.as_ref().is_ok_and(|rows| *rows == expected) {
+            return;
+        }
+        assert!(
+            began.elapsed() < WAIT_MAX,
+            "{query} gives {rows:?}, not {expected}: {:?}",
+            cluster.client().status().await.map(|status| status.problems)
+        );
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+async fn until_problem(cluster: &Cluster, words: &[&str]) -> String {
+    let began = Instant::now();
+    loop {
+        let problems = cluster.client().status().await.map(|status| status.problems).unwrap_or_default();
+        if let Some(problem) = problems.iter().find(|problem| words.iter().all(|word| problem.contains(word))) {
+            return problem.clone();
+        }
+        assert!(began.elapsed() < WAIT_MAX, "no problem mentions {words:?}: {problems:?}");
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_record_counts_once_while_nodes_die() {
+    const ROUNDS: i64 = 150;
+    const EACH: i64 = 400;
+    let broker = Broker::start(None);
+    broker.create_topic(4);
+    let (_directory, mut cluster) =
+        cluster(|layout| Layout { coordinators: 2, workers: 3, gateways: 3, ..layout }).await;
+    let table = format!("CREATE TABLE events (id BIGINT NOT NULL) WITH ({})", source(broker.address));
+    let view = "CREATE MATERIALIZED VIEW total AS SELECT count(*) AS n, count(DISTINCT id) AS ids FROM events";
+    cluster.client().sql(&format!("{table}; {view}")).await.unwrap();
+    let leader = cluster.client().status().await.unwrap().coordinator.unwrap();
+
+    let producer = Producer::new(broker.address, &[]);
+    for round in 0..ROUNDS {
+        let bad = (0, String::new(), Some("{}".to_owned()));
+        producer.send((0..EACH).map(|n| event(n as i32 % 4, round * EACH + n)).chain([bad])).await;
+        match round {
+            20 => cluster.kill("w1"),
+            35 => cluster.kill(&leader),
+            // Between them these hit whichever gateways read, and wake one that has been replaced.
+            60 => cluster.kill("g1"),
+            70 => cluster.pause("g2"),
+            90 => cluster.restart("g1").and_then(|()| cluster.kill("g3")),
+            120 => cluster.resume("g2"),
+            _ => Ok(()),
+        }
+        .unwrap();
+        sleep(Duration::from_millis(100)).await;
+    }
+    until_rows(&cluster, "SELECT n, ids FROM total", json!([[ROUNDS * EACH, ROUNDS * EACH]])).await;
+
+    // Positions outlast the whole cluster.
+    let nodes = cluster.kill_all();
+    producer.send((0..4).map(|partition| event(partition, -1 - i64::from(partition)))).await;
+    nodes.iter().try_for_each(|node| cluster.restart(node)).unwrap();
+    until_rows(&cluster, "SELECT n, ids FROM total", json!([[ROUNDS * EACH + 4, ROUNDS * EACH + 4]])).await;
+    until_rows(&cluster, "SELECT count(*) FROM events_errors", json!([[ROUNDS]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn records_replace_and_delete_in_order_and_bad_ones_are_kept() {
+    let broker = Broker::start(None);
+    broker.create_topic(1);
+    let records = [
+        ("", Some(r#"{"id": 1, "n": 1}"#)),
+        ("", Some("{\n  \"id\": 2,\n  \"n\": 2\n}")),
+        ("", Some(r#"{"id": 3, "n": "many"}"#)),
+        ("1", None),
+        (r#"{"id": 2}"#, None),
+        ("", Some(r#"{"id": 2, "n": 4}"#)),
+        ("", Some("")),
+        ("two", None),
+    ];
+    Producer::new(broker.address, &[])
+        .send(records.map(|(key, value)| (0, key.to_owned(), value.map(str::to_owned))))
+        .await;
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    let create = format!("CREATE TABLE t (id INT PRIMARY KEY, n INT) WITH ({})", source(broker.address));
+    let errors = json!([
+        [2, r#"column "n": invalid input syntax for type integer: "many""#, r#"{"id": 3, "n": "many"}"#],
+        [6, "a line must be a JSON object", ""],
+        [7, r#"column "id": invalid input syntax for type integer: "two""#, "two"],
+    ]);
+    // A table of the same name is another table, and starts from the beginning.
+    for _ in 0..2 {
+        cluster.client().sql(&create).await.unwrap();
+        until_rows(&cluster, "SELECT * FROM t", json!([[2, 4]])).await;
+        until_rows(&cluster, r#"SELECT "offset", error, value FROM t_errors ORDER BY 1"#, errors.clone()).await;
+        assert!(cluster.client().sql("DROP TABLE t_errors").await.is_err());
+        cluster.client().sql("DROP TABLE t").await.unwrap();
+    }
+}
+
+/// librdkafka's own broker keeps only a few megabytes of each partition.
+#[tokio::test]
+async fn records_that_the_broker_dropped_are_an_error() {
+    let broker = MockCluster::new(1).unwrap();
+    broker.create_topic("events", 2, 1).unwrap();
+    let producer = Producer::new(broker.bootstrap_servers(), &[]);
+    let (_directory, mut cluster) = cluster(|layout| layout).await;
+    let create = format!("CREATE TABLE t (id INT PRIMARY KEY) WITH ({})", source(broker.bootstrap_servers()));
+    cluster.client().sql(&create).await.unwrap();
+    producer.send([event(0, 1)]).await;
+    until_rows(&cluster, "SELECT id FROM t", json!([[1]])).await;
+
+    cluster.kill("g1").unwrap();
+    let padded = |id| (0, String::new(), Some(json!({ "id": id, "padding": "x".repeat(100_000) }).to_string()));
+    producer.send((100..300).map(padded).chain([event(1, 2)])).await;
+    cluster.restart("g1").unwrap();
+    until_problem(&cluster, &["\"t\"", "partition 0", "dropped its records from offset 1"]).await;
+    until_rows(&cluster, "SELECT id FROM t ORDER BY 1", json!([[1], [2]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_broker_is_reached_over_tls_with_a_password() {
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap();
+    let broker = Broker::start(Some(address));
+    let certificate = guard(listener, broker.address, "right-password");
+    broker.create_topic(1);
+    let security = [("security.protocol", "SASL_SSL"), ("ssl.ca.pem", &certificate), ("sasl.mechanism", "PLAIN")];
+    let user = [("sasl.username", "reader"), ("sasl.password", "right-password")];
+    Producer::new(address, &[&security[..], &user].concat()).send([event(0, 7)]).await;
+
+    let (directory, cluster) = cluster(|layout| layout).await;
+    let trust = format!(", kafka_ssl_ca_pem = '{certificate}'");
+    for (table, password, trust) in [("good", "right", &*trust), ("unknown", "wrong", &trust), ("wary", "right", "")] {
+        let security = "kafka_security_protocol = 'SASL_SSL', kafka_sasl_mechanism = 'PLAIN'";
+        let user = format!("kafka_sasl_username = 'reader', kafka_sasl_password = '{password}-password'");
+        let options = format!("{}, {security}, {user}{trust}", source(address));
+        cluster.client().sql(&format!("CREATE TABLE {table} (id INT PRIMARY KEY) WITH ({options})")).await.unwrap();
+    }
+    until_rows(&cluster, "SELECT id FROM good", json!([[7]])).await;
+    let problems =
+        until_problem(&cluster, &["\"unknown\""]).await + &until_problem(&cluster, &["\"wary\"", "certificate"]).await;
+    until_rows(&cluster, "SELECT id FROM unknown UNION SELECT id FROM wary", json!([])).await;
+    let log = std::fs::read_to_string(cluster.layout().logs.join("g1.log")).unwrap();
+    assert!(log.contains("wary") && !(log + &problems).contains("-password"), "{directory:?}");
+}
