@@ -22,8 +22,10 @@ pub(super) fn block(rng: &mut SmallRng) -> bool {
     let bytes = encode_slice(&Sample::new(rng).arrays());
     let payload = damaged(lz4_flex::block::compress(&bytes), rng);
     let length = if rng.random_bool(0.8) { bytes.len() as u32 } else { rng.random::<u32>() >> rng.random_range(0..32) };
-    let checksum = xxh3_64_with_seed(&payload, length.into()) ^ xxh3_64_with_seed(b"path", 0);
-    let stored = [&[1][..], &length.to_le_bytes(), &checksum.to_le_bytes(), &payload].concat();
+    let format = rng.random_range(1..=2_u8);
+    let checksum =
+        xxh3_64_with_seed(&payload, u64::from(format) << 32 | u64::from(length)) ^ xxh3_64_with_seed(b"path", 0);
+    let stored = [&[format][..], &length.to_le_bytes(), &checksum.to_le_bytes(), &payload].concat();
     Block::unpack(&if rng.random_bool(0.1) { damaged(stored, rng) } else { stored }, "path", 0).is_ok()
 }
 
