@@ -123,9 +123,18 @@ async fn records_replace_and_delete_in_order_and_bad_ones_are_kept() {
     }
 }
 
-/// librdkafka's own broker keeps only a few megabytes of each partition.
 #[tokio::test]
-async fn records_that_the_broker_dropped_are_an_error() {
+async fn records_dropped_while_no_gateway_ran_are_an_error() {
+    lose_records(|cluster| cluster.kill("g1").unwrap(), |cluster| cluster.restart("g1").unwrap()).await;
+}
+
+#[tokio::test]
+async fn records_dropped_ahead_of_a_slow_gateway_are_an_error() {
+    lose_records(|cluster| cluster.pause("g1").unwrap(), |cluster| cluster.resume("g1").unwrap()).await;
+}
+
+/// librdkafka's own broker keeps only a few megabytes of each partition.
+async fn lose_records(halt: fn(&mut Cluster), go_on: fn(&mut Cluster)) {
     let broker = MockCluster::new(1).unwrap();
     broker.create_topic("events", 2, 1).unwrap();
     let producer = Producer::new(broker.bootstrap_servers(), &[]);
@@ -135,10 +144,12 @@ async fn records_that_the_broker_dropped_are_an_error() {
     producer.send([event(0, 1)]).await;
     until_rows(&cluster, "SELECT id FROM t", json!([[1]])).await;
 
-    cluster.kill("g1").unwrap();
+    halt(&mut cluster);
+    // A fetch that was under way must not catch the first of them.
+    sleep(Duration::from_millis(500)).await;
     let padded = |id| (0, String::new(), Some(json!({ "id": id, "padding": "x".repeat(100_000) }).to_string()));
     producer.send((100..300).map(padded).chain([event(1, 2)])).await;
-    cluster.restart("g1").unwrap();
+    go_on(&mut cluster);
     until_problem(&cluster, &["\"t\"", "partition 0", "dropped its records from offset 1"]).await;
     until_rows(&cluster, "SELECT id FROM t ORDER BY 1", json!([[1], [2]])).await;
 }
