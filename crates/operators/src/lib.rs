@@ -22,7 +22,7 @@ mod window;
 pub use evaluate::{Evaluator, Predicate};
 use freshet_plan::{Node, Op, Task, Type};
 pub use operator::*;
-pub use records::{Outbox, PayloadReader, Payloads, Record};
+pub use records::{Outbox, Payloads, Record, Records};
 pub use watermark::{Watermarks, watermark_of};
 
 /// What is known of one of a node's inputs. It holds for as long as the node lives.

@@ -1,7 +1,8 @@
 //! Records on their way from the sending half of an operator to its receiving half.
 //!
-//! A payload is all that one worker has for another in one level. It is a run of items, each starting with a vnode: a
-//! record's length and bytes follow, or after [`NEXT_NODE`] the node that the next records are for.
+//! A payload is all that one worker has for another in one level. It is a series of runs, each of them a node, a
+//! length, and so many bytes of records for that node. A record is its vnode, its length and its bytes. So payloads
+//! concatenate, and a receiver need not touch a record until just before its operator does.
 
 use bytes::Bytes;
 use freshet_plan::NodeId;
@@ -10,8 +11,6 @@ use freshet_rows::{Malformed, key_hash, varint, vnode_of_hash};
 use freshet_scalar::Error;
 
 use crate::Errors;
-
-const NEXT_NODE: u16 = u16::MAX;
 
 /// Bytes whose meaning only the operator knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -26,7 +25,25 @@ pub struct Payloads(Vec<Payload>);
 #[derive(Clone, Default)]
 struct Payload {
     bytes: Vec<u8>,
-    node: Option<NodeId>,
+    /// The node of the last run, and where its records start.
+    run: Option<(NodeId, usize)>,
+}
+
+impl Payload {
+    #[cold]
+    fn start_run(&mut self, node: NodeId) {
+        self.end_run();
+        self.bytes.extend_from_slice(&node.0.to_le_bytes());
+        self.bytes.extend_from_slice(&[0; 4]);
+        self.run = Some((node, self.bytes.len()));
+    }
+
+    fn end_run(&mut self) {
+        if let Some((_, start)) = self.run {
+            let len = u32::try_from(self.bytes.len() - start).expect("a run under 4 GiB");
+            self.bytes[start - 4..start].copy_from_slice(&len.to_le_bytes());
+        }
+    }
 }
 
 impl Payloads {
@@ -34,7 +51,8 @@ impl Payloads {
         Self(vec![Payload::default(); members])
     }
 
-    pub fn finish(self) -> Vec<Bytes> {
+    pub fn finish(mut self) -> Vec<Bytes> {
+        self.0.iter_mut().for_each(Payload::end_run);
         self.0.into_iter().map(|payload| payload.bytes.into()).collect()
     }
 }
@@ -61,11 +79,11 @@ impl<'a> Outbox<'a> {
             Some(owner) => std::slice::from_mut(&mut self.payloads.0[owner.index()]),
             None => &mut self.payloads.0[..],
         };
-        for Payload { bytes, node } in payloads {
-            if node.replace(self.node) != Some(self.node) {
-                bytes.extend_from_slice(&NEXT_NODE.to_le_bytes());
-                bytes.extend_from_slice(&self.node.0.to_le_bytes());
+        for payload in payloads {
+            if payload.run.is_none_or(|(node, _)| node != self.node) {
+                payload.start_run(self.node);
             }
+            let bytes = &mut payload.bytes;
             bytes.extend_from_slice(&vnode.0.to_le_bytes());
             varint::put(bytes, len as u64);
             parts.iter().for_each(|part| bytes.extend_from_slice(part));
@@ -91,29 +109,27 @@ impl Errors for Outbox<'_> {
     }
 }
 
-/// Reads a payload without copying it: a node, that node's records, the next node, and so on.
-pub struct PayloadReader<'a>(pub &'a [u8]);
+/// Records for one node, still unread.
+#[derive(Clone, Copy)]
+pub struct Records<'a>(&'a [u8]);
 
-impl<'a> PayloadReader<'a> {
-    pub fn next_node(&mut self) -> Result<Option<NodeId>, Malformed> {
-        if self.0.is_empty() {
-            return Ok(None);
-        }
-        let rest = self.0.strip_prefix(&NEXT_NODE.to_le_bytes()).and_then(<[u8]>::split_first_chunk);
-        let (node, rest) = rest.ok_or_else(|| Malformed("records for no node".into()))?;
-        self.0 = rest;
-        Ok(Some(NodeId(u32::from_le_bytes(*node))))
+impl<'a> Records<'a> {
+    /// Takes the first run off a payload.
+    pub fn take(payload: &mut &'a [u8]) -> Result<(NodeId, Self), Malformed> {
+        let mut number = || Some(u32::from_le_bytes(payload.split_off(..4)?.try_into().ok()?));
+        let run = number().zip(number()).and_then(|(node, len)| Some((node, payload.split_off(..len as usize)?)));
+        run.map(|(node, records)| (NodeId(node), Self(records)))
+            .ok_or_else(|| Malformed("a payload is cut short".into()))
     }
 
     #[inline]
-    pub fn next_record(&mut self) -> Result<Option<Record<'a>>, Malformed> {
-        let Some((vnode, mut rest)) = self.0.split_first_chunk() else { return Ok(None) };
-        let vnode = Vnode(u16::from_le_bytes(*vnode));
-        if vnode > Vnode::SHARED {
-            return Ok(None);
+    pub fn visit(mut self, mut visit: impl FnMut(Record<'a>)) -> Result<(), Malformed> {
+        while let Some((vnode, mut rest)) = self.0.split_first_chunk() {
+            let vnode = Vnode(u16::from_le_bytes(*vnode));
+            let Some(bytes) = varint::take_bytes(&mut rest).filter(|_| vnode <= Vnode::SHARED) else { break };
+            visit(Record { vnode, bytes });
+            self.0 = rest;
         }
-        let bytes = varint::take_bytes(&mut rest).ok_or_else(|| Malformed("a record is cut short".into()))?;
-        self.0 = rest;
-        Ok(Some(Record { vnode, bytes }))
+        if self.0.is_empty() { Ok(()) } else { Err(Malformed("a record is cut short, or for no vnode".into())) }
     }
 }

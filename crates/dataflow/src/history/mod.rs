@@ -77,7 +77,8 @@ impl History {
     }
 
     pub fn record(&mut self, view: ViewId, epoch: Epoch, changes: &[Change]) {
-        let mut run = Vec::new();
+        // Exact but for long rows and large counts.
+        let mut run = Vec::with_capacity(changes.iter().map(|(_, row, _)| size_of::<Vnode>() + row.len() + 2).sum());
         for (vnode, row, count) in changes {
             let start = run.len();
             put_entry(&mut run, *vnode, &[]);

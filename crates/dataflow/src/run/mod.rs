@@ -9,10 +9,9 @@ use std::collections::BTreeMap;
 use std::time::Instant;
 
 use bytes::Bytes;
-use freshet_operators::{Context, Emit, Errors, Outbox, OverBudget, PayloadReader, Record, Wake, Watermarks};
-use freshet_plan::NodeId;
+use freshet_operators::{Context, Emit, Errors, Outbox, OverBudget, Record, Records, Wake, Watermarks};
 use freshet_protocol::engine::Layout;
-use freshet_rows::Batch;
+use freshet_rows::{Batch, Malformed};
 use freshet_scalar::Error;
 use freshet_state::State;
 
@@ -55,16 +54,25 @@ impl<'a> Run<'a> {
         history: &mut History,
     ) -> Result<(), Stop> {
         let (circuit, epoch) = (self.circuit, self.flight.epoch);
-        let mut inboxes = self.sort(payloads)?;
-        let errors = inboxes.remove(&ledger::NODE).unwrap_or_default();
-        let woken = circuit.woken(level, self.flight.first, self.flight.watermarks_moved);
-        let mut due: BTreeMap<_, _> = woken.map(|vertex| (vertex, Vec::new())).collect();
-        for (node, records) in inboxes {
-            let vertex = circuit.find(node).filter(|vertex| circuit.vertices[*vertex].level == level);
-            due.insert(vertex.ok_or_else(|| Stop::Malformed(format!("level {level} has no {node:?}")))?, records);
+        let (mut runs, mut errors) = (Vec::new(), Vec::new());
+        for mut payload in payloads.iter().map(|payload| &payload[..]) {
+            while !payload.is_empty() {
+                let (node, records) = Records::take(&mut payload)?;
+                match circuit.find(node).filter(|vertex| circuit.vertices[*vertex].level == level) {
+                    Some(vertex) => runs.push((vertex, Some(records))),
+                    None if node == ledger::NODE => self.read_records(records, &mut errors)?,
+                    None => return Err(Stop::Malformed(format!("level {level} has no {node:?}"))),
+                }
+            }
         }
-        let mut watermarks = BTreeMap::new();
-        for (vertex, mut records) in due {
+        runs.extend(circuit.woken(level, self.flight.first, self.flight.watermarks_moved).map(|vertex| (vertex, None)));
+        runs.sort_by_key(|(vertex, _)| *vertex);
+
+        let (mut records, mut watermarks) = (Vec::new(), BTreeMap::new());
+        for runs in runs.chunk_by(|a, b| a.0 == b.0) {
+            let vertex = runs[0].0;
+            records.clear();
+            runs.iter().filter_map(|(_, run)| *run).try_for_each(|run| self.read_records(run, &mut records))?;
             self.timed(vertex, |run| run.receive(vertex, &mut records, state, history, &mut watermarks))?;
         }
         while let Some(vertex) = self.flight.unflushed.pop_first() {
@@ -82,22 +90,9 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    /// The records for this lane, by node.
-    fn sort<'p>(&self, payloads: &'p [Bytes]) -> Result<BTreeMap<NodeId, Vec<Record<'p>>>, Stop> {
-        let mut inboxes = BTreeMap::<_, Vec<_>>::new();
-        for payload in payloads {
-            let mut reader = PayloadReader(payload);
-            while let Some(node) = reader.next_node()? {
-                let inbox = inboxes.entry(node).or_default();
-                while let Some(record) = reader.next_record()? {
-                    if self.owned[record.vnode.index()] {
-                        inbox.push(record);
-                    }
-                }
-            }
-        }
-        inboxes.retain(|_, records| !records.is_empty());
-        Ok(inboxes)
+    /// Only those for this lane.
+    fn read_records<'p>(&self, run: Records<'p>, records: &mut Vec<Record<'p>>) -> Result<(), Malformed> {
+        run.visit(|record| records.extend(self.owned[record.vnode.index()].then_some(record)))
     }
 
     fn receive(

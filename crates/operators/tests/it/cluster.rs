@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
 use freshet_operators::{
-    Built, Context, Emit, Errors, Input, Operator, Outbox, OverBudget, PayloadReader, Payloads, Watermarks,
+    Built, Context, Emit, Errors, Input, Operator, Outbox, OverBudget, Payloads, Records, Watermarks,
 };
 use freshet_plan::{Node, NodeId, Task, Type, Value};
 use freshet_protocol::engine::BEGUN_EPOCHS_MAX;
@@ -151,9 +151,9 @@ impl Cluster {
         for (rank, worker) in self.workers.iter_mut().enumerate() {
             let mut records = Vec::new();
             for (payloads, _) in &sent {
-                let mut reader = PayloadReader(&payloads[rank]);
-                reader.next_node().unwrap();
-                records.extend(std::iter::from_fn(|| reader.next_record().unwrap()));
+                if let Ok((_, run)) = Records::take(&mut &payloads[rank][..]) {
+                    run.visit(|record| records.push(record)).unwrap();
+                }
             }
             records.shuffle(&mut self.rng);
             self.received[rank] += records.len();
