@@ -80,6 +80,9 @@ impl Generator {
             "percentile_cont" => {
                 format!("percentile_cont(0.3) WITHIN GROUP (ORDER BY {arg}{}){filter}", self.direction())
             }
+            function if function.starts_with("std") && class != Class::Float => {
+                format!("{function}({arg} % 1000){filter}")
+            }
             function => format!("{function}({}{arg}){filter}", self.pick(&["", "", "", "DISTINCT "])),
         }
     }

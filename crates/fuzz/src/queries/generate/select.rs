@@ -149,7 +149,7 @@ impl Generator {
             let hazard = self.hazard(Scope::of(&from.atoms));
             let call = format!("{}({hazard})", self.pick(&["sum", "max", "count"]));
             extras.push(match (is_grouped, self.below(4)) {
-                (true, 0) if !has_sets && !group.is_empty() => {
+                (true, 0) if !has_sets && !group.is_empty() && window.is_none() => {
                     tail += &format!(", {hazard}");
                     hazard
                 }
