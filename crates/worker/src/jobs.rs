@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use freshet_protocol::control::Fault;
 use freshet_protocol::engine::{Engine, Halt, Layout, Meter, Step};
-use freshet_protocol::results::{Answer, Question, Reply};
+use freshet_protocol::results::{Answer, Reply};
 use freshet_protocol::{Epoch, Generation, Level, Message, Peer, Vnode};
 use futures::FutureExt;
 use tokio::sync::oneshot;
@@ -31,7 +31,7 @@ pub(crate) enum Outcome {
     Metered(Meter),
     Ran(Epoch, Level, Result<Step, Halt>),
     Captured(Captured),
-    Answered(Peer, Answer),
+    Answered(Peer, Epoch, Answer),
 }
 
 type Task = Box<dyn FnOnce(&mut dyn Engine) -> Outcome + Send>;
@@ -101,12 +101,9 @@ impl Worker {
         let (done, readable) = self.sound_member().map(|member| (member.pipeline.done(), member.readable))?;
         let (peer, query) = self.questions.next_due(self.generation, done, live)?;
         let too_old = !live && query.question.epoch() < readable;
-        if let (Question::Contents { epoch, .. }, false) = (&query.question, too_old) {
-            self.questions.pin(Instant::now(), *epoch);
-        }
         task(move |engine| {
             let reply = if too_old { Reply::TooOld } else { engine.answer(&query.question) };
-            Outcome::Answered(peer, Answer { id: query.id, done, reply })
+            Outcome::Answered(peer, query.question.epoch(), Answer { id: query.id, done, reply })
         })
     }
 
@@ -160,7 +157,12 @@ impl Worker {
     pub(crate) fn computed(&mut self, generation: Generation, outcome: Outcome) {
         let current = self.member.as_mut().filter(|_| generation == self.generation);
         match (outcome, current) {
-            (Outcome::Answered(peer, answer), _) => self.network.send(&peer, Message::Answer(answer)),
+            (Outcome::Answered(peer, epoch, answer), _) => {
+                if let Reply::Contents { next: Some(_), .. } = answer.reply {
+                    self.questions.pin(Instant::now(), epoch);
+                }
+                self.network.send(&peer, Message::Answer(answer));
+            }
             (Outcome::Metered(meter), _) => self.note(meter),
             (Outcome::Done(Err(Halt::Malformed(what))) | Outcome::Ran(.., Err(Halt::Malformed(what))), _) => {
                 self.discard_state(what);
