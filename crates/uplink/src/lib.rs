@@ -16,7 +16,6 @@ mod requests;
 mod room;
 mod segments;
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_net::{Clock, Network};
@@ -61,7 +60,7 @@ pub struct Uplink {
     /// Bounded by its senders: each waits for its reply, and a batch also holds a [`Room`].
     commands: mpsc::UnboundedSender<Command>,
     cluster: watch::Receiver<Cluster>,
-    buffer: Arc<room::Buffer>,
+    buffers: room::Buffers,
     store: Store,
     clock: Clock,
 }
@@ -71,7 +70,7 @@ pub fn connect(name: Name, store: Store, network: Network, clock: Clock) -> (Upl
     let (commands, inbox) = mpsc::unbounded_channel();
     let (publisher, cluster) = watch::channel(Cluster::default());
     let node = node::Node::new(name, store.clone(), network, publisher);
-    (Uplink { commands, cluster, buffer: Arc::default(), store, clock }, node.run(inbox))
+    (Uplink { commands, cluster, buffers: room::Buffers::default(), store, clock }, node.run(inbox))
 }
 
 impl Uplink {
@@ -101,17 +100,17 @@ impl Uplink {
 
     /// Waits for a batch's share of the ingest buffer. Take it before the batch is read, and it bounds that too.
     pub async fn admit(&self, producer: Name, bytes: usize) -> Result<Room, Unanswered> {
-        self.buffer.admit(producer, bytes).await
+        self.buffers.admit(producer, bytes).await
     }
 
     /// Bytes of batches that have been admitted and have no verdict yet.
     pub fn buffered_bytes(&self) -> usize {
-        self.buffer.held()
+        self.buffers.held()
     }
 
     /// Whether batches are waiting for room.
     pub fn is_full(&self) -> bool {
-        self.buffer.is_full()
+        self.buffers.is_full()
     }
 
     /// Makes the batch durable and offers it. Its place in line is taken by the call, not by the first poll.

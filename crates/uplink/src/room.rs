@@ -1,7 +1,8 @@
 //! The bound on batches that a gateway has taken on and that have no verdict yet.
 //!
 //! While the buffer is full, room that comes free goes to the waiting producer that holds the least. So one that floods
-//! the gateway waits, and is refused, before one that sends a batch at a time.
+//! the gateway waits, and is refused, before one that sends a batch at a time. Large batches have a buffer
+//! of their own, or a few that are slow to arrive would shut out everybody else.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -13,8 +14,10 @@ use tokio::time::timeout;
 
 use crate::Unanswered;
 
-/// A few of the largest batches, or two seconds of 2M events a second as Arrow.
-const BUFFER_BYTES_MAX: usize = 256 * 1024 * 1024;
+/// Of each of the two: three of the largest batches, or two seconds of 2M events a second as Arrow.
+const BUFFER_BYTES_MAX: usize = 192 * 1024 * 1024;
+/// A batch that is said to be larger goes to the second buffer.
+const SMALL_BATCH_BYTES_MAX: usize = 8 * 1024 * 1024;
 /// What even an empty batch costs, which bounds how many there can be.
 const BATCH_BYTES_MIN: usize = 8 * 1024;
 /// Up to this long a full buffer shows as a slower acknowledgement, and then as a refusal.
@@ -22,8 +25,11 @@ const ADMISSION_WAIT_MAX: Duration = Duration::from_secs(2);
 /// Any more are refused at once.
 const WAITERS_MAX: usize = 1024;
 
+#[derive(Clone, Default)]
+pub(crate) struct Buffers([Arc<Buffer>; 2]);
+
 #[derive(Default)]
-pub(crate) struct Buffer(Mutex<Ledger>);
+struct Buffer(Mutex<Ledger>);
 
 #[derive(Default)]
 struct Ledger {
@@ -46,8 +52,22 @@ pub struct Room {
     bytes: usize,
 }
 
+impl Buffers {
+    pub async fn admit(&self, producer: Name, bytes: usize) -> Result<Room, Unanswered> {
+        self.0[usize::from(bytes > SMALL_BATCH_BYTES_MAX)].admit(producer, bytes).await
+    }
+
+    pub fn held(&self) -> usize {
+        self.0.iter().map(|buffer| buffer.ledger().total).sum()
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.0.iter().any(|buffer| buffer.ledger().waiters.iter().any(|waiter| !waiter.grant.is_closed()))
+    }
+}
+
 impl Buffer {
-    pub async fn admit(self: &Arc<Self>, producer: Name, bytes: usize) -> Result<Room, Unanswered> {
+    async fn admit(self: &Arc<Self>, producer: Name, bytes: usize) -> Result<Room, Unanswered> {
         let (grant, room) = oneshot::channel();
         {
             let mut ledger = self.ledger();
@@ -61,14 +81,6 @@ impl Buffer {
         }
         self.grant();
         timeout(ADMISSION_WAIT_MAX, room).await.ok().and_then(Result::ok).ok_or(Unanswered::Full)
-    }
-
-    pub fn held(&self) -> usize {
-        self.ledger().total
-    }
-
-    pub fn is_full(&self) -> bool {
-        self.ledger().waiters.iter().any(|waiter| !waiter.grant.is_closed())
     }
 
     fn grant(self: &Arc<Self>) {
@@ -140,7 +152,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn room_goes_to_the_producer_that_holds_the_least_and_the_other_is_refused() {
-        let buffer = Arc::<Buffer>::default();
+        let buffer = Buffers::default();
         let mut rooms = Vec::new();
         for _ in 0..4 {
             rooms.push(buffer.admit("flood".into(), QUARTER).await.unwrap());
@@ -148,6 +160,7 @@ mod tests {
         let mut flood = Box::pin(buffer.admit("flood".into(), QUARTER));
         let mut modest = Box::pin(buffer.admit("modest".into(), QUARTER));
         assert!(poll!(&mut flood).is_pending() && poll!(&mut modest).is_pending());
+        assert!(buffer.is_full() && buffer.admit("flood".into(), 1).await.is_ok(), "a small batch has room");
         rooms.pop();
         let mut room = modest.await.unwrap();
         assert_eq!(room.grow_to(QUARTER + 1), Err(Unanswered::Full));
