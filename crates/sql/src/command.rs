@@ -57,6 +57,6 @@ pub enum Parameter {
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Description {
     pub parameters: Vec<Type>,
-    /// Empty unless it is a query.
+    /// Empty unless it gives rows.
     pub columns: Vec<Column>,
 }

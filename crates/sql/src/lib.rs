@@ -14,7 +14,7 @@ mod rel;
 mod statement;
 mod syntax;
 
-use freshet_plan::{Catalog, Type};
+use freshet_plan::{Catalog, Column, Type};
 
 use bind::{Binder, Parameters};
 pub use command::*;
@@ -23,12 +23,14 @@ pub use error::{Condition, Error, Result};
 pub use explain::describe_operator;
 use limits::on_large_stack;
 use rel::Context;
+pub use syntax::{CopyFormat, Directive, Subscribe};
 
 /// One statement, known to parse.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Statement {
     sql: String,
     tag: &'static str,
+    directive: Option<Box<Directive>>,
 }
 
 impl Statement {
@@ -39,6 +41,11 @@ impl Statement {
     /// PostgreSQL's command tag without counts: `SELECT`, `INSERT`, `CREATE TABLE`, `BEGIN`.
     pub fn tag(&self) -> &'static str {
         self.tag
+    }
+
+    /// Such a statement is not bound, but carried out by the connection that it came on.
+    pub fn directive(&self) -> Option<&Directive> {
+        self.directive.as_deref()
     }
 
     pub fn is_ddl(&self) -> bool {
@@ -65,7 +72,12 @@ pub fn bind(catalog: &Catalog, statement: &Statement, parameters: &[Parameter]) 
 /// `declared` has the types that the client gave for the first parameters; the others are inferred.
 pub fn describe(catalog: &Catalog, statement: &Statement, declared: &[Option<Type>]) -> Result<Description> {
     let (command, parameters) = plan(catalog, statement, Parameters::Inferred(declared.to_vec()))?;
-    let columns = if let Command::Select(select) = command { select.columns } else { Vec::new() };
+    let columns = match command {
+        Command::Select(select) => select.columns,
+        Command::Explain(_) => vec![Column { name: "QUERY PLAN".to_owned(), ty: Type::Text }],
+        Command::Show(name) => vec![Column { name, ty: Type::Text }],
+        _ => Vec::new(),
+    };
     Ok(Description { parameters, columns })
 }
 

@@ -2,6 +2,7 @@
 //! are read here, since they have clauses of their own.
 
 mod ddl;
+mod directive;
 mod tokens;
 
 use sqlparser::ast::{self, Ident, ObjectName};
@@ -11,6 +12,7 @@ use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 pub use ddl::{CreateTable, CreateView, DropRelations, RelationKind};
+pub use directive::{CopyFormat, Directive, Subscribe};
 use tokens::{Offsets, tokenize};
 
 use crate::limits::SYNTAX_DEPTH_MAX;
@@ -41,7 +43,6 @@ const NOTHING: &[(Keyword, &str)] = &[
     (Keyword::SET, "SET"),
     (Keyword::RESET, "RESET"),
     (Keyword::DISCARD, "DISCARD ALL"),
-    (Keyword::DEALLOCATE, "DEALLOCATE"),
     (Keyword::ANALYZE, "ANALYZE"),
 ];
 
@@ -73,7 +74,10 @@ pub fn split(script: &str) -> Result<Vec<Statement>> {
     let statements = tokens.split(|token| token.token == Token::SemiColon).filter(|tokens| !tokens.is_empty());
     let statement = |tokens: &[TokenWithSpan]| {
         let sql = script[offsets.of(tokens[0].span.start)..offsets.of(tokens[tokens.len() - 1].span.end)].to_owned();
-        Ok(Statement { sql, tag: parse_all(tokens, statement)?.tag() })
+        Ok(match directive::tag(tokens.first()) {
+            Some(tag) => Statement { directive: Some(directive::parse(tag, &sql)?.into()), sql, tag },
+            None => Statement { sql, tag: parse_all(tokens, statement)?.tag(), directive: None },
+        })
     };
     statements.map(statement).collect()
 }
@@ -99,6 +103,10 @@ fn parse_all<T>(tokens: &[TokenWithSpan], rule: impl FnOnce(&mut Parser) -> Resu
 }
 
 fn statement(parser: &mut Parser) -> Result<Syntax> {
+    if let Some(tag) = directive::tag(Some(parser.peek_token_ref())) {
+        return Err(Error::unsupported(format_args!("{tag} over HTTP"))
+            .hint("Connect by PostgreSQL's protocol, or use /v1/subscribe and /v1/tables/TABLE/rows."));
+    }
     if let Some((_, tag)) = NOTHING.iter().find(|(keyword, _)| parser.parse_keyword(*keyword)) {
         rest(parser);
         return Ok(Syntax::Nothing(tag));

@@ -29,7 +29,7 @@ pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
     Ok(tokens)
 }
 
-fn is_word(token: Option<&TokenWithSpan>, words: &[&str]) -> bool {
+pub fn is_word(token: Option<&TokenWithSpan>, words: &[&str]) -> bool {
     matches!(token.map(|token| &token.token), Some(Token::Word(word))
         if word.quote_style.is_none() && words.iter().any(|other| word.value.eq_ignore_ascii_case(other)))
 }

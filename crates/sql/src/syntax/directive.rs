@@ -1,0 +1,241 @@
+//! The statements that are about a connection of PostgreSQL's protocol: its cursors, and its streams of rows.
+
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::{IsOptional, Parser};
+use sqlparser::tokenizer::{Token, TokenWithSpan};
+
+use super::tokens::{Offsets, is_word, tokenize};
+use super::{expected, identifier, relation_name, split};
+use crate::{Condition, Error, Result, Statement};
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Directive {
+    Subscribe(Subscribe),
+    /// The source is a query or a `SUBSCRIBE`.
+    Declare {
+        cursor: String,
+        source: Statement,
+        with_hold: bool,
+    },
+    /// Without a count, all rows.
+    Fetch {
+        cursor: String,
+        count: Option<u64>,
+    },
+    /// Without a name, all cursors.
+    Close(Option<String>),
+    /// Without a name, all prepared statements.
+    Deallocate(Option<String>),
+    /// Without columns, all of the table's.
+    CopyIn {
+        table: String,
+        columns: Vec<String>,
+        format: CopyFormat,
+    },
+    CopyOut {
+        source: Statement,
+        format: CopyFormat,
+    },
+}
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Subscribe {
+    pub view: String,
+    /// Columns, and their values as text.
+    pub filters: Vec<(String, String)>,
+    pub after: Option<u64>,
+    pub every_ms: Option<u64>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct CopyFormat {
+    /// Or else PostgreSQL's text format.
+    pub csv: bool,
+    pub header: bool,
+    pub delimiter: u8,
+    pub null: String,
+}
+
+const TAGS: &[&str] = &["SUBSCRIBE", "DECLARE CURSOR", "FETCH", "CLOSE CURSOR", "DEALLOCATE", "COPY"];
+
+/// The command tag of the directive that begins with this token.
+pub fn tag(first: Option<&TokenWithSpan>) -> Option<&'static str> {
+    TAGS.iter().copied().find(|tag| is_word(first, &[tag.split(' ').next().unwrap_or(tag)]))
+}
+
+pub fn parse(tag: &str, sql: &str) -> Result<Directive> {
+    let mut parser = Parser::new(&PostgreSqlDialect {}).with_tokens_with_locations(tokenize(sql)?);
+    let parser = &mut parser;
+    parser.advance_token();
+    let name_or_all = |parser: &mut Parser| (!parser.parse_keyword(Keyword::ALL)).then(|| name(parser)).transpose();
+    let directive = match tag {
+        "SUBSCRIBE" => Directive::Subscribe(subscribe(parser)?),
+        "DECLARE CURSOR" => declare(parser, sql)?,
+        "FETCH" => fetch(parser)?,
+        "CLOSE CURSOR" => Directive::Close(name_or_all(parser)?),
+        "DEALLOCATE" => {
+            skip(parser, &["prepare"]);
+            Directive::Deallocate(name_or_all(parser)?)
+        }
+        _ => copy(parser, sql)?,
+    };
+    if parser.peek_token_ref().token == Token::EOF {
+        Ok(directive)
+    } else {
+        expected(parser, "the end of the statement")
+    }
+}
+
+fn name(parser: &mut Parser) -> Result<String> {
+    Ok(identifier(&parser.parse_identifier()?))
+}
+
+/// Takes the next token if it is one of these words.
+fn skip(parser: &mut Parser, words: &[&str]) -> bool {
+    let found = is_word(Some(parser.peek_token_ref()), words);
+    if found {
+        parser.advance_token();
+    }
+    found
+}
+
+/// A constant or a bare word, as text.
+fn value(parser: &mut Parser) -> Result<String> {
+    let sign = if parser.consume_token(&Token::Minus) { "-" } else { "" };
+    let text = match &parser.peek_token_ref().token {
+        Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => text.clone(),
+        Token::Number(digits, _) => format!("{sign}{digits}"),
+        Token::Word(word) => word.value.to_ascii_lowercase(),
+        _ => return expected(parser, "a constant"),
+    };
+    parser.advance_token();
+    Ok(text)
+}
+
+/// `SUBSCRIBE [TO] view [WHERE column = constant [AND ..]] [WITH (option = number, ..)]`
+fn subscribe(parser: &mut Parser) -> Result<Subscribe> {
+    skip(parser, &["to"]);
+    let mut subscribe = Subscribe { view: relation_name(&parser.parse_object_name(false)?)?, ..Subscribe::default() };
+    while skip(parser, &[if subscribe.filters.is_empty() { "where" } else { "and" }]) {
+        let column = name(parser)?;
+        parser.expect_token(&Token::Eq)?;
+        subscribe.filters.push((column, value(parser)?));
+    }
+    let mut more = skip(parser, &["with"]) && parser.expect_token(&Token::LParen).map(|_| true)?;
+    while more {
+        let option = match name(parser)?.as_str() {
+            "after" => &mut subscribe.after,
+            "every_ms" => &mut subscribe.every_ms,
+            other => return Err(unknown_option(other).hint("The options are after and every_ms.")),
+        };
+        parser.expect_token(&Token::Eq)?;
+        *option = Some(parser.parse_literal_uint()?);
+        more = parser.consume_token(&Token::Comma) || parser.expect_token(&Token::RParen).map(|_| false)?;
+    }
+    Ok(subscribe)
+}
+
+fn unknown_option(name: &str) -> Error {
+    Condition::INVALID_PARAMETER.error(format!("unrecognized option \"{name}\""))
+}
+
+fn declare(parser: &mut Parser, sql: &str) -> Result<Directive> {
+    let cursor = name(parser)?;
+    skip(parser, &["insensitive"]);
+    _ = parser.parse_keywords(&[Keyword::NO, Keyword::SCROLL]);
+    parser.expect_keyword_is(Keyword::CURSOR)?;
+    let with_hold = parser.parse_keywords(&[Keyword::WITH, Keyword::HOLD]);
+    _ = parser.parse_keywords(&[Keyword::WITHOUT, Keyword::HOLD]);
+    parser.expect_keyword_is(Keyword::FOR)?;
+    Ok(Directive::Declare { cursor, source: source(parser, sql)?, with_hold })
+}
+
+/// The query or `SUBSCRIBE` that reaches to the end, or to the closing parenthesis around it.
+fn source(parser: &mut Parser, sql: &str) -> Result<Statement> {
+    let first = parser.peek_token();
+    if first.token != Token::LParen && !is_word(Some(&first), &["select", "with", "values", "table", "subscribe"]) {
+        return expected(parser, "a query or SUBSCRIBE");
+    }
+    let mut depth = 0;
+    loop {
+        match parser.peek_token_ref().token {
+            Token::EOF => break,
+            Token::RParen if depth == 0 => break,
+            Token::RParen => depth -= 1,
+            Token::LParen => depth += 1,
+            _ => {}
+        }
+        parser.advance_token();
+    }
+    let mut offsets = Offsets::new(sql);
+    Ok(split(&sql[offsets.of(first.span.start)..offsets.of(parser.get_current_token().span.end)])?.remove(0))
+}
+
+fn fetch(parser: &mut Parser) -> Result<Directive> {
+    skip(parser, &["next", "forward"]);
+    let count = match parser.peek_token_ref().token {
+        Token::Number(..) => Some(parser.parse_literal_uint()?),
+        _ => (!skip(parser, &["all"])).then_some(1),
+    };
+    skip(parser, &["from", "in"]);
+    Ok(Directive::Fetch { cursor: name(parser)?, count })
+}
+
+fn copy(parser: &mut Parser, sql: &str) -> Result<Directive> {
+    let no_files = || {
+        Error::unsupported("COPY with a file or a program")
+            .hint("Copy FROM STDIN or TO STDOUT. In psql, \\copy does that with a file of yours.")
+    };
+    let source = if parser.consume_token(&Token::LParen) {
+        let source = source(parser, sql)?;
+        parser.expect_token(&Token::RParen)?;
+        source
+    } else {
+        let table = relation_name(&parser.parse_object_name(false)?)?;
+        let columns = parser.parse_parenthesized_column_list(IsOptional::Optional, false)?;
+        let columns: Vec<String> = columns.iter().map(identifier).collect();
+        if skip(parser, &["from"]) {
+            skip(parser, &["stdin"]).then_some(()).ok_or_else(no_files)?;
+            return Ok(Directive::CopyIn { table, columns, format: copy_format(parser)? });
+        }
+        let quoted = |name: &String| format!("\"{}\"", name.replace('"', "\"\""));
+        let list =
+            if columns.is_empty() { "*".to_owned() } else { columns.iter().map(quoted).collect::<Vec<_>>().join(", ") };
+        split(&format!("SELECT {list} FROM {}", quoted(&table)))?.remove(0)
+    };
+    parser.expect_keyword_is(Keyword::TO)?;
+    skip(parser, &["stdout"]).then_some(()).ok_or_else(no_files)?;
+    Ok(Directive::CopyOut { source, format: copy_format(parser)? })
+}
+
+/// Reads both `WITH (FORMAT csv, HEADER)` and the older `CSV HEADER`.
+fn copy_format(parser: &mut Parser) -> Result<CopyFormat> {
+    let (mut csv, mut header, mut delimiter, mut null) = (false, false, None, None);
+    skip(parser, &["with"]);
+    let is_list = parser.consume_token(&Token::LParen);
+    while let Token::Word(_) = parser.peek_token_ref().token {
+        let option = name(parser)?;
+        skip(parser, &["as"]);
+        match option.as_str() {
+            "csv" => csv = true,
+            "format" => match value(parser)?.as_str() {
+                format @ ("csv" | "text") => csv = format == "csv",
+                other => return Err(Error::unsupported(format_args!("COPY in the format {other}"))),
+            },
+            "header" => header = !skip(parser, &["false", "off"]) | skip(parser, &["true", "on"]),
+            "delimiter" => delimiter = Some(value(parser)?),
+            "null" => null = Some(value(parser)?),
+            other => return Err(unknown_option(other).hint("The options are FORMAT, HEADER, DELIMITER and NULL.")),
+        }
+        _ = is_list && parser.consume_token(&Token::Comma);
+    }
+    if is_list {
+        parser.expect_token(&Token::RParen)?;
+    }
+    let delimiter = match delimiter.as_deref().unwrap_or(if csv { "," } else { "\t" }).as_bytes() {
+        [byte] if !b"\r\n\"\\".contains(byte) && !byte.is_ascii_alphanumeric() => *byte,
+        _ => return Err(Condition::INVALID_PARAMETER.error("COPY's delimiter must be one sign or a tab")),
+    };
+    Ok(CopyFormat { csv, header, delimiter, null: null.unwrap_or_else(|| if csv { "" } else { "\\N" }.to_owned()) })
+}
