@@ -82,6 +82,11 @@ impl Subscription {
         }
     }
 
+    /// Of its views, in the order named. None if it only has to tell of a drop.
+    pub fn shapes(&self) -> impl Iterator<Item = &crate::Shape> {
+        self.followed.iter().map(|followed| &*followed.channel.shape)
+    }
+
     /// The next message of a stream, or `None` after its `end`.
     pub async fn next(&mut self) -> Option<Message> {
         if self.started && !self.every.is_zero() && !matches!(self.position, Position::Ended(_)) {

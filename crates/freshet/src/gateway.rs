@@ -1,6 +1,6 @@
 //! `freshet gateway`: the node that clients talk to.
 
-use std::net::ToSocketAddrs;
+use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
@@ -10,7 +10,6 @@ use freshet_gateway::Options;
 use freshet_net::Network;
 use freshet_store::Store;
 use rustix::process::{Resource, getrlimit};
-use tokio::net::TcpListener;
 
 use crate::node::NodeFlags;
 use crate::process::stop_requested;
@@ -53,11 +52,11 @@ pub struct Flags {
 
 pub async fn run(flags: Flags) -> Result<()> {
     let mut stop = Box::pin(stop_requested()?);
-    let listen = flags.node.listen.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::from(u32::MAX));
     let options = Options {
         name: flags.node.name.into(),
-        listen: listen.with_context(|| format!("--listen needs HOST:PORT, not {}", flags.node.listen))?,
+        listen: address("--listen", &flags.node.listen)?,
+        pg_listen: flags.pg_listen.map(|given| address("--pg-listen", &given)).transpose()?,
         token: flags.token,
         insecure: flags.insecure,
         tls: flags
@@ -70,14 +69,6 @@ pub async fn run(flags: Flags) -> Result<()> {
         delivery_threads: flags.threads,
         pacing_max: flags.max_pacing,
     };
-    if let Some(address) = &flags.pg_listen {
-        let listener = TcpListener::bind(address).await.with_context(|| format!("can't listen on {address}"))?;
-        tokio::spawn(async move {
-            while let Ok((_, client)) = listener.accept().await {
-                tracing::warn!(%client, "hung up, since PostgreSQL's protocol is not spoken yet");
-            }
-        });
-    }
     let join = async {
         let store = Store::open(&flags.node.store).await?;
         anyhow::Ok((Network::tcp(None, store.secret().await?), store))
@@ -87,4 +78,9 @@ pub async fn run(flags: Flags) -> Result<()> {
         joined = join => joined?,
     };
     Ok(freshet_gateway::serve(options, store, network, stop).await?)
+}
+
+fn address(flag: &str, given: &str) -> Result<SocketAddr> {
+    let found = given.to_socket_addrs().ok().and_then(|mut addresses| addresses.next());
+    found.with_context(|| format!("{flag} needs HOST:PORT, not {given}"))
 }

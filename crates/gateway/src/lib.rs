@@ -1,7 +1,7 @@
 //! The front door: ingest, SQL, subscriptions and status.
 //!
 //! A gateway holds nothing that matters: any request may go to any gateway, and one that dies loses only connections.
-//! [`Gateway`] does the work and knows no protocol; `http` is one way in.
+//! [`Gateway`] does the work and knows no protocol; `http` and `pg` are the ways in.
 
 mod access;
 mod error;
@@ -9,6 +9,8 @@ mod http;
 mod ingest;
 mod kafka;
 mod limits;
+mod listener;
+mod pg;
 mod sql;
 mod status;
 mod tls;
@@ -25,10 +27,14 @@ use freshet_net::{Clock, Network};
 use freshet_protocol::Name;
 use freshet_store::Store;
 use freshet_uplink::Uplink;
+use futures::FutureExt;
+use futures::future::{OptionFuture, join};
+use tokio::sync::Semaphore;
 
 pub use access::Grant;
 pub use error::{Error, Kind, Result};
 pub use ingest::{Acknowledgement, Admission, Destination};
+use listener::Listener;
 pub use sql::{Outcome, Rows, Session};
 pub use status::Status;
 pub use tls::load_tls;
@@ -40,6 +46,8 @@ const GRACE: Duration = Duration::from_secs(3);
 pub struct Options {
     pub name: Name,
     pub listen: SocketAddr,
+    /// For PostgreSQL clients.
+    pub pg_listen: Option<SocketAddr>,
     /// An administrator's token. With one, every request must carry it or one that was made with it.
     pub token: Option<String>,
     /// Serve other machines although there is no token.
@@ -69,18 +77,25 @@ pub enum StartError {
 
 /// Runs a gateway until `shutdown` resolves.
 pub async fn serve(options: Options, store: Store, network: Network, shutdown: impl Future) -> Result<(), StartError> {
-    if !options.listen.ip().is_loopback() && options.token.is_none() && !options.insecure {
-        return Err(StartError::OpenDoor(options.listen));
+    let exposed = [options.listen].into_iter().chain(options.pg_listen).find(|address| !address.ip().is_loopback());
+    if let Some(address) = exposed.filter(|_| options.token.is_none() && !options.insecure) {
+        return Err(StartError::OpenDoor(address));
     }
     let (gateway, background) = Gateway::new(&options, store, network);
-    let server = http::Server::bind(gateway, &options)?;
+    let connections = Arc::new(Semaphore::new(options.connections_max));
+    let listen = |address| Listener::bind(address, connections.clone());
+    let pg =
+        options.pg_listen.map(listen).transpose()?.map(|listener| pg::Server::new(gateway.clone(), listener, &options));
+    let http = http::Server::new(gateway, listen(options.listen)?, &options)?;
     tracing::info!(address = %options.listen, "listening");
-    if !options.listen.ip().is_loopback() && options.tls.is_none() {
+    if exposed.is_some() && options.tls.is_none() {
         tracing::warn!("rows and tokens cross the network in the clear; give --tls-cert and --tls-key, or use a proxy");
     }
 
+    let shutdown = shutdown.map(drop).shared();
+    let pg = OptionFuture::from(pg.map(|pg| pg.run(shutdown.clone(), GRACE)));
     tokio::select! {
-        () = server.run(shutdown, GRACE) => Ok(()),
+        _ = join(http.run(shutdown, GRACE), pg) => Ok(()),
         () = background => unreachable!("it runs for as long as the gateway is held"),
     }
 }

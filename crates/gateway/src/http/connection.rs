@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::future::poll_fn;
-use std::net::{IpAddr, SocketAddr};
+use std::net::IpAddr;
 use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
@@ -14,37 +14,30 @@ use futures::FutureExt;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
 use hyper_util::rt::{TokioIo, TokioTimer};
-use socket2::SockRef;
 use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt};
-use tokio::net::{TcpListener, TcpSocket, TcpStream};
+use tokio::net::TcpStream;
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 
 use super::stream::{Takeover, encode_head};
+use crate::listener::Listener;
 use crate::{Error, Gateway, Options, StartError};
 
-/// All the subscribers of a gateway that died may come at once. The system caps this at `net.core.somaxconn`.
-const BACKLOG: u32 = 65_535;
 const HANDSHAKE_MAX: Duration = Duration::from_secs(10);
 /// For a request's head, and between two requests.
 const IDLE_MAX: Duration = Duration::from_secs(75);
-/// A client that takes no byte for this long is cut off. A subscriber resumes when it wakes.
-const STALL_MAX: Duration = Duration::from_secs(300);
-/// What the kernel holds for a slow reader. With less, its next delta is merged sooner and is fresher.
-const UNSENT_BYTES_MAX: u32 = 32 * 1024;
 /// Closing a socket with unread bytes resets it, and the client may lose our reply. So we first read on for a while.
 const LINGER: Duration = Duration::from_secs(5);
 /// One connection in this many is never a subscriber's, so that ingestion and the status outlive a crowd.
 const RESERVED_SHARE: usize = 32;
 
 pub(crate) struct Server {
-    listener: TcpListener,
-    connections: Arc<Semaphore>,
+    listener: Listener,
     threads: Threads,
     front: Arc<Front>,
 }
@@ -68,8 +61,7 @@ impl Drop for Threads {
 }
 
 impl Server {
-    pub fn bind(gateway: Gateway, options: &Options) -> Result<Server, StartError> {
-        let listener = listen(options.listen).map_err(|error| StartError::Listen(options.listen, error))?;
+    pub fn new(gateway: Gateway, listener: Listener, options: &Options) -> Result<Server, StartError> {
         let mut threads = tokio::runtime::Builder::new_multi_thread();
         threads.worker_threads(options.delivery_threads.get()).thread_name("delivery").enable_time();
         let threads = threads.build().map_err(StartError::Threads)?;
@@ -81,8 +73,7 @@ impl Server {
             delivery_threads: threads.handle().clone(),
             stopping: CancellationToken::new(),
         };
-        let connections = Semaphore::new(options.connections_max).into();
-        Ok(Server { listener, connections, threads: Threads(Some(threads)), front: front.into() })
+        Ok(Server { listener, threads: Threads(Some(threads)), front: front.into() })
     }
 
     /// After `shutdown`, requests that are under way get `grace` to finish.
@@ -92,30 +83,13 @@ impl Server {
             tokio::select! {
                 biased;
                 _ = &mut shutdown => break,
-                (socket, client, place) = self.accept() => tasks.spawn(self.front.clone().greet(socket, client, place)),
+                (socket, client, place) = self.listener.accept() => tasks.spawn(self.front.clone().greet(socket, client, place)),
             };
         }
         drop((self.listener, self.threads));
         self.front.stopping.cancel();
         tasks.close();
         timeout(grace, tasks.wait()).await.ok();
-    }
-
-    /// At the limit, new connections wait in the backlog.
-    async fn accept(&self) -> (TcpStream, IpAddr, OwnedSemaphorePermit) {
-        let place = self.connections.clone().acquire_owned().await.expect("the semaphore is never closed");
-        loop {
-            match self.listener.accept().await {
-                Ok((socket, client)) => {
-                    tune(&socket).ok();
-                    return (socket, client.ip(), place);
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "can't accept a connection");
-                    sleep(Duration::from_millis(100)).await;
-                }
-            }
-        }
     }
 }
 
@@ -181,21 +155,4 @@ async fn close(mut socket: impl AsyncRead + AsyncWrite + Unpin) {
         tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
     };
     timeout(LINGER, drain).await.ok();
-}
-
-fn listen(address: SocketAddr) -> std::io::Result<TcpListener> {
-    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-    socket.set_reuseaddr(true)?;
-    socket.bind(address)?;
-    socket.listen(BACKLOG)
-}
-
-fn tune(socket: &TcpStream) -> std::io::Result<()> {
-    socket.set_nodelay(true)?;
-    #[cfg(target_os = "linux")]
-    {
-        SockRef::from(socket).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
-        SockRef::from(socket).set_tcp_user_timeout(Some(STALL_MAX))?;
-    }
-    Ok(())
 }

@@ -11,8 +11,9 @@ mod write;
 use std::sync::Arc;
 
 use freshet_delivery::Version;
+use freshet_plan::{Type, Value};
 use freshet_protocol::Epoch;
-use freshet_sql::{Command, Explain, Parameter, Statement};
+use freshet_sql::{Command, Description, Explain, Parameter, Statement};
 use tokio::sync::{Mutex, Semaphore};
 
 use rights::permit;
@@ -127,6 +128,29 @@ impl Session {
         }
     }
 
+    /// What a statement takes and gives. Only those who may run it are told.
+    pub async fn describe(&self, statement: Statement, declared: Vec<Option<Type>>) -> Result<Description> {
+        let attempt = |version: Arc<Version>| {
+            let (statement, declared, grant) = (statement.clone(), declared.clone(), self.grant.clone());
+            self.gateway.cores.run(move || {
+                let description = freshet_sql::describe(&version.catalog, &statement, &declared)?;
+                let nulls: Vec<_> =
+                    description.parameters.iter().map(|ty| Parameter::Typed(Value::Null, *ty)).collect();
+                permit(&grant, &version.catalog, &freshet_sql::bind(&version.catalog, &statement, &nulls)?)?;
+                Ok(description)
+            })
+        };
+        match attempt(self.gateway.delivery.catalogs().newest().await?).await {
+            Err(_) => attempt(self.gateway.delivery.catalogs().certain().await?).await,
+            described => described,
+        }
+    }
+
+    /// Makes later statements see what was written in this epoch by other means.
+    pub fn follow(&mut self, epoch: Epoch) {
+        self.min_epoch = self.min_epoch.max(epoch);
+    }
+
     async fn define(&mut self, statements: Arc<[Statement]>) -> Result<Outcome> {
         self.grant.may_administer()?;
         let epoch = self.gateway.define(statements).await?;
@@ -191,16 +215,22 @@ fn one_change(statements: &[Statement]) -> usize {
     leading + statements[leading..].iter().take_while(|statement| !statement.tag().starts_with("DROP")).count()
 }
 
-/// The settings that drivers ask for. None can be changed.
+/// The settings that drivers ask for, or expect to be told. None can be changed.
+pub(crate) const SETTINGS: &[(&str, &str)] = &[
+    ("server_version", "15.0"),
+    ("client_encoding", "UTF8"),
+    ("server_encoding", "UTF8"),
+    ("TimeZone", "UTC"),
+    ("DateStyle", "ISO, MDY"),
+    ("IntervalStyle", "postgres"),
+    ("standard_conforming_strings", "on"),
+    ("integer_datetimes", "on"),
+    ("search_path", "public"),
+    ("transaction_isolation", "read committed"),
+];
+
 fn setting(name: &str) -> Result<&'static str> {
-    Ok(match name {
-        "server_version" => "15.0",
-        "client_encoding" | "server_encoding" => "UTF8",
-        "timezone" => "UTC",
-        "datestyle" => "ISO, MDY",
-        "standard_conforming_strings" | "integer_datetimes" => "on",
-        "search_path" => "public",
-        "transaction_isolation" => "read committed",
-        _ => return Err(Error::new(Kind::Invalid, "undefined_object", format!("there is no setting \"{name}\""))),
-    })
+    let name = if name == "transaction isolation level" { "transaction_isolation" } else { name };
+    let found = SETTINGS.iter().find(|(known, _)| known.eq_ignore_ascii_case(name)).map(|(_, value)| *value);
+    found.ok_or_else(|| Error::new(Kind::Invalid, "undefined_object", format!("there is no setting \"{name}\"")))
 }

@@ -111,6 +111,7 @@ pub fn options(listen: SocketAddr) -> Options {
     Options {
         name: "g".into(),
         listen,
+        pg_listen: None,
         token: None,
         insecure: false,
         tls: None,

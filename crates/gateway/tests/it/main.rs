@@ -4,5 +4,6 @@ mod access;
 mod cluster;
 mod connections;
 mod ingest;
+mod postgres;
 mod sql;
 mod subscribe;

@@ -1,0 +1,172 @@
+//! One client's messages, in order, and the simple protocol.
+//!
+//! There are no transactions. `BEGIN` and `COMMIT` only say how long cursors live, since drivers count on that.
+
+use std::collections::HashMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_protocol::Epoch;
+use freshet_sql::Statement;
+use pgwire::messages::PgWireFrontendMessage as Request;
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
+use tokio::sync::Notify;
+use tokio::time::sleep;
+
+use super::execute::{Portal, State, gives_rows};
+use super::extended::Prepared;
+use super::startup::Greeted;
+use super::wire::{Fault, Result, Wire, violation};
+use super::{Front, psql, refusal};
+use crate::{Error, Grant, Session};
+
+/// A half-read query holds one of the gateway's few turns. If it is not read for so long, it is closed.
+const IDLE_QUERY_MAX: Duration = Duration::from_secs(60);
+
+pub struct Connection {
+    pub front: Arc<Front>,
+    pub wire: Wire,
+    pub client: String,
+    pub grant: Grant,
+    is_psql: bool,
+    pub session: Session,
+    pub cancel: Arc<Notify>,
+    pub prepared: HashMap<String, Prepared>,
+    /// Cursors are portals too.
+    pub portals: HashMap<String, Portal>,
+    /// Since `BEGIN`, whether anything has been changed.
+    pub transaction: Option<bool>,
+}
+
+impl Connection {
+    pub fn new(front: Arc<Front>, greeted: Greeted, client: IpAddr, cancel: Arc<Notify>) -> Connection {
+        let (Greeted { wire, grant, is_psql }, client) = (greeted, client.to_string());
+        let session = front.gateway.session(client.clone(), Epoch(0), grant.clone());
+        let (prepared, portals) = Default::default();
+        Connection { front, wire, client, grant, is_psql, session, cancel, prepared, portals, transaction: None }
+    }
+
+    pub async fn run(mut self) {
+        if let Err(Fault::Fatal(error) | Fault::Refused(error)) = self.converse().await {
+            self.wire.send_error("FATAL", &error).await.ok();
+            self.wire.flush().await.ok();
+        }
+    }
+
+    async fn converse(&mut self) -> Result<()> {
+        self.ready().await?;
+        // After an error, the extended protocol ignores all up to the next `Sync`.
+        let mut failed = false;
+        loop {
+            let request = self.receive().await?;
+            let ends_exchange = matches!(request, Request::Query(_) | Request::Sync(_));
+            let outcome = match request {
+                Request::Terminate(_) => return Ok(()),
+                Request::Sync(_) => Ok(()),
+                _ if failed => continue,
+                Request::Query(query) => self.simple_query(query.query).await,
+                Request::Parse(parse) => self.parse(parse).await,
+                Request::Bind(bind) => self.bind(bind).await,
+                Request::Describe(describe) => self.describe(describe).await,
+                Request::Execute(execute) => self.execute(execute).await,
+                Request::Close(close) => self.close(close).await,
+                Request::Flush(_) => self.wire.flush().await,
+                // The rest of a `COPY` that has failed.
+                Request::CopyData(_) | Request::CopyDone(_) | Request::CopyFail(_) => Ok(()),
+                _ => Err(violation("this message is out of place")),
+            };
+            failed = match outcome {
+                Err(Fault::Refused(error)) => self.wire.send_error("ERROR", &error).await.map(|()| !ends_exchange)?,
+                outcome => outcome.map(|()| false)?,
+            };
+            if ends_exchange {
+                self.ready().await?;
+            }
+        }
+    }
+
+    async fn receive(&mut self) -> Result<Request> {
+        loop {
+            self.portals
+                .retain(|_, it| !matches!(&it.state, State::Open(cursor) if cursor.is_idle_for(IDLE_QUERY_MAX)));
+            tokio::select! {
+                biased;
+                () = self.front.stopping.cancelled() => return Err(stopping()),
+                request = self.wire.receive(&self.front.gateway.sql.text) => return request,
+                () = sleep(IDLE_QUERY_MAX / 4), if !self.portals.is_empty() => {}
+            }
+        }
+    }
+
+    async fn ready(&mut self) -> Result<()> {
+        if self.transaction.is_none() {
+            self.portals.retain(|_, portal| portal.is_held);
+        }
+        let status = if self.transaction.is_some() { TransactionStatus::Transaction } else { TransactionStatus::Idle };
+        self.wire.send(ReadyForQuery::new(status)).await
+    }
+
+    async fn simple_query(&mut self, sql: String) -> Result<()> {
+        self.grant.is_valid()?;
+        let gateway = self.front.gateway.clone();
+        let mut claim = gateway.sql.text.claim();
+        claim.grow_to(sql.len())?;
+        if self.is_psql && psql::is_about_catalog(&sql) {
+            let version = gateway.delivery.catalogs().certain().await?;
+            let grant = self.grant.clone();
+            let visible = move |name: &str| grant.may_read(name).or_else(|_| grant.may_ingest(name)).is_ok();
+            let answer = gateway.cores.run(move || Ok(psql::answer(&version.catalog, &sql, visible)));
+            let mut portal = Portal::open("SELECT", answer.await?);
+            self.describe_portal(&mut portal).await?;
+            return self.run_portal(&mut portal, None).await;
+        }
+        let statements = gateway.parse(sql).await?;
+        if statements.is_empty() {
+            return self.wire.send(EmptyQueryResponse::new()).await;
+        }
+        for run in statements.chunk_by(|first, second| first.is_ddl() && second.is_ddl()) {
+            match run {
+                [statement] => self.simple_statement(statement).await?,
+                // DDL that comes together is one change of the catalog, and one build.
+                ddl => {
+                    self.note_change();
+                    unless_cancelled(&self.cancel, self.session.run_script(ddl.to_vec())).await?;
+                    for statement in ddl {
+                        self.wire.send(CommandComplete::new(statement.tag().into())).await?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn simple_statement(&mut self, statement: &Statement) -> Result<()> {
+        let mut portal = Portal::bound(statement.clone(), Vec::new());
+        if gives_rows(statement) {
+            self.describe_portal(&mut portal).await?;
+        }
+        self.run_portal(&mut portal, None).await
+    }
+
+    pub fn note_change(&mut self) {
+        self.transaction = self.transaction.map(|_| true);
+    }
+}
+
+pub fn stopping() -> Fault {
+    Fault::Fatal(Error { sqlstate: "57P01", ..Error::unavailable("this gateway is shutting down") })
+}
+
+pub async fn unless_cancelled<T>(cancel: &Notify, work: impl Future<Output = crate::Result<T>>) -> Result<T> {
+    tokio::select! {
+        biased;
+        () = cancel.notified() => Err(cancelled()),
+        outcome = work => Ok(outcome?),
+    }
+}
+
+pub fn cancelled() -> Fault {
+    let hint = "If it was to change something, it may still do so.";
+    refusal("57014", "canceling statement due to user request").hint(hint).into()
+}

@@ -1,0 +1,159 @@
+//! Rows that a client has yet to take: a query's, or a subscription's.
+//!
+//! A subscription's rows begin with an epoch and a kind. Each message of the view becomes its `delete`s, its `insert`s and
+//! then one `progress`, which says that the epoch is complete. A `snapshot` row before them says to start from nothing.
+
+use std::collections::VecDeque;
+use std::time::{Duration, Instant};
+
+use freshet_delivery::{Body, Message, Reason, Snapshot, Subscription};
+use freshet_plan::{Column, Type, Value};
+use freshet_protocol::Epoch;
+
+use crate::{Result, Rows};
+
+pub type Row = Vec<Value>;
+
+pub struct Cursor {
+    pub columns: Vec<Column>,
+    /// With how often each is still to be given.
+    ready: VecDeque<(Row, i64)>,
+    source: Source,
+}
+
+enum Source {
+    /// With when it was last read.
+    Query(Box<Rows>, Instant),
+    Feed(Box<Feed>),
+    Exhausted,
+}
+
+struct Feed {
+    subscription: Subscription,
+    /// A snapshot that is being given.
+    snapshot: Option<(Epoch, Snapshot)>,
+}
+
+/// The columns of a subscription to a view that has these.
+pub fn feed_columns(view: &[Column]) -> Vec<Column> {
+    let own = [("_epoch", Type::Int8), ("_kind", Type::Text), ("_reason", Type::Text)];
+    own.into_iter().map(|(name, ty)| Column { name: name.into(), ty }).chain(view.iter().cloned()).collect()
+}
+
+impl Cursor {
+    pub fn of_query(rows: Box<Rows>) -> Cursor {
+        Cursor { columns: rows.columns.clone(), ready: VecDeque::new(), source: Source::Query(rows, Instant::now()) }
+    }
+
+    pub fn of_subscription(subscription: Subscription) -> Cursor {
+        let columns = feed_columns(subscription.shapes().next().map_or(&[], |shape| &shape.columns));
+        Cursor { columns, ready: VecDeque::new(), source: Source::Feed(Feed { subscription, snapshot: None }.into()) }
+    }
+
+    pub fn of_rows(columns: Vec<Column>, rows: Vec<Row>) -> Cursor {
+        Cursor { columns, ready: rows.into_iter().map(|row| (row, 1)).collect(), source: Source::Exhausted }
+    }
+
+    /// Whether it is a query that has not been read for so long.
+    pub fn is_idle_for(&self, duration: Duration) -> bool {
+        matches!(self.source, Source::Query(_, read) if read.elapsed() >= duration)
+    }
+
+    /// Whether all that has happened so far has been taken, and more will happen.
+    pub fn is_caught_up(&self) -> bool {
+        self.ready.is_empty() && matches!(&self.source, Source::Feed(feed) if feed.snapshot.is_none())
+    }
+
+    /// The next row, if there is one without waiting.
+    pub fn take(&mut self) -> Option<Row> {
+        if let Source::Query(_, read) = &mut self.source {
+            *read = Instant::now();
+        }
+        let (row, copies) = self.ready.front_mut()?;
+        *copies -= 1;
+        if *copies > 0 { Some(row.clone()) } else { self.ready.pop_front().map(|(row, _)| row) }
+    }
+
+    /// Waits for more rows. False after the last.
+    pub async fn fill(&mut self) -> Result<bool> {
+        match &mut self.source {
+            Source::Exhausted => return Ok(false),
+            Source::Query(rows, _) => match rows.next().await? {
+                Some(batch) => self.ready.extend(batch.to_values()),
+                None => self.source = Source::Exhausted,
+            },
+            Source::Feed(feed) => match &mut feed.snapshot {
+                Some((epoch, snapshot)) => match (*epoch, snapshot.next_batch()) {
+                    (epoch, Some(batch)) => self.changes(epoch, batch.to_values()),
+                    (epoch, None) => {
+                        feed.snapshot = None;
+                        self.mark(epoch, "progress", None);
+                    }
+                },
+                None => match feed.subscription.next().await {
+                    Some(message) => self.accept(message),
+                    None => self.source = Source::Exhausted,
+                },
+            },
+        }
+        tokio::task::coop::consume_budget().await;
+        Ok(true)
+    }
+
+    pub fn has_source(&self) -> bool {
+        !matches!(self.source, Source::Exhausted)
+    }
+
+    /// Ends a subscription with a row that says why. False for any other cursor.
+    pub fn end(&mut self, reason: Reason) -> bool {
+        let Source::Feed(feed) = &mut self.source else { return false };
+        let message = feed.subscription.end(reason);
+        self.accept(message);
+        true
+    }
+
+    fn accept(&mut self, Message { epoch, body, .. }: Message) {
+        match body {
+            Body::Snapshot(mut snapshots) => {
+                if let Source::Feed(feed) = &mut self.source {
+                    feed.snapshot = snapshots.pop().map(|snapshot| (epoch, snapshot));
+                }
+                self.mark(epoch, "snapshot", None);
+            }
+            Body::Delta { deltas, .. } => {
+                let batches = deltas.iter().flat_map(|delta| delta.changes.batches(&delta.shape.codec));
+                let mut rows: Vec<_> = batches.flat_map(|batch| batch.to_values()).collect();
+                rows.sort_by_key(|(_, count)| *count > 0);
+                self.changes(epoch, rows);
+                self.mark(epoch, "progress", None);
+            }
+            Body::Progress => self.mark(epoch, "progress", None),
+            Body::End(reason) => {
+                let detail = if let Reason::ViewFailed(failure) = &reason {
+                    format!(": {}", failure.message)
+                } else {
+                    String::new()
+                };
+                self.mark(epoch, "end", Some(format!("{}{detail}", reason.name())));
+                self.source = Source::Exhausted;
+            }
+        }
+    }
+
+    fn changes(&mut self, epoch: Epoch, rows: Vec<(Row, i64)>) {
+        for (row, count) in rows {
+            let head = head(epoch, if count < 0 { "delete" } else { "insert" }, None);
+            self.ready.push_back((head.into_iter().chain(row).collect(), count.abs()));
+        }
+    }
+
+    fn mark(&mut self, epoch: Epoch, kind: &str, reason: Option<String>) {
+        let mut row = head(epoch, kind, reason).to_vec();
+        row.resize(self.columns.len(), Value::Null);
+        self.ready.push_back((row, 1));
+    }
+}
+
+fn head(epoch: Epoch, kind: &str, reason: Option<String>) -> [Value; 3] {
+    [Value::Int(epoch.0 as i64), Value::Text(kind.into()), reason.map_or(Value::Null, Value::Text)]
+}

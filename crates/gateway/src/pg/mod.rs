@@ -1,0 +1,107 @@
+//! PostgreSQL's protocol, simple and extended: a second way in, for `psql` and the drivers.
+//!
+//! A connection is one task and one [`crate::Session`], so it reads what it wrote. Nothing is queued for it: a row is made
+//! when the socket has taken the ones before.
+
+mod connection;
+mod copy;
+mod cursor;
+mod execute;
+mod extended;
+mod psql;
+mod startup;
+mod transfer;
+mod values;
+mod wire;
+
+use std::collections::HashMap;
+use std::fmt::Display;
+use std::net::IpAddr;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+use tokio::net::TcpStream;
+use tokio::sync::{Notify, Semaphore};
+use tokio::time::timeout;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::TaskTracker;
+
+use crate::listener::Listener;
+use crate::{Error, Gateway, Kind, Options};
+
+/// For TLS and the password. Until then anybody can hold a connection.
+const STARTUP_MAX: Duration = Duration::from_secs(10);
+
+/// One in so many of the gateway's connections may be of this protocol, but at least [`SEATS_MIN`]. They may be idle for
+/// good, and must not take those that HTTP keeps for ingestion when it is crowded.
+const SEATS_SHARE: usize = 64;
+const SEATS_MIN: usize = 8;
+
+fn refusal(sqlstate: &'static str, message: impl Display) -> Error {
+    Error { sqlstate, ..Error::new(Kind::Invalid, "protocol_error", message) }
+}
+
+pub(crate) struct Server {
+    listener: Listener,
+    front: Arc<Front>,
+}
+
+/// What every connection needs.
+struct Front {
+    gateway: Gateway,
+    /// If there is one, no client is served without it.
+    tls: Option<TlsAcceptor>,
+    /// By the random number that a client must know to cancel its statement.
+    cancels: Mutex<HashMap<u64, Weak<Notify>>>,
+    seats: Arc<Semaphore>,
+    stopping: CancellationToken,
+}
+
+impl Server {
+    pub fn new(gateway: Gateway, listener: Listener, options: &Options) -> Server {
+        let front = Front {
+            gateway,
+            tls: options.tls.clone().map(TlsAcceptor::from),
+            cancels: Mutex::default(),
+            seats: Semaphore::new((options.connections_max / SEATS_SHARE).max(SEATS_MIN)).into(),
+            stopping: CancellationToken::new(),
+        };
+        Server { listener, front: front.into() }
+    }
+
+    /// After `shutdown`, statements that are under way get `grace` to finish.
+    pub async fn run(self, shutdown: impl Future, grace: Duration) {
+        let (tasks, mut shutdown) = (TaskTracker::new(), std::pin::pin!(shutdown));
+        loop {
+            let (socket, client, place) = tokio::select! {
+                biased;
+                _ = &mut shutdown => break,
+                accepted = self.listener.accept() => accepted,
+            };
+            let front = self.front.clone();
+            tasks.spawn(async move {
+                front.serve(socket, client).await;
+                drop(place);
+            });
+        }
+        drop(self.listener);
+        self.front.stopping.cancel();
+        tasks.close();
+        timeout(grace, tasks.wait()).await.ok();
+    }
+}
+
+impl Front {
+    async fn serve(self: Arc<Self>, socket: TcpStream, client: IpAddr) {
+        let (cancel, key) = (Arc::new(Notify::new()), rand::random());
+        let Ok(Some((greeted, _seat))) = timeout(STARTUP_MAX, startup::greet(&self, socket, key)).await else { return };
+        self.cancels().insert(key, Arc::downgrade(&cancel));
+        connection::Connection::new(self.clone(), greeted, client, cancel).run().await;
+        self.cancels().remove(&key);
+    }
+
+    fn cancels(&self) -> std::sync::MutexGuard<'_, HashMap<u64, Weak<Notify>>> {
+        self.cancels.lock().expect("nothing panics while it is held")
+    }
+}

@@ -1,0 +1,104 @@
+//! From a connection's first byte until it is ready for a query. The password is a token; the user and the database are
+//! ignored.
+
+use pgwire::messages::startup::{
+    Authentication, BackendKeyData, NegotiateProtocolVersion, ParameterStatus, SecretKey, Startup,
+};
+use pgwire::messages::{PgWireFrontendMessage as Request, ProtocolVersion, SslNegotiationMetaMessage as Negotiation};
+use tokio::net::TcpStream;
+use tokio::sync::OwnedSemaphorePermit;
+
+use super::wire::{Fault, Result, Wire, violation};
+use super::{Front, refusal};
+use crate::limits::Budget;
+use crate::sql::SETTINGS;
+use crate::{Error, Grant, Kind};
+
+pub struct Greeted {
+    pub wire: Wire,
+    pub grant: Grant,
+    pub is_psql: bool,
+}
+
+/// `None` if the client was refused, or came only to cancel.
+pub async fn greet(front: &Front, socket: TcpStream, cancel_key: u64) -> Option<(Greeted, OwnedSemaphorePermit)> {
+    let mut wire = Wire::new(socket);
+    let greeting = async {
+        // A stranger's messages are small, and take nothing from the budget of those who were let in.
+        let budget = Budget::new(0, "of a greeting");
+        let startup = startup(front, &mut wire, &budget).await?;
+        let grant = authenticate(front, &mut wire, &startup, &budget).await?;
+        let seat = front.seats.clone().try_acquire_owned().map_err(|_| {
+            refusal("53300", "this gateway has too many PostgreSQL clients")
+                .hint("Use another, or raise --max-connections.")
+        })?;
+        welcome(&mut wire, cancel_key).await?;
+        Ok((grant, seat, startup.parameters.get("application_name").is_some_and(|name| name == "psql")))
+    };
+    match greeting.await {
+        Ok((grant, seat, is_psql)) => Some((Greeted { wire, grant, is_psql }, seat)),
+        Err(Fault::Gone) => None,
+        Err(Fault::Refused(error) | Fault::Fatal(error)) => {
+            wire.send_error("FATAL", &error).await.ok();
+            wire.flush().await.ok().and(None)
+        }
+    }
+}
+
+/// An open gateway asks for no password, since a client that has none would hang up.
+async fn authenticate(front: &Front, wire: &mut Wire, startup: &Startup, budget: &Budget) -> Result<Grant> {
+    let extensions: Vec<String> = startup.parameters.keys().filter(|name| name.starts_with("_pq_.")).cloned().collect();
+    if startup.protocol_number_minor > 0 || !extensions.is_empty() {
+        wire.send(NegotiateProtocolVersion::new(ProtocolVersion::PROTOCOL3_0.into(), extensions)).await?;
+    }
+    if let Ok(grant) = front.gateway.authenticate(None).await {
+        return Ok(grant);
+    }
+    wire.send(Authentication::CleartextPassword).await?;
+    let Request::PasswordMessageFamily(password) = wire.receive(budget).await? else {
+        return Err(violation("a password must come next"));
+    };
+    let password = password.into_password().map_err(violation)?.password;
+    Ok(front.gateway.authenticate(Some(&password)).await.map_err(|error| match error.kind {
+        Kind::Unauthorized => Error { sqlstate: "28P01", ..error.hint("The password is a token.") },
+        _ => error,
+    })?)
+}
+
+async fn welcome(wire: &mut Wire, cancel_key: u64) -> Result<()> {
+    wire.send(Authentication::Ok).await?;
+    for (name, value) in SETTINGS {
+        wire.send(ParameterStatus::new((*name).into(), (*value).into())).await?;
+    }
+    wire.send(BackendKeyData::new((cancel_key >> 32) as i32, SecretKey::I32(cancel_key as i32))).await
+}
+
+async fn startup(front: &Front, wire: &mut Wire, budget: &Budget) -> Result<Startup> {
+    let mut is_encrypted = false;
+    loop {
+        match wire.receive(budget).await? {
+            Request::SslNegotiation(Negotiation::PostgresGss(_)) => wire.encrypt(None).await?,
+            Request::SslNegotiation(Negotiation::PostgresSsl(_)) => {
+                wire.encrypt(front.tls.as_ref()).await?;
+                is_encrypted = front.tls.is_some();
+            }
+            Request::SslNegotiation(Negotiation::None) => wire.stage.awaiting_frontend_ssl = false,
+            Request::Startup(_) if front.tls.is_some() && !is_encrypted => {
+                return Err(refusal("28000", "this gateway needs TLS")
+                    .hint("Connect with sslmode=verify-full.")
+                    .into());
+            }
+            Request::Startup(startup) => {
+                wire.stage.awaiting_frontend_startup = false;
+                return Ok(startup);
+            }
+            Request::CancelRequest(request) => {
+                let key = request.secret_key.as_i32().map(|low| (request.pid as u64) << 32 | u64::from(low as u32));
+                let cancel = key.and_then(|key| front.cancels().get(&key)?.upgrade());
+                cancel.inspect(|cancel| cancel.notify_waiters());
+                return Err(Fault::Gone);
+            }
+            _ => return Err(violation("a startup message must come first")),
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Rows on their way out of a cursor, and on their way in by `COPY`.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use bytes::{BufMut, BytesMut};
+use freshet_delivery::Reason;
+use freshet_formats::Format;
+use freshet_plan::Column;
+use freshet_protocol::work::Operation;
+use freshet_sql::CopyFormat;
+use futures::FutureExt;
+use pgwire::messages::PgWireFrontendMessage as Request;
+use pgwire::messages::copy::{CopyData, CopyDone, CopyInResponse, CopyOutResponse};
+use pgwire::messages::data::DataRow;
+use tokio::time::timeout;
+
+use super::connection::{Connection, cancelled, stopping};
+use super::cursor::{Cursor, Row};
+use super::execute::is_binary;
+use super::wire::{Fault, Result, violation};
+use super::{copy, refusal, values};
+use crate::{Destination, Error, Kind};
+
+/// A `COPY` is one batch.
+const COPY_BYTES_MAX: usize = 64 * 1024 * 1024;
+/// For all of a `COPY`'s data, which holds room in the ingest buffer meanwhile.
+const COPY_MAX: Duration = Duration::from_secs(120);
+
+#[derive(Clone, Copy)]
+pub enum Encoding<'a> {
+    /// With the columns' formats.
+    Rows(&'a [i16]),
+    Copy(&'a CopyFormat),
+}
+
+pub struct Limit {
+    pub rows: Option<u64>,
+    /// Or else it returns as soon as it has some rows of a subscription and would have to wait for more.
+    pub waits: bool,
+}
+
+impl Connection {
+    /// Gives how many it sent.
+    pub async fn send_rows(&mut self, cursor: &mut Cursor, encoding: Encoding<'_>, limit: Limit) -> Result<u64> {
+        let (front, cancel, grant) = (self.front.clone(), self.cancel.clone(), self.grant.clone());
+        let (mut cancel, mut sent) = (pin!(cancel.notified().fuse()), 0);
+        while limit.rows != Some(sent) {
+            if let Some(row) = cursor.take() {
+                self.send_row(&row, &cursor.columns, encoding).await?;
+                sent += 1;
+                continue;
+            }
+            let is_caught_up = cursor.is_caught_up();
+            if is_caught_up && sent > 0 && !limit.waits {
+                break;
+            }
+            if is_caught_up {
+                self.wire.flush().await?;
+            }
+            tokio::select! {
+                biased;
+                () = &mut cancel => return Err(cancelled()),
+                () = front.stopping.cancelled(), if is_caught_up => return Err(stopping()),
+                () = grant.revoked(), if cursor.has_source() => if !cursor.end(Reason::Unauthorized) { grant.is_valid()? },
+                more = cursor.fill() => if !more? { break },
+            }
+        }
+        Ok(sent)
+    }
+
+    async fn send_row(&mut self, row: &Row, columns: &[Column], encoding: Encoding<'_>) -> Result<()> {
+        let binary = |at| matches!(encoding, Encoding::Rows(formats) if is_binary(formats, at));
+        let fields = (0..columns.len()).map(|at| values::encode(&row[at], columns[at].ty, binary(at)));
+        if let Encoding::Copy(format) = encoding {
+            let line = copy::line(format, fields);
+            return self.wire.send(CopyData::new(line.into())).await;
+        }
+        let mut data = BytesMut::new();
+        for field in fields {
+            data.put_i32(field.as_ref().map_or(-1, |bytes| bytes.len() as i32));
+            data.put_slice(&field.unwrap_or_default());
+        }
+        self.wire.send(DataRow::new(data, columns.len() as i16)).await
+    }
+
+    pub async fn copy_out(&mut self, mut cursor: Cursor, format: &CopyFormat) -> Result<u64> {
+        let width = cursor.columns.len();
+        self.wire.send(CopyOutResponse::new(0, width as i16, vec![0; width])).await?;
+        if format.header {
+            let line = copy::line(format, cursor.columns.iter().map(|column| Some(column.name.clone().into_bytes())));
+            self.wire.send(CopyData::new(line.into())).await?;
+        }
+        let sent = self.send_rows(&mut cursor, Encoding::Copy(format), Limit { rows: None, waits: true }).await?;
+        self.wire.send(CopyDone::new()).await.map(|()| sent)
+    }
+
+    pub async fn copy_in(&mut self, table: &str, columns: &[String], format: &CopyFormat) -> Result<u64> {
+        self.grant.may_ingest(table)?;
+        let (gateway, format) = (self.front.gateway.clone(), format.clone());
+        let destination = Destination { table: table.into(), operation: Operation::Insert, sequence: None };
+        let mut admission = gateway.admit(destination, &self.client, 0).await?;
+        let all: Vec<String> = admission.table().1.columns.iter().map(|column| column.name.clone()).collect();
+        if let Some(name) = columns.iter().find(|name| !all.contains(name)) {
+            return Err(refusal("42703", format!("column \"{name}\" of relation \"{table}\" does not exist")).into());
+        }
+        let columns = if columns.is_empty() { all } else { columns.to_vec() };
+        self.wire.send(CopyInResponse::new(0, columns.len() as i16, vec![0; columns.len()])).await?;
+
+        let mut body = Vec::new();
+        let read = async {
+            loop {
+                match self.wire.receive(&gateway.sql.text).await? {
+                    Request::CopyData(piece) if body.len() + piece.data.len() > COPY_BYTES_MAX => {
+                        let error = Error::new(Kind::TooLarge, "too_large", "one COPY can have at most 64 MiB");
+                        return Err(Fault::from(error.hint("No row was stored. Split the data.")));
+                    }
+                    Request::CopyData(piece) => {
+                        admission.grow_to(body.len() + piece.data.len())?;
+                        body.extend_from_slice(&piece.data);
+                    }
+                    Request::CopyDone(_) => return Ok(()),
+                    Request::CopyFail(fail) => {
+                        return Err(refusal("57014", format!("COPY failed: {}", fail.message)).into());
+                    }
+                    Request::Flush(_) | Request::Sync(_) => {}
+                    _ => return Err(violation("only COPY's data can come now")),
+                }
+            }
+        };
+        timeout(COPY_MAX, read)
+            .await
+            .map_err(|_| Error::new(Kind::TooSlow, "too_slow", "COPY's data took too long"))??;
+
+        self.grant.is_valid()?;
+        self.note_change();
+        let written = admission.ingest_with(move |table| {
+            let csv = copy::to_csv(&format, &columns, &body)?;
+            freshet_formats::decode(Format::Csv, &csv, table, Operation::Insert)
+                .map_err(|error| refusal("22P04", error))
+        });
+        let written = written.await.map_err(|error| match error.kind {
+            Kind::Unavailable => error.hint("The rows may or may not have been written. Look before you try again."),
+            Kind::Invalid => error.hint("No row was stored. Mend the data and copy it again."),
+            _ => error,
+        })?;
+        self.session.follow(written.epoch);
+        Ok(written.rows)
+    }
+}

@@ -1,0 +1,151 @@
+//! Types by PostgreSQL's numbers for them, and values in its text and binary formats.
+
+use freshet_plan::{Expr, Type, Value};
+use freshet_scalar::{QUOTIENT, calendar, print};
+use freshet_sql::Parameter;
+
+use super::refusal;
+use crate::Result;
+
+/// Each type's number, and the size of its binary form if that is fixed.
+const TYPES: &[(Type, u32, i16)] = &[
+    (Type::Bool, 16, 1),
+    (Type::Bytea, 17, -1),
+    (Type::Int8, 20, 8),
+    (Type::Int2, 21, 2),
+    (Type::Int4, 23, 4),
+    (Type::Text, 25, -1),
+    (Type::Float4, 700, 4),
+    (Type::Float8, 701, 8),
+    (Type::Text, 1042, -1),
+    (Type::Text, 1043, -1),
+    (Type::Date, 1082, 4),
+    (Type::Time, 1083, 8),
+    (Type::Timestamp, 1114, 8),
+    (Type::TimestampTz, 1184, 8),
+    (Type::Interval, 1186, 16),
+    (QUOTIENT, 1700, -1),
+    (Type::Uuid, 2950, 16),
+];
+
+/// From 1970 to 2000, where the binary format counts from.
+const ORIGIN_DAYS: i64 = 10_957;
+const NUMERIC_NEGATIVE: u16 = 0x4000;
+
+pub fn oid_and_size(ty: Type) -> (u32, i16) {
+    let is_alike = |other: &Type| std::mem::discriminant(other) == std::mem::discriminant(&ty);
+    TYPES
+        .iter()
+        .find(|(other, ..)| is_alike(other))
+        .map(|(_, oid, size)| (*oid, *size))
+        .expect("every type has a number")
+}
+
+pub fn type_of(oid: u32) -> Option<Type> {
+    TYPES.iter().find(|(_, other, _)| *other == oid).map(|(ty, ..)| *ty)
+}
+
+/// `None` for NULL.
+pub fn encode(value: &Value, ty: Type, binary: bool) -> Option<Vec<u8>> {
+    Some(match (value, ty) {
+        (Value::Null, _) => return None,
+        _ if !binary => print(value, ty).into_bytes(),
+        (Value::Bool(value), _) => vec![u8::from(*value)],
+        (Value::Int(value), _) => (value - origin(ty)).to_be_bytes()[8 - oid_and_size(ty).1 as usize..].to_vec(),
+        (Value::Float(bits), Type::Float4) => (f64::from_bits(*bits) as f32).to_be_bytes().to_vec(),
+        (Value::Float(bits), _) => bits.to_be_bytes().to_vec(),
+        (Value::Numeric(_), _) => encode_numeric(&print(value, ty)),
+        (Value::Text(text), _) => text.clone().into_bytes(),
+        (Value::Bytes(bytes), _) => bytes.clone(),
+        (Value::Interval { months, days, micros }, _) => {
+            [&micros.to_be_bytes()[..], &days.to_be_bytes(), &months.to_be_bytes()].concat()
+        }
+    })
+}
+
+fn origin(ty: Type) -> i64 {
+    match ty {
+        Type::Date => ORIGIN_DAYS,
+        Type::Timestamp | Type::TimestampTz => ORIGIN_DAYS * calendar::DAY,
+        _ => 0,
+    }
+}
+
+/// The number of digits, the place of the first, the sign, the decimal places, and then digits in base 10,000.
+fn encode_numeric(text: &str) -> Vec<u8> {
+    let (sign, digits) = text.strip_prefix('-').map_or((0, text), |digits| (NUMERIC_NEGATIVE, digits));
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
+    let (before, after) = (whole.len().next_multiple_of(4), fraction.len().next_multiple_of(4));
+    let padded = format!("{whole:0>before$}{fraction:0<after$}");
+    let digits =
+        padded.as_bytes().chunks(4).map(|four| four.iter().fold(0, |sum, digit| sum * 10 + u16::from(digit - b'0')));
+    let head = [padded.len() as u16 / 4, before as u16 / 4 - 1, sign, fraction.len() as u16];
+    head.into_iter().chain(digits).flat_map(u16::to_be_bytes).collect()
+}
+
+/// As text, or `None` if it is malformed, not a number, or far too large.
+fn decode_numeric(bytes: &[u8]) -> Option<String> {
+    let words: Vec<u16> = bytes.as_chunks().0.iter().map(|word| u16::from_be_bytes(*word)).collect();
+    let &[count, weight, sign @ (0 | NUMERIC_NEGATIVE), places @ ..=1000, ref digits @ ..] = &words[..] else {
+        return None;
+    };
+    let (weight, places) = (i32::from(weight as i16), usize::from(places));
+    let digit =
+        |place: i32| usize::try_from(weight - place).ok().and_then(|at| digits.get(at)).map_or(0, |digit| *digit);
+    let is_sound = usize::from(count) == digits.len() && weight < 100 && digits.iter().all(|digit| *digit < 10_000);
+    is_sound.then(|| {
+        let spell =
+            |places: std::ops::Range<i32>| places.rev().map(|place| format!("{:04}", digit(place))).collect::<String>();
+        let (whole, fraction) = (spell(0..weight.max(0) + 1), spell(-(places.div_ceil(4) as i32)..0));
+        format!("{}{whole}.{}", if sign == 0 { "" } else { "-" }, &fraction[..places])
+    })
+}
+
+/// A parameter of no known type is text, which the statement reads as it would a quoted literal.
+pub fn parameter(bytes: Option<&[u8]>, ty: Option<Type>, binary: bool) -> Result<Parameter> {
+    let malformed = || refusal("22P03", "a parameter is malformed, or binary and of a type that Freshet lacks");
+    let text = |bytes: &[u8]| match std::str::from_utf8(bytes) {
+        Ok(text) if !text.contains('\0') => Ok(text.to_owned()),
+        _ => Err(refusal("22021", "a parameter is not UTF-8, or has a zero byte")),
+    };
+    Ok(match (bytes, ty) {
+        (None, None) => Parameter::Unknown(None),
+        (None, Some(ty)) => Parameter::Typed(Value::Null, ty),
+        (Some(_), None) if binary => return Err(malformed()),
+        (Some(bytes), None | Some(Type::Text)) => Parameter::Unknown(Some(text(bytes)?)),
+        (Some(bytes), Some(Type::Numeric { .. })) => {
+            let digits = if binary { decode_numeric(bytes).ok_or_else(malformed)? } else { text(bytes)? };
+            let number = freshet_scalar::cast_to_numeric(Expr::literal(Value::Text(digits), Type::Text))?;
+            Parameter::Typed(freshet_scalar::constant(&number)?, number.ty)
+        }
+        (Some(bytes), Some(ty)) if binary => Parameter::Typed(decode(bytes, ty).ok_or_else(malformed)?, ty),
+        (Some(bytes), Some(ty)) => Parameter::Typed(freshet_scalar::parse(&text(bytes)?, ty)?, ty),
+    })
+}
+
+fn decode(bytes: &[u8], ty: Type) -> Option<Value> {
+    let size = oid_and_size(ty).1;
+    if size >= 0 && bytes.len() != size as usize {
+        return None;
+    }
+    let signed =
+        |bytes: &[u8]| bytes[1..].iter().fold(i64::from(bytes[0] as i8), |high, low| high << 8 | i64::from(*low));
+    Some(match ty {
+        Type::Bool => Value::Bool(bytes[0] != 0),
+        Type::Float4 => Value::Float(f64::from(f32::from_bits(signed(bytes) as u32)).to_bits()),
+        Type::Float8 => Value::Float(signed(bytes) as u64),
+        Type::Bytea | Type::Uuid => Value::Bytes(bytes.to_vec()),
+        Type::Date => Value::Int(calendar::date(signed(bytes) + origin(ty)).ok()?.into()),
+        Type::Time => Value::Int(Some(signed(bytes)).filter(|micros| (0..=calendar::DAY).contains(micros))?),
+        Type::Timestamp | Type::TimestampTz => {
+            Value::Int(calendar::timestamp(signed(bytes).checked_add(origin(ty))?).ok()?)
+        }
+        Type::Interval => {
+            let (months, days) = (signed(&bytes[12..]) as i32, signed(&bytes[8..12]) as i32);
+            // By way of text, which knows how long an interval can be.
+            let interval = Value::Interval { months, days, micros: signed(&bytes[..8]) };
+            freshet_scalar::parse(&print(&interval, ty), ty).ok()?
+        }
+        _ => Value::Int(signed(bytes)),
+    })
+}

@@ -1,0 +1,128 @@
+//! A socket, as messages. `pgwire` reads and writes their bytes; what bounds them is here.
+
+use std::io;
+
+use bytes::BytesMut;
+use pgwire::messages::response::ErrorResponse;
+use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage as Request};
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio_rustls::TlsAcceptor;
+
+use crate::Error;
+use crate::limits::Budget;
+
+/// A statement with its parameters, or a piece of a `COPY`.
+const MESSAGE_BYTES_MAX: usize = 8 * 1024 * 1024;
+/// What is read at a time, and what is written once so much has gathered.
+const PIECE_BYTES: usize = 16 * 1024;
+
+pub trait Socket: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
+
+impl<S: AsyncRead + AsyncWrite + Unpin + Send + Sync> Socket for S {}
+
+/// Why a request was not carried out.
+pub enum Fault {
+    /// The client is told, and may go on.
+    Refused(Error),
+    /// The client is told, and the connection ends.
+    Fatal(Error),
+    Gone,
+}
+
+pub type Result<T, E = Fault> = std::result::Result<T, E>;
+
+impl<E: Into<Error>> From<E> for Fault {
+    fn from(error: E) -> Fault {
+        Fault::Refused(error.into())
+    }
+}
+
+fn gone(_: io::Error) -> Fault {
+    Fault::Gone
+}
+
+pub fn violation(message: impl std::fmt::Display) -> Fault {
+    Fault::Fatal(super::refusal("08P01", message).hint("This port speaks PostgreSQL's protocol, version 3."))
+}
+
+pub struct Wire {
+    socket: Box<dyn Socket>,
+    /// Which messages may come.
+    pub stage: DecodeContext,
+    inbound: BytesMut,
+    outbound: BytesMut,
+}
+
+impl Wire {
+    pub fn new(socket: impl Socket + 'static) -> Wire {
+        Wire {
+            socket: Box::new(socket),
+            stage: DecodeContext::default(),
+            inbound: BytesMut::new(),
+            outbound: BytesMut::new(),
+        }
+    }
+
+    /// Answers a request for encryption, with one byte and no message.
+    pub async fn encrypt(&mut self, tls: Option<&TlsAcceptor>) -> Result<()> {
+        // Bytes that came ahead of the handshake must not pass for encrypted ones.
+        if !self.inbound.is_empty() {
+            return Err(violation("data came before the answer to a request for encryption"));
+        }
+        self.socket.write_all(if tls.is_some() { b"S" } else { b"N" }).await.map_err(gone)?;
+        if let Some(tls) = tls {
+            let plain = std::mem::replace(&mut self.socket, Box::new(tokio::io::empty()));
+            self.socket = Box::new(tls.accept(plain).await.map_err(gone)?);
+            self.stage.awaiting_frontend_ssl = false;
+        }
+        Ok(())
+    }
+
+    /// Before it waits, it sends all that has been said. It may be cancelled without losing anything.
+    pub async fn receive(&mut self, budget: &Budget) -> Result<Request> {
+        let mut claim = budget.claim();
+        loop {
+            if let Some(request) = Request::decode(&mut self.inbound, &self.stage).map_err(violation)? {
+                if self.inbound.is_empty() {
+                    self.inbound = BytesMut::new();
+                }
+                return Ok(request);
+            }
+            if self.inbound.len() > MESSAGE_BYTES_MAX {
+                return Err(violation("a message can have at most 8 MiB"));
+            }
+            claim.grow_to(self.inbound.len()).map_err(Fault::Fatal)?;
+            self.flush().await?;
+            self.inbound.reserve(PIECE_BYTES);
+            if self.socket.read_buf(&mut self.inbound).await.map_err(gone)? == 0 {
+                return Err(Fault::Gone);
+            }
+        }
+    }
+
+    /// Waits for a slow reader, so that no more than a piece is ever held for it.
+    pub async fn send(&mut self, message: impl Message) -> Result<()> {
+        let start = self.outbound.len();
+        if let Err(error) = message.encode(&mut self.outbound) {
+            self.outbound.truncate(start);
+            return Err(super::refusal("54000", error).into());
+        }
+        if self.outbound.len() >= PIECE_BYTES { self.flush().await } else { Ok(()) }
+    }
+
+    pub async fn flush(&mut self) -> Result<()> {
+        self.socket.write_all_buf(&mut self.outbound).await.map_err(gone)?;
+        self.socket.flush().await.map_err(gone)
+    }
+
+    pub async fn send_error(&mut self, severity: &str, error: &Error) -> Result<()> {
+        self.send(ErrorResponse::new(fields(severity, error))).await
+    }
+}
+
+/// Of an error or a notice.
+pub fn fields(severity: &str, error: &Error) -> Vec<(u8, String)> {
+    let fields =
+        [(b'S', severity), (b'V', severity), (b'C', error.sqlstate), (b'M', &error.message), (b'H', &error.hint)];
+    fields.into_iter().map(|(code, text)| (code, text.replace('\0', ""))).collect()
+}

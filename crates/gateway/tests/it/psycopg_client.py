@@ -1,0 +1,150 @@
+"""Drives a gateway with psycopg. Run by postgres.rs, with the name of one check and a connection string."""
+
+import datetime as dt
+import sys
+import threading
+import uuid
+from decimal import Decimal
+
+import psycopg
+from psycopg import errors
+
+check, address = sys.argv[1:3]
+
+
+def connect(**options):
+    return psycopg.connect(address, **{"autocommit": True, **options})
+
+
+def refused(error, action, *arguments):
+    try:
+        action(*arguments)
+    except error as found:
+        return found
+    raise AssertionError(f"no {error.__name__} from {arguments}")
+
+
+def values():
+    """Every type goes in and comes out unchanged, as text and in binary."""
+    db = connect()
+    db.execute(
+        "CREATE TABLE t (id INT PRIMARY KEY, a BOOL, b INT2, c INT8, d REAL, e FLOAT8, f NUMERIC(20, 6), g TEXT,"
+        " h BYTEA, i UUID, j DATE, k TIME, l TIMESTAMP, m TIMESTAMPTZ, n INTERVAL)"
+    )
+    moment = dt.datetime(1999, 12, 31, 23, 59, 58, 123456)
+    row = (True, -7, 2**62, 1.5, -0.1, Decimal("-12345.000067"), "ü\t'\\\n", b"\0\xff", uuid.UUID(int=7), moment.date(),
+           moment.time(), moment, moment.replace(tzinfo=dt.timezone.utc), dt.timedelta(days=-3, microseconds=5))
+    rows = [(0, *row), (1, *row), (2, *[None] * 14), (3, *row)]
+    for mark, written in zip(["%t", "%b", "%b"], rows):
+        assert db.execute(f"INSERT INTO t VALUES ({', '.join([mark] * 15)})", written).rowcount == 1
+    with db.cursor().copy("COPY t FROM STDIN") as copy:
+        copy.write_row(rows[3])
+    for binary in False, True:
+        assert db.execute("SELECT * FROM t ORDER BY id", binary=binary).fetchall() == rows
+        for number in map(Decimal, ["0", "0.00001", "100000000", "-9999.99990"]):
+            assert str(db.execute("SELECT %b", [number], binary=binary).fetchone()[0]) == str(number)
+    for limit in range(1, 9):  # From the fifth time on it is a named statement.
+        found = db.execute("SELECT id FROM t WHERE id = ANY(%s) ORDER BY 1 LIMIT %s", [[1, 3, 9], limit]).fetchall()
+        assert found == [(1,), (3,)][:limit]
+
+
+def mistakes():
+    """An error has its SQLSTATE and a hint, and the connection goes on."""
+    db = connect()
+    db.execute("CREATE TABLE t (id INT PRIMARY KEY, n INT NOT NULL)")
+    assert "id, n" in refused(errors.UndefinedColumn, db.execute, "SELECT m FROM t WHERE id = %s", [1]).diag.message_hint
+    refused(errors.SyntaxError, db.execute, "SELEC 1")
+    refused(errors.DivisionByZero, db.execute, "SELECT 1 / %s", [0])
+    refused(errors.NotNullViolation, db.execute, "INSERT INTO t VALUES (1, NULL)")
+    refused(errors.FeatureNotSupported, db.execute, "COPY t FROM '/etc/passwd'")
+
+    def copy_in(data, statement="COPY t FROM STDIN"):
+        with db.cursor().copy(statement) as copy:
+            copy.write(data() if callable(data) else data)
+
+    assert "row 2" in str(refused(errors.BadCopyFileFormat, copy_in, "1\t1\n2\tmany\n"))
+    refused(errors.BadCopyFileFormat, copy_in, "1\t1\n2\n")
+    refused(errors.BadCopyFileFormat, copy_in, '1,"1', "COPY t FROM STDIN CSV")
+    refused(ZeroDivisionError, copy_in, lambda: 1 / 0)
+    refused(errors.NotNullViolation, db.cursor().executemany, "INSERT INTO t VALUES (%s, %s)", [(1, 1), (2, None), (3, 3)])
+    assert db.execute("SELECT * FROM t").fetchall() == [(1, 1)]
+
+    notices, db = [], connect(autocommit=False)
+    db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
+    db.execute("DELETE FROM t")
+    db.rollback()
+    assert notices == ["nothing was rolled back"] and db.execute("TABLE t").fetchall() == []
+
+
+def cursors():
+    """A large result comes in pieces."""
+    db = connect(autocommit=False)
+    db.execute("CREATE TABLE t (id INT PRIMARY KEY)")
+    with db.cursor().copy("COPY t (id) FROM STDIN WITH (FORMAT csv, HEADER)") as copy:
+        copy.write("id\n" + "".join(f"{id}\n" for id in range(50_000)))
+    with db.cursor(name="pieces") as cursor:
+        cursor.itersize = 7_000
+        cursor.execute("SELECT id FROM t WHERE id >= %s", [10])
+        assert cursor.description[0].name == "id" and sorted(id for (id,) in cursor) == list(range(10, 50_000))
+    db.execute("DECLARE brief CURSOR FOR TABLE t")
+    db.commit()
+    refused(errors.InvalidCursorName, db.execute, "FETCH brief")
+
+
+def until_change(rows):
+    """The rows of the next epoch that has any, and that epoch."""
+    changes = []
+    for epoch, kind, reason, *row in rows:
+        if kind == "progress" and changes:
+            return epoch, changes
+        if kind != "progress":
+            changes.append((kind, *row) if kind in ("insert", "delete") else (kind, reason))
+    return None, changes
+
+
+def subscriptions():
+    """By a cursor, as a stream of rows, and by COPY."""
+    db, reader = connect(), connect(autocommit=False)
+    db.execute("CREATE TABLE t (k TEXT); CREATE MATERIALIZED VIEW v AS SELECT k, count(*) FROM t GROUP BY k")
+    db.execute("INSERT INTO t VALUES ('a')")
+    db.execute("TABLE v")  # Waits until the row shows.
+    reader.execute("DECLARE feed CURSOR FOR SUBSCRIBE TO v")
+    fetched = (row for _ in iter(int, 1) for row in reader.execute("FETCH 2 FROM feed").fetchall())
+    held, changes = until_change(fetched)
+    assert changes == [("snapshot", None), ("insert", "a", 1)], changes
+    db.execute("INSERT INTO t VALUES ('a'), ('b')")
+    _, changes = until_change(fetched)
+    assert changes[0] == ("delete", "a", 1) and sorted(changes[1:]) == [("insert", "a", 2), ("insert", "b", 1)]
+
+    streamer = connect()
+    resumed = streamer.cursor().stream(f"SUBSCRIBE v WHERE k = 'b' WITH (after = {held})")
+    assert until_change(resumed)[1] == [("insert", "b", 1)]
+    threading.Timer(0.1, streamer.cancel).start()
+    refused(errors.QueryCanceled, list, resumed)
+    assert streamer.execute("SELECT 1").fetchall() == [(1,)]
+
+    with streamer.cursor().copy("COPY (SUBSCRIBE v WHERE k = 'b') TO STDOUT") as copy:
+        assert until_change(copy.rows())[1] == [("snapshot", None), ("insert", "b", "1")]
+        db.execute("DROP MATERIALIZED VIEW v")
+        assert until_change(copy.rows()) == (None, [("end", "view_dropped")])
+    assert next(row[1:3] for row in fetched if row[1] != "progress") == ("end", "view_dropped")
+    assert reader.execute("FETCH feed").fetchall() == []
+
+
+def rights():
+    """The token may read `mine` and write to `t`. It is revoked once this has printed a line."""
+    db = connect()
+    db.execute("INSERT INTO t VALUES (1)")
+    for statement in "TABLE theirs", "SUBSCRIBE theirs", "DROP TABLE t CASCADE", "INSERT INTO u VALUES (1)":
+        refused(errors.InsufficientPrivilege, db.execute, statement)
+    refused(errors.InsufficientPrivilege, lambda: db.cursor().copy("COPY u FROM STDIN").__enter__())
+    db.pgconn.prepare(b"peek", b"TABLE theirs")
+    assert db.pgconn.describe_prepared(b"peek").error_field(ord("C")) == b"42501"
+    rows = db.cursor().stream("SUBSCRIBE mine")
+    until_change(rows)
+    print("subscribed", flush=True)
+    assert list(rows)[-1][1:3] == ("end", "unauthorized")
+    refused(errors.InvalidAuthorizationSpecification, db.execute, "TABLE mine")
+
+
+globals()[check]()
