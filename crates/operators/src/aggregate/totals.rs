@@ -21,6 +21,7 @@ const LANES: u8 = 1;
 pub struct Totals {
     schema: Schema,
     cutoff: Option<Cutoff>,
+    /// Its output is, which takes an append-only input and no calls.
     append_only: bool,
 }
 
@@ -43,6 +44,27 @@ impl Totals {
         }
         changed.clear();
         out.emit(0, batch)
+    }
+
+    /// A DISTINCT of rows that never leave need not count them.
+    fn receive_keys(&self, mut seen: Map, records: &[Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let (mut fresh, mut keys) = (Unfinished::with_capacity(records.len().min(BATCH_ROWS_MAX)), Vec::new());
+        for records in records.chunks(BATCH_ROWS_MAX) {
+            for records in records.chunks(PREFETCH_KEYS) {
+                keys.extend(records.iter().map(|record| Key::new(record.vnode, take_bytes(&mut &*record.bytes))));
+                seen.prefetch(&keys);
+                for key in keys.drain(..) {
+                    seen.update(key, |old, _| {
+                        if old.is_none() {
+                            fresh.push(key.vnode(), key.bytes(), &[], 1);
+                        }
+                        Update::Put
+                    });
+                }
+            }
+            self.emit(&mut fresh, None, out)?;
+        }
+        Ok(())
     }
 
     /// Gives a lane a new bound, and emits the rows between that and the old one.
@@ -83,6 +105,9 @@ impl Operator for Totals {
     }
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        if self.append_only {
+            return self.receive_keys(context.tables.map(GROUPS), records, out);
+        }
         let (keys, latest, earlier) = by_key(records);
         let (mut groups, mut bags) = (context.tables.map(GROUPS), Bags::new(context.tables));
         let mut lanes = self.cutoff.as_ref().map(|_| Lanes::new(context.tables.map(LANES)));
