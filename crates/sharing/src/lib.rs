@@ -7,8 +7,8 @@
 //! 4. `update` gives each node the id of an older one with the same contents, or has it built on `scaffolding`.
 //! 5. `circuit` fuses the edges that leave one node into one operator, which shares predicates and groupings.
 //!
-//! Sharing never changes an answer, nor whether a view fails: only step 1 moves an expression that can fail, and
-//! where it does so it takes no account of other views.
+//! Sharing never changes an answer, nor whether a view fails: only step 1 moves an expression that can fail, and where
+//! it does so it takes no account of other views. `predicates::can_fail` has the one exception.
 
 mod circuit;
 mod crowds;

@@ -41,7 +41,7 @@ pub fn update(old: &Catalog, new: &mut Catalog, old_build_running: bool, stopped
         _ => {
             let scaffolding = if !fresh.is_empty() {
                 Some(change.replan(new, &fresh, &with_readers(old, stopped)))
-            } else if materialized(new).count() < materialized(old).count() && stopped.is_empty() {
+            } else if stopped.is_empty() {
                 change.narrow(new, is_live)
             } else {
                 None
@@ -75,6 +75,11 @@ impl Change {
 
     /// Replans the circuit if that frees a quarter of the joins that it replaces, and then returns as [`Self::replan`].
     fn narrow(&mut self, catalog: &Catalog, is_live: impl Fn(&Task) -> bool) -> Option<Circuit> {
+        let is_dropped = |part: &Part<_>| matches!(part.task, Task::Sink(_)) && !is_live(&part.task);
+        let dropped = self.circuit.iter().filter(|(_, part)| is_dropped(part)).map(|(id, _)| *id);
+        if upstream(dropped, &self.circuit).iter().all(|id| weight(&self.circuit[id]) == 0) {
+            return None;
+        }
         prune(&mut self.circuit, |_, task| is_live(task));
         self.contents.retain(|id, _| self.circuit.contains_key(id));
         let mut narrowed = self.clone();
