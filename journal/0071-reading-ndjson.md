@@ -1,7 +1,7 @@
 # 0071: Scan NDJSON by predicting each row's keys
 
 **Problem.** NDJSON is what most producers will send. The first reader, `serde_json` with a visitor and raw values
-(12764db), took about a microsecond for an event of seven fields. That is as much as the whole engine spends on one.
+(12764db), took about a microsecond for an event of seven fields.
 
 **Decision.** A producer writes every row alike. The scanner remembers the bytes that came before each value in the last
 row, and one comparison then replaces the comma, the spaces, the key and its lookup. Escapes and nested values are still
@@ -29,6 +29,6 @@ have saved 25 ns more, and showed no gain that we could tell from the noise.
 order than the last one's pays for lookups.
 
 ## Arrow streams
-Arrow's stream reader allocates what a stream declares. We cut the stream into messages ourselves and charge buffers,
+Arrow's stream reader decompresses as much as a stream declares. We cut the stream into messages ourselves and charge buffers,
 rows and the expansion of dictionaries and views to one budget of 512 MiB before Arrow decodes anything. Any type for which
 Arrow's cast is not known to be exact goes through text, so all three formats accept and refuse the same values.

@@ -29,7 +29,7 @@ record, polled every 100 ms. The machine was shared, at a load of about 80 on 32
 
 One more run is left out: a gateway never started, probably because its port was taken, and its log was not kept.
 
-That is 3 to 4 µs of gateway CPU a record, polling included, and ten times NDJSON over HTTP. A partition has one batch in
+That is 3 to 4 µs of gateway CPU a record, polling included, of which decoding is a tenth. A partition has one batch in
 flight, of at most 16,384 records, so at five epochs a second it should top out near 80,000 a second; we did not measure that.
 
 **What went wrong.** With a wrong password or an untrusted certificate, librdkafka reconnected twenty times a second and

@@ -96,7 +96,10 @@ impl Feed {
                 Some(async move { (partition, delivered.await) })
             });
             for (partition, delivered) in join_all(deliveries).await {
-                let state = delivered.unwrap_or(Partition::Free);
+                let state = delivered.unwrap_or_else(|error| {
+                    tracing::info!(table = self.table.0, partition, %error, "reading again from the log's position");
+                    Partition::Free
+                });
                 if !matches!(state, Partition::Ours(_)) {
                     self.broker.stop(partition)?;
                 }
