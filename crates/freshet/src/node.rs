@@ -8,6 +8,10 @@ use freshet_protocol::Address;
 use freshet_store::Store;
 use tokio::net::TcpListener;
 
+/// Connections that may wait to be accepted. All workers call a new leader at once, and one that finds no
+/// room tries again only a second later. The kernel may allow fewer.
+const CONNECTING_MAX: i32 = 16 * 1024;
+
 #[derive(clap::Args)]
 pub struct NodeFlags {
     /// The cluster's directory, or s3://bucket/prefix. An empty one becomes a new cluster
@@ -28,7 +32,10 @@ pub struct NodeFlags {
 
 impl NodeFlags {
     pub async fn bind(&self) -> Result<TcpListener> {
-        let bound = TcpListener::bind(&self.listen).await;
+        let bound = TcpListener::bind(&self.listen).await.and_then(|listener| {
+            socket2::SockRef::from(&listener).listen(CONNECTING_MAX)?;
+            Ok(listener)
+        });
         bound.with_context(|| {
             format!("can't listen on {}; --listen needs a free HOST:PORT of this machine", self.listen)
         })
