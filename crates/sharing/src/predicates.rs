@@ -7,7 +7,7 @@ use freshet_plan::{Comparison, Expr, ExprKind, Function, Type, Value};
 use crate::sources::Conjuncts;
 
 /// With more readers than this, the OR of their filters lets most rows pass, and is not worth its evaluation.
-const ALTERNATIVES_MAX: usize = 8;
+pub const ALTERNATIVES_MAX: usize = 8;
 
 pub fn null(ty: Type) -> Expr {
     Expr::literal(Value::Null, ty)
@@ -31,6 +31,15 @@ pub fn all(conjuncts: impl IntoIterator<Item = Expr>) -> Expr {
 
 pub fn conjuncts(expr: &Expr) -> Conjuncts {
     expr.conjuncts().into_iter().filter(|conjunct| **conjunct != truth(true)).cloned().collect()
+}
+
+/// In how many ways it can be true.
+pub fn alternatives(expr: &Expr) -> usize {
+    match &expr.kind {
+        ExprKind::Call(Function::Or, args) => args.iter().map(alternatives).sum(),
+        ExprKind::Call(Function::In, args) => args.len() - 1,
+        _ => 1,
+    }
 }
 
 /// What every row satisfies that passes any of these filters. It includes the conjuncts that they have in common.

@@ -17,6 +17,7 @@ use crate::circuit::{Circuit, Edge, Part, Via, fuse, prune, split, upstream};
 use crate::crowds::Crowds;
 use crate::draft::{Draft, draft};
 use crate::normalize;
+use crate::predicates::{ALTERNATIVES_MAX, alternatives};
 use crate::scaffolding::{erect, start};
 use crate::sources::Sources;
 
@@ -77,7 +78,7 @@ impl Change {
     fn narrow(&mut self, catalog: &Catalog, is_live: impl Fn(&Task) -> bool) -> Option<Circuit> {
         let is_dropped = |part: &Part<_>| matches!(part.task, Task::Sink(_)) && !is_live(&part.task);
         let dropped = self.circuit.iter().filter(|(_, part)| is_dropped(part)).map(|(id, _)| *id);
-        if upstream(dropped, &self.circuit).iter().all(|id| weight(&self.circuit[id]) == 0) {
+        if upstream(dropped, &self.circuit).iter().all(|id| weight(&self.circuit, id) == 0) {
             return None;
         }
         prune(&mut self.circuit, |_, task| is_live(task));
@@ -86,7 +87,7 @@ impl Change {
         let scaffolding = narrowed.replan(catalog, &[], &BTreeSet::new());
         prune(&mut narrowed.circuit, |_, task| is_live(task));
         let weight_of = |these: &Circuit, not_in: &Circuit| -> usize {
-            these.iter().filter(|(id, _)| !not_in.contains_key(id)).map(|(_, part)| weight(part)).sum()
+            these.keys().filter(|id| !not_in.contains_key(id)).map(|id| weight(these, id)).sum()
         };
         let (freed, added) = (weight_of(&self.circuit, &narrowed.circuit), weight_of(&narrowed.circuit, &self.circuit));
         (freed > 0 && 4 * added <= 3 * freed).then(|| {
@@ -138,11 +139,16 @@ impl Change {
     }
 }
 
-/// A guess at how much a join keeps, in a unit of no meaning.
-fn weight(part: &Part<NodeId>) -> usize {
-    let is_unfiltered = |edge: &&Edge<_>| !matches!(&edge.via, Via::Select(selection) if !selection.filter.is_empty());
+/// A guess at how much a node keeps for the sake of joining, in a unit of no meaning.
+fn weight(circuit: &Circuit, id: &NodeId) -> usize {
+    let part = &circuit[id];
     let Task::Op(Op::Join(_)) = part.task else { return 0 };
-    part.types.len() * (1 + part.inputs.iter().filter(is_unfiltered).count())
+    let rows = |edge: &Edge<NodeId>| match (&circuit[&edge.from].task, &edge.via) {
+        (Task::Totals(_), _) => 1,
+        (_, Via::Select(selection)) => selection.filter.iter().map(alternatives).fold(ALTERNATIVES_MAX, usize::min),
+        _ => ALTERNATIVES_MAX,
+    };
+    part.types.len() * part.inputs.iter().map(rows).sum::<usize>()
 }
 
 fn draft_of(catalog: &Catalog, views: &[ViewId], crowds: &mut Crowds) -> Draft {

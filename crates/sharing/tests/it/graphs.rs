@@ -61,6 +61,17 @@ fn a_drop_frees_what_the_view_alone_used() {
 }
 
 #[test]
+fn a_join_lets_go_of_the_rows_that_only_dropped_views_wanted() {
+    let view = |n| {
+        format!("CREATE MATERIALIZED VIEW v{n} AS SELECT city FROM sales JOIN shops USING (shop) WHERE item = {n};")
+    };
+    let alone = Cluster::new(1, &(TABLES.to_owned() + &view(0)));
+    let mut cluster = Cluster::new(1, &(TABLES.to_owned() + &(0..6).map(view).collect::<String>()));
+    cluster.define("DROP MATERIALIZED VIEW v1, v2, v3, v4, v5");
+    assert_eq!(explain(&cluster, "v0"), explain(&alone, "v0"));
+}
+
+#[test]
 fn views_that_cover_different_history_share_no_state() {
     let table = "CREATE TABLE log (x INT) WITH (retention = '1 day');";
     let view = |name: &str| format!("CREATE MATERIALIZED VIEW {name} AS SELECT x, count(*) FROM log GROUP BY x;");
