@@ -48,6 +48,9 @@ pub struct Flags {
     /// Thousands of subscribers get merged deltas up to this far apart. Less is fresher, and costs more CPU
     #[arg(long, default_value = "400ms", value_parser = humantime::parse_duration, value_name = "TIME")]
     max_pacing: Duration,
+    /// Where `freshet demo` listens for the console's buttons
+    #[arg(long, hide = true)]
+    demo_socket: Option<PathBuf>,
 }
 
 pub async fn run(flags: Flags) -> Result<()> {
@@ -68,6 +71,7 @@ pub async fn run(flags: Flags) -> Result<()> {
         connections_max: flags.max_connections.map_or((files - FILES_RESERVED.min(files / 2)) as usize, Into::into),
         delivery_threads: flags.threads,
         pacing_max: flags.max_pacing,
+        demo: flags.demo_socket,
     };
     let join = async {
         let store = Store::open(&flags.node.store).await?;

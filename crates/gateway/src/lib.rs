@@ -10,6 +10,7 @@ mod ingest;
 mod kafka;
 mod limits;
 mod listener;
+mod metrics;
 mod pg;
 mod sql;
 mod status;
@@ -19,6 +20,7 @@ mod turns;
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
 use std::ops::Deref;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -61,6 +63,8 @@ pub struct Options {
     pub delivery_threads: NonZeroUsize,
     /// How far apart a crowd's messages may be spaced to save CPU.
     pub pacing_max: Duration,
+    /// The socket of the `freshet demo` that started this gateway, if one did.
+    pub demo: Option<PathBuf>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -113,6 +117,7 @@ pub struct Parts {
     turns: Arc<turns::Turns>,
     sql: sql::Limits,
     kafka: kafka::Problems,
+    lags: metrics::Lags,
 }
 
 impl Deref for Gateway {
@@ -143,6 +148,7 @@ impl Gateway {
             turns: Arc::default(),
             sql: sql::Limits::default(),
             kafka: Default::default(),
+            lags: Default::default(),
         };
         let gateway = Gateway(parts.into());
         (gateway.clone(), async move {
@@ -151,6 +157,7 @@ impl Gateway {
             tasks.spawn(linking);
             tasks.spawn(delivering);
             tasks.spawn(gateway.clone().watch_revocations());
+            tasks.spawn(gateway.clone().sample_lag());
             tasks.spawn(kafka::run(gateway));
             tasks.join_all().await;
         })

@@ -1,7 +1,7 @@
 //! The coordinator's last word on the cluster, and what only this gateway knows. It never waits for anybody.
 
 use freshet_protocol::status::{self, ClusterState, Usage};
-use freshet_protocol::{Epoch, Name};
+use freshet_protocol::{CatalogVersion, Epoch, Name};
 
 use crate::Gateway;
 
@@ -12,6 +12,8 @@ pub struct Status {
     pub visible_epoch: Epoch,
     /// How long ago `visible_epoch` was sealed.
     pub lag_ms: u64,
+    /// As of `visible_epoch`.
+    pub catalog_version: CatalogVersion,
     pub gateway: Name,
     pub gateway_usage: Usage,
     pub subscribers: usize,
@@ -46,6 +48,7 @@ impl Gateway {
             cluster,
             visible_epoch: visible.epoch,
             lag_ms: self.uplink.clock().now().since(visible.time).as_millis() as u64,
+            catalog_version: visible.catalog.version,
             gateway: self.name.clone(),
             gateway_usage: freshet_net::process_usage(self.uplink.store()),
             subscribers: self.delivery.subscribers(),

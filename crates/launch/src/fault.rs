@@ -73,12 +73,11 @@ impl Cluster {
     }
 }
 
-impl FromStr for Step {
+impl FromStr for Fault {
     type Err = anyhow::Error;
 
-    fn from_str(text: &str) -> Result<Step> {
-        let words: Vec<_> = text.split(':').collect();
-        let fault = match words[1..] {
+    fn from_str(text: &str) -> Result<Fault> {
+        Ok(match text.split(':').collect::<Vec<_>>()[..] {
             ["join"] => Fault::Join,
             ["drain", node] => Fault::Drain(node.into()),
             ["kill", node] => Fault::Kill(node.into()),
@@ -87,9 +86,17 @@ impl FromStr for Step {
             ["slow", node] => Fault::Slow(node.into()),
             ["resume", node] => Fault::Resume(node.into()),
             ["blackout"] => Fault::Blackout,
-            _ => bail!("expected TIME:join, TIME:blackout or TIME:drain|kill|restart|pause|slow|resume:NODE"),
-        };
-        Ok(Step { at: humantime::parse_duration(words[0])?, fault })
+            _ => bail!("a fault is join, blackout or drain|kill|restart|pause|slow|resume:NODE"),
+        })
+    }
+}
+
+impl FromStr for Step {
+    type Err = anyhow::Error;
+
+    fn from_str(text: &str) -> Result<Step> {
+        let (at, fault) = text.split_once(':').context("expected TIME:FAULT, such as 30s:kill:w2")?;
+        Ok(Step { fault: fault.parse()?, at: humantime::parse_duration(at)? })
     }
 }
 

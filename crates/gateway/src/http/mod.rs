@@ -1,7 +1,10 @@
 //! The HTTP interface: its routes, and how errors and query strings look.
 
 mod body;
+mod catalog;
 mod connection;
+mod console;
+mod operations;
 mod origins;
 mod rows;
 mod sql;
@@ -32,6 +35,8 @@ fn routes(gateway: Gateway, options: &Options) -> Router {
         .route("/v1/workers/{name}/drain", post(drain))
         .route("/v1/tokens", get(tokens::list).post(tokens::create))
         .route("/v1/tokens/{name}", delete(tokens::revoke))
+        .route("/v1/catalog", get(catalog::list))
+        .route("/v1/demo", console::demo(options.demo.clone()))
         .route_layer(from_fn(tokens::administrators_only));
     Router::new()
         .route("/v1/sql", post(sql::run))
@@ -40,12 +45,16 @@ fn routes(gateway: Gateway, options: &Options) -> Router {
         .route("/v1/fetch", get(subscribe::fetch))
         .route("/v1/status", get(async |State(gateway): State<Gateway>| Json(gateway.status())))
         .route("/v1/placement", get(placement))
+        .route("/metrics", get(operations::metrics))
         .merge(administration)
         .fallback(async || Error::new(Kind::NotFound, "not_found", "there is nothing at this path"))
         .method_not_allowed_fallback(async || {
             Error::new(Kind::WrongMethod, "method_not_allowed", "this path takes another method")
         })
         .layer(from_fn_with_state(gateway.clone(), tokens::authenticate))
+        // These tell nothing of the data, and those who ask for them have no token to give.
+        .merge(console::files())
+        .merge(operations::probes())
         .layer(from_fn_with_state(origins::Origins::new(options), origins::check))
         .with_state(gateway)
 }

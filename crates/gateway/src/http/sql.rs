@@ -11,7 +11,7 @@ use axum::{Extension, Json};
 use freshet_formats::JsonRows;
 use freshet_protocol::Epoch;
 use futures::{StreamExt, stream};
-use serde_json::{Value, json};
+use serde_json::json;
 
 use super::Parameters;
 use super::body::Upload;
@@ -69,9 +69,7 @@ impl Reply {
         let types: Vec<_> = self.rows.columns.iter().map(|column| column.ty).collect();
         let mut out = Vec::new();
         if !std::mem::replace(&mut self.begun, true) {
-            let columns = self.rows.columns.iter();
-            let columns: Value =
-                columns.map(|c| json!({"name": c.name, "type": freshet_scalar::type_name(c.ty)})).collect();
+            let columns = super::catalog::columns(&self.rows.columns);
             out.extend(format!(r#"{{"epoch":{},"columns":{columns},"rows":["#, self.rows.epoch).bytes());
         }
         while out.len() < PIECE_BYTES {

@@ -119,6 +119,7 @@ pub fn options(listen: SocketAddr) -> Options {
         pacing_max: Duration::MAX,
         connections_max: 500,
         delivery_threads,
+        demo: None,
     }
 }
 

@@ -1,4 +1,7 @@
-//! `freshet demo`: a cluster on this machine with Tidewater running on it, and a dispatcher's board in the terminal.
+//! `freshet demo`: a cluster on this machine with Tidewater running on it, and a dispatcher's board in the terminal
+//! and in the console.
+
+mod controls;
 
 use std::{cmp::Ordering, net::SocketAddr, time::Duration};
 
@@ -9,7 +12,10 @@ use freshet_client::{Client, Replica, Status, Subscription};
 use freshet_launch::{Cluster, Layout};
 use indicatif::{HumanCount, ProgressBar};
 use serde_json::Value;
-use tokio::sync::{oneshot, watch};
+use tokio::{
+    net::UnixListener,
+    sync::{oneshot, watch},
+};
 
 use crate::{
     gateways::DEFAULT_ADDRESS,
@@ -18,14 +24,22 @@ use crate::{
     watch::{ascending, panel, redraw},
 };
 
-/// Each view on the board, and whether it is a league table, ordered by its last column.
-const BOARD: [(&str, bool); 6] = [
-    ("shipment_total", false),
-    ("worst_customers", true),
-    ("fullest_yards", true),
-    ("at_risk_carrier_0", true),
-    ("dwell_by_region", true),
-    ("speed_bands", false),
+/// One view on the board.
+#[derive(serde::Serialize)]
+struct Panel {
+    view: &'static str,
+    title: &'static str,
+    /// Ordered by its last column, greatest first.
+    is_league: bool,
+}
+
+const BOARD: [Panel; 6] = [
+    Panel { view: "shipment_total", title: "Shipments by status", is_league: false },
+    Panel { view: "worst_customers", title: "Value overdue, by customer", is_league: true },
+    Panel { view: "fullest_yards", title: "Fullest yards", is_league: true },
+    Panel { view: "at_risk_carrier_0", title: "At risk with carrier 0", is_league: true },
+    Panel { view: "dwell_by_region", title: "Longest stay in port, by region", is_league: true },
+    Panel { view: "speed_bands", title: "Truck pings by speed", is_league: false },
 ];
 const PANEL_ROWS: usize = 5;
 
@@ -46,23 +60,30 @@ pub struct Flags {
 
 pub async fn run(flags: Flags) -> Result<()> {
     let directory = tempfile::Builder::new().prefix("freshet-demo-").tempdir()?;
-    let layout = Layout { listen: Some(flags.listen), ..flags.size.layout(directory.path(), None)? };
+    let socket = directory.path().join("controls");
+    let controls = UnixListener::bind(&socket)?;
+    let layout = Layout {
+        listen: Some(flags.listen),
+        gateway_flags: vec![format!("--demo-socket={}", socket.display())],
+        ..flags.size.layout(directory.path(), None)?
+    };
     let options = Options { rate: flags.rate, duration: flags.duration, subscribers: 0, ..Options::default() };
     tokio::select! {
         () = stop_requested()? => Ok(()),
-        outcome = play(layout, options) => outcome,
+        outcome = play(layout, options, controls) => outcome,
     }
 }
 
-async fn play(layout: Layout, options: Options) -> Result<()> {
+async fn play(layout: Layout, options: Options, controls: UnixListener) -> Result<()> {
     print("Starting a cluster, and creating Tidewater's 1,200 views...")?;
-    let cluster = Cluster::start(layout).await?;
+    let mut cluster = Cluster::start(layout).await?;
     let (client, progress) = (cluster.client(), ProgressBar::hidden());
     freshet_bench::set_up(&client, &options, false).await?;
     let status = watch::Sender::new(client.status().await?);
     tokio::select! {
         outcome = freshet_bench::drive(&client, &options, Shard::ONLY, &progress, oneshot::channel().0) => outcome.map(drop),
         outcome = show_board(&client, status.subscribe()) => outcome,
+        outcome = controls::serve(controls, &mut cluster) => outcome,
         never = poll_status(&client, &status) => match never {},
     }
 }
@@ -80,7 +101,7 @@ async fn show_board(client: &Client, status: watch::Receiver<Status>) -> Result<
     let terminal = Term::stdout();
     // Frames that can't be written over each other come seldom.
     let every = (!terminal.is_term()).then_some(Duration::from_secs(2));
-    let mut subscription = Subscription::new(client.clone(), &BOARD.map(|(name, _)| name)).every(every);
+    let mut subscription = Subscription::new(client.clone(), &BOARD.map(|panel| panel.view)).every(every);
     let (mut replica, console) = (Replica::default(), &client.gateways()[0]);
     loop {
         let message = subscription.next().await?;
@@ -88,8 +109,8 @@ async fn show_board(client: &Client, status: watch::Receiver<Status>) -> Result<
         let status = status.borrow().clone();
         let workers =
             status.workers.iter().map(|worker| format!("{} {} ({})", worker.name, worker.state, worker.vnodes));
-        let panels = BOARD.map(|(name, is_league)| {
-            panel(name, &replica.views()[name], PANEL_ROWS, if is_league { greatest_last_first } else { ascending })
+        let panels = BOARD.map(|Panel { view, is_league, .. }| {
+            panel(view, &replica.views()[view], PANEL_ROWS, if is_league { greatest_last_first } else { ascending })
         });
         let frame = format!(
             "{}: {} events through 1,200 views. Epoch {}, {} ms behind.\n{}: {}\nThe console is at {console} and Ctrl-C stops it all.\n{}",

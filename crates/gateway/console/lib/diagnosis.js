@@ -1,0 +1,43 @@
+// Says in a sentence why results are late, from the likeliest cause to the least.
+
+import { duration, some } from "./format.js";
+
+/** What Freshet promises. */
+export const LAG_MS_MAX = 2000;
+
+export const STAGES = [
+  { field: "admission_ms", name: "Waiting for an epoch", cause: "Batches wait to be admitted" },
+  { field: "log_ms", name: "Writing the log", cause: "The store is slow to write the log" },
+  { field: "compute_ms", name: "Computing", cause: "The workers are slow to finish epochs" },
+];
+
+const TONES = {
+  good: ["healthy", "active", "join", "recovered"],
+  bad: ["recovering", "unavailable", "disconnected", "down", "crash"],
+};
+
+/** Of a cluster's state, a worker's, or the cause of a rebalance. */
+export const toneOf = (word) => Object.keys(TONES).find((tone) => TONES[tone].includes(word)) ?? "warn";
+
+export const isBehind = (status) => status.lag_ms > LAG_MS_MAX;
+
+/** Null if nothing is amiss. */
+export function diagnose(status) {
+  const those = (state) => status.workers.filter((it) => it.state === state && it.vnodes > 0).map((it) => it.name);
+  const [down, slow] = [those("down"), those("slow")];
+  if (status.state === "starting") return "The cluster is starting. It needs a coordinator and a worker.";
+  if (status.state === "unavailable") return status.bottleneck ?? status.problems.at(-1) ?? "No worker is running.";
+  if (down.length > 0) return `Lost ${some(down)}. The others take over from the last checkpoint.`;
+  if (status.state === "recovering") return "The workers are replaying what came after the last checkpoint.";
+  if (status.bottleneck) return `Ingestion is held back by ${status.bottleneck}.`;
+  if (slow.length > 0) return `Everybody waits for ${some(slow)}, whose vnodes are being moved away.`;
+  if (!isBehind(status)) return null;
+
+  const [worst] = STAGES.toSorted((a, b) => status.timings[b.field] - status.timings[a.field]);
+  const took = status.timings[worst.field];
+  if (took > status.lag_ms / 3) return `${worst.cause}: ${duration(took)}.`;
+  if (status.sealed_epoch - status.computed_epoch > 1)
+    return "The workers have not finished the epochs that are sealed.";
+  if (status.computed_epoch > status.visible_epoch) return `Gateway ${status.gateway} has yet to collect the results.`;
+  return "No new epoch is being sealed, or this gateway's clock is ahead of the coordinator's.";
+}

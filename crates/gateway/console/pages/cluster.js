@@ -1,0 +1,80 @@
+// The operator's page: how fresh the results are, where the time goes, and who does the work.
+
+import { cluster } from "../lib/cluster.js";
+import { LAG_MS_MAX, STAGES, diagnose, toneOf } from "../lib/diagnosis.js";
+import { bar, card, h, patch } from "../lib/dom.js";
+import { bytes, cores, duration, grouped, percent } from "../lib/format.js";
+import { history } from "../parts/history.js";
+import { vnodeMap } from "../parts/vnodes.js";
+import { workers } from "../parts/workers.js";
+import { viewLink } from "./views.js";
+
+const LIST_ROWS = 8;
+
+export function clusterPage() {
+  const [glance, map, causes, moves] = [history(), vnodeMap(), h("div.columns"), h("div")];
+  const crew = workers({ point: map.point });
+
+  function draw() {
+    [glance, map, crew].forEach((part) => part.draw());
+    const names = new Map(cluster.catalog.views.map(({ id, name }) => [id, name]));
+    patch(causes, delays(cluster.status, names), costs(names));
+    patch(moves, rebalances(cluster.status));
+  }
+
+  const [left, right] = [h("div.stack", glance.element, causes, crew.element), h("div.stack", map.element, moves)];
+  return { element: h("div.split", left, right), draw };
+}
+
+function delays(status, names) {
+  const { timings, build, problems, stopped_views } = status;
+  const longest = Math.max(LAG_MS_MAX / 4, ...STAGES.map(({ field }) => timings[field]));
+  const line = (name, value) => h("tr", h("td", name), h("td.number.barred", value));
+  const stage = ({ field, name }) =>
+    line(name, bar(timings[field] / longest, duration(timings[field]), timings[field] > LAG_MS_MAX / 2 ? "bad" : ""));
+  const stopped = stopped_views.filter((id) => names.has(id)).map((id) => `${names.get(id)} outgrew the memory.`);
+  const diagnosis = diagnose(status);
+  return card(
+    "Where the time goes",
+    h("span.faint", "the longest, lately"),
+    diagnosis ? h("p.warn.toned", diagnosis) : h("p.good.toned", "Nothing holds the results back."),
+    [...problems, ...stopped].map((problem) => h("p.bad.toned", problem)),
+    h(
+      "table",
+      STAGES.map(stage),
+      line("Rows acknowledged, not yet computed", grouped(status.backlog_rows)),
+      line("Rows diverted as late", grouped(status.late_rows)),
+      line("Checkpoint, in the background", duration(timings.checkpoint_ms)),
+      line("Epochs that a crash would replay", grouped(status.sealed_epoch - status.checkpoint_epoch)),
+      build && line("Building new views", bar(build.progress, percent(build.progress))),
+    ),
+  );
+}
+
+function costs(names) {
+  const costliest = [...cluster.costs].filter(([id]) => names.has(id)).slice(0, LIST_ROWS);
+  const row = ([id, cost]) =>
+    h(
+      "tr",
+      h("td", h("a", { href: viewLink(names.get(id)) }, names.get(id))),
+      h("td.barred", bar(cost / costliest[0][1], cores(cost))),
+    );
+  const body =
+    costliest.length > 0 ? h("table", costliest.map(row)) : h("p.faint", "No view has cost anything lately.");
+  return card("Costliest views", h("span.faint", "1,000 mCPU is one core"), body);
+}
+
+function rebalances({ rebalances }) {
+  const row = ({ epoch, cause, worker, vnodes_moved, bytes_moved, duration_ms }) =>
+    h(
+      "tr",
+      { title: `at epoch ${epoch}` },
+      h("td", h(`span.pill.${toneOf(cause)}`, cause), ` ${worker}`),
+      [`${grouped(vnodes_moved)} vnodes`, bytes(bytes_moved), duration(duration_ms)].map((it) => h("td.number", it)),
+    );
+  return card(
+    "Rebalances",
+    h("span.faint", "newest first"),
+    h("table", rebalances.slice(-LIST_ROWS).reverse().map(row)),
+  );
+}

@@ -1,0 +1,69 @@
+// The SQL editor, beside the tables that there are to query.
+
+import { Refusal, json } from "../lib/api.js";
+import { cluster } from "../lib/cluster.js";
+import { card, h, patch } from "../lib/dom.js";
+import { duration, grouped } from "../lib/format.js";
+import { howMany, table } from "../parts/table.js";
+import { viewLink } from "./views.js";
+
+const RESULT_ROWS = 1000;
+const TABLES_SHOWN = 100;
+const FIRST_STEPS = `CREATE TABLE clicks (page TEXT, ms INT);
+
+CREATE MATERIALIZED VIEW by_page AS
+SELECT page, count(*) AS clicks FROM clicks GROUP BY page;
+
+INSERT INTO clicks VALUES ('/', 12), ('/pricing', 40), ('/', 9);
+
+SELECT * FROM by_page;`;
+
+export function sqlPage() {
+  const editor = h("textarea", { rows: 12, spellcheck: "false", "aria-label": "SQL" });
+  const [button, result, schema] = [h("button.primary", { onclick: run }, "Run"), h("div", { id: "result" }), h("div")];
+  let listed = null;
+
+  editor.value = sessionStorage.getItem("sql") ?? FIRST_STEPS;
+  editor.oninput = () => sessionStorage.setItem("sql", editor.value);
+  editor.onkeydown = ({ key, ctrlKey, metaKey }) => void (key === "Enter" && (ctrlKey || metaKey) && button.click());
+
+  async function run() {
+    const body = editor.value.slice(editor.selectionStart, editor.selectionEnd).trim() || editor.value;
+    const began = performance.now();
+    button.disabled = true;
+    patch(result, h("p.card.faint", "Running…"));
+    try {
+      patch(result, answer(await json("v1/sql", { method: "POST", body }), body, performance.now() - began));
+    } catch (error) {
+      const hint =
+        error instanceof Refusal ? error.hint : "There was no answer, so it may or may not have been applied.";
+      patch(result, h("div.card", h("pre.bad.toned", error.message), h("p", hint)));
+    }
+    button.disabled = false;
+  }
+
+  function draw() {
+    if (listed === cluster.catalog) return;
+    listed = cluster.catalog;
+    const column = ({ name, type }) => h("tr", h("td", name), h("td.number.faint", type));
+    const entry = ({ name, columns }) => h("details", h("summary", name), h("table", columns.map(column)));
+    patch(
+      schema,
+      card("Tables", h("span.faint", String(listed.tables.length)), listed.tables.slice(0, TABLES_SHOWN).map(entry)),
+    );
+  }
+
+  const help = h("span.faint", "Ctrl-Enter runs the selection, or else everything.");
+  const form = h("div.card.stack", editor, h("div.row", button, help));
+  return { element: h("div.browser", schema, h("div.stack", form, result)), draw };
+}
+
+function answer(reply, sql, ms) {
+  const when = h("span.faint", `epoch ${grouped(reply.epoch)}, ${duration(ms)}`);
+  const created = [...sql.matchAll(/create\s+materialized\s+view\s+(?:if\s+not\s+exists\s+)?(\w+)/gi)].at(-1)?.[1];
+  const watch = created && h("p", h("a", { href: viewLink(created.toLowerCase()) }, `Watch ${created} change`));
+  if (reply.columns.length === 0) return card("Done", when, watch);
+  const kind = reply.columns[0].name === "QUERY PLAN" ? "text" : "";
+  const rows = h(`div.scroll.tall.${kind}`, table(reply, { limit: RESULT_ROWS }));
+  return card(howMany(reply.rows.length, RESULT_ROWS), when, rows, watch);
+}

@@ -1,0 +1,88 @@
+// Any materialized view, as a live table and chart, beside a list to search for it in.
+
+import { HISTORY_MS, cluster } from "../lib/cluster.js";
+import { card, h, patch } from "../lib/dom.js";
+import { byName, compact, cores } from "../lib/format.js";
+import { LiveViews } from "../lib/live.js";
+import { chart } from "../parts/chart.js";
+import { howMany, measureOf, table } from "../parts/table.js";
+
+const LIST_ROWS = 200;
+const TABLE_ROWS = 200;
+
+export const viewLink = (name) => `#/views/${encodeURIComponent(name)}`;
+
+// These outlive the page, so that choosing a view keeps the list as it was.
+const search = h("input", { type: "search", placeholder: "Search names and SQL", "aria-label": "Search" });
+const list = h("div.list.scroll.tall");
+let [listed, scrolled] = [null, 0];
+list.onscroll = () => (scrolled = list.scrollTop);
+
+export function viewsPage({ argument: name, signal }) {
+  const count = h("span.faint");
+  const view = name ? liveView(name, signal) : null;
+
+  // Sorted only when the catalog or the search changes: a list that follows the costs could not be clicked.
+  function matches(costs) {
+    if (listed?.catalog !== cluster.catalog || listed.words !== search.value) {
+      const words = search.value.toLowerCase();
+      const has = (it) => it.materialized && `${it.name} ${it.sql}`.toLowerCase().includes(words);
+      const order = (a, b) => (costs.get(b.id) ?? 0) - (costs.get(a.id) ?? 0) || byName(a.name, b.name);
+      listed = { catalog: cluster.catalog, words: search.value, views: cluster.catalog.views.filter(has).sort(order) };
+    }
+    return listed.views;
+  }
+
+  function draw() {
+    const { costs } = cluster;
+    const views = matches(costs);
+    const link = (it) =>
+      h(
+        "a",
+        { href: viewLink(it.name), "aria-current": it.name === name && "true" },
+        h("span", it.name),
+        h("span.faint", costs.has(it.id) && cores(costs.get(it.id))),
+      );
+    patch(count, views.length > LIST_ROWS ? `the costliest ${LIST_ROWS} of ${views.length}` : String(views.length));
+    patch(list, views.slice(0, LIST_ROWS).map(link));
+    if (list.scrollTop === 0) list.scrollTop = scrolled;
+    view?.draw();
+  }
+
+  search.oninput = draw;
+  const hint = h("p.card", "Choose a view to watch it change, or ", h("a", { href: "#/sql" }, "create one"), ".");
+  const chooser = card("Views", count, h("div.stack", search, list));
+  return { element: h("div.browser", chooser, view?.element ?? hint), draw };
+}
+
+function liveView(name, signal) {
+  const [badge, sql, count, rows, title] = [h("span"), h("pre"), h("span.faint"), h("div.scroll.tall"), h("span")];
+  const totals = chart(compact);
+  const trend = card(title, null, totals.element);
+  const live = new LiveViews([name], signal, changed);
+  let [order, points] = [null, []];
+
+  function changed() {
+    if (!live.views.has(name)) return;
+    const held = { ...live.views.get(name), rows: live.rows(name) };
+    const measure = measureOf(held);
+    order ??= measure < 0 ? { column: 0, descending: false } : { column: measure, descending: true };
+    const reorder = (wanted) => {
+      order = wanted;
+      changed();
+    };
+    patch(rows, table(held, { limit: TABLE_ROWS, order, reorder, bars: true }));
+    patch(count, howMany(held.rows.length, TABLE_ROWS));
+
+    const total = held.rows.reduce((sum, row) => sum + (measure < 0 ? 1 : Number(row[measure]) || 0), 0);
+    points = [...points.filter(([at]) => at > Date.now() - HISTORY_MS), [Date.now(), total]];
+    patch(title, measure < 0 ? "Number of rows" : `Sum of ${held.columns[measure].name}`);
+  }
+
+  function draw() {
+    patch(badge, live.badge());
+    patch(sql, cluster.catalog.views.find((view) => view.name === name)?.sql);
+    totals.draw(points);
+  }
+  return { element: h("div.stack", { id: "view" }, card(name, badge, sql), trend, card("Rows", count, rows)), draw };
+}

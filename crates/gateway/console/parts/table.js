@@ -1,0 +1,58 @@
+// Rows as a table. The last column of numbers doubles as a bar chart.
+
+import { bar, h } from "../lib/dom.js";
+import { grouped } from "../lib/format.js";
+
+export const isNumeric = ({ type }) => /^(smallint|integer|bigint|real|double precision|numeric[^[]*)$/.test(type);
+
+/** The position of the column that a chart shows, or -1. */
+export const measureOf = ({ columns, key }) => columns.findLastIndex((it, at) => isNumeric(it) && !key?.includes(at));
+
+/**
+ * Shows the first `limit` rows. `order` is `{ column, descending }`, or null to leave them as they are.
+ * With `reorder`, a click on a heading asks for another order.
+ */
+export function table({ columns, key, rows }, { limit, order = null, reorder = null, bars = false }) {
+  const shown = order ? first(rows, limit, comparison(columns, order)) : rows.slice(0, limit);
+  const measure = bars ? measureOf({ columns, key }) : -1;
+  const size = (row) => Math.abs(row[measure]) || 0;
+  const greatest = Math.max(Number.MIN_VALUE, ...shown.map(size));
+  const kinds = columns.map((it, at) => (at === measure ? "number.barred" : isNumeric(it) && at > 0 ? "number" : ""));
+
+  const heading = ({ name, type }, column) => {
+    const isOrder = order?.column === column;
+    const onclick = () => reorder({ column, descending: !(isOrder && order.descending) });
+    const text = reorder ? h("button", { onclick }, name, isOrder && (order.descending ? " ↓" : " ↑")) : name;
+    return h(`th.${kinds[column]}`, { title: type }, text);
+  };
+  const cell = (value, at, row) => {
+    if (value === null) return h(`td.faint.${kinds[at]}`, "NULL");
+    if (at === measure) return h("td", bar(size(row) / greatest, String(value).replace(/^-?\d+/, grouped)));
+    return h(`td.${kinds[at]}`, typeof value === "object" ? JSON.stringify(value) : String(value));
+  };
+  const body = shown.map((row) => h("tr", row.map(cell)));
+  return h("table", h("thead", h("tr", columns.map(heading))), h("tbody", body));
+}
+
+export const howMany = (count, limit) =>
+  count > limit ? `${grouped(limit)} of ${grouped(count)} rows` : `${grouped(count)} row${count === 1 ? "" : "s"}`;
+
+function comparison(columns, { column, descending }) {
+  const value = isNumeric(columns[column]) ? (row) => Number(row[column]) : (row) => row[column];
+  return (a, b) => {
+    if (a[column] === null || b[column] === null) return (a[column] === null) - (b[column] === null);
+    return ((value(a) > value(b)) - (value(a) < value(b))) * (descending ? -1 : 1);
+  };
+}
+
+/** Without sorting them all, since this is done for every change of a view that may be large. */
+function first(rows, limit, compare) {
+  let [best, cutoff] = [[], null];
+  for (const row of rows) {
+    if (cutoff && compare(row, cutoff) >= 0) continue;
+    if (best.push(row) < 2 * limit) continue;
+    best = best.sort(compare).slice(0, limit);
+    cutoff = best.at(-1);
+  }
+  return best.sort(compare).slice(0, limit);
+}

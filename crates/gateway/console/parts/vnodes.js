@@ -1,0 +1,80 @@
+// The map of the 4,096 vnodes, each in its owner's colour.
+//
+// A worker's vnodes lie together. One that moves first takes its new colour where it lies, which shows who gave how
+// much, and then glides to its new owner.
+
+import { cluster } from "../lib/cluster.js";
+import { card, h, patch } from "../lib/dom.js";
+import { byName, grouped } from "../lib/format.js";
+
+const SIDE = 64;
+const CELL = 12;
+const LINGER_MS = 2000;
+const GLIDE_MS = 900;
+const GOLDEN_ANGLE = 137.508;
+
+/** The same in every session, and far from those of the next few numbers. */
+export function colourOf(worker) {
+  const number = [...worker].reduce((hash, letter) => (hash * 10 + letter.codePointAt(0)) % 100_003, 0);
+  return `oklch(${0.66 + 0.05 * (number % 3)} 0.12 ${(number * GOLDEN_ANGLE) % 360})`;
+}
+
+export function vnodeMap() {
+  const size = SIDE * CELL;
+  const canvas = h("canvas", { width: size, height: size, role: "img", "aria-label": "The vnodes, by worker" });
+  const caption = h("span.faint");
+  let [owners, from, to, moved, movedAt, pointed, frame] = [[], [], [], 0, -Infinity, null, 0];
+
+  canvas.onpointermove = ({ offsetX, offsetY }) => {
+    const [column, row] = [offsetX, offsetY].map((offset) => Math.floor((offset / canvas.clientWidth) * SIDE));
+    point(owners[to.indexOf(row * SIDE + column)]);
+  };
+  canvas.onpointerleave = () => point(null);
+
+  /** Picks out one worker's vnodes. */
+  function point(worker) {
+    pointed = worker;
+    draw();
+  }
+
+  function draw() {
+    const changes = cluster.owners.filter((owner, vnode) => owner !== owners[vnode]).length;
+    if (changes > 0) {
+      const [isFirst, isLingering] = [owners.length === 0, performance.now() < movedAt + LINGER_MS];
+      owners = cluster.owners;
+      [from, to] = [isLingering ? from : to, places(owners)];
+      if (isFirst) from = to;
+      else [moved, movedAt] = [changes, performance.now()];
+    }
+    const owned = pointed && `${pointed} owns ${grouped(owners.filter((owner) => owner === pointed).length)}`;
+    patch(caption, owned || (moved > 0 ? `${grouped(moved)} moved in the last rebalance` : "coloured by worker"));
+    paint();
+  }
+
+  function paint() {
+    const time = Math.min(1, Math.max(0, (performance.now() - movedAt - LINGER_MS) / GLIDE_MS));
+    const between = (a, b) => (a + (b - a) * time * time * (3 - 2 * time)) * CELL;
+    const down = new Set(cluster.status.workers.filter(({ state }) => state === "down").map(({ name }) => name));
+    const context = canvas.getContext("2d");
+    context.clearRect(0, 0, size, size);
+    for (const [owner, vnodes] of Map.groupBy(owners.keys(), (vnode) => owners[vnode])) {
+      context.fillStyle = colourOf(owner);
+      context.globalAlpha = down.has(owner) || (pointed && pointed !== owner) ? 0.15 : 1;
+      for (const vnode of vnodes) {
+        const x = between(from[vnode] % SIDE, to[vnode] % SIDE);
+        const y = between(Math.floor(from[vnode] / SIDE), Math.floor(to[vnode] / SIDE));
+        context.fillRect(x + 1, y + 1, CELL - 2, CELL - 2);
+      }
+    }
+    cancelAnimationFrame(frame);
+    if (time < 1) frame = requestAnimationFrame(paint);
+  }
+  return { element: card("4,096 vnodes", caption, canvas), draw, point };
+}
+
+/** For each vnode, its cell. */
+function places(owners) {
+  const cells = [];
+  [...owners.keys()].sort((a, b) => byName(owners[a], owners[b])).forEach((vnode, cell) => (cells[vnode] = cell));
+  return cells;
+}

@@ -1,0 +1,30 @@
+//! `GET /v1/catalog`: the tables and views that there are.
+
+use axum::Json;
+use axum::extract::State;
+use freshet_plan::Column;
+use serde_json::{Value, json};
+
+use crate::{Gateway, Result};
+
+pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> {
+    let version = gateway.delivery.catalogs().newest().await?;
+    let catalog = &version.catalog;
+    let tables = catalog.tables.values();
+    let tables: Value =
+        tables.map(|table| json!({"name": table.name, "columns": columns(&table.columns), "key": table.key})).collect();
+    let views = catalog.views.iter().map(|(id, view)| {
+        json!({
+            "id": id,
+            "name": view.name,
+            "columns": columns(&view.columns),
+            "materialized": view.materialized.is_some(),
+            "sql": view.sql,
+        })
+    });
+    Ok(Json(json!({"version": catalog.version, "tables": tables, "views": views.collect::<Value>()})))
+}
+
+pub(super) fn columns(columns: &[Column]) -> Value {
+    columns.iter().map(|column| json!({"name": column.name, "type": freshet_scalar::type_name(column.ty)})).collect()
+}

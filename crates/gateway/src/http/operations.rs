@@ -1,0 +1,41 @@
+//! What supervisors, load balancers and Prometheus ask for. None of it waits for the cluster.
+
+use std::time::Duration;
+
+use axum::Router;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use axum::routing::get;
+use freshet_protocol::status::ClusterState;
+use tokio::time::timeout;
+
+use crate::{Error, Gateway, Result};
+
+/// A gateway that is this far behind a healthy cluster is cut off from part of it, and others will serve better.
+const READY_LAG_MS_MAX: u64 = 10_000;
+/// The catalog may have to come from the store, and metrics matter most while that is in trouble.
+const CATALOG_WAIT_MAX: Duration = Duration::from_millis(250);
+
+pub(super) fn probes() -> Router<Gateway> {
+    let openapi = ([(CONTENT_TYPE, "application/json")], include_str!("openapi.json"));
+    Router::new().route("/healthz", get("alive\n")).route("/readyz", get(ready)).route("/openapi.json", get(openapi))
+}
+
+/// Overload and recovery are the same on every gateway, so they are no reason to turn clients away from this one.
+async fn ready(State(gateway): State<Gateway>) -> Result<&'static str> {
+    let status = gateway.status();
+    match status.cluster.state {
+        ClusterState::Starting => Err(Error::unavailable("there are no results yet")),
+        ClusterState::Unavailable => Err(Error::unavailable("this gateway finds no working cluster")),
+        ClusterState::Healthy if status.lag_ms > READY_LAG_MS_MAX => {
+            Err(Error::unavailable("this gateway is behind the cluster"))
+        }
+        _ => Ok("ready\n"),
+    }
+}
+
+pub(super) async fn metrics(State(gateway): State<Gateway>) -> impl IntoResponse {
+    let version = timeout(CATALOG_WAIT_MAX, gateway.delivery.catalogs().newest()).await.ok().and_then(Result::ok);
+    ([(CONTENT_TYPE, prometheus::TEXT_FORMAT)], gateway.metrics(version.as_ref().map(|version| &version.catalog)))
+}

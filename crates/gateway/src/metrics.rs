@@ -1,0 +1,166 @@
+//! The status, in Prometheus's text format.
+//!
+//! Every gateway reports the whole cluster, so nothing else needs scraping; `freshet_gateway_*` is its own. All but
+//! the lag's histogram is read from the status at each scrape, and costs nothing between two.
+
+use std::time::Duration;
+
+use freshet_plan::Catalog;
+use freshet_protocol::status::{ClusterState, Timings, Usage, WorkerState, WorkerStatus};
+use prometheus::core::Collector;
+use prometheus::{CounterVec, GaugeVec, Histogram, HistogramOpts, Opts, Registry, TextEncoder};
+
+use crate::{Gateway, Status};
+
+/// A stall is over long before the next scrape, so the lag is sampled this often: out of step with the epochs.
+const SAMPLE_INTERVAL: Duration = Duration::from_millis(97);
+const LAG_BUCKETS_SECONDS: [f64; 11] = [0.1, 0.2, 0.3, 0.5, 0.75, 1.0, 1.5, 2.0, 5.0, 10.0, 30.0];
+
+pub(crate) struct Lags(Histogram);
+
+impl Default for Lags {
+    fn default() -> Lags {
+        let help = "Age of the newest results on this gateway, sampled about ten times a second.";
+        let options = HistogramOpts::new("freshet_gateway_lag_seconds", help).buckets(LAG_BUCKETS_SECONDS.into());
+        Lags(Histogram::with_opts(options).expect("the buckets ascend"))
+    }
+}
+
+impl Gateway {
+    pub(crate) async fn sample_lag(self) {
+        loop {
+            tokio::time::sleep(SAMPLE_INTERVAL).await;
+            self.lags.0.observe(self.uplink.clock().now().since(self.delivery.visible().time).as_secs_f64());
+        }
+    }
+
+    /// Without a catalog, views go unreported.
+    pub(crate) fn metrics(&self, catalog: Option<&Catalog>) -> String {
+        let (status, page) = (self.status(), Page::default());
+        page.add(self.lags.0.clone());
+        page.cluster(&status);
+        page.workers(&status.cluster.workers);
+        page.processes(&status);
+        catalog.inspect(|catalog| page.views(&status, catalog));
+        TextEncoder::new().encode_to_string(&page.0.gather()).expect("empty families are not gathered")
+    }
+}
+
+#[derive(Default)]
+struct Page(Registry);
+
+impl Page {
+    fn cluster(&self, status: &Status) {
+        use ClusterState::*;
+        let cluster = &status.cluster;
+        let states = [Starting, Healthy, Rebalancing, Recovering, Overloaded, Unavailable];
+        let states = states.map(|state| ([word(state)], f64::from(state == cluster.state)));
+        self.family("cluster_state", "1 for the state that the cluster is in.", ["state"], states);
+
+        let epochs = [
+            ("sealed", cluster.sealed_epoch),
+            ("computed", cluster.computed_epoch),
+            ("visible", status.visible_epoch),
+            ("checkpoint", cluster.checkpoint_epoch),
+        ];
+        let epochs = epochs.map(|(stage, epoch)| ([stage], epoch.0 as f64));
+        self.family("epoch", "The newest epoch at each stage.", ["stage"], epochs);
+
+        let Timings { admission_ms, log_ms, compute_ms, checkpoint_ms } = cluster.timings;
+        let stages =
+            [("admission", admission_ms), ("log", log_ms), ("compute", compute_ms), ("checkpoint", checkpoint_ms)];
+        let stages = stages.map(|(stage, ms)| ([stage], seconds(ms.into())));
+        self.family("stage_seconds", "The longest time that each stage took lately.", ["stage"], stages);
+
+        // Zeros from a gateway that has heard nothing yet would look like a reset, and the true counts like a flood.
+        if !cluster.coordinator.is_empty() {
+            self.one("ingested_rows_total", "Rows sealed since the cluster was made.", cluster.ingested_rows as f64);
+            self.one("late_rows_total", "Rows diverted for being behind a watermark.", cluster.late_rows as f64);
+        }
+        self.one("backlog_rows", "Rows acknowledged but not yet computed.", cluster.backlog_rows as f64);
+        self.one("problems", "Problems that the status names.", cluster.problems.len() as f64);
+        self.one("stopped_views", "Views stopped for outgrowing the memory.", cluster.stopped_views.len() as f64);
+        let progress = cluster.build.as_ref().map_or(1.0, |build| build.progress.into());
+        self.one("build_progress_ratio", "How far new views are built. 1 if none is being built.", progress);
+
+        self.one("gateway_subscribers", "Open subscriptions.", status.subscribers as f64);
+        self.one("gateway_watched_views", "Views that this gateway follows.", status.watched_views as f64);
+        self.one("gateway_ingest_buffer_bytes", "Batches that await a verdict.", status.ingest_buffer_bytes as f64);
+    }
+
+    fn workers(&self, workers: &[WorkerStatus]) {
+        use WorkerState::*;
+        let count = |state| workers.iter().filter(|worker| worker.state == state).count() as f64;
+        let counts = [Joining, Active, Slow, Draining, Down].map(|state| ([word(state)], count(state)));
+        self.family("workers", "Workers in each state.", ["state"], counts);
+
+        let each = |name, help, value: fn(&WorkerStatus) -> f64| {
+            self.family(name, help, ["worker"], workers.iter().map(|worker| ([&*worker.name], value(worker))));
+        };
+        each("worker_vnodes", "Vnodes that the worker owns.", |worker| worker.vnodes.into());
+        each("worker_busy_ratio", "The share of its time that it lately computed.", |worker| worker.busy.into());
+        each("worker_state_bytes", "The size of its state.", |worker| worker.state_bytes as f64);
+    }
+
+    fn processes(&self, status: &Status) {
+        let cluster = &status.cluster;
+        let workers = cluster.workers.iter().map(|worker| (["worker", &*worker.name], worker.usage));
+        let mut nodes: Vec<_> = workers.chain([(["gateway", &*status.gateway], status.gateway_usage)]).collect();
+        if !cluster.coordinator.is_empty() {
+            nodes.push((["coordinator", &cluster.coordinator], cluster.coordinator_usage));
+        }
+        let each = |name, help, value: fn(&Usage) -> f64| {
+            self.family(name, help, ["role", "node"], nodes.iter().map(|(labels, usage)| (*labels, value(usage))));
+        };
+        each("node_cpu_seconds_total", "Processor time.", |usage| seconds(usage.cpu_ms));
+        each("node_memory_bytes", "Resident memory.", |usage| usage.memory_bytes as f64);
+        each("node_store_reads_total", "Reads from the store.", |usage| usage.store_reads as f64);
+        each("node_store_writes_total", "Writes to the store.", |usage| usage.store_writes as f64);
+        each("node_store_written_bytes_total", "Bytes written to the store.", |usage| usage.store_bytes_written as f64);
+    }
+
+    fn views(&self, status: &Status, catalog: &Catalog) {
+        let standing = catalog.views.values().filter(|view| view.materialized.is_some());
+        self.one("materialized_views", "Standing queries.", standing.count() as f64);
+        let costs = status.cluster.view_costs.iter();
+        let costs = costs.filter_map(|(id, cores)| Some(([&catalog.views.get(id)?.name], f64::from(*cores))));
+        self.family("view_cost_cores", "What the costliest views lately used, over all workers.", ["view"], costs);
+    }
+
+    fn one(&self, name: &str, help: &str, value: f64) {
+        self.family::<&str, 0>(name, help, [], [([], value)]);
+    }
+
+    /// As is the custom, a name that ends in `_total` is a counter's.
+    fn family<L: AsRef<str> + std::fmt::Debug, const N: usize>(
+        &self,
+        name: &str,
+        help: &str,
+        labels: [&str; N],
+        samples: impl IntoIterator<Item = ([L; N], f64)>,
+    ) {
+        let (options, samples) = (Opts::new(name, help).namespace("freshet"), samples.into_iter());
+        if name.ends_with("_total") {
+            let counters = CounterVec::new(options, &labels).expect("the names are valid");
+            samples.for_each(|(labels, value)| counters.with_label_values(&labels).inc_by(value));
+            self.add(counters);
+        } else {
+            let gauges = GaugeVec::new(options, &labels).expect("the names are valid");
+            samples.for_each(|(labels, value)| gauges.with_label_values(&labels).set(value));
+            self.add(gauges);
+        }
+    }
+
+    fn add(&self, family: impl Collector + 'static) {
+        self.0.register(Box::new(family)).expect("each family has a name of its own");
+    }
+}
+
+/// A state, as the status spells it.
+fn word(state: impl std::fmt::Debug) -> String {
+    format!("{state:?}").to_lowercase()
+}
+
+fn seconds(ms: u64) -> f64 {
+    ms as f64 / 1000.0
+}
