@@ -1,32 +1,10 @@
 //! The commands that people type.
 
-use std::{
-    fs::{self, File},
-    net::SocketAddr,
-    path::Path,
-};
+use std::{fs, path::Path};
 
-use freshet_launch::{Process, Signal, free_address};
+use freshet_launch::{Signal, free_address};
 
-use crate::support::{eventually, fails, freshet, spawn, succeeds};
-
-/// Starts a command in the background, and waits until it has printed `sign`.
-fn start(directory: &Path, arguments: &str, sign: &str) -> Process {
-    let output = directory.join(arguments.split(' ').next().unwrap());
-    let mut command = freshet(arguments);
-    command.current_dir(directory).env("TMPDIR", directory).stdout(File::create(&output).unwrap());
-    let mut process = spawn(command);
-    eventually(sign, || {
-        assert_eq!(process.exit_status(), None);
-        fs::read_to_string(&output).unwrap().contains(sign).then_some(())
-    });
-    process
-}
-
-fn up(directory: &Path) -> (Process, SocketAddr) {
-    let address = free_address().unwrap();
-    (start(directory, &format!("up --workers 2 --listen {address} --data {}", directory.display()), "is up"), address)
-}
+use crate::support::{eventually, fails, freshet, start, succeeds, up};
 
 /// How many running processes have this directory in their arguments.
 fn nodes_in(directory: &Path) -> usize {

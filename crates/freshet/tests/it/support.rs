@@ -1,15 +1,22 @@
 //! What the tests share.
 
 use std::{
+    fs::{self, File},
+    net::SocketAddr,
+    path::{Path, PathBuf},
     process::{Command, Output},
     sync::LazyLock,
     time::{Duration, Instant},
 };
 
-use freshet_launch::{Cluster, Layout, Process, Spawner};
+use freshet_launch::{Cluster, Layout, Process, Spawner, free_address};
 use tempfile::TempDir;
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_freshet");
+
+pub fn in_repository(path: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../..").join(path)
+}
 
 /// The binary, with arguments that have no spaces in them.
 pub fn freshet(arguments: &str) -> Command {
@@ -48,6 +55,24 @@ pub fn spawn(command: Command) -> Process {
     static SPAWNER: LazyLock<Spawner> = LazyLock::new(Spawner::default);
     let program = command.get_program().to_owned();
     SPAWNER.spawn(command).unwrap_or_else(|error| panic!("can't run {program:?}: {error}. scripts/test installs it."))
+}
+
+/// Starts a command in the background, and waits until it has printed `sign`.
+pub fn start(directory: &Path, arguments: &str, sign: &str) -> Process {
+    let output = directory.join(arguments.split(' ').next().unwrap());
+    let mut command = freshet(arguments);
+    command.current_dir(directory).env("TMPDIR", directory).stdout(File::create(&output).unwrap());
+    let mut process = spawn(command);
+    eventually(sign, || {
+        assert_eq!(process.exit_status(), None);
+        fs::read_to_string(&output).unwrap().contains(sign).then_some(())
+    });
+    process
+}
+
+pub fn up(directory: &Path) -> (Process, SocketAddr) {
+    let address = free_address().unwrap();
+    (start(directory, &format!("up --workers 2 --listen {address} --data {}", directory.display()), "is up"), address)
 }
 
 /// Waits for something that must happen. The limit only keeps a failure from hanging.
