@@ -6,6 +6,7 @@ mod commands;
 mod durability;
 mod faults;
 mod kafka;
+mod operations;
 mod readme;
 mod refusals;
 mod s3;

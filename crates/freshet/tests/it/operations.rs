@@ -1,0 +1,80 @@
+//! Metrics, alerts, probes and the OpenAPI document.
+
+use std::{fs, process::Command, time::Duration};
+
+use freshet_launch::{Cluster, Layout};
+use reqwest::Method;
+use serde_json::Value;
+
+use crate::support::{cluster, in_repository, succeeds};
+
+async fn ask(cluster: &Cluster, method: Method, path: &str) -> (u16, String) {
+    let url = cluster.client().gateways()[0].join(path).unwrap();
+    let response = reqwest::Client::new().request(method, url).send().await.unwrap();
+    (response.status().as_u16(), response.text().await.unwrap())
+}
+
+async fn until_readiness_is(cluster: &Cluster, status: u16) {
+    let wait = async {
+        while ask(cluster, Method::GET, "/readyz").await.0 != status {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(90), wait).await.expect("readiness follows the cluster");
+}
+
+#[tokio::test]
+async fn promtool_accepts_the_metrics_and_the_alerts() {
+    let (directory, cluster) = cluster(|layout| Layout { workers: 2, ..layout }).await;
+    let (_, metrics) = ask(&cluster, Method::GET, "/metrics").await;
+    assert!(metrics.contains("freshet_worker_vnodes{worker=\"w2\"} 2048\n"), "{metrics}");
+    let (page, rules) = (directory.path().join("metrics"), in_repository("docs/alerts.yml"));
+    fs::write(&page, &metrics).unwrap();
+    succeeds(Command::new("promtool").args(["check", "metrics"]).stdin(fs::File::open(page).unwrap()));
+    succeeds(Command::new("promtool").args(["check", "rules"]).arg(&rules));
+
+    let (rules, guide) = (fs::read_to_string(rules).unwrap(), fs::read_to_string(in_repository("docs/operations.md")));
+    for word in rules.split(|letter: char| !letter.is_alphanumeric() && letter != '_') {
+        assert!(!word.starts_with("freshet_") || metrics.contains(&format!("\n{word}")), "there is no metric {word}");
+    }
+    for (_, alert) in rules.lines().filter_map(|line| line.split_once("alert: ")) {
+        assert!(guide.as_ref().unwrap().contains(&format!("### {alert}\n")), "nothing says what to do about {alert}");
+    }
+}
+
+#[tokio::test]
+async fn a_gateway_without_a_leader_is_alive_but_not_ready() {
+    let (_directory, mut cluster) = cluster(|layout| layout).await;
+    until_readiness_is(&cluster, 200).await;
+    cluster.kill("c1").unwrap();
+    until_readiness_is(&cluster, 503).await;
+    assert_eq!(ask(&cluster, Method::GET, "/healthz").await.0, 200);
+    let (_, metrics) = ask(&cluster, Method::GET, "/metrics").await;
+    assert!(metrics.contains("freshet_cluster_state{state=\"unavailable\"} 1\n"), "{metrics}");
+    cluster.restart("c1").unwrap();
+    until_readiness_is(&cluster, 200).await;
+}
+
+#[tokio::test]
+async fn all_that_openapi_describes_is_there() {
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    let document: Value = serde_json::from_str(&ask(&cluster, Method::GET, "/openapi.json").await.1).unwrap();
+    for (path, operations) in document["paths"].as_object().unwrap() {
+        for method in operations.as_object().unwrap().keys() {
+            let (status, body) = ask(&cluster, method.to_uppercase().parse().unwrap(), path).await;
+            let is_routed = status == 200 || status != 405 && !body.contains("nothing at this path");
+            assert!(is_routed, "{method} {path}: {body}");
+        }
+    }
+    let status: Value = serde_json::from_str(&ask(&cluster, Method::GET, "/v1/status").await.1).unwrap();
+    for field in document["components"]["schemas"]["Status"]["properties"].as_object().unwrap().keys() {
+        assert!(status.get(field).is_some(), "the status has no {field}");
+    }
+}
+
+#[tokio::test]
+async fn only_the_demo_kills_workers() {
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    assert_eq!(ask(&cluster, Method::GET, "/v1/demo").await, (200, "null".into()));
+    assert_eq!(ask(&cluster, Method::POST, "/v1/demo?fault=kill:w1").await.0, 405);
+}
