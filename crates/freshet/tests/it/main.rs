@@ -2,6 +2,7 @@
 
 mod bench;
 mod broker;
+mod clients;
 mod commands;
 mod durability;
 mod faults;

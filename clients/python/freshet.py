@@ -1,0 +1,184 @@
+"""A client for Freshet that counts every batch once and misses no change, whichever gateways fail."""
+
+from __future__ import annotations
+
+import http.client
+import itertools
+import json
+import threading
+import time
+import uuid
+from collections.abc import Iterable, Iterator, Mapping, Sequence
+from urllib.error import HTTPError, URLError
+from urllib.parse import quote, urlencode
+from urllib.request import Request, urlopen
+
+RETRY_PAUSE_SECONDS = 0.2
+# Overload may hold an acknowledgement back for 10 s. A longer silence is a lost gateway.
+ACK_WAIT_SECONDS = 15
+# A subscription gets some message every second, or every `every_ms`.
+SILENCE_SECONDS_MAX = 10
+
+
+class Error(Exception):
+    """The cluster refused a request, or ended a subscription. Trying again will not help."""
+
+    def __init__(self, code: str, message: str, hint: str = "", status: int | None = None):
+        super().__init__(f"{message} {hint}".strip())
+        self.code, self.hint, self.status = code, hint, status
+
+
+class Unavailable(Error):
+    """The cluster is overloaded or did not answer. The request may or may not have been applied."""
+
+    pause_seconds = RETRY_PAUSE_SECONDS
+
+
+class Client:
+    def __init__(self, gateways: Sequence[str] = ("127.0.0.1:7878",), token: str | None = None):
+        self._gateways = [url.rstrip("/") if "://" in url else f"http://{url}" for url in gateways]
+        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._current = 0
+
+    def sql(self, text: str, min_epoch: int = 0) -> list[dict]:
+        """Runs statements, and gives the last one's rows."""
+        for untried in reversed(range(len(self._gateways))):
+            try:
+                reply = self._post("sql", {"min_epoch": min_epoch}, text.encode(), "text/plain", None)
+                return _named(reply["columns"], reply["rows"])
+            except Unavailable as error:
+                if error.code != "connection_refused" or not untried:
+                    raise
+
+    def producer(self, name: str | None = None, seq: int = 1) -> Producer:
+        return Producer(self, name or uuid.uuid4().hex, seq)
+
+    def subscribe(
+        self, views: Sequence[str], after: int | None = None, every_ms: int = 0, filters: Mapping | None = None
+    ) -> Iterator[dict]:
+        """Gives every message, across any interruption. When the cluster ends it, raises `Error` with the reason."""
+        query = {"views": ",".join(views), "every_ms": every_ms}
+        query.update((f"filter.{column}", value) for column, value in (filters or {}).items())
+        while True:
+            resume = {} if after is None else {"after": after}
+            try:
+                for line in self._lines("subscribe", query | resume, SILENCE_SECONDS_MAX + every_ms / 1000):
+                    if not line.endswith(b"\n"):
+                        break
+                    message = json.loads(line)
+                    if message["type"] == "end":
+                        why = message.get("error", {}).get("message", message["reason"])
+                        raise Error(message["reason"], f"The subscription has ended: {why}.")
+                    # Progress before the first snapshot only says that the gateway is alive.
+                    if after is not None or message["type"] == "snapshot":
+                        after = max(after or 0, message["epoch"])
+                        yield message
+                time.sleep(RETRY_PAUSE_SECONDS)
+            except Unavailable as error:
+                time.sleep(error.pause_seconds)
+
+    def live(self, views: Sequence[str], every_ms: int = 0, filters: Mapping | None = None) -> Iterator[Live]:
+        """Gives one and the same collection after each message, so at least every second."""
+        live = Live()
+        for message in self.subscribe(views, None, every_ms, filters):
+            live.apply(message)
+            yield live
+
+    def _post(self, path, query, body, content_type, timeout):
+        return json.loads(b"".join(self._lines(path, query, timeout, body, {"Content-Type": content_type})))
+
+    def _lines(self, path, query, timeout, body=None, headers=None):
+        """One attempt. If the gateway fails it, the next attempt goes to another."""
+        tried = self._current
+        url = f"{self._gateways[tried]}/v1/{path}?{urlencode(query)}"
+        try:
+            with urlopen(Request(url, body, self._headers | (headers or {})), timeout=timeout) as response:
+                yield from response
+                if response.length:
+                    raise http.client.IncompleteRead(b"", response.length)
+        except (OSError, http.client.HTTPException) as cause:
+            error = _explain(cause)
+            if isinstance(error, Unavailable):
+                self._current = (tried + 1) % len(self._gateways)
+            raise error from cause
+
+
+class Producer:
+    """Sends one batch at a time, in order."""
+
+    def __init__(self, client: Client, name: str, seq: int):
+        self.name, self.seq = name, seq
+        self._client, self._turn = client, threading.Lock()
+        # The batch that may have used up `seq`. Another in its place would be taken for a duplicate, and lost.
+        self._in_doubt = None
+
+    def send(self, table: str, rows: Iterable[Mapping], delete: bool = False) -> dict:
+        """Returns once the rows are durable, however long that takes. They are in every result from `epoch` on."""
+        body = "".join(json.dumps(row, default=str) + "\n" for row in rows).encode()
+        path, batch = f"tables/{quote(table, safe='')}/rows", (table, delete, body)
+        with self._turn:
+            if self._in_doubt not in (None, batch):
+                raise Error("in_doubt", "The last batch may or may not have arrived.", "Send it again first.")
+            query = {"producer": self.name, "seq": self.seq} | ({"op": "delete"} if delete else {})
+            for attempt in itertools.count(1 if self._in_doubt else 0):
+                self._in_doubt = batch
+                try:
+                    ack = self._client._post(path, query, body, "application/x-ndjson", ACK_WAIT_SECONDS)
+                    self.seq, self._in_doubt = self.seq + 1, None
+                    return ack
+                except Unavailable as error:
+                    time.sleep(error.pause_seconds)
+                except Error as error:
+                    # A bad row was just as bad in any earlier attempt.
+                    if attempt == 0 or error.status == 400:
+                        self._in_doubt = None
+                    raise
+
+
+class Live:
+    """Views as they are at `epoch`, which was sealed `lag_ms` before it came."""
+
+    def __init__(self):
+        self.epoch, self.lag_ms = 0, 0
+        self._views = {}
+
+    def rows(self, view: str) -> list[dict]:
+        columns, _, held = self._views[view]
+        return _named(columns, itertools.chain.from_iterable(held.values()))
+
+    def apply(self, message: dict) -> None:
+        for name, change in message.get("views", {}).items():
+            if message["type"] == "snapshot":
+                self._views[name] = (change["columns"], change["key"], {})
+            # By identity, the copies of a row. Only a bag, which has no key, has more than one.
+            _, key, held = self._views[name]
+            for identity in map(json.dumps, change.get("delete", ())):
+                held[identity].pop()
+                if not held[identity]:
+                    del held[identity]
+            for row in change.get("rows") or change.get("put", ()):
+                if key is None:
+                    held.setdefault(json.dumps(row), []).append(row)
+                else:
+                    held[json.dumps([row[column] for column in key])] = [row]
+        self.epoch, self.lag_ms = max(self.epoch, message["epoch"]), message["lag_ms"]
+
+
+def _named(columns, rows):
+    names = [column["name"] for column in columns]
+    return [dict(zip(names, row)) for row in rows]
+
+
+def _explain(cause: Exception) -> Error:
+    if not isinstance(cause, HTTPError):
+        refused = isinstance(cause, URLError) and isinstance(cause.reason, ConnectionRefusedError)
+        return Unavailable("connection_refused" if refused else "no_answer", f"The gateway did not answer: {cause}.")
+    try:
+        said = json.load(cause)["error"]
+    except (OSError, http.client.HTTPException, ValueError, KeyError):
+        said = {"code": "http_error", "message": str(cause), "hint": ""}  # A proxy's own words.
+    kind = Unavailable if cause.code in (408, 429) or cause.code >= 502 else Error
+    error = kind(said["code"], said["message"], said["hint"], cause.code)
+    if (seconds := cause.headers.get("Retry-After", "")).isdigit():
+        error.pause_seconds = int(seconds)
+    return error

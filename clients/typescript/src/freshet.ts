@@ -1,0 +1,275 @@
+/** A client for Freshet that counts every batch once and misses no change, whichever gateways fail. */
+
+const RETRY_PAUSE_MS = 200;
+/** Overload may hold an acknowledgement back for 10 s. A longer silence is a lost gateway. */
+const ACK_WAIT_MS = 15_000;
+/** A subscription gets some message every second, or every `everyMs`. */
+const SILENCE_MS_MAX = 10_000;
+
+export type Row = Record<string, unknown>;
+export type Column = { name: string; type: string };
+/** The batch is durable, and in every result from `epoch` on. */
+export type Ack = { epoch: number; rows: number; duplicate: boolean };
+
+type Snapshot = { columns: Column[]; key: number[] | null; rows: unknown[][] };
+type Delta = { put?: unknown[][]; delete?: unknown[][] };
+type End = { type: "end"; reason: string; error?: { message: string } };
+export type Message = { epoch: number; lag_ms: number } & (
+  | { type: "snapshot"; views: Record<string, Snapshot> }
+  | { type: "delta"; after: number; views: Record<string, Delta> }
+  | { type: "progress" }
+);
+
+export type Interest = { everyMs?: number; filters?: Record<string, string | number>; signal?: AbortSignal };
+type Attempt = { body?: string; type?: string; silenceMs?: number; signal?: AbortSignal };
+
+/** The cluster refused a request, or ended a subscription. Trying again will not help. */
+export class FreshetError extends Error {
+  constructor(
+    readonly code: string,
+    message: string,
+    readonly hint = "",
+    readonly status?: number,
+  ) {
+    super(message);
+  }
+}
+
+/** The cluster is overloaded or did not answer. The request may or may not have been applied. */
+export class Unavailable extends FreshetError {
+  pauseMs = RETRY_PAUSE_MS;
+}
+
+export class Client {
+  readonly #gateways: Gateways;
+
+  constructor(gateways = ["127.0.0.1:7878"], { token }: { token?: string } = {}) {
+    this.#gateways = new Gateways(gateways, token);
+  }
+
+  /** Runs statements, and gives the last one's rows. */
+  async sql(text: string, minEpoch = 0): Promise<Row[]> {
+    for (let untried = this.#gateways.urls.length - 1; ; untried--) {
+      try {
+        const { columns, rows } = await this.#gateways.json<Snapshot>(`sql?min_epoch=${minEpoch}`, { body: text });
+        return named(columns, rows);
+      } catch (error) {
+        if (!(error instanceof Unavailable && error.code === "connection_refused" && untried > 0)) throw error;
+      }
+    }
+  }
+
+  producer(name = Array.from(crypto.getRandomValues(new Uint32Array(4))).join("-"), seq = 1): Producer {
+    return new Producer(this.#gateways, name, seq);
+  }
+
+  /** Gives every message, across any interruption. When the cluster ends it, throws with the reason as the code. */
+  async *subscribe(views: string[], interest: Interest & { after?: number } = {}): AsyncGenerator<Message> {
+    let { after, everyMs = 0, filters = {}, signal } = interest;
+    const query = new URLSearchParams({ views: views.join(), every_ms: `${everyMs}` });
+    for (const [column, value] of Object.entries(filters)) query.set(`filter.${column}`, `${value}`);
+    while (!signal?.aborted) {
+      if (after !== undefined) query.set("after", `${after}`);
+      try {
+        const text = this.#gateways.text(`subscribe?${query}`, { silenceMs: SILENCE_MS_MAX + everyMs, signal });
+        for await (const line of wholeLines(text)) {
+          const message = parse<Message | End>(line);
+          if (message.type === "end") {
+            const why = message.error?.message ?? message.reason;
+            throw new FreshetError(message.reason, `The subscription has ended: ${why}.`);
+          }
+          // Progress before the first snapshot only says that the gateway is alive.
+          if (after === undefined && message.type === "progress") continue;
+          after = Math.max(after ?? 0, message.epoch);
+          yield message;
+        }
+        await sleep(RETRY_PAUSE_MS);
+      } catch (error) {
+        if (!(error instanceof Unavailable)) throw error;
+        await sleep(error.pauseMs);
+      }
+    }
+  }
+
+  /** Gives one and the same collection after each message, so at least every second. */
+  async *live(views: string[], interest: Interest = {}): AsyncGenerator<Live> {
+    const live = new Live();
+    for await (const message of this.subscribe(views, interest)) {
+      live.apply(message);
+      yield live;
+    }
+  }
+}
+
+/** Sends one batch at a time, in the order of the calls. */
+export class Producer {
+  #turn: Promise<unknown> = Promise.resolve();
+  /** The batch that may have used up `seq`. Another in its place would be taken for a duplicate, and lost. */
+  #inDoubt: string | null = null;
+
+  constructor(
+    private readonly gateways: Gateways,
+    readonly name: string,
+    public seq: number,
+  ) {}
+
+  /** Resolves once the rows are durable, however long that takes. */
+  send(table: string, rows: Row[], options: { delete?: boolean } = {}): Promise<Ack> {
+    const body = rows.map((row) => `${stringify(row)}\n`).join("");
+    const query = new URLSearchParams({ producer: this.name, ...(options.delete && { op: "delete" }) });
+    const ack = this.#turn.then(() => this.#persist(`tables/${encodeURIComponent(table)}/rows?${query}`, body));
+    this.#turn = ack.catch(() => {});
+    return ack;
+  }
+
+  async #persist(path: string, body: string): Promise<Ack> {
+    if (this.#inDoubt !== null && this.#inDoubt !== path + body) {
+      throw new FreshetError("in_doubt", "The last batch may or may not have arrived.", "Send it again first.");
+    }
+    for (;;) {
+      try {
+        const attempt = { body, type: "application/x-ndjson", silenceMs: ACK_WAIT_MS };
+        const ack = await this.gateways.json<Ack>(`${path}&seq=${this.seq}`, attempt);
+        [this.seq, this.#inDoubt] = [this.seq + 1, null];
+        return ack;
+      } catch (error) {
+        // A bad row was just as bad in any earlier attempt.
+        if (error instanceof FreshetError && error.status === 400) this.#inDoubt = null;
+        if (!(error instanceof Unavailable)) throw error;
+        this.#inDoubt = path + body;
+        await sleep(error.pauseMs);
+      }
+    }
+  }
+}
+
+/** Views as they are at `epoch`, which was sealed `lagMs` before it came. */
+export class Live {
+  epoch = 0;
+  lagMs = 0;
+  /** `held` has, by identity, the copies of a row. Only a bag, which has no key, has more than one. */
+  readonly #views = new Map<string, Omit<Snapshot, "rows"> & { held: Map<string, unknown[][]> }>();
+
+  rows(view: string): Row[] {
+    const { columns, held } = this.#views.get(view)!;
+    return named(columns, [...held.values()].flat());
+  }
+
+  apply(message: Message): void {
+    if (message.type === "snapshot") {
+      for (const [name, { columns, key, rows }] of Object.entries(message.views)) {
+        this.#views.set(name, { columns, key, held: new Map() });
+        this.#change(name, { put: rows });
+      }
+    } else if (message.type === "delta") {
+      for (const [name, delta] of Object.entries(message.views)) this.#change(name, delta);
+    }
+    [this.epoch, this.lagMs] = [Math.max(this.epoch, message.epoch), message.lag_ms];
+  }
+
+  #change(view: string, delta: Delta): void {
+    const { key, held } = this.#views.get(view)!;
+    for (const identity of (delta.delete ?? []).map(stringify)) {
+      const copies = held.get(identity)!;
+      copies.pop();
+      if (copies.length === 0) held.delete(identity);
+    }
+    for (const row of delta.put ?? []) {
+      const identity = stringify(key ? key.map((column) => row[column]) : row);
+      if (key || !held.has(identity)) held.set(identity, []);
+      held.get(identity)!.push(row);
+    }
+  }
+}
+
+/** Makes single attempts. When a gateway fails one, the next goes to another. */
+class Gateways {
+  readonly urls: string[];
+  readonly #headers: Record<string, string>;
+  #current = 0;
+
+  constructor(addresses: string[], token?: string) {
+    this.urls = addresses.map((url) => (url.includes("://") ? url.replace(/\/$/, "") : `http://${url}`));
+    this.#headers = token ? { authorization: `Bearer ${token}` } : {};
+  }
+
+  async json<T>(path: string, attempt: Attempt): Promise<T> {
+    let text = "";
+    for await (const piece of this.text(path, attempt)) text += piece;
+    return parse(text);
+  }
+
+  async *text(path: string, { body, type = "text/plain", silenceMs, signal }: Attempt): AsyncGenerator<string> {
+    const [tried, hangUp] = [this.#current, new AbortController()];
+    const abort = () => hangUp.abort();
+    const inTime = <T>(step: Promise<T>) => {
+      const timer = silenceMs && setTimeout(abort, silenceMs);
+      return step.finally(() => clearTimeout(timer));
+    };
+    signal?.addEventListener("abort", abort);
+    try {
+      const post = body !== undefined && { method: "POST", body, headers: { ...this.#headers, "content-type": type } };
+      const request = { headers: this.#headers, signal: hangUp.signal, ...post };
+      const response = await inTime(fetch(`${this.urls[tried]}/v1/${path}`, request));
+      if (!response.ok) throw await inTime(refusal(response));
+      const reader = response.body!.pipeThrough(new TextDecoderStream()).getReader();
+      for (let piece; !(piece = await inTime(reader.read())).done;) yield piece.value;
+    } catch (cause) {
+      const error = cause instanceof FreshetError ? cause : silence(cause);
+      if (error instanceof Unavailable) this.#current = (tried + 1) % this.urls.length;
+      throw error;
+    } finally {
+      signal?.removeEventListener("abort", abort);
+      abort();
+    }
+  }
+}
+
+async function refusal(response: Response): Promise<FreshetError> {
+  const { status, statusText, headers } = response;
+  const said = (await response.json().catch(() => null))?.error;
+  const { code = "http_error", message = `${status} ${statusText}`, hint = "" } = said ?? {};
+  if (status !== 408 && status !== 429 && status < 502) return new FreshetError(code, message, hint, status);
+  const pauseMs = Number(headers.get("retry-after")) * 1000 || RETRY_PAUSE_MS;
+  return Object.assign(new Unavailable(code, message, hint, status), { pauseMs });
+}
+
+function silence(cause: unknown): Unavailable {
+  const refused = (cause as { cause?: { code?: string } }).cause?.code === "ECONNREFUSED";
+  return new Unavailable(refused ? "connection_refused" : "no_answer", `The gateway did not answer: ${cause}.`);
+}
+
+async function* wholeLines(text: AsyncIterable<string>): AsyncGenerator<string> {
+  let rest = "";
+  for await (const piece of text) {
+    const lines = piece.split("\n");
+    lines[0] = rest + lines[0];
+    rest = lines.pop()!;
+    yield* lines;
+  }
+}
+
+const STRING_OR_LONG_INTEGER = /"(?:[^"\\]|\\.)*"|(?<=[[,])-?\d{16,}(?=[,\]])/g;
+
+/** JSON.parse would round long integers, and two keys could become one. They pass through it in a wrapper. */
+function parse<T>(text: string): T {
+  if (!/[[,]-?\d{16}/.test(text)) return JSON.parse(text);
+  const wrap = (token: string) => (token[0] === '"' || Number.isSafeInteger(+token) ? token : `{"$int":"${token}"}`);
+  return JSON.parse(text.replace(STRING_OR_LONG_INTEGER, wrap), (_, value) =>
+    value?.$int ? BigInt(value.$int) : value,
+  );
+}
+
+/** JSON.stringify would refuse a bigint, and turn NaN into null. */
+function stringify(value: unknown): string {
+  const needsText = (it: unknown) => typeof it === "bigint" || (typeof it === "number" && !Number.isFinite(it));
+  return JSON.stringify(value, (_, it) => (needsText(it) ? String(it) : it));
+}
+
+function named(columns: Column[], rows: unknown[][]): Row[] {
+  return rows.map((row) => Object.fromEntries(columns.map(({ name }, column) => [name, row[column]])));
+}
+
+function sleep(ms: number): Promise<void> {
+  return new Promise((resolve) => setTimeout(resolve, ms));
+}

@@ -1,0 +1,71 @@
+//! The Python and TypeScript clients.
+
+use std::{path::Path, process::Command, time::Duration};
+
+use freshet_launch::{Cluster, Layout};
+
+use crate::support::{cluster, eventually, in_repository, spawn, succeeds};
+
+/// A row that is replaced, rows with a key too long for a float that come and go, and a bag.
+const VIEWS: &str = "CREATE TABLE events (id BIGINT, odd INT);
+    CREATE MATERIALIZED VIEW total AS SELECT count(*) AS n FROM events;
+    CREATE MATERIALIZED VIEW newest AS SELECT id, max(odd) AS odd FROM events GROUP BY id ORDER BY id DESC LIMIT 3;
+    CREATE MATERIALIZED VIEW parities AS SELECT odd FROM newest";
+
+#[tokio::test]
+async fn python_outlasts_its_gateways() {
+    let python = |script| {
+        let mut python = Command::new("python3");
+        python.arg(in_repository(script)).env("PYTHONPATH", in_repository("clients/python"));
+        python
+    };
+    exercise(python("clients/python/example.py"), python("crates/freshet/tests/it/scripts/outlast.py")).await;
+}
+
+#[tokio::test]
+async fn typescript_outlasts_its_gateways() {
+    let built = tempfile::tempdir().unwrap();
+    compile(built.path());
+    let (mut example, mut script) = (Command::new("node"), Command::new("node"));
+    example.arg(built.path().join("example.js"));
+    script.arg(in_repository("crates/freshet/tests/it/scripts/outlast.mjs")).arg(built.path().join("freshet.js"));
+    exercise(example, script).await;
+}
+
+fn compile(into: &Path) {
+    let modules = std::env::var("NODE_PATH").expect("scripts/test installs TypeScript, and sets NODE_PATH");
+    let mut tsc = Command::new("tsc");
+    tsc.current_dir(in_repository("clients/typescript")).args(["--typeRoots", &format!("{modules}/@types")]);
+    succeeds(tsc.arg("--outDir").arg(into));
+    std::fs::write(into.join("package.json"), r#"{"type": "module"}"#).unwrap();
+}
+
+/// Kills each gateway twice under `script`, which nearly always has a batch in flight, and which judges what it gets.
+async fn exercise(mut example: Command, mut script: Command) {
+    let (_directory, mut cluster) = cluster(|layout| Layout { gateways: 2, ..layout }).await;
+    let gateways: Vec<_> = cluster.client().gateways().iter().map(ToString::to_string).collect();
+    assert!(succeeds(example.env("FRESHET_GATEWAY", gateways.join(","))).contains("plum"));
+
+    cluster.client().sql(VIEWS).await.unwrap();
+    let (input, go_on) = std::io::pipe().unwrap();
+    script.env("FRESHET_GATEWAY", gateways.join(",")).stdin(input);
+    let mut script = spawn(script);
+    for gateway in ["g1", "g2", "g1", "g2"] {
+        more_rows_arrive(&mut cluster).await;
+        cluster.kill(gateway).unwrap();
+        more_rows_arrive(&mut cluster).await;
+        cluster.restart(gateway).unwrap();
+    }
+    drop(go_on);
+    assert!(eventually("the script ends", || script.exit_status()).success());
+}
+
+async fn more_rows_arrive(cluster: &mut Cluster) {
+    let wanted = cluster.settle().await.unwrap().ingested_rows + 10;
+    let wait = async {
+        while cluster.settle().await.unwrap().ingested_rows < wanted {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(90), wait).await.expect("the client keeps sending");
+}

@@ -1,0 +1,49 @@
+"""Sends batches until its input is closed, and checks every state of a live collection meanwhile. See clients.rs."""
+
+import os
+import sys
+import threading
+
+import freshet
+
+FIRST_ID = 2**53
+client = freshet.Client(os.environ["FRESHET_GATEWAY"].split(","))
+producer, acks, stop = client.producer(), [], threading.Event()
+
+
+def produce():
+    while not stop.is_set():
+        acks.append(producer.send("events", [{"id": FIRST_ID + len(acks), "odd": len(acks) % 2}]))
+
+
+try:
+    producer.send("events", [{"id": "no number"}])
+    raise AssertionError("a bad row was taken")
+except freshet.Error as error:
+    assert error.code == "bad_row", error
+
+sender = threading.Thread(target=produce, daemon=True)
+sender.start()
+threading.Thread(target=lambda: (sys.stdin.read(), stop.set()), daemon=True).start()
+
+live, snapshots = freshet.Live(), 0
+for message in client.subscribe(["total", "newest", "parities"]):
+    snapshots += message["type"] == "snapshot"
+    assert message.get("after", live.epoch) == live.epoch, message
+    live.apply(message)
+    count = live.rows("total")[0]["n"]
+    newest = range(max(0, count - 3), count)
+    assert sorted(row["id"] - FIRST_ID for row in live.rows("newest")) == list(newest), message
+    assert sorted(row["odd"] for row in live.rows("parities")) == sorted(n % 2 for n in newest), message
+    if not sender.is_alive() and live.epoch >= acks[-1]["epoch"]:
+        break
+assert (count, snapshots) == (len(acks), 1), (count, len(acks), snapshots)
+
+ended = client.live(["parities"])
+next(ended)
+client.sql("DROP MATERIALIZED VIEW parities")
+try:
+    list(ended)
+    raise AssertionError("a dropped view ended silently")
+except freshet.Error as error:
+    assert error.code == "view_dropped", error
