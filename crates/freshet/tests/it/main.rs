@@ -4,6 +4,7 @@ mod bench;
 mod broker;
 mod clients;
 mod commands;
+mod console;
 mod durability;
 mod faults;
 mod kafka;

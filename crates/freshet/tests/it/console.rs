@@ -1,0 +1,28 @@
+//! The console, in Chromium.
+
+use std::process::Command;
+
+use freshet_launch::free_address;
+
+use crate::support::{cluster, eventually, freshet, in_repository, spawn, start, succeeds};
+
+fn browse(script: &str, arguments: [String; 2]) {
+    let script = in_repository("crates/freshet/tests/it/scripts").join(script);
+    succeeds(Command::new("node").arg(script).args(arguments));
+}
+
+#[test]
+fn a_visitor_kills_a_worker_and_the_results_go_on() {
+    let (directory, address) = (tempfile::tempdir().unwrap(), free_address().unwrap());
+    let demo = start(directory.path(), &format!("demo --listen {address}"), "in_transit");
+    browse("demo.cjs", [address.to_string(), demo.id().to_string()]);
+}
+
+#[tokio::test]
+async fn an_operator_signs_in_and_is_shown_which_of_300_workers_is_to_blame() {
+    let ((_directory, cluster), address) = (cluster(|layout| layout).await, free_address().unwrap());
+    let store = &cluster.layout().store;
+    let _gateway = spawn(freshet(&format!("gateway --store {store} --name guarded --listen {address} --token sesame")));
+    eventually("it listens", || std::net::TcpStream::connect(address).ok());
+    browse("guarded.cjs", [address.to_string(), "sesame".into()]);
+}

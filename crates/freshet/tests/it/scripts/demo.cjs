@@ -1,0 +1,53 @@
+// Uses the demo's console as a visitor would, and at last stops the demo under it. See console.rs.
+
+const { visit } = require("./browser.cjs");
+
+async function changes(locator) {
+  const before = await locator.innerText();
+  const differs = ([element, before]) => element.innerText !== before;
+  await locator.page().waitForFunction(differs, [await locator.elementHandle(), before]);
+}
+
+async function upsetTheWorkers(page) {
+  const numbers = page.locator("#board section", { hasText: "Truck pings" }).locator("tbody");
+  const press = (name) => page.getByRole("button", { name, exact: true }).click();
+  await changes(numbers);
+  for (const [button, rebalance] of [
+    ["Kill w2", "crash w2"],
+    ["Add a worker", "join w5"],
+    ["Drain w1", "leave w1"],
+  ]) {
+    await press(button);
+    await page.getByLabel(rebalance).first().waitFor();
+    await page.locator("#state", { hasText: "healthy" }).waitFor();
+    await changes(numbers);
+  }
+  await page.getByText("moved in the last rebalance").waitFor();
+  await press("Slow w3");
+  await changes(numbers);
+  await press("Cure w3");
+}
+
+async function createAndWatchAView(page) {
+  const run = async (sql) => {
+    await page.getByRole("link", { name: "SQL", exact: true }).first().click();
+    await page.getByLabel("SQL").fill(sql);
+    await page.getByRole("button", { name: "Run" }).click();
+  };
+  await run("SELECT * FROM nowhere");
+  await page.locator("#result .bad", { hasText: "nowhere" }).waitFor();
+  await run("CREATE MATERIALIZED VIEW marked AS SELECT '<b>' || cargo AS cargo, count(*) AS n FROM pings GROUP BY 1");
+  await page.getByRole("link", { name: "Watch marked change" }).click();
+  await page.getByRole("cell", { name: "<b>reefer" }).waitFor();
+  await changes(page.locator("#view tbody"));
+}
+
+visit(async (page) => {
+  await upsetTheWorkers(page);
+  await page.getByRole("link", { name: "Cluster" }).click();
+  await page.locator("tr", { hasText: "crash w2" }).waitFor();
+  await createAndWatchAView(page);
+
+  process.kill(Number(process.argv[3]), "SIGINT");
+  await page.getByRole("alert").getByText("Disconnected").waitFor();
+});
