@@ -1,0 +1,145 @@
+"""Clients that use only the public interface, retry as it tells them to, and write all they see into the record."""
+import asyncio
+import json
+import time
+
+import aiohttp
+
+from record import Batch, Stream
+from workload import COLUMNS
+
+TRANSPORTS = ("lines", "sse", "websocket", "fetch")
+INTERRUPTED = (aiohttp.ClientError, TimeoutError, ConnectionError)
+PATIENCE = aiohttp.ClientTimeout(total=None, sock_connect=3, sock_read=6)
+
+
+class Clients:
+    def __init__(self, gateways, record, rng):
+        self.gateways, self.record, self.rng = gateways, record, rng
+        self.http = aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0), timeout=PATIENCE)
+        self.seqs = {}
+        self.acknowledged = 0  # The newest epoch that any producer was told.
+
+    def url(self, path):
+        return self.rng.choice(self.gateways) + path
+
+    async def call(self, method, path, **request):
+        """Asks any gateway until the outcome is known."""
+        while True:
+            try:
+                async with self.http.request(method, self.url(path), **request) as response:
+                    reply = await response.json(content_type=None)
+                    if response.status not in (429, 503):
+                        return response.status, reply
+                    self.record.counts[f"answers of {response.status}"] += 1
+            except INTERRUPTED:
+                pass
+            await asyncio.sleep(0.2)
+
+    async def sql(self, text, **params):
+        timeout = aiohttp.ClientTimeout(total=15)
+        return await self.call("POST", "/v1/sql", data=text, params=params, timeout=timeout)
+
+    async def must(self, text):
+        status, reply = await self.sql(text)
+        assert status == 200, f"{text}: {status} {reply}"
+        return reply
+
+    async def create(self, *views):
+        await self.must(";".join(f"CREATE MATERIALIZED VIEW IF NOT EXISTS {v.name} AS {v.sql}" for v in views))
+        for view in views:
+            view.created = time.time()
+
+    async def drop(self, *views):
+        """Drops the first view. The others are those that read it."""
+        reply = await self.must(f"DROP MATERIALIZED VIEW IF EXISTS {views[0].name} CASCADE")
+        for view in views:
+            view.dropped = reply["epoch"]
+
+    async def select(self, view):
+        least = self.acknowledged
+        status, reply = await self.sql(f"SELECT * FROM {view.name}", min_epoch=max(least, 1))
+        if status != 200 or reply["epoch"] < least:
+            self.record.breach("select", f"{view.name} with min_epoch={least}: {status} {str(reply)[:300]}")
+        else:
+            self.record.selects.append((view, reply))
+
+    async def send(self, producer, table, rows, delete=False):
+        seq = self.seqs[producer] = self.seqs.get(producer, 0) + 1
+        request = {
+            "data": "\n".join(json.dumps(dict(zip(COLUMNS[table], row))) for row in rows).encode(),
+            "params": {"producer": producer, "seq": seq} | ({"op": "delete"} if delete else {}),
+            "headers": {"Content-Type": "application/x-ndjson"},
+        }
+        sent, before = time.time(), self.acknowledged
+        status, reply = await self.call("POST", f"/v1/tables/{table}/rows", **request)
+        assert status == 200 and reply["epoch"] >= before, f"{producer} {seq} after epoch {before}: {status} {reply}"
+        self.record.batches.append(Batch(table, rows, delete, sent, time.time(), reply["epoch"]))
+        self.acknowledged = max(self.acknowledged, reply["epoch"])
+        if self.rng.random() < 0.15:
+            _, again = await self.call("POST", f"/v1/tables/{table}/rows", **request)
+            if not again.get("duplicate") or again["epoch"] != reply["epoch"]:
+                self.record.breach("exactly once", f"{producer} {seq} got {reply}, and sent again {again}")
+
+    def stream(self, views, transport=None, **options):
+        self.record.streams.append(Stream(views, transport or self.rng.choice(TRANSPORTS), options))
+        return self.record.streams[-1]
+
+    async def follow(self, stream, until=lambda: False, nap=lambda: asyncio.sleep(0.2)):
+        """Reads up to the end marker. It hangs up every few seconds, to resume on any gateway."""
+        while not (stream.ended or until()):
+            params = {"views": ",".join(view.name for view in stream.views)} | stream.options
+            if stream.messages:
+                params["after"] = stream.epoch
+            hang_up = time.time() + self.rng.uniform(1, 15)
+            messages = getattr(self, f"by_{stream.transport}")(params)
+            try:
+                async for message in messages:
+                    stream.messages.append((time.time(), message))
+                    if stream.ended or until() or time.time() > hang_up:
+                        break
+            except aiohttp.ClientResponseError as error:
+                if error.status != 503:
+                    return self.record.breach("streams", f"{stream} after {stream.epoch} was refused: {error}")
+            except INTERRUPTED:
+                pass
+            finally:
+                await messages.aclose()
+            await nap()
+
+    async def by_lines(self, params):
+        async with self.http.get(self.url("/v1/subscribe"), params=params, raise_for_status=True) as response:
+            async for line in response.content:
+                if line.endswith(b"\n"):
+                    yield json.loads(line)
+
+    async def by_sse(self, params):
+        headers = {"Accept": "text/event-stream"}
+        if "after" in params:
+            headers["Last-Event-ID"] = str(params.pop("after"))
+        url, event = self.url("/v1/subscribe"), {}
+        async with self.http.get(url, params=params, headers=headers, raise_for_status=True) as response:
+            async for line in response.content:
+                if line != b"\n":
+                    name, _, event[name] = line.decode().partition(":")
+                elif "data" in event:
+                    message = json.loads(event.pop("data"))
+                    assert int(event["id"]) == message["epoch"], f"SSE id {event['id']} on {message}"
+                    yield message
+
+    async def by_websocket(self, params):
+        timeout = aiohttp.ClientWSTimeout(ws_receive=6, ws_close=1)
+        async with self.http.ws_connect(self.url("/v1/subscribe"), params=params, timeout=timeout) as socket:
+            async for frame in socket:
+                if frame.type == aiohttp.WSMsgType.TEXT:
+                    yield frame.json()
+
+    async def by_fetch(self, params):
+        params["wait_ms"] = 1000
+        async with self.http.get(self.url("/v1/fetch"), params=params, raise_for_status=True) as response:
+            reply = await response.json()
+        for message in reply["messages"]:
+            yield message
+        # The reply's epoch is the next `after`, so it claims what a progress message would.
+        if reply["messages"] or "after" in params:
+            yield {"type": "progress", "epoch": reply["epoch"]}

@@ -1,0 +1,109 @@
+"""Real node processes on a loopback address of their own, and the things that can be done to them."""
+import asyncio
+import os
+import signal
+import subprocess
+import time
+
+from bucket import Bucket
+from relay import Relay
+
+ROLES = {"c": ("coordinator", 17100), "w": ("worker", 17200), "g": ("gateway", 17300)}
+BUCKET_PORT = 17000
+RELAY_OFFSET = 1000
+
+
+def port(name):
+    return ROLES[name[0]][1] + int(name[1:])
+
+
+class Cluster:
+    def __init__(self, binary, folder, record, rng, on_s3=False, relayed=False, threads=1, memory="2GiB"):
+        self.binary, self.folder, self.record, self.relayed = binary, folder, record, relayed
+        self.worker_flags = ["--threads", str(threads), "--memory", memory]
+        self.host = "127.{}.{}.{}".format(*(os.getpid() + (64 << 16)).to_bytes(3, "big"))
+        self.bucket = Bucket(rng) if on_s3 else None
+        self.running = {}
+        self.relays = {}
+        self.gateways = [f"http://{self.address(name)}" for name in ("g1", "g2")]
+
+    def address(self, name):
+        return f"{self.host}:{port(name)}"
+
+    async def open(self):
+        if self.bucket:
+            await self.bucket.start(self.host, BUCKET_PORT)
+        names = ["c1", "c2", "w1", "w2", "w3", "w4"]
+        if self.relayed:
+            for name in names:
+                self.relays[name] = Relay(self.host, port(name))
+                await asyncio.start_server(self.relays[name].serve, self.host, port(name) + RELAY_OFFSET)
+        self.start(*names, "g1", "g2")
+
+    def start(self, *names):
+        for name in names:
+            store = "s3://audit/cluster" if self.bucket else self.folder / "store"
+            command = [self.binary, ROLES[name[0]][0], "--store", store, "--name", name, "--listen", self.address(name)]
+            command += ["--cache", self.folder / "caches" / name]
+            command += self.worker_flags if name[0] == "w" else []
+            command += ["--advertise", f"{self.host}:{port(name) + RELAY_OFFSET}"] if name in self.relays else []
+            environment = os.environ | {
+                "AWS_ENDPOINT": f"http://{self.host}:{BUCKET_PORT}",
+                "AWS_ACCESS_KEY_ID": name,
+                "AWS_SECRET_ACCESS_KEY": "unused",
+                "AWS_REGION": "us-east-1",
+            }
+            with open(self.folder / f"{name}.log", "ab") as log:
+                self.running[name] = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
+        self.record.note(f"start {' '.join(names)}")
+
+    def signal(self, number, names):
+        self.record.note(f"{number.name} {' '.join(names)}")
+        for name in names:
+            self.running[name].send_signal(number)
+
+    def pause(self, *names):
+        self.signal(signal.SIGSTOP, names)
+
+    def resume(self, *names):
+        self.signal(signal.SIGCONT, names)
+
+    def kill(self, *names):
+        for name in names:
+            if (code := self.running[name].poll()) is not None:
+                self.record.breach("nodes", f"{name} ended by itself with {code}")
+        self.signal(signal.SIGKILL, names)
+        for name in names:
+            self.running.pop(name).wait()
+
+    async def leave(self, name):
+        self.signal(signal.SIGTERM, [name])
+        process = self.running.pop(name)
+        try:
+            if (code := await asyncio.to_thread(process.wait, 60)) != 0:
+                self.record.breach("nodes", f"{name} answered SIGTERM with exit code {code}")
+        except subprocess.TimeoutExpired:
+            self.record.breach("nodes", f"{name} did not leave within a minute of SIGTERM")
+        finally:
+            process.kill()
+
+    async def crash(self, *names, seconds=2):
+        self.kill(*names)
+        await asyncio.sleep(seconds)
+        self.start(*names)
+
+    async def freeze(self, *names, seconds=3):
+        self.pause(*names)
+        await asyncio.sleep(seconds)
+        self.resume(*names)
+
+    async def blackout(self):
+        self.record.blackouts.append(time.time())
+        await self.crash(*self.running, seconds=1)
+
+    def close(self):
+        self.kill(*self.running)
+        for log in self.folder.glob("*.log"):
+            for line in log.read_text(errors="replace").splitlines():
+                if "panicked" in line:
+                    self.record.breach("nodes", f"{log.name}: {line}")

@@ -1,0 +1,143 @@
+"""Checks a record against the promises: every message and every SELECT, at its own epoch."""
+from collections import Counter
+
+from oracle import NEVER, Oracle, decode
+from workload import RETENTION_S
+
+RESUME_S = 60
+
+
+class Breach(Exception):
+    """A promise, and how it was broken."""
+
+
+def require(holds, promise, text):
+    if not holds:
+        raise Breach(promise, text)
+
+
+class Panel:
+    """What a subscriber holds of one view."""
+
+    def __init__(self, snapshot):
+        self.columns, self.key = snapshot["columns"], snapshot["key"]
+        self.rows = Counter(decode(self.columns, row) for row in snapshot["rows"])
+
+    def apply(self, change):
+        puts = [decode(self.columns, row) for row in change.get("put", [])]
+        if self.key is None:
+            deletes = [decode(self.columns, row) for row in change.get("delete", [])]
+        else:
+            held = {tuple(row[at] for at in self.key): row for row in self.rows}
+            require(len(held) == self.rows.total(), "deltas", "two rows have one key")
+            keys = [decode([self.columns[at] for at in self.key], key) for key in change.get("delete", [])]
+            require(all(key in held for key in keys), "deltas", f"deletes a key that is not there: {keys}")
+            keys += [tuple(row[at] for at in self.key) for row in puts]
+            deletes = [held[key] for key in set(keys) if key in held]
+        require(Counter(deletes) <= self.rows, "deltas", f"deletes a row that is not there: {deletes}")
+        require(puts or deletes, "deltas", "an empty change")
+        require(not set(puts) & set(deletes), "deltas", f"not a net change: {change}")
+        self.rows = self.rows - Counter(deletes) + Counter(puts)
+
+
+class Judge:
+    def __init__(self, record, folder):
+        self.record = record
+        self.oracle = Oracle(record.batches, folder)
+        self.clock = {}  # now() at each epoch, as the first subscriber to that epoch saw it.
+        blown = [b.epoch for b in record.batches if b.table == "fuses" and any(amps == 0 for _, amps in b.rows)]
+        self.blown = min(blown, default=NEVER)
+
+    def run(self):
+        for stream in self.record.streams:
+            self.attempt(stream, self.retention, stream)
+            self.attempt(stream, self.stream, stream)
+        for view, reply in self.record.selects:
+            rows = Counter(decode(reply["columns"], row) for row in reply["rows"])
+            self.attempt("SELECT", self.compare, view, reply["epoch"], rows, self.oracle.rows(view, reply["epoch"]))
+            self.record.counts["SELECTs"] += 1
+        [[late]] = self.oracle.db.sql("SELECT count(*) FROM (FROM history_readings_late UNION ALL BY NAME "
+                                      "FROM history_alarms_late)").fetchall()
+        self.record.counts["late rows"] += late
+        if self.record.late_rows not in (None, late):
+            self.record.breach("late rows", f"the status counts {self.record.late_rows}, and there are {late}")
+        times = [self.clock[epoch] for epoch in sorted(self.clock)]
+        if times != sorted(times):
+            self.record.breach("answers", "now() went backwards")
+
+    def attempt(self, subject, check, *arguments):
+        try:
+            check(*arguments)
+        except Breach as breach:
+            self.record.breach(breach.args[0], f"{subject}: {breach.args[1]}")
+
+    def compare(self, view, epoch, got, right):
+        self.record.counts["answers compared"] += 1
+        if got != right:
+            extra, missing = list(got - right)[:4], list(right - got)[:4]
+            raise Breach("answers", f"{view.name} at epoch {epoch} has {extra} and lacks {missing}; it is {view.sql}")
+
+    def retention(self, stream):
+        """A late view on `payments` names its oldest batch. It must cover all that were sure to be retained."""
+        view = next((view for view in stream.views if "oldest" in view.sql), None)
+        if not view or view in self.oracle.since:
+            return
+        contents = [each["views"][view.name] for _, each in stream.messages if view.name in each.get("views", ())]
+        rows = [row for content in contents for row in content.get("rows", []) + content.get("put", [])]
+        oldest = next((row[0] for row in rows if row[0] is not None), NEVER)
+        payments = [batch for batch in self.record.batches if batch.table == "payments"]
+        self.oracle.since[view] = payments[oldest].epoch if oldest < len(payments) else NEVER
+        self.record.counts["views on expired history"] += 0 < oldest < NEVER
+        for batch in payments[:oldest]:
+            lost = batch.sent > view.created - RETENTION_S and batch.epoch <= (stream.epoch or 0)
+            require(not (lost and contents), "retention", f"leaves out the retained batch of epoch {batch.epoch}")
+
+    def stream(self, stream):
+        panels, epoch, arrived = None, 0, 0
+        for time, message in stream.messages:
+            kind = message["type"]
+            self.record.counts[f"messages by {stream.transport}"] += 1
+            require(message["epoch"] >= epoch, "order", f"{kind} of epoch {message['epoch']} after {epoch}")
+            if kind == "end":
+                return self.end(stream, message)
+            if kind == "snapshot":
+                restarted = any(arrived - RESUME_S < blackout < time for blackout in self.record.blackouts)
+                may = not panels or restarted or time - arrived > RESUME_S
+                if not may:
+                    text = f"{stream}: a snapshot of {message['epoch']}, {time - arrived:.0f} s after epoch {epoch}"
+                    self.record.breach("resume", text)
+                panels = {name: Panel(snapshot) for name, snapshot in message["views"].items()}
+            elif kind == "delta":
+                require(message["after"] == epoch < message["epoch"], "order", f"after {epoch} came {message}")
+                require(message["views"], "deltas", "an empty delta")
+                for name, change in message["views"].items():
+                    panels[name].apply(change)
+            if panels:
+                epoch, arrived = message["epoch"], time
+                self.panels(stream, panels, epoch)
+        require(not any(v.dropped or v.fails or v.explodes for v in stream.views), "end", "no end marker came")
+
+    def panels(self, stream, panels, epoch):
+        now = None
+        for view in stream.views:
+            panel = panels[view.name]
+            require(epoch <= (view.dropped or NEVER), "end", f"epoch {epoch} of a view dropped by {view.dropped}")
+            require(not view.fails or epoch < self.blown, "end", f"epoch {epoch} of a view that failed in {self.blown}")
+            if view.name == "clock":
+                [[now]] = panel.rows
+                require(self.clock.setdefault(epoch, now) == now, "answers", f"epoch {epoch} has two times")
+                continue
+            right = self.oracle.rows(view, epoch, now)
+            for at, column in enumerate(panel.columns):
+                if (value := stream.options.get(f"filter.{column['name']}")) is not None:
+                    right = Counter({row: copies for row, copies in right.items() if row[at] == value})
+            self.compare(view, epoch, panel.rows, right)
+
+    def end(self, stream, message):
+        self.record.counts[message["reason"]] += 1
+        if message["reason"] == "view_failed":
+            due = any(view.explodes or view.fails and message["epoch"] >= self.blown - 1 for view in stream.views)
+            require(message.get("error"), "end", f"no error in {message}")
+        else:
+            due = message["reason"] == "view_dropped" and any(view.dropped for view in stream.views)
+        require(due, "end", f"nothing calls for {message}")

@@ -1,0 +1,93 @@
+"""The right answer of any view at any epoch: DuckDB's, over exactly the batches acknowledged up to that epoch."""
+import bisect
+import collections
+import itertools
+import json
+import re
+from datetime import datetime, timedelta
+from decimal import Decimal
+
+import duckdb
+
+from workload import COLUMNS, KEYED, LATENESS, WATERMARKED
+
+NEVER = 1 << 60
+
+
+def keyed_history(batches):
+    """Rows as [first epoch, first epoch without it, values..]."""
+    history, current = [], {}
+    for batch in batches:
+        for row in batch.rows:
+            if old := current.pop(row[0], None):
+                old[1] = batch.epoch
+            if not batch.delete:
+                current[row[0]] = [batch.epoch, NEVER, *row]
+                history.append(current[row[0]])
+    return history
+
+
+def split_by_watermark(batches):
+    """The histories of a table and of its late rows."""
+    timely, late, greatest = [], [], datetime.min + LATENESS
+    for epoch, group in itertools.groupby(batches, lambda batch: batch.epoch):
+        watermark = greatest - LATENESS
+        for row in (row for batch in group for row in batch.rows):
+            time = row[2] and datetime.fromisoformat(row[2])
+            (late if time and time < watermark else timely).append([epoch, NEVER, *row])
+            if time and time < datetime.now() + timedelta(days=30):
+                greatest = max(greatest, time)
+    return timely, late
+
+
+class Oracle:
+    def __init__(self, batches, folder):
+        self.db = duckdb.connect(config={"threads": 1})
+        self.epochs = {}  # For each table, the epochs that changed it.
+        self.answers = {}
+        self.since = {}  # For a view on a table with retention, the first epoch that it covers.
+        for table, columns in COLUMNS.items():
+            own = sorted((batch for batch in batches if batch.table == table), key=lambda batch: batch.epoch)
+            if table in KEYED:
+                histories = [keyed_history(own)]
+            elif table in WATERMARKED:
+                histories = split_by_watermark(own)
+            else:
+                histories = [[[batch.epoch, NEVER, *row] for batch in own for row in batch.rows]]
+            for name, history in zip([table, f"{table}_late"], histories):
+                self.epochs[name] = [batch.epoch for batch in own]
+                self.load(name, {"born": "BIGINT", "died": "BIGINT"} | columns, history, folder / f"{name}.json")
+
+    def load(self, name, columns, history, file):
+        file.write_text("".join(json.dumps(dict(zip(columns, row))) + "\n" for row in history))
+        source = f"read_json('{file}', columns = {columns}, format = 'newline_delimited')"
+        self.db.execute(f"CREATE TABLE history_{name} AS FROM {source}")
+
+    def query(self, view, epoch):
+        """The same text for all epochs between which the view's tables did not change."""
+        inputs = [f"{read.name} AS ({self.query(read, epoch)})" for read in view.reads]
+        for table, epochs in self.epochs.items():
+            if re.search(rf"\b{table}\b", view.sql):
+                at = ([0] + epochs)[bisect.bisect_right(epochs, epoch)]
+                inputs.append(
+                    f"{table} AS (SELECT * EXCLUDE (born, died) FROM history_{table} "
+                    f"WHERE born BETWEEN {self.since.get(view, 0)} AND {at} AND died > {at})"
+                )
+        return f"WITH {', '.join(inputs)} {view.sql}"
+
+    def rows(self, view, epoch, now=None):
+        sql = self.query(view, epoch).replace("now()", f"TIMESTAMP '{now}'")
+        if sql not in self.answers:
+            rows = self.db.execute(sql).fetchall()
+            self.answers[sql] = collections.Counter(
+                tuple(str(value) if isinstance(value, Decimal) else value for value in row) for row in rows
+            )
+        return self.answers[sql]
+
+
+def decode(columns, row):
+    """A row of Freshet's JSON in the oracle's terms. PostgreSQL sums bigints as numerics, and DuckDB as integers."""
+    return tuple(
+        int(value) if column["type"].startswith("numeric") and value and "." not in value else value
+        for column, value in zip(columns, row, strict=True)
+    )

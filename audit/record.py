@@ -1,0 +1,76 @@
+"""Everything that the clients of one scenario sent and got back. It is judged only after the cluster is gone."""
+import collections
+import time
+from dataclasses import dataclass, field
+
+
+@dataclass(eq=False)
+class View:
+    """One life of a materialized view: a name that is dropped and used again gets another of these."""
+
+    name: str
+    sql: str
+    reads: tuple = ()  # Other views.
+    fails: bool = False  # From the first epoch in which a fuse is at zero.
+    explodes: bool = False
+    created: float = 0  # When the CREATE was answered.
+    dropped: int | None = None  # The epoch of the answer to the DROP.
+
+
+@dataclass
+class Batch:
+    table: str
+    rows: list
+    delete: bool
+    sent: float
+    acknowledged: float
+    epoch: int
+
+
+@dataclass
+class Stream:
+    """One subscriber's messages over all its connections, as (arrival time, message)."""
+
+    views: list
+    transport: str
+    options: dict
+    messages: list = field(default_factory=list)
+
+    @property
+    def epoch(self):
+        return self.messages[-1][1]["epoch"] if self.messages else None
+
+    @property
+    def ended(self):
+        return bool(self.messages) and self.messages[-1][1]["type"] == "end"
+
+    def __str__(self):
+        return f"{self.transport} {','.join(view.name for view in self.views)} {self.options or ''}"
+
+
+class Record:
+    def __init__(self):
+        self.began = time.time()
+        self.batches = []  # Each producer's are in its order.
+        self.streams = []
+        self.selects = []  # (view, reply)
+        self.blackouts = []
+        self.late_rows = None  # As the last status counted them.
+        self.timeline = []
+        self.breaches = []
+        self.counts = collections.Counter()
+
+    def note(self, text):
+        self.timeline.append(f"{time.strftime('%T')} +{time.time() - self.began:.1f}s {text}")
+
+    def breach(self, promise, text):
+        self.breaches.append((promise, text))
+
+    def longest_stall(self):
+        """The longest time, in seconds, in which no subscriber got a new epoch."""
+        arrivals = sorted((at, message["epoch"]) for stream in self.streams for at, message in stream.messages)
+        longest, since, newest = 0, None, 0
+        for at, epoch in arrivals:
+            if epoch > newest:
+                longest, since, newest = max(longest, at - (since or at)), at, epoch
+        return longest

@@ -1,0 +1,124 @@
+"""The load under which every scenario runs: producers, subscribers, SELECTs, and views that come and go."""
+import asyncio
+import contextlib
+import random
+import time
+from functools import partial
+
+import workload
+from clients import TRANSPORTS
+from record import View
+
+CATCH_UP_S = 60
+
+
+class Traffic:
+    def __init__(self, clients, seed):
+        self.clients, self.record, self.seed = clients, clients.record, seed
+        self.views = workload.standing_views()
+        self.senders, self.readers = [], []
+        self.stopping = False
+
+    def rng(self, purpose):
+        return random.Random(f"{self.seed} {purpose}")
+
+    def watch(self, *views, transport=None, **options):
+        stream = self.clients.stream([self.views.get(view, view) for view in views], transport, **options)
+        self.readers.append(asyncio.create_task(self.clients.follow(stream)))
+        return stream
+
+    async def start(self):
+        await self.clients.must(";".join(workload.schema()))
+        await self.clients.create(*self.views.values())
+        for transport in TRANSPORTS:
+            self.watch("usage", "ranked", "ledger", "debtors", "tripped", "quiet", "mix", transport=transport)
+            self.watch("totals", "stragglers", "takings", "panel", transport=transport)
+            self.watch("usage", "sites", "mix", transport=transport, **{"filter.district": "old town"})
+        self.watch("sites", "ranked", **{"filter.tariff": 2})
+        self.watch("usage", "sites", "mix", transport="lines", every_ms=1500)
+        self.watch("clock", "recent", transport="lines")
+        self.watch("clock", "recent", transport="fetch")
+        for seconds in (20, 45):
+            napper = self.clients.stream([self.views[name] for name in ("debtors", "sites", "mix")])
+            self.readers.append(asyncio.create_task(self.clients.follow(napper, nap=partial(self.nap, seconds))))
+        work = [self.produce(source) for source in (workload.events, workload.changes, workload.payments)]
+        work += [self.ask(), self.churn("a"), self.churn("b")]
+        self.senders = [asyncio.create_task(each) for each in work]
+
+    async def produce(self, source):
+        rng = self.rng(source.__name__)
+        for batch in source(rng):
+            if self.stopping:
+                return
+            await self.clients.send(source.__name__, *batch)
+            await asyncio.sleep(rng.uniform(0, 0.5))
+
+    async def nap(self, seconds):
+        wake = time.time() + seconds
+        while time.time() < wake and not self.stopping:
+            await asyncio.sleep(0.2)
+
+    async def add_ballast(self):
+        for batch in workload.ballast(self.rng("ballast")):
+            await self.clients.send("ballast", *batch)
+
+    async def ask(self):
+        rng = self.rng("ask")
+        views = [view for view in self.views.values() if "now()" not in view.sql]
+        views += [View(table, f"SELECT * FROM {table}") for table in ("meters", "fuses")]
+        while not self.stopping:
+            await self.clients.select(rng.choice(views))
+            await asyncio.sleep(0.3)
+
+    async def churn(self, suffix):
+        """Gives one name to one late view after another. A sleeper of each resumes only when the next has the name."""
+        rng, sleeper = self.rng(suffix), None
+        while not self.stopping:
+            view = workload.later_view(f"late_{suffix}", rng, self.views)
+            if rng.random() < 0.3:
+                await self.drop_while_building(workload.later_view(f"brief_{rng.randrange(10**9)}", rng, self.views))
+            await self.clients.create(view)
+            self.record.counts["late views"] += 1
+            if sleeper:
+                await self.clients.follow(sleeper)
+            # The judge learns an epoch's time from the clock in the same message.
+            views = [self.views["clock"], view] if "now()" in view.sql else [view]
+            stream, sleeper = self.watch(*views, "totals"), self.clients.stream(views)
+            await self.clients.follow(sleeper, until=lambda: sleeper.messages)
+            await asyncio.sleep(rng.uniform(1, 5))
+            await self.reach(stream, self.clients.acknowledged)
+            await self.clients.drop(view)
+        await self.clients.follow(sleeper)
+
+    async def drop_while_building(self, view):
+        create = asyncio.create_task(self.clients.sql(f"CREATE MATERIALIZED VIEW {view.name} AS {view.sql}"))
+        while not create.done():
+            status, _ = await self.clients.sql(f"DROP MATERIALIZED VIEW {view.name}")
+            if status == 200:
+                self.record.counts["drops during a build"] += not create.done()
+                break
+            await asyncio.sleep(0.05)
+        await create
+        await self.clients.drop(view)
+
+    async def reach(self, stream, epoch):
+        while not stream.ended and (stream.epoch or 0) < epoch:
+            await asyncio.sleep(0.1)
+
+    async def finish(self):
+        """With the faults over, every request must be answered, and every subscriber must get the last batch."""
+        self.stopping, began = True, time.time()
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(CATCH_UP_S):
+                await asyncio.gather(*self.senders)
+                await self.clients.send("last", "fuses", [[99, 1]])
+                await self.clients.select(View("accounts", "SELECT * FROM accounts"))
+                for stream in self.record.streams:
+                    await self.reach(stream, self.clients.acknowledged)
+                await asyncio.sleep(1)
+                self.record.late_rows = (await self.clients.call("GET", "/v1/status"))[1]["late_rows"]
+                return
+        waiting = [task.get_coro().__name__ for task in self.senders if task.cancelled()]
+        last = self.clients.acknowledged
+        behind = [f"{s} at {s.epoch}" for s in self.record.streams if not s.ended and (s.epoch or 0) < last]
+        self.record.breach("liveness", f"{time.time() - began:.0f} s after the last fault: {waiting} {behind[:5]}")
