@@ -93,7 +93,7 @@ pub fn failures(lane: &mut Lane, upto: Epoch, wanted: impl Fn(ViewId) -> bool) -
 /// Why nothing at all can be said of a view. That must never look like "no change".
 fn absence(lane: &Lane, view: ViewId) -> Option<Failure> {
     // A gateway may know of a view before this worker has come to its first epoch.
-    let (code, message) = if view.0 < lane.catalog.next_id && !lane.catalog.views.contains_key(&view) {
+    let (code, message) = if view.0 < lane.catalog.next_id && !lane.views.contains(&view) {
         ("view_dropped", "the view was dropped")
     } else if lane.stopped.contains(&view) {
         (

@@ -19,13 +19,18 @@ use crate::{answer, meter};
 
 pub struct Dataflow {
     lanes: Vec<Lane>,
+    /// The last reading. Taking one visits every node, which an idle worker need not do.
+    meter: Meter,
 }
 
 impl Dataflow {
     /// `memory_budget` is in bytes, over all threads.
     pub fn new(threads: usize, memory_budget: u64) -> Self {
         assert!(threads > 0, "a dataflow needs a thread");
-        Self { lanes: (0..threads).map(|_| Lane::new(memory_budget / threads as u64)).collect() }
+        Self {
+            lanes: (0..threads).map(|_| Lane::new(memory_budget / threads as u64)).collect(),
+            meter: Meter::default(),
+        }
     }
 
     fn lane_of(&self, vnode: Vnode) -> usize {
@@ -124,6 +129,9 @@ impl Engine for Dataflow {
     }
 
     fn meter(&mut self) -> Meter {
-        meter::read(&mut self.lanes)
+        if self.lanes.iter().any(|lane| lane.stirred) {
+            self.meter = meter::read(&mut self.lanes);
+        }
+        Meter { costliest: std::mem::take(&mut self.meter.costliest), ..self.meter }
     }
 }

@@ -8,6 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use foldhash::HashSet;
 use freshet_operators::OverBudget;
 use freshet_plan::Catalog;
 use freshet_protocol::engine::{Halt, Layout, Step};
@@ -32,6 +33,8 @@ pub struct Lane {
     pub state: State,
     pub history: History,
     pub catalog: Arc<Catalog>,
+    /// The catalog's, where they are quicker to find.
+    pub views: HashSet<ViewId>,
     pub circuit: Circuit,
     /// The layout's stopped views, and those that read them.
     pub stopped: BTreeSet<ViewId>,
@@ -39,6 +42,8 @@ pub struct Lane {
     pub oldest: Epoch,
     /// The memory of state and history, when it was last measured.
     pub held: u64,
+    /// Something may have changed since the meter was read.
+    pub stirred: bool,
     budget: u64,
     layout: Option<Layout>,
     /// For each vnode, [`Vnode::SHARED`] too.
@@ -64,6 +69,7 @@ impl Lane {
         self.state.restart(layout.checkpoint, keep, |vnode| owned[vnode.index()]);
         self.history.restart(layout.checkpoint, keep, &owned, layout.members);
         self.flights.clear();
+        self.stirred = true;
         (self.previous, self.compiled, self.oldest) = (None, None, layout.checkpoint);
         self.stopped = with_readers(&self.catalog, &layout.stopped);
         (self.layout, self.owned) = (Some(layout), owned);
@@ -73,6 +79,7 @@ impl Lane {
         self.stopped = with_readers(&catalog, self.layout.as_ref().map_or(&[], |layout| &layout.stopped));
         // Members may differ in how often they are given one catalog, but must agree on when the circuit changes.
         self.compiled.take_if(|_| catalog.version != self.catalog.version);
+        self.views = catalog.views.keys().copied().collect();
         self.catalog = catalog;
     }
 
@@ -120,6 +127,7 @@ impl Lane {
         epoch: Epoch,
         task: impl FnOnce(&mut Run, &mut State, &mut History) -> Result<(), Stop>,
     ) -> Result<(), Halt> {
+        self.stirred = true;
         let bytes = self.budget.saturating_sub(self.held).max(self.budget / OPEN_SHARE_MIN);
         let room = Room { bytes, rows: self.budget / ROW_BYTES_MIN };
         let layout = self.layout.as_ref().expect("a generation has started");
@@ -181,6 +189,7 @@ impl Lane {
         };
         let parts: Option<(Vec<_>, Vec<_>)> = sections.iter().map(split).collect();
         let (state, history) = parts.ok_or_else(|| malformed(&"a section is cut short"))?;
+        self.stirred = true;
         self.state.load(vnode, fresh, &state).map_err(|error| malformed(&error))?;
         self.history.load(vnode, fresh, &history).map_err(|error| malformed(&error))
     }
@@ -189,14 +198,14 @@ impl Lane {
         self.oldest = self.oldest.max(before);
         self.state.forget(before);
         self.history.forget(before);
-        self.measure();
+        self.stirred = true;
     }
 
     pub fn size(&self, vnode: Vnode) -> u64 {
         self.state.size(vnode) + self.history.size(vnode)
     }
 
-    pub fn measure(&mut self) {
+    fn measure(&mut self) {
         self.held = self.state.footprints().map(|(_, bytes)| bytes).sum::<u64>() + self.history.footprint();
     }
 

@@ -1,46 +1,74 @@
 //! What each view costs. A vertex passes its cost on to its readers in equal parts, until it ends up at sinks.
 
+use std::cell::Cell;
 use std::cmp::Reverse;
+use std::time::Duration;
 
 use freshet_protocol::ViewId;
 use freshet_protocol::engine::Meter;
 
-use crate::circuit::Circuit;
+use crate::circuit::Vertex;
 use crate::lane::Lane;
 
 /// How many views a meter names. Every worker reports one a few times a second.
 const COSTLIEST_MAX: usize = 16;
+
+/// All that a reading needs of a circuit, kept dense: walking the vertices themselves is a cache miss for each.
+#[derive(Default)]
+pub struct Costs {
+    /// The time spent in each vertex since the last reading.
+    nanos: Vec<Cell<u64>>,
+    /// Whether a vertex's state is kept for the sake of views. A table is there whether or not one reads it.
+    for_views: Vec<bool>,
+    /// A vertex and one of its readers, in order.
+    edges: Vec<(u32, u32)>,
+    sinks: Vec<(ViewId, usize)>,
+}
+
+impl Costs {
+    pub fn new(vertices: &[Vertex]) -> Self {
+        let mut costs = Self { nanos: vec![Cell::new(0); vertices.len()], ..Self::default() };
+        for (index, vertex) in vertices.iter().enumerate() {
+            let readers = vertex.outputs.iter().flat_map(|output| &output.readers);
+            costs.edges.extend(readers.map(|reader| (index as u32, reader.vertex as u32)));
+            costs.for_views.push(!vertex.inputs.is_empty());
+            costs.sinks.extend(vertex.view.map(|view| (view, index)));
+        }
+        costs
+    }
+
+    pub fn charge(&self, vertex: usize, time: Duration) {
+        self.nanos[vertex].update(|nanos| nanos + time.as_nanos() as u64);
+    }
+
+    fn by_view(&self, mut costs: Vec<u64>) -> impl Iterator<Item = (ViewId, u64)> {
+        for edges in self.edges.chunk_by(|a, b| a.0 == b.0) {
+            let part = costs[edges[0].0 as usize] / edges.len() as u64;
+            edges.iter().for_each(|(_, reader)| costs[*reader as usize] += part);
+        }
+        self.sinks.iter().map(move |(view, sink)| (*view, costs[*sink]))
+    }
+}
 
 pub fn read(lanes: &mut [Lane]) -> Meter {
     // All lanes run the same circuit.
     let vertices = lanes[0].circuit.vertices.len();
     let (mut bytes, mut nanos, mut total) = (vec![0; vertices], vec![0; vertices], 0);
     for lane in lanes.iter_mut() {
-        lane.held = lane.history.footprint();
+        (lane.held, lane.stirred) = (lane.history.footprint(), false);
         for (node, footprint) in lane.state.footprints() {
             lane.held += footprint;
-            // A table is there whether or not a view reads it.
-            if let Some(vertex) = lane.circuit.find(node).filter(|at| !lane.circuit.vertices[*at].inputs.is_empty()) {
+            if let Some(vertex) = lane.circuit.find(node).filter(|vertex| lane.circuit.costs.for_views[*vertex]) {
                 bytes[vertex] += footprint;
             }
         }
         total += lane.held + lane.in_flight();
-        nanos.iter_mut().zip(&lane.circuit.vertices).for_each(|(nanos, vertex)| *nanos += vertex.nanos.take());
+        nanos.iter_mut().zip(&lane.circuit.costs.nanos).for_each(|(sum, nanos)| *sum += nanos.take());
     }
-    let circuit = &lanes[0].circuit;
-    let micros = by_view(circuit, nanos).map(|(view, nanos)| (view, u32::try_from(nanos / 1000).unwrap_or(u32::MAX)));
+    let costs = &lanes[0].circuit.costs;
+    let micros = costs.by_view(nanos).map(|(view, nanos)| (view, u32::try_from(nanos / 1000).unwrap_or(u32::MAX)));
     let mut costliest: Vec<_> = micros.filter(|(_, micros)| *micros > 0).collect();
     costliest.sort_unstable_by_key(|(view, micros)| (Reverse(*micros), *view));
     costliest.truncate(COSTLIEST_MAX);
-    Meter { bytes: total, largest: by_view(circuit, bytes).max_by_key(|(_, bytes)| *bytes), costliest }
-}
-
-fn by_view(circuit: &Circuit, mut costs: Vec<u64>) -> impl Iterator<Item = (ViewId, u64)> {
-    for (index, vertex) in circuit.vertices.iter().enumerate() {
-        let readers = vertex.outputs.iter().flat_map(|output| &output.readers);
-        if let Some(part) = costs[index].checked_div(readers.clone().count() as u64) {
-            readers.for_each(|reader| costs[reader.vertex] += part);
-        }
-    }
-    circuit.sinks.iter().map(move |(view, sink)| (*view, costs[*sink]))
+    Meter { bytes: total, largest: costs.by_view(bytes).max_by_key(|(_, bytes)| *bytes), costliest }
 }

@@ -15,6 +15,7 @@ use super::{Circuit, Entrance, Operators, Output, Port, Role, Vertex, node_of, s
 use crate::bag::{Bag, Placer};
 use crate::gate::Gate;
 use crate::keyed::KeyedTable;
+use crate::meter::Costs;
 
 /// The name of a vertex that has no state, gets no records and makes no errors.
 const NAMELESS: NodeId = NodeId(u32::MAX - 1);
@@ -47,7 +48,8 @@ impl Circuit {
                 .map_err(|_| Halt::Broken(compiler.circuit.wanting(id)))?;
         }
 
-        let circuit = compiler.circuit;
+        let mut circuit = compiler.circuit;
+        circuit.costs = Costs::new(&circuit.vertices);
         let too_deep = circuit.vertices.iter().filter(|vertex| vertex.level >= u8::MAX.into());
         let too_deep: Vec<_> = too_deep.filter_map(|vertex| vertex.view).collect();
         if too_deep.is_empty() { Ok(circuit) } else { Err(Halt::Broken(too_deep)) }
@@ -155,7 +157,6 @@ impl Compiler<'_> {
             inputs,
             view: None,
             role: role.into(),
-            nanos: 0.into(),
         });
         vertex
     }

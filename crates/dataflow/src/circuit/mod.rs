@@ -7,7 +7,7 @@
 mod compile;
 mod select;
 
-use std::cell::{Cell, RefCell};
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -23,6 +23,7 @@ pub use select::with_readers;
 use crate::bag::Bag;
 use crate::gate::Gate;
 use crate::ledger::Ledger;
+use crate::meter::Costs;
 
 #[derive(Default)]
 pub struct Circuit {
@@ -30,6 +31,7 @@ pub struct Circuit {
     built: CatalogVersion,
     stopped: BTreeSet<ViewId>,
     pub vertices: Vec<Vertex>,
+    pub costs: Costs,
     pub entrances: BTreeMap<TableId, Entrance>,
     pub gates: Vec<usize>,
     pub sinks: BTreeMap<ViewId, usize>,
@@ -61,8 +63,6 @@ pub struct Vertex {
     pub view: Option<ViewId>,
     /// A vertex calls only later ones, so this is never borrowed twice.
     pub role: RefCell<Role>,
-    /// The time spent in it since the meter was read.
-    pub nanos: Cell<u64>,
 }
 
 pub struct Output {

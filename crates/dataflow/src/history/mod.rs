@@ -42,6 +42,8 @@ pub struct History {
 struct Log {
     /// Ascending. Each is a run of changes, each after its vnode.
     epochs: VecDeque<(Epoch, Box<[u8]>)>,
+    /// None of them is later. Most questions are about the last epoch, and this answers them without a cache miss.
+    newest: Epoch,
     bytes: usize,
     floor: Epoch,
 }
@@ -64,8 +66,7 @@ fn entries(mut run: &[u8]) -> impl Iterator<Item = (Vnode, &[u8])> {
 
 impl Log {
     fn between(&self, after: Epoch, upto: Epoch) -> impl Iterator<Item = &(Epoch, Box<[u8]>)> {
-        // Most questions are about the newest epoch, and most views did not change in it.
-        let newer = self.epochs.iter().rev().take_while(|(epoch, _)| *epoch > after).count();
+        let newer = self.epochs.iter().rev().take_while(|(epoch, _)| self.newest > after && *epoch > after).count();
         self.epochs.range(self.epochs.len() - newer..).take_while(move |(epoch, _)| *epoch <= upto)
     }
 }
@@ -88,7 +89,7 @@ impl History {
         }
         if !run.is_empty() {
             let log = self.views.entry(view).or_default();
-            log.bytes += run.len();
+            (log.newest, log.bytes) = (epoch, log.bytes + run.len());
             log.epochs.push_back((epoch, run.into()));
         }
     }

@@ -147,6 +147,7 @@ impl History {
             log.bytes += runs.values().map(Vec::len).sum::<usize>();
             log.epochs.drain(..).for_each(|(epoch, run)| runs.entry(epoch).or_default().extend_from_slice(&run));
             log.epochs.extend(runs.into_iter().map(|(epoch, run)| (epoch, run.into())));
+            log.newest = log.epochs.back().map_or(Epoch(0), |(epoch, _)| *epoch);
         }
     }
 }

@@ -168,7 +168,7 @@ impl<'a> Run<'a> {
     fn switch(&mut self, next: Option<usize>) -> Option<usize> {
         let now = Instant::now();
         let (vertex, since) = std::mem::replace(&mut self.running, next.map(|next| (next, now)))?;
-        self.circuit.vertices[vertex].nanos.update(|nanos| nanos + (now - since).as_nanos() as u64);
+        self.circuit.costs.charge(vertex, now - since);
         Some(vertex)
     }
 }

@@ -85,3 +85,20 @@ fn what_is_dropped_is_freed_and_never_looks_unchanged() {
     }
     assert!(local.engines().all(|engine| Vnode::all().all(|vnode| engine.size(vnode) == 0)));
 }
+
+#[test]
+fn the_meter_names_the_view_that_holds_the_most() {
+    let mut local = with_copy();
+    local.define(
+        "CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM t;
+         CREATE MATERIALIZED VIEW pairs AS SELECT a.k, b.k AS other FROM t a JOIN t b USING (v)",
+    );
+    local.insert("t", &(0..10_000).map(|k| [k, k / 4]).collect::<Vec<_>>());
+    local.settle();
+    let pairs = local.view("pairs");
+    for engine in local.engines() {
+        let (busy, idle) = (engine.meter(), engine.meter());
+        assert!(busy.largest.is_some_and(|(view, bytes)| view == pairs && bytes < busy.bytes));
+        assert_eq!((idle.bytes, idle.largest, idle.costliest), (busy.bytes, busy.largest, Vec::new()));
+    }
+}
