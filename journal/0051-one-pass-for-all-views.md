@@ -27,12 +27,15 @@ from its shortest, and tests those rows one by one or, if they are many, combine
 In the engine alone the 1,200 views cost 1.6 to 1.7 times the 27. Some of that is no overhead: their distinct counts cover
 70% of the moves instead of 11%. The BI mix costs about 15 times the standard one, where 8 was the aim; 0053 says why.
 
+An index does not help views such as `weight_kg > c`, which each take half the table. A large family of those first adds up
+the rows that have the same classes and group. For 1,000 of them over `moves`, side by side, that took 243, 230 and 275 against
+643, 559 and 571. We did not try it across views of different shapes: in the BI mix they filter by so many columns that we
+expect about as many such cells as rows.
+
 ## What we got wrong
 - We expected the index to be the whole gain. It is worth 10 to 40% at 1,200 views and half at 10,000: comparing a column
   with a constant is very cheap. On 122 views of the BI mix it gained nothing (2,272, 2,187, 2,354 with it; 1,598, 2,180,
   1,798 without, in turn; those runs also differed as much in work that was the same).
 - "Evaluate once for all" is wrong for an expression that one selective view needs: `truck_id` was hashed for every ping, for
   a view that takes 3% of them. A filter's rows are now gathered first if that is cheaper than its share of the whole (9bd85d4).
-- We planned to let views share finer pre-aggregations, and did not build it. The views of the BI mix filter by so many
-  columns that a common grouping would have about as many groups as a chunk has rows.
 - Chunks of 8,192 rows (919, 551, 766) or 262,144 (568, 704, 737) could not be told from 65,536 (869, 527, 800).

@@ -3,11 +3,7 @@
 //! A row's codes are the digits of one number, its slot. While there are few slots they are the groups, or index a
 //! table of them, and no row is hashed.
 
-use std::rc::Rc;
-
 use hashbrown::HashMap;
-
-use crate::select::Dictionary;
 
 /// The table takes four bytes a slot, and only those that are used are touched.
 const SLOTS_MAX: u64 = 1 << 18;
@@ -60,16 +56,15 @@ pub struct Grouper {
 }
 
 impl Grouper {
-    /// Two rows are in one group just if they have equal values in all the dictionaries.
-    pub fn group(&mut self, rows: &[u32], dictionaries: &[Rc<Dictionary>]) -> Groups {
-        let Some((first, rest)) = dictionaries.split_first() else {
+    /// Two rows are in one group just if all their digits are equal. Each has a value for every row of the chunk, and a radix.
+    pub fn group<'a>(&mut self, rows: &[u32], mut digits: impl Iterator<Item = (&'a [u32], usize)>) -> Groups {
+        let Some((first, radix)) = digits.next() else {
             return Groups { of_row: vec![0; rows.len()], examples: vec![0] };
         };
-        let mut slots: Vec<u32> = rows.iter().map(|row| first.codes[*row as usize]).collect();
-        let mut bound = first.values.len() as u64;
-        for dictionary in rest {
-            let radix = dictionary.values.len() as u64;
-            let digits = rows.iter().map(|row| dictionary.codes[*row as usize]);
+        let mut slots: Vec<u32> = rows.iter().map(|row| first[*row as usize]).collect();
+        let mut bound = radix as u64;
+        for (codes, radix) in digits {
+            let (digits, radix) = (rows.iter().map(|row| codes[*row as usize]), radix as u64);
             if bound * radix <= SLOTS_MAX {
                 slots.iter_mut().zip(digits).for_each(|(slot, digit)| *slot = *slot * radix as u32 + digit);
                 bound *= radix;

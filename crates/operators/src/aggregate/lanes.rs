@@ -9,7 +9,7 @@ use freshet_plan::Value;
 
 use super::exact::Exact;
 use super::grouping::Grouped;
-use crate::select::Column;
+use crate::select::{Column, Memo, Term};
 
 /// What is added up over the values that are not NULL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,6 +49,8 @@ impl Lane {
         }
     }
 }
+
+pub type AddendsByTerm = Memo<(Term, Lane), Addends>;
 
 /// What each row of a chunk adds, already multiplied by its count.
 pub enum Addends {
@@ -188,6 +190,19 @@ pub enum Sums {
     Zeros,
     Narrow(Vec<i128>, i32),
     Wide(Vec<Exact>),
+}
+
+impl From<Sums> for Addends {
+    fn from(sums: Sums) -> Self {
+        match sums {
+            Sums::Zeros => Self::Zeros,
+            Sums::Wide(sums) => Self::Wide(sums),
+            Sums::Narrow(sums, exponent) => match sums.iter().map(|sum| i64::try_from(*sum)).collect() {
+                Ok(narrow) => Self::Narrow(narrow, exponent),
+                Err(_) => Self::Wide(sums.into_iter().map(|sum| Exact::Small(sum, exponent)).collect()),
+            },
+        }
+    }
 }
 
 impl Sums {

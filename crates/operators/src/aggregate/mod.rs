@@ -4,6 +4,7 @@
 //! A record is the group's key, its number of rows, and then for each call what its [`Accumulation`] says.
 
 mod bags;
+mod cells;
 mod cutoff;
 mod exact;
 mod finish;

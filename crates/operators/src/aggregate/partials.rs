@@ -1,20 +1,30 @@
 //! The pre-aggregation of all views over one input.
 
+use std::collections::BTreeSet;
+
 use freshet_plan::{AggregateCall, AggregateFunction, Partial, TotalsCall};
 use freshet_rows::{Batch, Field};
+use indexmap::IndexMap;
 
-use super::Accumulation;
 use super::grouping::Grouper;
 use super::pass::Pass;
 use super::values::Scratch;
+use super::{Accumulation, cells};
 use crate::select::{Memo, Selector, Term, Terms, Wants};
 use crate::{Emit, OverBudget, Transform};
 
 pub struct Partials {
-    selector: Selector,
-    members: Vec<Member>,
+    cohorts: Vec<Cohort>,
     grouper: Grouper,
     scratch: Scratch,
+}
+
+/// Views that read the same chunks: one of the [`cells::families`], or all the others.
+struct Cohort {
+    selector: Selector,
+    /// By output.
+    members: IndexMap<u32, Member>,
+    is_family: bool,
 }
 
 pub(super) struct Member {
@@ -33,20 +43,41 @@ pub(super) struct Call {
 
 impl Partials {
     pub fn new(partials: &[Partial]) -> Self {
-        let mut terms = Terms::default();
-        let members = partials.iter().map(|Partial { aggregate, append_only, .. }| {
-            let group = aggregate.group.iter().map(|expr| (terms.add(expr), Field::key(expr.ty))).collect();
-            let calls = aggregate.calls.iter().map(|call| Call::new(call, *append_only, &mut terms));
-            Member { group, calls: calls.collect() }
-        });
-        let members: Vec<Member> = members.collect();
-        let wants = partials.iter().zip(&members).map(|(partial, Member { group, calls })| {
+        let families = cells::families(partials);
+        let mut others: BTreeSet<u32> = (0..partials.len() as u32).collect();
+        families.iter().flatten().for_each(|output| _ = others.remove(output));
+        let mut cohorts: Vec<Cohort> = families.into_iter().map(|family| Cohort::new(partials, family, true)).collect();
+        cohorts.extend((!others.is_empty()).then(|| Cohort::new(partials, others, false)));
+        Self { cohorts, grouper: Grouper::default(), scratch: Scratch::default() }
+    }
+}
+
+impl Cohort {
+    fn new(partials: &[Partial], outputs: impl IntoIterator<Item = u32>, is_family: bool) -> Self {
+        let (mut terms, mut members, mut wants) = (Terms::default(), IndexMap::new(), Vec::new());
+        for output in outputs {
+            let Partial { filter, aggregate, append_only } = &partials[output as usize];
+            let group: Vec<_> = aggregate.group.iter().map(|expr| (terms.add(expr), Field::key(expr.ty))).collect();
+            let calls: Vec<_> = aggregate.calls.iter().map(|call| Call::new(call, *append_only, &mut terms)).collect();
             let of_calls = calls.iter().flat_map(|call| call.terms.iter().chain(&call.filter));
             let terms = group.iter().map(|(term, _)| term).chain(of_calls).copied().collect();
-            Wants { filter: &partial.filter, lenient: false, terms }
-        });
-        let selector = Selector::new(&wants.collect::<Vec<_>>(), terms);
-        Self { selector, members, grouper: Grouper::default(), scratch: Scratch::default() }
+            wants.push(Wants { output, filter, lenient: false, terms });
+            members.insert(output, Member { group, calls });
+        }
+        Self { selector: Selector::new(&wants, terms), members, is_family }
+    }
+
+    fn flush(&mut self, grouper: &mut Grouper, scratch: &mut Scratch, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let Some(batch) = self.selector.take() else { return Ok(()) };
+        let chunk = self.selector.chunk(&batch);
+        let typical = self.members.values().next().filter(|_| self.is_family);
+        let condensed = typical.and_then(|member| cells::condense(&chunk, &self.selector, member, grouper));
+        let (chunk, addends) = condensed.unwrap_or((chunk, Memo::default()));
+        self.selector.select(&chunk, out, |outputs, narrowed, rows, out| {
+            let addends = if narrowed.is_some() { &Memo::default() } else { &addends };
+            let mut pass = Pass { chunk: narrowed.unwrap_or(&chunk), grouper, scratch, addends };
+            outputs.iter().try_for_each(|output| pass.member(&self.members[output], *output, rows, out))
+        })
     }
 }
 
@@ -66,15 +97,15 @@ impl Call {
 
 impl Transform for Partials {
     fn push(&mut self, _input: usize, batch: &Batch, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        if self.selector.gather(batch) { self.flush(out) } else { Ok(()) }
+        for cohort in &mut self.cohorts {
+            if cohort.selector.gather(batch) {
+                cohort.flush(&mut self.grouper, &mut self.scratch, out)?;
+            }
+        }
+        Ok(())
     }
 
     fn flush(&mut self, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let shared = Memo::default();
-        self.selector.select(out, |members, chunk, rows, out| {
-            let addends = if chunk.is_whole() { &shared } else { &Memo::default() };
-            let mut pass = Pass { chunk, grouper: &mut self.grouper, scratch: &mut self.scratch, addends };
-            members.iter().try_for_each(|&member| pass.member(&self.members[member as usize], member, rows, out))
-        })
+        self.cohorts.iter_mut().try_for_each(|cohort| cohort.flush(&mut self.grouper, &mut self.scratch, out))
     }
 }

@@ -10,10 +10,10 @@ use freshet_rows::{BATCH_ROWS_MAX, Batch, Codec, Field, Rows, varint};
 
 use super::Accumulation;
 use super::grouping::{Grouped, Grouper};
-use super::lanes::{Addends, Lane, Sums};
+use super::lanes::{Addends, AddendsByTerm, Lane, Sums};
 use super::partials::{Call, Member};
 use super::values::{Scratch, Values};
-use crate::select::{Chunk, Dictionary, Memo, Term};
+use crate::select::{Chunk, Dictionary, Term};
 use crate::{Emit, OverBudget};
 
 /// Records are emitted when they take this much, even if they are few.
@@ -32,7 +32,7 @@ pub struct Pass<'a> {
     pub chunk: &'a Chunk<'a>,
     pub grouper: &'a mut Grouper,
     pub scratch: &'a mut Scratch,
-    pub addends: &'a Memo<(Term, Lane), Addends>,
+    pub addends: &'a AddendsByTerm,
 }
 
 impl<'a> Pass<'a> {
@@ -40,7 +40,7 @@ impl<'a> Pass<'a> {
         let (chunk, counts) = (self.chunk, self.chunk.counts());
         member.group.iter().for_each(|(term, _)| chunk.column(*term).report_failures(rows, counts, output, out));
         let key: Vec<_> = member.group.iter().map(|(term, field)| chunk.column(*term).dictionary(*field)).collect();
-        let groups = self.grouper.group(rows, &key);
+        let groups = self.grouper.group(rows, key.iter().map(|dictionary| dictionary.digits()));
         let all = Grouped { rows, groups: &groups.of_row, len: groups.examples.len() };
 
         let sizes = Rc::new(Addends::Counts.sum(all, counts));

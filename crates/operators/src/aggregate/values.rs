@@ -45,7 +45,7 @@ impl Values {
         let (sorted, codes) = if let [only] = &dictionaries[..] {
             (rows.map(|row| (row, only.codes[row as usize])).collect(), only.values.len())
         } else {
-            let values = grouper.group(grouped.rows, &dictionaries);
+            let values = grouper.group(grouped.rows, dictionaries.iter().map(|dictionary| dictionary.digits()));
             (rows.zip(order.iter().map(|at| values.of_row[*at as usize])).collect(), values.examples.len())
         };
         Self { dictionaries, sorted, starts, codes }

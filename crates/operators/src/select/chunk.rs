@@ -61,13 +61,18 @@ impl<'a> Chunk<'a> {
     }
 
     /// Some rows of a whole chunk, for which nothing is computed yet.
-    pub(super) fn narrowed(&self, rows: &[u32]) -> Self {
+    pub fn narrowed(&self, rows: &[u32]) -> Self {
         let counts = rows.iter().map(|row| self.counts[*row as usize]).collect();
         let columns = self.terms.iter().map(|_| OnceCell::new()).collect();
         Self { rows: Some(rows.to_vec().into()), counts, columns, ..*self }
     }
 
-    pub fn is_whole(&self) -> bool {
+    #[must_use]
+    pub fn with_counts(self, counts: Vec<i64>) -> Self {
+        Self { counts: counts.into(), ..self }
+    }
+
+    pub(super) fn is_whole(&self) -> bool {
         self.rows.is_none()
     }
 
@@ -96,15 +101,19 @@ impl<'a> Chunk<'a> {
 /// A term's value in every row of a chunk. It is NULL where it fails, and that matters only to whoever wants the row.
 pub struct Column {
     pub array: ArrayRef,
-    pub(super) failures: Vec<RowFailure>,
+    failures: Vec<RowFailure>,
     ordinals: OnceCell<Option<Vec<i64>>>,
     encoded: Memo<Field, Rows>,
     dictionaries: Memo<Field, Dictionary>,
 }
 
 impl Column {
+    pub fn fails(&self) -> bool {
+        !self.failures.is_empty()
+    }
+
     pub fn report_failures(&self, rows: &[u32], counts: &[i64], output: u32, errors: &mut dyn Errors) {
-        if !self.failures.is_empty() {
+        if self.fails() {
             for failure in rows.iter().filter_map(|row| self.failure(*row)) {
                 errors.error(Some(output), &failure.error, counts[failure.row]);
             }

@@ -123,7 +123,16 @@ impl Classifier {
         if wanted { holds } else { holds.complement(null) }
     }
 
+    /// How many classes there are.
+    pub fn len(&self) -> usize {
+        self.null_class() as usize + 1
+    }
+
     pub fn classify(&self, chunk: &Chunk) -> Classes {
+        Classes::new(self.of_rows(chunk), self.len())
+    }
+
+    pub fn of_rows(&self, chunk: &Chunk) -> Vec<u32> {
         let column = chunk.column(self.term);
         let mut of_row: Vec<u32> = match (column.ordinals(), &self.edges, &self.table) {
             (Some(ordinals), Some(edges), Some(table)) => {
@@ -142,7 +151,7 @@ impl Classifier {
         if let Some(nulls) = column.array.nulls() {
             (!nulls.inner()).set_indices().for_each(|row| of_row[row] = self.null_class());
         }
-        Classes::new(of_row, self.null_class() as usize + 1)
+        of_row
     }
 }
 

@@ -50,6 +50,11 @@ impl Dictionary {
         self.values.get(self.codes[row as usize] as usize)
     }
 
+    /// The codes, and how many there may be.
+    pub fn digits(&self) -> (&[u32], usize) {
+        (&self.codes, self.values.len())
+    }
+
     /// Writes a value after its length.
     #[inline]
     pub fn write(&self, code: u32, out: &mut Vec<u8>) {

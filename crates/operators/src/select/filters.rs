@@ -13,11 +13,14 @@ use indexmap::IndexMap;
 
 use super::classes::{Classes, Classifier};
 use super::conditions::{Condition, Conditions, leaves};
-use super::{Chunk, Term, Terms};
+use super::{Chunk, Term, Terms, Wants};
 use crate::Errors;
 
 /// Rows are tested one by one if they are fewer than one in so many.
 const SPARSENESS_MIN: usize = 8;
+
+/// By more terms than this, nearly every row is in a class of its own.
+const CLASSED_TERMS_MAX: usize = 12;
 
 pub struct Filters {
     pub filters: Vec<Filter>,
@@ -37,9 +40,11 @@ pub struct Filter {
 }
 
 impl Filters {
-    pub fn new<'a>(members: impl Iterator<Item = (&'a [Expr], bool)>, terms: &mut Terms) -> Self {
+    pub fn new<'a>(members: &[Wants<'a>], terms: &mut Terms) -> Self {
         let mut distinct: IndexMap<(&[Expr], bool), Vec<u32>> = IndexMap::new();
-        members.zip(0..).for_each(|(filter, member)| distinct.entry(filter).or_default().push(member));
+        members
+            .iter()
+            .for_each(|member| distinct.entry((member.filter, member.lenient)).or_default().push(member.output));
         let mut conditions = Conditions::new(distinct.keys().flat_map(|(filter, _)| *filter), terms);
         let filter = |((filter, lenient), members): ((&[Expr], _), _)| {
             let fallible: Vec<Term> =
@@ -51,6 +56,26 @@ impl Filters {
         let filters = distinct.into_iter().map(filter).collect();
         let Conditions { conditions, classifiers } = conditions;
         Self { filters, conditions: conditions.into_iter().collect(), classifiers: classifiers.into_values().collect() }
+    }
+
+    /// All that the filters can tell of each row, as codes and how many there may be of each. `None` if they test too
+    /// many terms, or any fails.
+    pub fn classes(&self, chunk: &Chunk) -> Option<Vec<(Vec<u32>, usize)>> {
+        let tested = (0..self.conditions.len()).filter(|id| matches!(self.conditions[*id], Condition::Is(..)));
+        if self.classifiers.len() + tested.clone().count() > CLASSED_TERMS_MAX
+            || self.filters.iter().flat_map(|filter| &filter.fallible).any(|term| chunk.column(*term).fails())
+        {
+            return None;
+        }
+        let matcher = Matcher::new(self, chunk);
+        let truths = tested.map(|id| (matcher.bitmap(id).iter().map(u32::from).collect(), 2));
+        Some(
+            self.classifiers
+                .iter()
+                .map(|classifier| (classifier.of_rows(chunk), classifier.len()))
+                .chain(truths)
+                .collect(),
+        )
     }
 }
 
@@ -71,7 +96,7 @@ impl<'a> Matcher<'a> {
     /// Makes `rows` those that pass, in no particular order.
     pub fn find(&self, filter: &Filter, rows: &mut Vec<u32>, errors: &mut dyn Errors) {
         rows.clear();
-        if filter.fallible.iter().any(|term| !self.chunk.column(*term).failures.is_empty()) {
+        if filter.fallible.iter().any(|term| self.chunk.column(*term).fails()) {
             return self.find_carefully(filter, rows, errors);
         }
         let indexed = filter.conditions.iter().filter_map(|&id| match &self.filters.conditions[id] {

@@ -32,11 +32,11 @@ pub struct Select {
 impl Select {
     pub fn new<'a>(members: &'a [Selection]) -> Self {
         let mut terms = Terms::default();
-        let mut wants = |member: &'a Selection| {
+        let wants = |(member, output): (&'a Selection, u32)| {
             let terms = member.columns.iter().map(|expr| terms.add(expr)).collect();
-            Wants { filter: &member.filter, lenient: member.lenient, terms }
+            Wants { output, filter: &member.filter, lenient: member.lenient, terms }
         };
-        let wants: Vec<Wants> = members.iter().map(&mut wants).collect();
+        let wants: Vec<Wants> = members.iter().zip(0..).map(wants).collect();
         let selector = Selector::new(&wants, terms);
         Self { selector, members: members.to_vec(), columns: wants.into_iter().map(|wants| wants.terms).collect() }
     }
@@ -60,7 +60,10 @@ impl Transform for Select {
     }
 
     fn flush(&mut self, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        self.selector.select(out, |members, chunk, rows, out| {
+        let Some(batch) = self.selector.take() else { return Ok(()) };
+        let chunk = self.selector.chunk(&batch);
+        self.selector.select(&chunk, out, |members, narrowed, rows, out| {
+            let chunk = narrowed.unwrap_or(&chunk);
             members.iter().try_for_each(|&member| project(&self.columns[member as usize], chunk, rows, member, out))
         })
     }

@@ -35,6 +35,7 @@ pub struct Selector {
 
 /// One output of a node.
 pub struct Wants<'a> {
+    pub output: u32,
     pub filter: &'a [Expr],
     pub lenient: bool,
     /// What it will ask a chunk for.
@@ -42,10 +43,11 @@ pub struct Wants<'a> {
 }
 
 impl Selector {
+    /// The members are in the order of their outputs.
     pub fn new(members: &[Wants], mut terms: Terms) -> Self {
-        let filters = Filters::new(members.iter().map(|member| (member.filter, member.lenient)), &mut terms);
-        let terms_of =
-            |filter: &Filter| filter.members.iter().flat_map(|member| &members[*member as usize].terms).collect();
+        let filters = Filters::new(members, &mut terms);
+        let member = |output: &u32| &members[members.partition_point(|member| member.output < *output)];
+        let terms_of = |filter: &Filter| filter.members.iter().flat_map(|output| &member(output).terms).collect();
         let wanted: Vec<BTreeSet<&Term>> = filters.filters.iter().map(terms_of).collect();
         let mut sharers: BTreeMap<&Term, f32> = BTreeMap::new();
         wanted.iter().flatten().for_each(|term| *sharers.entry(term).or_default() += 1.0);
@@ -72,27 +74,41 @@ impl Selector {
         self.rows >= CHUNK_ROWS_MAX || self.bytes >= CHUNK_BYTES_MAX
     }
 
-    /// Works off all that was gathered. Visits the members of each filter that has any rows, with those rows of a chunk.
-    pub fn select(
-        &mut self,
-        out: &mut dyn Emit,
-        mut visit: impl FnMut(&[u32], &Chunk, &[u32], &mut dyn Emit) -> Result<(), OverBudget>,
-    ) -> Result<(), OverBudget> {
+    /// All that was gathered, if that is anything.
+    pub fn take(&mut self) -> Option<Batch> {
         (self.rows, self.bytes) = (0, 0);
-        let Some(batch) = joined(std::mem::take(&mut self.gathered)) else { return Ok(()) };
-        let chunk = Chunk::new(&batch, &self.terms);
-        let (matcher, mut rows) = (Matcher::new(&self.filters, &chunk), Vec::new());
+        joined(std::mem::take(&mut self.gathered))
+    }
+
+    /// Of what [`Selector::take`] gave.
+    pub fn chunk<'a>(&'a self, batch: &'a Batch) -> Chunk<'a> {
+        Chunk::new(batch, &self.terms)
+    }
+
+    /// As [`Filters::classes`].
+    pub fn classes(&self, chunk: &Chunk) -> Option<Vec<(Vec<u32>, usize)>> {
+        self.filters.classes(chunk)
+    }
+
+    /// Visits the members of each filter that has any rows, with those rows of this chunk or of a narrowed one.
+    pub fn select(
+        &self,
+        chunk: &Chunk,
+        out: &mut dyn Emit,
+        mut visit: impl FnMut(&[u32], Option<&Chunk>, &[u32], &mut dyn Emit) -> Result<(), OverBudget>,
+    ) -> Result<(), OverBudget> {
+        let (matcher, mut rows) = (Matcher::new(&self.filters, chunk), Vec::new());
         for (filter, share) in self.filters.filters.iter().zip(&self.shares) {
             matcher.find(filter, &mut rows, out);
             if rows.is_empty() {
                 continue;
             }
-            if ((2 * rows.len() + NARROWING_ROWS) as f32) < share * chunk.len() as f32 {
+            if chunk.is_whole() && ((2 * rows.len() + NARROWING_ROWS) as f32) < share * chunk.len() as f32 {
                 let narrowed = chunk.narrowed(&rows);
                 rows.iter_mut().zip(0..).for_each(|(row, position)| *row = position);
-                visit(&filter.members, &narrowed, &rows, out)?;
+                visit(&filter.members, Some(&narrowed), &rows, out)?;
             } else {
-                visit(&filter.members, &chunk, &rows, out)?;
+                visit(&filter.members, None, &rows, out)?;
             }
         }
         Ok(())

@@ -101,6 +101,31 @@ fn a_few_aggregates_go_before_their_lookups_and_many_share_them() {
 }
 
 #[test]
+fn a_family_of_thresholds_adds_up_each_row_once() {
+    let view = |n| {
+        let calls =
+            "count(*) a, sum(id) b, sum(price * 0.5::FLOAT8) c, max(item) d, count(*) FILTER (WHERE id < 100) e";
+        format!("CREATE MATERIALIZED VIEW v{n} AS SELECT {calls} FROM sales WHERE price >= {n} AND shop <> item;")
+    };
+    let mut cluster = Cluster::new(1, &(TABLES.to_owned() + &(0..40).map(view).collect::<String>()));
+    for shift in 0..2 {
+        let sales: Vec<_> = (0..9000).map(|id| [id % 2, id % 3, (id + shift) % 50, id]).collect();
+        cluster.write(
+            "sales",
+            Insert,
+            &sales.iter().map(|sale| sale.map(|value| value.to_string()).join(",")).collect::<Vec<_>>().join(";"),
+        );
+        for n in [0, 17, 39] {
+            let taken = sales.iter().filter(|[shop, item, price, _]| *price >= n && shop != item);
+            let sum = |column: usize| taken.clone().map(|sale| sale[column]).sum::<i32>();
+            let early = taken.clone().filter(|sale| sale[3] < 100).count();
+            let expected = format!("{},{},{},2,{early}", taken.clone().count(), sum(3), f64::from(sum(2)) / 2.0);
+            assert_eq!(cluster.read(&format!("v{n}")), expected);
+        }
+    }
+}
+
+#[test]
 fn a_top_n_of_many_groups_follows_its_leaders_out() {
     let view = "SELECT item, sum(price) s FROM stock GROUP BY 1 ORDER BY s DESC LIMIT 2";
     let table = "CREATE TABLE stock (item INT PRIMARY KEY, price INT);";

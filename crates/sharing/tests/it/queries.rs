@@ -152,6 +152,18 @@ impl Writer {
         format!("SELECT {} {from}{top}", columns.join(", "))
     }
 
+    /// Views that differ in one constant, and are alike enough to be added up together.
+    pub fn family(&mut self) -> Vec<String> {
+        let summary = loop {
+            let summary = self.summary(&[]);
+            if summary.contains("FROM events t") && summary.matches("WHERE true").count() == 1 {
+                break summary;
+            }
+        };
+        let (before, after) = summary.rsplit_once(" WHERE true").unwrap();
+        (0..33).map(|bound| format!("{before} WHERE t.x < {}{after}", bound + 5)).collect()
+    }
+
     pub fn summary(&mut self, views: &[String]) -> String {
         let from = self.from(views);
         let group: Vec<_> =

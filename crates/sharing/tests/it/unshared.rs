@@ -65,6 +65,12 @@ impl Run {
                 sql += &format!("CREATE MATERIALIZED VIEW summary{number} AS {};", self.writer.summary(&readable));
             }
         }
+        if self.writer.rng.random_ratio(1, 6) {
+            let members = self.writer.family().into_iter().enumerate();
+            sql.extend(
+                members.map(|(n, query)| format!("CREATE MATERIALIZED VIEW family{}_{n} AS {query};", catalog.next_id)),
+            );
+        }
         self.cluster.define(&sql);
     }
 
