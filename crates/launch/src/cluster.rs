@@ -127,10 +127,6 @@ impl Cluster {
         running.map(|(name, _)| name.clone()).collect()
     }
 
-    pub fn process_ids(&self) -> impl Iterator<Item = (&str, u32)> {
-        self.nodes.iter().filter_map(|(name, node)| Some((name.as_str(), node.process.as_ref()?.id())))
-    }
-
     /// Starts a node under a new name, and returns that.
     pub fn add(&mut self, role: Role) -> Result<String> {
         let number = 1 + self.nodes.values().filter(|node| node.role == role).count();
