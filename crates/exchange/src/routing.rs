@@ -53,7 +53,7 @@ impl Routing {
     pub fn for_bulk(members: usize) -> Routing {
         match members {
             ..=DIRECT_MEMBERS_MAX => Self::Direct,
-            ..=GRID2_MEMBERS_MAX => Self::Grid2,
+            _ if members <= GRID2_MEMBERS_MAX => Self::Grid2,
             _ => Self::Grid3,
         }
     }
