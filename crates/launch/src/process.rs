@@ -54,6 +54,10 @@ pub struct Process {
 }
 
 impl Process {
+    pub fn id(&self) -> u32 {
+        self.child.id()
+    }
+
     /// Also ends any slowing.
     pub fn signal(&mut self, signal: Signal) {
         self.unthrottle();
