@@ -4,6 +4,7 @@
 
 mod admission;
 mod build;
+mod fairness;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -16,6 +17,7 @@ use tokio::time::Instant;
 
 pub use admission::{Admission, Restraint};
 pub use build::Builder;
+use fairness::{Turn, Turns};
 
 use crate::Config;
 use crate::log::{Ledger, Seal};
@@ -41,10 +43,15 @@ struct Offer {
     asker: Asker,
     batch: Batch,
     since: Instant,
+    turn: Turn,
 }
 
 pub struct Sealer {
+    /// By turn.
     offers: VecDeque<Offer>,
+    turns: Turns,
+    /// When the one among them that has waited longest came.
+    oldest: Option<Instant>,
     /// Offers that skip ahead of their producer's next batch.
     early: Vec<Offer>,
     changes: VecDeque<(Asker, CatalogChange)>,
@@ -69,6 +76,8 @@ impl Sealer {
     pub fn new(config: &Config, now: Instant) -> Sealer {
         Sealer {
             offers: VecDeque::new(),
+            turns: Turns::default(),
+            oldest: None,
             early: Vec::new(),
             changes: VecDeque::new(),
             last: now,
@@ -80,7 +89,10 @@ impl Sealer {
     }
 
     pub fn offer(&mut self, now: Instant, asker: Asker, batch: Batch) {
-        self.offers.push_back(Offer { asker, batch, since: now });
+        let turn = self.turns.take(&asker.0, &batch);
+        let place = self.offers.iter().rposition(|offer| offer.turn <= turn).map_or(0, |before| before + 1);
+        self.offers.insert(place, Offer { asker, batch, since: now, turn });
+        self.oldest.get_or_insert(now);
     }
 
     pub fn alter(&mut self, asker: Asker, change: CatalogChange) {
@@ -89,7 +101,7 @@ impl Sealer {
 
     /// How long the oldest batch has waited.
     pub fn waited(&self, now: Instant) -> Duration {
-        self.offers.front().map_or(Duration::ZERO, |offer| now - offer.since)
+        self.oldest.map_or(Duration::ZERO, |since| now - since)
     }
 
     /// Whether the collector may already have taken it for an orphan.
@@ -99,8 +111,8 @@ impl Sealer {
 
     /// The next epoch, if it is time for one.
     pub fn seal(&mut self, now: Instant, time: Timestamp, ledger: &Ledger, admission: &mut Admission) -> Option<Seal> {
-        while let Some(offer) = self.offers.pop_front_if(|offer| now - offer.since > OFFER_WAIT_MAX) {
-            self.verdicts.push((offer.asker, Verdict::Overloaded));
+        if self.waited(now) > OFFER_WAIT_MAX {
+            self.refuse_overdue(now);
         }
         let before = ledger.sealed();
         let (epoch, open) = (before.epoch.next(), before.epoch.0 - admission.computed().0);
@@ -172,7 +184,6 @@ impl Sealer {
         }
     }
 
-    /// In the order offered. A producer waits for its verdict, so that is also a turn for each.
     fn take_batches(&mut self, now: Instant, ledger: &Ledger, new_tables: Option<&[TableRules]>, room: u64) -> Intake {
         let (mut intake, epoch) = (Intake::default(), ledger.sealed().epoch.next());
         let overdue = |offer: &Offer| now - offer.since > EARLY_WAIT_MAX;
@@ -211,7 +222,22 @@ impl Sealer {
             };
             self.verdicts.push((asker, verdict));
         }
+        self.note_departures();
         intake
+    }
+
+    fn refuse_overdue(&mut self, now: Instant) {
+        self.offers.retain(|offer| {
+            let refused = now - offer.since > OFFER_WAIT_MAX;
+            self.verdicts.extend(refused.then(|| (offer.asker.clone(), Verdict::Overloaded)));
+            !refused
+        });
+        self.note_departures();
+    }
+
+    fn note_departures(&mut self) {
+        self.turns.advance(self.offers.front().map(|offer| offer.turn));
+        self.oldest = self.offers.iter().map(|offer| offer.since).min();
     }
 }
 
