@@ -36,15 +36,17 @@ const get = (path) => json(path, { signal: AbortSignal.timeout(ANSWER_WAIT_MS) }
 export async function watchCluster(changed) {
   const catalog = follower("v1/catalog", (reply) => (cluster.catalog = reply));
   const placement = follower("v1/placement", (reply) => (cluster.owners = reply.owners));
-  for (;;) {
+  // After an outage, the same version may be that of another cluster.
+  for (let outages = 0; ;) {
     try {
       const status = await get("v1/status");
       if (cluster.demo !== null) cluster.demo = await get("v1/demo");
       record(status, Date.now());
-      catalog(status.catalog_version);
+      catalog(`${outages} ${status.catalog_version}`);
       placement(JSON.stringify([status.state, status.rebalances.at(-1), status.workers.map(({ vnodes }) => vnodes)]));
     } catch (error) {
       cluster.error = error;
+      outages++;
     }
     changed();
     await sleep(POLL_PAUSE_MS);

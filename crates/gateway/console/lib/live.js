@@ -1,4 +1,6 @@
 // Holds views as they change. One subscription carries them all, so they always show the same epoch.
+//
+// It never resumes, but starts again from a snapshot: a tab outlives demos, and the next one's epochs are its own.
 
 import { Refusal, parse, request, sleep } from "./api.js";
 import { LAG_MS_MAX } from "./diagnosis.js";
@@ -8,7 +10,7 @@ import { duration, grouped } from "./format.js";
 const EVERY_MS = 250;
 /** Some message comes every second, even during a stall. */
 const SILENCE_MS_MAX = 5000;
-const RETRY_PAUSE_MS = 500;
+const RETRY_PAUSE_MS = 1000;
 /** A larger view would freeze the tab. */
 const MESSAGE_CHARACTERS_MAX = 32 * 1024 * 1024;
 const TOO_LARGE = { message: "This view is too large for a browser. Query it, with a LIMIT." };
@@ -19,7 +21,7 @@ export class LiveViews {
   epoch = null;
   lag = 0;
   connected = false;
-  /** Why there will be no more changes. */
+  /** Why the gateway refused or ended it. That may pass, as when a view is made again. */
   ended = null;
 
   constructor(names, signal, changed) {
@@ -40,9 +42,8 @@ export class LiveViews {
   }
 
   async #follow(names, signal, changed) {
-    while (!signal.aborted && !this.ended) {
-      const query = new URLSearchParams({ views: names, every_ms: EVERY_MS });
-      if (this.epoch !== null) query.set("after", this.epoch);
+    const query = new URLSearchParams({ views: names, every_ms: EVERY_MS });
+    while (!signal.aborted && this.ended !== TOO_LARGE.message) {
       try {
         for await (const line of lines(`v1/subscribe?${query}`, signal)) {
           this.#apply(parse(line));
@@ -58,12 +59,12 @@ export class LiveViews {
 
   #apply({ type, epoch, lag_ms, views = {}, reason, error }) {
     if (type === "end") return void (this.ended = error?.message ?? reason.replace("_", " "));
-    if (type === "progress" && this.epoch === null) return;
+    if (type === "progress" && !this.connected) return;
     for (const [name, { columns, key, rows, put = rows ?? [], delete: gone = [] }] of Object.entries(views)) {
       if (type === "snapshot") this.views.set(name, { columns, key, entries: new Map() });
       change(this.views.get(name), gone, put);
     }
-    Object.assign(this, { epoch: Math.max(epoch, this.epoch), lag: lag_ms, connected: true });
+    Object.assign(this, { epoch, lag: lag_ms, connected: true, ended: null });
   }
 }
 

@@ -66,6 +66,7 @@ function liveView(name, signal) {
     if (!live.views.has(name)) return;
     const held = { ...live.views.get(name), rows: live.rows(name) };
     const measure = measureOf(held);
+    if (order?.column >= held.columns.length) order = null;
     order ??= measure < 0 ? { column: 0, descending: false } : { column: measure, descending: true };
     const reorder = (wanted) => {
       order = wanted;

@@ -40,6 +40,12 @@ async function createAndWatchAView(page) {
   await page.getByRole("link", { name: "Watch marked change" }).click();
   await page.getByRole("cell", { name: "<b>reefer" }).waitFor();
   await changes(page.locator("#view tbody"));
+
+  const elsewhere = (data) => page.request.post(new URL("/v1/sql", page.url()).href, { data, failOnStatusCode: true });
+  await elsewhere("DROP MATERIALIZED VIEW marked");
+  await page.locator("#view .pill.bad").waitFor();
+  await elsewhere("CREATE MATERIALIZED VIEW marked AS SELECT max(region) || ' again' AS region FROM ports");
+  await page.getByRole("cell", { name: "again" }).waitFor();
 }
 
 visit(async (page) => {
