@@ -18,8 +18,6 @@ pub struct Config {
     pub routing: Option<Routing>,
     /// More than this is too much for one worker to relay.
     pub hub_bytes_per_second_max: u64,
-    /// Whether each vnode's heir keeps a copy of it, as of the last checkpoint.
-    pub warm_copies: bool,
     /// The log is summed up in a snapshot, and later deleted, in blocks of this many entries. It must be the same on
     /// all of a cluster's coordinators.
     pub log_block_entries: u64,
@@ -39,7 +37,6 @@ impl Config {
             failure_timeout: Duration::from_secs(1),
             routing: None,
             hub_bytes_per_second_max: 60_000_000,
-            warm_copies: false,
             log_block_entries: 256,
             orphan_epochs: 300,
             collect_interval: Duration::from_secs(10),

@@ -26,9 +26,6 @@ pub struct Flags {
     /// How workers reach each other: direct, grid2, grid3, hubs or hub-grid [default: chosen to suit the cluster]
     #[arg(long)]
     route: Option<freshet_coordinator::Routing>,
-    /// Have each vnode's heir keep a copy of it
-    #[arg(long)]
-    warm_copies: bool,
 }
 
 pub async fn run(flags: Flags) -> Result<()> {
@@ -41,7 +38,6 @@ pub async fn run(flags: Flags) -> Result<()> {
         checkpoint_interval: flags.checkpoint_interval.unwrap_or(usual.checkpoint_interval),
         failure_timeout: flags.failure_timeout.unwrap_or(usual.failure_timeout),
         routing: flags.route,
-        warm_copies: flags.warm_copies,
         ..usual
     };
     freshet_coordinator::run(config, store, network, Clock::System, process_usage, stop).await;

@@ -35,24 +35,7 @@ pub fn place(before_names: &[Name], before: &[Rank], after: &[Candidate]) -> Vec
 
     let drawers: Vec<Drawer> = after.iter().map(Drawer::new).collect();
     let held = Vnode::all().zip(before).filter_map(|(vnode, owner)| Some((vnode, staying[owner.index()]?)));
-    settle(&drawers, &longest_first(&drawers, held), None)
-}
-
-/// Who would get each vnode from [`place`] if its owner alone left. `None` if there is nobody else.
-pub fn heirs(owners: &[Rank], members: &[Candidate]) -> Vec<Option<Rank>> {
-    let mut heirs = vec![None; VNODES];
-    if members.len() < 2 {
-        return heirs;
-    }
-    let drawers: Vec<Drawer> = members.iter().map(Drawer::new).collect();
-    let held = longest_first(&drawers, Vnode::all().zip(owners.iter().copied()));
-    for leaver in (0..members.len() as u16).map(Rank) {
-        let after = settle(&drawers, &held, Some(leaver));
-        for vnode in (0..VNODES).filter(|&vnode| owners[vnode] == leaver) {
-            heirs[vnode] = Some(after[vnode]);
-        }
-    }
-    heirs
+    settle(&drawers, &longest_first(&drawers, held))
 }
 
 /// Orders holdings by their holder's straw, so that those left over when a quota is full are the shortest.
@@ -63,10 +46,8 @@ fn longest_first(drawers: &[Drawer], held: impl Iterator<Item = (Vnode, Rank)>) 
 }
 
 /// Lets holders keep what their quotas allow, then deals out the rest.
-fn settle(drawers: &[Drawer], held: &[(Vnode, Rank)], leaver: Option<Rank>) -> Vec<Rank> {
-    let ranks = || (0..drawers.len() as u16).map(Rank);
-    let weight = |rank: Rank| if Some(rank) == leaver { 0 } else { drawers[rank.index()].weight };
-    let mut quotas = Quotas::new(&ranks().map(weight).collect::<Vec<_>>());
+fn settle(drawers: &[Drawer], held: &[(Vnode, Rank)]) -> Vec<Rank> {
+    let mut quotas = Quotas::new(&drawers.iter().map(|drawer| drawer.weight).collect::<Vec<_>>());
 
     let mut kept = vec![None; VNODES];
     for &(vnode, holder) in held {
@@ -76,7 +57,7 @@ fn settle(drawers: &[Drawer], held: &[(Vnode, Rank)], leaver: Option<Rank>) -> V
         }
     }
 
-    let mut takers: Vec<Rank> = ranks().collect();
+    let mut takers: Vec<Rank> = (0..drawers.len() as u16).map(Rank).collect();
     let mut deal = |vnode: Vnode| {
         takers.retain(|&rank| quotas.has_room(rank));
         let winner = takers.iter().copied().max_by_key(|rank| drawers[rank.index()].draw(vnode));

@@ -20,17 +20,16 @@ pub struct Quotas {
 }
 
 impl Quotas {
-    /// A worker of weight zero gets nothing.
     pub fn new(weights: &[u32]) -> Self {
         let total: u64 = weights.iter().copied().map(u64::from).sum();
         assert!(total > 0, "vnodes need a worker to hold them");
         // Exact enough that different ratios of a count to a 32-bit weight never compare equal.
-        let load = |count: u32, worker: usize| (u128::from(count) << 64).checked_div(u128::from(weights[worker]));
+        let load = |count: u32, worker: usize| (u128::from(count) << 64) / u128::from(weights[worker]);
 
         // The method gives nobody less than its share rounded down, so only the remainder is dealt one by one.
         let mut room: Vec<u32> = weights.iter().map(|&w| (VNODES as u64 * u64::from(w) / total) as u32).collect();
-        let bid = |room: &[u32], worker: usize| Some(Reverse((load(room[worker] + 1, worker)?, worker)));
-        let mut bids: BinaryHeap<_> = (0..room.len()).filter_map(|worker| bid(&room, worker)).collect();
+        let bid = |room: &[u32], worker: usize| Reverse((load(room[worker] + 1, worker), worker));
+        let mut bids: BinaryHeap<_> = (0..room.len()).map(|worker| bid(&room, worker)).collect();
 
         let mut contends = vec![false; room.len()];
         let mut left = VNODES - room.iter().sum::<u32>() as usize;
@@ -43,7 +42,7 @@ impl Quotas {
             left -= lowest.len();
             for worker in lowest {
                 room[worker] += 1;
-                bids.extend(bid(&room, worker));
+                bids.push(bid(&room, worker));
             }
         }
         Self { room, contends, contested: left as u32 }
@@ -66,7 +65,7 @@ impl Quotas {
 
 /// Removes all the workers that tie for the lowest bid.
 fn pop_lowest(bids: &mut BinaryHeap<Reverse<(u128, usize)>>) -> Vec<usize> {
-    let Reverse((lowest, _)) = *bids.peek().expect("every worker with a weight has a bid");
+    let Reverse((lowest, _)) = *bids.peek().expect("every worker has a bid");
     let mut workers = Vec::new();
     while let Some(&Reverse((bid, worker))) = bids.peek()
         && bid == lowest

@@ -41,7 +41,6 @@ pub struct Scenario {
     pub exchange: Budget,
     pub chain_sections_max: usize,
     pub checkpoint_interval: Duration,
-    pub warm_copies: bool,
     /// Garbage and the log are collected as soon as the protocol allows, well within the length of a fault.
     pub hasty_collector: bool,
 }
@@ -85,7 +84,6 @@ impl Scenario {
             exchange: if dice.chance(0.3) { Budget { reserved: 2000, lendable: 200 } } else { Budget::default() },
             chain_sections_max: dice.pick(&[1, 2, 4, 64]),
             checkpoint_interval: millis(dice.pick(&[200, 2000])),
-            warm_copies: workers < 20 && dice.chance(0.3),
             hasty_collector: dice.chance(0.7),
             hub_bytes_per_second_max: dice.pick(&[100, 1000, 1_000_000]),
         }
@@ -109,7 +107,6 @@ impl Scenario {
             hub_bytes_per_second_max: u64::MAX,
             exchange: Budget::default(),
             checkpoint_interval: freshet_coordinator::Config::new("".into(), "".into()).checkpoint_interval,
-            warm_copies: false,
             hasty_collector: false,
             ..drawn
         }
@@ -122,14 +119,8 @@ impl Scenario {
 
     pub fn coordinator(&self, name: Name) -> freshet_coordinator::Config {
         let usual = freshet_coordinator::Config::new(name.clone(), name);
-        let Scenario { routing, hub_bytes_per_second_max, warm_copies, checkpoint_interval, .. } = *self;
-        let config = freshet_coordinator::Config {
-            routing,
-            hub_bytes_per_second_max,
-            warm_copies,
-            checkpoint_interval,
-            ..usual
-        };
+        let Scenario { routing, hub_bytes_per_second_max, checkpoint_interval, .. } = *self;
+        let config = freshet_coordinator::Config { routing, hub_bytes_per_second_max, checkpoint_interval, ..usual };
         if !self.hasty_collector {
             return config;
         }

@@ -253,15 +253,7 @@ impl Steering {
     }
 
     fn choose_guests(&mut self, ledger: &Ledger) {
-        let mut guests = self.moving.as_ref().map(|moving| moving.target.gains(&ledger.members)).unwrap_or_default();
-        if self.config.warm_copies {
-            for (name, vnodes) in target::heirs(&ledger.members) {
-                let all = guests.entry(name).or_default();
-                all.extend(vnodes);
-                all.sort_unstable();
-                all.dedup();
-            }
-        }
+        let guests = self.moving.as_ref().map(|moving| moving.target.gains(&ledger.members)).unwrap_or_default();
         let before = std::mem::replace(&mut self.guests, guests);
         let dismissed = before.into_keys().filter(|name| !self.guests.contains_key(name));
         self.start_round(ledger, self.guests.keys().cloned().chain(dismissed).collect());

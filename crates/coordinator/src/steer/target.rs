@@ -38,16 +38,6 @@ fn seat(before: &[Identity], wanted: Vec<Identity>) -> Vec<Identity> {
     seats.into_iter().filter_map(|seat| seat.or_else(|| unseated.next())).collect()
 }
 
-/// The vnodes that each member would get if their owner failed.
-pub fn heirs(members: &Members) -> BTreeMap<Name, Vec<Vnode>> {
-    let mut heirs: BTreeMap<Name, Vec<Vnode>> = BTreeMap::new();
-    for (vnode, heir) in Vnode::all().zip(freshet_placement::heirs(&members.owners, &candidates(&members.workers))) {
-        heir.into_iter()
-            .for_each(|heir| heirs.entry(members.workers[heir.index()].name.clone()).or_default().push(vnode));
-    }
-    heirs
-}
-
 impl Target {
     /// `departure` says why a worker that is still known is left out.
     pub fn new(

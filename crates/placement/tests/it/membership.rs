@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_placement::heirs;
 use freshet_protocol::{Name, VNODES};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -113,23 +112,4 @@ proptest! {
         prop_assert!(table.names().eq(Table::default().with(reversed.clone()).names()));
         prop_assert!(table.names().eq(table.with(reversed).names()));
     }
-
-    #[test]
-    fn heirs_are_who_a_leave_would_choose(weights in vec(weight(), 2..60), index in any::<Index>()) {
-        let table = Table::new(weights);
-        let leaver = index.index(table.members.len());
-        let heirs = heirs(&table.owners, &table.members);
-        for ((owner, heir), next) in table.owners.iter().zip(heirs).zip(table.without(leaver).names()) {
-            prop_assert!(owner.index() != leaver || &table.members[heir.unwrap().index()].name == next);
-        }
-    }
-}
-
-#[test]
-fn heirs_are_spread_over_the_cluster() {
-    let table = Table::new(vec![1000; 1000]);
-    let owners = heirs(&table.owners, &table.members).into_iter().flatten().collect();
-    assert!(Table { owners, ..table }.counts().into_iter().all(|count| count <= 16));
-    let alone = Table::new([1000]);
-    assert_eq!(heirs(&alone.owners, &alone.members), vec![None; VNODES]);
 }
