@@ -40,8 +40,8 @@ Three runs each, on a shared machine, with equal weights.
 | 300 | 15-16 ms | 0.5 ms | 0.5 ms | 29 ms | 13 / 14 |
 | 1,000 | 43-44 ms | 0.7-0.9 ms | 0.7-0.8 ms | 196 ms | 4 / 4 |
 
-`heirs` runs the real placement once for each worker, so it can't disagree with it. At 1,000 workers it is too slow to
-call on every tick.
+`heirs` runs the real placement once for each worker, so it can't disagree with it. It served warm copies, and went
+with them ([0003](0003-recovery.md)); it is in 419cabb.
 
 ## A wrong guess
 Skew swaps first chose the trade that left the busier of the two workers least busy. With two hot vnodes left on a

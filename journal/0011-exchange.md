@@ -20,7 +20,8 @@ two system calls. The last column is bytes on the wire over payload bytes, with 
 
 A hop costs a delay and most of another copy of the data, so we take the fewest that keep a worker under about 40 peers:
 direct up to 32 members, two hops up to 400, then three. Those two limits are a judgement from this table, not from a
-real network. An empty frame is 7 bytes while epoch numbers are small.
+real network, on which it proved too many: [0013](0013-hubs.md) keeps the grid for heavy traffic only. An empty frame is
+7 bytes while epoch numbers are small.
 
 A relay holds what it has for the next hop until its own barrier is ready, so data adds no frames. It lets go earlier only
 when it has a full frame, or when a sender is short of the credit that those bytes occupy.
