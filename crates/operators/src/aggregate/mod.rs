@@ -53,7 +53,9 @@ impl Accumulation {
             VarPop | VarSamp | StddevPop | StddevSamp => Self::Sums(&[Values, Total, Squares]),
             Min | Max if append_only => Self::Least(field(call.function == Max)),
             Min | Max => Self::Bag(vec![field(call.function == Max)]),
-            Percentile { descending, .. } | Mode { descending } => Self::Bag(vec![field(*descending)]),
+            Percentile { descending, .. } => Self::Bag(vec![field(*descending)]),
+            // Values that are equal must be counted together.
+            Mode { descending } => Self::Bag(vec![Field::sort(ty, *descending, false)]),
             StringAgg { order, .. } | Nth { order, .. } => {
                 let order = order.iter().map(|key| Field::sort(key.expr.ty, key.descending, key.nulls_first));
                 Self::Bag(order.chain([field(false)]).collect())
