@@ -1,6 +1,6 @@
 //! What the workers and the store do: run levels, keep checkpoints, and start generations.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use freshet_protocol::engine::{Engine, Halt, Layout, Step};
@@ -18,6 +18,8 @@ const OPEN_EPOCHS_MAX: usize = 4;
 pub struct Cluster {
     /// By rank.
     pub engines: Vec<Dataflow>,
+    /// For each rank, the vnodes of others that it keeps a copy of, as of the checkpoint.
+    guests: Vec<BTreeSet<Vnode>>,
     pub stopped: Vec<ViewId>,
     /// Engines that were given up, and may come back with whatever they held.
     spares: Vec<Dataflow>,
@@ -44,10 +46,10 @@ type Member = (Dataflow, Vec<Vnode>);
 
 impl Cluster {
     pub fn new(members: usize, budget: u64, rng: SmallRng, log: &Log) -> Self {
-        let (engines, stopped, spares, sections, open) = Default::default();
+        let (engines, guests, stopped, spares, sections, open) = Default::default();
         let (owners, checkpoint, begun, catalog) = Default::default();
         let mut cluster =
-            Self { engines, stopped, spares, owners, checkpoint, sections, begun, open, catalog, budget, rng };
+            Self { engines, guests, stopped, spares, owners, checkpoint, sections, begun, open, catalog, budget, rng };
         cluster.crash(log, members);
         cluster
     }
@@ -129,16 +131,17 @@ impl Cluster {
 
     /// At any finished epoch since the last one.
     pub fn checkpoint(&mut self) {
-        let done = self.open.front().map_or(self.begun.0, |open| open.epoch.0 - 1);
+        let done = self.done().0;
         let upto = Epoch(self.rng.random_range(self.checkpoint.0..=done));
         self.checkpoint_at(upto);
     }
 
-    /// Returns the vnodes that were saved whole.
-    pub fn checkpoint_at(&mut self, upto: Epoch) -> Vec<Vnode> {
+    /// Guests catch up with it at once.
+    pub fn checkpoint_at(&mut self, upto: Epoch) {
         let share = *[0.0, 0.0, 0.5, 1.0].choose(&mut self.rng).expect("there are some");
         let whole: Vec<_> = all_vnodes().filter(|_| self.rng.random_bool(share)).collect();
         self.sections.retain(|vnode, _| whole.binary_search(vnode).is_err());
+        let older: BTreeMap<_, _> = self.sections.iter().map(|(vnode, sections)| (*vnode, sections.len())).collect();
         for engine in &mut self.engines {
             for (vnode, section) in engine.save(self.checkpoint, upto, &whole) {
                 self.sections.entry(vnode).or_default().push(section);
@@ -146,7 +149,9 @@ impl Cluster {
             engine.forget(upto);
         }
         self.checkpoint = upto;
-        whole
+        for (engine, guests) in self.engines.iter_mut().zip(&self.guests) {
+            guests.iter().for_each(|vnode| load(&self.sections, engine, *vnode, older.get(vnode).map_or(0, |n| *n)));
+        }
     }
 
     pub fn crash(&mut self, log: &Log, count: usize) {
@@ -157,39 +162,44 @@ impl Cluster {
         self.start(log, members, owners);
     }
 
-    /// New owners load their vnodes as guests, epochs go on, and after the next checkpoint the guests catch up.
+    /// New owners load their vnodes as guests, epochs go on, and the next checkpoint is where they take over.
     pub fn rebalance(&mut self, log: &Log, count: usize) {
-        let (old, mut members) = (self.engines.len(), self.dissolve());
+        let (old, standing) = (self.engines.len(), self.guests.clone());
+        let mut members = self.dissolve();
         let owners = self.regroup(&mut members, count);
-        let guests: Vec<_> = Vnode::all().filter(|vnode| owners[vnode.index()] != self.owners[vnode.index()]).collect();
-        let loaded: Vec<_> =
-            guests.iter().map(|vnode| self.load(&mut members[owners[vnode.index()].index()].0, *vnode, 0)).collect();
-
-        let mut joiners = members.split_off(old);
+        self.guests = standing;
+        self.guests.resize(members.len(), BTreeSet::new());
+        for vnode in Vnode::all().filter(|vnode| owners[vnode.index()] != self.owners[vnode.index()]) {
+            let heir = owners[vnode.index()].index();
+            if self.guests[heir].insert(vnode) {
+                load(&self.sections, &mut members[heir].0, vnode, 0);
+            }
+        }
         self.engines = members.into_iter().map(|(engine, _)| engine).collect();
-        let (stopped, steps) = (self.stopped.len(), self.rng.random_range(0..12));
-        if !(0..steps).all(|_| (self.step(log), self.stopped.len() == stopped).1) {
-            return;
-        }
-        let done = self.open.front().map_or(self.begun, |open| Epoch(open.epoch.0 - 1));
-        let whole = self.checkpoint_at(done);
 
-        members = self.dissolve();
-        members.append(&mut joiners);
-        for (vnode, loaded) in guests.into_iter().zip(loaded) {
-            let (engine, kept) = &mut members[owners[vnode.index()].index()];
-            self.load(engine, vnode, if whole.binary_search(&vnode).is_ok() { 0 } else { loaded });
-            kept.push(vnode);
+        let (joiners, stopped) = (self.engines.split_off(old), self.stopped.len());
+        for _ in 0..self.rng.random_range(0..12) {
+            self.step(log);
+            if self.stopped.len() > stopped {
+                return;
+            }
         }
+        self.engines.extend(joiners);
+        self.checkpoint_at(self.done());
+        let mut members = self.dissolve();
+        members[old..].iter_mut().for_each(|(_, kept)| kept.retain(|vnode| *vnode != Vnode::SHARED));
         members.truncate(count);
         self.start(log, members, owners);
     }
 
+    fn done(&self) -> Epoch {
+        self.open.front().map_or(self.begun, |open| Epoch(open.epoch.0 - 1))
+    }
+
     fn dissolve(&mut self) -> Vec<Member> {
-        let owned = |rank| {
-            all_vnodes().filter(|vnode| self.owners.get(vnode.index()).is_none_or(|owner| *owner == rank)).collect()
-        };
-        self.engines.drain(..).zip(0..).map(|(engine, rank)| (engine, owned(Rank(rank)))).collect()
+        let members = self.engines.drain(..).zip(self.guests.drain(..)).zip((0..).map(Rank));
+        let member = |((engine, guests), rank)| (engine, owned(&self.owners, rank).chain(guests).collect());
+        members.map(member).collect()
     }
 
     /// Adds members that own nothing until there are `count`, and deals the vnodes to the first so many. Some stay where they are.
@@ -217,35 +227,37 @@ impl Cluster {
         let (count, at) = (members.len(), self.checkpoint.0 as usize);
         let next = log.epochs.get(at + 1).unwrap_or(&log.epochs[at]);
         let mut missing = Vec::new();
-        for ((mut engine, mut kept), me) in members.into_iter().zip((0..).map(Rank)) {
+        for ((mut engine, kept), me) in members.into_iter().zip((0..).map(Rank)) {
+            let mine: BTreeSet<_> = owned(&self.owners, me).collect();
+            let keep: Vec<_> =
+                kept.into_iter().filter(|vnode| mine.contains(vnode) || self.rng.random_bool(0.5)).collect();
             let (owners, stopped) = (self.owners.clone(), self.stopped.clone());
-            kept.sort_unstable();
-            let mine = all_vnodes().filter(|vnode| owners.get(vnode.index()).is_none_or(|owner| *owner == me));
-            missing.push(mine.filter(|vnode| kept.binary_search(vnode).is_err()).collect::<Vec<_>>());
             let layout = Layout { me, members: count, owners, checkpoint: self.checkpoint, stopped, built: next.built };
-            engine.restart(layout, &kept);
+            engine.restart(layout, &keep);
+            let kept = BTreeSet::from_iter(keep);
+            missing.push(&mine - &kept);
+            self.guests.push(&kept - &mine);
             self.engines.push(engine);
         }
         self.set_catalog(log, log.epochs[at].catalog.version);
-        let mut engines = std::mem::take(&mut self.engines);
-        for (engine, missing) in engines.iter_mut().zip(missing) {
-            for vnode in missing {
-                self.load(engine, vnode, 0);
-            }
+        for (engine, missing) in self.engines.iter_mut().zip(missing) {
+            missing.into_iter().for_each(|vnode| load(&self.sections, engine, vnode, 0));
             if self.rng.random_bool(0.5) {
                 engine.forget(self.checkpoint);
                 engine.meter();
             }
         }
-        self.engines = engines;
     }
+}
 
-    /// Loads all but the first `loaded` sections, and returns how many there are.
-    fn load(&self, engine: &mut Dataflow, vnode: Vnode, loaded: usize) -> usize {
-        let sections = self.sections.get(&vnode).map_or(&[][..], Vec::as_slice);
-        engine.load(vnode, loaded == 0, sections[loaded..].to_vec()).expect("they were saved by an engine");
-        sections.len()
-    }
+/// Loads all but the first `loaded` of a vnode's sections.
+fn load(sections: &BTreeMap<Vnode, Vec<Bytes>>, engine: &mut Dataflow, vnode: Vnode, loaded: usize) {
+    let sections = sections.get(&vnode).map_or(&[][..], |sections| &sections[loaded..]);
+    engine.load(vnode, loaded == 0, sections.to_vec()).expect("they were saved by an engine");
+}
+
+fn owned(owners: &Owners, rank: Rank) -> impl Iterator<Item = Vnode> {
+    all_vnodes().filter(move |vnode| owners.get(vnode.index()).is_none_or(|owner| *owner == rank))
 }
 
 fn all_vnodes() -> impl Iterator<Item = Vnode> {

@@ -188,11 +188,6 @@ fn run(seed: u64) {
 }
 
 #[test]
-fn a_worker_that_left_before_a_view_was_born_keeps_it_on_its_return() {
-    run(68);
-}
-
-#[test]
 fn every_view_is_its_query_at_every_epoch() {
     let seeds = std::env::var("FRESHET_SEEDS").unwrap_or("0..40".into());
     let (from, to) = seeds.split_once("..").expect("a range");

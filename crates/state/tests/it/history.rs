@@ -135,6 +135,18 @@ fn a_dropped_node_lasts_while_it_can_be_returned_to() {
 }
 
 #[test]
+fn a_node_that_was_not_yet_born_when_its_worker_left_survives_the_return() {
+    let (mut owner, mut stale) = (State::default(), State::default());
+    let models = run(&mut owner, &[vec![Change::Set(Vnode(0), vec![1], Some(vec![2]))]]);
+    stale.tables(MAP, Epoch(1));
+    stale.retain_nodes(Epoch(1), |node| node != MAP);
+    stale.restart(Epoch(5), &[], |_| true);
+    load(&mut stale, true, owner.save(Epoch(0), Epoch(1), &VNODES));
+    stale.forget(Epoch(5));
+    assert_eq!(Model::read(&mut stale, Epoch(5)), models[1]);
+}
+
+#[test]
 fn expired_rows_go_and_no_others() {
     const WINDOW: u32 = 20;
     let mut state = State::default();
