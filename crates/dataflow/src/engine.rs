@@ -12,13 +12,19 @@ use freshet_protocol::engine::{Engine, Halt, Layout, Meter, Step};
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, Level, Vnode};
+use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::lane::Lane;
 use crate::source::Reading;
 use crate::{answer, meter};
 
+/// Expressions and chains of stateless nodes are evaluated by recursion.
+const STACK_BYTES: usize = 64 << 20;
+
 pub struct Dataflow {
     lanes: Vec<Lane>,
+    /// A thread for each lane but the first.
+    pool: Option<ThreadPool>,
     /// The last reading. Taking one visits every node, which an idle worker need not do.
     meter: Meter,
 }
@@ -27,8 +33,11 @@ impl Dataflow {
     /// `memory_budget` is in bytes, over all threads.
     pub fn new(threads: usize, memory_budget: u64) -> Self {
         assert!(threads > 0, "a dataflow needs a thread");
+        let pool = ThreadPoolBuilder::new().num_threads(threads - 1).stack_size(STACK_BYTES);
+        let pool = (threads > 1).then(|| pool.thread_name(|_| "lane".into()).build().expect("threads can be started"));
         Self {
             lanes: (0..threads).map(|_| Lane::new(memory_budget / threads as u64)).collect(),
+            pool,
             meter: Meter::default(),
         }
     }
@@ -37,17 +46,18 @@ impl Dataflow {
         vnode.index() % self.lanes.len()
     }
 
-    /// Runs the first lane on this thread, and each other on its own.
+    /// Runs the first lane on this thread, and the others on the pool.
     fn each<T: Send>(&mut self, task: impl Fn(usize, &mut Lane) -> T + Sync) -> Vec<T> {
         let (first, others) = self.lanes.split_first_mut().expect("there is a lane");
-        let task = &task;
-        std::thread::scope(|scope| {
-            let others: Vec<_> =
-                others.iter_mut().zip(1..).map(|(lane, i)| scope.spawn(move || task(i, lane))).collect();
-            let first = task(0, first);
-            let others = others.into_iter().map(|other| other.join().unwrap_or_else(|e| std::panic::resume_unwind(e)));
-            std::iter::once(first).chain(others).collect()
-        })
+        let Some(pool) = &self.pool else { return vec![task(0, first)] };
+        let (task, mut results) = (&task, others.iter().map(|_| None).collect::<Vec<_>>());
+        let first = pool.in_place_scope(|scope| {
+            for ((lane, result), index) in others.iter_mut().zip(&mut results).zip(1..) {
+                scope.spawn(move |_| *result = Some(task(index, lane)));
+            }
+            task(0, first)
+        });
+        std::iter::once(first).chain(results.into_iter().flatten()).collect()
     }
 }
 
