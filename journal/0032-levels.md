@@ -39,3 +39,10 @@ Payloads first had no lengths, so a level began by reading every record into a l
 each node's run (`eabbb80`), records are read just before they are received, into one buffer: 1.1%, 3.3% and 2.7% more
 events a CPU-second on three seeds. Sorting those records by vnode, to visit each shard once, lost 0.5%, 2.5% and 3.2%,
 and was not landed.
+
+Lanes were first run on threads started for each level. A pool took two workers of three threads, at 200,000 events a
+second for 12 s, from 11.3, 11.2 and 11.0 CPU-seconds to 9.7, 8.8 and 10.1, each pair run side by side.
+
+We expected the levels to be an idle epoch's largest cost. It was the meter, which walked every vertex. With its numbers
+kept dense, a reading and a live question together take 264 us instead of 444 for 1,200 views. An idle worker with those
+views uses 1.0% to 1.2% of a core and 60 MB.

@@ -40,3 +40,8 @@ longer delay *raised* page faults in the engine from 7% to 9-10% of the samples,
 It is the first touch of a page that is dear in this virtual machine, so what counts is the peak. The allocator keeps
 its defaults. Instead a checkpoint is no longer copied whole before it is uploaded (`3a15e3f`), and slices are smaller
 (0031).
+
+## Where it stands
+With these changes and those to the operators and their state, 60M events through four workers made 1,039,000 events a
+CPU-second over all processes, with 1.72 GiB of state. That is one run, at a load of 68 to 85. Two million is out of
+reach of tuning: the engine alone makes 1.1 to 1.6 million here.
