@@ -23,6 +23,8 @@ pub struct Status {
     /// The latest, oldest first.
     pub rebalances: Vec<Rebalance>,
     pub build: Option<BuildStatus>,
+    /// Of the builds that have ended.
+    pub coverage: Vec<Coverage>,
     /// What holds ingestion back, if anything does.
     pub bottleneck: Option<String>,
     /// What an operator should look at, such as a damaged object by its name.
@@ -117,6 +119,12 @@ pub struct BuildStatus {
     pub version: CatalogVersion,
     /// From 0 to 1.
     pub progress: f32,
-    /// The first epoch that the new views cover of each table that is fed again.
-    pub covers: Vec<(TableId, Epoch)>,
+}
+
+/// The first epoch of a table with a retention that the views of one catalog version cover.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Coverage {
+    pub version: CatalogVersion,
+    pub table: TableId,
+    pub since: Epoch,
 }

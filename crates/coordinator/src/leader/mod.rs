@@ -215,6 +215,10 @@ impl Leader {
             match record {
                 Record::Seal(seal) => {
                     self.admission.sealed(now, &seal.work);
+                    if seal.work.build.as_ref().is_some_and(|step| step.last) {
+                        // So that whoever finds the new views ready can also learn what they cover.
+                        self.send_status(now);
+                    }
                     self.announce_epoch();
                 }
                 Record::Checkpoint(checkpoint) => {

@@ -40,8 +40,8 @@ impl Leader {
             build: ledger.build.as_ref().map(|build| BuildStatus {
                 version: build.version,
                 progress: (build.fed_rows as f32 / build.total_rows.max(1) as f32).min(1.0),
-                covers: build.covers.clone(),
             }),
+            coverage: ledger.coverage.clone(),
             problems: problems.into_iter().take(PROBLEMS_MAX).collect(),
             stopped_views: ledger.members.stopped.clone(),
             view_costs: self.view_costs(),

@@ -46,7 +46,7 @@ pub struct Seal {
     pub newest: Vec<(TableId, Timestamp)>,
     /// If it changes the catalog.
     pub tables: Option<Vec<TableRules>>,
-    /// How far the build has come after it. `None` once it has ended.
+    /// How far the build has come after it, if it has a step of one.
     pub build: Option<Build>,
 }
 

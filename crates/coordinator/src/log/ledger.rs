@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use freshet_protocol::gateway::{Sealed, TableRules};
-use freshet_protocol::status::Rebalance;
+use freshet_protocol::status::{Coverage, Rebalance};
 use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Name, TableId, Term, Timestamp};
 use serde::{Deserialize, Serialize};
@@ -29,6 +29,7 @@ pub struct Ledger {
     pub epochs: VecDeque<Arc<Work>>,
     pub pages: Vec<PageRef>,
     pub build: Option<Build>,
+    pub coverage: Vec<Coverage>,
     pub checkpoint: Arc<Checkpoint>,
     pub members: Arc<Members>,
     pub rebalances: VecDeque<Rebalance>,
@@ -109,6 +110,7 @@ impl Ledger {
                 (rules.id, self.tables.remove(&rules.id).map_or(fresh, |table| Table { rules, ..table }))
             };
             self.tables = tables.iter().map(table).collect();
+            self.coverage.retain(|coverage| self.tables.contains_key(&coverage.table));
         }
         for input in &work.inputs {
             self.ingested_rows += u64::from(input.slice.rows);
@@ -119,6 +121,13 @@ impl Ledger {
         }
         self.producers.extend(sequences.iter().map(|seq| (seq.producer.clone(), (seq.last, work.epoch))));
         self.build.clone_from(build);
+        if let Some(build) = self.build.take_if(|_| work.build.as_ref().is_some_and(|step| step.last)) {
+            let forgets = |id: &&TableId| self.tables.get(id).is_some_and(|table| table.rules.retention.is_some());
+            self.coverage.extend(build.replay.iter().filter(forgets).map(|&table| {
+                let fed = build.covers.iter().find(|(fed, _)| *fed == table);
+                Coverage { version: build.version, table, since: fed.map_or(build.since, |(_, epoch)| *epoch) }
+            }));
+        }
         self.recent.push_back(Sealed {
             epoch: work.epoch,
             time: work.time,

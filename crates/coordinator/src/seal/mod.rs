@@ -157,7 +157,7 @@ impl Sealer {
             built,
         };
         Some(Seal {
-            build: build.filter(|_| work.build.as_ref().is_some_and(|step| !step.last)),
+            build,
             work: Arc::new(work),
             sequences: intake.sequences.into_values().collect(),
             newest: intake.newest.into_iter().collect(),

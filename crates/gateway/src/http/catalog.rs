@@ -13,13 +13,17 @@ pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> 
     let tables = catalog.tables.values();
     let tables: Value =
         tables.map(|table| json!({"name": table.name, "columns": columns(&table.columns), "key": table.key})).collect();
+    let status = gateway.uplink.cluster().status().cloned().unwrap_or_default();
     let views = catalog.views.iter().map(|(id, view)| {
+        let coverage = status.coverage.iter().filter(|coverage| coverage.version == view.created);
+        let covers = coverage.filter_map(|it| Some((catalog.tables.get(&it.table)?.name.clone(), it.since.0)));
         json!({
             "id": id,
             "name": view.name,
             "columns": columns(&view.columns),
             "materialized": view.materialized.is_some(),
             "sql": view.sql,
+            "covers": covers.collect::<Value>(),
         })
     });
     Ok(Json(json!({"version": catalog.version, "tables": tables, "views": views.collect::<Value>()})))
