@@ -2,9 +2,12 @@
 import asyncio
 import json
 import time
+from urllib.parse import urlsplit
 
 import aiohttp
 
+import postgres
+from cluster import POSTGRES_OFFSET
 from record import Batch, Stream
 from workload import COLUMNS
 
@@ -133,6 +136,10 @@ class Clients:
             async for frame in socket:
                 if frame.type == aiohttp.WSMsgType.TEXT:
                     yield frame.json()
+
+    def by_postgres(self, params):
+        gateway = urlsplit(self.url(""))
+        return postgres.subscribe(gateway.hostname, gateway.port + POSTGRES_OFFSET, params["views"], params.get("after"))
 
     async def by_fetch(self, params):
         params["wait_ms"] = 1000

@@ -11,6 +11,7 @@ from relay import Relay
 ROLES = {"c": ("coordinator", 17100), "w": ("worker", 17200), "g": ("gateway", 17300)}
 BUCKET_PORT = 17000
 RELAY_OFFSET = 1000
+POSTGRES_OFFSET = 50
 
 
 def port(name):
@@ -18,9 +19,10 @@ def port(name):
 
 
 class Cluster:
-    def __init__(self, binary, folder, record, rng, on_s3=False, relayed=False, threads=1, memory="2GiB"):
+    def __init__(self, binary, folder, record, rng, on_s3=False, relayed=False, route=None, threads=1, memory="2GiB"):
         self.binary, self.folder, self.record, self.relayed = binary, folder, record, relayed
-        self.worker_flags = ["--threads", str(threads), "--memory", memory]
+        self.flags = {"w": ["--threads", str(threads), "--memory", memory], "c": ["--route", route] if route else []}
+        self.workers = [f"w{n + 1}" for n in range(9 if route else 4)]  # Fewer would leave a route nothing to relay.
         self.host = "127.{}.{}.{}".format(*(os.getpid() + (64 << 16)).to_bytes(3, "big"))
         self.bucket = Bucket(rng) if on_s3 else None
         self.running = {}
@@ -33,7 +35,7 @@ class Cluster:
     async def open(self):
         if self.bucket:
             await self.bucket.start(self.host, BUCKET_PORT)
-        names = ["c1", "c2", "w1", "w2", "w3", "w4"]
+        names = ["c1", "c2", *self.workers]
         if self.relayed:
             for name in names:
                 self.relays[name] = Relay(self.host, port(name))
@@ -45,7 +47,8 @@ class Cluster:
             store = "s3://audit/cluster" if self.bucket else self.folder / "store"
             command = [self.binary, ROLES[name[0]][0], "--store", store, "--name", name, "--listen", self.address(name)]
             command += ["--cache", self.folder / "caches" / name]
-            command += self.worker_flags if name[0] == "w" else []
+            command += self.flags.get(name[0], [])
+            command += ["--pg-listen", f"{self.host}:{port(name) + POSTGRES_OFFSET}"] if name[0] == "g" else []
             command += ["--advertise", f"{self.host}:{port(name) + RELAY_OFFSET}"] if name in self.relays else []
             environment = os.environ | {
                 "AWS_ENDPOINT": f"http://{self.host}:{BUCKET_PORT}",
@@ -96,6 +99,15 @@ class Cluster:
         self.pause(*names)
         await asyncio.sleep(seconds)
         self.resume(*names)
+
+    async def throttle(self, name, seconds):
+        """Lets the node run for a tenth of the time."""
+        self.record.note(f"throttle {name}")
+        for _ in range(int(seconds * 4)):
+            self.running[name].send_signal(signal.SIGSTOP)
+            await asyncio.sleep(0.225)
+            self.running[name].send_signal(signal.SIGCONT)
+            await asyncio.sleep(0.025)
 
     async def blackout(self):
         self.record.blackouts.append(time.time())

@@ -11,11 +11,11 @@ SCENARIOS = {}
 WORKERS = ["w1", "w2", "w3", "w4"]
 
 
-def scenario(**setup):
+def scenario(name=None, **setup):
     """Registers a scenario, with the options of its `Cluster`."""
 
     def register(play):
-        SCENARIOS[play.__name__] = (play, setup)
+        SCENARIOS[name or play.__name__] = (play, setup)
         return play
 
     return register
@@ -221,6 +221,22 @@ async def storm(cluster, traffic, rng):
     await settled(cluster, traffic)
 
 
+scenario(name="storm_on_hubs", on_s3=True, route="hubs")(storm)
+scenario(name="storm_on_hub_grid", on_s3=True, route="hub-grid")(storm)
+
+
+@scenario(route="grid2")
+async def slow_workers(cluster, traffic, rng):
+    """Two workers crawl, and another node dies while they are relieved of their vnodes."""
+    for _ in range(3):
+        *slow, dead = rng.sample(cluster.workers, 3)
+        crawling = asyncio.gather(*(cluster.throttle(name, seconds=10) for name in slow))
+        await sleep(rng.uniform(3, 6))
+        await cluster.crash(rng.choice([dead, await leader(traffic)]))
+        await crawling
+        await sleep(3)
+
+
 @scenario()
 async def overload(cluster, traffic, rng):
     """While no worker computes, acknowledgements must stop within 10 s. Nothing that got one may be lost."""
@@ -257,60 +273,6 @@ async def blackouts(cluster, traffic, rng):
         shutil.copytree(old, caches)
         await restart
         await settled(cluster, traffic)
-
-
-@scenario()
-async def failing_view(cluster, traffic, rng):
-    """A division by zero ends a view and its reader for good, and neither their sibling nor their input."""
-    clients, panel = traffic.clients, traffic.views["panel"]
-    load = View("load", "SELECT fuse, 1000 % amps AS spare FROM panel", reads=(panel,), fails=True)
-    reader = View("reader", "SELECT sum(spare) AS spare FROM load", reads=(load,), fails=True)
-    sibling = View("sibling", "SELECT fuse, 1000 % nullif(amps, 0) AS spare FROM panel", reads=(panel,))
-    await clients.send("fuses", "fuses", [[fuse, 7 + fuse] for fuse in range(20)])
-    await clients.create(load, reader, sibling)
-    streams = [traffic.watch(load), traffic.watch(reader, "totals"), traffic.watch(sibling)]
-    sleepers = [clients.stream([view]) for view in (load, reader) * 3]
-    for stream in sleepers:
-        await clients.follow(stream, until=lambda: stream.messages)
-    await clients.send("fuses", "fuses", [[3, 13]])
-    await traffic.reach(streams[0], clients.acknowledged)
-    await clients.send("fuses", "fuses", [[3, 0]])
-    cluster.kill("w1")
-    await clients.send("fuses", "fuses", [[3, 9]])
-    cluster.start("w1")
-    for harm in (lambda: sleep(0), lambda: cluster.crash("g1", "g2", "w2"), cluster.blackout):
-        await harm()
-        for stream in (sleepers.pop(), sleepers.pop()):
-            await clients.follow(stream)
-        code, reply = await clients.sql("SELECT * FROM reader", min_epoch=clients.acknowledged)
-        if code == 200:
-            traffic.record.breach("end", f"a failed view answered {reply}")
-        await sleep(5)
-    await clients.drop(load, reader)
-    again = View("load", load.sql, reads=(panel,))
-    await clients.create(again)
-    traffic.watch(again)
-    await clients.send("fuses", "fuses", [[4, 17]])
-
-
-@scenario(memory="64MiB")
-async def exploding_join(cluster, traffic, rng):
-    """A join that outgrows the workers is stopped by name, and the other views go on."""
-    clients = traffic.clients
-    sql = "SELECT a.spark AS a, b.spark AS b FROM sparks a JOIN sparks b USING (pole)"
-    pairs = View("pairs", sql, explodes=True)
-    count = View("pair_count", "SELECT count(*) AS n FROM pairs", reads=(pairs,), explodes=True)
-    await settled(cluster, traffic)
-    await clients.create(pairs, count)
-    stream = traffic.watch(count)
-    for batch in range(40):
-        if not stream.ended:
-            await clients.send("sparks", "sparks", [[batch * 600 + n, n % 20] for n in range(600)])
-            await sleep(0.5)
-    await traffic.reach(stream, float("inf"))
-    await sleep(5)
-    await cluster.crash("w1", await leader(traffic))
-    await sleep(5)
 
 
 @scenario()

@@ -34,11 +34,13 @@ class Traffic:
             self.watch("usage", "ranked", "ledger", "debtors", "tripped", "quiet", "mix", transport=transport)
             self.watch("totals", "stragglers", "takings", "panel", transport=transport)
             self.watch("usage", "sites", "mix", transport=transport, **{"filter.district": "old town"})
+        for view in ("usage", "debtors", "mix"):
+            self.watch(view, transport="postgres")
         self.watch("sites", "ranked", **{"filter.tariff": 2})
         self.watch("usage", "sites", "mix", transport="lines", every_ms=1500)
         self.watch("clock", "recent", transport="lines")
         self.watch("clock", "recent", transport="fetch")
-        for seconds in (20, 45):
+        for seconds in (20, 45, 70):
             napper = self.clients.stream([self.views[name] for name in ("debtors", "sites", "mix")])
             self.readers.append(asyncio.create_task(self.clients.follow(napper, nap=partial(self.nap, seconds))))
         work = [self.produce(source) for source in (workload.events, workload.changes, workload.payments)]
@@ -71,24 +73,28 @@ class Traffic:
             await asyncio.sleep(0.3)
 
     async def churn(self, suffix):
-        """Gives one name to one late view after another. A sleeper of each resumes only when the next has the name."""
-        rng, sleeper = self.rng(suffix), None
+        """Gives one name to one late view after another. A sleeper of each resumes when another has the name."""
+        rng, sleeper, long_sleepers = self.rng(suffix), None, []
         while not self.stopping:
             view = workload.later_view(f"late_{suffix}", rng, self.views)
             if rng.random() < 0.3:
                 await self.drop_while_building(workload.later_view(f"brief_{rng.randrange(10**9)}", rng, self.views))
             await self.clients.create(view)
             self.record.counts["late views"] += 1
-            if sleeper:
+            if sleeper and rng.random() < 0.3:
+                long_sleepers.append(sleeper)
+            elif sleeper:
                 await self.clients.follow(sleeper)
             # The judge learns an epoch's time from the clock in the same message.
             views = [self.views["clock"], view] if "now()" in view.sql else [view]
             stream, sleeper = self.watch(*views, "totals"), self.clients.stream(views)
+            if len(views) == 1:
+                self.watch(view, transport="postgres")
             await self.clients.follow(sleeper, until=lambda: sleeper.messages)
             await asyncio.sleep(rng.uniform(1, 5))
             await self.reach(stream, self.clients.acknowledged)
             await self.clients.drop(view)
-        await self.clients.follow(sleeper)
+        await asyncio.gather(*map(self.clients.follow, [sleeper, *long_sleepers]))
 
     async def drop_while_building(self, view):
         create = asyncio.create_task(self.clients.sql(f"CREATE MATERIALIZED VIEW {view.name} AS {view.sql}"))
