@@ -87,12 +87,14 @@ class Traffic:
                 await self.clients.follow(sleeper)
             # The judge learns an epoch's time from the clock in the same message.
             views = [self.views["clock"], view] if "now()" in view.sql else [view]
-            stream, sleeper = self.watch(*views, "totals"), self.clients.stream(views)
+            streams, sleeper = [self.watch(*views, "totals")], self.clients.stream(views)
             if len(views) == 1:
-                self.watch(view, transport="postgres")
+                streams.append(self.watch(view, transport="postgres"))
             await self.clients.follow(sleeper, until=lambda: sleeper.messages)
             await asyncio.sleep(rng.uniform(1, 5))
-            await self.reach(stream, self.clients.acknowledged)
+            # Whoever has no snapshot yet would rightly get one of the next view to have the name.
+            for stream in streams:
+                await self.reach(stream, max(self.clients.acknowledged, 1))
             await self.clients.drop(view)
         await asyncio.gather(*map(self.clients.follow, [sleeper, *long_sleepers]))
 
