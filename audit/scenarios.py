@@ -1,4 +1,4 @@
-"""The faults. Each scenario ends with every node running, after which the cluster must catch up by itself."""
+"""The faults. Each scenario ends with enough nodes running, after which the cluster must catch up by itself."""
 import asyncio
 import shutil
 import time
@@ -53,6 +53,26 @@ async def two_at_once(cluster, traffic, rng):
         await sleep(4)
         await cluster.crash(*rng.sample(WORKERS, 3), seconds=0)
         await sleep(4)
+
+
+@scenario()
+async def most_workers_lost(cluster, traffic, rng):
+    """Three of four workers never come back: under one leader, then with the leader. At last one new worker is all."""
+    for leader_too in (False, True):
+        await settled(cluster, traffic)
+        lost = rng.sample(WORKERS, 3)
+        cluster.kill(*lost)
+        if leader_too:
+            await cluster.crash(await leader(traffic))
+        await settled(cluster, traffic)
+        await sleep(3)
+        cluster.start(*lost)
+    await settled(cluster, traffic)
+    await sleep(3)
+    cluster.kill(*cluster.running)
+    traffic.record.blackouts.append(time.time())
+    cluster.start("c1", "c2", "g1", "g2", "w9")
+    await settled(cluster, traffic)
 
 
 @scenario(on_s3=True)
@@ -239,7 +259,7 @@ async def slow_workers(cluster, traffic, rng):
 
 @scenario()
 async def overload(cluster, traffic, rng):
-    """While no worker computes, acknowledgements must stop within 10 s. Nothing that got one may be lost."""
+    """While no worker computes, acknowledgements must stop within 10 s, and subscribers be told of the lag."""
     count = View("spark_count", "SELECT pole, count(*) AS n, sum(spark) AS ids FROM sparks GROUP BY pole")
     await traffic.clients.create(count)
     traffic.watch(count)
@@ -248,9 +268,20 @@ async def overload(cluster, traffic, rng):
         for batch in range(12):
             await traffic.clients.send(producer, "sparks", [[batch * 2000 + n, n % 9] for n in range(2000)])
 
+    async def listen():
+        async for message in traffic.clients.by_lines({"views": count.name}):
+            heard.append((time.time() - paused, message["lag_ms"] / 1000))
+
+    paused, heard = time.time(), []
+    listening = asyncio.create_task(listen())
+    while not heard:
+        await sleep(0.1)
     paused = time.time()
     floods = asyncio.gather(*(flood(f"flood{n}") for n in range(16)))
     await cluster.freeze(*WORKERS, seconds=22)
+    if listening.done() or heard[-1][1] < heard[-1][0] - 3:
+        traffic.record.breach("lag", f"a subscriber was not kept told of the stall: (time, lag) {heard[-3:]}")
+    listening.cancel()
     if ahead := [batch.epoch for batch in traffic.record.batches if batch.acknowledged > paused + 10]:
         traffic.record.breach("overload", f"epochs {ahead} were acknowledged over 10 s ahead of the results")
     await cluster.crash(await leader(traffic), "w1")
