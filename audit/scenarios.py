@@ -289,6 +289,20 @@ async def overload(cluster, traffic, rng):
 
 
 @scenario()
+async def trickle_into_a_stall(cluster, traffic, rng):
+    """Too few rows to fill any buffer: only their age can stop the acknowledgements, whoever leads meanwhile."""
+    paused = time.time()
+    cluster.pause(*WORKERS)
+    for _ in range(4):
+        await sleep(4)
+        await cluster.crash(await leader(traffic), seconds=1)
+    ahead = [batch.epoch for batch in traffic.record.batches if batch.sent > paused + 11]
+    if ahead:
+        traffic.record.breach("overload", f"epochs {ahead} were acknowledged over 10 s ahead of the results")
+    cluster.resume(*WORKERS)
+
+
+@scenario()
 async def blackouts(cluster, traffic, rng):
     """Everything dies at once, also while it is recovering from that, and comes back with old caches."""
     caches, old = cluster.folder / "caches", cluster.folder / "old-caches"
