@@ -3,6 +3,7 @@
 //! Messages only change what it knows. It acts in two steps: [`Leader::propose`] gives the next entry, and
 //! [`Leader::committed`] carries it out once it is durable. One entry is in flight at a time.
 
+mod cut_off;
 mod gateways;
 mod status;
 mod workers;
@@ -19,6 +20,7 @@ use crate::Config;
 use crate::log::{Entry, Ledger, Page, PageRef, Record};
 use crate::seal::{Admission, Asker, Sealer};
 use crate::steer::Steering;
+use cut_off::{CutOff, Response};
 
 pub const TICK: Duration = Duration::from_millis(10);
 /// An entry is written at least this often, which is how a standby knows that it is not needed.
@@ -27,10 +29,6 @@ const ENTRY_INTERVAL_MAX: Duration = Duration::from_millis(450);
 const DOUBT_AFTER: Duration = Duration::from_millis(1000);
 /// Workers and gateways hear from the leader at least this often.
 const BULLETIN_INTERVAL: Duration = Duration::from_millis(250);
-/// A leader that can't reach its cluster stops writing for this long, so that a standby that can takes over.
-const YIELD_FOR: Duration = Duration::from_millis(2200);
-/// If none did, it carries on with whomever it can reach, and tries again after this.
-const YIELD_INTERVAL: Duration = Duration::from_secs(8);
 /// A gap between two ticks that is longer than this was the leader's own pause.
 const FROZEN: Duration = Duration::from_millis(200);
 
@@ -56,7 +54,7 @@ pub struct Leader {
     proposed: Instant,
     committed: Instant,
     bulletin: Instant,
-    yielded: Option<Instant>,
+    cut_off: CutOff,
     late_rows: u64,
     timings: Timings,
     /// What the driver knows of this process and its store.
@@ -74,13 +72,17 @@ impl Leader {
     /// The ledger's last entry is this term's first.
     pub fn new(config: Config, now: Instant, ledger: Ledger, nonce: u64) -> Leader {
         let mut admission = Admission::new(now, ledger.checkpoint.epoch);
-        ledger.epochs_after(ledger.checkpoint.epoch).for_each(|work| admission.sealed(now, work));
+        for work in ledger.epochs_after(ledger.checkpoint.epoch) {
+            // The backlog keeps its age, or each change of leader would admit a few more seconds of input.
+            admission.sealed(now.checked_sub(ledger.sealed().time.since(work.time)).unwrap_or(now), work);
+        }
         Leader {
             term: ledger.term,
             nonce,
             sealer: Sealer::new(&config, now),
             admission,
             steering: Steering::new(&config, now, ledger.term, &ledger),
+            cut_off: CutOff::new(now, ledger.yielded),
             late_rows: ledger.checkpoint.late_rows,
             ledger,
             config,
@@ -95,7 +97,6 @@ impl Leader {
             proposed: now,
             committed: now,
             bulletin: now,
-            yielded: None,
             usage: Usage::default(),
             problem: None,
             store_trouble: None,
@@ -174,8 +175,10 @@ impl Leader {
 
     /// Called after a tick, while no entry is in flight.
     pub fn propose(&mut self, now: Instant, time: Timestamp) -> Option<Entry> {
-        if self.is_yielding(now) {
-            return None;
+        match self.respond_to_isolation(now) {
+            Response::CarryOn => {}
+            Response::Yield(reach) => return Some(self.entry(now, vec![Record::Yielding(reach)])),
+            Response::KeepSilent => return None,
         }
         let mut records = Vec::new();
         let oldest = self.ledger.epochs.front().map_or(Epoch(u64::MAX), |work| work.epoch);
@@ -188,23 +191,15 @@ impl Leader {
         if records.is_empty() && self.sealer.verdicts.is_empty() && now - self.proposed < ENTRY_INTERVAL_MAX {
             return None;
         }
+        Some(self.entry(now, records))
+    }
+
+    fn entry(&mut self, now: Instant, records: Vec<Record>) -> Entry {
         self.promised = std::mem::take(&mut self.sealer.verdicts);
         self.proposed = now;
         self.changing_members = records.iter().any(|record| matches!(record, Record::Members(_)));
         self.settling = records.iter().any(|record| matches!(record, Record::Rebalanced(_)));
-        Some(Entry { term: self.term, leader: self.config.name.clone(), nonce: self.nonce, records })
-    }
-
-    fn is_yielding(&mut self, now: Instant) -> bool {
-        let no_gateway = self.ledger.ingested_rows > 0 && now - self.gateway_heard > YIELD_FOR;
-        if !no_gateway && !self.steering.is_cut_off(now, &self.ledger) {
-            return false;
-        }
-        if self.yielded.is_none_or(|since| now - since > YIELD_INTERVAL) {
-            tracing::warn!("most of the cluster is out of reach; letting a standby take over, if there is one");
-            self.yielded = Some(now);
-        }
-        self.yielded.is_some_and(|since| now - since < YIELD_FOR)
+        Entry { term: self.term, leader: self.config.name.clone(), nonce: self.nonce, records }
     }
 
     pub fn committed(&mut self, now: Instant, entry: &Entry) {
@@ -230,7 +225,7 @@ impl Leader {
                     self.start_generation(now);
                     self.announce_members(&self.gateways.iter().cloned().collect::<Vec<_>>());
                 }
-                Record::Rebalanced(_) | Record::Paged(_) => {}
+                Record::Rebalanced(_) | Record::Paged(_) | Record::Yielding(_) => {}
             }
         }
         self.dispatch();

@@ -34,6 +34,15 @@ pub enum Record {
     Rebalanced(Vec<Rebalance>),
     /// The inputs of old epochs have moved out of the ledger.
     Paged(PageRef),
+    /// The leader can reach only this much of its cluster, and falls silent so that a standby can try.
+    Yielding(Reach),
+}
+
+/// Greater is better.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Reach {
+    pub any_gateway: bool,
+    pub workers: usize,
 }
 
 /// An epoch, and what it does to the bookkeeping.

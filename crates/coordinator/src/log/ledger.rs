@@ -9,7 +9,7 @@ use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Name, TableId, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{Build, Checkpoint, Entry, Members, PageRef, Record, Seal};
+use super::{Build, Checkpoint, Entry, Members, PageRef, Reach, Record, Seal};
 
 /// Epochs whose time and catalog a gateway can still learn: longer than any subscriber can resume from.
 const RECENT_EPOCHS_MAX: usize = 2000;
@@ -21,6 +21,8 @@ pub struct Ledger {
     pub next_entry: u64,
     pub term: Term,
     pub leader: Name,
+    /// What the last leader to write more than its first entry could reach, if it then yielded.
+    pub yielded: Option<Reach>,
     pub tables: BTreeMap<TableId, Table>,
     /// The last `seq` of each, and its epoch.
     pub producers: BTreeMap<Arc<str>, (u64, Epoch)>,
@@ -80,6 +82,7 @@ impl Ledger {
     pub fn apply(&mut self, entry: &Entry) {
         assert!(entry.term >= self.term, "entry {} goes back to term {}", self.next_entry, entry.term);
         self.next_entry += 1;
+        self.yielded.take_if(|_| entry.term == self.term);
         self.term = entry.term;
         self.leader.clone_from(&entry.leader);
         for record in &entry.records {
@@ -91,6 +94,7 @@ impl Ledger {
                     self.rebalances.extend(rebalances.iter().cloned());
                     self.rebalances.drain(..self.rebalances.len().saturating_sub(REBALANCES_MAX));
                 }
+                Record::Yielding(reach) => self.yielded = Some(*reach),
                 Record::Paged(page) => {
                     self.epochs.retain(|work| work.epoch > page.last);
                     let mut pages = std::mem::take(&mut self.pages);

@@ -109,6 +109,11 @@ impl Roster {
         known.peer.is_some() && now - known.heard < self.failure_timeout
     }
 
+    /// How many workers both speak and hear.
+    pub fn in_touch(&self, now: Instant) -> usize {
+        self.iter().filter(|known| self.is_alive(now, known) && !known.is_deaf(self.failure_timeout)).count()
+    }
+
     /// Refuses a second live process of one name.
     pub fn hello(&mut self, now: Instant, peer: Peer, identity: Identity, progress: Progress) -> bool {
         let before = self.workers.get(&identity.name);

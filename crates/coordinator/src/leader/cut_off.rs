@@ -1,0 +1,83 @@
+//! A leader that reaches the store but not its cluster can't tell whether it or the cluster is at fault.
+//!
+//! So it stops writing for a moment, and a standby takes over and tries. It first logs how much it could reach: a
+//! successor that does no worse knows that the rest is really gone, and carries on with what there is.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+
+use super::Leader;
+use crate::log::Reach;
+
+/// Long enough for a standby to take over.
+const YIELD_FOR: Duration = Duration::from_millis(2200);
+/// If none did, or it was no better, the leader carries on for this long before it asks again.
+const YIELD_INTERVAL: Duration = Duration::from_secs(8);
+
+#[derive(Debug, PartialEq)]
+pub enum Response {
+    CarryOn,
+    Yield(Reach),
+    KeepSilent,
+}
+
+pub struct CutOff {
+    leading_since: Instant,
+    /// What the predecessor could reach, if it yielded.
+    predecessor: Option<Reach>,
+    yielded: Option<Instant>,
+}
+
+impl CutOff {
+    pub fn new(now: Instant, predecessor: Option<Reach>) -> CutOff {
+        CutOff { leading_since: now, predecessor, yielded: None }
+    }
+
+    fn respond(&mut self, now: Instant, reach: Reach) -> Response {
+        match self.yielded.map(|since| now - since) {
+            Some(silent) if silent < YIELD_FOR => Response::KeepSilent,
+            Some(silent) if silent < YIELD_INTERVAL => Response::CarryOn,
+            _ if now - self.leading_since < YIELD_INTERVAL && self.predecessor.is_some_and(|it| it <= reach) => {
+                Response::CarryOn
+            }
+            _ => {
+                tracing::warn!(?reach, "most of the cluster is out of reach; letting a standby try, if there is one");
+                self.yielded = Some(now);
+                Response::Yield(reach)
+            }
+        }
+    }
+}
+
+impl Leader {
+    pub(super) fn respond_to_isolation(&mut self, now: Instant) -> Response {
+        let any_gateway = self.ledger.ingested_rows == 0 || now - self.gateway_heard <= YIELD_FOR;
+        if any_gateway && !self.steering.is_cut_off(now, &self.ledger) {
+            return Response::CarryOn;
+        }
+        self.cut_off.respond(now, Reach { any_gateway, workers: self.steering.roster.in_touch(now) })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn reach(workers: usize) -> Reach {
+        Reach { any_gateway: true, workers }
+    }
+
+    #[test]
+    fn two_coordinators_do_not_hand_a_shrunken_cluster_back_and_forth() {
+        let now = Instant::now();
+        assert_eq!(CutOff::new(now, None).respond(now, reach(1)), Response::Yield(reach(1)));
+        assert_eq!(CutOff::new(now, Some(reach(1))).respond(now, reach(1)), Response::CarryOn);
+    }
+
+    #[test]
+    fn a_successor_that_reaches_less_hands_it_back() {
+        let now = Instant::now();
+        assert_eq!(CutOff::new(now, Some(reach(1))).respond(now, reach(0)), Response::Yield(reach(0)));
+    }
+}
