@@ -98,7 +98,8 @@ impl Steering {
             unbalanced: None,
             catch_up: None,
             saving: None,
-            last_save: now,
+            // One is due at once, or leaders that keep dying young would never get to order any.
+            last_save: now.checked_sub(config.checkpoint_interval).unwrap_or(now),
             guests: BTreeMap::new(),
             rounds: [Round(term, 0); 2],
             dispatched: ledger.sealed().epoch,
