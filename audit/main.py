@@ -11,7 +11,6 @@ import traceback
 from concurrent.futures import ProcessPoolExecutor, as_completed
 from pathlib import Path
 
-import features  # Registers its scenarios.
 from clients import Clients
 from cluster import Cluster
 from judge import Judge

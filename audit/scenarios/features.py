@@ -6,8 +6,9 @@ from asyncio import sleep
 import confluent_kafka
 
 from record import View
-from scenarios import WORKERS, leader, scenario, settled
 from workload import RETENTION_S
+
+from .common import WORKERS, leader, scenario, settled
 
 
 @scenario()

@@ -1,0 +1,83 @@
+"""Scenarios in which the store is late, fails or is damaged."""
+from asyncio import sleep
+
+from .common import WORKERS, leader, scenario, settled, status
+
+
+@scenario(on_s3=True)
+async def during_collection(cluster, traffic, rng):
+    """A collector's deletes are held, and carried out long after it was replaced. A blackout then needs all the rest."""
+    bucket = cluster.bucket
+    for harm in (cluster.freeze, cluster.crash, cluster.freeze):
+        collector = await bucket.next_request(r"\w+ DELETE")
+        bucket.stalled = lambda node, verb, key: verb == "DELETE"
+        await harm(collector, rng.choice(WORKERS), seconds=4)
+        await sleep(3)
+        bucket.stalled = lambda node, verb, key: False
+    await bucket.next_request(r"\w+ DELETE")
+    await cluster.blackout()
+
+
+@scenario(on_s3=True)
+async def long_sleepers(cluster, traffic, rng):
+    """A leader, a gateway and a worker sleep with their writes in the air, until what they knew has been collected."""
+    await sleep(3)
+    sleepers = [await leader(traffic), "g2", "w1"]
+    cluster.bucket.stalled = lambda node, verb, key: node in sleepers and verb == "PUT"
+    await sleep(0.7)
+    cluster.pause(*sleepers)
+    traffic.clients.gateways = cluster.gateways[:1]
+    epoch = (await status(traffic))["sealed_epoch"]
+    while (await status(traffic))["sealed_epoch"] < epoch + 450:
+        await sleep(1)
+    cluster.bucket.stalled = lambda node, verb, key: False
+    cluster.resume(*sleepers)
+    traffic.clients.gateways = cluster.gateways
+    await sleep(8)
+    await cluster.blackout()
+
+
+@scenario(on_s3=True)
+async def bad_store(cluster, traffic, rng):
+    bucket, leading = cluster.bucket, await leader(traffic)
+    for what, stalled, victims in [
+        ("everything", lambda node, verb, key: True, ["w2"]),
+        ("the leader", lambda node, verb, key: node == leading, []),
+        ("checkpoints", lambda node, verb, key: verb == "PUT" and "/state/" in key, ["w3"]),
+        ("one worker and one gateway", lambda node, verb, key: node in ("w1", "g1"), []),
+    ]:
+        traffic.record.note(f"the store stalls for {what}")
+        bucket.stalled = stalled
+        await sleep(3)
+        await cluster.crash(*victims, seconds=3)
+        bucket.stalled = lambda node, verb, key: False
+        await sleep(3)
+    for bucket.failing in (0.3, 1.0, 0.15):
+        traffic.record.note(f"the store fails {bucket.failing:.0%} of requests")
+        await sleep(3)
+        await cluster.crash(rng.choice(WORKERS), rng.choice(["c1", "c2"]), seconds=3)
+    bucket.failing = 0
+
+
+@scenario(on_s3=True)
+async def damaged_objects(cluster, traffic, rng):
+    """With a bit flipped in every block of state, a recovery must name the damage and wait until it is mended."""
+    objects = cluster.bucket.objects
+    for kind, victims in [("state", ["w1"]), ("segments", WORKERS)]:
+        await settled(cluster, traffic)
+        await sleep(4)
+        # No checkpoint may replace what is about to be damaged.
+        cluster.bucket.stalled = lambda node, verb, key: verb == "PUT" and "/state/" in key and node in victims
+        await sleep(2)
+        whole = {key: value for key, value in objects.items() if f"/{kind}/" in key}
+        for key, (body, written) in whole.items():
+            damaged = bytearray(body)
+            damaged[::16] = bytes(byte ^ 1 for byte in body[::16])
+            objects[key] = (bytes(damaged), written)
+        await cluster.crash(*victims, seconds=0)
+        cluster.bucket.stalled = lambda node, verb, key: False
+        await sleep(8)
+        if f"{kind}/" not in str(problems := (await status(traffic)).get("problems")):
+            traffic.record.breach("damage", f"with {kind} damaged, the status has the problems {problems}")
+        objects.update(whole)
+    await settled(cluster, traffic)
