@@ -13,7 +13,7 @@ A move never talks to the old owner, so a death in the middle needs no handling:
 cache. Routes, credits and frame numbers live and die with a generation, so the exchange knows nothing of membership.
 
 We did not build the streaming hand-over. It would save about three store round trips of a pause that is already well inside
-the limit: with 300 workers at 2M events/s the results were at most [that much](../docs/scale.md) late through a join.
+the limit: with 300 workers at 2M events/s, a join raised the median freshness of its worst second from 0.4 s to 0.6 s.
 
 **Price.** A move waits for the slowest member's upload, and moved bytes go through the store.
 

@@ -22,6 +22,18 @@ each pair:
 Two of a hub route's hops stay inside a machine. On 50 x 6 real workers an epoch of seven levels then took 60/74/203 ms at
 p50/p90/p99 with hubs, and 58/108/256 ms with the hub grid. Those were other machines than the grid's figures came from.
 
+We then ran the routes in turn on one set of machines, for 15 s each at 2M events/s with 400 subscribers. A run had 30 s in all,
+and four of the eight did not leave a full record in that time, so this is thinner than it should be:
+
+| route | freshness p50 | p99 | workers' cores | runs without a record |
+| --- | --- | --- | --- | --- |
+| direct (full mesh) | | | | 1 of 1; accept queues overflowed |
+| grid2 | 272 ms | 2,145 ms | 32 | 2 of 3 |
+| grid3 | 235 ms | 1,370 ms | 26 | |
+| hubs | 216, 215 ms | 426, 530 ms | 19, 20 | 1 of 3 |
+
+So much of the first gain was the better machines, but the tail and the cost are the route's.
+
 **Decision.** Direct up to 32 workers, hubs up to 64 groups, and the hub grid beyond. We had guessed that at 50 hubs their grid
 would win, as it has under a third of the network's messages; its extra hop cost more in the tail. Where the workers have a
 machine each, groups are of about the square root of the cluster.
