@@ -49,9 +49,12 @@ class Clients:
         return reply
 
     async def create(self, *views):
+        asked = time.time()
         await self.must(";".join(f"CREATE MATERIALIZED VIEW IF NOT EXISTS {v.name} AS {v.sql}" for v in views))
+        created, (_, catalog) = time.time(), await self.call("GET", "/v1/catalog")
+        covers = {entry["name"]: entry.get("covers") for entry in catalog["views"]}
         for view in views:
-            view.created = time.time()
+            view.asked, view.created, view.covers = asked, created, covers[view.name]
 
     async def drop(self, *views):
         """Drops the first view. The others are those that read it."""
@@ -139,7 +142,8 @@ class Clients:
 
     def by_postgres(self, params):
         gateway = urlsplit(self.url(""))
-        return postgres.subscribe(gateway.hostname, gateway.port + POSTGRES_OFFSET, params["views"], params.get("after"))
+        port = gateway.port + POSTGRES_OFFSET
+        return postgres.subscribe(gateway.hostname, port, params["views"], params.get("after"))
 
     async def by_fetch(self, params):
         params["wait_ms"] = 1000

@@ -78,7 +78,7 @@ class Judge:
             raise Breach("answers", f"{view.name} at epoch {epoch} has {extra} and lacks {missing}; it is {view.sql}")
 
     def retention(self, stream):
-        """A late view on `payments` names its oldest batch. It must cover all that were sure to be retained."""
+        """A late view on `payments` names its oldest batch. The catalog must agree, and no retained one be missing."""
         view = next((view for view in stream.views if "oldest" in view.sql), None)
         if not view or view in self.oracle.since:
             return
@@ -88,6 +88,10 @@ class Judge:
         payments = [batch for batch in self.record.batches if batch.table == "payments"]
         self.oracle.since[view] = payments[oldest].epoch if oldest < len(payments) else NEVER
         self.record.counts["views on expired history"] += 0 < oldest < NEVER
+        if oldest < len(payments) and payments[oldest].acknowledged < view.asked:
+            said = (view.covers or {}).get("payments", NEVER)
+            first = next((number for number, batch in enumerate(payments) if batch.epoch >= said), None)
+            require(first == oldest, "catalog", f"covers {view.covers}, but begins at {self.oracle.since[view]}")
         for batch in payments[:oldest]:
             lost = batch.sent > view.created - RETENTION_S and batch.epoch <= (stream.epoch or 0)
             require(not (lost and contents), "retention", f"leaves out the retained batch of epoch {batch.epoch}")

@@ -13,6 +13,8 @@ class View:
     reads: tuple = ()  # Other views.
     fails: bool = False  # From the first epoch in which a fuse is at zero.
     explodes: bool = False
+    asked: float = 0  # When the CREATE was sent.
+    covers: dict | None = None  # What the catalog said then: the first epoch of each table with a retention.
     created: float = 0  # When the CREATE was answered.
     dropped: int | None = None  # The epoch of the answer to the DROP.
 

@@ -65,7 +65,7 @@ def standing_views():
 
 
 def later_view(name, rng, views):
-    """A view to be made after its data. Some are copies of one that stands, and the others differ in their constants."""
+    """A view to be made after its data. Some are copies of one that stands; the others differ in their constants."""
     k, m = rng.randrange(3, 11), rng.randrange(1, 400)
     sql, *reads = rng.choice([
         [f"SELECT (account + {m}) % {k} AS g, count(*) AS n, sum(balance) AS s FROM accounts GROUP BY 1"],

@@ -130,8 +130,10 @@ async def kafka(cluster, traffic, rng):
     producer = confluent_kafka.Producer({"test.mock.num.brokers": 1, "enable.idempotence": True, "log_level": 0})
     [broker] = producer.list_topics("feed").brokers.values()
     await clients.must(
-        f"CREATE TABLE feed (part INT, n INT) WITH (kafka_brokers = '{broker.host}:{broker.port}', kafka_topic = 'feed');"
-        "CREATE MATERIALIZED VIEW fed AS SELECT part, count(*) AS records, max(n) AS last, sum(n) AS s FROM feed GROUP BY 1"
+        "CREATE TABLE feed (part INT, n INT) "
+        f"WITH (kafka_brokers = '{broker.host}:{broker.port}', kafka_topic = 'feed');"
+        "CREATE MATERIALIZED VIEW fed AS "
+        "SELECT part, count(*) AS records, max(n) AS last, sum(n) AS s FROM feed GROUP BY 1"
     )
 
     async def harm():

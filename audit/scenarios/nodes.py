@@ -45,7 +45,8 @@ async def most_workers_lost(cluster, traffic, rng):
 @scenario(on_s3=True)
 async def during_moves(cluster, traffic, rng):
     """A joiner's first read of state, or a leaver's SIGTERM, sets off the fault."""
-    for joiner, victim, harm in [("w5", "w5", cluster.crash), ("w6", "w1", cluster.crash), ("w7", None, cluster.freeze)]:
+    crash, freeze = cluster.crash, cluster.freeze
+    for joiner, victim, harm in [("w5", "w5", crash), ("w6", "w1", crash), ("w7", None, freeze)]:
         await settled(cluster, traffic)
         victim = victim or await leader(traffic)
         cluster.start(joiner)

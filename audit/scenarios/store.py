@@ -6,7 +6,7 @@ from .common import WORKERS, leader, scenario, settled, status
 
 @scenario(on_s3=True)
 async def during_collection(cluster, traffic, rng):
-    """A collector's deletes are held, and carried out long after it was replaced. A blackout then needs all the rest."""
+    """A collector's deletes land long after it was replaced. A blackout then needs all the rest."""
     bucket = cluster.bucket
     for harm in (cluster.freeze, cluster.crash, cluster.freeze):
         collector = await bucket.next_request(r"\w+ DELETE")
