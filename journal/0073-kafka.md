@@ -11,8 +11,8 @@ Bad records go to a keyed table before their batch is offered. A crash between t
 
 **Not built.** Having the coordinator assign partitions would balance them and save the racing, but needs gateways to be
 members that can fail. Reading in the workers would tie offsets to generations. `rskafka` would spare us a C library, but
-it is a minimal client, and librdkafka already follows leaders and hides aborted transactions. The price is a minute or two
-of the first build, and a binary that links OpenSSL.
+it is a minimal client, and librdkafka already follows leaders and hides aborted transactions. The price is a first build
+that also compiles it, and OpenSSL, so that the binary needs neither on the machine.
 
 ## Measured
 Three gateways, one worker, four partitions on librdkafka's own broker, 50,000 records a second for 10 s. Then the gateway

@@ -68,6 +68,10 @@ impl Broker {
     pub fn new(source: &KafkaSource) -> Result<Self, String> {
         let mut config: ClientConfig = source.settings.clone().into_iter().collect();
         SETTINGS.iter().for_each(|&(setting, value)| _ = config.set(setting, value));
+        if !source.settings.contains_key("ssl.ca.pem") {
+            // OpenSSL is built in, so it does not know where this machine keeps its certificates.
+            config.set("ssl.ca.location", "probe");
+        }
         let consumer = config.create_with_context(Complaint::default()).map_err(|error| match error {
             // Its own message has the value, which may be a secret.
             KafkaError::ClientConfig(_, _, setting, _) => format!("the setting {setting} is not valid"),
