@@ -9,6 +9,7 @@ use freshet_protocol::control::{Fault, Identity};
 use freshet_protocol::{Generation, Name, Rank, ViewId};
 use tokio::time::Instant;
 
+use super::storeless::{STORE_WAIT_MAX, StoreWaits};
 use super::{Known, Roster};
 use crate::log::Members;
 
@@ -22,8 +23,8 @@ const GATHER_MAX: Duration = Duration::from_secs(5);
 const HEARING: Duration = Duration::from_millis(250);
 /// A lost connection is put down to chance, unless the same worker was involved in one this recently.
 const REPEAT_OFFENCE: Duration = Duration::from_secs(30);
-/// A worker that the store has kept waiting this long, while it serves most others, is cut off from it.
-const STORE_WAIT_MAX: Duration = Duration::from_secs(3);
+/// A member that misreads gets an epoch through now and then, which ends its complaint for less than this.
+const MISREADING_LULL: Duration = Duration::from_secs(1);
 /// A shortage of memory this soon after losing workers is overload, and not a view's fault.
 const SHORT_HANDED_FOR: Duration = Duration::from_secs(60);
 /// A generation that can only fail again is retried this often.
@@ -56,12 +57,21 @@ struct Case {
     generation: Generation,
     ailing_since: Option<Instant>,
     short_of_memory_since: Option<Instant>,
-    misreading_since: Option<Instant>,
+    misreading: Option<Misreading>,
+}
+
+/// A run of complaints about damage, all by one member.
+#[derive(Clone, Copy)]
+struct Misreading {
+    rank: Rank,
+    first: Instant,
+    last: Instant,
 }
 
 pub struct Doctor {
     leading_since: Instant,
     case: Case,
+    store_waits: StoreWaits,
     suspects: BTreeMap<Name, Instant>,
     /// How many members there were before the last loss, and when that was.
     before_loss: Option<(usize, Instant)>,
@@ -74,6 +84,7 @@ impl Doctor {
         Doctor {
             leading_since: now,
             case: Case::default(),
+            store_waits: StoreWaits::default(),
             suspects: BTreeMap::new(),
             before_loss: None,
             second_opinion: None,
@@ -104,7 +115,10 @@ impl Doctor {
         }
         let faults = roster.progress(members).zip(0..).filter_map(|(it, rank)| Some((Rank(rank), it?.fault.clone()?)));
         let faults: Vec<(Rank, Fault)> = faults.collect();
-        let mut storeless = cut_off_from_store(roster, members);
+        let wait = |worker| roster.process(worker).map_or(0, |known| known.vitals.store_wait_ms);
+        let waits: Vec<_> =
+            members.workers.iter().map(|it| (it.incarnation, Duration::from_millis(wait(it).into()))).collect();
+        let mut storeless = self.store_waits.review(now, &waits);
         storeless.extend(self.misreader(now, roster, members));
         let hogs = self.memory_hogs(now, roster, members);
         if !members.workers.is_empty()
@@ -219,12 +233,15 @@ impl Doctor {
         self.second_opinion.take_if(|seen| now - *seen > REPEAT_OFFENCE);
         if complainers.len() != 1 || members.workers.len() == 1 || self.second_opinion.is_some() {
             self.second_opinion = self.second_opinion.map(|seen| if complainers.is_empty() { seen } else { now });
-            self.case.misreading_since = None;
+            self.case.misreading.take_if(|run| !complainers.is_empty() || now - run.last > MISREADING_LULL);
             return None;
         }
-        let is_lasting = now - *self.case.misreading_since.get_or_insert(now) > STORE_WAIT_MAX;
+        let rank = complainers[0];
+        let first = self.case.misreading.filter(|run| run.rank == rank).map_or(now, |run| run.first);
+        self.case.misreading = Some(Misreading { rank, first, last: now });
+        let is_lasting = now - first > STORE_WAIT_MAX;
         self.second_opinion = is_lasting.then_some(now);
-        is_lasting.then_some(complainers[0])
+        is_lasting.then_some(rank)
     }
 
     fn is_short_handed(&self, now: Instant, members: &Members) -> bool {
@@ -249,15 +266,4 @@ impl Doctor {
 
 fn ranks(members: &Members) -> impl Iterator<Item = (Rank, &Identity)> {
     (0..).map(Rank).zip(&members.workers)
-}
-
-/// When the store is slow for many, nobody is to blame.
-fn cut_off_from_store(roster: &Roster, members: &Members) -> Vec<Rank> {
-    let wait = |worker| roster.process(worker).map_or(0, |known| known.vitals.store_wait_ms);
-    let waiting =
-        |limit: Duration| ranks(members).filter(move |(_, worker)| u128::from(wait(worker)) > limit.as_millis());
-    if 3 * waiting(STORE_WAIT_MAX / 3).count() > members.workers.len() {
-        return Vec::new();
-    }
-    waiting(STORE_WAIT_MAX).map(|(rank, _)| rank).collect()
 }

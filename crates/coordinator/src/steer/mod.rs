@@ -8,6 +8,7 @@ mod assign;
 mod failure;
 mod roster;
 mod slow;
+mod storeless;
 mod target;
 mod traffic;
 
@@ -127,9 +128,13 @@ impl Steering {
         self.send_guests(name, &ledger.checkpoint);
     }
 
+    /// Decides who is slow. A backlog that a new generation is working off says nothing about that.
+    pub fn review_speeds(&mut self, now: Instant, backlog_age: Duration) {
+        slow::review(now, &mut self.roster, if self.catch_up.is_some() { Duration::ZERO } else { backlog_age });
+    }
+
     /// The records for the next entry. `has_input` is whether any rows have come since the last checkpoint.
     pub fn decide(&mut self, now: Instant, ledger: &Ledger, computed: Epoch, has_input: bool) -> Vec<Record> {
-        slow::review(now, &mut self.roster);
         self.traffic.review(now, &self.roster, &ledger.members);
         let mut records = Vec::new();
         let checkpoint = self.saving.and_then(|save| self.roster.checkpoint(save.epoch, ledger)).map(Arc::new);

@@ -17,7 +17,10 @@ const SLOW: f32 = 2.6;
 const WELL: f32 = 1.6;
 /// It must be slow in every report for this long.
 const SLOW_FOR: Duration = Duration::from_secs(3);
-/// And then well for this long, doubled for each relapse, since some slowness only shows under load.
+/// A long round trip needs only this long, once an epoch has waited for [`STALLED`] while no worker is busy.
+const DISTANT_FOR: Duration = Duration::from_millis(1500);
+const STALLED: Duration = Duration::from_millis(2500);
+/// A slow worker must be well for this long, doubled for each relapse, since some slowness only shows under load.
 const WELL_FOR: Duration = Duration::from_secs(5);
 const DOUBLINGS_MAX: u32 = 6;
 /// A worker that is less busy than this holds nobody up by computing slowly.
@@ -67,19 +70,22 @@ fn median(mut values: Vec<f32>) -> Option<f32> {
     Some(*values.select_nth_unstable_by(middle, f32::total_cmp).1)
 }
 
-pub fn review(now: Instant, roster: &mut Roster) {
+pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration) {
     let reporting = || roster.iter().filter(|known| roster.is_alive(now, known) && known.vitals.pace.effort > 0.0);
     let Some(usual_effort) = median(reporting().map(|known| known.vitals.pace.effort).collect()) else { return };
     let usual_stretch = median(reporting().map(stretch).collect()).unwrap_or(1.0);
     let usual_distance = median(reporting().map(distance).collect()).unwrap_or(1.0);
+    let is_stalled = backlog_age > STALLED && reporting().all(|known| known.vitals.pace.busy <= BUSY);
     let timeout = roster.failure_timeout;
     for known in roster.iter_mut().filter(|known| now - known.heard < timeout) {
         let pace = known.vitals.pace;
         let effort = if pace.busy > BUSY { pace.effort / usual_effort } else { 1.0 };
-        let slowness = effort.max(stretch(known) / usual_stretch).max(distance(known) / usual_distance);
+        let remoteness = distance(known) / usual_distance;
+        let slowness = effort.max(stretch(known) / usual_stretch).max(remoteness);
         let speed = &mut known.speed;
         let (contradicts, patience) = match speed.slow {
             true => (slowness < WELL, WELL_FOR * (1 << (speed.spells - 1).min(DOUBLINGS_MAX))),
+            false if is_stalled && remoteness > SLOW => (true, DISTANT_FOR),
             false => (slowness > SLOW, SLOW_FOR),
         };
         if !contradicts {
