@@ -25,6 +25,8 @@ const HEARING: Duration = Duration::from_millis(250);
 const REPEAT_OFFENCE: Duration = Duration::from_secs(30);
 /// A member that misreads gets an epoch through now and then, which ends its complaint for less than this.
 const MISREADING_LULL: Duration = Duration::from_secs(1);
+/// Longer than a worker is ever kept out, so that its record is still known when it comes back.
+const QUARREL_MEMORY: Duration = Duration::from_secs(180);
 /// A shortage of memory this soon after losing workers is overload, and not a view's fault.
 const SHORT_HANDED_FOR: Duration = Duration::from_secs(60);
 /// A generation that can only fail again is retried this often.
@@ -73,6 +75,8 @@ pub struct Doctor {
     case: Case,
     store_waits: StoreWaits,
     suspects: BTreeMap<Name, Instant>,
+    /// Each time that a worker lately could not reach a peer, or be reached by one.
+    quarrels: Vec<(Name, Instant)>,
     /// How many members there were before the last loss, and when that was.
     before_loss: Option<(usize, Instant)>,
     /// When a member last found damage that another has taken over reading.
@@ -86,6 +90,7 @@ impl Doctor {
             case: Case::default(),
             store_waits: StoreWaits::default(),
             suspects: BTreeMap::new(),
+            quarrels: Vec::new(),
             before_loss: None,
             second_opinion: None,
         }
@@ -218,8 +223,14 @@ impl Doctor {
                 .sum()
         };
         let involved: BTreeSet<Rank> = cuts.iter().flat_map(|&(accuser, accused)| [accuser, accused]).collect();
-        let suspect = involved.into_iter().max_by_key(involvement).filter(|suspect| {
-            let earlier = self.suspects.insert(members.workers[suspect.index()].name.clone(), now);
+        // But one that can't be dialed accuses whomever it is given, and only its record tells it from its victims.
+        self.quarrels.retain(|(_, when)| now - *when < QUARREL_MEMORY);
+        let name = |rank: &Rank| &members.workers[rank.index()].name;
+        let record = |rank: &Rank| self.quarrels.iter().filter(|(party, _)| party == name(rank)).count();
+        let suspect = involved.iter().copied().max_by_key(|rank| involvement(rank) + 2 * record(rank));
+        self.quarrels.extend(involved.iter().filter(|_| silent).map(|rank| (name(rank).clone(), now)));
+        let suspect = suspect.filter(|suspect| {
+            let earlier = self.suspects.insert(name(suspect).clone(), now);
             silent || earlier.is_some_and(|earlier| now - earlier < REPEAT_OFFENCE)
         });
         Some((suspect.into_iter().collect(), Vec::new()))
