@@ -124,3 +124,23 @@ impl View {
 fn json(values: &impl serde::Serialize) -> String {
     serde_json::to_string(values).expect("JSON values can be written")
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Without `float_roundtrip`, `serde_json` reads both numbers as -14.4.
+    #[test]
+    fn a_float_may_change_in_its_last_digit() {
+        let lines = [
+            r#"{"type":"snapshot","epoch":1,"lag_ms":0,
+                "views":{"a":{"columns":[{"name":"mean","type":"double precision"}],"key":[],"rows":[[-14.4]]}}}"#,
+            r#"{"type":"delta","after":1,"epoch":2,"lag_ms":0,"views":{"a":{"put":[[-14.399999999999999]]}}}"#,
+        ];
+        let mut replica = Replica::default();
+        for line in lines {
+            replica.apply(&serde_json::from_str(line).unwrap()).unwrap();
+        }
+        assert_eq!(json(replica.views()["a"].rows().next().as_ref().unwrap()), "[-14.399999999999999]");
+    }
+}
