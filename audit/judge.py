@@ -117,7 +117,8 @@ class Judge:
                 for name, change in message["views"].items():
                     panels[name].apply(change)
             if panels:
-                epoch, arrived = message["epoch"], time
+                # Progress may repeat an epoch, which does not make it any younger.
+                epoch, arrived = message["epoch"], arrived if message["epoch"] == epoch else time
                 self.panels(stream, panels, epoch)
         require(not any(v.dropped or v.fails or v.explodes for v in stream.views), "end", "no end marker came")
 

@@ -116,3 +116,37 @@ async def trickle_into_a_stall(cluster, traffic, rng):
     if ahead:
         traffic.record.breach("overload", f"epochs {ahead} were acknowledged over 10 s ahead of the results")
     cluster.resume(*WORKERS)
+
+
+@scenario()
+async def stale_gateway(cluster, traffic, rng):
+    """A gateway sleeps while a view is replaced. Requests that wait for it came after the DDL, and must see that."""
+    clients, sleeper = traffic.clients, cluster.gateways[1]
+    clients.gateways = cluster.gateways[:1]
+
+    async def ask(method, path, **request):
+        async with clients.http.request(method, sleeper + path, **request) as response:
+            return path, response.status, await response.text()
+
+    for turn in range(1, 6):
+        await clients.must(f"CREATE MATERIALIZED VIEW sign{turn} AS SELECT 'old' AS life, count(*) FROM meters")
+        await ask("GET", f"/v1/fetch?views=sign{turn}")
+        cluster.pause("g2")
+        await sleep(rng.choice([0, 3]))
+        await clients.must(
+            f"DROP MATERIALIZED VIEW sign{turn};"
+            f"CREATE MATERIALIZED VIEW sign{turn} AS SELECT 'new' AS life, count(*) FROM meters;"
+            f"CREATE MATERIALIZED VIEW fresh{turn} AS SELECT 'new' AS life, count(*) FROM fuses"
+        )
+        views = [f"sign{turn}", f"fresh{turn}"]
+        replies = asyncio.gather(
+            *(ask("GET", f"/v1/fetch?views={view}") for view in views),
+            *(ask("POST", "/v1/sql", data=f"SELECT life FROM {view}") for view in views),
+        )
+        await sleep(0.3)
+        cluster.resume("g2")
+        for path, code, text in await replies:
+            if code != 503 and '"new"' not in text:
+                traffic.record.breach("ddl", f"after the DDL was answered, {path} gave {code} {text[:300]}")
+        await sleep(2)
+    clients.gateways = cluster.gateways
