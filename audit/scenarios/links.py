@@ -150,3 +150,36 @@ async def stale_gateway(cluster, traffic, rng):
                 traffic.record.breach("ddl", f"after the DDL was answered, {path} gave {code} {text[:300]}")
         await sleep(2)
     clients.gateways = cluster.gateways
+
+
+@scenario()
+async def stale_writes(cluster, traffic, rng):
+    """As above, but a table is replaced. What the sleeper then acknowledges must reach the new one."""
+    clients, sleeper = traffic.clients, cluster.gateways[1]
+    clients.gateways = cluster.gateways[:1]
+
+    async def post(path, data, **request):
+        async with clients.http.post(sleeper + path, data=data, **request) as response:
+            return response.status, await response.json()
+
+    for turn in range(8):
+        table = f"CREATE TABLE box{turn} (id INT PRIMARY KEY)"
+        await clients.must(table)
+        await post("/v1/sql", f"SELECT * FROM box{turn}")
+        cluster.pause("g2")
+        await clients.must(f"DROP TABLE box{turn}; {table}; CREATE VIEW lid{turn} AS SELECT 1")
+        replies = asyncio.gather(
+            post(f"/v1/tables/box{turn}/rows", '{"id": 1}', headers={"Content-Type": "application/x-ndjson"}),
+            post("/v1/sql", f"INSERT INTO box{turn} VALUES (2)"),
+            post("/v1/sql", f"DROP VIEW IF EXISTS lid{turn}"),
+        )
+        await sleep(0.3)
+        cluster.resume("g2")
+        codes = [code for code, _ in await replies]
+        await sleep(1)
+        rows = (await clients.must(f"SELECT * FROM box{turn}"))["rows"]
+        done = [[1] in rows, [2] in rows, (await clients.sql(f"SELECT * FROM lid{turn}"))[0] != 200]
+        traffic.record.note(f"answered {codes}, in force {done}")
+        if any(code != 503 and not (code == 200 and effect) for code, effect in zip(codes, done)):
+            traffic.record.breach("ddl", f"ingest, INSERT and DROP got {await replies}; in force: {done}")
+    clients.gateways = cluster.gateways
