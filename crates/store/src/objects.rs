@@ -17,7 +17,7 @@ const GAP_BYTES_MAX: u64 = 128 * 1024;
 /// Keeps a request's unpacking to a few milliseconds, and spreads a large read over several connections.
 const REQUEST_BYTES_MAX: u64 = 4 * 1024 * 1024;
 /// Requests in flight for one call of [`Store::read`].
-const REQUESTS_MAX: usize = 32;
+const REQUESTS_MAX: usize = 16;
 /// An object is gathered in chunks, each of which is one write. So a checkpoint's thousands of blocks are not a system
 /// call each, and are never held twice.
 const CHUNK_BYTES: usize = 512 * 1024;

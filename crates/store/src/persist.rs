@@ -1,6 +1,6 @@
 //! Repeats a request until it succeeds, and races a second one against a first that is unusually slow.
 
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -13,6 +13,8 @@ const ATTEMPTS_MAX: usize = 3;
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
 /// Every epoch waits for the slowest of its reads, so a second attempt comes early.
 const HEDGE_AFTER_MIN: Duration = Duration::from_millis(30);
+/// Each so many requests in flight add that time again. They are slow because of each other, and more would not help.
+const CROWD: u32 = 8;
 /// A large request gets the time that it would take at this speed before it counts as slow.
 const BYTES_PER_SECOND_MIN: f64 = 20e6;
 const BACKOFF_MIN: Duration = Duration::from_millis(20);
@@ -21,6 +23,8 @@ const BACKOFF_MAX: Duration = Duration::from_millis(500);
 /// Requests of one kind, whose latencies are alike.
 pub(crate) struct Lane {
     hedged: bool,
+    /// Each request in flight holds a clone.
+    open: Arc<()>,
     record: Mutex<Record>,
 }
 
@@ -33,7 +37,7 @@ struct Record {
 
 impl Lane {
     pub fn new(hedged: bool) -> Lane {
-        Lane { hedged, record: Mutex::default() }
+        Lane { hedged, open: Arc::default(), record: Mutex::default() }
     }
 
     fn record(&self) -> std::sync::MutexGuard<'_, Record> {
@@ -59,7 +63,9 @@ impl Lane {
             let (started, request) = (Instant::now(), request());
             async move { (timeout(ATTEMPT_TIMEOUT + 4 * allowance, request).await, started.elapsed()) }
         };
-        let mut patience = HEDGE_AFTER_MIN + 3 * self.record().typical + allowance;
+        let _open = Arc::clone(&self.open);
+        let crowd = 1 + Arc::strong_count(&self.open) as u32 / CROWD;
+        let mut patience = (HEDGE_AFTER_MIN + 3 * self.record().typical + allowance) * crowd;
         let (mut attempts, mut backoff) = (FuturesUnordered::new(), BACKOFF_MIN);
         attempts.push(attempt());
         let mut next = Instant::now() + patience;

@@ -15,10 +15,11 @@ use futures::{FutureExt, StreamExt};
 
 use crate::holdings::{Holdings, Load};
 
-/// Neighbouring vnodes are read together, so that their sections in each object take one request.
-const GROUP_BYTES: u64 = 8 * 1024 * 1024;
+/// Neighbouring vnodes are read together, so that their sections in each object take one request. Each group
+/// comes back to every object of the chains, and some stores fetch a whole object for any range of it.
+const GROUP_BYTES: u64 = 32 * 1024 * 1024;
 /// Groups being read or waiting for the engine. It bounds the memory that loading takes.
-const GROUPS_MAX: usize = 6;
+const GROUPS_MAX: usize = 2;
 /// One job loads about this much, so that epochs get a turn between a guest's jobs.
 const JOB_BYTES: usize = 1024 * 1024;
 
