@@ -8,12 +8,14 @@ use freshet_plan::{Catalog, Relation};
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch};
 use freshet_store::StoreError;
 use freshet_uplink::{Unanswered, Uplink};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::{compute, lock};
 
 /// For a gateway that has just started to find its cluster, and for the store to answer.
 const CATALOG_WAIT_MAX: Duration = Duration::from_secs(5);
+/// A check that is only a precaution is given up after this, so that subscribing still works without a leader.
+const CONFIRM_WAIT_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
 pub enum NoCatalog {
@@ -57,11 +59,13 @@ pub struct Catalogs {
     uplink: Uplink,
     held: Mutex<Arc<Version>>,
     loading: tokio::sync::Mutex<()>,
+    /// When the last successful check began.
+    confirmed: tokio::sync::Mutex<Option<Instant>>,
 }
 
 impl Catalogs {
     pub(crate) fn new(uplink: Uplink) -> Catalogs {
-        Catalogs { uplink, held: Mutex::default(), loading: tokio::sync::Mutex::default() }
+        Catalogs { uplink, held: Mutex::default(), loading: Default::default(), confirmed: Default::default() }
     }
 
     /// The newest that this gateway has heard of.
@@ -72,6 +76,20 @@ impl Catalogs {
     /// One that has all DDL that was answered before the call, on any gateway. It costs a call to the coordinator.
     pub async fn certain(&self) -> Result<Arc<Version>, NoCatalog> {
         self.uplink.sync().await?;
+        self.newest().await
+    }
+
+    /// As [`Catalogs::certain`] if the coordinator answers soon, and else the newest. A crowd shares one call.
+    pub(crate) async fn confirmed(&self) -> Result<Arc<Version>, NoCatalog> {
+        let asked = Some(Instant::now());
+        let confirm = async {
+            let mut confirmed = self.confirmed.lock().await;
+            let began = Instant::now();
+            if *confirmed <= asked && self.uplink.sync().await.is_ok() {
+                *confirmed = Some(began);
+            }
+        };
+        _ = timeout(CONFIRM_WAIT_MAX, confirm).await;
         self.newest().await
     }
 

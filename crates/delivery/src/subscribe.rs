@@ -43,7 +43,11 @@ impl Delivery {
 
         // The client may know more than we do yet: a new name, or an epoch by which an old name has a new meaning.
         let informed = interest.after <= self.0.uplink.cluster().sealed_epoch();
-        let mut version = self.catalogs().newest().await?;
+        // One with no epoch to tell us may have just given a name a new meaning, through another gateway.
+        let mut version = match interest.after {
+            Some(_) => self.catalogs().newest().await?,
+            None => self.catalogs().confirmed().await?,
+        };
         if !informed || interest.views.iter().any(|name| version.find(name).is_none()) {
             version = self.catalogs().certain().await?;
         }
