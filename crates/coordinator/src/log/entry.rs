@@ -59,7 +59,7 @@ pub struct Seal {
     pub build: Option<Build>,
 }
 
-/// Feeding old data to new views: first the retained inputs, then the vnodes.
+/// Feeding old data to new views: first the vnodes, then the retained inputs.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Build {
     pub version: CatalogVersion,

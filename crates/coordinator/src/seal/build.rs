@@ -102,24 +102,24 @@ impl Builder {
 
     /// Nothing is fed until the last step has been computed, nor to a worker that is short of memory.
     pub fn step(&mut self, now: Instant, ledger: &Ledger, build: &mut Build, admission: &Admission) -> BuildStep {
-        let (first_vnode, mut inputs) = (build.next_vnode, Vec::new());
+        let (first_vnode, mut inputs, mut last) = (build.next_vnode, Vec::new(), false);
         if self.feeding.is_none() && admission.short_of_memory.is_none() {
             if self.step_rows == 0 {
                 self.step_rows = FIRST_STEP_ROWS;
             }
             let mut room = self.step_rows;
-            if self.feed_history(ledger, build, &mut inputs, &mut room) && room > 0 {
-                let vnodes = (room * VNODES as u64 / build.scan_rows.max(1)).clamp(1, VNODES as u64) as u16;
-                build.next_vnode = (first_vnode + vnodes).min(VNODES as u16);
-                build.fed_rows += build.scan_rows * u64::from(build.next_vnode - first_vnode) / VNODES as u64;
-                room = 0;
-            }
+            // Keyed tables go first: a small one fed last would meet all the history that joins it in a single epoch.
+            let vnodes = (room * VNODES as u64 / build.scan_rows.max(1)).clamp(1, VNODES as u64) as u16;
+            build.next_vnode = (first_vnode + vnodes).min(VNODES as u16);
+            let scanned = build.scan_rows * u64::from(build.next_vnode - first_vnode) / VNODES as u64;
+            build.fed_rows += scanned;
+            room = if usize::from(build.next_vnode) == VNODES { room.saturating_sub(scanned) } else { 0 };
+            last = usize::from(build.next_vnode) == VNODES && self.feed_history(ledger, build, &mut inputs, &mut room);
             // A step that was cut short by the end of a page says nothing about how large one may be.
             if room == 0 {
                 self.feeding = Some((ledger.sealed().epoch.next(), now));
             }
         }
-        let last = usize::from(build.next_vnode) == VNODES;
         BuildStep { version: build.version, inputs, vnodes: first_vnode..build.next_vnode, last }
     }
 
