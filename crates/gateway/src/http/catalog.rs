@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use crate::{Gateway, Result};
 
 pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> {
-    let version = gateway.delivery.catalogs().newest().await?;
+    let version = gateway.delivery.catalogs().certain().await?;
     let catalog = &version.catalog;
     let tables = catalog.tables.values();
     let tables: Value =
