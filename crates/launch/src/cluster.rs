@@ -3,13 +3,9 @@
 use std::{
     collections::BTreeMap,
     fs::{self, File},
-    net::{Ipv4Addr, SocketAddr, TcpListener},
+    net::SocketAddr,
     path::PathBuf,
     process::{Command, ExitStatus, Stdio},
-    sync::{
-        LazyLock,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
     time::{Duration, Instant},
 };
 
@@ -17,7 +13,7 @@ use anyhow::{Context, Result, bail};
 use freshet_client::{Client, Status};
 use rustix::process::Signal;
 
-use crate::process::{Process, Spawner};
+use crate::{Process, Spawner, free_address};
 
 const SETTLE_WAIT_MAX: Duration = Duration::from_secs(90);
 const POLL_PAUSE: Duration = Duration::from_millis(50);
@@ -259,16 +255,4 @@ impl Drop for Cluster {
     fn drop(&mut self) {
         self.kill_all();
     }
-}
-
-/// A loopback port that is free now, and that this process has not handed out lately. It is below the ephemeral range,
-/// so that no client takes it while its node is down.
-pub fn free_address() -> Result<SocketAddr> {
-    const FIRST: u32 = 10_000;
-    const COUNT: u32 = 22_000;
-    static NEXT: LazyLock<AtomicU32> = LazyLock::new(|| rand::random_range(0..COUNT).into());
-    (0..COUNT)
-        .map(|_| SocketAddr::from((Ipv4Addr::LOCALHOST, (FIRST + NEXT.fetch_add(1, Relaxed) % COUNT) as u16)))
-        .find(|address| TcpListener::bind(address).is_ok())
-        .context("no loopback port is free")
 }

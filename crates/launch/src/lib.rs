@@ -4,9 +4,11 @@
 
 mod cluster;
 mod fault;
+mod ports;
 mod process;
 
-pub use cluster::{Cluster, Layout, Role, free_address};
+pub use cluster::{Cluster, Layout, Role};
 pub use fault::{Fault, Step};
+pub use ports::free_address;
 pub use process::{Process, Spawner};
 pub use rustix::process::Signal;
