@@ -13,7 +13,7 @@ A seed picks up to 300 workers, a route, tiny or usual limits, and some of 16 ki
 snapshot is compared with a batch computation, every verdict with the epochs that the engines were given, and afterwards the
 cluster must become whole, fresh and free of garbage by itself.
 
-At fb3f9df seeds 0 to 9,999 pass: 1.87M epochs, 2.25M batches and 7.11M readings, on up to 289 workers. Storms found two
+At 3fe3157 seeds 0 to 9,999 pass: 1.87M epochs, 2.24M batches and 7.04M readings, on up to 289 workers. Storms found two
 bugs, both within the first 200 seeds: the shared vnode was saved by one worker and kept by another (b7898aa), and one damaged
 read of the log ended a coordinator (e7995de).
 
@@ -68,6 +68,25 @@ share of a stall: median and worst, in seconds.
 | delayed messages | 1.1, **7.0** | |
 | trouble with the store | 0.9, **5.8** | 0.4, 3.4 |
 
-**Still failing:** 2 of those 1,040 seeds exceed the limit. In 11090 a worker's round trip is erratic, and it takes nine
-seconds to be found slow. In 10441 its store requests take seconds, but for a long while none takes the three that put it out.
-Quicker rules would also be quicker to act on noise.
+Two of those 1,040 seeds exceeded the limit. At a0fde91, reshuffled, one of seeds 10,000 to 11,039 did, and so did 6 of 480
+seeds of only those two drills. The cause was common: a rule wanted three unbroken seconds of evidence, while several shorter
+spells can hold up one batch. Quicker rules would also be quicker to act on noise, so 62500dd asks for other evidence instead:
+
+| fault | seed | before | after | now |
+| --- | --- | --- | --- | --- |
+| store requests that take seconds | 10961 | 5.4 | 4.0 | overdue time adds up, for a member that is alone in having any |
+| two reads in five are damaged | 15017 | 5.5 | at most 3.5 | a run of complaints survives a lull of a second |
+| an erratic round trip | 13014 | 7.5 | 4.0 | 1.5 s is enough once results have stalled with nobody busy |
+
+Adding up alone made seed 10935 worse, from 3.6 to 5.4: the worker came back uncured, with a clean record. So one that was put
+out is allowed a quarter as much for a minute. On 600 seeds of the two drills that we had not looked at (26,014 and 26,015,
+and every 26th after each), failures fell from 7 to 2, and the runs in which a worker was put out went from 305 to 303. Other
+changes to the coordinator lie between those two builds. Real noise, such as a crowded machine's, is not in the simulator.
+
+At 3fe3157 drills 10,000 to 11,039 all pass, and the worst stall is 4.6 s.
+
+**Still failing** at 3fe3157, from those 600:
+- 30902, 6.6 s. A worker's round trip is erratic, and it takes over seven seconds to be found slow.
+- 27809, 5.2 s. Two in five of a worker's store requests hang. No checkpoint completes for some twenty seconds, so putting it
+  out is followed by a long replay. By our reading every attempt of one upload hangs, which is not yet an error and does not
+  count as a wait.
