@@ -15,7 +15,8 @@ cluster must become whole, fresh and free of garbage by itself.
 
 At 3fe3157 seeds 0 to 9,999 pass: 1.87M epochs, 2.24M batches and 7.04M readings, on up to 289 workers. Storms found two
 bugs, both within the first 200 seeds: the shared vnode was saved by one worker and kept by another (b7898aa), and one damaged
-read of the log ended a coordinator (e7995de).
+read of the log ended a coordinator (e7995de). After one later change to builds (3ee6242), only seeds 0 to 1,499 were run
+again, and pass.
 
 ## Planted bugs
 `crates/sim/planted/run` applies each patch to a copy of the source. Of 400 seeds with four workers:
