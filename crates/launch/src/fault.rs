@@ -1,12 +1,13 @@
 //! Scripted faults, written like `30s:kill:w2`.
 
-use std::{fmt, str::FromStr, time::Duration};
+use std::{fmt, num::NonZeroU32, str::FromStr, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use tokio::{sync::oneshot, time::Instant};
 
 use crate::{Cluster, Role};
 
+/// Unless the fault gives another.
 const SLOW_FACTOR: u32 = 5;
 const WATCH_PAUSE: Duration = Duration::from_millis(20);
 
@@ -19,8 +20,8 @@ pub enum Fault {
     Kill(String),
     Restart(String),
     Pause(String),
-    /// The node runs a fifth of the time.
-    Slow(String),
+    /// The node runs for one part in so many of the time.
+    Slow(String, u32),
     Resume(String),
     /// Kills all nodes at once, and starts them again.
     Blackout,
@@ -41,7 +42,7 @@ impl Cluster {
             Fault::Kill(node) => self.kill(&self.resolve(node).await?),
             Fault::Restart(node) => self.restart(&self.resolve(node).await?),
             Fault::Pause(node) => self.pause(&self.resolve(node).await?),
-            Fault::Slow(node) => self.slow(&self.resolve(node).await?, SLOW_FACTOR),
+            Fault::Slow(node, factor) => self.slow(&self.resolve(node).await?, *factor),
             Fault::Resume(node) => self.resume(&self.resolve(node).await?),
             Fault::Blackout => self.kill_all().iter().try_for_each(|name| self.restart(name)),
         }
@@ -83,7 +84,8 @@ impl FromStr for Fault {
             ["kill", node] => Fault::Kill(node.into()),
             ["restart", node] => Fault::Restart(node.into()),
             ["pause", node] => Fault::Pause(node.into()),
-            ["slow", node] => Fault::Slow(node.into()),
+            ["slow", node] => Fault::Slow(node.into(), SLOW_FACTOR),
+            ["slow", node, factor] => Fault::Slow(node.into(), factor.parse::<NonZeroU32>()?.get()),
             ["resume", node] => Fault::Resume(node.into()),
             ["blackout"] => Fault::Blackout,
             _ => bail!("a fault is join, blackout or drain|kill|restart|pause|slow|resume:NODE"),
@@ -108,7 +110,7 @@ impl fmt::Display for Fault {
             Fault::Kill(node) => write!(f, "kill {node}"),
             Fault::Restart(node) => write!(f, "restart {node}"),
             Fault::Pause(node) => write!(f, "pause {node}"),
-            Fault::Slow(node) => write!(f, "slow {node}"),
+            Fault::Slow(node, _) => write!(f, "slow {node}"),
             Fault::Resume(node) => write!(f, "resume {node}"),
             Fault::Blackout => write!(f, "blackout"),
         }

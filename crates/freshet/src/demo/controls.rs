@@ -35,7 +35,7 @@ async fn obey(gateway: &mut UnixStream, cluster: &mut Cluster) -> Result<()> {
     let (fault, running) = (request.parse()?, cluster.running(Role::Worker));
     match &fault {
         Fault::Join => ensure!(running.len() < WORKERS_MAX, "the demo runs at most {WORKERS_MAX} workers"),
-        Fault::Drain(name) | Fault::Kill(name) | Fault::Slow(name) | Fault::Resume(name) => {
+        Fault::Drain(name) | Fault::Kill(name) | Fault::Slow(name, _) | Fault::Resume(name) => {
             ensure!(running.contains(name), "{name} is not a running worker");
         }
         _ => bail!("the demo can't {fault}"),
