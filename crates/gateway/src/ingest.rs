@@ -168,7 +168,7 @@ fn upload(id: TableId, table: &Table, to: Destination, mut slices: Vec<Vec<Array
         newest: table.watermark.and_then(|watermark| newest_of(watermark.column)),
         slices: slices
             .iter()
-            .map(|columns| (Block::plain(&freshet_rows::encode_slice(columns)), rows(columns)))
+            .map(|columns| (Block::plain(&[freshet_rows::encode_slice(columns)]), rows(columns)))
             .collect(),
     }
 }

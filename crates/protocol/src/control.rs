@@ -134,7 +134,7 @@ pub enum Order {
 pub struct SaveOrder {
     /// It is taken once this epoch has finished.
     pub epoch: Epoch,
-    /// Whether long chains may be rewritten. Not while guests are catching up, who would have to start over.
+    /// Whether chains may be merged and rewritten. Not in a move, whose guests would have to read them again.
     pub compact: bool,
     /// The members save one after another over this long, so that the epochs' reads do not queue behind a burst.
     pub spread: Duration,

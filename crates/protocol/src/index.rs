@@ -4,38 +4,52 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Extent, ObjectKey, Vnode};
+use crate::{Epoch, Extent, ObjectKey, Vnode};
 
 /// The sections that, applied in order to nothing, give a vnode's state. Most lie in earlier checkpoints' objects.
-pub type Chain = Vec<Extent>;
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Chain<Link = Extent> {
+    /// The checkpoint of the first section. Each later one that changed the vnode has added another.
+    pub since: Epoch,
+    /// How much there is to load, once it is unpacked.
+    pub bytes: u64,
+    /// Oldest first. Each is a block of one or more sections, none of them later than its object.
+    pub links: Vec<Link>,
+}
+
+impl Chain {
+    pub const EMPTY: Chain = Chain { since: Epoch(0), bytes: 0, links: Vec::new() };
+}
 
 /// Chains, with each object spelled out once. A vnode that is not listed is empty.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Index {
     objects: Vec<ObjectKey>,
-    chains: BTreeMap<Vnode, Vec<Link>>,
+    chains: BTreeMap<Vnode, Chain<ShortExtent>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-struct Link {
+struct ShortExtent {
     object: u32,
     offset: u64,
     len: u32,
 }
 
 impl Index {
-    pub fn new<'a>(chains: impl Iterator<Item = (Vnode, &'a Chain)>) -> Index {
+    pub fn new(chains: &BTreeMap<Vnode, Chain>) -> Index {
         let (mut objects, mut numbers) = (Vec::new(), BTreeMap::new());
-        let mut link = |&Extent { object, offset, len }| {
+        let mut shorten = |&Extent { object, offset, len }| {
             let object = *numbers.entry(object).or_insert_with(|| {
                 objects.push(object);
                 objects.len() as u32 - 1
             });
-            Link { object, offset, len }
+            ShortExtent { object, offset, len }
         };
-        let chains = chains.filter(|(_, chain)| !chain.is_empty());
-        let chains = chains.map(|(vnode, chain)| (vnode, chain.iter().map(&mut link).collect())).collect();
-        Index { objects, chains }
+        let chains = chains.iter().filter(|(_, chain)| !chain.links.is_empty());
+        let chains = chains.map(|(&vnode, &Chain { since, bytes, ref links })| {
+            (vnode, Chain { since, bytes, links: links.iter().map(&mut shorten).collect() })
+        });
+        Index { chains: chains.collect(), objects }
     }
 
     /// Every object that a chain leads through.
@@ -45,9 +59,10 @@ impl Index {
 
     /// `None` if the index contradicts itself.
     pub fn chain(&self, vnode: Vnode) -> Option<Chain> {
-        let extent = |&Link { object, offset, len }| {
+        let Some(&Chain { since, bytes, ref links }) = self.chains.get(&vnode) else { return Some(Chain::EMPTY) };
+        let extent = |&ShortExtent { object, offset, len }| {
             self.objects.get(object as usize).map(|&object| Extent { object, offset, len })
         };
-        self.chains.get(&vnode).into_iter().flatten().map(extent).collect()
+        Some(Chain { since, bytes, links: links.iter().map(extent).collect::<Option<_>>()? })
     }
 }

@@ -39,7 +39,7 @@ pub struct Scenario {
     pub routing: Option<Routing>,
     pub hub_bytes_per_second_max: u64,
     pub exchange: Budget,
-    pub chain_sections_max: usize,
+    pub chain_links_max: usize,
     pub checkpoint_interval: Duration,
     /// Garbage and the log are collected as soon as the protocol allows, well within the length of a fault.
     pub hasty_collector: bool,
@@ -82,7 +82,7 @@ impl Scenario {
 
             routing: ((workers < 40 || routing != Routing::Direct) && dice.chance(0.6)).then_some(routing),
             exchange: if dice.chance(0.3) { Budget { reserved: 2000, lendable: 200 } } else { Budget::default() },
-            chain_sections_max: dice.pick(&[1, 2, 4, 64]),
+            chain_links_max: dice.pick(&[1, 2, 4, 64]),
             checkpoint_interval: millis(dice.pick(&[200, 2000])),
             hasty_collector: dice.chance(0.7),
             hub_bytes_per_second_max: dice.pick(&[100, 1000, 1_000_000]),
@@ -114,7 +114,7 @@ impl Scenario {
 
     pub fn worker(&self, name: Name, threads: u16) -> freshet_worker::Config {
         let usual = freshet_worker::Config::new(name.clone(), name, threads, MEMORY_BUDGET);
-        freshet_worker::Config { exchange: self.exchange, chain_sections_max: self.chain_sections_max, ..usual }
+        freshet_worker::Config { exchange: self.exchange, chain_links_max: self.chain_links_max, ..usual }
     }
 
     pub fn coordinator(&self, name: Name) -> freshet_coordinator::Config {

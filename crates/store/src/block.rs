@@ -3,26 +3,27 @@
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::lz4;
+
 const LZ4: u8 = 1;
 const PLAIN: u8 = 2;
 const HEADER_BYTES: usize = 13;
-/// No lz4 input grows more than this, so a larger claimed length is refused before it is allocated.
-const EXPANSION_MAX: usize = 256;
 
 /// Bytes that are compressed and checksummed, but not yet placed.
 pub struct Block(Vec<u8>);
 
 impl Block {
     pub fn pack(bytes: &[u8]) -> Block {
-        let mut packed = vec![0; HEADER_BYTES + lz4_flex::block::get_maximum_output_size(bytes.len())];
-        let size = lz4_flex::block::compress_into(bytes, &mut packed[HEADER_BYTES..]).expect("it has room");
-        packed.truncate(HEADER_BYTES + size);
-        Block::seal(packed, LZ4, bytes.len())
+        Block::seal(lz4::compress(HEADER_BYTES, bytes), LZ4, bytes.len())
     }
 
-    /// For bytes that are compact already.
-    pub fn plain(bytes: &[u8]) -> Block {
-        Block::seal([&[0; HEADER_BYTES], bytes].concat(), PLAIN, bytes.len())
+    /// For bytes that are compact already. The pieces are joined.
+    pub fn plain(pieces: &[impl AsRef<[u8]>]) -> Block {
+        let length = pieces.iter().map(|piece| piece.as_ref().len()).sum();
+        let mut joined = Vec::with_capacity(HEADER_BYTES + length);
+        joined.resize(HEADER_BYTES, 0);
+        pieces.iter().for_each(|piece| joined.extend_from_slice(piece.as_ref()));
+        Block::seal(joined, PLAIN, length)
     }
 
     fn seal(mut packed: Vec<u8>, format: u8, length: usize) -> Block {
@@ -50,8 +51,8 @@ impl Block {
         self.0
     }
 
-    /// The bytes that were packed and stored at this place, or what is wrong.
-    pub fn unpack(stored: &[u8], path: &str, offset: u64) -> Result<Bytes, &'static str> {
+    /// The bytes that were packed and stored at this place, or what is wrong. Plain ones share `stored`'s memory.
+    pub fn unpack(stored: &Bytes, path: &str, offset: u64) -> Result<Bytes, &'static str> {
         let (header, payload) = stored.split_first_chunk::<HEADER_BYTES>().ok_or("it is cut short")?;
         let [format, l0, l1, l2, l3, checksum @ ..] = *header;
         if format != LZ4 && format != PLAIN {
@@ -59,13 +60,13 @@ impl Block {
         }
         let length = u32::from_le_bytes([l0, l1, l2, l3]);
         let expected = self::checksum(format, length, payload) ^ xxh3_64_with_seed(path.as_bytes(), offset);
-        if u64::from_le_bytes(checksum) != expected || length as usize > payload.len() * EXPANSION_MAX {
+        if u64::from_le_bytes(checksum) != expected {
             return Err("its checksum is wrong");
         }
         if format == PLAIN {
-            return Ok(Bytes::copy_from_slice(payload));
+            return Ok(stored.slice(HEADER_BYTES..));
         }
-        lz4_flex::block::decompress(payload, length as usize).map(Bytes::from).map_err(|_| "it does not decompress")
+        lz4::decompress(payload, length as usize).ok_or("it does not decompress")
     }
 }
 
@@ -79,14 +80,14 @@ mod tests {
 
     #[test]
     fn any_flipped_bit_cut_or_move_is_noticed() {
-        let stored = Block::pack(b"freight freight freight").place("a", 7);
+        let stored = Bytes::from(Block::pack(b"freight freight freight").place("a", 7));
         assert_eq!(Block::unpack(&stored, "a", 7).unwrap(), &b"freight freight freight"[..]);
         assert!(Block::unpack(&stored, "b", 7).is_err() && Block::unpack(&stored, "a", 8).is_err());
         for bit in 0..stored.len() * 8 {
-            let mut damaged = stored.clone();
+            let mut damaged = stored.to_vec();
             damaged[bit / 8] ^= 1 << (bit % 8);
-            assert!(Block::unpack(&damaged, "a", 7).is_err());
-            assert!(Block::unpack(&stored[..bit / 8], "a", 7).is_err());
+            assert!(Block::unpack(&damaged.into(), "a", 7).is_err());
+            assert!(Block::unpack(&stored.slice(..bit / 8), "a", 7).is_err());
         }
     }
 }

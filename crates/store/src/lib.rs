@@ -7,6 +7,7 @@
 //! - A write that was given up may still land, at any later time.
 
 mod block;
+pub mod lz4;
 mod named;
 mod objects;
 mod open;

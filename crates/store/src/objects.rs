@@ -109,8 +109,8 @@ impl Store {
         while let Some((request, path, bytes)) = replies.try_next().await? {
             for i in request.serves {
                 let start = (extents[i].offset - request.range.start) as usize;
-                let stored = bytes.get(start..start + extents[i].len as usize).unwrap_or_default();
-                blocks[i] = Block::unpack(stored, &path, extents[i].offset)
+                let stored = bytes.slice(start.min(bytes.len())..(start + extents[i].len as usize).min(bytes.len()));
+                blocks[i] = Block::unpack(&stored, &path, extents[i].offset)
                     .map_err(|reason| StoreError::Damaged { path: path.clone(), reason })?;
             }
             // Lets heartbeats through while a large read is unpacked.

@@ -1,13 +1,15 @@
 //! Which vnodes the engine holds, and how each relates to what is in the store.
 //!
-//! A held vnode equals its chain, once the epochs that it has run since are undone. Chains only grow or are replaced,
-//! so a copy whose chain is a prefix of a checkpoint's catches up by the rest, and any other starts over.
+//! A held vnode equals its chain, once the epochs that it has run since are undone. A chain has a section for every
+//! checkpoint since its first, so a copy that is no older than that catches up by the rest, and any other starts over.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_protocol::control::{Assignment, Saved};
 use freshet_protocol::index::Chain;
 use freshet_protocol::{Epoch, Extent, Vnode};
+
+use crate::checkpoint::Part;
 
 struct Held {
     chain: Chain,
@@ -16,25 +18,20 @@ struct Held {
     owned: bool,
 }
 
-/// Our part of a checkpoint that the log may or may not come to name.
-pub struct Part {
-    pub saved: Saved,
-    /// Of every owned vnode.
-    pub chains: BTreeMap<Vnode, Chain>,
-}
-
 /// How to bring one vnode to a checkpoint.
 pub struct Load {
     pub vnode: Vnode,
     pub chain: Chain,
-    /// How many of its sections the engine has already.
-    pub have: usize,
+    /// The checkpoint up to which the engine has its sections already, unless it is to start from nothing.
+    pub have: Option<Epoch>,
 }
 
 #[derive(Default)]
 pub struct Holdings {
     held: BTreeMap<Vnode, Held>,
     uncommitted: Option<Part>,
+    /// Of our newest part in the log.
+    pub changed_bytes: u64,
 }
 
 impl Holdings {
@@ -48,7 +45,8 @@ impl Holdings {
 
     /// The log has named this part. Gives its epoch, unless that is old news.
     pub fn commit(&mut self, index: Extent) -> Option<Epoch> {
-        let Part { saved, chains } = self.uncommitted.take_if(|part| part.saved.index == index)?;
+        let Part { saved, chains, changed_bytes } = self.uncommitted.take_if(|part| part.saved.index == index)?;
+        self.changed_bytes = changed_bytes;
         self.held
             .extend(chains.into_iter().map(|(vnode, chain)| (vnode, Held { chain, at: saved.epoch, owned: true })));
         Some(saved.epoch)
@@ -66,7 +64,7 @@ impl Holdings {
         self.held.iter_mut().for_each(|(&vnode, held)| held.owned = owns(vnode));
         let keep = self.held.keys().copied().collect();
         for vnode in Vnode::all().chain([Vnode::SHARED]).filter(|&vnode| owns(vnode)) {
-            self.held.entry(vnode).or_insert(Held { chain: Chain::new(), at: Epoch(0), owned: true });
+            self.held.entry(vnode).or_insert(Held { chain: Chain::EMPTY, at: Epoch(0), owned: true });
         }
         keep
     }
@@ -84,9 +82,9 @@ impl Holdings {
         self.held.get(&vnode).is_some_and(|held| held.at == checkpoint)
     }
 
-    pub fn plan_load(&self, vnode: Vnode, chain: Chain) -> Load {
-        let known = self.held.get(&vnode).map(|held| &held.chain).filter(|known| chain.starts_with(known));
-        Load { vnode, have: known.map_or(0, Vec::len), chain }
+    pub fn plan_load(&self, vnode: Vnode, chain: Chain, checkpoint: Epoch) -> Load {
+        let is_on_the_way = |at: &Epoch| !chain.links.is_empty() && (chain.since..=checkpoint).contains(at);
+        Load { vnode, have: self.held.get(&vnode).map(|held| held.at).filter(is_on_the_way), chain }
     }
 
     pub fn loaded(&mut self, load: Load, checkpoint: Epoch) {

@@ -108,15 +108,16 @@ impl Worker {
     }
 
     fn save(&mut self) -> Option<Task> {
-        let sections_max = self.config.chain_sections_max;
+        let links_max = self.config.chain_links_max;
         let member = self.sound_member().filter(|member| member.pipeline.done() >= member.save_ordered)?;
         let (order, _) = member.save_pending.take_if(|(_, turn)| *turn <= Instant::now())?;
         let save = Save {
             after: member.committed[0],
             upto: member.save_ordered,
             late_rows: member.pipeline.late_rows(member.save_ordered),
-            chain_sections_max: order.compact.then_some(sections_max),
+            chain_links_max: order.compact.then_some(links_max),
             chains: self.holdings.owned_chains(),
+            changed_bytes: self.holdings.changed_bytes,
         };
         task(|engine| Outcome::Captured(save.capture(engine)))
     }
@@ -143,7 +144,7 @@ impl Worker {
         let mut loads: Vec<(Vnode, bool, Vec<Bytes>)> = Vec::new();
         for (load, sections) in loader.take()? {
             debug_assert_eq!(self.holdings.owns(load.vnode), self.hosting.is_none());
-            loads.push((load.vnode, load.have == 0, sections));
+            loads.push((load.vnode, load.have.is_none(), sections));
             self.progress.loaded_bytes += load.missing_bytes();
             self.holdings.loaded(load, loader.checkpoint);
         }

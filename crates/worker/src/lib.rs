@@ -35,13 +35,13 @@ pub struct Config {
     pub threads: u16,
     pub memory_budget: u64,
     pub exchange: freshet_exchange::Budget,
-    /// A vnode is saved whole once its chain has between half this many sections and this many. Longer chains write
+    /// A vnode is saved whole once its chain has between half this many links and this many. Longer chains write
     /// less, and take more requests to load.
-    pub chain_sections_max: usize,
+    pub chain_links_max: usize,
 }
 
 impl Config {
     pub fn new(name: Name, address: Address, threads: u16, memory_budget: u64) -> Config {
-        Config { name, address, threads, memory_budget, exchange: Default::default(), chain_sections_max: 64 }
+        Config { name, address, threads, memory_budget, exchange: Default::default(), chain_links_max: 64 }
     }
 }

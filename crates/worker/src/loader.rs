@@ -13,7 +13,9 @@ use futures::future::{BoxFuture, try_join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
+use crate::checkpoint::link;
 use crate::holdings::{Holdings, Load};
+use crate::node::breathe;
 
 /// Neighbouring vnodes are read together, so that their sections in each object take one request. Each group
 /// comes back to every object of the chains, and some stores fetch a whole object for any range of it.
@@ -42,13 +44,18 @@ async fn read_chains(store: Store, index: Extent, vnodes: Vec<Vnode>) -> Result<
 }
 
 async fn read_group(store: Store, loads: Vec<Load>) -> Result<Group, StoreError> {
-    let extents: Vec<Extent> = loads.iter().flat_map(|load| &load.chain[load.have..]).copied().collect();
-    let mut sections = store.read(&extents).await?.into_iter();
-    let with_sections = |load: Load| {
-        let own = sections.by_ref().take(load.chain.len() - load.have).collect();
-        (load, own)
-    };
-    Ok(loads.into_iter().map(with_sections).collect())
+    let extents: Vec<Extent> = loads.iter().flat_map(Load::missing).copied().collect();
+    let (mut links, mut group) = (store.read(&extents).await?.into_iter(), Group::new());
+    for load in loads {
+        let mut sections = Vec::new();
+        for (extent, link) in load.missing().iter().zip(&mut links) {
+            link::unpack(&link, load.have.unwrap_or_default(), &mut sections)
+                .ok_or_else(|| StoreError::senseless(extent.object))?;
+        }
+        breathe(load.missing_bytes() as usize).await;
+        group.push_back((load, sections));
+    }
+    Ok(group)
 }
 
 impl Loader {
@@ -67,7 +74,8 @@ impl Loader {
     pub fn poll_progress(&mut self, cx: &mut Context<'_>, holdings: &Holdings) -> Poll<Result<(), StoreError>> {
         if let Some(chains) = &mut self.chains {
             let chains = ready!(chains.poll_unpin(cx))?;
-            self.unread = chains.into_iter().map(|(vnode, chain)| holdings.plan_load(vnode, chain)).collect();
+            self.unread =
+                chains.into_iter().map(|(vnode, chain)| holdings.plan_load(vnode, chain, self.checkpoint)).collect();
             self.chains = None;
             return Poll::Ready(Ok(()));
         }
@@ -107,7 +115,11 @@ impl Loader {
 }
 
 impl Load {
+    fn missing(&self) -> &[Extent] {
+        &self.chain.links[self.chain.links.partition_point(|link| Some(link.object.born) <= self.have)..]
+    }
+
     pub fn missing_bytes(&self) -> u64 {
-        self.chain[self.have..].iter().map(|extent| u64::from(extent.len)).sum()
+        self.missing().iter().map(|link| u64::from(link.len)).sum()
     }
 }

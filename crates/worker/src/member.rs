@@ -15,7 +15,7 @@ use futures::future::{BoxFuture, try_join};
 use futures::stream::FuturesUnordered;
 use tokio::time::Instant;
 
-use crate::holdings::Part;
+use crate::checkpoint::Part;
 use crate::peers::Peers;
 use crate::pipeline::{Fetch, Fetched, Pipeline};
 
@@ -41,6 +41,7 @@ pub enum Phase {
 pub struct Member {
     pub assignment: Assignment,
     pub phase: Phase,
+    pub began: Instant,
     pub pipeline: Pipeline,
     pub exchange: Exchange,
     pub peers: Peers,
@@ -73,6 +74,7 @@ impl Member {
         let route = Route::new(&assignment.topology);
         let mut member = Member {
             phase: Phase::Starting,
+            began: Instant::now(),
             pipeline: Pipeline::new(checkpoint, assignment.catalog.version, assignment.built),
             exchange: Exchange::new(assignment.me, route, budget),
             peers: Peers::new(&assignment, before.map(|member| &member.peers)),

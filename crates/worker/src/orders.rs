@@ -83,7 +83,10 @@ impl Worker {
         if self.job.is_none() && self.loader.take_if(|loader| loader.is_done()).is_some() {
             match (self.hosting.take(), &mut self.member) {
                 (Some(round), _) => self.progress.hosted = Some(round),
-                (None, Some(member)) => member.phase = Phase::Running,
+                (None, Some(member)) => {
+                    tracing::info!(took = ?member.began.elapsed(), "stepped back and loaded");
+                    member.phase = Phase::Running;
+                }
                 (None, None) => unreachable!("only a member loads vnodes of its own"),
             }
         }

@@ -228,7 +228,7 @@ impl Steering {
         if due && self.saving.is_none() && self.dispatched > ledger.checkpoint.epoch {
             let save = SaveOrder {
                 epoch: self.dispatched,
-                compact: has_input && self.moving.is_none(),
+                compact: self.moving.is_none(),
                 spread: match self.is_handing_over() {
                     true => Duration::ZERO,
                     false => (UPLOAD_SPACING * ledger.members.workers.len() as u32).min(interval * 2 / 3),

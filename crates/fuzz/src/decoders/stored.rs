@@ -26,7 +26,7 @@ pub(super) fn block(rng: &mut SmallRng) -> bool {
     let checksum =
         xxh3_64_with_seed(&payload, u64::from(format) << 32 | u64::from(length)) ^ xxh3_64_with_seed(b"path", 0);
     let stored = [&[format][..], &length.to_le_bytes(), &checksum.to_le_bytes(), &payload].concat();
-    Block::unpack(&if rng.random_bool(0.1) { damaged(stored, rng) } else { stored }, "path", 0).is_ok()
+    Block::unpack(&if rng.random_bool(0.1) { damaged(stored, rng) } else { stored }.into(), "path", 0).is_ok()
 }
 
 /// Entries, snapshots, and the indexes that they name.

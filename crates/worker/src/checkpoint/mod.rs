@@ -1,4 +1,11 @@
-//! Writes this worker's part of a checkpoint: one object, with a section for each vnode that changed, and an index.
+//! Writes this worker's part of a checkpoint: one object, with a link for each vnode that changed, and an index.
+//!
+//! A checkpoint costs in proportion to what changed, however large the state and however often one is taken. Chains
+//! are kept short by `merge`, which only copies stored bytes, and free of waste by `rewrite`, which needs the engine.
+
+pub mod link;
+mod merge;
+mod rewrite;
 
 use std::collections::BTreeMap;
 
@@ -9,69 +16,48 @@ use freshet_protocol::index::{Chain, Index};
 use freshet_protocol::{Epoch, Kind, Vnode};
 use freshet_store::{Block, Store};
 
-use crate::holdings::Part;
+use crate::node::breathe;
 
-/// A chain that starts this many epochs ago is rewritten however short it is, since it keeps whole objects alive.
-const CHAIN_EPOCHS_MAX: u64 = 3000;
-/// A chain may take this much beyond its vnode's size before a rewrite is worth it.
-const SLACK_BYTES: u64 = 16 * 1024;
-/// One checkpoint rewrites at most one part in this many of the state, which bounds how long it holds the engine.
-const REWRITE_SHARE: u64 = 16;
-/// Below this, rewriting takes too little time to ration.
-const REWRITE_BYTES_MIN: u64 = 4 * 1024 * 1024;
+type Chains = BTreeMap<Vnode, Chain>;
 
 pub struct Save {
     pub after: Epoch,
     pub upto: Epoch,
     pub late_rows: u64,
     /// At `after`.
-    pub chains: BTreeMap<Vnode, Chain>,
-    /// `None` if no chain is to be rewritten.
-    pub chain_sections_max: Option<usize>,
+    pub chains: Chains,
+    /// The [`Part::changed_bytes`] of the checkpoint at `after`.
+    pub changed_bytes: u64,
+    /// `None` if chains are only to be added to.
+    pub chain_links_max: Option<usize>,
 }
 
 /// The engine's half of a save is done.
 pub struct Captured {
     save: Save,
-    sections: Vec<(Vnode, Bytes)>,
+    sections: BTreeMap<Vnode, Bytes>,
+}
+
+/// Our part of a checkpoint that the log may or may not come to name.
+pub struct Part {
+    pub saved: Saved,
+    /// Of every owned vnode.
+    pub chains: Chains,
+    /// The size of its sections, but for those that are rewrites.
+    pub changed_bytes: u64,
 }
 
 impl Save {
-    /// The vnodes to save whole, the most overdue first.
-    fn rewrites(&self, engine: &dyn Engine, sections_max: usize) -> Vec<Vnode> {
-        let (mut overdue, mut total) = (Vec::new(), 0);
-        for (&vnode, chain) in self.chains.range(..Vnode::SHARED) {
-            let Some(first) = chain.first() else { continue };
-            let size = engine.size(vnode);
-            total += size;
-            // Limits differ between vnodes, or all would come due in the same checkpoint.
-            let sections_max = sections_max - vnode.index() % sections_max.div_ceil(2);
-            let stored: u64 = chain.iter().map(|extent| u64::from(extent.len)).sum();
-            let urgency = (chain.len() as f64 / sections_max as f64)
-                .max(stored as f64 / (2 * size + SLACK_BYTES) as f64)
-                .max((self.upto.0 - first.object.born.0) as f64 / CHAIN_EPOCHS_MAX as f64);
-            if urgency >= 1.0 {
-                overdue.push((urgency, vnode, size));
-            }
-        }
-        overdue.sort_by(|a, b| b.0.total_cmp(&a.0));
-        let mut room = (total / REWRITE_SHARE).max(REWRITE_BYTES_MIN);
-        let fitting = overdue.into_iter().map_while(|(_, vnode, size)| {
-            let before = room;
-            room = room.saturating_sub(size);
-            (before > 0).then_some(vnode)
-        });
-        fitting.collect()
-    }
-
     pub fn capture(mut self, engine: &mut dyn Engine) -> Captured {
-        let mut whole = self.chain_sections_max.map_or_else(Vec::new, |most| self.rewrites(engine, most));
+        let size = |vnode| engine.size(vnode);
+        let mut whole = self.chain_links_max.map_or_else(Vec::new, |links_max| rewrite::due(&self, links_max, size));
         // It is small, and saving it whole lets any member take over as its writer.
         whole.push(Vnode::SHARED);
         whole.sort_unstable();
-        let mut sections = engine.save(self.after, self.upto, &whole);
-        sections.sort_by_key(|(vnode, _)| *vnode);
-        self.chains.extend(whole.into_iter().map(|vnode| (vnode, Chain::new())));
+        let sections = BTreeMap::from_iter(engine.save(self.after, self.upto, &whole));
+        let changes = sections.iter().filter(|(vnode, _)| whole.binary_search(vnode).is_err());
+        self.changed_bytes = changes.map(|(_, section)| section.len() as u64).sum();
+        self.chains.extend(whole.into_iter().map(|vnode| (vnode, Chain::EMPTY)));
         Captured { save: self, sections }
     }
 }
@@ -83,14 +69,33 @@ impl Captured {
 
     /// Compresses here rather than on the engine's thread, which epochs are waiting for.
     pub async fn upload(self, store: Store) -> Part {
-        let Save { upto, late_rows, mut chains, .. } = self.save;
-        let mut object = store.object(Kind::State, upto);
+        let Save { upto, late_rows, mut chains, changed_bytes, chain_links_max, .. } = self.save;
+        // What each vnode's new link consists of, in order.
+        let mut pieces: BTreeMap<Vnode, Vec<Bytes>> = BTreeMap::new();
         for (vnode, section) in self.sections {
-            chains.entry(vnode).or_default().push(object.push(Block::pack(&section)));
-            crate::node::breathe(section.len()).await;
+            let chain = chains.entry(vnode).or_insert(Chain::EMPTY);
+            if chain.links.is_empty() {
+                chain.since = upto;
+            }
+            chain.bytes += (link::HEAD_BYTES + section.len()) as u64;
+            pieces.insert(vnode, vec![link::pack(upto, &section)]);
+            breathe(section.len()).await;
         }
-        let index = object.push(Block::of(&Index::new(chains.iter().map(|(&vnode, chain)| (vnode, chain)))));
+        if chain_links_max.is_some() {
+            let new_bytes = pieces.values().flatten().map(|piece| piece.len() as u64).sum();
+            for (vnode, older) in merge::take_newest(&store, &mut chains, new_bytes).await {
+                pieces.entry(vnode).or_default().splice(..0, older);
+            }
+        }
+        let mut object = store.object(Kind::State, upto);
+        for (vnode, pieces) in pieces {
+            let link = object.push(Block::plain(&pieces));
+            chains.entry(vnode).or_insert(Chain::EMPTY).links.push(link);
+            breathe(link.len as usize).await;
+        }
+        let index = object.push(Block::of(&Index::new(&chains)));
+        tracing::debug!(epoch = %upto, changed_bytes, object_bytes = object.size(), index_bytes = index.len, "saving");
         store.put(object).await;
-        Part { saved: Saved { epoch: upto, index, late_rows }, chains }
+        Part { saved: Saved { epoch: upto, index, late_rows }, chains, changed_bytes }
     }
 }

@@ -1,0 +1,80 @@
+//! Keeps chains short: now and then a checkpoint takes the links of the last few into its own.
+//!
+//! The links that one checkpoint wrote are a *layer*. All vnodes merge at once, so a layer is read in a few requests
+//! and its object is garbage afterwards. Layers grow by a factor until they are full, so a byte is copied a few times
+//! at most, and the links of a chain are about as many as the full layers.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use freshet_protocol::{Epoch, Extent, Vnode};
+use freshet_store::Store;
+
+use super::Chains;
+
+/// A layer is merged only into one that is so many times as large.
+const GROWTH: u64 = 4;
+/// A merged layer is at most one part in so many of all chains. That bounds the memory that merging takes, and how
+/// late it makes its checkpoint.
+const LAYER_SHARE: u64 = 32;
+/// But it may always be this large.
+const LAYER_BYTES_MIN: u64 = 16 * 1024 * 1024;
+
+/// The oldest of the layers that are to be merged with a new one.
+fn oldest_due(layers: &BTreeMap<Epoch, u64>, new_bytes: u64, room: u64) -> Option<Epoch> {
+    let merges = layers.iter().rev().scan(new_bytes, |merged, (&layer, &bytes)| {
+        *merged += bytes;
+        (*merged <= room).then_some((layer, bytes * GROWTH <= *merged))
+    });
+    merges.filter(|(_, is_due)| *is_due).map(|(layer, _)| layer).last()
+}
+
+/// Takes the links that are due off their chains, and gives what they hold.
+pub async fn take_newest(store: &Store, chains: &mut Chains, new_bytes: u64) -> Vec<(Vnode, Vec<Bytes>)> {
+    let mut layers = BTreeMap::new();
+    for link in chains.values().flat_map(|chain| &chain.links) {
+        *layers.entry(link.object.born).or_default() += u64::from(link.len);
+    }
+    let room = (chains.values().map(|chain| chain.bytes).sum::<u64>() / LAYER_SHARE).max(LAYER_BYTES_MIN);
+    let Some(oldest) = oldest_due(&layers, new_bytes, room) else { return Vec::new() };
+    let is_due = |link: &Extent| link.object.born >= oldest;
+    let due: Vec<Extent> = chains.values().flat_map(|chain| &chain.links).copied().filter(is_due).collect();
+    let mut read = match store.read(&due).await {
+        Ok(read) => read.into_iter(),
+        Err(error) => {
+            // The state is still in memory. Its chains grow until they are rewritten, which leaves the damage behind.
+            tracing::error!("{error}");
+            return Vec::new();
+        }
+    };
+    let taken = chains.iter_mut().map(|(&vnode, chain)| {
+        let count = chain.links.extract_if(.., |link| is_due(link)).count();
+        (vnode, read.by_ref().take(count).collect::<Vec<_>>())
+    });
+    taken.filter(|(_, links)| !links.is_empty()).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The most layers that there ever are, and how many times the average byte is written.
+    fn grow(changes: impl Iterator<Item = u64>, room: u64) -> (usize, u64) {
+        let (mut layers, mut most, mut written) = (BTreeMap::new(), 0, 0);
+        for (new_bytes, epoch) in changes.zip(1..) {
+            let merged = oldest_due(&layers, new_bytes, room).map(|oldest| layers.split_off(&oldest));
+            let bytes = new_bytes + merged.iter().flat_map(BTreeMap::values).sum::<u64>();
+            layers.insert(Epoch(epoch), bytes);
+            (most, written) = (most.max(layers.len()), written + bytes);
+        }
+        (most, written / layers.values().sum::<u64>())
+    }
+
+    #[test]
+    fn layers_stay_few_and_bytes_are_copied_seldom() {
+        let steady = grow(std::iter::repeat_n(100, 4096), 1 << 20);
+        let uneven = grow((0..4096).map(|step| 1 + step * step % 199), 1 << 20);
+        assert!([steady, uneven].iter().all(|&(layers, writes)| layers <= 24 && writes <= 6), "{steady:?} {uneven:?}");
+        assert_eq!(grow(std::iter::repeat_n(100, 50), 399), (50, 1), "full layers are left alone");
+    }
+}

@@ -1,0 +1,64 @@
+//! Chooses the vnodes to save whole, which starts their chains afresh.
+//!
+//! A chain comes due only when about as much has been added to it as a rewrite costs.
+
+use freshet_protocol::Vnode;
+
+use super::Save;
+
+/// A chain may take this much beyond its vnode's size before a rewrite is worth it.
+const SLACK_BYTES: f64 = 8.0 * 1024.0;
+/// A chain that began this many epochs ago is rewritten however lean it is, since it keeps whole objects alive.
+const CHAIN_EPOCHS_MAX: f64 = 30_000.0;
+/// A checkpoint rewrites at most so many times the changes of the last, so many chains that come due together never
+/// take more of the engine than the input does.
+const BYTES_PER_CHANGED_BYTE: u64 = 2;
+/// Below this, rewriting takes too little time to ration.
+const BYTES_MIN: u64 = 2 * 1024 * 1024;
+
+/// The most overdue first.
+pub fn due(save: &Save, links_max: usize, size: impl Fn(Vnode) -> u64) -> Vec<Vnode> {
+    let mut overdue = Vec::new();
+    for (&vnode, chain) in save.chains.range(..Vnode::SHARED).filter(|(_, chain)| !chain.links.is_empty()) {
+        // Limits differ between vnodes, or all would come due in the same checkpoint.
+        let leniency = 1.0 - f64::from(vnode.0 % 64) / 128.0;
+        let urgency = (chain.links.len() as f64 / links_max as f64)
+            .max((chain.bytes as f64 - size(vnode) as f64) / (1.5 * size(vnode) as f64 + SLACK_BYTES))
+            .max((save.upto.0 - chain.since.0) as f64 / CHAIN_EPOCHS_MAX);
+        if urgency >= leniency {
+            overdue.push((urgency, vnode));
+        }
+    }
+    overdue.sort_by(|a, b| b.0.total_cmp(&a.0));
+    let mut room = (save.changed_bytes * BYTES_PER_CHANGED_BYTE).max(BYTES_MIN);
+    let fits = |vnode: &Vnode| {
+        let before = room;
+        room = room.saturating_sub(size(*vnode));
+        before > 0
+    };
+    overdue.into_iter().map(|(_, vnode)| vnode).take_while(fits).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_protocol::index::Chain;
+    use freshet_protocol::{Epoch, Extent, Kind, ObjectKey};
+
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    /// How many vnodes of 1 MiB are rewritten, if each has a chain of so many bytes.
+    fn rewritten(bytes: u64, changed_bytes: u64) -> usize {
+        let link = Extent { object: ObjectKey { kind: Kind::State, born: Epoch(1), nonce: 0 }, offset: 0, len: 1 };
+        let chains = Vnode::all().map(|vnode| (vnode, Chain { since: Epoch(1), bytes, links: vec![link] })).collect();
+        let save = Save { after: Epoch(1), upto: Epoch(2), late_rows: 0, chains, changed_bytes, chain_links_max: None };
+        due(&save, 64, |_| MIB).len()
+    }
+
+    #[test]
+    fn rewriting_follows_the_changes_and_not_the_state() {
+        assert_eq!(rewritten(MIB, 100 * MIB), 0);
+        assert_eq!([0, 10 * MIB, 100 * MIB].map(|changed| rewritten(3 * MIB, changed)), [2, 20, 200]);
+    }
+}
