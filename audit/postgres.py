@@ -12,8 +12,11 @@ async def packets(host, port, query):
         startup, query = struct.pack("!i", 3 << 16) + b"user\0audit\0\0", query.encode() + b"\0"
         writer.write(struct.pack("!i", len(startup) + 4) + startup)
         while True:
-            kind, length = struct.unpack("!ci", await asyncio.wait_for(reader.readexactly(5), 6))
-            yield kind, await asyncio.wait_for(reader.readexactly(length - 4), 6)
+            # Not `wait_for`: in Python 3.11 it swallows a cancellation that comes together with the bytes.
+            async with asyncio.timeout(6):
+                kind, length = struct.unpack("!ci", await reader.readexactly(5))
+                body = await reader.readexactly(length - 4)
+            yield kind, body
             if kind == b"Z":
                 writer.write(b"Q" + struct.pack("!i", len(query) + 4) + query)
 
