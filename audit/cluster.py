@@ -46,6 +46,7 @@ class Cluster:
         for name in names:
             store = "s3://audit/cluster" if self.bucket else self.folder / "store"
             command = [self.binary, ROLES[name[0]][0], "--store", store, "--name", name, "--listen", self.address(name)]
+            command = ["setpriv", "--pdeathsig", "KILL", *command]  # However the audit ends, no node outlives it.
             command += ["--cache", self.folder / "caches" / name]
             command += self.flags.get(name[0], [])
             command += ["--pg-listen", f"{self.host}:{port(name) + POSTGRES_OFFSET}"] if name[0] == "g" else []

@@ -1,88 +1,60 @@
 """Runs scenarios side by side, each in a process and on a cluster of its own, and prints what held."""
 import argparse
-import asyncio
-import collections
-import pickle
-import random
+import json
+import os
 import shutil
+import subprocess
 import sys
 import tempfile
-import traceback
-from concurrent.futures import ProcessPoolExecutor, as_completed
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor, as_completed
 from pathlib import Path
 
-from clients import Clients
-from cluster import Cluster
-from judge import Judge
-from record import Record
 from scenarios import SCENARIOS
-from traffic import Traffic
 
-# No scenario needs nearly this long, unless the cluster is stuck.
-FAULTS_S = 150
+HERE = Path(__file__).parent
 
 
-async def play(name, binary, seed, folder, record):
-    faults, setup = SCENARIOS[name]
-    rng = random.Random(f"{seed} {name}")
-    cluster = Cluster(binary, folder, record, random.Random(rng.random()), **setup)
-    clients = Clients(cluster.gateways, record, random.Random(rng.random()))
-    traffic = Traffic(clients, f"{seed} {name}")
-    try:
-        await cluster.open()
-        async with asyncio.timeout(FAULTS_S):
-            await traffic.start()
-            await asyncio.sleep(4)
-            await faults(cluster, traffic, rng)
-        await traffic.finish()
-    except TimeoutError:
-        record.breach("liveness", f"the scenario was stuck:\n{traceback.format_exc(limit=3)[:900]}")
-    except Exception:
-        record.breach("clients", traceback.format_exc())
-    finally:
-        for task in traffic.senders + traffic.readers:
-            if task.done() and not task.cancelled() and task.exception():
-                record.breach("clients", repr(task.exception()))
-            task.cancel()
-        cluster.close()
-        await clients.http.close()
-
-
-def audit(name, binary, seed, keep):
+def audit(name, seed, options):
     """Gives the scenario's report and counts. A failed one leaves its record, logs and store behind."""
-    folder, record = Path(tempfile.mkdtemp(prefix=f"audit-{name}-{seed}-")), Record()
-    asyncio.run(play(name, binary, seed, folder, record))
-    (folder / "timeline.txt").write_text("\n".join(record.timeline) + "\n")
-    (folder / "record.pickle").write_bytes(pickle.dumps(record))
-    Judge(record, folder).run()
-    lines = [
-        f"{'FAIL' if record.breaches else 'ok  '} {name}: {len(record.batches)} batches, "
-        f"{record.counts['answers compared']} answers compared, longest stall {record.longest_stall():.1f} s"
-    ]
-    if record.breaches:
-        lines += [f"    {promise}: {text}" for promise, text in record.breaches[:8]]
-        lines.append(f"    {dict(collections.Counter(promise for promise, _ in record.breaches))}; see {folder}")
-    elif not keep:
+    folder = tempfile.mkdtemp(prefix=f"audit-{name}-{seed}-")
+    command = [sys.executable, HERE / "play.py", name, options.bin.resolve(), str(seed), folder]
+    played = subprocess.run(command, capture_output=True, text=True)
+    Path(folder, "audit.txt").write_text(played.stderr)
+    if played.returncode == 0:
+        verdict = json.loads(played.stdout)
+    else:
+        verdict = {"summary": "no verdict", "breaches": played.stderr.splitlines()[-20:] or ["killed"], "counts": {}}
+    failed = bool(verdict["breaches"])
+    lines = [f"{'FAIL' if failed else 'ok  '} {name}, seed {seed}: {verdict['summary']}", *verdict["breaches"]]
+    if failed or options.keep:
+        lines.append(f"see {folder}")
+    else:
         shutil.rmtree(folder)
-    return "\n".join(lines), record.counts + collections.Counter(failed=bool(record.breaches))
+    return "\n    ".join(lines), Counter(verdict["counts"]) + Counter(failed=failed, passed=not failed)
 
 
 def main():
     parser = argparse.ArgumentParser(prog="audit/run", description=__doc__)
-    parser.add_argument("--bin", type=Path, default=Path(__file__).parent.parent / "target/release/freshet")
+    parser.add_argument("--bin", type=Path, default=HERE.parent / "target/release/freshet")
     parser.add_argument("--seed", type=int, default=1, help="decides the data and the faults, but not the timing")
-    parser.add_argument("--jobs", type=int, default=len(SCENARIOS), help="how many scenarios run at once")
+    parser.add_argument("--seeds", type=int, default=1, help="how many seeds to play, from --seed on")
+    parser.add_argument("--jobs", type=int, default=max(os.cpu_count() // 3, 1), help="how many run at once")
     parser.add_argument("--keep", action="store_true", help="keep the files of scenarios that pass, too")
     parser.add_argument("scenarios", nargs="*", help=f"default: all of {', '.join(SCENARIOS)}")
     options = parser.parse_args()
-    totals = collections.Counter()
-    with ProcessPoolExecutor(options.jobs, max_tasks_per_child=1) as pool:
-        names = options.scenarios or SCENARIOS
-        runs = [pool.submit(audit, name, options.bin.resolve(), options.seed, options.keep) for name in names]
-        for run in as_completed(runs):
+    names, totals = options.scenarios or SCENARIOS, Counter()
+    if unknown := [name for name in names if name not in SCENARIOS]:
+        parser.error(f"no scenario is called {unknown[0]}; --help lists them")
+    pool = ThreadPoolExecutor(options.jobs)
+    try:
+        seeds = range(options.seed, options.seed + options.seeds)
+        for run in as_completed([pool.submit(audit, name, seed, options) for seed in seeds for name in names]):
             report, counts = run.result()
             print(report, flush=True)
             totals += counts
+    finally:
+        pool.shutdown(cancel_futures=True)
     print(", ".join(f"{what}: {count}" for what, count in sorted(totals.items())))
     return 1 if totals["failed"] else 0
 
