@@ -31,6 +31,7 @@ class Bucket:
         self.stalled = lambda node, verb, key: False  # Such requests wait, and are then carried out however late.
         self.failing = 0.0  # The share of requests that get a 500, half of them after taking effect.
         self.latency = 0.0  # Each request waits up to this many seconds.
+        self.skew_s = 0  # Of the clock that dates the objects.
         self.traps = []
 
     async def start(self, host, port):
@@ -73,7 +74,7 @@ class Bucket:
     def put(self, request, key, body):
         if "If-None-Match" in request.headers and key in self.objects:
             return refusal(412, "PreconditionFailed")
-        self.objects[key] = (body, time.time())
+        self.objects[key] = (body, time.time() + self.skew_s)
         return web.Response(headers={"ETag": etag(body)})
 
     def get(self, request, key, _):

@@ -2,6 +2,7 @@
 import asyncio
 import json
 import time
+from functools import partial
 from urllib.parse import urlsplit
 
 import aiohttp
@@ -14,6 +15,19 @@ from workload import COLUMNS
 TRANSPORTS = ("lines", "sse", "websocket", "fetch")
 INTERRUPTED = (aiohttp.ClientError, TimeoutError, ConnectionError)
 PATIENCE = aiohttp.ClientTimeout(total=None, sock_connect=3, sock_read=6)
+
+
+def as_ndjson(columns, rows):
+    return "application/x-ndjson", "\n".join(json.dumps(dict(zip(columns, row))) for row in rows)
+
+
+def as_csv(columns, rows):
+    def field(value):
+        if isinstance(value, str):
+            return '"' + value.replace('"', '""') + '"'
+        return "" if value is None else json.dumps(value)
+
+    return "text/csv", "".join(",".join(map(field, row)) + "\n" for row in [columns, *rows])
 
 
 class Clients:
@@ -32,12 +46,19 @@ class Clients:
             try:
                 async with self.http.request(method, self.url(path), **request) as response:
                     reply = await response.json(content_type=None)
+                    self.check_form(path, response, reply)
                     if response.status not in (429, 503):
                         return response.status, reply
                     self.record.counts[f"answers of {response.status}"] += 1
             except INTERRUPTED:
                 pass
             await asyncio.sleep(0.2)
+
+    def check_form(self, path, response, reply):
+        if response.status >= 400:
+            complete = {"code", "message", "hint"} <= set(reply.get("error", ()))
+            if not complete or path == "/v1/status" or response.status == 429 and "Retry-After" not in response.headers:
+                self.record.breach("errors", f"{path} answered {response.status} {reply}")
 
     async def sql(self, text, **params):
         timeout = aiohttp.ClientTimeout(total=15)
@@ -70,22 +91,48 @@ class Clients:
         else:
             self.record.selects.append((view, reply))
 
-    async def send(self, producer, table, rows, delete=False):
+    async def post(self, producer, seq, table, rows, delete=False, encode=as_ndjson):
+        content_type, text = encode(list(COLUMNS[table])[: len(rows[0])], rows)
+        params = {"producer": producer, "seq": seq} | ({"op": "delete"} if delete else {})
+        path, headers = f"/v1/tables/{table}/rows", {"Content-Type": content_type}
+        return await self.call("POST", path, data=text.encode(), params=params, headers=headers)
+
+    async def send(self, producer, table, rows, delete=False, copies=1, encode=as_ndjson):
+        """Sends the producer's next batch, as several copies that race each other if asked to."""
         seq = self.seqs[producer] = self.seqs.get(producer, 0) + 1
-        request = {
-            "data": "\n".join(json.dumps(dict(zip(COLUMNS[table], row))) for row in rows).encode(),
-            "params": {"producer": producer, "seq": seq} | ({"op": "delete"} if delete else {}),
-            "headers": {"Content-Type": "application/x-ndjson"},
-        }
+        post = partial(self.post, producer, seq, table, rows, delete, encode)
         sent, before = time.time(), self.acknowledged
-        status, reply = await self.call("POST", f"/v1/tables/{table}/rows", **request)
+        answers = await asyncio.gather(*(post() for _ in range(copies)))
+        status, reply = answers[0]
         assert status == 200 and reply["epoch"] >= before, f"{producer} {seq} after epoch {before}: {status} {reply}"
         self.record.batches.append(Batch(table, rows, delete, sent, time.time(), reply["epoch"]))
         self.acknowledged = max(self.acknowledged, reply["epoch"])
+        firsts = sum(not each.get("duplicate") for _, each in answers)
+        if firsts > 1 or any(each.get("epoch") != reply["epoch"] for _, each in answers):
+            self.record.breach("exactly once", f"copies of {producer} {seq} got {answers}")
         if self.rng.random() < 0.15:
-            _, again = await self.call("POST", f"/v1/tables/{table}/rows", **request)
+            _, again = await post()
             if not again.get("duplicate") or again["epoch"] != reply["epoch"]:
                 self.record.breach("exactly once", f"{producer} {seq} got {reply}, and sent again {again}")
+
+    async def send_carelessly(self, producer, table, rows, delete=False):
+        """As `send`, but first makes a mistake that must change nothing."""
+        seq, mistake = self.seqs.get(producer, 0) + 1, self.rng.randrange(8)
+        stray = [[-1, "p0", 1, 1.0, "a stray"]]
+        if mistake == 0:
+            status, reply = await self.post(producer, seq, "doses", [*stray, [-2, "p0", "aspirin", 1.0, None]])
+            right = status == 400 and all(word in reply["error"]["message"] for word in ("2", "drug"))
+        elif mistake == 1:
+            status, reply = await self.post(producer, seq + 10**6, "doses", stray)
+            right = status == 409 and reply["error"]["expected_seq"] == seq
+        elif mistake == 2 and seq > 1:
+            status, reply = await self.post(producer, self.rng.randrange(1, seq), "doses", stray)
+            right = status == 200 and reply["duplicate"]
+        else:
+            right = True
+        if not right:
+            self.record.breach("refusals", f"mistake {mistake} of {producer} before {seq} got {status} {reply}")
+        await self.send(producer, table, rows, delete, self.rng.choice([1, 3]), self.rng.choice([as_ndjson, as_csv]))
 
     def stream(self, views, transport=None, **options):
         self.record.streams.append(Stream(views, transport or self.rng.choice(TRANSPORTS), options))
@@ -97,11 +144,13 @@ class Clients:
             params = {"views": ",".join(view.name for view in stream.views)} | stream.options
             if stream.messages:
                 params["after"] = stream.epoch
-            hang_up = time.time() + self.rng.uniform(1, 15)
+            asked = time.time()
+            hang_up = asked + self.rng.uniform(1, 15)
             messages = getattr(self, f"by_{stream.transport}")(params)
             try:
                 async for message in messages:
                     stream.messages.append((time.time(), message))
+                    stream.asked.append(asked)
                     if stream.ended or until() or time.time() > hang_up:
                         break
             except aiohttp.ClientResponseError as error:
@@ -140,10 +189,12 @@ class Clients:
                 if frame.type == aiohttp.WSMsgType.TEXT:
                     yield frame.json()
 
-    def by_postgres(self, params):
+    def postgres_address(self):
         gateway = urlsplit(self.url(""))
-        port = gateway.port + POSTGRES_OFFSET
-        return postgres.subscribe(gateway.hostname, port, params["views"], params.get("after"))
+        return gateway.hostname, gateway.port + POSTGRES_OFFSET
+
+    def by_postgres(self, params):
+        return postgres.subscribe(self.postgres_address(), params)
 
     async def by_fetch(self, params):
         params["wait_ms"] = 1000

@@ -1,11 +1,14 @@
 """Real node processes on a loopback address of their own, and the things that can be done to them."""
 import asyncio
 import os
+import re
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 from bucket import Bucket
+from machine import Machine
 from relay import Relay
 
 ROLES = {"c": ("coordinator", 17100), "w": ("worker", 17200), "g": ("gateway", 17300)}
@@ -18,10 +21,23 @@ def port(name):
     return ROLES[name[0]][1] + int(name[1:])
 
 
+def catches(process, number):
+    mask = re.search(r"SigCgt:\s+(\w+)", Path(f"/proc/{process.pid}/status").read_text())[1]
+    return int(mask, 16) >> (number - 1) & 1
+
+
 class Cluster:
-    def __init__(self, binary, folder, record, rng, on_s3=False, relayed=False, route=None, threads=1, memory="2GiB"):
+    def __init__(
+        self, binary, folder, record, rng,
+        on_s3=False, relayed=False, own_machines=False, route=None, threads=1, memory="2GiB", hurried=False,
+    ):
         self.binary, self.folder, self.record, self.relayed = binary, folder, record, relayed
-        self.flags = {"w": ["--threads", str(threads), "--memory", memory], "c": ["--route", route] if route else []}
+        # By role, unless a node has flags of its own.
+        self.flags = {"w": ["--threads", str(threads), "--memory", memory], "c": [], "g": []}
+        self.flags["c"] += ["--route", route] if route else []
+        self.flags["c"] += ["--epoch-interval", "10ms", "--checkpoint-interval", "100ms"] if hurried else []
+        self.shift = {}  # What is added to the port of a node that has moved.
+        self.machines = {} if own_machines else None
         self.workers = [f"w{n + 1}" for n in range(9 if route else 4)]  # Fewer would leave a route nothing to relay.
         self.host = "127.{}.{}.{}".format(*(os.getpid() + (64 << 16)).to_bytes(3, "big"))
         self.bucket = Bucket(rng) if on_s3 else None
@@ -30,7 +46,7 @@ class Cluster:
         self.gateways = [f"http://{self.address(name)}" for name in ("g1", "g2")]
 
     def address(self, name):
-        return f"{self.host}:{port(name)}"
+        return f"{self.host}:{port(name) + self.shift.get(name, 0)}"
 
     async def open(self):
         if self.bucket:
@@ -48,7 +64,7 @@ class Cluster:
             command = [self.binary, ROLES[name[0]][0], "--store", store, "--name", name, "--listen", self.address(name)]
             command = ["setpriv", "--pdeathsig", "KILL", *command]  # However the audit ends, no node outlives it.
             command += ["--cache", self.folder / "caches" / name]
-            command += self.flags.get(name[0], [])
+            command += self.flags.get(name, self.flags[name[0]])
             command += ["--pg-listen", f"{self.host}:{port(name) + POSTGRES_OFFSET}"] if name[0] == "g" else []
             command += ["--advertise", f"{self.host}:{port(name) + RELAY_OFFSET}"] if name in self.relays else []
             environment = os.environ | {
@@ -57,6 +73,9 @@ class Cluster:
                 "AWS_SECRET_ACCESS_KEY": "unused",
                 "AWS_REGION": "us-east-1",
             }
+            if self.machines is not None:
+                self.machines[name] = self.machines.get(name) or Machine(self.folder, name)
+                environment |= self.machines[name].environment
             with open(self.folder / f"{name}.log", "ab") as log:
                 self.running[name] = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
         self.record.note(f"start {' '.join(names)}")
@@ -80,14 +99,23 @@ class Cluster:
         for name in names:
             self.running.pop(name).wait()
 
-    async def leave(self, name):
-        self.signal(signal.SIGTERM, [name])
+    async def leave(self, name, by_drain=False):
+        for _ in range(100):  # No program can answer a signal that comes before its first instruction.
+            if catches(self.running[name], signal.SIGTERM):
+                break
+            await asyncio.sleep(0.05)
+        if by_drain:
+            self.record.note(f"drain {name}")
+            command = [self.binary, "drain", name, "--no-wait", "--gateway", self.address("g1")]
+            await asyncio.to_thread(subprocess.run, command, check=True, capture_output=True)
+        else:
+            self.signal(signal.SIGTERM, [name])
         process = self.running.pop(name)
         try:
             if (code := await asyncio.to_thread(process.wait, 60)) != 0:
-                self.record.breach("nodes", f"{name} answered SIGTERM with exit code {code}")
+                self.record.breach("nodes", f"{name} left with exit code {code}")
         except subprocess.TimeoutExpired:
-            self.record.breach("nodes", f"{name} did not leave within a minute of SIGTERM")
+            self.record.breach("nodes", f"{name} did not leave within a minute")
         finally:
             process.kill()
 

@@ -5,6 +5,7 @@ from oracle import NEVER, Oracle, decode
 from workload import RETENTION_S
 
 RESUME_S = 60
+LAG_SLACK_S = 1
 
 
 class Breach(Exception):
@@ -40,10 +41,17 @@ class Panel:
         self.rows = self.rows - Counter(deletes) + Counter(puts)
 
 
+def shifts_seen(record):
+    messages = (message for stream in record.streams for _, message in stream.messages)
+    contents = (message["views"]["shifts"] for message in messages if "shifts" in message.get("views", ()))
+    return {tuple(row) for content in contents for row in content.get("rows", []) + content.get("put", [])}
+
+
 class Judge:
     def __init__(self, record, folder):
         self.record = record
-        self.oracle = Oracle(record.batches, folder)
+        self.oracle = Oracle(record.batches, shifts_seen(record), folder)
+        self.batch_of = {batch.epoch: batch for batch in record.batches}
         self.clock = {}  # now() at each epoch, as the first subscriber to that epoch saw it.
         blown = [b.epoch for b in record.batches if b.table == "fuses" and any(amps == 0 for _, amps in b.rows)]
         self.blown = min(blown, default=NEVER)
@@ -52,12 +60,13 @@ class Judge:
         for stream in self.record.streams:
             self.attempt(stream, self.retention, stream)
             self.attempt(stream, self.stream, stream)
+            if self.record.clocks_agree:
+                self.attempt(stream, self.lag, stream)
         for view, reply in self.record.selects:
             rows = Counter(decode(reply["columns"], row) for row in reply["rows"])
             self.attempt("SELECT", self.compare, view, reply["epoch"], rows, self.oracle.rows(view, reply["epoch"]))
             self.record.counts["SELECTs"] += 1
-        [[late]] = self.oracle.db.sql("SELECT count(*) FROM (FROM history_readings_late UNION ALL BY NAME "
-                                      "FROM history_alarms_late)").fetchall()
+        late = self.oracle.late_rows()
         self.record.counts["late rows"] += late
         if self.record.late_rows not in (None, late):
             self.record.breach("late rows", f"the status counts {self.record.late_rows}, and there are {late}")
@@ -92,9 +101,18 @@ class Judge:
             said = (view.covers or {}).get("payments", NEVER)
             first = next((number for number, batch in enumerate(payments) if batch.epoch >= said), None)
             require(first == oldest, "catalog", f"covers {view.covers}, but begins at {self.oracle.since[view]}")
-        for batch in payments[:oldest]:
+        for batch in payments[:oldest] if self.record.clocks_agree else ():
             lost = batch.sent > view.created - RETENTION_S and batch.epoch <= (stream.epoch or 0)
             require(not (lost and contents), "retention", f"leaves out the retained batch of epoch {batch.epoch}")
+
+    def lag(self, stream):
+        """An epoch was sealed after its batches were sent and before they were acknowledged. That bounds its lag."""
+        for asked, (arrived, message) in zip(stream.asked, stream.messages):
+            if "lag_ms" in message and (batch := self.batch_of.get(message["epoch"])):
+                least, most = asked - batch.acknowledged, arrived - batch.sent
+                holds = least - LAG_SLACK_S <= message["lag_ms"] / 1000 <= most + LAG_SLACK_S
+                require(holds, "lag", f"{str(message)[:90]} was between {least:.1f} and {most:.1f} s old")
+                self.record.counts["lags checked"] += 1
 
     def stream(self, stream):
         panels, epoch, arrived = None, 0, 0
@@ -107,7 +125,7 @@ class Judge:
             if kind == "snapshot":
                 restarted = any(arrived - RESUME_S < blackout < time for blackout in self.record.blackouts)
                 may = not panels or restarted or time - arrived > RESUME_S
-                if not may:
+                if not may and self.record.clocks_agree:
                     text = f"{stream}: a snapshot of {message['epoch']}, {time - arrived:.0f} s after epoch {epoch}"
                     self.record.breach("resume", text)
                 panels = {name: Panel(snapshot) for name, snapshot in message["views"].items()}

@@ -1,29 +1,41 @@
 """The right answer of any view at any epoch: DuckDB's, over exactly the batches acknowledged up to that epoch."""
 import bisect
 import collections
+import dataclasses
 import itertools
 import json
 import re
-from datetime import datetime, timedelta
+from datetime import date, datetime, timedelta
 from decimal import Decimal
 
 import duckdb
 
-from workload import COLUMNS, KEYED, LATENESS, WATERMARKED
+from workload import COLUMNS, KEYS, LATENESS, WATERMARKED
 
 NEVER = 1 << 60
 
 
-def keyed_history(batches):
+def settle_contests(batches, seen):
+    """Producers that write one key in one epoch are in no promised order. The write that a subscriber saw came last."""
+    contested = {}
+    for batch in batches:
+        for row in {row[0]: row for row in batch.rows}.values():
+            if (batch.epoch, row[0]) not in contested or tuple(row) in seen:
+                contested[batch.epoch, row[0]] = dataclasses.replace(batch, rows=[row])
+    return list(contested.values())
+
+
+def keyed_history(batches, width):
     """Rows as [first epoch, first epoch without it, values..]."""
     history, current = [], {}
     for batch in batches:
         for row in batch.rows:
-            if old := current.pop(row[0], None):
+            key = tuple(row[:width])
+            if old := current.pop(key, None):
                 old[1] = batch.epoch
             if not batch.delete:
-                current[row[0]] = [batch.epoch, NEVER, *row]
-                history.append(current[row[0]])
+                current[key] = [batch.epoch, NEVER, *row]
+                history.append(current[key])
     return history
 
 
@@ -41,15 +53,17 @@ def split_by_watermark(batches):
 
 
 class Oracle:
-    def __init__(self, batches, folder):
+    def __init__(self, batches, shifts_seen, folder):
         self.db = duckdb.connect(config={"threads": 1})
         self.epochs = {}  # For each table, the epochs that changed it.
         self.answers = {}
         self.since = {}  # For a view on a table with retention, the first epoch that it covers.
         for table, columns in COLUMNS.items():
             own = sorted((batch for batch in batches if batch.table == table), key=lambda batch: batch.epoch)
-            if table in KEYED:
-                histories = [keyed_history(own)]
+            if table == "rota":
+                own = settle_contests(own, shifts_seen)
+            if table in KEYS:
+                histories = [keyed_history(own, KEYS[table])]
             elif table in WATERMARKED:
                 histories = split_by_watermark(own)
             else:
@@ -62,6 +76,10 @@ class Oracle:
         file.write_text("".join(json.dumps(dict(zip(columns, row))) + "\n" for row in history))
         source = f"read_json('{file}', columns = {columns}, format = 'newline_delimited')"
         self.db.execute(f"CREATE TABLE history_{name} AS FROM {source}")
+        file.unlink()
+
+    def late_rows(self):
+        return sum(self.db.sql(f"SELECT count(*) FROM history_{table}_late").fetchall()[0][0] for table in WATERMARKED)
 
     def query(self, view, epoch):
         """The same text for all epochs between which the view's tables did not change."""
@@ -73,7 +91,7 @@ class Oracle:
                     f"{table} AS (SELECT * EXCLUDE (born, died) FROM history_{table} "
                     f"WHERE born BETWEEN {self.since.get(view, 0)} AND {at} AND died > {at})"
                 )
-        return f"WITH {', '.join(inputs)} {view.sql}"
+        return f"WITH {', '.join(inputs)} {view.in_duckdb or view.sql}"
 
     def rows(self, view, epoch, now=None):
         sql = self.query(view, epoch).replace("now()", f"TIMESTAMP '{now}'")
@@ -87,7 +105,12 @@ class Oracle:
 
 def decode(columns, row):
     """A row of Freshet's JSON in the oracle's terms. PostgreSQL sums bigints as numerics, and DuckDB as integers."""
-    return tuple(
-        int(value) if column["type"].startswith("numeric") and value and "." not in value else value
-        for column, value in zip(columns, row, strict=True)
-    )
+    return tuple(value and decode_value(column["type"], value) for column, value in zip(columns, row, strict=True))
+
+
+def decode_value(kind, value):
+    if kind.startswith("numeric") and "." not in value:
+        return int(value)
+    if kind.startswith("timestamp"):
+        return datetime.fromisoformat(value)
+    return date.fromisoformat(value) if kind == "date" else value

@@ -1,24 +1,61 @@
-"""`SUBSCRIBE` over PostgreSQL's protocol, turned into the messages that HTTP would carry for a bag."""
+"""A client of PostgreSQL's protocol. It turns `SUBSCRIBE` into the messages that HTTP would carry for a bag."""
 import asyncio
 import contextlib
 import struct
 
-INTEGERS, NUMERIC = (20, 21, 23), 1700
+PARSERS = {16: "t".__eq__, 20: int, 21: int, 23: int, 701: float}
+TYPES = {1082: "date", 1114: "timestamp", 1700: "numeric"}
 
 
-async def packets(host, port, query):
-    reader, writer = await asyncio.open_connection(host, port)
-    with contextlib.closing(writer), contextlib.suppress(asyncio.IncompleteReadError):
-        startup, query = struct.pack("!i", 3 << 16) + b"user\0audit\0\0", query.encode() + b"\0"
-        writer.write(struct.pack("!i", len(startup) + 4) + startup)
+class Refused(ConnectionError):
+    """An ErrorResponse."""
+
+
+class Connection:
+    def __init__(self, reader, writer):
+        self.reader, self.writer, self.columns = reader, writer, []
+
+    def send(self, kind, body):
+        self.writer.write(kind + struct.pack("!i", len(body) + 4) + body)
+
+    async def rows(self, copy_in=""):
+        """The rows of the answer, until the server is ready for the next statement."""
         while True:
             # Not `wait_for`: in Python 3.11 it swallows a cancellation that comes together with the bytes.
-            async with asyncio.timeout(6):
-                kind, length = struct.unpack("!ci", await reader.readexactly(5))
-                body = await reader.readexactly(length - 4)
-            yield kind, body
-            if kind == b"Z":
-                writer.write(b"Q" + struct.pack("!i", len(query) + 4) + query)
+            try:
+                async with asyncio.timeout(6):
+                    kind, length = struct.unpack("!ci", await self.reader.readexactly(5))
+                    body = await self.reader.readexactly(length - 4)
+            except asyncio.IncompleteReadError as error:
+                raise ConnectionError("closed") from error
+            match kind:
+                case b"Z":
+                    return
+                case b"E":
+                    raise Refused(body)
+                case b"T":
+                    self.columns = description(body)
+                case b"D":
+                    yield list(values(self.columns, body))
+                case b"G":
+                    self.send(b"d", copy_in.encode())
+                    self.send(b"c", b"")
+
+    def stream(self, sql, copy_in=""):
+        self.send(b"Q", sql.encode() + b"\0")
+        return self.rows(copy_in)
+
+    async def run(self, sql, copy_in=""):
+        return [row async for row in self.stream(sql, copy_in)]
+
+
+@contextlib.asynccontextmanager
+async def connect(address):
+    connection = Connection(*await asyncio.open_connection(*address))
+    with contextlib.closing(connection.writer):
+        connection.send(b"", struct.pack("!i", 3 << 16) + b"user\0audit\0\0")
+        await anext(connection.rows(), None)
+        yield connection
 
 
 def description(body):
@@ -37,21 +74,20 @@ def values(columns, body):
         [length] = struct.unpack_from("!i", body, at)
         text = body[at + 4 : at + 4 + max(length, 0)].decode()
         at += 4 + max(length, 0)
-        yield None if length < 0 else int(text) if oid in INTEGERS else text
+        yield None if length < 0 else PARSERS.get(oid, str)(text)
 
 
-async def subscribe(host, port, view, after):
-    query = f"SUBSCRIBE {view}" + (f" WITH (after = {after})" if after else "")
+async def subscribe(address, params):
+    """Takes the parameters of an HTTP subscription to one view."""
+    view, after = params["views"], params.get("after")
+    filters = [f"{name[len('filter.'):]} = {value!r}" for name, value in params.items() if name.startswith("filter.")]
+    options = [f"{name} = {params[name]}" for name in ("after", "every_ms") if name in params]
+    query = f"SUBSCRIBE {view}"
+    query += f" WHERE {' AND '.join(filters)}" if filters else ""
+    query += f" WITH ({', '.join(options)})" if options else ""
     rows = {"snapshot": [], "insert": [], "delete": []}
-    async with contextlib.aclosing(packets(host, port, query)) as incoming:
-        async for kind, body in incoming:
-            if kind == b"E":
-                raise ConnectionError(body)
-            if kind == b"T":
-                columns = description(body)
-            if kind != b"D":
-                continue
-            epoch, what, reason, *row = values(columns, body)
+    async with connect(address) as connection:
+        async for epoch, what, reason, *row in connection.stream(query):
             if what in rows:
                 rows[what].append(row)
                 continue
@@ -59,7 +95,7 @@ async def subscribe(host, port, view, after):
                 reason, _, error = reason.partition(":")
                 yield {"type": "end", "epoch": epoch, "reason": reason, "error": error}
             elif rows["snapshot"]:
-                described = [{"name": name, "type": "numeric" if oid == NUMERIC else ""} for name, oid in columns[3:]]
+                described = [{"name": name, "type": TYPES.get(oid, "")} for name, oid in connection.columns[3:]]
                 contents = {"columns": described, "key": None, "rows": rows["insert"]}
                 yield {"type": "snapshot", "epoch": epoch, "views": {view: contents}}
             elif rows["insert"] or rows["delete"]:

@@ -11,6 +11,7 @@ class View:
     name: str
     sql: str
     reads: tuple = ()  # Other views.
+    in_duckdb: str | None = None  # The same query, if DuckDB needs other words.
     fails: bool = False  # From the first epoch in which a fuse is at zero.
     explodes: bool = False
     asked: float = 0  # When the CREATE was sent.
@@ -37,6 +38,7 @@ class Stream:
     transport: str
     options: dict
     messages: list = field(default_factory=list)
+    asked: list = field(default_factory=list)  # For each message, when its connection was opened.
 
     @property
     def epoch(self):
@@ -57,6 +59,7 @@ class Record:
         self.streams = []
         self.selects = []  # (view, reply)
         self.blackouts = []
+        self.clocks_agree = True  # Otherwise spans of time, as in lag and retention, are not judged.
         self.late_rows = None  # As the last status counted them.
         self.timeline = []
         self.breaches = []

@@ -6,8 +6,10 @@ import time
 from functools import partial
 
 import workload
+import writers
 from clients import TRANSPORTS
 from record import View
+from workload import electricity, hospital
 
 CATCH_UP_S = 60
 
@@ -15,7 +17,7 @@ CATCH_UP_S = 60
 class Traffic:
     def __init__(self, clients, seed):
         self.clients, self.record, self.seed = clients, clients.record, seed
-        self.views = workload.standing_views()
+        self.views = electricity.standing_views() | hospital.standing_views(self.rng("charts"))
         self.senders, self.readers = [], []
         self.stopping = False
 
@@ -28,7 +30,7 @@ class Traffic:
         return stream
 
     async def start(self):
-        await self.clients.must(";".join(workload.schema()))
+        await self.clients.must(";".join([*workload.schema(), writers.SCHEMA]))
         await self.clients.create(*self.views.values())
         for transport in TRANSPORTS:
             self.watch("usage", "ranked", "ledger", "debtors", "tripped", "quiet", "mix", transport=transport)
@@ -40,19 +42,28 @@ class Traffic:
         self.watch("usage", "sites", "mix", transport="lines", every_ms=1500)
         self.watch("clock", "recent", transport="lines")
         self.watch("clock", "recent", transport="fetch")
+        charts = [name for name in self.views if name.startswith("chart")]
+        for transport in TRANSPORTS:
+            self.watch(*self.rng(transport).sample(charts, 4), "shifts", "load_of_nurses", transport=transport)
+        self.watch(*charts, transport="websocket", every_ms=700)
+        self.watch("sites", transport="postgres", every_ms=900, **{"filter.district": "north", "filter.tariff": 1})
         for seconds in (20, 45, 70):
             napper = self.clients.stream([self.views[name] for name in ("debtors", "sites", "mix")])
             self.readers.append(asyncio.create_task(self.clients.follow(napper, nap=partial(self.nap, seconds))))
-        work = [self.produce(source) for source in (workload.events, workload.changes, workload.payments)]
-        work += [self.ask(), self.churn("a"), self.churn("b")]
+        work = [self.produce(source) for source in (electricity.events, electricity.changes, electricity.payments)]
+        work += [self.produce(source, careless=True) for source in (hospital.care, hospital.admissions)]
+        work += [self.produce(hospital.swaps, suffix) for suffix in "abc"]
+        work += [self.churn("a", electricity), self.churn("b", electricity), self.churn("c", hospital)]
+        work += [self.ask(), writers.clerk(self), writers.conveyor(self)]
         self.senders = [asyncio.create_task(each) for each in work]
 
-    async def produce(self, source):
-        rng = self.rng(source.__name__)
+    async def produce(self, source, suffix="", careless=False):
+        producer = source.__name__ + suffix
+        rng, send = self.rng(producer), self.clients.send_carelessly if careless else self.clients.send
         for batch in source(rng):
             if self.stopping:
                 return
-            await self.clients.send(source.__name__, *batch)
+            await send(producer, *batch)
             await asyncio.sleep(rng.uniform(0, 0.5))
 
     async def nap(self, seconds):
@@ -61,24 +72,24 @@ class Traffic:
             await asyncio.sleep(0.2)
 
     async def add_ballast(self):
-        for batch in workload.ballast(self.rng("ballast")):
+        for batch in electricity.ballast(self.rng("ballast")):
             await self.clients.send("ballast", *batch)
 
     async def ask(self):
         rng = self.rng("ask")
-        views = [view for view in self.views.values() if "now()" not in view.sql]
-        views += [View(table, f"SELECT * FROM {table}") for table in ("meters", "fuses")]
+        views = [view for view in self.views.values() if "now()" not in view.sql and "rota" not in view.sql]
+        views += [View(table, f"SELECT * FROM {table}") for table in ("meters", "fuses", "beds", "patients")]
         while not self.stopping:
             await self.clients.select(rng.choice(views))
             await asyncio.sleep(0.3)
 
-    async def churn(self, suffix):
+    async def churn(self, suffix, schema):
         """Gives one name to one late view after another. A sleeper of each resumes when another has the name."""
         rng, sleeper, long_sleepers = self.rng(suffix), None, []
         while not self.stopping:
-            view = workload.later_view(f"late_{suffix}", rng, self.views)
+            view = schema.later_view(f"late_{suffix}", rng, self.views)
             if rng.random() < 0.3:
-                await self.drop_while_building(workload.later_view(f"brief_{rng.randrange(10**9)}", rng, self.views))
+                await self.drop_while_building(schema.later_view(f"brief_{rng.randrange(10**9)}", rng, self.views))
             await self.clients.create(view)
             self.record.counts["late views"] += 1
             if sleeper and rng.random() < 0.3:

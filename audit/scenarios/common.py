@@ -1,4 +1,5 @@
 """The list of scenarios, and what they ask of a cluster's status."""
+import asyncio
 from asyncio import sleep
 
 SCENARIOS = {}
@@ -33,3 +34,17 @@ async def settled(cluster, traffic):
         if now["state"] == "healthy" and active == {name for name in cluster.running if name[0] == "w"}:
             return now
         await sleep(0.2)
+
+
+async def outlast(traffic, what):
+    """Waits until results come again, although the fault is still there."""
+    traffic.record.note(what)
+    await sleep(3)
+    epoch = (await status(traffic))["sealed_epoch"] + 5
+    try:
+        async with asyncio.timeout(25):
+            while traffic.clients.acknowledged < epoch:
+                await sleep(0.2)
+            await traffic.clients.select(traffic.views["panel"])
+    except TimeoutError:
+        traffic.record.breach("liveness", f"no results for 25 s while {what}")

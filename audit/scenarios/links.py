@@ -5,7 +5,7 @@ from asyncio import sleep
 
 from record import View
 
-from .common import WORKERS, leader, scenario, settled, status
+from .common import WORKERS, leader, outlast, scenario, settled, status
 
 
 @scenario(relayed=True)
@@ -30,34 +30,21 @@ async def cut_off(cluster, traffic, rng):
 @scenario(on_s3=True, relayed=True)
 async def lasting_faults(cluster, traffic, rng):
     """Each fault lasts until the cluster has worked around it, and results come again."""
-
-    async def outlast(what):
-        traffic.record.note(what)
-        await sleep(3)
-        epoch = (await status(traffic))["sealed_epoch"] + 5
-        try:
-            async with asyncio.timeout(25):
-                while traffic.clients.acknowledged < epoch:
-                    await sleep(0.2)
-                await traffic.clients.select(traffic.views["panel"])
-        except TimeoutError:
-            traffic.record.breach("liveness", f"no results for 25 s while {what}")
-
     for count, with_leader in [(1, False), (0, True), (2, False), (2, True)]:
         await settled(cluster, traffic)
         names = rng.sample(WORKERS, count) + [await leader(traffic)] * with_leader
         for name in names:
             cluster.relays[name].cut = {"in", "out"}
-        await outlast(f"{names} can't be reached")
+        await outlast(traffic, f"{names} can't be reached")
         for name in names:
             cluster.relays[name].cut = set()
         await settled(cluster, traffic)
         cluster.pause(*names)
-        await outlast(f"{names} are paused")
+        await outlast(traffic, f"{names} are paused")
         cluster.resume(*names)
     leading = await leader(traffic)
     cluster.bucket.stalled = lambda node, verb, key: node == leading
-    await outlast("the leader can't reach the store")
+    await outlast(traffic, "the leader can't reach the store")
     cluster.bucket.stalled = lambda node, verb, key: False
 
 

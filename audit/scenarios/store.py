@@ -1,4 +1,5 @@
 """Scenarios in which the store is late, fails or is damaged."""
+import time
 from asyncio import sleep
 
 from .common import WORKERS, leader, scenario, settled, status
@@ -80,4 +81,29 @@ async def damaged_objects(cluster, traffic, rng):
         if f"{kind}/" not in str(problems := (await status(traffic)).get("problems")):
             traffic.record.breach("damage", f"with {kind} damaged, the status has the problems {problems}")
         objects.update(whole)
+    await settled(cluster, traffic)
+
+
+@scenario(on_s3=True)
+async def missing_objects(cluster, traffic, rng):
+    """Objects vanish just before everything restarts. Nothing wrong may be served or stored until they are back."""
+    objects = cluster.bucket.objects
+    for kind in ("state", "segments", "catalogs", "log"):
+        await settled(cluster, traffic)
+        await sleep(4)
+        names = list(cluster.running)
+        cluster.kill(*names)
+        traffic.record.blackouts.append(time.time())
+        await sleep(0.2)
+        keys = sorted(key for key in objects if f"/{kind}/" in key)
+        if kind == "log":
+            # A log that has lost its end can't be told from a shorter one, so this is a hole just before the end.
+            keys = [sorted(keys, key=lambda key: objects[key][1])[-3]]
+        hidden = {key: objects.pop(key) for key in keys}
+        traffic.record.note(f"{len(keys)} of {kind} are missing, as {keys[0]}")
+        cluster.start(*names)
+        await sleep(8)
+        if f"{kind}/" not in str(now := await status(traffic)):
+            traffic.record.breach("damage", f"with {kind} missing, the status is {now}")
+        objects.update(hidden)
     await settled(cluster, traffic)

@@ -7,11 +7,8 @@ from datetime import datetime, timedelta, timezone
 
 from record import View
 
-LATENESS = timedelta(seconds=6)
-RETENTION_S = 8
 ACCOUNTS = 20_000
 
-# A table's key, if it has one, is its first column.
 COLUMNS = {
     "meters": {"meter": "INT", "district": "TEXT", "tariff": "INT"},
     "accounts": {"account": "INT", "meter": "INT", "balance": "NUMERIC(10,2)"},
@@ -21,19 +18,8 @@ COLUMNS = {
     "payments": {"batch": "INT", "cents": "INT"},
     "sparks": {"spark": "INT", "pole": "INT"},
 }
-KEYED = ("meters", "accounts", "fuses")
+KEYS = {"meters": 1, "accounts": 1, "fuses": 1}
 WATERMARKED = ("readings", "alarms")
-
-
-def schema():
-    for table, columns in COLUMNS.items():
-        parts = [f"{name} {kind}" for name, kind in columns.items()]
-        if table in KEYED:
-            parts[0] += " PRIMARY KEY"
-        if table in WATERMARKED:
-            parts.append(f"WATERMARK FOR taken AS taken - INTERVAL '{LATENESS.seconds} seconds'")
-        options = f" WITH (retention = '{RETENTION_S} seconds')" if table == "payments" else ""
-        yield f"CREATE TABLE IF NOT EXISTS {table} ({', '.join(parts)}){options}"
 
 
 def standing_views():

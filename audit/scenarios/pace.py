@@ -1,0 +1,106 @@
+"""Scenarios about pace: how fresh results are, how much state there is, and readers that stop."""
+import asyncio
+import json
+import time
+from asyncio import sleep
+
+from record import View
+from workload import hospital
+
+from .common import WORKERS, leader, scenario, settled
+
+FRESH_S = 2
+FRESH_IN_A_MOVE_S = 5
+
+
+async def add_scans(traffic):
+    """About 40 MB of rows, all replaced every 15 s."""
+    view = View("archive", "SELECT drug % 4 AS g, count(*) AS n, min(image) AS first, sum(scan) AS s FROM scans GROUP BY 1")
+    await traffic.clients.create(view)
+    traffic.watch(view, every_ms=1000, transport="lines")
+    traffic.senders.append(asyncio.create_task(traffic.produce(hospital.imaging)))
+
+
+@scenario()
+async def freshness(cluster, traffic, rng):
+    """From sending a batch to its epoch at a subscriber. This judges speed, so it needs a machine with room."""
+    record, heard = traffic.record, []
+
+    async def listen():
+        async for message in traffic.clients.by_lines({"views": "totals,chart0"}):
+            heard.append((time.time(), message["epoch"]))
+
+    async def judge(what, limit, change):
+        began = time.time()
+        await change
+        ended = time.time()
+        await sleep(limit)
+        batches = [batch for batch in record.batches if began < batch.sent < ended]
+        worst = max(next((at for at, epoch in heard if epoch >= b.epoch), time.time()) - b.sent for b in batches)
+        record.note(f"{what}: results at most {worst:.2f} s after sending")
+        if worst > limit:
+            record.breach("freshness", f"{what}: results came {worst:.1f} s after sending")
+
+    async def join(name):
+        cluster.start(name)
+        await settled(cluster, traffic)
+        await sleep(1)
+
+    traffic.readers.append(asyncio.create_task(listen()))
+    await judge("healthy", FRESH_S, sleep(20))
+    await judge("a join", FRESH_S, join("w5"))
+    await judge("a leave", FRESH_S, asyncio.gather(cluster.leave("w1"), sleep(2)))
+    await judge("a crash", FRESH_IN_A_MOVE_S, cluster.crash("w2"))
+    await judge("a pause", FRESH_IN_A_MOVE_S, cluster.freeze("w3", seconds=8))
+    await judge("the leader's crash", FRESH_IN_A_MOVE_S, cluster.crash(await leader(traffic)))
+    if (silence := max(b[0] - a[0] for a, b in zip(heard, heard[1:]))) > 1.5:
+        record.breach("freshness", f"a subscriber heard nothing for {silence:.1f} s")
+
+
+@scenario(on_s3=True, threads=2)
+async def heavy_state(cluster, traffic, rng):
+    """Moves and recoveries of state that is rewritten fast. A reader's requests hang while its files are replaced."""
+    bucket = cluster.bucket
+    await add_scans(traffic)
+    await sleep(10)
+    for joiner in ("w5", "w6"):
+        bucket.stalled = lambda node, verb, key: node == joiner and verb == "GET" and "/state/" in key
+        cluster.start(joiner)
+        await sleep(rng.uniform(8, 14))
+        cluster.kill(dead := rng.choice(WORKERS))
+        await sleep(rng.uniform(0, 2))
+        bucket.stalled = lambda node, verb, key: False
+        await sleep(3)
+        cluster.start(dead)
+        writer = await bucket.next_request(r"w\d PUT .*/state/")
+        await rng.choice([cluster.crash, cluster.freeze])(writer, await leader(traffic))
+        await cluster.leave(joiner)
+    await cluster.blackout()
+    await settled(cluster, traffic)
+
+
+@scenario()
+async def stopped_readers(cluster, traffic, rng):
+    """Readers of a busy view take no byte for half a minute, through a crash and a move, and then read on."""
+    clients, view = traffic.clients, View("gallery", "SELECT scan, image FROM scans WHERE scan < 20000")
+    await add_scans(traffic)
+    await clients.create(view)
+
+    async def read(seconds):
+        stream = clients.stream([view], "lines")
+        async with clients.http.get(clients.url("/v1/subscribe?views=gallery"), read_bufsize=1 << 12) as response:
+            await sleep(seconds)
+            text = b""
+            async for piece in response.content.iter_any():
+                *lines, text = (text + piece).split(b"\n")
+                stream.messages += [(time.time(), json.loads(line)) for line in lines]
+                if stream.ended:
+                    return
+
+    readers = asyncio.gather(read(20), read(35), read(45))
+    await sleep(15)
+    await cluster.crash("w1", await leader(traffic))
+    await cluster.leave("w2")
+    await sleep(20)
+    await clients.drop(view)
+    await readers
