@@ -3,6 +3,7 @@
 It keeps what Freshet requires of a store: confirmed writes stay, later reads see them, and conditional creates hold.
 """
 import asyncio
+import contextlib
 import html
 import re
 import time
@@ -24,6 +25,18 @@ def etag(body):
     return f'"{zlib.crc32(body):x}"'
 
 
+async def break_off(request, response):
+    if body := response.body:
+        half = web.StreamResponse(status=response.status, headers=response.headers)
+        half.content_length = len(body)
+        with contextlib.suppress(ConnectionError):
+            await half.prepare(request)
+            await half.write(body[: len(body) // 2])
+    if request.transport:
+        request.transport.close()
+    return response
+
+
 class Bucket:
     def __init__(self, rng):
         self.rng = rng
@@ -31,6 +44,8 @@ class Bucket:
         self.stalled = lambda node, verb, key: False  # Such requests wait, and are then carried out however late.
         self.failing = 0.0  # The share of requests that get a 500, half of them after taking effect.
         self.latency = 0.0  # Each request waits up to this many seconds.
+        self.rude = 0.0  # The share of requests that get one of S3's rarer answers, or half of an answer.
+        self.page = 1000  # The most keys in one answer to a LIST.
         self.skew_s = 0  # Of the clock that dates the objects.
         self.traps = []
 
@@ -68,7 +83,13 @@ class Bucket:
         if luck < self.failing / 2:
             return refusal(500, "InternalError")
         action = {"PUT": self.put, "GET": self.get, "HEAD": self.get, "DELETE": self.delete, "LIST": self.list}[verb]
+        rude = self.rng.random() < self.rude
+        if rude and self.rng.random() < 0.5:
+            conditional = "If-None-Match" in request.headers
+            return refusal(409, "ConditionalRequestConflict") if conditional else refusal(503, "SlowDown")
         response = action(request, key, body)
+        if rude and request.transport:
+            return await break_off(request, response)
         return refusal(500, "InternalError") if luck < self.failing else response
 
     def put(self, request, key, body):
@@ -99,8 +120,12 @@ class Bucket:
 
     def list(self, request, *_):
         prefix, after = request.query.get("prefix", ""), request.query.get("start-after", "")
-        entries = []
-        for key in sorted(key for key in self.objects if key.startswith(prefix) and key > after):
+        after = request.query.get("continuation-token", after)
+        keys, entries = sorted(key for key in self.objects if key.startswith(prefix) and key > after), []
+        if len(keys) > self.page:
+            token = f"<NextContinuationToken>{keys[self.page - 1]}</NextContinuationToken>"
+            entries.append(f"<IsTruncated>true</IsTruncated>{token}")
+        for key in keys[: self.page]:
             body, written = self.objects[key]
             stamp = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(written))
             entries.append(

@@ -5,6 +5,7 @@ import faulthandler
 import json
 import pickle
 import random
+import resource
 import sys
 import traceback
 from pathlib import Path
@@ -50,6 +51,7 @@ async def play(name, binary, seed, folder, record):
 
 def main(name, binary, seed, folder):
     faulthandler.dump_traceback_later(VERDICT_S, exit=True)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)  # For `crowd`.
     folder, record = Path(folder), Record()
     asyncio.run(play(name, binary, seed, folder, record))
     (folder / "timeline.txt").write_text("\n".join(record.timeline) + "\n")

@@ -79,6 +79,12 @@ class Traffic:
         rng = self.rng("ask")
         views = [view for view in self.views.values() if "now()" not in view.sql and "rota" not in view.sql]
         views += [View(table, f"SELECT * FROM {table}") for table in ("meters", "fuses", "beds", "patients")]
+        queries = [
+            "SELECT count(*) AS n, sum(balance) AS s FROM accounts",
+            "SELECT * FROM accounts WHERE account IN (7, 70, 700, 7000)",
+            "SELECT wing, count(*) AS n FROM beds JOIN wards USING (ward) GROUP BY wing",
+        ]
+        views += [View(f"({sql}) once", sql) for sql in queries]
         while not self.stopping:
             await self.clients.select(rng.choice(views))
             await asyncio.sleep(0.3)

@@ -1,12 +1,14 @@
 """Scenarios about one feature each: views that fail, views that explode, retention, DDL, and Kafka."""
 import asyncio
+import itertools
 import json
+import time
 from asyncio import sleep
 
 import confluent_kafka
 
 from record import View
-from workload import RETENTION_S
+from workload import RETENTION_S, hospital
 
 from .common import WORKERS, leader, scenario, settled
 
@@ -159,3 +161,57 @@ async def kafka(cluster, traffic, rng):
         assert all(records == last and total == last * (last + 1) // 2 for _, records, last, total in rows), rows
     traffic.record.counts["Kafka records"] += sum(counts)
     await faults
+
+
+@scenario(threads=2, hurried=True)
+async def churning_views(cluster, traffic, rng):
+    """Ten views that share their joins are made and dropped side by side, while workers come, go and die."""
+    traffic.senders += [asyncio.create_task(traffic.churn(suffix, hospital)) for suffix in "defghij"]
+    for _ in range(14):
+        await sleep(rng.uniform(0.5, 4))
+        name = rng.choice([*WORKERS, "w5", "w6", await leader(traffic)])
+        if name not in cluster.running:
+            cluster.start(name)
+        elif name in ("w5", "w6"):
+            await cluster.leave(name)
+        else:
+            await rng.choice([cluster.crash, cluster.freeze])(name, seconds=rng.choice([0, 1.2]))
+
+
+@scenario(on_s3=True)
+async def replaced_tables(cluster, traffic, rng):
+    """A table is replaced by one with its columns the other way round, while batches for it are in the air."""
+    clients, acknowledged, columns = traffic.clients, {}, ["n BIGINT", "twice INT", "word TEXT"]
+    cluster.bucket.latency = 0.05
+
+    async def replace():
+        rng.shuffle(columns)
+        await clients.must(
+            f"DROP TABLE IF EXISTS crates CASCADE; CREATE TABLE crates ({', '.join(columns)});"
+            "CREATE MATERIALIZED VIEW crated AS SELECT n, twice, word FROM crates"
+        )
+
+    async def produce(producer):
+        for seq in itertools.count(1):
+            n = producer * 100_000 + seq
+            request = {"data": f"n,twice,word\n{n},{2 * n},w{n}", "params": {"producer": f"p{producer}", "seq": seq}}
+            sent, headers = time.time(), {"Content-Type": "text/csv"}
+            while (answer := await clients.call("POST", "/v1/tables/crates/rows", **request, headers=headers))[0] != 200:
+                assert answer[0] == 404, answer  # The table was dropped under it, which does not use up the seq.
+            acknowledged[n] = sent, answer[1]["epoch"]
+
+    await replace()
+    producers = [asyncio.create_task(produce(producer)) for producer in range(6)]
+    traffic.readers += producers
+    for _ in range(10):
+        harm = rng.choice([cluster.crash, cluster.freeze])(rng.choice([await leader(traffic), "g1", "w1"]), seconds=1)
+        await asyncio.gather(replace(), harm)
+        replaced = time.time()
+        await sleep(2)
+        reply = await clients.must("SELECT * FROM crated")
+        due = {n for n, (sent, epoch) in acknowledged.items() if sent > replaced and epoch <= reply["epoch"]}
+        held = [n for n, twice, word in reply["rows"] if (twice, word) == (2 * n, f"w{n}")]
+        if len(set(held)) < len(reply["rows"]) or due - set(held):
+            traffic.record.breach("ddl", f"the new table lacks {due - set(held)}, or has wrong rows: {reply}")
+    for producer in producers:
+        producer.cancel()

@@ -1,9 +1,12 @@
 """Scenarios about pace: how fresh results are, how much state there is, and readers that stop."""
 import asyncio
+import contextlib
 import json
 import time
 from asyncio import sleep
+from urllib.parse import urlencode
 
+from cluster import port
 from record import View
 from workload import hospital
 
@@ -104,3 +107,46 @@ async def stopped_readers(cluster, traffic, rng):
     await sleep(20)
     await clients.drop(view)
     await readers
+
+
+@scenario(memory="64MiB")
+async def tight_memory(cluster, traffic, rng):
+    """The state fits four workers and not one. While three are gone ingestion may wait, but no view may be stopped."""
+    await add_scans(traffic)
+    await sleep(20)
+    for leader_too in (False, True):
+        await cluster.crash(*rng.sample(WORKERS, 3), *[await leader(traffic)] * leader_too, seconds=12)
+        await settled(cluster, traffic)
+        await sleep(5)
+
+
+@scenario()
+async def crowd(cluster, traffic, rng):
+    """Three thousand more subscribers make the gateways pace and share their messages. Sixty of them are judged."""
+
+    async def onlooker(query):
+        while True:
+            await sleep(rng.uniform(0, 3))
+            with contextlib.suppress(OSError):
+                reader, writer = await asyncio.open_connection(cluster.host, port(rng.choice(["g1", "g2"])))
+                with contextlib.closing(writer):
+                    writer.write(f"GET /v1/subscribe?{query} HTTP/1.1\r\nHost: localhost\r\n\r\n".encode())
+                    while await reader.read(1 << 20):
+                        await sleep(1)
+
+    for number in range(3000):
+        views, options = rng.choice([
+            (["ledger"], {"filter.meter": rng.randrange(70)}),
+            (["sites", "ledger", "quiet"], {"filter.meter": rng.randrange(10)}),
+            (["usage", "mix"], {"filter.tariff": rng.randrange(6), "every_ms": rng.choice([200, 1000])}),
+            (["totals", "debtors"], {}),
+        ])
+        if number < 60:
+            traffic.watch(*views, **options)
+        else:
+            traffic.readers.append(asyncio.create_task(onlooker(urlencode({"views": ",".join(views)} | options))))
+    for names in (["g1"], ["w1", await leader(traffic)], ["g2", "w2"]):
+        await sleep(7)
+        await rng.choice([cluster.crash, cluster.freeze])(*names)
+    await cluster.leave("w3")
+    await sleep(5)

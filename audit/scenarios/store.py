@@ -2,7 +2,7 @@
 import time
 from asyncio import sleep
 
-from .common import WORKERS, leader, scenario, settled, status
+from .common import WORKERS, leader, outlast, scenario, settled, status
 
 
 @scenario(on_s3=True)
@@ -107,3 +107,16 @@ async def missing_objects(cluster, traffic, rng):
             traffic.record.breach("damage", f"with {kind} missing, the status is {now}")
         objects.update(hidden)
     await settled(cluster, traffic)
+
+
+@scenario(on_s3=True)
+async def rude_store(cluster, traffic, rng):
+    """Answers break off halfway, creates get 409 and others SlowDown, and a listing comes seven keys at a time."""
+    cluster.bucket.page = 7
+    for cluster.bucket.rude in (0.05, 0.2, 0.1):
+        await sleep(4)
+        await cluster.crash(await leader(traffic), rng.choice(WORKERS))
+        await sleep(4)
+        await cluster.blackout()
+        await outlast(traffic, f"the store is rude to {cluster.bucket.rude:.0%} of requests")
+    cluster.bucket.rude = 0
