@@ -39,6 +39,9 @@ pub struct Flags {
     /// Let web pages of these origins use the gateway, such as https://board.example.com, or * for any
     #[arg(long, value_delimiter = ',', value_name = "ORIGINS")]
     allow_origin: Vec<String>,
+    /// A folder with a file for each password or key that a table fed from Kafka names
+    #[arg(long, value_name = "DIR")]
+    secrets: Option<PathBuf>,
     /// The most clients at once [default: as many as the limit on open files allows]
     #[arg(long)]
     max_connections: Option<NonZeroUsize>,
@@ -68,6 +71,7 @@ pub async fn run(flags: Flags) -> Result<()> {
             .map(|(chain, key)| freshet_gateway::load_tls(&chain, &key))
             .transpose()?,
         allowed_origins: flags.allow_origin,
+        secrets: flags.secrets,
         connections_max: flags.max_connections.map_or((files - FILES_RESERVED.min(files / 2)) as usize, Into::into),
         delivery_threads: flags.threads,
         pacing_max: flags.max_pacing,

@@ -57,6 +57,8 @@ pub struct Options {
     pub tls: Option<Arc<tokio_rustls::rustls::ServerConfig>>,
     /// Of the web pages that may use this gateway, besides its own. `*` is any.
     pub allowed_origins: Vec<String>,
+    /// A folder with a file for each secret that a table's options may name.
+    pub secrets: Option<PathBuf>,
     /// Clients of all kinds. Each is an open file.
     pub connections_max: usize,
     /// The threads that write to subscribers. They are apart from all others, so a crowd can't slow ingestion.
@@ -151,6 +153,7 @@ impl Gateway {
             lags: Default::default(),
         };
         let gateway = Gateway(parts.into());
+        let secrets = options.secrets.clone();
         (gateway.clone(), async move {
             // Apart, so that waking a crowd of subscribers never delays an acknowledgement.
             let mut tasks = tokio::task::JoinSet::new();
@@ -158,7 +161,7 @@ impl Gateway {
             tasks.spawn(delivering);
             tasks.spawn(gateway.clone().watch_revocations());
             tasks.spawn(gateway.clone().sample_lag());
-            tasks.spawn(kafka::run(gateway));
+            tasks.spawn(kafka::run(gateway, secrets));
             tasks.join_all().await;
         })
     }

@@ -1,18 +1,19 @@
 //! A table that is fed from a Kafka topic.
 
 use std::collections::BTreeMap;
-use std::fmt;
 
 use freshet_protocol::TableId;
 use serde::{Deserialize, Serialize};
 
 use crate::{Column, Table, Type};
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct KafkaSource {
     pub topic: String,
-    /// How to reach the brokers, by the names that Kafka's clients use. Some are secret.
+    /// How to reach the brokers, by the names that Kafka's clients use.
     pub settings: BTreeMap<String, String>,
+    /// More settings, each with the name of the gateways' secret that is its value. No name leads out of a folder.
+    pub secrets: BTreeMap<String, String>,
     /// Where the records go that are no rows. It is a [`KafkaSource::errors_table`].
     pub errors: TableId,
 }
@@ -29,11 +30,5 @@ impl KafkaSource {
             watermark: None,
             retention: None,
         }
-    }
-}
-
-impl fmt::Debug for KafkaSource {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.debug_struct("KafkaSource").field("topic", &self.topic).finish_non_exhaustive()
     }
 }

@@ -1,12 +1,15 @@
-//! A broker that speaks Kafka's protocol for one test, Tansu, and a way to write to any.
+//! Two brokers that speak Kafka's protocol for one test, Tansu and librdkafka's own, and a way to write to any.
 
 use std::net::{SocketAddr, TcpStream};
 use std::process::{Command, Stdio};
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_launch::{Process, free_address};
-use rdkafka::ClientConfig;
-use rdkafka::producer::{FutureProducer, FutureRecord};
+use rdkafka::mocking::MockCluster;
+use rdkafka::producer::{BaseProducer, DefaultProducerContext, FutureProducer, FutureRecord, Producer as _};
+use rdkafka::types::RDKafkaRespErr;
+use rdkafka::{ClientConfig, bindings};
 use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio_rustls::{TlsAcceptor, rustls};
@@ -33,6 +36,79 @@ impl Broker {
     pub fn create_topic(&self, partitions: usize) {
         let flags = [format!("--partitions={partitions}"), format!("--broker=tcp://{}", self.address)];
         succeeds(Command::new("tansu").args(["topic", "create", "events"]).args(flags));
+    }
+}
+
+/// librdkafka's own broker, with the topic `events`. It keeps only a few megabytes of each partition.
+pub struct Mock(BaseProducer);
+
+impl Mock {
+    pub fn start(partitions: i32) -> Mock {
+        let mock = Mock(ClientConfig::new().set("test.mock.num.brokers", "1").create().unwrap());
+        mock.cluster().create_topic("events", partitions, 1).unwrap();
+        mock
+    }
+
+    pub fn address(&self) -> String {
+        self.cluster().bootstrap_servers()
+    }
+
+    pub fn make_topic_anew(&self, partitions: i32) {
+        // SAFETY: the cluster lives as long as its client.
+        let outcome = unsafe { bindings::rd_kafka_mock_topic_delete(self.native(), c"events".as_ptr()) };
+        assert_eq!(outcome, RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR);
+        self.cluster().create_topic("events", partitions, 1).unwrap();
+    }
+
+    /// Of partition 0.
+    pub fn drop_records_before(&self, offset: i64) {
+        // SAFETY: as above.
+        let outcome =
+            unsafe { bindings::rd_kafka_mock_partition_delete_records(self.native(), c"events".as_ptr(), 0, offset) };
+        assert_eq!(outcome, RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR);
+    }
+
+    /// The broker leaves the checksums of transactions' markers zero. This sends clients through a relay that fills
+    /// them in.
+    pub async fn mend_markers(&self) {
+        let (listener, broker) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), self.address());
+        let port = listener.local_addr().unwrap().port().into();
+        // SAFETY: as above.
+        unsafe { bindings::rd_kafka_mock_broker_set_host_port(self.native(), 1, c"127.0.0.1".as_ptr(), port) };
+        tokio::spawn(async move {
+            while let Ok((client, _)) = listener.accept().await {
+                tokio::spawn(relay_markers(client, tokio::net::TcpStream::connect(&broker).await.unwrap()));
+            }
+        });
+    }
+
+    fn cluster(&self) -> MockCluster<'_, DefaultProducerContext> {
+        self.0.client().mock_cluster().unwrap()
+    }
+
+    fn native(&self) -> *mut bindings::rd_kafka_mock_cluster_t {
+        // SAFETY: the client is alive.
+        unsafe { bindings::rd_kafka_handle_mock_cluster(self.0.client().native_ptr()) }
+    }
+}
+
+async fn relay_markers(mut client: impl Stream, mut broker: impl Stream) -> io::Result<()> {
+    /// The format's version, the checksum, and the attributes of a marker, with which the checked bytes begin.
+    const HEAD: &[u8] = b"\x02\0\0\0\0\0\x30";
+    const CHECKED_BYTES: usize = 57;
+    let shift = |crc: u32, _| (crc >> 1) ^ ((crc & 1) * 0x82f6_3b78);
+    let crc32c = |bytes: &[u8]| !bytes.iter().fold(!0, |crc, &byte| (0..8).fold(crc ^ u32::from(byte), shift));
+    loop {
+        write_frame(&mut broker, &read_frame(&mut client).await?).await?;
+        let mut answer = read_frame(&mut broker).await?;
+        for at in 0..answer.len() {
+            if let Some(checked) = answer.get(at + 5..at + 5 + CHECKED_BYTES).filter(|_| answer[at..].starts_with(HEAD))
+            {
+                let checksum = crc32c(checked);
+                answer[at + 1..at + 5].copy_from_slice(&checksum.to_be_bytes());
+            }
+        }
+        write_frame(&mut client, &answer).await?;
     }
 }
 
@@ -104,6 +180,14 @@ impl Producer {
         config.set("bootstrap.servers", brokers.to_string()).set("enable.idempotence", "true");
         settings.iter().for_each(|&(setting, value)| _ = config.set(setting, value));
         Producer(config.create().unwrap())
+    }
+
+    /// Sends one record in a transaction of its own, whose marker takes the next offset.
+    pub async fn transact(brokers: impl ToString, record: (i32, String, Option<String>)) {
+        let (producer, wait) = (Producer::new(brokers, &[("transactional.id", "test")]), Duration::from_secs(30));
+        producer.0.init_transactions(wait).and_then(|()| producer.0.begin_transaction()).unwrap();
+        producer.send([record]).await;
+        producer.0.commit_transaction(wait).unwrap();
     }
 
     /// Each record is a partition, a key and a value. Returns when the broker has them all.

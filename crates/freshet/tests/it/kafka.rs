@@ -3,11 +3,10 @@
 use std::time::{Duration, Instant};
 
 use freshet_launch::{Cluster, Layout};
-use rdkafka::mocking::MockCluster;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use crate::broker::{Broker, Producer, guard};
+use crate::broker::{Broker, Mock, Producer, guard};
 use crate::support::cluster;
 
 /// It only keeps a failure from hanging.
@@ -133,13 +132,11 @@ async fn records_dropped_ahead_of_a_slow_gateway_are_an_error() {
     lose_records(|cluster| cluster.pause("g1").unwrap(), |cluster| cluster.resume("g1").unwrap()).await;
 }
 
-/// librdkafka's own broker keeps only a few megabytes of each partition.
 async fn lose_records(halt: fn(&mut Cluster), go_on: fn(&mut Cluster)) {
-    let broker = MockCluster::new(1).unwrap();
-    broker.create_topic("events", 2, 1).unwrap();
-    let producer = Producer::new(broker.bootstrap_servers(), &[]);
+    let broker = Mock::start(2);
+    let producer = Producer::new(broker.address(), &[]);
     let (_directory, mut cluster) = cluster(|layout| layout).await;
-    let create = format!("CREATE TABLE t (id INT PRIMARY KEY) WITH ({})", source(broker.bootstrap_servers()));
+    let create = format!("CREATE TABLE t (id INT PRIMARY KEY) WITH ({})", source(broker.address()));
     cluster.client().sql(&create).await.unwrap();
     producer.send([event(0, 1)]).await;
     until_rows(&cluster, "SELECT id FROM t", json!([[1]])).await;
@@ -154,6 +151,58 @@ async fn lose_records(halt: fn(&mut Cluster), go_on: fn(&mut Cluster)) {
     until_rows(&cluster, "SELECT id FROM t ORDER BY 1", json!([[1], [2]])).await;
 }
 
+#[tokio::test]
+async fn a_topic_made_anew_while_no_gateway_ran_is_an_error() {
+    replace_topic(|cluster| cluster.kill("g1").unwrap(), |cluster| cluster.restart("g1").unwrap()).await;
+}
+
+#[tokio::test]
+async fn a_topic_made_anew_under_a_slow_gateway_is_an_error() {
+    replace_topic(|cluster| cluster.pause("g1").unwrap(), |cluster| cluster.resume("g1").unwrap()).await;
+}
+
+/// The new one is the longer, so its offsets give nothing away.
+async fn replace_topic(halt: fn(&mut Cluster), go_on: fn(&mut Cluster)) {
+    let broker = Mock::start(1);
+    let (_directory, mut cluster) = cluster(|layout| layout).await;
+    let create = format!("CREATE TABLE t (id INT PRIMARY KEY) WITH ({})", source(broker.address()));
+    cluster.client().sql(&create).await.unwrap();
+    Producer::new(broker.address(), &[]).send([event(0, 1)]).await;
+    until_rows(&cluster, "SELECT id FROM t", json!([[1]])).await;
+
+    halt(&mut cluster);
+    broker.make_topic_anew(1);
+    for id in 2..5 {
+        Producer::new(broker.address(), &[]).send([event(0, id)]).await;
+    }
+    go_on(&mut cluster);
+    until_problem(&cluster, &["\"t\"", "made anew"]).await;
+    until_rows(&cluster, "INSERT INTO t VALUES (0); SELECT id FROM t ORDER BY 1", json!([[0], [1]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_marker_that_the_broker_dropped_is_no_loss() {
+    let broker = Mock::start(2);
+    broker.mend_markers().await;
+    Producer::transact(broker.address(), event(0, 1)).await;
+    let (_directory, mut cluster) = cluster(|layout| layout).await;
+    let create = format!("CREATE TABLE t (id INT PRIMARY KEY) WITH ({})", source(broker.address()));
+    cluster.client().sql(&create).await.unwrap();
+    until_rows(&cluster, "SELECT id FROM t", json!([[1]])).await;
+    // Nothing shows when the marker has been passed, but it takes fewer fetches than these do.
+    let producer = Producer::new(broker.address(), &[]);
+    for id in 10..15 {
+        producer.send([event(1, id)]).await;
+        until_rows(&cluster, "SELECT max(id) FROM t", json!([[id]])).await;
+    }
+
+    cluster.kill("g1").unwrap();
+    broker.drop_records_before(2);
+    producer.send([event(0, 3)]).await;
+    cluster.restart("g1").unwrap();
+    until_rows(&cluster, "SELECT id FROM t WHERE id < 10 ORDER BY 1", json!([[1], [3]])).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_broker_is_reached_over_tls_with_a_password() {
     let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -165,11 +214,16 @@ async fn the_broker_is_reached_over_tls_with_a_password() {
     let user = [("sasl.username", "reader"), ("sasl.password", "right-password")];
     Producer::new(address, &[&security[..], &user].concat()).send([event(0, 7)]).await;
 
-    let (directory, cluster) = cluster(|layout| layout).await;
+    let secrets = tempfile::tempdir().unwrap();
+    let keep = |name, secret| std::fs::write(secrets.path().join(name), secret).unwrap();
+    keep("right", "right-password\n");
+    keep("wrong", "wrong-password");
+    let gateway_flags = vec![format!("--secrets={}", secrets.path().display())];
+    let (directory, cluster) = cluster(|layout| Layout { gateway_flags, ..layout }).await;
     let trust = format!(", kafka_ssl_ca_pem = '{certificate}'");
     for (table, password, trust) in [("good", "right", &*trust), ("unknown", "wrong", &trust), ("wary", "right", "")] {
         let security = "kafka_security_protocol = 'SASL_SSL', kafka_sasl_mechanism = 'PLAIN'";
-        let user = format!("kafka_sasl_username = 'reader', kafka_sasl_password = '{password}-password'");
+        let user = format!("kafka_sasl_username = 'reader', kafka_sasl_password_secret = '{password}'");
         let options = format!("{}, {security}, {user}{trust}", source(address));
         cluster.client().sql(&format!("CREATE TABLE {table} (id INT PRIMARY KEY) WITH ({options})")).await.unwrap();
     }
@@ -179,4 +233,7 @@ async fn the_broker_is_reached_over_tls_with_a_password() {
     until_rows(&cluster, "SELECT id FROM unknown UNION SELECT id FROM wary", json!([])).await;
     let log = std::fs::read_to_string(cluster.layout().logs.join("g1.log")).unwrap();
     assert!(log.contains("wary") && !(log + &problems).contains("-password"), "{directory:?}");
+
+    keep("wrong", "right-password");
+    until_rows(&cluster, "SELECT id FROM unknown", json!([[7]])).await;
 }

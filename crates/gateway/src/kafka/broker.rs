@@ -5,15 +5,15 @@ use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use freshet_plan::KafkaSource;
 use futures::FutureExt;
 use rdkafka::config::RDKafkaLogLevel;
-use rdkafka::consumer::{Consumer, ConsumerContext, StreamConsumer};
+use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext, StreamConsumer};
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
 use rdkafka::{ClientConfig, ClientContext, Message, Offset, TopicPartitionList};
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, timeout_at};
 
+use super::identity::{TopicId, topic_id};
 use super::records::Record;
 
 /// One read, over all partitions. A feed makes about one in each epoch.
@@ -28,6 +28,7 @@ const SETTINGS: &[(&str, &str)] = &[
     ("enable.auto.commit", "false"),
     ("isolation.level", "read_committed"),
     ("auto.offset.reset", "error"),
+    ("enable.partition.eof", "true"),
     ("check.crcs", "true"),
     // It fetches this far ahead and then pauses, which is how a slow cluster holds the topic back.
     ("queued.max.messages.kbytes", "32768"),
@@ -60,45 +61,65 @@ impl ConsumerContext for Complaint {}
 
 pub(super) struct Broker {
     /// `None` only while it is dropped.
-    consumer: Option<Arc<StreamConsumer<Complaint>>>,
+    clients: Option<Arc<Clients>>,
     topic: String,
 }
 
+struct Clients {
+    consumer: StreamConsumer<Complaint>,
+    /// Asks for the topic's id. On the consumer's connections that would wait behind a fetch.
+    witness: BaseConsumer<Complaint>,
+}
+
+/// What one read took from one partition.
+#[derive(Default)]
+pub(super) struct Stretch {
+    pub records: Vec<Record>,
+    /// The offset after it. That is further than its records go if it ends in a transaction's marker.
+    pub end: u64,
+}
+
 impl Broker {
-    pub fn new(source: &KafkaSource) -> Result<Self, String> {
-        let mut config: ClientConfig = source.settings.clone().into_iter().collect();
+    pub fn new(topic: &str, settings: Vec<(String, String)>) -> Result<Self, String> {
+        let mut config: ClientConfig = settings.into_iter().collect();
         SETTINGS.iter().for_each(|&(setting, value)| _ = config.set(setting, value));
-        if !source.settings.contains_key("ssl.ca.pem") {
+        if config.get("ssl.ca.pem").is_none() {
             // OpenSSL is built in, so it does not know where this machine keeps its certificates.
             config.set("ssl.ca.location", "probe");
         }
-        let consumer = config.create_with_context(Complaint::default()).map_err(|error| match error {
+        let describe = |error| match error {
             // Its own message has the value, which may be a secret.
             KafkaError::ClientConfig(_, _, setting, _) => format!("the setting {setting} is not valid"),
             other => other.to_string(),
-        })?;
-        Ok(Self { consumer: Some(Arc::new(consumer)), topic: source.topic.clone() })
+        };
+        let consumer = config.create_with_context(Complaint::default()).map_err(describe)?;
+        let witness = config.create_with_context(Complaint::default()).map_err(describe)?;
+        Ok(Self { clients: Some(Arc::new(Clients { consumer, witness })), topic: topic.to_owned() })
     }
 
-    fn consumer(&self) -> &Arc<StreamConsumer<Complaint>> {
-        self.consumer.as_ref().expect("it has not been dropped")
+    fn clients(&self) -> &Arc<Clients> {
+        self.clients.as_ref().expect("it has not been dropped")
+    }
+
+    fn consumer(&self) -> &StreamConsumer<Complaint> {
+        &self.clients().consumer
     }
 
     /// The future borrows nothing, so it can run beside [`Self::read`] or on a task of its own.
     fn ask<T: Send + 'static, Q>(&self, question: Q) -> impl Future<Output = Result<T, String>> + use<T, Q>
     where
-        Q: FnOnce(&StreamConsumer<Complaint>, &str) -> KafkaResult<T> + Send + 'static,
+        Q: FnOnce(&Clients, &str) -> KafkaResult<T> + Send + 'static,
     {
-        let (consumer, topic) = (self.consumer().clone(), self.topic.clone());
+        let (clients, topic) = (self.clients().clone(), self.topic.clone());
         let answer = spawn_blocking(move || {
-            let (answer, complaint) = (question(&consumer, &topic), consumer.context().0.lock().unwrap().take());
+            let (answer, complaint) = (question(&clients, &topic), clients.consumer.context().0.lock().unwrap().take());
             answer.map_err(|error| complaint.unwrap_or_else(|| error.to_string()))
         });
         answer.map(|answer| answer.unwrap_or_else(|error| Err(error.to_string())))
     }
 
     pub fn partitions(&self) -> impl Future<Output = Result<Vec<i32>, String>> + use<> {
-        self.ask(|consumer, topic| {
+        self.ask(|Clients { consumer, .. }, topic| {
             let metadata = consumer.fetch_metadata(Some(topic), ANSWER_WAIT_MAX)?;
             if let Some(error) = metadata.topics().iter().find_map(|topic| topic.error()) {
                 return Err(KafkaError::MetadataFetch(error.into()));
@@ -107,9 +128,17 @@ impl Broker {
         })
     }
 
+    pub fn topic_id(&self) -> impl Future<Output = Result<Option<TopicId>, String>> + use<> {
+        self.ask(|Clients { witness, .. }, topic| {
+            // Its log and its errors would pile up otherwise.
+            while witness.poll(Duration::ZERO).is_some() {}
+            topic_id(witness, topic, ANSWER_WAIT_MAX)
+        })
+    }
+
     /// The offsets that the broker has.
     pub fn offsets(&self, partition: i32) -> impl Future<Output = Result<Range<u64>, String>> + use<> {
-        self.ask(move |consumer, topic| {
+        self.ask(move |Clients { consumer, .. }, topic| {
             consumer.fetch_watermarks(topic, partition, ANSWER_WAIT_MAX).map(|(low, high)| low as u64..high as u64)
         })
     }
@@ -130,13 +159,14 @@ impl Broker {
 
     /// Waits for a record until the deadline, and takes all that have come by then. After an error the partitions
     /// must be started again, since the client might go on past what it could not read.
-    pub async fn read(&self, deadline: Instant) -> Result<BTreeMap<i32, Vec<Record>>, String> {
-        let (mut partitions, mut bytes) = (BTreeMap::<_, Vec<_>>::new(), 0);
+    pub async fn read(&self, deadline: Instant) -> Result<BTreeMap<i32, Stretch>, String> {
+        let (mut partitions, mut bytes) = (BTreeMap::<_, Stretch>::new(), 0);
         let mut next = timeout_at(deadline, self.consumer().recv()).await.ok();
         while let Some(received) = next.take() {
             match received {
                 Ok(message) => {
-                    let records = partitions.entry(message.partition()).or_default();
+                    let Stretch { records, end } = partitions.entry(message.partition()).or_default();
+                    *end = message.offset() as u64 + 1;
                     let value = message.payload().map(<[u8]>::to_vec);
                     let key = message.key().filter(|_| value.is_none()).map(<[u8]>::to_vec);
                     records.push(Record { offset: message.offset() as u64, key, value });
@@ -145,12 +175,26 @@ impl Broker {
                         break;
                     }
                 }
+                Err(KafkaError::PartitionEOF(partition)) => {
+                    let stretch = partitions.entry(partition).or_default();
+                    stretch.end = stretch.end.max(self.passed(partition)?);
+                }
                 Err(error) if is_passing(&error) => {}
                 Err(error) => return Err(error.to_string()),
             }
             next = self.consumer().recv().now_or_never();
         }
         Ok(partitions)
+    }
+
+    /// The offset after the last record or marker that the client went past. It may date from before the partition was
+    /// started again, so it can be trusted only once the partition's end has been reached.
+    fn passed(&self, partition: i32) -> Result<u64, String> {
+        let positions = self.consumer().position().map_err(|error| error.to_string())?;
+        Ok(match positions.find_partition(&self.topic, partition).map(|position| position.offset()) {
+            Some(Offset::Offset(offset)) => offset as u64,
+            _ => 0,
+        })
     }
 }
 
@@ -163,7 +207,7 @@ fn is_passing(error: &KafkaError) -> bool {
 impl Drop for Broker {
     fn drop(&mut self) {
         // Closing waits for the client's threads.
-        let consumer = self.consumer.take();
-        std::thread::spawn(move || drop(consumer));
+        let clients = self.clients.take();
+        std::thread::spawn(move || drop(clients));
     }
 }

@@ -4,6 +4,8 @@
 //! its producer's sequence. Whenever this gateway is unsure of one, it stops reading there and asks the log.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,12 +18,14 @@ use freshet_protocol::work::Operation;
 use freshet_rows::Batch;
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::PRODUCER_PREFIX;
-use super::broker::Broker;
-use super::records::{Record, Run, runs};
+use super::broker::{Broker, Stretch};
+use super::identity::TopicId;
+use super::records::{Run, runs};
+use super::{PRODUCER_PREFIX, secrets};
 use crate::{Destination, Error, Gateway, Kind, Result};
 
 /// How often the partitions that this gateway does not read are looked at. One whose position has not moved from one
@@ -31,6 +35,8 @@ const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 const READ_WAIT_MAX: Duration = Duration::from_millis(100);
 /// The batches of one partition that await their verdicts. There is more than one only if it has deletes.
 const BATCHES_IN_FLIGHT_MAX: usize = 256;
+/// Beside the partitions' producers there is one of this name, whose position is the topic's id.
+const TOPIC: &str = "topic";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Partition {
@@ -55,19 +61,23 @@ pub(super) struct Feed {
     version: Arc<Version>,
     table: TableId,
     broker: Broker,
+    /// The id that the log holds.
+    topic_id: OnceCell<u64>,
 }
 
 impl Feed {
     /// Returns only if the client has to be made anew.
-    pub async fn run(gateway: Gateway, version: Arc<Version>, table: TableId) {
+    pub async fn run(gateway: Gateway, version: Arc<Version>, table: TableId, secrets: Option<PathBuf>) {
         let (name, source) = (&version.catalog.tables[&table].name, &version.catalog.sources[&table]);
         let report = |problems: Vec<String>| {
             let describe = |problem| format!("table \"{name}\" can't read topic \"{}\": {problem}", source.topic);
             gateway.kafka.set(table, problems.into_iter().map(describe).collect());
         };
-        let problem = match Broker::new(source) {
+        let settings = secrets::settings(source, secrets.as_deref()).await;
+        let problem = match settings.and_then(|settings| Broker::new(&source.topic, settings)) {
             Ok(broker) => {
-                let feed = Arc::new(Feed { gateway: gateway.clone(), version: version.clone(), table, broker });
+                let (gateway, version) = (gateway.clone(), version.clone());
+                let feed = Arc::new(Feed { gateway, version, table, broker, topic_id: OnceCell::new() });
                 let Err(problem) = feed.follow(report).await;
                 problem
             }
@@ -85,16 +95,20 @@ impl Feed {
         let mut survey = start_survey(&partitions, Duration::ZERO);
         loop {
             if survey.is_finished() {
-                let advice = survey.await.map_err(|error| error.to_string())?;
-                report(advice.map_or_else(|problem| Ok(vec![problem]), |advice| self.heed(advice, &mut partitions))?);
+                let advice = survey.await.map_err(|error| error.to_string())??;
+                report(self.heed(advice, &mut partitions)?);
                 survey = start_survey(&partitions, SURVEY_INTERVAL);
             }
             let read = self.broker.read(Instant::now() + READ_WAIT_MAX).await?;
-            let deliveries = read.into_iter().filter_map(|(partition, records)| {
+            let deliveries = read.into_iter().filter_map(|(partition, stretch)| {
                 let &Partition::Ours(position) = partitions.get(&partition)? else { return None };
-                let delivered = self.deliver(partition, position, records);
+                let delivered = (stretch.end > position).then(|| self.deliver(partition, position, stretch))?;
                 Some(async move { (partition, delivered.await) })
             });
+            let deliveries: Vec<_> = deliveries.collect();
+            if !deliveries.is_empty() {
+                self.check_topic().await?;
+            }
             for (partition, delivered) in join_all(deliveries).await {
                 let state = delivered.unwrap_or_else(|error| {
                     tracing::info!(table = self.table.0, partition, %error, "reading again from the log's position");
@@ -131,12 +145,28 @@ impl Feed {
     /// Runs beside the reading, so that a broker that is down delays only its own partitions.
     async fn survey(self: Arc<Self>, known: BTreeMap<i32, Partition>, delay: Duration) -> Survey {
         sleep(delay).await;
-        let states =
-            self.broker.partitions().await?.into_iter().map(|id| (id, *known.get(&id).unwrap_or(&Partition::Free)));
+        let ids = self.broker.partitions().await?;
+        self.check_topic().await?;
+        let states = ids.into_iter().map(|id| (id, *known.get(&id).unwrap_or(&Partition::Free)));
         let others = states.filter(|(_, state)| !matches!(state, Partition::Ours(_)));
         let this = &self;
         Ok(join_all(others.map(|(partition, state)| async move { (partition, this.advise(partition, state).await) }))
             .await)
+    }
+
+    /// Fails unless the topic is the one that the table was first fed from.
+    async fn check_topic(&self) -> Result<(), String> {
+        let Some(id) = self.broker.topic_id().await? else { return Ok(()) };
+        let first = self.topic_id.get_or_try_init(|| self.pin(id)).await.map_err(|error| error.to_string())?;
+        if *first == id.get() { Ok(()) } else { Err("it has been deleted and made anew".to_owned()) }
+    }
+
+    /// Puts the id in the log unless one is there, and returns the one that is.
+    async fn pin(&self, id: TopicId) -> Result<u64> {
+        match self.ingest(self.table, Operation::Insert, Some(self.sequence(TOPIC, 1, id.get())), Vec::new()).await {
+            Ok(_) | Err(Error { kind: Kind::OutOfSequence { .. }, .. }) => self.position(TOPIC).await,
+            Err(error) => Err(error),
+        }
     }
 
     async fn advise(&self, partition: i32, state: Partition) -> Result<Advice, String> {
@@ -156,22 +186,25 @@ impl Feed {
     }
 
     /// No batch starts at 0, so the refusal of one tells where the next must.
-    async fn position(&self, partition: i32) -> Result<u64> {
+    async fn position(&self, partition: impl Display) -> Result<u64> {
         match self.ingest(self.table, Operation::Insert, Some(self.sequence(partition, 0, 0)), Vec::new()).await {
             Err(Error { kind: Kind::OutOfSequence { expected }, .. }) => Ok(expected - 1),
             other => Err(other.expect_err("the batch was out of sequence")),
         }
     }
 
-    fn sequence(&self, partition: i32, first: u64, last: u64) -> Sequence {
+    fn sequence(&self, partition: impl Display, first: u64, last: u64) -> Sequence {
         Sequence { producer: format!("{PRODUCER_PREFIX}{}:{partition}", self.table.0).into(), first, last }
     }
 
     /// Returns what the partition is afterwards.
-    async fn deliver(&self, partition: i32, mut position: u64, records: Vec<Record>) -> Result<Partition> {
+    async fn deliver(&self, partition: i32, mut position: u64, Stretch { records, end }: Stretch) -> Result<Partition> {
         let (version, table) = (self.version.clone(), self.table);
         let decode = move || Ok(runs(&version.catalog.tables[&table], partition, &records));
-        let (runs, errors) = self.gateway.cores.run(decode).await?;
+        let (mut runs, errors) = self.gateway.cores.run(decode).await?;
+        // Markers count as read, or they would look like lost records once the broker has dropped them.
+        let last = runs.pop().unwrap_or(Run { operation: Operation::Insert, slices: Vec::new(), end });
+        runs.push(Run { end, ..last });
         // First, so that no crash can pass over a bad record without a trace.
         self.keep_errors(errors).await?;
         let batches = runs.into_iter().map(|Run { operation, slices, end }| {

@@ -116,6 +116,7 @@ pub fn options(listen: SocketAddr) -> Options {
         insecure: false,
         tls: None,
         allowed_origins: Vec::new(),
+        secrets: None,
         pacing_max: Duration::MAX,
         connections_max: 500,
         delivery_threads,

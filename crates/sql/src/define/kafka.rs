@@ -21,11 +21,13 @@ const OPTIONS: &[(&str, &str, &[&str])] = &[
     ("kafka_security_protocol", "security.protocol", &["PLAINTEXT", "SSL", "SASL_PLAINTEXT", "SASL_SSL"]),
     ("kafka_sasl_mechanism", "sasl.mechanism", &["PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"]),
     ("kafka_sasl_username", "sasl.username", &[]),
-    ("kafka_sasl_password", "sasl.password", &[]),
+    ("kafka_sasl_password_secret", "sasl.password", &[]),
     ("kafka_ssl_ca_pem", "ssl.ca.pem", &[]),
     ("kafka_ssl_certificate_pem", "ssl.certificate.pem", &[]),
-    ("kafka_ssl_key_pem", "ssl.key.pem", &[]),
+    ("kafka_ssl_key_secret", "ssl.key.pem", &[]),
 ];
+/// The settings whose values must not lie in the catalog. Their options name a secret that the gateways hold.
+const SECRETS: &[&str] = &["sasl.password", "ssl.key.pem"];
 
 pub fn is_kafka_option(option: &SqlOption) -> bool {
     matches!(option, SqlOption::KeyValue { key, .. } if identifier(key).starts_with("kafka_"))
@@ -60,8 +62,12 @@ pub fn source(options: &[SqlOption], errors: impl FnOnce() -> TableId) -> Result
     let sasl = "a kafka_security_protocol with SASL goes together with a mechanism, a username and a password";
     INVALID.unless(count("sasl.") == if uses_sasl { 3 } else { 0 }, sasl)?;
     INVALID.unless(uses_tls || count("ssl.") == 0, "the kafka_ssl options need a kafka_security_protocol with SSL")?;
+    let secrets: BTreeMap<_, _> = SECRETS.iter().filter_map(|setting| settings.remove_entry(*setting)).collect();
+    let is_name = |name: &String| name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-".contains(&byte));
+    INVALID
+        .unless(secrets.values().all(is_name), "a secret's name has only letters, digits, dashes and underscores")?;
     match settings.remove("topic").filter(|_| settings.contains_key("bootstrap.servers")) {
-        Some(topic) => Ok(Some(KafkaSource { topic, settings, errors: errors() })),
+        Some(topic) => Ok(Some(KafkaSource { topic, settings, secrets, errors: errors() })),
         None => Err(INVALID.error("a table that is fed from Kafka needs both kafka_brokers and kafka_topic")),
     }
 }
