@@ -61,7 +61,7 @@ struct Shared {
 /// apart, up to `pacing_max`.
 pub fn start(uplink: Uplink, pacing_max: Duration) -> (Delivery, impl Future<Output = ()> + Send) {
     let nothing =
-        Sealed { epoch: Epoch(0), time: uplink.clock().now(), catalog: Default::default(), ready: Default::default() };
+        Sealed { epoch: Epoch(0), time: uplink.now(), catalog: Default::default(), ready: Default::default() };
     let (recall, wants) = recall::Recall::new();
     let shared = Arc::new(Shared {
         catalogs: Catalogs::new(uplink.clone()),
@@ -123,7 +123,7 @@ impl Shared {
     }
 
     fn since(&self, time: Timestamp) -> Duration {
-        self.uplink.clock().now().since(time)
+        self.uplink.now().since(time)
     }
 }
 

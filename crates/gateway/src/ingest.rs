@@ -103,7 +103,7 @@ impl Admission {
         decode: impl FnOnce(&Table) -> Result<Vec<Vec<ArrayRef>>> + Send + 'static,
     ) -> Result<Acknowledgement> {
         let (version, destination, id) = (self.version.clone(), self.destination.clone(), self.table);
-        let horizon = self.gateway.uplink.clock().now() + FUTURE_MAX;
+        let horizon = self.gateway.uplink.now() + FUTURE_MAX;
         let pack = move || {
             let table = &version.catalog.tables[&id];
             Ok(upload(id, table, destination, decode(table)?, horizon))

@@ -47,7 +47,7 @@ impl Gateway {
         Status {
             cluster,
             visible_epoch: visible.epoch,
-            lag_ms: self.uplink.clock().now().since(visible.time).as_millis() as u64,
+            lag_ms: self.uplink.now().since(visible.time).as_millis() as u64,
             catalog_version: visible.catalog.version,
             gateway: self.name.clone(),
             gateway_usage: freshet_net::process_usage(self.uplink.store()),

@@ -76,7 +76,7 @@ fn examine(world: &World, clients_are_done: bool) -> Result<Arc<Status>, String>
 }
 
 /// The log is short, and no segment is left that no view could be built from. Retention goes by sealed time, which
-/// stands still after a leader whose clock was ahead.
+/// runs slow after a leader whose clock was ahead.
 fn is_tidy(world: &World, history: &History) -> bool {
     let now = history.epochs.values().next_back().map(|seen| seen.work.time).unwrap_or_default();
     let inputs =

@@ -15,13 +15,14 @@ mod questions;
 mod requests;
 mod room;
 mod segments;
+mod time;
 
 use std::time::Duration;
 
 use freshet_net::{Clock, Network};
 use freshet_protocol::gateway::{BuildChange, CatalogChange, Request, TableRules, Ticket, Verdict};
 use freshet_protocol::results::{Answer, Question, Source};
-use freshet_protocol::{CatalogVersion, Epoch, Generation, Kind, Name, Rank};
+use freshet_protocol::{CatalogVersion, Epoch, Generation, Kind, Name, Rank, Timestamp};
 use freshet_store::{Block, Store};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
@@ -33,6 +34,7 @@ pub use segments::Upload;
 
 use node::Command;
 use questions::Audience;
+use time::ClusterClock;
 
 /// Longer than a coordinator holds a batch back, so it passes only when the store or the leader hangs.
 const VERDICT_WAIT_MAX: Duration = Duration::from_secs(20);
@@ -62,14 +64,15 @@ pub struct Uplink {
     cluster: watch::Receiver<Cluster>,
     buffers: room::Buffers,
     store: Store,
-    clock: Clock,
+    clock: ClusterClock,
 }
 
 /// Nothing happens unless the future runs. It ends when the last handle is dropped.
 pub fn connect(name: Name, store: Store, network: Network, clock: Clock) -> (Uplink, impl Future<Output = ()> + Send) {
     let (commands, inbox) = mpsc::unbounded_channel();
     let (publisher, cluster) = watch::channel(Cluster::default());
-    let node = node::Node::new(name, store.clone(), network, publisher);
+    let clock = ClusterClock::new(clock);
+    let node = node::Node::new(name, store.clone(), network, clock.clone(), publisher);
     (Uplink { commands, cluster, buffers: room::Buffers::default(), store, clock }, node.run(inbox))
 }
 
@@ -78,8 +81,9 @@ impl Uplink {
         &self.store
     }
 
-    pub fn clock(&self) -> Clock {
-        self.clock
+    /// The time to compare an epoch's with.
+    pub fn now(&self) -> Timestamp {
+        self.clock.now()
     }
 
     /// The latest that the coordinator has said. Holding it blocks the uplink.

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep_until};
 use crate::questions::{Action, Audience, Questions};
 use crate::requests::{MakeRequest, Requests, Unsent, Waiter};
 use crate::segments::Segments;
+use crate::time::ClusterClock;
 use crate::{Answers, Cluster, Placement, Upload};
 
 /// Between greetings to the leader, and between attempts to ask a worker that could not be asked.
@@ -28,6 +29,7 @@ pub(crate) struct Node {
     name: Name,
     network: Network,
     link: LeaderLink,
+    clock: ClusterClock,
     /// The other end of the link has shown that it leads. Until then requests stay here, where their outcome is known.
     greeted: bool,
     cluster: watch::Sender<Cluster>,
@@ -37,11 +39,12 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    pub fn new(name: Name, store: Store, network: Network, cluster: watch::Sender<Cluster>) -> Node {
+    pub fn new(name: Name, store: Store, network: Network, clock: ClusterClock, cluster: watch::Sender<Cluster>) -> Node {
         Node {
             name,
             network,
             link: LeaderLink::new(store.clone()),
+            clock,
             greeted: false,
             cluster,
             segments: Segments::new(store),
@@ -111,7 +114,10 @@ impl Node {
             Notice::Verdicts(verdicts) => {
                 verdicts.into_iter().for_each(|(ticket, verdict)| self.requests.settle(ticket, verdict));
             }
-            Notice::Sealed(epochs) => self.cluster.send_modify(|cluster| cluster.add_sealed(epochs)),
+            Notice::Sealed(epochs) => {
+epochs.last().into_iter().for_each(|newest| self.clock.heard(newest.time));
+self.cluster.send_modify(|cluster| cluster.add_sealed(epochs));
+}
             Notice::Members { generation, addresses } => self.questions.set_members(generation, addresses),
             Notice::Status(status) => {
                 if !std::mem::replace(&mut self.greeted, true) {

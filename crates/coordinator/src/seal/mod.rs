@@ -35,6 +35,9 @@ const OFFER_WAIT_MAX: Duration = Duration::from_secs(6);
 
 /// A producer with several batches in flight may have one overtake another. It waits this long for its turn.
 const EARLY_WAIT_MAX: Duration = Duration::from_millis(500);
+/// Sealed time never goes back. While it is ahead of the leader's clock, as after a leader whose clock was wrong, it
+/// passes at this rate, so that windows go on moving while the clock catches up.
+const TIME_RATE_MIN: f64 = 0.9;
 
 /// Whom a verdict goes to.
 pub type Asker = (Peer, Ticket);
@@ -128,9 +131,9 @@ impl Sealer {
         if change.is_none() && now - self.last < interval {
             return None;
         }
+        let time = time.max(before.time + (now - self.last).mul_f64(TIME_RATE_MIN));
         self.last = now;
 
-        let time = time.max(before.time);
         let (mut catalog, mut build) = (before.catalog, ledger.build.clone());
         if let Some(change) = &change {
             catalog = CatalogRef { version: change.base.next(), extent: Some(change.extent), since: epoch };
@@ -266,3 +269,6 @@ impl Intake {
         self.sequences.extend(sequence.map(|sequence| (sequence.producer.clone(), sequence)));
     }
 }
+
+#[cfg(test)]
+mod tests;
