@@ -5,6 +5,9 @@ use freshet_plan::{Expr, ExprKind, Function, Type, Value};
 use super::{cast, constant};
 use crate::builtins;
 
+/// A longer text is left to be computed for each row, or a short statement could make a huge plan.
+const GROWTH_BYTES_MAX: usize = 4096;
+
 /// Computes the parts that read no column, and simplifies around them. A constant part that fails is left as it is,
 /// so that it fails only the rows that reach it.
 pub fn fold(expr: Expr) -> Expr {
@@ -42,10 +45,20 @@ pub fn fold(expr: Expr) -> Expr {
         _ => {}
     }
     let is_constant = args.iter().all(is_literal);
+    let given = args.iter().map(|arg| if let ExprKind::Literal(value) = &arg.kind { text_bytes(value) } else { 0 });
+    let bytes_max = given.sum::<usize>() + GROWTH_BYTES_MAX;
     let call = Expr::call(function, args, ty);
     match is_constant.then(|| constant(&call)) {
-        Some(Ok(value)) => Expr::literal(value, ty),
+        Some(Ok(value)) if text_bytes(&value) <= bytes_max => Expr::literal(value, ty),
         _ => call,
+    }
+}
+
+fn text_bytes(value: &Value) -> usize {
+    match value {
+        Value::Text(text) => text.len(),
+        Value::Bytes(bytes) => bytes.len(),
+        _ => 0,
     }
 }
 

@@ -17,6 +17,7 @@ use arrow::datatypes::{
 };
 use freshet_plan::Type;
 
+use super::bulk::too_much_text;
 use super::output::Output;
 use super::{Operand, RowFailure};
 use crate::decimal::{numeric, scale_of};
@@ -47,6 +48,7 @@ impl Call<'_> {
                 match compute(row).and_then(|value| value.add_to(&mut builder, self.ty)) {
                     Ok(true) => continue,
                     Ok(false) => {}
+                    Err(error) if error == too_much_text() => return Operand::overflowed(self.ty, self.len),
                     Err(error) => failures.push(RowFailure { row, error }),
                 }
                 null_rows.push(row);

@@ -4,6 +4,7 @@
 //! failed is NULL in the values. A call inherits its arguments' errors, except that `CASE`, `COALESCE`, `AND` and `OR`
 //! drop those of rows that did not need the argument.
 
+mod bulk;
 mod cast;
 mod choice;
 mod compare;
@@ -18,6 +19,7 @@ use arrow::compute::{nullif, take};
 use freshet_plan::{Expr, ExprKind, Function, Type, Value};
 use freshet_rows::{array_of, value_at};
 
+use self::bulk::Room;
 use self::compare::Constants;
 pub use self::fold::{can_fail, fold};
 use self::kernel::{Call, Kernel, Memo};
@@ -41,14 +43,14 @@ impl Program {
 
     /// The value of each of the `len` rows, and the rows that failed, in order. Those are NULL among the values.
     pub fn evaluate(&self, columns: &[ArrayRef], len: usize) -> (ArrayRef, Vec<RowFailure>) {
-        let result = self.0.evaluate(columns, len);
+        let result = self.0.evaluate_in_pieces(columns, len);
         (result.expanded(len), result.failures)
     }
 }
 
 /// The value of an expression that reads no column.
 pub fn constant(expr: &Expr) -> Result<Value> {
-    let mut result = Node::new(expr).evaluate(&[], 1);
+    let mut result = Node::new(expr).evaluate_in_pieces(&[], 1);
     result.failures.pop().map_or_else(|| Ok(value_at(&result.array, 0)), |failure| Err(failure.error))
 }
 
@@ -81,10 +83,11 @@ impl Node {
         Self { step, args: args.iter().map(Self::new).collect(), ty: expr.ty }
     }
 
-    fn evaluate(&self, columns: &[ArrayRef], len: usize) -> Operand {
-        let args: Vec<_> = self.args.iter().map(|arg| arg.evaluate(columns, len)).collect();
-        match &self.step {
-            Step::Column(index) => Operand::new(columns[*index].clone(), self.ty),
+    /// `None` if it makes more text than there is room for.
+    fn evaluate(&self, columns: &[ArrayRef], len: usize, room: &mut Room) -> Option<Operand> {
+        let args: Vec<_> = self.args.iter().map(|arg| arg.evaluate(columns, len, room)).collect::<Option<_>>()?;
+        let result = match &self.step {
+            Step::Column(index) => return Some(Operand::new(columns[*index].clone(), self.ty)),
             Step::Literal(array) => Operand { is_constant: true, ..Operand::new(array.clone(), self.ty) },
             Step::Strict(kernel, memo) => kernel(&Call { args: &args, ty: self.ty, len, memo }).inherit(args),
             Step::InConstants(constants) => Operand::boolean(constants.contain(&args[0].expanded(len))).inherit(args),
@@ -92,7 +95,8 @@ impl Node {
                 Operand::boolean(compare::compare(*comparison, &args[0], &args[1], len)).inherit(args)
             }
             Step::Special(evaluate) => evaluate(args, len),
-        }
+        };
+        room.take(&result, len).then_some(result)
     }
 }
 

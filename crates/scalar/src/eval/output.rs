@@ -12,7 +12,8 @@ use arrow::datatypes::{
 use freshet_plan::{Type, Value};
 use freshet_rows::{array_of, data_type};
 
-use crate::{Code, Decimal, Interval, Result};
+use super::bulk::{TEXT_BYTES_MAX, too_much_text};
+use crate::{Decimal, Interval, Result};
 
 pub(crate) trait Output: Sized {
     type Builder;
@@ -100,10 +101,6 @@ impl Output for bool {
     }
 }
 
-/// The text of one column of one batch. This is the one limit whose failure depends on a row's neighbours; it keeps
-/// a query from exhausting memory, or the 32 bits of Arrow's offsets.
-const COLUMN_BYTES_MAX: usize = 1 << 30;
-
 pub(crate) struct Strings {
     offsets: Vec<i32>,
     bytes: Vec<u8>,
@@ -122,7 +119,9 @@ macro_rules! variable_width {
 
             #[inline]
             fn add_to(self, builder: &mut Strings, _: Type) -> Result<bool> {
-                Code::LimitExceeded.unless(builder.bytes.len() + self.len() <= COLUMN_BYTES_MAX, "too much text in one batch")?;
+                if builder.bytes.len() + self.len() > TEXT_BYTES_MAX {
+                    return Err(too_much_text());
+                }
                 builder.bytes.extend_from_slice(AsRef::<[u8]>::as_ref(&self[..]));
                 Self::skip(builder);
                 Ok(true)

@@ -1,7 +1,7 @@
 //! What the fuzzers can't ask PostgreSQL: which rows fail, and the limits of our own numerics.
 
 use freshet_plan::{Expr, Type, Value};
-use freshet_rows::{array_of, value_at};
+use freshet_rows::{BATCH_ROWS_MAX, array_of, value_at};
 use freshet_scalar::{Program, Result, binary, can_fail, case, cast, constant, fold, in_list, number, print, resolve};
 
 fn x() -> Expr {
@@ -89,6 +89,39 @@ fn quotients_keep_room_for_any_bigint() {
     assert_eq!(text(op(number("9223372036854775807").unwrap(), "/", "1.0")), "9223372036854775807");
     assert_eq!(text(binary("*", op(third(), "*", "3e15"), third()).unwrap()), "333333333333333.332666666666666667");
     assert_eq!(text(op(number("1e20").unwrap(), "/", "1.0")), "numeric field overflow");
+}
+
+fn text(text: &str) -> Expr {
+    Expr::literal(Value::Text(text.into()), Type::Text)
+}
+
+/// For a full batch in which `x` is 2^18: how many rows fail, and the last value.
+fn evaluate_batch(expr: Result<Expr>) -> (usize, Value) {
+    let column = array_of(Type::Int4, &vec![Value::Int(1 << 18); BATCH_ROWS_MAX]);
+    let (values, failures) = Program::compile(&expr.unwrap()).evaluate(&[column], BATCH_ROWS_MAX);
+    (failures.len(), value_at(&values, BATCH_ROWS_MAX - 1))
+}
+
+#[test]
+fn text_on_the_way_to_a_result_may_be_more_than_a_batch_can_hold() {
+    let long = resolve("repeat", vec![text("ab"), x()]).unwrap();
+    assert_eq!(evaluate_batch(resolve("octet_length", vec![long])), (0, Value::Int(1 << 19)));
+    let chosen = resolve("coalesce", vec![Expr::literal(Value::Null, Type::Text), text(&"x".repeat(1 << 20))]);
+    let chosen = resolve("nullif", vec![chosen.unwrap(), cast(x(), Type::Text).unwrap()]).unwrap();
+    assert_eq!(evaluate_batch(resolve("octet_length", vec![chosen])), (0, Value::Int(1 << 20)));
+}
+
+#[test]
+fn a_result_that_a_batch_can_not_hold_is_an_error() {
+    for huge in [Ok(text(&"x".repeat(1 << 20))), resolve("repeat", vec![text("ab"), x()])] {
+        assert_eq!(evaluate_batch(huge), (BATCH_ROWS_MAX, Value::Null));
+    }
+}
+
+#[test]
+fn a_short_expression_does_not_fold_into_a_huge_one() {
+    let long = resolve("repeat", vec![text("ab"), number("100000").unwrap()]).unwrap();
+    assert!(format!("{:?}", fold(long)).len() < 1000);
 }
 
 #[test]

@@ -1,0 +1,88 @@
+//! Bounds the text that an expression makes, which can be a million times its input.
+//!
+//! A batch that makes too much is evaluated in halves, so whether a row fails on the way depends on that row alone. Only
+//! the results must fit one column together: the one limit whose failure depends on a row's neighbours.
+
+use arrow::array::{Array, ArrayRef, AsArray, new_null_array};
+use arrow::compute::concat;
+use freshet_plan::Type;
+use freshet_rows::data_type;
+
+use super::{Node, Operand, RowFailure};
+use crate::{Code, Error};
+
+/// What all steps of one evaluation may make. It is twice what a client can send at once.
+pub(super) const TEXT_BYTES_MAX: usize = 128 << 20;
+/// Of a batch's results. Arrow's offsets end at 2 GiB.
+const RESULT_BYTES_MAX: usize = 256 << 20;
+
+pub(super) fn too_much_text() -> Error {
+    Code::LimitExceeded.error("an expression makes too much text")
+}
+
+/// The bytes that an evaluation may still make.
+pub(super) struct Room(usize);
+
+impl Room {
+    /// Whether a step's result fits. A constant counts for each row, since the next step may copy it to all.
+    pub fn take(&mut self, result: &Operand, len: usize) -> bool {
+        let bytes = result.text_bytes().saturating_mul(if result.is_constant { len } else { 1 });
+        let left = self.0.checked_sub(bytes).filter(|_| !result.has_overflowed());
+        self.0 = left.unwrap_or(0);
+        left.is_some()
+    }
+}
+
+impl Operand {
+    /// Every row has failed for too much text.
+    pub(super) fn overflowed(ty: Type, len: usize) -> Operand {
+        let failures = (0..len).map(|row| RowFailure { row, error: too_much_text() }).collect();
+        Operand { failures, ..Operand::new(new_null_array(&data_type(ty), len), ty) }
+    }
+
+    fn has_overflowed(&self) -> bool {
+        self.failures.iter().any(|failure| failure.error == too_much_text())
+    }
+
+    fn text_bytes(&self) -> usize {
+        let offsets = match self.ty {
+            Type::Text => self.array.as_string::<i32>().offsets(),
+            Type::Bytea => self.array.as_binary::<i32>().offsets(),
+            _ => return 0,
+        };
+        (offsets[offsets.len() - 1] - offsets[0]) as usize
+    }
+}
+
+impl Node {
+    pub(super) fn evaluate_in_pieces(&self, columns: &[ArrayRef], len: usize) -> Operand {
+        self.evaluate(columns, len, &mut Room(TEXT_BYTES_MAX)).unwrap_or_else(|| self.piece_by_piece(columns, len))
+    }
+
+    /// Pieces halve until one fits, and stay that small.
+    fn piece_by_piece(&self, columns: &[ArrayRef], len: usize) -> Operand {
+        let (mut arrays, mut failures, mut bytes) = (Vec::new(), Vec::new(), 0);
+        let (mut start, mut rows) = (0, len.div_ceil(2));
+        while start < len {
+            rows = rows.min(len - start);
+            let slices: Vec<_> = columns.iter().map(|column| column.slice(start, rows)).collect();
+            let piece = match self.evaluate(&slices, rows, &mut Room(TEXT_BYTES_MAX)) {
+                Some(piece) => Operand { array: piece.expanded(rows), is_constant: false, ..piece },
+                None if rows == 1 => Operand::overflowed(self.ty, 1),
+                None => {
+                    rows = rows.div_ceil(2);
+                    continue;
+                }
+            };
+            bytes += piece.text_bytes();
+            if bytes > RESULT_BYTES_MAX {
+                return Operand::overflowed(self.ty, len);
+            }
+            failures.extend(piece.failures.into_iter().map(|it| RowFailure { row: start + it.row, ..it }));
+            arrays.push(piece.array);
+            start += rows;
+        }
+        let array = concat(&arrays.iter().map(AsRef::as_ref).collect::<Vec<_>>()).expect("they fit one array");
+        Operand { failures, ..Operand::new(array, self.ty) }
+    }
+}
