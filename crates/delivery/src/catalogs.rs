@@ -14,7 +14,7 @@ use crate::{compute, lock};
 
 /// For a gateway that has just started to find its cluster, and for the store to answer.
 const CATALOG_WAIT_MAX: Duration = Duration::from_secs(5);
-/// A check that is only a precaution is given up after this, so that subscribing still works without a leader.
+/// A check that is only a precaution is given up after this, so that reading still works without a leader.
 const CONFIRM_WAIT_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
@@ -80,7 +80,7 @@ impl Catalogs {
     }
 
     /// As [`Catalogs::certain`] if the coordinator answers soon, and else the newest. A crowd shares one call.
-    pub(crate) async fn confirmed(&self) -> Result<Arc<Version>, NoCatalog> {
+    pub async fn confirmed(&self) -> Result<Arc<Version>, NoCatalog> {
         let asked = Some(Instant::now());
         let confirm = async {
             let mut confirmed = self.confirmed.lock().await;

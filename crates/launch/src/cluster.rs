@@ -116,6 +116,10 @@ impl Cluster {
         Client::new(&addresses, None).expect("a cluster has a gateway")
     }
 
+    pub fn client_of(&self, gateway: &str) -> Client {
+        Client::new(&[self.nodes[gateway].address.to_string()], None).expect("it has an address")
+    }
+
     /// The nodes that have been started, and neither killed nor asked to leave since.
     pub fn running(&self, role: Role) -> Vec<String> {
         let running =

@@ -48,6 +48,11 @@ impl Statement {
         self.directive.as_deref()
     }
 
+    /// Whether it is a query or a write.
+    pub fn touches_rows(&self) -> bool {
+        matches!(self.tag, "SELECT" | "INSERT" | "UPDATE" | "DELETE")
+    }
+
     pub fn is_ddl(&self) -> bool {
         self.tag.starts_with("CREATE") || self.tag.starts_with("DROP")
     }

@@ -39,7 +39,13 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    pub fn new(name: Name, store: Store, network: Network, clock: ClusterClock, cluster: watch::Sender<Cluster>) -> Node {
+    pub fn new(
+        name: Name,
+        store: Store,
+        network: Network,
+        clock: ClusterClock,
+        cluster: watch::Sender<Cluster>,
+    ) -> Node {
         Node {
             name,
             network,
@@ -115,9 +121,9 @@ impl Node {
                 verdicts.into_iter().for_each(|(ticket, verdict)| self.requests.settle(ticket, verdict));
             }
             Notice::Sealed(epochs) => {
-epochs.last().into_iter().for_each(|newest| self.clock.heard(newest.time));
-self.cluster.send_modify(|cluster| cluster.add_sealed(epochs));
-}
+                epochs.last().into_iter().for_each(|newest| self.clock.heard(newest.time));
+                self.cluster.send_modify(|cluster| cluster.add_sealed(epochs));
+            }
             Notice::Members { generation, addresses } => self.questions.set_members(generation, addresses),
             Notice::Status(status) => {
                 if !std::mem::replace(&mut self.greeted, true) {

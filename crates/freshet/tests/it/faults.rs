@@ -1,6 +1,8 @@
 //! Every promise holds, at every epoch, while nodes come, go and fail. `freshet check` is the judge.
 
-use crate::support::{freshet, succeeds};
+use freshet_launch::Layout;
+
+use crate::support::{cluster, freshet, succeeds};
 
 fn check(workers: usize, faults: &str) -> std::process::Command {
     freshet(&format!(
@@ -36,4 +38,19 @@ fn a_worker_turns_slow_and_recovers() {
 #[test]
 fn relays_die_like_any_worker() {
     succeeds(check(9, "2s:kill:w5,6s:join,9s:pause:w1,13s:resume:w1").env("FRESHET_ROUTE", "grid2"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateway_that_slept_through_ddl_does_not_answer_by_the_old_catalog() {
+    let (_directory, mut cluster) = cluster(|layout| Layout { gateways: 2, ..layout }).await;
+    let (sleeper, other) = (cluster.client_of("g1"), cluster.client_of("g2"));
+    for turn in 0..10 {
+        cluster.pause("g1").unwrap();
+        other.sql(&format!("DROP VIEW IF EXISTS v; CREATE VIEW v AS SELECT {turn}")).await.unwrap();
+        let wake = async {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            cluster.resume("g1").unwrap();
+        };
+        assert_eq!(tokio::join!(sleeper.sql("SELECT * FROM v"), wake).0.unwrap().rows, [[turn]]);
+    }
 }

@@ -114,7 +114,10 @@ impl Session {
         if statement.is_ddl() {
             return self.define([statement.clone()].into()).await;
         }
-        let mut version = self.gateway.delivery.catalogs().newest().await?;
+        let mut version = match statement.touches_rows() {
+            true => self.gateway.catalog_since(self.min_epoch).await?,
+            false => self.gateway.delivery.catalogs().newest().await?,
+        };
         loop {
             // What looks wrong, or gone, may be so only in a catalog that is no longer the newest.
             let error = match self.attempt(&version, statement, parameters).await {

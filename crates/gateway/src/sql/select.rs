@@ -39,6 +39,16 @@ impl From<Error> for Stop {
 }
 
 impl Gateway {
+    /// One with all DDL up to this epoch, and with all that has been answered anywhere. In an older one a name might
+    /// stand for something else without looking wrong.
+    pub(super) async fn catalog_since(&self, min_epoch: Epoch) -> Result<Arc<Version>> {
+        if min_epoch > Epoch(0) {
+            let sealed = self.uplink.until(|cluster| cluster.at_or_after(min_epoch));
+            patiently(format!("epoch {min_epoch}"), sealed).await?;
+        }
+        Ok(self.delivery.catalogs().confirmed().await?)
+    }
+
     pub(super) async fn select(&self, version: &Version, select: Select, min_epoch: Epoch) -> Result<Rows> {
         let (sources, select) = (sources(&select.plan), Arc::new(select));
         let view = |(source, _): &(Source, _)| {

@@ -42,6 +42,18 @@ async fn views_made_at_once_on_two_gateways_are_each_usable_on_the_other() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_waits_for_an_epoch_goes_by_the_catalog_of_that_epoch() {
+    let cluster = Cluster::start("CREATE VIEW word AS SELECT 'old' AS it").await;
+    let later = cluster.sql("CREATE TABLE t (n INT)").await + 8;
+    let replace = async {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+        cluster.sql("DROP VIEW word; CREATE VIEW word AS SELECT 'new' AS it").await
+    };
+    let (rows, replaced) = tokio::join!(cluster.select("SELECT it FROM word", later), replace);
+    assert!(replaced > later || rows == json!([["new"]]), "{rows} at epoch {later}, after a change at {replaced}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_result_of_many_pages_is_whole() {
     let cluster = Cluster::start("CREATE TABLE t (id BIGINT PRIMARY KEY, text TEXT)").await;
     let epoch = cluster.sql("INSERT INTO t SELECT i, repeat('x', 40) FROM generate_series(1, 100000) AS s(i)").await;
