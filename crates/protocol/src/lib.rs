@@ -38,4 +38,8 @@ pub enum Message {
     Query(results::Query),
     /// Worker to gateway.
     Answer(results::Answer),
+    /// Gateway to worker, for another worker that the gateway can't reach.
+    QueryFor(Address, results::Query),
+    /// Worker to gateway: that other worker's answer.
+    AnswerFrom(Address, results::Answer),
 }

@@ -32,6 +32,8 @@ pub struct Drill {
 enum Victim {
     Worker,
     Leader,
+    /// The only one.
+    Gateway,
 }
 
 pub const DRILLS: [Drill; 26] = {
@@ -81,6 +83,9 @@ pub struct Stall {
 }
 
 impl Drill {
+    /// It is not among [`DRILLS`], in which another gateway would hide that one is stale.
+    pub const GATEWAY_CUT_FROM_A_WORKER: Drill = Drill { fault: Fault::CutLink, victim: Victim::Gateway };
+
     /// Seeds take turns among the drills.
     pub fn of(seed: u64) -> Drill {
         DRILLS[seed as usize % DRILLS.len()]
@@ -91,6 +96,18 @@ impl Drill {
         Duration::from_secs(if matches!(self.fault, Fault::Join | Fault::Terminate | Fault::Drain) { 2 } else { 5 })
     }
 
+    /// The error says which promise broke, apart from that about time.
+    pub fn run(self, seed: u64, workers: Option<usize>) -> Result<Stall, String> {
+        let (mut dice, mut stall) = (Dice::new(seed), Stall::default());
+        let mut scenario = Scenario::drill(&mut dice, workers, WARM_UP + FAULT_LASTS + AFTERMATH);
+        if self.victim == Victim::Gateway {
+            scenario.gateways = 1;
+        }
+        let strike = async |world: &World, dice| self.strike(world, dice).await;
+        simulate(scenario, dice, strike, async |world, dice| stall = measure(world, dice).await)?;
+        Ok(stall)
+    }
+
     async fn strike(self, world: &World, mut dice: Dice) {
         sleep(WARM_UP + dice.millis(0..=2000)).await;
         let mut workers = world.hosts(Some(Role::Worker));
@@ -98,6 +115,7 @@ impl Drill {
         let host: Host = match self.victim {
             Victim::Worker => dice.pick(&workers),
             Victim::Leader => world.leader().expect("a sound cluster has a leader"),
+            Victim::Gateway => world.hosts(Some(Role::Gateway))[0],
         };
         Strike { fault: self.fault, hosts: [host].into(), across, lasts: FAULT_LASTS }.inflict(world, dice).await;
     }
@@ -109,13 +127,9 @@ impl std::fmt::Display for Drill {
     }
 }
 
-/// Runs the seed's drill. The error says which promise broke, apart from that about time.
+/// Runs the seed's drill.
 pub fn drill(seed: u64, workers: Option<usize>) -> Result<Stall, String> {
-    let (mut dice, mut stall) = (Dice::new(seed), Stall::default());
-    let scenario = Scenario::drill(&mut dice, workers, WARM_UP + FAULT_LASTS + AFTERMATH);
-    let strike = async |world: &World, dice| Drill::of(seed).strike(world, dice).await;
-    simulate(scenario, dice, strike, async |world, dice| stall = measure(world, dice).await)?;
-    Ok(stall)
+    Drill::of(seed).run(seed, workers)
 }
 
 /// Sends batches at a fixed pace, whether or not the earlier ones get anywhere.

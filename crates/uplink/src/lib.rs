@@ -10,6 +10,7 @@
 
 mod cluster;
 mod contents;
+mod detours;
 mod node;
 mod questions;
 mod requests;

@@ -110,6 +110,9 @@ impl Node {
             LinkEvent::Other(Event::Message(Peer::Dialed(from), Message::Answer(answer))) => {
                 self.questions.answered(&from, answer);
             }
+            LinkEvent::Other(Event::Message(_, Message::AnswerFrom(from, answer))) => {
+                self.questions.note(&from, answer)
+            }
             LinkEvent::Other(Event::Closed(Peer::Dialed(address))) => self.questions.closed(&address),
             LinkEvent::Leader(_) | LinkEvent::Other(_) => {}
         }
@@ -163,6 +166,9 @@ impl Node {
         for action in self.questions.actions() {
             match action {
                 Action::Send(to, query) => self.network.send(&Peer::Dialed(to), Message::Query(query)),
+                Action::Detour { via, to, query } => {
+                    self.network.send(&Peer::Dialed(via), Message::QueryFor(to, query))
+                }
                 Action::Close(address) => self.network.close(&Peer::Dialed(address)),
             }
         }

@@ -2,7 +2,8 @@
 //!
 //! Asking is harmless, so every mishap has one cure, which is to ask again: one member after a closed connection or
 //! `Superseded`, and all of them, under a new id, in a new generation. An answer that is overdue although its epoch
-//! has been computed means that the connection is dead without our having been told, so it is made anew.
+//! has been computed means that the connection is dead without our having been told, so it is made anew. If that
+//! does not help, the member is asked by a detour.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -13,6 +14,7 @@ use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 use crate::Answers;
+use crate::detours::Detours;
 
 /// It doubles each time that it runs out, so an answer that is merely large gets through in the end.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -28,6 +30,7 @@ pub(crate) enum Audience {
 #[derive(Debug, PartialEq)]
 pub(crate) enum Action {
     Send(Address, Query),
+    Detour { via: Address, to: Address, query: Query },
     Close(Address),
 }
 
@@ -52,6 +55,7 @@ pub(crate) struct Questions {
     ranks: BTreeMap<Address, Rank>,
     open: BTreeMap<u64, Inquiry>,
     last_id: u64,
+    detours: Detours,
     actions: Vec<Action>,
 }
 
@@ -81,6 +85,7 @@ impl Questions {
         let ranks: BTreeMap<_, _> = members.iter().cloned().zip((0..).map(Rank)).collect();
         let gone = self.members.drain(..).filter(|address| !ranks.contains_key(address));
         self.actions.extend(gone.map(Action::Close));
+        self.detours.retain(|address| ranks.contains_key(address));
         (self.generation, self.members, self.ranks) = (generation, members, ranks);
         for inquiry in std::mem::take(&mut self.open).into_values() {
             self.ask(inquiry.question, inquiry.audience, inquiry.reply);
@@ -88,6 +93,12 @@ impl Questions {
     }
 
     pub fn answered(&mut self, from: &Address, answer: Answer) {
+        self.detours.heard(from);
+        self.note(from, answer);
+    }
+
+    /// Takes an answer, by whichever way it came.
+    pub fn note(&mut self, from: &Address, answer: Answer) {
         let id = answer.id;
         let (Some(inquiry), Some(&rank)) = (self.open.get_mut(&id), self.ranks.get(from)) else { return };
         if !inquiry.awaited.remove(&rank) {
@@ -105,7 +116,12 @@ impl Questions {
     }
 
     pub fn closed(&mut self, address: &Address) {
-        let Some(&rank) = self.ranks.get(address) else { return };
+        let is_cut = |(member, _): &(&Address, _)| self.detours.via(member).unwrap_or(member) == address;
+        let cut: Vec<Rank> = self.ranks.iter().filter(is_cut).map(|(_, rank)| *rank).collect();
+        cut.into_iter().for_each(|rank| self.ask_again(rank));
+    }
+
+    fn ask_again(&mut self, rank: Rank) {
         for inquiry in self.open.values_mut() {
             if inquiry.awaited.remove(&rank) {
                 inquiry.unasked.insert(rank);
@@ -118,20 +134,41 @@ impl Questions {
         self.open.retain(|_, inquiry| !inquiry.reply.is_closed());
         let overdue: BTreeSet<Rank> = self.open.values_mut().flat_map(|open| open.overdue(computed, now)).collect();
         for rank in overdue {
-            let address = self.members[rank.index()].clone();
-            self.closed(&address);
-            self.actions.push(Action::Close(address));
+            let member = self.members[rank.index()].clone();
+            self.ask_again(rank);
+            if self.detours.doubt(&member, &self.members, now) {
+                self.probe(member);
+            }
+        }
+        for member in self.detours.take_silent(now) {
+            if self.detours.via(&member).is_none() {
+                self.detours.divert(&member, &self.members);
+                self.ask_again(self.ranks[&member]);
+            }
+            self.probe(member);
         }
         for id in self.open.keys().copied().collect::<Vec<_>>() {
             self.send_unasked(id);
         }
     }
 
+    /// On a new connection. No worker is in generation 0, and no inquiry has the id 0.
+    fn probe(&mut self, member: Address) {
+        self.closed(&member);
+        let question = Question::SmallViews { views: Vec::new(), epoch: Epoch(0) };
+        let probe = Query { id: 0, generation: Generation(0), question };
+        self.actions.extend([Action::Close(member.clone()), Action::Send(member, probe)]);
+    }
+
     fn send_unasked(&mut self, id: u64) {
         let inquiry = self.open.get_mut(&id).expect("only open inquiries are sent");
         while let Some(rank) = inquiry.unasked.pop_first() {
             let query = Query { id, generation: self.generation, question: inquiry.question.clone() };
-            self.actions.push(Action::Send(self.members[rank.index()].clone(), query));
+            let to = self.members[rank.index()].clone();
+            self.actions.push(match self.detours.via(&to) {
+                Some(via) => Action::Detour { via: via.clone(), to, query },
+                None => Action::Send(to, query),
+            });
             inquiry.awaited.insert(rank);
         }
     }
@@ -143,7 +180,7 @@ impl Inquiry {
             return Vec::new();
         }
         (self.answerable, self.patience) = (Some(now), PATIENCE_MAX.min(self.patience * 2));
-        self.awaited.iter().copied().collect()
+        self.awaited.union(&self.unasked).copied().collect()
     }
 }
 
@@ -162,6 +199,7 @@ mod tests {
     fn actions(questions: &mut Questions) -> Vec<String> {
         let describe = |action| match action {
             Action::Send(to, query) => format!("ask {to} {}", query.id),
+            Action::Detour { via, to, query } => format!("ask {to} {} via {via}", query.id),
             Action::Close(address) => format!("close {address}"),
         };
         questions.actions().into_iter().map(describe).collect()
@@ -198,6 +236,21 @@ mod tests {
         questions.tick(Epoch(5), now + PATIENCE_MAX);
         assert!(questions.actions().is_empty(), "an answer is not overdue before its epoch is computed");
         questions.tick(Epoch(5), now + PATIENCE_MAX + PATIENCE);
-        assert_eq!(actions(&mut questions), ["close b", "ask b 2"]);
+        assert_eq!(actions(&mut questions), ["close b", "ask b 0", "ask b 2"]);
+    }
+
+    #[test]
+    fn a_member_that_stays_silent_is_asked_through_another_until_it_is_heard_again() {
+        let ((mut questions, _answers), now) = (asking(), Instant::now());
+        answer(&mut questions, "a", 2, Reply::TooOld);
+        [now, now + PATIENCE].into_iter().for_each(|now| questions.tick(Epoch(5), now));
+        questions.actions();
+        let now = now + PATIENCE + Duration::from_secs(1);
+        questions.tick(Epoch(5), now);
+        assert_eq!(actions(&mut questions), ["close b", "ask b 0", "ask b 2 via a"]);
+        questions.closed(&"a".into());
+        answer(&mut questions, "b", 0, Reply::Superseded);
+        questions.tick(Epoch(5), now);
+        assert_eq!(actions(&mut questions), ["ask b 2"]);
     }
 }

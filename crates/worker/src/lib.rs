@@ -9,6 +9,7 @@
 
 mod checkpoint;
 mod compute;
+mod courier;
 mod holdings;
 mod jobs;
 mod loader;

@@ -17,6 +17,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
+use crate::courier::Courier;
 use crate::holdings::Holdings;
 use crate::jobs::{Chore, Outcome};
 use crate::loader::Loader;
@@ -52,6 +53,7 @@ pub(crate) struct Worker {
     pub to_host: Option<Hosting>,
     pub hosting: Option<Round>,
     pub questions: Questions,
+    pub courier: Courier,
     pub progress: Progress,
     pub vitals: Vitals,
     /// The stamp of this leader's latest, and when it came.
@@ -171,6 +173,7 @@ impl Worker {
             to_host: None,
             hosting: None,
             questions: Questions::default(),
+            courier: Courier::default(),
             progress: Progress::default(),
             vitals: Vitals::default(),
             leader_tick: None,
@@ -195,6 +198,15 @@ impl Worker {
                 self.early.push_back(envelope);
             }
             (Event::Message(peer, Message::Query(query)), _) => self.questions.push(peer, query),
+            (Event::Message(gateway, Message::QueryFor(to, query)), Some(_)) => {
+                let (peer, message) = self.courier.carry(gateway, to, query);
+                self.network.send(&peer, message);
+            }
+            (Event::Message(Peer::Dialed(from), Message::Answer(answer)), _) => {
+                if let Some((gateway, message)) = self.courier.bring_back(from, answer) {
+                    self.network.send(&gateway, message);
+                }
+            }
             (Event::Closed(Peer::Dialed(address)), Some(member)) => {
                 if let Some(fault) = member.peers.closed(&address) {
                     member.fail(fault);

@@ -74,6 +74,11 @@ impl Worker {
                 self.network.close(&Peer::Dialed(contact.address.clone()));
             }
         }
+        for address in self.courier.take_dialed() {
+            if !before.iter().flat_map(|before| before.peers.contacts()).any(|contact| contact.address == address) {
+                self.network.close(&Peer::Dialed(address));
+            }
+        }
         (self.loader, self.to_host, self.hosting) = (None, None, None);
         self.no_loading_until = Instant::now();
     }

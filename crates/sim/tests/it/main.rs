@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::thread::available_parallelism;
 
-use freshet_sim::{DRILLS, Drill, drill, for_each_seed, run};
+use freshet_sim::{DRILLS, Drill, for_each_seed, run};
 
 fn assert_all_pass<T>(seeds: Range<u64>, run: impl Fn(u64) -> Result<T, String> + Sync) {
     let mut failures = Vec::new();
@@ -13,6 +13,11 @@ fn assert_all_pass<T>(seeds: Range<u64>, run: impl Fn(u64) -> Result<T, String> 
     assert!(failures.is_empty(), "{}", failures.join("\n"));
 }
 
+fn is_timely(drill: Drill, seed: u64) -> Result<(), String> {
+    let stall = drill.run(seed, None)?;
+    if stall.worst > drill.stall_max() { Err(format!("{drill} costs {stall:?}")) } else { Ok(()) }
+}
+
 #[test]
 fn every_promise_holds_through_faults() {
     assert_all_pass(0..300, |seed| run(seed, None));
@@ -20,10 +25,12 @@ fn every_promise_holds_through_faults() {
 
 #[test]
 fn results_are_fresh_again_while_a_fault_lasts() {
-    assert_all_pass(0..2 * DRILLS.len() as u64, |seed| match drill(seed, None)? {
-        stall if stall.worst > Drill::of(seed).stall_max() => Err(format!("{} costs {stall:?}", Drill::of(seed))),
-        _ => Ok(()),
-    });
+    assert_all_pass(0..2 * DRILLS.len() as u64, |seed| is_timely(Drill::of(seed), seed));
+}
+
+#[test]
+fn a_gateway_finds_a_way_around_a_cut_link() {
+    assert_all_pass(0..12, |seed| is_timely(Drill::GATEWAY_CUT_FROM_A_WORKER, seed));
 }
 
 #[test]
