@@ -12,6 +12,10 @@ fn cpu_time(clock: libc::clockid_t) -> Duration {
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
+pub fn process_cpu_time() -> Duration {
+    cpu_time(libc::CLOCK_PROCESS_CPUTIME_ID)
+}
+
 pub fn thread_cpu_time() -> Duration {
     cpu_time(libc::CLOCK_THREAD_CPUTIME_ID)
 }
@@ -35,7 +39,7 @@ pub fn machine_memory() -> u64 {
 
 pub fn process_usage(store: &Store) -> Usage {
     Usage {
-        cpu_ms: cpu_time(libc::CLOCK_PROCESS_CPUTIME_ID).as_millis() as u64,
+        cpu_ms: process_cpu_time().as_millis() as u64,
         memory_bytes: resident_bytes().unwrap_or(0),
         ..store.usage()
     }

@@ -70,6 +70,16 @@ pub enum Fault {
     Malformed(String),
 }
 
+impl Fault {
+    /// Those whom it names.
+    pub fn peers(&self) -> &[Rank] {
+        match self {
+            Fault::Severed(peers) | Fault::Unreachable(peers) => peers,
+            Fault::OutOfMemory(_) | Fault::Malformed(_) => &[],
+        }
+    }
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Vitals {
     pub pace: Pace,

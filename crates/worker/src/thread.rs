@@ -5,7 +5,7 @@ use std::sync::mpsc::{RecvTimeoutError, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use freshet_net::{process_usage, thread_cpu_time};
+use freshet_net::{process_cpu_time, process_usage, thread_cpu_time};
 use freshet_protocol::control::Pace;
 use freshet_protocol::engine::Engine;
 use freshet_protocol::status::Usage;
@@ -34,6 +34,8 @@ pub struct ComputeThread {
     since: Instant,
     /// Wall time over CPU time, of the latest jobs.
     stretch: f32,
+    /// Of the whole process, at `since`.
+    process_cpu: Duration,
 }
 
 /// A fixed amount of work. Jobs vary too much to compare two workers by, and a hot vnode must not look like slowness.
@@ -72,7 +74,7 @@ impl ComputeThread {
                 tally.cpu += thread_cpu_time() - cpu;
             }
         })?;
-        Ok(ComputeThread { jobs, tally, since: Instant::now(), stretch: 1.0 })
+        Ok(ComputeThread { jobs, tally, since: Instant::now(), stretch: 1.0, process_cpu: process_cpu_time() })
     }
 }
 
@@ -87,8 +89,12 @@ impl Compute for ComputeThread {
         let running = tally.running.as_mut().map(|since| now - std::mem::replace(since, now));
         let busy = std::mem::take(&mut tally.busy) + running.unwrap_or_default();
         let (wall, cpu) = (std::mem::take(&mut tally.wall), std::mem::take(&mut tally.cpu));
+        let before = std::mem::replace(&mut self.process_cpu, process_cpu_time());
         if !cpu.is_zero() {
             self.stretch = wall.div_duration_f32(cpu);
+        } else if let Some(running) = running {
+            // No job has ended. This one is long, or its thread is stuck while the heartbeats go on.
+            self.stretch = running.div_duration_f32((self.process_cpu - before).max(running / 100)).max(1.0);
         }
         let window = now - std::mem::replace(&mut self.since, now);
         Pace { busy: busy.div_duration_f32(window).min(1.0), effort: self.stretch * tally.probe.as_secs_f32() * 1e6 }

@@ -99,8 +99,7 @@ impl Doctor {
     /// A closed connection is a dead process. Silence, theirs or ours as they hear it, could be our own isolation.
     pub fn is_cut_off(&self, now: Instant, roster: &Roster, members: &Members) -> bool {
         let silent = |worker: &&Identity| match roster.get(&worker.name) {
-            Some(known) if known.peer.is_none() => false,
-            Some(known) => now - known.heard > roster.failure_timeout * 3 / 4 || known.is_deaf(roster.failure_timeout),
+            Some(known) => roster.is_fading(now, known, 0.75),
             None => now - self.leading_since > RECONNECT_GRACE * 3 / 4,
         };
         2 * members.workers.iter().filter(silent).count() > members.workers.len()
@@ -114,7 +113,7 @@ impl Doctor {
         let mut lost: Vec<Rank> = ranks(members).filter(|(_, worker)| !alive(worker)).map(|(rank, _)| rank).collect();
         if !lost.is_empty() {
             // Workers of one machine fall silent together, but their last heartbeats came at different times.
-            let fading = |known: &Known| now - known.heard > roster.failure_timeout * 2 / 3;
+            let fading = |known: &Known| roster.is_fading(now, known, 0.67);
             let fading = ranks(members).filter(|(_, it)| alive(it) && roster.process(it).is_some_and(fading));
             lost.extend(fading.map(|(rank, _)| rank));
         }
@@ -179,6 +178,14 @@ impl Doctor {
         }
         for rank in blamed {
             if let Some(known) = roster.get_mut(&members.workers[rank.index()].name) {
+                tracing::warn!(
+                    worker = %known.identity.name,
+                    connected = known.peer.is_some(),
+                    silent_ms = known.silence(now).as_millis(),
+                    store_wait_ms = known.vitals.store_wait_ms,
+                    accusers = faults.iter().filter(|(_, fault)| fault.peers().contains(&rank)).count(),
+                    "giving up a member"
+                );
                 known.failed(now, weight);
             }
         }

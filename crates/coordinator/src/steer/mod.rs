@@ -6,19 +6,20 @@
 
 mod assign;
 mod failure;
+mod guests;
 mod roster;
 mod slow;
 mod storeless;
 mod target;
 mod traffic;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_protocol::control::{Hosting, Order, Round, SaveOrder};
+use freshet_protocol::control::{Order, Round, SaveOrder};
 use freshet_protocol::status::{Cause, Rebalance};
-use freshet_protocol::{Epoch, Name, Term, Vnode};
+use freshet_protocol::{Epoch, Name, Term};
 use tokio::time::Instant;
 
 pub use assign::{Shares, assignment};
@@ -26,8 +27,9 @@ pub use roster::{Known, Roster};
 pub use target::Target;
 
 use crate::Config;
-use crate::log::{Checkpoint, Ledger, Record};
+use crate::log::{Ledger, Record};
 use failure::{Diagnosis, Doctor};
+use guests::Guests;
 use traffic::Traffic;
 
 /// Without input a checkpoint only shortens the replay of empty epochs.
@@ -42,6 +44,8 @@ const SETTLE_MAX: Duration = Duration::from_secs(2);
 const PRELOAD_MAX: Duration = Duration::from_secs(120);
 /// A slow worker gets this long to write its last checkpoint. Then the move starts from the one before, and replays.
 const SLOW_HANDOVER_MAX: Duration = Duration::from_millis(600);
+/// The heirs of a member begin to load its vnodes once it has been silent for this share of the failure timeout.
+const SUSPECT_SHARE: f32 = 0.4;
 
 struct Move {
     target: Target,
@@ -81,9 +85,8 @@ pub struct Steering {
     /// The checkpoint that the members were told to write.
     saving: Option<SaveOrder>,
     pub last_save: Instant,
-    guests: BTreeMap<Name, Vec<Vnode>>,
-    /// The newest round, and the newest that was for an older checkpoint than the present one.
-    rounds: [Round; 2],
+    guests: Guests,
+    suspects: BTreeSet<Name>,
     /// The newest epoch that the members have been sent.
     pub dispatched: Epoch,
 }
@@ -101,8 +104,8 @@ impl Steering {
             saving: None,
             // One is due at once, or leaders that keep dying young would never get to order any.
             last_save: now.checked_sub(config.checkpoint_interval).unwrap_or(now),
-            guests: BTreeMap::new(),
-            rounds: [Round(term, 0); 2],
+            guests: Guests::new(term),
+            suspects: BTreeSet::new(),
             dispatched: ledger.sealed().epoch,
         }
     }
@@ -125,7 +128,7 @@ impl Steering {
         if let Some(save) = self.saving.filter(|_| member) {
             self.roster.order(name, Order::Save(save));
         }
-        self.send_guests(name, &ledger.checkpoint);
+        self.guests.send(name, &mut self.roster, &ledger.checkpoint);
     }
 
     /// Decides who is slow. A backlog that a new generation is working off says nothing about that.
@@ -153,6 +156,7 @@ impl Steering {
                         records.extend(self.finish_catch_up(now));
                     } else if records.is_empty() {
                         self.advance_move(now, ledger);
+                        self.review_suspects(now, ledger);
                         self.order_save(now, ledger, has_input);
                     }
                     return records;
@@ -176,6 +180,7 @@ impl Steering {
 
     fn finish_catch_up(&mut self, now: Instant) -> Option<Record> {
         let CatchUp { began, mut rebalances, .. } = self.catch_up.take()?;
+        tracing::info!(after_ms = (now - began).as_millis(), "caught up");
         let bytes = self.roster.take_loaded_bytes();
         let vnodes: u64 = rebalances.iter().map(|rebalance| u64::from(rebalance.vnodes_moved)).sum();
         for rebalance in &mut rebalances {
@@ -191,7 +196,7 @@ impl Steering {
         }
         match &mut self.moving {
             Some(moving @ Move { last_epoch: None, .. }) => {
-                let round = moving.round.max(self.rounds[1]);
+                let round = moving.round.max(self.guests.previous);
                 let loaded = |name| self.roster.get(name).is_some_and(|known| known.progress.hosted >= Some(round));
                 if moving.target.gains(&ledger.members).keys().all(loaded) || now - moving.began > PRELOAD_MAX {
                     moving.preloaded.get_or_insert(now);
@@ -215,7 +220,7 @@ impl Steering {
         if self.catch_up.is_none() && (now - self.roster.changed > SETTLE || now - since > SETTLE_MAX) {
             let cause = |known: &Known| if known.progress.draining { Cause::Leave } else { Cause::Slow };
             let target = Target::new(&ledger.members, wanted, Vec::new(), cause, &self.roster);
-            let round = Round(self.rounds[0].0, self.rounds[0].1 + 1);
+            let round = self.guests.next_round();
             self.roster.take_loaded_bytes();
             self.moving = Some(Move { target, began: now, round, last_epoch: None, preloaded: None });
             self.choose_guests(ledger);
@@ -247,31 +252,42 @@ impl Steering {
         for (name, part) in &ledger.checkpoint.parts {
             self.roster.order(name, Order::Committed(*part));
         }
-        self.rounds[1] = self.rounds[0];
-        self.start_round(ledger, self.guests.keys().cloned().collect());
+        self.guests.follow(&mut self.roster, &ledger.checkpoint);
     }
 
     /// A generation is in the log, and its members have been told.
     pub fn started(&mut self, now: Instant, ledger: &Ledger) {
         (self.moving, self.unbalanced, self.saving) = (None, None, None);
         self.last_save = now;
+        self.suspects.clear();
         self.choose_guests(ledger);
     }
 
+    /// The new owners of a planned move, or else the heirs of those who may be about to be given up.
     fn choose_guests(&mut self, ledger: &Ledger) {
-        let guests = self.moving.as_ref().map(|moving| moving.target.gains(&ledger.members)).unwrap_or_default();
-        let before = std::mem::replace(&mut self.guests, guests);
-        let dismissed = before.into_keys().filter(|name| !self.guests.contains_key(name));
-        self.start_round(ledger, self.guests.keys().cloned().chain(dismissed).collect());
+        let guests = match &self.moving {
+            Some(moving) => moving.target.gains(&ledger.members),
+            None if self.suspects.is_empty() => BTreeMap::new(),
+            None => {
+                let others = ledger.members.workers.iter().filter(|it| !self.suspects.contains(&it.name)).cloned();
+                let target = Target::new(&ledger.members, others.collect(), Vec::new(), |_| Cause::Crash, &self.roster);
+                target.gains(&ledger.members)
+            }
+        };
+        self.guests.invite(guests, &mut self.roster, &ledger.checkpoint);
     }
 
-    fn start_round(&mut self, ledger: &Ledger, hosts: Vec<Name>) {
-        self.rounds[0].1 += 1;
-        hosts.iter().for_each(|name| self.send_guests(name, &ledger.checkpoint));
-    }
-
-    fn send_guests(&mut self, name: &Name, checkpoint: &Checkpoint) {
-        let guests = checkpoint.sources(self.guests.get(name).into_iter().flatten().copied());
-        self.roster.order(name, Order::Host(Hosting { round: self.rounds[0], guests }));
+    /// Loading a silent member's vnodes takes about as long as waiting to be sure of it, so the two overlap.
+    fn review_suspects(&mut self, now: Instant, ledger: &Ledger) {
+        let is_silent = |known| self.roster.is_fading(now, known, SUSPECT_SHARE);
+        let silent = ledger.members.workers.iter().filter(|it| self.roster.process(it).is_some_and(is_silent));
+        let mut suspects: BTreeSet<Name> = silent.map(|it| it.name.clone()).collect();
+        if 3 * suspects.len() > ledger.members.workers.len() || self.catch_up.is_some() {
+            suspects.clear();
+        }
+        if suspects != self.suspects && self.moving.is_none() {
+            self.suspects = suspects;
+            self.choose_guests(ledger);
+        }
     }
 }

@@ -17,11 +17,15 @@ const BAN_MAX: Duration = Duration::from_secs(60);
 const FORGIVE_AFTER: Duration = Duration::from_secs(120);
 /// A worker that is gone stays in the status for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(300);
+/// A tick's echo waits for the worker's next heartbeat.
+const ECHO_DELAY: Duration = Duration::from_millis(250);
 
 pub struct Known {
     pub identity: Identity,
     pub peer: Option<Peer>,
     pub heard: Instant,
+    /// When the first tick was sent since it last echoed a new one.
+    unanswered: Option<Instant>,
     pub progress: Progress,
     pub vitals: Vitals,
     pub speed: Speed,
@@ -37,9 +41,10 @@ impl Known {
             .is_some_and(|(count, last)| count > 1 && now - last < (BAN_MIN * (1 << (count - 2).min(8))).min(BAN_MAX))
     }
 
-    /// Whether our messages have stopped reaching it, though its own still reach us.
-    pub fn is_deaf(&self, timeout: Duration) -> bool {
-        self.vitals.echo.is_some_and(|echo| Duration::from_millis(echo.age_ms) > timeout)
+    /// For how long we have not heard it, or it has not heard us. Either way it finishes no epoch.
+    pub fn silence(&self, now: Instant) -> Duration {
+        let deaf = self.unanswered.map_or(Duration::ZERO, |since| (now - since).saturating_sub(ECHO_DELAY));
+        deaf.max(now - self.heard)
     }
 
     pub fn advance(&mut self, progress: Progress) {
@@ -106,12 +111,17 @@ impl Roster {
     }
 
     pub fn is_alive(&self, now: Instant, known: &Known) -> bool {
-        known.peer.is_some() && now - known.heard < self.failure_timeout
+        known.peer.is_some() && known.silence(now) < self.failure_timeout
+    }
+
+    /// Whether it has been silent for this share of the time after which it is given up.
+    pub fn is_fading(&self, now: Instant, known: &Known, share: f32) -> bool {
+        known.peer.is_some() && known.silence(now) > self.failure_timeout.mul_f32(share)
     }
 
     /// How many workers both speak and hear.
     pub fn in_touch(&self, now: Instant) -> usize {
-        self.iter().filter(|known| self.is_alive(now, known) && !known.is_deaf(self.failure_timeout)).count()
+        self.iter().filter(|known| self.is_alive(now, known)).count()
     }
 
     /// Refuses a second live process of one name.
@@ -128,6 +138,7 @@ impl Roster {
         let known = Known {
             peer: Some(peer.clone()),
             heard: now,
+            unanswered: None,
             vitals: Vitals::default(),
             failures: before.as_ref().and_then(|known| known.failures),
             speed: before.filter(|_| same).map(|known| known.speed).unwrap_or_default(),
@@ -154,6 +165,9 @@ impl Roster {
         if let Some(Echo { stamp, age_ms }) = vitals.echo {
             known.speed.note_round_trip(age.saturating_sub(Duration::from_millis(stamp.saturating_add(age_ms))));
         }
+        if vitals.echo.map(|echo| echo.stamp) != known.vitals.echo.map(|echo| echo.stamp) {
+            known.unanswered = None;
+        }
         known.vitals = vitals;
         true
     }
@@ -166,7 +180,10 @@ impl Roster {
 
     /// We were frozen ourselves, so the silence says nothing about the workers.
     pub fn excuse(&mut self, now: Instant, frozen: Duration) {
-        self.iter_mut().for_each(|known| known.heard = now.min(known.heard + frozen));
+        for known in self.iter_mut() {
+            known.heard = now.min(known.heard + frozen);
+            known.unanswered = None;
+        }
     }
 
     pub fn forget_departed(&mut self, now: Instant, members: &Members) {
@@ -185,6 +202,7 @@ impl Roster {
 
     pub fn tick_all(&mut self, now: Instant, sure: bool) {
         let stamp = (now - self.made).as_millis() as u64;
+        self.iter_mut().for_each(|known| _ = known.unanswered.get_or_insert(now));
         self.outbox.extend(self.names.keys().map(|peer| (peer.clone(), Order::Tick { sure, stamp })));
     }
 

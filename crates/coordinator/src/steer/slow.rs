@@ -17,6 +17,10 @@ const SLOW: f32 = 2.6;
 const WELL: f32 = 1.6;
 /// It must be slow in every report for this long.
 const SLOW_FOR: Duration = Duration::from_secs(3);
+/// One that computes this many times slower needs only this long, once an epoch has waited for [`HELD_UP`].
+const CRAWLING: f32 = 3.5;
+const CRAWLING_FOR: Duration = Duration::from_millis(800);
+const HELD_UP: Duration = Duration::from_millis(500);
 /// A long round trip needs only this long, once an epoch has waited for [`STALLED`] while no worker is busy.
 const DISTANT_FOR: Duration = Duration::from_millis(1500);
 const STALLED: Duration = Duration::from_millis(2500);
@@ -81,10 +85,12 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration) {
         let pace = known.vitals.pace;
         let effort = if pace.busy > BUSY { pace.effort / usual_effort } else { 1.0 };
         let remoteness = distance(known) / usual_distance;
-        let slowness = effort.max(stretch(known) / usual_stretch).max(remoteness);
+        let sluggishness = effort.max(stretch(known) / usual_stretch);
+        let slowness = sluggishness.max(remoteness);
         let speed = &mut known.speed;
         let (contradicts, patience) = match speed.slow {
             true => (slowness < WELL, WELL_FOR * (1 << (speed.spells - 1).min(DOUBLINGS_MAX))),
+            false if backlog_age > HELD_UP && sluggishness > CRAWLING => (true, CRAWLING_FOR),
             false if is_stalled && remoteness > SLOW => (true, DISTANT_FOR),
             false => (slowness > SLOW, SLOW_FOR),
         };
