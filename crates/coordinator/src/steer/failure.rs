@@ -9,7 +9,8 @@ use freshet_protocol::control::{Fault, Identity};
 use freshet_protocol::{Generation, Name, Rank, ViewId};
 use tokio::time::Instant;
 
-use super::storeless::{STORE_WAIT_MAX, StoreWaits};
+use super::storeless::{STORE_WAIT_MAX, StoreWaits, Wait};
+use super::target::machines;
 use super::{Known, Roster};
 use crate::log::Members;
 
@@ -119,10 +120,7 @@ impl Doctor {
         }
         let faults = roster.progress(members).zip(0..).filter_map(|(it, rank)| Some((Rank(rank), it?.fault.clone()?)));
         let faults: Vec<(Rank, Fault)> = faults.collect();
-        let wait = |worker| roster.process(worker).map_or(0, |known| known.vitals.store_wait_ms);
-        let waits: Vec<_> =
-            members.workers.iter().map(|it| (it.incarnation, Duration::from_millis(wait(it).into()))).collect();
-        let mut storeless = self.store_waits.review(now, &waits);
+        let mut storeless = self.store_waits.review(now, &store_waits(roster, members));
         storeless.extend(self.misreader(now, roster, members));
         let hogs = self.memory_hogs(now, roster, members);
         if !members.workers.is_empty()
@@ -235,7 +233,7 @@ impl Doctor {
         let name = |rank: &Rank| &members.workers[rank.index()].name;
         let record = |rank: &Rank| self.quarrels.iter().filter(|(party, _)| party == name(rank)).count();
         let suspect = involved.iter().copied().max_by_key(|rank| involvement(rank) + 2 * record(rank));
-        self.quarrels.extend(involved.iter().filter(|_| silent).map(|rank| (name(rank).clone(), now)));
+        self.quarrels.extend(involved.iter().map(|rank| (name(rank).clone(), now)));
         let suspect = suspect.filter(|suspect| {
             let earlier = self.suspects.insert(name(suspect).clone(), now);
             silent || earlier.is_some_and(|earlier| now - earlier < REPEAT_OFFENCE)
@@ -280,6 +278,14 @@ impl Doctor {
         }
         Vec::new()
     }
+}
+
+fn store_waits<'a>(roster: &Roster, members: &'a Members) -> Vec<Wait<'a>> {
+    let wait = |(worker, machine): (&Identity, _)| {
+        let waited = roster.process(worker).map_or(0, |known| known.vitals.store_wait_ms);
+        Wait { incarnation: worker.incarnation, machine, waited: Duration::from_millis(waited.into()) }
+    };
+    members.workers.iter().zip(machines(&members.workers)).map(wait).collect()
 }
 
 fn ranks(members: &Members) -> impl Iterator<Item = (Rank, &Identity)> {

@@ -1,8 +1,9 @@
 //! Tells a member whose own path to the store is bad from a store that is slow for everyone, and from one hiccup.
 //!
-//! A batch can be held up by several waits in a row, so waits that are each tolerable are added up.
+//! A batch can be held up by several waits in a row, so waits that are each tolerable are added up. And putting a
+//! member out makes more reads, so when the store may merely be overloaded, the patience is far longer.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_protocol::Rank;
@@ -18,6 +19,19 @@ const ARREARS_MAX: Duration = STORE_WAIT_MAX.saturating_sub(OVERDUE);
 const FORGET_AFTER: Duration = Duration::from_secs(5);
 /// For this long after being put out, a member is allowed a quarter of the arrears: it often returns uncured.
 const PROBATION: Duration = Duration::from_secs(60);
+/// The store is suspect for this long after it kept many waiting, or somebody was put out on its account.
+const DOUBT_FOR: Duration = Duration::from_secs(30);
+/// Meanwhile a member may wait this long, counted from when few others did.
+const DOUBTFUL_WAIT_MAX: Duration = Duration::from_secs(15);
+/// A bad path concerns one machine, or one in this many.
+const MACHINES_PER_BAD_PATH: usize = 16;
+
+/// A member's present wait for the store.
+pub struct Wait<'a> {
+    pub incarnation: u64,
+    pub machine: &'a str,
+    pub waited: Duration,
+}
 
 /// For how long in all a member has had a request overdue, and when last.
 #[derive(Clone, Copy)]
@@ -33,29 +47,50 @@ pub struct StoreWaits {
     arrears: BTreeMap<u64, Arrears>,
     /// Who was put out lately, and when.
     put_out: BTreeMap<u64, Instant>,
+    doubted: Option<Instant>,
+}
+
+fn machines<'a>(waits: impl Iterator<Item = &'a Wait<'a>>) -> usize {
+    waits.map(|wait| wait.machine).collect::<BTreeSet<_>>().len()
 }
 
 impl StoreWaits {
-    /// The members that are cut off from the store, given each one's incarnation and present wait, by rank.
-    pub fn review(&mut self, now: Instant, waits: &[(u64, Duration)]) -> Vec<Rank> {
-        let overdue = || (0..).map(Rank).zip(waits).filter(|(_, (_, wait))| *wait > OVERDUE);
+    /// The members that are cut off from the store, given each one's wait, by rank.
+    pub fn review(&mut self, now: Instant, waits: &[Wait]) -> Vec<Rank> {
+        let overdue: Vec<_> = (0..).map(Rank).zip(waits).filter(|(_, wait)| wait.waited > OVERDUE).collect();
         let elapsed = self.reviewed.replace(now).map_or(Duration::ZERO, |before| now - before);
         self.arrears.retain(|_, arrears| now - arrears.last < FORGET_AFTER);
         self.put_out.retain(|_, when| now - *when < PROBATION);
-        for (_, &(member, wait)) in overdue() {
-            let before = self.arrears.get(&member).map_or(Duration::ZERO, |arrears| arrears.total);
-            self.arrears.insert(member, Arrears { total: before + elapsed.min(wait - OVERDUE), last: now });
+        self.doubted.take_if(|since| now - *since > DOUBT_FOR);
+        for (_, wait) in &overdue {
+            let before = self.arrears.get(&wait.incarnation).map_or(Duration::ZERO, |arrears| arrears.total);
+            let total = before + elapsed.min(wait.waited - OVERDUE);
+            self.arrears.insert(wait.incarnation, Arrears { total, last: now });
         }
-        // When the store is slow for many, nobody is to blame.
-        if 3 * overdue().count() > waits.len() {
+        if overdue.is_empty() {
             return Vec::new();
         }
-        // Shorter waits count only against a member that is alone in having them.
-        let allowed = |member| if self.put_out.contains_key(member) { ARREARS_MAX / 4 } else { ARREARS_MAX };
-        let is_chronic = |member| self.arrears.len() == 1 && self.arrears[member].total > allowed(member);
-        let cut_off = overdue().filter(|(_, (member, wait))| *wait > STORE_WAIT_MAX || is_chronic(member));
-        let cut_off: Vec<Rank> = cut_off.map(|(rank, _)| rank).collect();
-        self.put_out.extend(cut_off.iter().map(|rank| (waits[rank.index()].0, now)));
+        // When the store is slow for many, nobody is to blame.
+        if 3 * overdue.len() > waits.len() {
+            self.doubted = Some(now);
+            return Vec::new();
+        }
+        let bad_paths_max = (machines(waits.iter()) / MACHINES_PER_BAD_PATH).max(1);
+        let is_widespread = machines(overdue.iter().map(|(_, wait)| *wait)) > bad_paths_max;
+        let is_cut_off = |&Wait { incarnation, waited, .. }: &Wait| {
+            let on_probation = self.put_out.contains_key(&incarnation);
+            if is_widespread || self.doubted.is_some() && !on_probation {
+                return self.doubted.map_or(waited, |since| waited.min(now - since)) > DOUBTFUL_WAIT_MAX;
+            }
+            // Shorter waits count only against a member that is alone in having them.
+            let allowed = if on_probation { ARREARS_MAX / 4 } else { ARREARS_MAX };
+            waited > STORE_WAIT_MAX || self.arrears.len() == 1 && self.arrears[&incarnation].total > allowed
+        };
+        let cut_off: Vec<Rank> = overdue.iter().filter(|(_, wait)| is_cut_off(wait)).map(|(rank, _)| *rank).collect();
+        for rank in &cut_off {
+            self.put_out.insert(waits[rank.index()].incarnation, now);
+            self.doubted = Some(now);
+        }
         cut_off
     }
 }
@@ -71,8 +106,8 @@ mod tests {
         let mut moments =
             turns.iter().flat_map(|&(member, millis)| (0..=millis / STEP).map(move |n| (member, n * STEP)));
         moments.any(|(member, waited)| {
-            let mut waits = [0, 1, 2, 3].map(|incarnation| (incarnation, Duration::ZERO));
-            waits[member].1 = Duration::from_millis(waited);
+            let mut waits = [0, 1, 2, 3].map(|incarnation| Wait { incarnation, machine: "m", waited: Duration::ZERO });
+            waits[member].waited = Duration::from_millis(waited);
             now += Duration::from_millis(STEP);
             !judge.review(now, &waits).is_empty()
         })
@@ -90,5 +125,32 @@ mod tests {
         assert!(!blames(&[(0, 900); 50]));
         assert!(!blames(&[[(0, 2900)].as_slice(), &[(0, 900); 6], &[(0, 2900)]].concat()));
         assert!(!blames(&[(1, 1500), (0, 2200), (0, 2200)].repeat(10)));
+    }
+
+    /// How many of twelve members are put out, if each on its own machine is served after so many seconds.
+    fn put_out(served_after: [u64; 12]) -> usize {
+        let (start, mut judge) = (Instant::now(), StoreWaits::default());
+        let machines: Vec<String> = (0..12).map(|machine| machine.to_string()).collect();
+        for elapsed in (0..400).map(|tenths| Duration::from_millis(100 * tenths)) {
+            let wait = |member: usize| Wait {
+                incarnation: member as u64,
+                machine: &machines[member],
+                waited: if elapsed.as_secs() < served_after[member] { elapsed } else { Duration::ZERO },
+            };
+            judge.review(start + elapsed, &(0..12).map(wait).collect::<Vec<_>>());
+        }
+        judge.put_out.len()
+    }
+
+    #[test]
+    fn the_last_in_the_queue_of_an_overloaded_store_are_not_put_out() {
+        assert_eq!(put_out([1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 16]), 0);
+        assert_eq!(put_out([0, 0, 0, 0, 0, 0, 0, 0, 0, 9, 9, 9]), 0);
+    }
+
+    #[test]
+    fn but_those_that_are_never_served_are() {
+        assert_eq!(put_out([5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 99]), 1);
+        assert_eq!(put_out([0, 0, 0, 0, 0, 0, 0, 0, 0, 99, 99, 99]), 3);
     }
 }
