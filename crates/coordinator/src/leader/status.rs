@@ -91,7 +91,7 @@ impl Leader {
                 state,
                 vnodes: owner.map_or(0, |(_, count)| count),
                 weight: if counts { known.identity.threads.into() } else { 0.0 },
-                busy: known.vitals.pace.busy,
+                busy: known.busy,
                 state_bytes: known.vitals.state_bytes,
                 usage: known.vitals.usage,
             }

@@ -87,7 +87,7 @@ impl Leader {
 
         let (mut busiest, mut short_of_memory) = (0.0f32, None);
         for known in members.workers.iter().filter_map(|worker| roster.process(worker)) {
-            busiest = busiest.max(known.vitals.pace.busy);
+            busiest = busiest.max(known.busy);
             short_of_memory = short_of_memory.or(known.is_short_of_memory().then(|| known.identity.name.clone()));
         }
         let stalled = self.steering.catch_up.is_some() || self.steering.is_handing_over();

@@ -22,8 +22,8 @@ const MEASURE_INTERVAL: Duration = Duration::from_millis(400);
 const HEADROOM_MAX: f64 = 4.0;
 /// The window grows at once, but shrinks by this factor a measurement, so that a hiccup does not close it.
 const DECAY: f64 = 0.8;
-/// An epoch takes at most this share of the window, so that several are in the pipeline.
-const EPOCH_SHARE: f64 = 0.4;
+/// An epoch is full with this share of the window. While one waits at a barrier, the workers have others to work on.
+const EPOCH_SHARE: f64 = 0.25;
 
 /// Why no batch is admitted.
 #[derive(Clone, Debug, PartialEq)]
@@ -124,7 +124,7 @@ impl Admission {
     pub fn room(&self, now: Instant) -> u64 {
         match self.restraint(now) {
             Some(_) => 0,
-            None => (self.window - self.backlog_rows() as f64).min(self.window * EPOCH_SHARE).ceil() as u64,
+            None => (self.window * EPOCH_SHARE).ceil() as u64,
         }
     }
 }

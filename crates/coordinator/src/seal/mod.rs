@@ -107,6 +107,10 @@ impl Sealer {
         self.oldest.map_or(Duration::ZERO, |since| now - since)
     }
 
+    fn offered_rows(&self) -> u64 {
+        self.offers.iter().flat_map(|offer| &offer.batch.slices).map(|slice| u64::from(slice.rows)).sum()
+    }
+
     /// Whether the collector may already have taken it for an orphan.
     pub fn is_too_old(&self, object: ObjectKey, ledger: &Ledger) -> bool {
         object.born.0 + self.orphan_epochs < ledger.sealed().epoch.0
@@ -122,7 +126,9 @@ impl Sealer {
         let change = self.next_change(ledger, epoch);
         let room = admission.room(now);
         let wanted = room > 0 && !self.offers.is_empty() || ledger.build.is_some() && open == 0;
+        let is_full = room > 0 && self.offered_rows() >= room;
         let interval = match (wanted, open) {
+            _ if is_full => self.epoch_interval,
             (true, ..OPEN_EPOCHS_BUSY) => self.epoch_interval,
             (false, ..OPEN_EPOCHS_BUSY) => IDLE_INTERVAL.max(self.epoch_interval),
             (false, OPEN_EPOCHS_MAX..) => Duration::MAX,

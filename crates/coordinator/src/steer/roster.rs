@@ -17,6 +17,8 @@ const BAN_MAX: Duration = Duration::from_secs(60);
 const FORGIVE_AFTER: Duration = Duration::from_secs(120);
 /// A worker that is gone stays in the status for this long.
 const FORGET_AFTER: Duration = Duration::from_secs(300);
+/// The weight of one heartbeat. Among many workers one is always fully busy for a moment, which says nothing.
+const BUSY_SMOOTHING: f32 = 0.2;
 /// A tick's echo waits for the worker's next heartbeat.
 const ECHO_DELAY: Duration = Duration::from_millis(250);
 
@@ -29,6 +31,8 @@ pub struct Known {
     pub progress: Progress,
     pub vitals: Vitals,
     pub speed: Speed,
+    /// The share of the last second or two that it spent computing.
+    pub busy: f32,
     /// How often it has been given up lately, and when last.
     failures: Option<(u32, Instant)>,
     /// The part of `progress.loaded_bytes` that a rebalance has been charged with.
@@ -139,6 +143,7 @@ impl Roster {
             peer: Some(peer.clone()),
             heard: now,
             unanswered: None,
+            busy: 0.0,
             vitals: Vitals::default(),
             failures: before.as_ref().and_then(|known| known.failures),
             speed: before.filter(|_| same).map(|known| known.speed).unwrap_or_default(),
@@ -168,6 +173,7 @@ impl Roster {
         if vitals.echo.map(|echo| echo.stamp) != known.vitals.echo.map(|echo| echo.stamp) {
             known.unanswered = None;
         }
+        known.busy += (vitals.pace.busy - known.busy) * BUSY_SMOOTHING;
         known.vitals = vitals;
         true
     }
