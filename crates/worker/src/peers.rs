@@ -16,7 +16,8 @@ const PING_AFTER: Duration = Duration::from_millis(300);
 /// Longer than the coordinator waits for a heartbeat, so that a dead peer is found by that, and blamed alone.
 const UNREACHABLE_AFTER: Duration = Duration::from_millis(1200);
 /// A large cluster makes all its connections at once, which takes a while.
-const FIRST_CONTACT_GRACE: Duration = Duration::from_millis(1500);
+const FIRST_CONTACT_GRACE_PER_MEMBER: Duration = Duration::from_millis(20);
+const FIRST_CONTACT_GRACE_MAX: Duration = Duration::from_millis(1500);
 
 struct Link {
     contact: Contact,
@@ -32,6 +33,7 @@ pub struct Peers {
     generation: Generation,
     me: Rank,
     links: BTreeMap<Rank, Link>,
+    first_contact_grace: Duration,
     pub outbox: Vec<(Peer, Message)>,
 }
 
@@ -43,7 +45,14 @@ impl Peers {
             let (contact, ever_heard) = (contact.clone(), known(contact));
             (*rank, Link { contact, sent: 0, received: 0, quiet_since: None, pinged: None, ever_heard })
         });
-        Peers { generation: assignment.generation, me: assignment.me, links: links.collect(), outbox: Vec::new() }
+        let grace = FIRST_CONTACT_GRACE_PER_MEMBER * assignment.topology.hub_of.len() as u32;
+        Peers {
+            generation: assignment.generation,
+            me: assignment.me,
+            links: links.collect(),
+            first_contact_grace: grace.min(FIRST_CONTACT_GRACE_MAX),
+            outbox: Vec::new(),
+        }
     }
 
     pub fn contacts(&self) -> impl Iterator<Item = &Contact> {
@@ -93,7 +102,7 @@ impl Peers {
                 continue;
             }
             let since = *link.quiet_since.get_or_insert(now);
-            let grace = if link.ever_heard { Duration::ZERO } else { FIRST_CONTACT_GRACE };
+            let grace = if link.ever_heard { Duration::ZERO } else { self.first_contact_grace };
             if link.pinged.is_some() && now - since > UNREACHABLE_AFTER + grace {
                 unreachable.push(rank);
             } else if now - link.pinged.unwrap_or(since) > PING_AFTER {
