@@ -13,6 +13,7 @@ mod leader;
 mod log;
 mod node;
 mod seal;
+mod standby;
 mod steer;
 
 pub use config::Config;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshet_net::{Clock, Event, Network};
 use freshet_protocol::status::Usage;
-use freshet_protocol::{Extent, Peer};
+use freshet_protocol::{Extent, Message, Peer};
 use freshet_store::{LeaderHint, Store, StoreError};
 use futures::future::{BoxFuture, Fuse, FusedFuture};
 use futures::{FutureExt, pin_mut};
@@ -15,15 +15,12 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use crate::Config;
 use crate::leader::{Leader, TICK};
 use crate::log::{Collector, Entry, Ledger, Log, Page, PageRef};
+use crate::standby::stand_by;
 
-/// A standby takes over when the log has not grown for this long. If the store is merely slow, the leader's write began
-/// first, and wins.
-const TAKEOVER_AFTER: Duration = Duration::from_millis(1100);
-const FOLLOW_INTERVAL: Duration = Duration::from_millis(150);
 /// The leader's address is written again this often, in case a deposed leader's write of its own has landed late.
 const HINT_INTERVAL: Duration = Duration::from_secs(3);
 /// How often a damaged object is tried again, in case it has been restored.
-const DAMAGE_RETRY: Duration = Duration::from_secs(1);
+pub(crate) const DAMAGE_RETRY: Duration = Duration::from_secs(1);
 /// Collecting lists the whole store. However large that gets, it takes at most one part in this many of the time.
 const COLLECT_DUTY: u32 = 10;
 
@@ -53,42 +50,6 @@ struct Node {
     network: Network,
     clock: Clock,
     usage: fn(&Store) -> Usage,
-}
-
-/// Tries to become the leader whenever the log is silent. `eager` is for one that knows its predecessor to be gone.
-async fn stand_by(config: &Config, log: &Log, ledger: Option<Ledger>) -> Result<(Ledger, u64), StoreError> {
-    let (mut ledger, mut eager) = match ledger {
-        Some(ledger) => (ledger, false),
-        None => log.load().await.map(|ledger| {
-            let eager = ledger.next_entry == 0 || ledger.leader == config.name;
-            (ledger, eager)
-        })?,
-    };
-    let mut grown = Instant::now();
-    loop {
-        let asked = Instant::now();
-        if log.follow(&mut ledger).await? {
-            (grown, eager) = (Instant::now(), false);
-        } else if eager || asked - grown > TAKEOVER_AFTER {
-            let nonce = log.store.nonce();
-            let entry = Entry { term: ledger.term.next(), leader: config.name.clone(), nonce, records: Vec::new() };
-            if log.append(ledger.next_entry, &entry).await {
-                ledger.apply(&entry);
-                return Ok((ledger, nonce));
-            }
-        }
-        sleep(FOLLOW_INTERVAL).await;
-    }
-}
-
-async fn stand_by_despite_damage(config: &Config, log: &Log, mut ledger: Option<Ledger>) -> (Ledger, u64) {
-    loop {
-        match stand_by(config, log, ledger.take()).await {
-            Ok(elected) => return elected,
-            Err(error) => tracing::error!("can't read the log: {error}"),
-        }
-        sleep(DAMAGE_RETRY).await;
-    }
 }
 
 async fn advertise(store: Store, hint: LeaderHint) {
@@ -123,11 +84,7 @@ impl Node {
     async fn live(&mut self) {
         let mut known = None;
         loop {
-            let (ledger, nonce) = tokio::select! {
-                biased;
-                elected = stand_by_despite_damage(&self.config, &self.log, known) => elected,
-                never = turn_away(&mut self.network) => match never {},
-            };
+            let (ledger, nonce) = stand_by(&self.config, &self.log, &mut self.network, known).await;
             tracing::info!(term = %ledger.term, "leading");
             known = Some(self.lead(Leader::new(self.config.clone(), Instant::now(), ledger, nonce)).await);
             tracing::warn!("deposed; standing by");
@@ -182,6 +139,10 @@ impl Node {
                 },
                 event = self.network.recv() => {
                     let (peer, welcome) = match event {
+                        Event::Message(peer, Message::Vigil(term)) if term > leader.ledger().term => {
+                            peers.insert(peer);
+                            break;
+                        }
                         Event::Message(peer, message) => (peer.clone(), leader.receive(Instant::now(), &peer, message)),
                         Event::Closed(peer) => (peer, false),
                     };
@@ -198,14 +159,5 @@ impl Node {
         }
         peers.iter().for_each(|peer| self.network.close(peer));
         leader.into_ledger()
-    }
-}
-
-/// A standby hangs up on whoever calls, who then looks for the leader again.
-async fn turn_away(network: &mut Network) -> std::convert::Infallible {
-    loop {
-        if let Event::Message(peer, _) = network.recv().await {
-            network.close(&peer);
-        }
     }
 }

@@ -42,4 +42,7 @@ pub enum Message {
     QueryFor(Address, results::Query),
     /// Worker to gateway: that other worker's answer.
     AnswerFrom(Address, results::Answer),
+    /// Between two coordinators: the newest term that the sender knows. A standby's connection to the leader is there
+    /// for its end to be noticed, and to tell the leader when it has been replaced.
+    Vigil(Term),
 }

@@ -120,6 +120,10 @@ impl Leader {
                 self.request(now, peer, request);
                 true
             }
+            Message::Vigil(_) => {
+                self.outbox.push((peer.clone(), Message::Vigil(self.term)));
+                true
+            }
             _ => false,
         }
     }

@@ -1,0 +1,143 @@
+//! Follows the log, and takes over when the leader has stopped writing it or is seen to be dead.
+//!
+//! Only the log decides who leads, so taking over too early is safe. It costs the cluster a reconnection.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use freshet_net::{Event, Network};
+use freshet_protocol::{Message, Peer, Term};
+use freshet_store::{LeaderHint, Store, StoreError};
+use futures::FutureExt;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Config;
+use crate::log::{Entry, Ledger, Log};
+use crate::node::DAMAGE_RETRY;
+
+/// A standby takes over when the log has not grown for this long. If the store is merely slow, the leader's write began
+/// first, and wins.
+const TAKEOVER_AFTER: Duration = Duration::from_millis(1100);
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(150);
+/// How often it looks up whom to watch.
+const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// Returns once this coordinator leads, with the ledger and the nonce of its term.
+pub async fn stand_by(config: &Config, log: &Log, network: &mut Network, mut known: Option<Ledger>) -> (Ledger, u64) {
+    let (obituary, mut dead) = watch::channel(None);
+    let mut vigil = Vigil { watched: None, obituary };
+    let elected = async {
+        loop {
+            match follow(config, log, known.take(), &mut dead).await {
+                Ok(elected) => return elected,
+                Err(error) => tracing::error!("can't read the log: {error}"),
+            }
+            sleep(DAMAGE_RETRY).await;
+        }
+    };
+    let elected = tokio::select! {
+        biased;
+        elected = elected => elected,
+        never = vigil.keep(config, &log.store, network) => match never {},
+    };
+    // A predecessor that is only slow to write hangs up on its workers at this, and they come here.
+    vigil.watched.inspect(|watched| network.send(&watched.peer, Message::Vigil(elected.0.term)));
+    elected
+}
+
+/// `dead` is a term whose leader is known to be gone.
+async fn follow(
+    config: &Config,
+    log: &Log,
+    known: Option<Ledger>,
+    dead: &mut watch::Receiver<Option<Term>>,
+) -> Result<(Ledger, u64), StoreError> {
+    let (mut ledger, mut is_vacant) = match known {
+        Some(ledger) => (ledger, false),
+        None => log.load().await.map(|ledger| {
+            let is_vacant = ledger.next_entry == 0 || ledger.leader == config.name;
+            (ledger, is_vacant)
+        })?,
+    };
+    let mut grown = Instant::now();
+    loop {
+        let asked = Instant::now();
+        if log.follow(&mut ledger).await? {
+            (grown, is_vacant) = (Instant::now(), false);
+        }
+        let is_dead = *dead.borrow_and_update() == Some(ledger.term);
+        if is_vacant || is_dead || asked > grown + TAKEOVER_AFTER {
+            let nonce = log.store.nonce();
+            let entry = Entry { term: ledger.term.next(), leader: config.name.clone(), nonce, records: Vec::new() };
+            if log.append(ledger.next_entry, &entry).await {
+                ledger.apply(&entry);
+                return Ok((ledger, nonce));
+            }
+        }
+        _ = timeout(FOLLOW_INTERVAL, dead.changed()).await;
+    }
+}
+
+/// Holds a connection to the leader. If one that was answered ends, and the next is refused, its process is gone.
+struct Vigil {
+    watched: Option<Watched>,
+    obituary: watch::Sender<Option<Term>>,
+}
+
+struct Watched {
+    term: Term,
+    peer: Peer,
+    call: Call,
+}
+
+enum Call {
+    First,
+    Answered,
+    Repeated,
+}
+
+impl Vigil {
+    async fn keep(&mut self, config: &Config, store: &Store, network: &mut Network) -> Infallible {
+        let look_up = || sleep(LOOKUP_INTERVAL).then(|()| store.leader()).boxed();
+        let mut lookup = look_up();
+        loop {
+            tokio::select! {
+                biased;
+                hint = &mut lookup => {
+                    hint.into_iter().filter(|hint| hint.name != config.name).for_each(|hint| self.watch(hint, network));
+                    lookup = look_up();
+                }
+                event = network.recv() => self.hear(event, network),
+            }
+        }
+    }
+
+    fn watch(&mut self, LeaderHint { term, address, .. }: LeaderHint, network: &mut Network) {
+        if let Some(old) = self.watched.take_if(|watched| watched.term < term) {
+            network.close(&old.peer);
+        }
+        if self.watched.is_none() {
+            let peer = Peer::Dialed(address);
+            network.send(&peer, Message::Vigil(term));
+            self.watched = Some(Watched { term, peer, call: Call::First });
+        }
+    }
+
+    fn hear(&mut self, event: Event, network: &mut Network) {
+        let (Event::Message(peer, _) | Event::Closed(peer)) = &event;
+        // Any other caller is hung up on, and looks for the leader again.
+        let Some(watched) = self.watched.as_mut().filter(|watched| watched.peer == *peer) else {
+            return network.close(peer);
+        };
+        match (&event, &watched.call) {
+            (Event::Message(..), _) => watched.call = Call::Answered,
+            (Event::Closed(_), Call::First) => self.watched = None,
+            (Event::Closed(_), Call::Answered) => {
+                watched.call = Call::Repeated;
+                network.send(peer, Message::Vigil(watched.term));
+            }
+            (Event::Closed(_), Call::Repeated) => _ = self.obituary.send(self.watched.take().map(|dead| dead.term)),
+        }
+    }
+}
