@@ -1,15 +1,42 @@
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use clap::{Parser, ValueEnum};
+use clap::{Args, Parser};
 use freshet_fuzz::campaign::Campaign;
 use freshet_fuzz::postgres::Server;
+use freshet_fuzz::workloads::{self, Scale, Workload};
 use freshet_fuzz::{decoders, expressions, queries};
 
-/// Runs a fuzzer over a range of seeds, and prints what it finds.
+/// Runs a fuzzer over a range of seeds, or a workload, and prints what it finds.
 #[derive(Parser)]
-struct Flags {
-    fuzzer: Fuzzer,
+enum Command {
+    /// Standing queries, against PostgreSQL.
+    Queries(Seeds),
+    /// Scalar functions, against PostgreSQL.
+    Expressions(Seeds),
+    /// Every decoder side by side, each on one thread.
+    Decoders {
+        #[command(flatten)]
+        seeds: Seeds,
+        /// Only the one of this name.
+        #[arg(long)]
+        only: Option<String>,
+    },
+    /// A workload on a running cluster, against PostgreSQL.
+    Answers {
+        #[command(flatten)]
+        script: Script,
+        /// A gateway's port for PostgreSQL's protocol, as in `host=127.0.0.1 port=5433 user=freshet`.
+        #[arg(long)]
+        cluster: String,
+    },
+    /// What each query of a workload costs as its tables grow.
+    Costs(Script),
+}
+
+#[derive(Args)]
+struct Seeds {
     /// The first seed.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -24,28 +51,44 @@ struct Flags {
     /// Stop after this many findings.
     #[arg(long, default_value_t = 10)]
     findings: usize,
-    /// Of the decoders, only the one of this name.
-    #[arg(long)]
-    only: Option<String>,
 }
 
-#[derive(Clone, Copy, ValueEnum)]
-enum Fuzzer {
-    /// Standing queries, against PostgreSQL.
-    Queries,
-    /// Scalar functions, against PostgreSQL.
-    Expressions,
-    /// Every decoder side by side, each on one thread.
-    Decoders,
+#[derive(Args)]
+struct Script {
+    /// Such as `crates/fuzz/workloads/shop.sql`.
+    file: PathBuf,
+    /// Only the queries whose names start with one of these.
+    #[arg(long, value_delimiter = ',')]
+    only: Vec<String>,
+    #[command(flatten)]
+    scale: Scale,
+}
+
+impl Seeds {
+    fn campaign(self) -> Campaign {
+        let Self { seed, seeds, seconds, threads, findings } = self;
+        Campaign { seeds: seed..seed + seeds, time: Duration::from_secs(seconds), threads, findings }
+    }
+}
+
+impl Script {
+    fn read(&self) -> anyhow::Result<Workload> {
+        let mut workload = Workload::parse(&std::fs::read_to_string(&self.file)?)?;
+        let is_wanted = |name: &str| self.only.is_empty() || self.only.iter().any(|start| name.starts_with(start));
+        workload.queries.retain(|query| is_wanted(&query.name));
+        Ok(workload)
+    }
 }
 
 fn main() -> anyhow::Result<ExitCode> {
-    let Flags { fuzzer, seed, seeds, seconds, threads, findings, only } = Flags::parse();
-    let campaign = Campaign { seeds: seed..seed + seeds, time: Duration::from_secs(seconds), threads, findings };
-    let report = match fuzzer {
-        Fuzzer::Queries => queries::run(&campaign, &Server::start()?),
-        Fuzzer::Expressions => expressions::run(&campaign, &Server::start()?),
-        Fuzzer::Decoders => decoders::run(&campaign, only.as_deref()),
+    let report = match Command::parse() {
+        Command::Queries(seeds) => queries::run(&seeds.campaign(), &Server::start()?),
+        Command::Expressions(seeds) => expressions::run(&seeds.campaign(), &Server::start()?),
+        Command::Decoders { seeds, only } => decoders::run(&seeds.campaign(), only.as_deref()),
+        Command::Answers { script, cluster } => {
+            workloads::compare(&script.read()?, script.scale, &cluster, &Server::start()?)
+        }
+        Command::Costs(script) => return workloads::measure(&script.read()?, script.scale).map(|()| ExitCode::SUCCESS),
     }?;
     println!("{report}");
     Ok(if report.findings.is_empty() { ExitCode::SUCCESS } else { ExitCode::FAILURE })

@@ -92,6 +92,11 @@ impl From<postgres::Error> for Refusal {
 }
 
 impl Session {
+    /// With any server that speaks the protocol.
+    pub fn open(address: &str) -> Result<Self, Refusal> {
+        Ok(Self(Client::connect(address, NoTls)?))
+    }
+
     /// The rows of all of the statements, as text.
     pub fn query(&mut self, sql: &str) -> Result<Vec<Row>, Refusal> {
         let row = |message| match message {

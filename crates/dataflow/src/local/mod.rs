@@ -137,6 +137,11 @@ impl Local {
         self.cluster.crash(&self.log, members);
     }
 
+    /// The views that outgrew the budget.
+    pub fn stopped(&self) -> &[ViewId] {
+        &self.cluster.stopped
+    }
+
     /// The members' engines, once they have run all sealed epochs.
     pub fn engines(&mut self) -> impl Iterator<Item = &mut impl Engine> {
         self.cluster.run(&self.log);

@@ -10,6 +10,7 @@ mod play;
 mod scenario;
 mod shrink;
 
+pub(crate) use self::scenario::literals;
 use self::scenario::{Scenario, Step};
 use crate::campaign::{Campaign, Report, Tally};
 use crate::postgres::Server;

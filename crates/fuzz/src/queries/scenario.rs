@@ -94,7 +94,7 @@ impl fmt::Display for View {
 }
 
 /// As a row of `VALUES`.
-pub(super) fn literals(row: &[Option<String>]) -> String {
+pub(crate) fn literals(row: &[Option<String>]) -> String {
     let literal = |cell: &Option<String>| cell.as_ref().map_or("NULL".to_owned(), |text| format!("'{text}'"));
     format!("({})", row.iter().map(literal).collect::<Vec<_>>().join(", "))
 }
