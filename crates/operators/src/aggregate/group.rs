@@ -14,13 +14,14 @@ use crate::Errors;
 
 pub struct Schema {
     key: Codec,
+    pub append_only: bool,
     pub calls: Vec<(TotalsCall, Accumulation)>,
 }
 
 impl Schema {
     pub fn new(totals: &freshet_plan::Totals) -> Self {
         let calls = totals.calls.iter().map(|call| (call.clone(), Accumulation::of(call, totals.append_only)));
-        Self { key: Codec::keys(&totals.group), calls: calls.collect() }
+        Self { key: Codec::keys(&totals.group), append_only: totals.append_only, calls: calls.collect() }
     }
 
     /// Makes `new` the sum of a group's state and its records, and returns whether the group has any rows.
@@ -81,7 +82,7 @@ pub fn take_bytes<'a>(bytes: &mut &'a [u8]) -> &'a [u8] {
 /// A group's state.
 #[derive(Clone, Copy)]
 pub struct Stored<'a> {
-    /// What may change while its row does not: the number of its rows, and the heads of heaps.
+    /// What may change while its row does not: the number of its rows, and a note for each bag.
     pub hidden: &'a [u8],
     /// For each call, what its result is made from.
     pub shown: &'a [u8],

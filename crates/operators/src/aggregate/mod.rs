@@ -13,6 +13,7 @@ mod grouping;
 mod lanes;
 mod partials;
 mod pass;
+mod quantile;
 mod sliding;
 mod totals;
 mod values;

@@ -7,6 +7,7 @@ use freshet_rows::{Field, varint};
 use freshet_scalar::Result;
 
 use super::exact::Exact;
+use super::quantile::{nth, percentile};
 use super::{Accumulation, bags, finish};
 
 /// A call, compiled.
@@ -88,7 +89,8 @@ impl<'a> Accumulator<'a> {
             (_, None) => Value::Null,
             (AggregateFunction::StringAgg { separator, .. }, _) => bags::joined(values, fields, separator),
             (AggregateFunction::Percentile { fraction, continuous, .. }, _) => {
-                bags::percentile(values, fields[0], f64::from_bits(*fraction), *continuous)
+                let (len, at) = (self.bag.values().sum(), |position| nth(values.clone(), position));
+                percentile(len, at, fields[0], f64::from_bits(*fraction), *continuous)
             }
             (_, Some((mut least, _))) => fields[0].take_value(&mut least),
         })

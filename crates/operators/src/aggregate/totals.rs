@@ -109,7 +109,7 @@ impl Operator for Totals {
             return self.receive_keys(context.tables.map(GROUPS), records, out);
         }
         let (keys, latest, earlier) = by_key(records);
-        let (mut groups, mut bags) = (context.tables.map(GROUPS), Bags::new(context.tables));
+        let (mut groups, mut bags) = (context.tables.map(GROUPS), Bags::new(context.tables, self.schema.append_only));
         let mut lanes = self.cutoff.as_ref().map(|_| Lanes::new(context.tables.map(LANES)));
         let mut changed = Unfinished::with_capacity((2 * keys.len()).min(BATCH_ROWS_MAX + 2 * PREFETCH_KEYS));
         let (mut new, mut spare) = (Written::default(), Vec::<&[u8]>::new());
