@@ -245,6 +245,8 @@ impl Binder<'_> {
     pub(super) fn apply_windows(&mut self, mut rel: Rel) -> Result<Rel> {
         let mut waiting = std::mem::take(&mut self.level().windows);
         self.attach(&mut rel, waiting.iter().flat_map(|window| op_exprs(&window.op)))?;
+        // Those without an order go on top, where they become joins.
+        waiting.sort_by_key(|it| matches!(&it.op, Op::Window(window) if window.order.is_empty()));
         while let Some(first) = waiting.first() {
             let Op::Window(Window { partition, order, .. }) = first.op.clone() else { unreachable!("it is a window") };
             let missing: Ids = waiting.iter().map(|window| window.var.id).collect();

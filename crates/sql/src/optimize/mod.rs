@@ -6,9 +6,11 @@ mod as_of;
 mod decorrelate;
 mod differences;
 mod extremes;
+mod first_rows;
 mod join_order;
 mod lower;
 mod moving;
+mod partitions;
 mod peaks;
 mod predicates;
 mod push_down;
@@ -50,6 +52,8 @@ pub fn optimize(context: &Context, rel: Rel, outputs: Vec<Expr>) -> Result<Optim
     let key = key(&rel).or(correlated_key);
 
     // The rest makes the plan cheaper to maintain, and hides its keys.
+    let rel = push_down(partitions::join_partitions(context, rel, false)?);
+    let rel = trim(Final, first_rows::sink_limits(context, rel));
     let rel = join_order::sink_semi_joins(trim(Final, moving::settle_moving_values(context, rel)?));
     let rel = extremes::keep_extremes(context, trim(Final, alternatives::split_alternatives(context, rel)?));
     check_size(&rel)?;

@@ -2,12 +2,13 @@
 //!
 //! A conjunct with a free variable goes no further than it must, since decorrelation will pull it up.
 
-use freshet_plan::{Comparison, Counting, Expr, ExprKind, Function, JoinKind, Op, TopN, Value, WindowCall};
+use freshet_plan::{Expr, JoinKind, Op};
 use freshet_scalar::can_fail;
 
+use super::first_rows::limit_row_numbers;
 use super::predicates::{conjuncts, implied};
 use crate::limits::INLINED_NODES_MAX;
-use crate::rel::exprs::{as_literal, bigint, is_over, reads_only, replace, size};
+use crate::rel::exprs::{bigint, is_over, reads_only, replace, size};
 use crate::rel::{Ids, Rel, Var, ids, rejects_nulls};
 
 pub fn push_down(rel: Rel) -> Rel {
@@ -78,51 +79,6 @@ pub fn inline(expr: &Expr, vars: &[Var], definitions: &[Expr]) -> Option<Expr> {
 fn is_constant_within(predicate: &Expr, partition: &[Expr]) -> Option<Expr> {
     let rest = replace(predicate, &mut |part| partition.contains(part).then(|| bigint(0)));
     rest.columns().is_empty().then(|| predicate.clone())
-}
-
-/// Puts a top-N under a window whose row numbers or ranks are bounded, and returns the predicates that are still needed.
-fn limit_row_numbers(rel: &mut Rel, mut predicates: Vec<Expr>) -> Vec<Expr> {
-    let Op::Window(window) = &rel.op else { unreachable!("called for windows") };
-    let counting = match window.calls[..] {
-        [WindowCall::RowNumber] => Counting::Rows,
-        [WindowCall::Rank] => Counting::Ranks,
-        [WindowCall::DenseRank] => Counting::DenseRanks,
-        _ => return predicates,
-    };
-    let number = rel.defines[0];
-    let Some(limit) =
-        predicates.iter().filter_map(|predicate| upper_bound(predicate, number)).map(|bound| bound.0).min()
-    else {
-        return predicates;
-    };
-    predicates.retain(|predicate| !upper_bound(predicate, number).is_some_and(|(_, is_all)| is_all));
-    let top = TopN {
-        partition: window.partition.clone(),
-        order: window.order.clone(),
-        offset: 0,
-        limit: Some(limit),
-        counting,
-    };
-    if rel.inputs[0].op != Op::TopN(top.clone()) {
-        rel.inputs[0].update(|input| input.then(Op::TopN(top), Vec::new()));
-    }
-    if limit == 1 {
-        rel.op = Op::Project(vec![bigint(1)]);
-    }
-    predicates
-}
-
-/// The greatest row number that the predicate lets pass, and whether it lets all smaller ones pass.
-fn upper_bound(predicate: &Expr, number: Var) -> Option<(u64, bool)> {
-    let ExprKind::Call(Function::Compare(comparison), sides) = &predicate.kind else { return None };
-    let &Value::Int(bound) = as_literal(&sides[1]).filter(|_| sides[0] == number.expr())? else { return None };
-    let bound = u64::try_from(bound).ok()?;
-    match comparison {
-        Comparison::Lt => Some((bound.saturating_sub(1), true)),
-        Comparison::LtEq => Some((bound, true)),
-        Comparison::Eq => Some((bound, bound == 1)),
-        _ => None,
-    }
 }
 
 fn push_into_join(kind: JoinKind, mut rel: Rel, predicates: Vec<Expr>) -> Rel {

@@ -99,9 +99,8 @@ fn is_bound(context: &Context, join: &Rel, side: usize) -> bool {
     let (rows, bound, on) = (&join.inputs[1 - side], &join.inputs[side], join.conjuncts());
     let (of_rows, of_bound) = (rows.ids(), bound.ids());
     let is_compared = on.iter().any(|conjunct| exprs::as_key(conjunct, &of_rows, &of_bound).is_none());
-    let is_computed = bound.sum(&|rel| usize::from(matches!(rel.op, Op::Aggregate(_) | Op::View(_)))) > 0;
     bound.has_at_most_one_row(context)
-        || is_compared && is_computed && bound.dependencies(context).assume(&on).is_key(of_rows)
+        || is_compared && bound.is_computed() && bound.dependencies(context).assume(&on).is_key(of_rows)
 }
 
 fn retain<T>(vars: &mut Vec<Var>, items: &mut Vec<T>, needed: &Ids) {

@@ -15,7 +15,7 @@ mod visit;
 use std::cell::Cell;
 use std::collections::BTreeSet;
 
-use freshet_plan::{Aggregate, AggregateCall, Expr, Join, JoinKind, Op, SortKey, Type, Window, WindowCall};
+use freshet_plan::{Aggregate, AggregateCall, Counting, Expr, Join, JoinKind, Op, SortKey, Type, Window, WindowCall};
 
 pub use nulls::{is_null_with, never_null, rejects_nulls};
 pub use visit::{op_exprs, op_exprs_mut};
@@ -210,6 +210,23 @@ impl Rel {
             }
         }
         free
+    }
+
+    /// Whether its rows come from an aggregate, and so may change all the time.
+    pub fn is_computed(&self) -> bool {
+        matches!(self.op, Op::Aggregate(_) | Op::View(_)) || self.inputs.iter().any(Rel::is_computed)
+    }
+
+    /// Whether two copies of it have the same rows. Ties break on the columns that are read, which may differ.
+    pub fn is_repeatable(&self) -> bool {
+        let breaks_ties = match &self.op {
+            Op::TopN(top) => top.counting == Counting::Rows,
+            Op::Window(window) => {
+                window.calls.iter().any(|call| !matches!(call, WindowCall::Rank | WindowCall::DenseRank))
+            }
+            _ => false,
+        };
+        !breaks_ties && self.inputs.iter().all(Rel::is_repeatable)
     }
 
     pub fn depth(&self) -> usize {

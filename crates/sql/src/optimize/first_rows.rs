@@ -1,0 +1,146 @@
+//! Where only the first rows are wanted, work is spared on the others.
+//!
+//! One new row can change the rank of all rows behind it, and a new total the share of every row. So windows, and joins
+//! with values that keep moving, are given only the rows that a limit above them can let pass.
+
+use freshet_plan::{
+    Bound, Comparison, Counting, Expr, ExprKind, Function, JoinKind, Op, SortKey, TopN, Value, Window, WindowCall,
+};
+
+use super::push_down::inline;
+use crate::rel::exprs::{as_literal, bigint, reads_only};
+use crate::rel::{Context, Rel, Var, op_exprs_mut};
+
+pub fn sink_limits(context: &Context, mut rel: Rel) -> Rel {
+    if let Op::TopN(top @ TopN { limit: Some(_), .. }) = &rel.op
+        && sink(context, top, &mut rel.inputs[0])
+    {
+        rel = rel.into_input();
+    }
+    rel.map_inputs(|input| sink_limits(context, input))
+}
+
+/// Returns whether `rel` now does all that the top-N would.
+fn sink(context: &Context, top: &TopN, rel: &mut Rel) -> bool {
+    let reads_only_input = |rel: &Rel| {
+        let columns = rel.inputs[0].ids();
+        top.partition.iter().chain(top.order.iter().map(|key| &key.expr)).all(|expr| reads_only(expr, &columns))
+    };
+    match &rel.op {
+        Op::Project(exprs) => {
+            let mut below = Op::TopN(top.clone());
+            let inlined = |expr: &mut Expr| inline(expr, &rel.defines, exprs).map(|inlined| *expr = inlined);
+            let is_inlined = op_exprs_mut(&mut below).into_iter().map(inlined).all(|done| done.is_some());
+            matches!(&below, Op::TopN(top) if is_inlined && sink(context, top, &mut rel.inputs[0]))
+        }
+        Op::Join(_) if adds_moving_columns(context, rel) && reads_only_input(rel) => {
+            rel.inputs[0].update(|left| left.then(Op::TopN(top.clone()), Vec::new()));
+            true
+        }
+        Op::Window(window) => {
+            if let Some(enough) = enough_rows(top, window, &rel.defines) {
+                limit_input(rel, enough);
+            }
+            false
+        }
+        _ => false,
+    }
+}
+
+/// Whether a join yields each left row once, with columns that are computed. A lookup in a table is left as it is,
+/// since views share those.
+fn adds_moving_columns(context: &Context, join: &Rel) -> bool {
+    let (left, right) = (&join.inputs[0], &join.inputs[1]);
+    match join.join_kind() {
+        Some(JoinKind::Inner) => join.reads().is_empty() && right.has_exactly_one_row(),
+        Some(JoinKind::Left) => {
+            right.is_computed() && right.dependencies(context).assume(&join.conjuncts()).is_key(left.ids())
+        }
+        _ => false,
+    }
+}
+
+/// The front of each of a window's partitions that holds all rows of a top-N which is ordered much as the window is.
+fn enough_rows(top: &TopN, window: &Window, calls: &[Var]) -> Option<TopN> {
+    let is_same_partition = [(&top.partition, &window.partition), (&window.partition, &top.partition)]
+        .iter()
+        .all(|(these, those)| these.iter().all(|expr| those.contains(expr)));
+    if !is_same_partition || !window.calls.iter().all(looks_only_back) {
+        return None;
+    }
+    let first = top.order.first().filter(|key| !key.descending).map(|key| &key.expr);
+    let is_by_rank =
+        window.calls.iter().zip(calls).any(|(call, var)| counting(call).is_some() && first == Some(&var.expr()));
+    let common = window.order.iter().zip(&top.order).take_while(|(ours, theirs)| ours == theirs);
+    let order: Vec<SortKey> =
+        if is_by_rank { window.order.clone() } else { common.map(|(key, _)| key.clone()).collect() };
+    let counting = if top.counting == Counting::DenseRanks { Counting::DenseRanks } else { Counting::Ranks };
+    let limit = top.limit.map(|limit| limit.saturating_add(top.offset));
+    (!order.is_empty()).then(|| TopN { partition: window.partition.clone(), order, offset: 0, limit, counting })
+}
+
+/// Puts a top-N under a window whose row numbers or ranks are bounded, and returns the predicates that are still needed.
+pub fn limit_row_numbers(rel: &mut Rel, mut predicates: Vec<Expr>) -> Vec<Expr> {
+    let Op::Window(window) = &rel.op else { unreachable!("called for windows") };
+    let bounded = window.calls.iter().zip(&rel.defines).find_map(|(call, number)| {
+        let limit = predicates.iter().filter_map(|predicate| upper_bound(predicate, *number)).min()?.0;
+        Some((counting(call)?, *number, limit))
+    });
+    let Some((mut counting, number, limit)) = bounded.filter(|_| window.calls.iter().all(looks_only_back)) else {
+        return predicates;
+    };
+    let is_only_call = window.calls.len() == 1;
+    if is_only_call {
+        predicates.retain(|predicate| !upper_bound(predicate, number).is_some_and(|(_, is_all)| is_all));
+    } else if counting == Counting::Rows {
+        // The other calls may read the last row's peers.
+        counting = Counting::Ranks;
+    }
+    let first = TopN::first(window.partition.clone(), window.order.clone());
+    limit_input(rel, TopN { limit: Some(limit), counting, ..first });
+    if is_only_call && limit == 1 {
+        rel.op = Op::Project(vec![bigint(1)]);
+    }
+    predicates
+}
+
+fn limit_input(window: &mut Rel, top: TopN) {
+    let top = Op::TopN(top);
+    if window.inputs[0].op != top {
+        window.inputs[0].update(|input| input.then(top, Vec::new()));
+    }
+}
+
+fn counting(call: &WindowCall) -> Option<Counting> {
+    match call {
+        WindowCall::RowNumber => Some(Counting::Rows),
+        WindowCall::Rank => Some(Counting::Ranks),
+        WindowCall::DenseRank => Some(Counting::DenseRanks),
+        _ => None,
+    }
+}
+
+/// Whether a row's value is settled by the rows before it and its peers.
+fn looks_only_back(call: &WindowCall) -> bool {
+    match call {
+        WindowCall::RowNumber | WindowCall::Rank | WindowCall::DenseRank => true,
+        WindowCall::Shift { offset, .. } => *offset <= 0,
+        WindowCall::FirstValue(_, frame) | WindowCall::LastValue(_, frame) | WindowCall::Aggregate(_, frame) => {
+            matches!(frame.end, Bound::Peers | Bound::Rows(..=0))
+        }
+    }
+}
+
+/// The greatest row number that the predicate lets pass, and whether it lets all smaller ones pass.
+fn upper_bound(predicate: &Expr, number: Var) -> Option<(u64, bool)> {
+    let ExprKind::Call(function, operands) = &predicate.kind else { return None };
+    let (_, bounds) = operands.split_first().filter(|(first, _)| **first == number.expr())?;
+    let as_number = |bound| if let &Value::Int(bound) = as_literal(bound)? { u64::try_from(bound).ok() } else { None };
+    let bound = bounds.iter().map(as_number).collect::<Option<Vec<_>>>()?.into_iter().max()?;
+    match function {
+        Function::Compare(Comparison::Lt) => Some((bound.saturating_sub(1), true)),
+        Function::Compare(Comparison::LtEq) => Some((bound, true)),
+        Function::Compare(Comparison::Eq) | Function::In => Some((bound, bound == 1)),
+        _ => None,
+    }
+}
