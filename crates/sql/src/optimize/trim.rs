@@ -46,7 +46,7 @@ pub fn trim(context: &Context, order: JoinOrder, mut rel: Rel, mut needed: Ids) 
                 Some(JoinKind::Left) if is_unused(right) && is_lookup() => {
                     return trim(context, order, rel.into_input(), needed);
                 }
-                Some(JoinKind::Inner) if is_unused(right) && rel.reads().is_empty() && right.has_exactly_one_row() => {
+                Some(JoinKind::Inner) if is_unused(right) && rel.is_product() && right.has_exactly_one_row() => {
                     return trim(context, order, rel.into_input(), needed);
                 }
                 Some(JoinKind::Inner) if order == JoinOrder::Final => {

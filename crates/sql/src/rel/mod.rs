@@ -158,6 +158,11 @@ impl Rel {
         if let Op::Join(join) = &self.op { Some(join.kind) } else { None }
     }
 
+    /// An inner join without a condition, even a constant one.
+    pub fn is_product(&self) -> bool {
+        matches!(self.op, Op::Join(Join { kind: JoinKind::Inner, condition: None, .. }))
+    }
+
     /// Of a filter or a join.
     pub fn conjuncts(&self) -> Vec<Expr> {
         match &self.op {
