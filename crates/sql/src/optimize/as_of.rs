@@ -3,7 +3,9 @@
 //! Unnested as it stands, it would pair each outer row with its key's whole past. Instead each inner row is given the
 //! time of its successor, and an outer row joins the one whose span holds it. The mirror image, "the next row", works alike.
 
-use freshet_plan::{Comparison, Expr, ExprKind, Function, Op, TopN, Type, Value, WindowCall};
+use freshet_plan::{
+    AggregateCall, AggregateFunction, Comparison, Expr, ExprKind, Function, Op, SortKey, TopN, Type, Value, WindowCall,
+};
 use freshet_scalar::calendar::{DAY, YEAR_MAX};
 
 use super::decorrelate::hoistable;
@@ -28,6 +30,19 @@ pub fn rewrite_as_of(context: &Context, rel: &mut Rel, outer: &Ids) {
     }
 }
 
+/// The same for `SELECT max(at) .. WHERE at <= t.at`, but with no row in place of a NULL.
+pub fn extreme_as_of(context: &Context, rel: &Rel, outer: &Ids) -> Option<Rel> {
+    let Op::Aggregate(aggregate) = &rel.op else { return None };
+    let ([], [AggregateCall { function, arg: Some(time), filter: None, .. }]) =
+        (&aggregate.group[..], &aggregate.calls[..])
+    else {
+        return None;
+    };
+    let descending = [AggregateFunction::Min, AggregateFunction::Max].iter().position(|it| it == function)? == 1;
+    let top = TopN::first(Vec::new(), vec![SortKey { descending, ..ascending(time.clone()) }]);
+    Some(spans(context, &top, &rel.inputs[0], outer)?.map(vec![(rel.defines[0], time.clone())]))
+}
+
 fn spans(context: &Context, top: &TopN, input: &Rel, outer: &Ids) -> Option<Rel> {
     let (time, descending) = top.order.first().map(|key| (&key.expr, key.descending))?;
     let is_first_row = *top == TopN::first(Vec::new(), top.order.clone());
@@ -43,10 +58,9 @@ fn spans(context: &Context, top: &TopN, input: &Rel, outer: &Ids) -> Option<Rel>
             None => bounds.push(as_bound(conjunct, time).filter(|(_, bound)| !reads_any(bound, &inner))?),
         }
     }
+    // A bound at the far end only decides whether the row that is found counts.
+    bounds.retain(|(comparison, _)| descending == matches!(comparison, Comparison::Lt | Comparison::LtEq));
     let [(comparison, bound)] = bounds[..] else { return None };
-    if descending != matches!(comparison, Comparison::Lt | Comparison::LtEq) {
-        return None;
-    }
 
     // The neighbour that would come before a row in the order must be beyond the bound.
     let (offset, days) = if descending { (1, AFTER_ALL_DAYS) } else { (-1, BEFORE_ALL_DAYS) };

@@ -5,7 +5,7 @@
 
 use freshet_plan::{Expr, JoinKind, Op};
 
-use super::as_of::rewrite_as_of;
+use super::as_of::{extreme_as_of, rewrite_as_of};
 use super::push_down::inline;
 use super::unnest::{Unnester, group_by_outer};
 use crate::Result;
@@ -32,6 +32,9 @@ fn join(context: &Context, left: Rel, mut kind: JoinKind, mut right: Rel, mut on
         return Ok(left.join(kind, right, on));
     }
     rewrite_as_of(context, &mut right, &outer);
+    if let Some(found) = extreme_as_of(context, &right, &outer).filter(|_| kind == JoinKind::Inner) {
+        return Ok(join_early(context, left, found, &outer)?.filter(on));
+    }
     let is_filter = matches!(kind, JoinKind::Semi | JoinKind::Anti);
     match &right.op {
         Op::Filter(_) | Op::Project(_) | Op::Series { .. } if kind == JoinKind::Inner && moves_up(&right, &outer) => {
@@ -68,6 +71,22 @@ fn join(context: &Context, left: Rel, mut kind: JoinKind, mut right: Rel, mut on
     let (right, copies) = unnester.unnest(right)?;
     on.extend(unnester.matches(&right, &copies));
     Ok(left.join(kind, right, on))
+}
+
+/// A left join with the least part of `left` that has the outer variables. What it finds may be the key for the rest, as
+/// in `JOIN rates r ON r.since = (SELECT max(since) ..)`.
+fn join_early(context: &Context, mut left: Rel, right: Rel, outer: &Ids) -> Result<Rel> {
+    let sides = if left.join_kind() == Some(JoinKind::Inner) && left.inputs[1].free().is_empty() {
+        &left.inputs[..]
+    } else {
+        &[]
+    };
+    let Some(side) = sides.iter().position(|side| outer.is_subset(&side.ids())) else {
+        return join(context, left, JoinKind::Left, right, Vec::new());
+    };
+    let joined = join_early(context, left.inputs.remove(side), right, outer)?;
+    left.inputs.insert(side, joined);
+    Ok(left)
 }
 
 /// Whether the right side's topmost operator should move above an inner join. A filter usually stays: it may hold the

@@ -1,7 +1,8 @@
 //! Gives a bound on a difference of times the form in which a join can probe a range and forget old rows:
 //! `now() - at < '1 hour'` becomes `now() - '1 hour' < at`.
 
-use freshet_plan::{Expr, ExprKind, Function, Type, Value};
+use freshet_plan::{Comparison, Expr, ExprKind, Function, Type, Value};
+use freshet_scalar::calendar::DAY;
 use freshet_scalar::{binary, cast, fold};
 
 use crate::rel::Ids;
@@ -11,8 +12,19 @@ use crate::rel::exprs::{args, as_literal, compare, is_over, text};
 /// right side of the join, which is the smaller.
 pub fn separate(conjunct: &Expr, left: &Ids, right: &Ids) -> Option<Expr> {
     let ExprKind::Call(Function::Compare(comparison), sides) = &conjunct.kind else { return None };
+    if let (Some([inner]), Comparison::Lt | Comparison::LtEq) = (named(&sides[0], "abs"), comparison) {
+        let negated = fold(Expr::call(Function::Negate, vec![sides[1].clone()], sides[1].ty));
+        let ends = [
+            compare(inner.clone(), *comparison, sides[1].clone()),
+            compare(inner.clone(), comparison.flipped(), negated),
+        ];
+        return Expr::all(ends.iter().map(|end| separate(end, left, right)).collect::<Option<_>>()?);
+    }
     let (difference, bound) = in_seconds(&sides[0], &sides[1]).unwrap_or((&sides[0], sides[1].clone()));
-    let ExprKind::Call(Function::Subtract, operands) = &difference.kind else { return None };
+    let operands = match &difference.kind {
+        ExprKind::Call(Function::Subtract, operands) => operands,
+        _ => named(difference, "age").filter(|operands| operands.len() == 2 && is_under_a_month(&bound))?,
+    };
     let bound = match (operands[0].ty, operands[1].ty, as_literal(&bound)?) {
         // Compared with a difference, a month is 30 days.
         (_, Type::Timestamp | Type::TimestampTz, &Value::Interval { months, days, micros }) => {
@@ -34,11 +46,19 @@ pub fn separate(conjunct: &Expr, left: &Ids, right: &Ids) -> Option<Expr> {
 
 /// For `extract(epoch FROM interval)` and a whole number of seconds: the interval, and those seconds as one.
 fn in_seconds<'a>(seconds: &'a Expr, bound: &Expr) -> Option<(&'a Expr, Expr)> {
-    let is_epoch = matches!(&seconds.kind, ExprKind::Call(Function::Named(name), args) if name == "extract" && args[0] == text("epoch"));
-    let whole = fold(cast(bound.clone(), Type::Int8).ok().filter(|_| is_epoch)?);
+    let [_, difference] = named(seconds, "extract").filter(|args| args[0] == text("epoch"))? else { return None };
+    let whole = fold(cast(bound.clone(), Type::Int8).ok()?);
     let &Value::Int(count) = as_literal(&whole)? else { return None };
     let interval = Value::Interval { months: 0, days: 0, micros: count.checked_mul(1_000_000)? };
     let is_exact = fold(cast(whole, bound.ty).ok()?) == *bound;
-    (is_exact && args(seconds)[1].ty == Type::Interval)
-        .then(|| (&args(seconds)[1], Expr::literal(interval, Type::Interval)))
+    (is_exact && difference.ty == Type::Interval).then(|| (difference, Expr::literal(interval, Type::Interval)))
+}
+
+/// That far, an `age` is a plain difference.
+fn is_under_a_month(bound: &Expr) -> bool {
+    matches!(as_literal(bound), Some(&Value::Interval { months: 0, days, micros }) if i64::from(days).abs() + (micros / DAY).abs() < 27)
+}
+
+fn named<'a>(expr: &'a Expr, function: &str) -> Option<&'a [Expr]> {
+    matches!(&expr.kind, ExprKind::Call(Function::Named(name), _) if name == function).then(|| args(expr))
 }

@@ -52,7 +52,7 @@ fn sink(context: &Context, top: &TopN, rel: &mut Rel) -> bool {
 fn adds_moving_columns(context: &Context, join: &Rel) -> bool {
     let (left, right) = (&join.inputs[0], &join.inputs[1]);
     match join.join_kind() {
-        Some(JoinKind::Inner) => join.reads().is_empty() && right.has_exactly_one_row(),
+        Some(JoinKind::Inner) => join.is_product() && right.has_exactly_one_row(),
         Some(JoinKind::Left) => {
             right.is_computed() && right.dependencies(context).assume(&join.conjuncts()).is_key(left.ids())
         }

@@ -97,12 +97,12 @@ impl Lowered {
         let width = left.types.len();
         let mut all_vars = left_vars.clone();
         all_vars.extend(right.vars.iter().map(|(id, expr)| (*id, expr.remap(&|at| at + width))));
-        let mut on = conjuncts(condition.iter().map(|condition| resolve(condition, &all_vars)).collect());
+        let on = conjuncts(condition.iter().map(|condition| resolve(condition, &all_vars)).collect());
         let left_ids: Ids = (0..width).collect();
         let ids_of = |right: &Plan| -> Ids { (width..width + right.types.len()).collect() };
-        for conjunct in &mut on {
-            *conjunct = separate(conjunct, &left_ids, &ids_of(&right.plan)).unwrap_or_else(|| conjunct.clone());
-        }
+        let separated = on.iter().map(|it| separate(it, &left_ids, &ids_of(&right.plan)).unwrap_or_else(|| it.clone()));
+        let mut on: Vec<Expr> =
+            separated.flat_map(|it| it.conjuncts().into_iter().cloned().collect::<Vec<_>>()).collect();
         let is_filter = matches!(kind, JoinKind::Semi | JoinKind::Anti);
         if is_filter && right.plan.op == Op::Now {
             right.plan = project(right.plan, extract_bounds(&mut on, width));

@@ -14,6 +14,7 @@ mod partitions;
 mod peaks;
 mod predicates;
 mod push_down;
+mod spans;
 mod trim;
 mod unnest;
 
@@ -53,9 +54,13 @@ pub fn optimize(context: &Context, rel: Rel, outputs: Vec<Expr>) -> Result<Optim
 
     // The rest makes the plan cheaper to maintain, and hides its keys.
     let rel = push_down(partitions::join_partitions(context, rel, false)?);
-    let rel = trim(Final, first_rows::sink_limits(context, rel));
+    let mut rel = trim(Final, first_rows::sink_limits(context, rel));
+    for value in moving::moving_values(&rel) {
+        spans::split_spans(context, &mut rel, &value.ids())?;
+    }
+    let rel = trim(Final, push_down(rel));
     let rel = join_order::sink_semi_joins(trim(Final, moving::settle_moving_values(context, rel)?));
-    let rel = extremes::keep_extremes(context, trim(Final, alternatives::split_alternatives(context, rel)?));
+    let rel = extremes::keep_extremes(context, trim(Final, alternatives::split_alternatives(context, rel)?))?;
     check_size(&rel)?;
     let plan = peaks::find_peaks(lower::lower(rel, &vars));
     check_plan(&plan, 1)?;

@@ -2,7 +2,7 @@
 //!
 //! Joined to every row, such a value changes every row whenever it moves. In a filter it has become a semi join, whose
 //! operator visits only the rows that cross it. This module gets the same for a comparison anywhere else, as in
-//! `count(*) FILTER (WHERE at > now() - '1 hour')`: each row is repeated once for each possible outcome, and a semi join
+//! `GROUP BY at > now() - '1 hour'`: each row is repeated once for each possible outcome, and a semi join
 //! keeps the copy whose outcome is the true one.
 
 use freshet_plan::{Comparison, Expr, ExprKind, Function, JoinKind, Op, Type};
@@ -16,9 +16,7 @@ use crate::rel::exprs::{
 use crate::rel::{Context, Ids, Rel, Var, is_null_with, never_null};
 
 pub fn settle_moving_values(context: &Context, mut rel: Rel) -> Result<Rel> {
-    let mut values = Vec::new();
-    find_values(&rel, &mut values);
-    for value in &values {
+    for value in &moving_values(&rel) {
         let mut attempt = context.copy(&rel)?;
         if mark_comparisons(context, &mut attempt, value)? {
             rel = attempt;
@@ -34,12 +32,17 @@ pub fn settle_moving_values(context: &Context, mut rel: Rel) -> Result<Rel> {
 
 /// The single row that an inner join adds to each of its left rows.
 fn added_row(rel: &Rel) -> Option<&Rel> {
-    let is_product = rel.join_kind() == Some(JoinKind::Inner) && rel.reads().is_empty();
-    rel.inputs.get(1).filter(|right| is_product && right.has_exactly_one_row() && moves(right))
+    rel.inputs.get(1).filter(|right| rel.is_product() && right.has_exactly_one_row() && moves(right))
 }
 
 fn moves(rel: &Rel) -> bool {
     rel.inputs.iter().any(moves) || rel.inputs.is_empty() && !matches!(rel.op, Op::Values(_))
+}
+
+pub fn moving_values(rel: &Rel) -> Vec<Rel> {
+    let mut values = Vec::new();
+    find_values(rel, &mut values);
+    values
 }
 
 fn find_values(rel: &Rel, values: &mut Vec<Rel>) {
@@ -96,7 +99,7 @@ fn mark_comparisons(context: &Context, rel: &mut Rel, value: &Rel) -> Result<boo
 }
 
 /// The expression as an inequality of something steady with something moving, in that order.
-fn as_comparison(expr: &Expr, steady: &Ids, moving: &Ids) -> Option<Expr> {
+pub fn as_comparison(expr: &Expr, steady: &Ids, moving: &Ids) -> Option<Expr> {
     let expr = separate(expr, steady, moving).unwrap_or_else(|| expr.clone());
     let ExprKind::Call(Function::Compare(comparison), sides) = &expr.kind else { return None };
     let both_ways = [(&sides[0], *comparison, &sides[1]), (&sides[1], comparison.flipped(), &sides[0])];

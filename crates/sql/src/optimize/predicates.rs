@@ -10,7 +10,7 @@ use crate::rel::exprs::{
 
 /// The simplified conjuncts of a condition, for which NULL is as good as false.
 pub fn conjuncts(predicates: Vec<Expr>) -> Vec<Expr> {
-    let all = normalize(fold(and(predicates)));
+    let all = normalize(null_as_false(fold(and(predicates))));
     let parts = all.conjuncts();
     if parts.iter().any(|part| matches!(as_literal(part), Some(Value::Null | Value::Bool(false)))) {
         return vec![boolean(false)];
@@ -20,6 +20,17 @@ pub fn conjuncts(predicates: Vec<Expr>) -> Vec<Expr> {
         .filter(|part| **part != boolean(true))
         .map(|part| as_sameness(part).unwrap_or_else(|| part.clone()))
         .collect()
+}
+
+/// That spares `x OR y IN (..)` the search for a NULL among the subquery's rows.
+fn null_as_false(condition: Expr) -> Expr {
+    match condition.kind {
+        ExprKind::Literal(Value::Null) => boolean(false),
+        ExprKind::Call(function @ (Function::And | Function::Or), operands) => {
+            Expr::call(function, operands.into_iter().map(null_as_false).collect(), Type::Bool)
+        }
+        _ => condition,
+    }
 }
 
 /// `a = b OR (a IS NULL AND b IS NULL)`, which is how tools write a join key that matches NULLs.
