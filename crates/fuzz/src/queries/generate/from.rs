@@ -178,6 +178,7 @@ impl Generator {
             1 | 2 => self.first_of_each(),
             3 if self.scale != Scale::Large => self.using(),
             4..8 => self.time_windows(),
+            8..14 if self.scale != Scale::Large => self.idiom(),
             _ => self.relation(),
         };
         self.aliased(relation)

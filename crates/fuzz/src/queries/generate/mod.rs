@@ -11,6 +11,7 @@ mod class;
 mod data;
 mod expression;
 mod from;
+mod idiom;
 mod script;
 mod select;
 mod subquery;

@@ -1,0 +1,45 @@
+//! Shapes that the planner has a rule for, and that chance alone would hardly ever write. They are in `idioms.txt`.
+//!
+//! There `$a`, `$b` and `$e` are relations of those names, with integers `k` and `n`, a time `t` and any `x`. An idiom
+//! yields an integer and the `x` of `$a`.
+
+use super::expression::COMPARISONS;
+use super::{Class, Generator, Relation};
+
+const IDIOMS: &str = include_str!("idioms.txt");
+
+impl Generator {
+    pub(super) fn idiom(&mut self) -> Relation {
+        let idioms: Vec<&str> = IDIOMS.lines().filter(|line| !line.starts_with('#')).collect();
+        let (idiom, (a, class, rows)) = (self.pick(&idioms), self.subject());
+        let b = if self.chance(0.5) { a.clone() } else { self.subject().0 };
+        let mut sql = idiom.replace("$d", self.direction());
+        let choices: [(&str, &[&str]); 6] = [
+            ("$op", COMPARISONS),
+            ("$rank", &["row_number", "rank", "dense_rank"]),
+            ("$max", &["min", "max"]),
+            ("$not", &["", "NOT"]),
+            ("$left", &["", "LEFT"]),
+            ("$v", &["interval '0'", "interval '2 minutes'", "interval '7 minutes'"]),
+        ];
+        for (hole, options) in choices {
+            while sql.contains(hole) {
+                sql = sql.replacen(hole, self.pick(options), 1);
+            }
+        }
+        let sql =
+            sql.replace("$a", &format!("{a} a")).replace("$b", &format!("{b} b")).replace("$e", &format!("{b} e"));
+        Relation { sql: format!("({sql})"), classes: vec![Class::Int, class], rows }
+    }
+
+    /// Also gives the class of its `x`, and a guess at its rows.
+    fn subject(&mut self) -> (String, Class, f64) {
+        let from = self.item();
+        let [k, n] = [(); 2].map(|()| self.atom(Class::Int, &from.atoms).unwrap_or("1 + 0".to_owned()));
+        let t = self.atom(Class::Timestamp, &from.atoms);
+        let t = t.unwrap_or_else(|| format!("timestamp '2027-01-01' + {n} % 30 * interval '1 minute'"));
+        let class = self.pick(&[Class::Int, Class::Text, Class::Decimal]);
+        let (x, class) = self.atom(class, &from.atoms).map_or((n.clone(), Class::Int), |x| (x, class));
+        (format!("(SELECT {k} AS k, {n} AS n, {t} AS t, {x} AS x FROM {})", from.sql), class, from.rows)
+    }
+}
