@@ -1,7 +1,7 @@
 //! Brings each epoch's changes from the workers to every subscriber.
 //!
 //! ```text
-//! workers --feed--> a ring for each watched view --waves--> subscriptions --> messages
+//! workers --feed--> a ring for each watched view --pacer--> subscriptions --> messages
 //!         --recall--^ (older changes, and contents for snapshots)
 //! ```
 //!
@@ -17,13 +17,14 @@ mod channel;
 mod delta;
 mod feed;
 mod message;
+mod pacer;
 mod recall;
 mod ring;
 mod snapshot;
 mod subscribe;
 mod subscription;
-mod waves;
 
+use std::num::NonZeroU32;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
@@ -51,15 +52,14 @@ struct Shared {
     recall: recall::Recall,
     /// The newest published epoch; epoch 0 before the first.
     visible: watch::Sender<Sealed>,
-    waves: waves::Waves,
+    pacer: pacer::Pacer,
     subscribers: AtomicUsize,
 }
 
 /// Nothing is published unless the future runs. It never ends.
 ///
-/// When the subscribers are so many that a message for each epoch would be costly, their messages are spaced further
-/// apart, up to `pacing_max`.
-pub fn start(uplink: Uplink, pacing_max: Duration) -> (Delivery, impl Future<Output = ()> + Send) {
+/// Subscribers who would need more than `message_rate` messages a second between them get several epochs in each.
+pub fn start(uplink: Uplink, message_rate: NonZeroU32) -> (Delivery, impl Future<Output = ()> + Send) {
     let nothing =
         Sealed { epoch: Epoch(0), time: uplink.now(), catalog: Default::default(), ready: Default::default() };
     let (recall, wants) = recall::Recall::new();
@@ -69,14 +69,14 @@ pub fn start(uplink: Uplink, pacing_max: Duration) -> (Delivery, impl Future<Out
         channels: feed::Channels::default(),
         recall,
         visible: watch::Sender::new(nothing),
-        waves: waves::Waves::default(),
+        pacer: pacer::Pacer::default(),
         subscribers: AtomicUsize::new(0),
     });
     let delivery = Delivery(shared.clone());
     (delivery, async move {
         futures::join!(
             feed::run(&shared),
-            shared.waves.run(shared.visible.subscribe(), pacing_max),
+            shared.pacer.run(shared.visible.subscribe(), message_rate),
             wants.serve(&shared)
         );
     })

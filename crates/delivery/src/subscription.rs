@@ -15,12 +15,12 @@ use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::channel::{Channel, Found, State};
 use crate::delta::Filter;
+use crate::pacer::{TURN_GAP_MAX, Ticket};
 use crate::ring::{Coverage, End};
-use crate::waves::{WAVE_GAP_MAX, Wave};
 use crate::{Body, Message, Reason, Shared, Snapshot};
 
-/// After this long without news, the next wave brings a `progress`: so within a second of the last message.
-const QUIET_MAX: Duration = Duration::from_millis(950).saturating_sub(WAVE_GAP_MAX);
+/// After this long without news, the next turn brings a `progress`: so within a second of the last message.
+const QUIET_MAX: Duration = Duration::from_millis(950).saturating_sub(TURN_GAP_MAX);
 /// Even a poller that does not want to wait for news waits this long for what is only being recalled.
 const RECALL_WAIT_MAX: Duration = Duration::from_secs(5);
 
@@ -36,7 +36,9 @@ pub struct Subscription {
     every: Duration,
     /// When the last message was handed out, or else when the subscription began.
     spoke: Instant,
-    started: bool,
+    /// A stream owes a rest after each message.
+    resting: bool,
+    ticket: Ticket,
 }
 
 #[derive(Clone, Copy)]
@@ -55,7 +57,7 @@ enum Step {
     Say(Epoch, Body),
     /// The position changed: look again.
     Again,
-    /// There is nothing to say before the next wave.
+    /// There is nothing to say before the next turn.
     Idle,
     /// Something is being recalled from the workers.
     Lacking(watch::Receiver<()>),
@@ -65,7 +67,8 @@ impl Subscription {
     pub(crate) fn new(shared: Arc<Shared>, followed: Box<[Followed]>, after: Option<Epoch>, every: Duration) -> Self {
         shared.subscribers.fetch_add(1, Relaxed);
         let position = after.map_or(Position::Empty(Epoch(1)), Position::Resuming);
-        Subscription { shared, followed, position, every, spoke: Instant::now(), started: false }
+        let ticket = shared.pacer.line_up();
+        Subscription { shared, followed, position, every, spoke: Instant::now(), resting: false, ticket }
     }
 
     pub(crate) fn dropped(shared: Arc<Shared>, last: Epoch) -> Self {
@@ -89,11 +92,15 @@ impl Subscription {
 
     /// The next message of a stream, or `None` after its `end`.
     pub async fn next(&mut self) -> Option<Message> {
-        if self.started && !self.every.is_zero() && !matches!(self.position, Position::Ended(_)) {
-            Box::pin(sleep_until(self.spoke + self.every)).await;
+        if self.resting {
+            if !self.every.is_zero() {
+                Box::pin(sleep_until(self.spoke + self.every)).await;
+            }
+            self.wait(None).await;
+            self.resting = false;
         }
         loop {
-            let (wave, shown) = (self.shared.waves.latest(), self.shared.visible());
+            let shown = self.shared.visible();
             let recalled = match self.step(shown).await? {
                 Step::Say(epoch, body) => return Some(self.say(epoch, body, &shown)),
                 Step::Again => continue,
@@ -106,7 +113,7 @@ impl Subscription {
             {
                 return Some(self.say(epoch, Body::Progress, &shown));
             }
-            self.wait(wave, recalled).await;
+            self.wait(recalled).await;
         }
     }
 
@@ -114,7 +121,7 @@ impl Subscription {
     pub async fn poll(&mut self, wait: Duration) -> Option<Message> {
         let (start, held) = (Instant::now(), self.epoch());
         loop {
-            let (wave, shown) = (self.shared.waves.latest(), self.shared.visible());
+            let shown = self.shared.visible();
             let (wait, recalled) = match self.step(shown).await? {
                 Step::Say(epoch, body) => match self.say(epoch, body, &shown) {
                     Message { body: Body::Progress, .. } => continue,
@@ -130,7 +137,7 @@ impl Subscription {
                 Step::Idle => (wait, None),
                 Step::Lacking(recalled) => (wait.max(RECALL_WAIT_MAX), Some(recalled)),
             };
-            timeout_at(start + wait, self.wait(wave, recalled)).await.ok()?;
+            timeout_at(start + wait, self.wait(recalled)).await.ok()?;
         }
     }
 
@@ -139,14 +146,18 @@ impl Subscription {
         self.say(self.epoch().unwrap_or_default(), Body::End(reason), &self.shared.visible())
     }
 
-    async fn wait(&self, wave: Wave, recalled: Option<watch::Receiver<()>>) {
-        let wave = self.shared.waves.after(wave);
-        let Some(mut recalled) = recalled else { return wave.await };
-        tokio::select! {
-            biased;
-            () = wave => {}
-            _ = Box::pin(recalled.changed()) => {}
+    /// For its turn, or for a recall if that comes first.
+    async fn wait(&mut self, recalled: Option<watch::Receiver<()>>) {
+        let turn = self.shared.pacer.turn(self.ticket);
+        match recalled {
+            None => turn.await,
+            Some(mut recalled) => tokio::select! {
+                biased;
+                () = turn => {}
+                _ = Box::pin(recalled.changed()) => return,
+            },
         }
+        self.ticket = self.shared.pacer.line_up();
     }
 
     fn say(&mut self, epoch: Epoch, body: Body, shown: &Sealed) -> Message {
@@ -155,7 +166,7 @@ impl Subscription {
             (_, resuming @ Position::Resuming(_)) => resuming,
             _ => Position::Holding(epoch),
         };
-        (self.spoke, self.started) = (Instant::now(), true);
+        (self.spoke, self.resting) = (Instant::now(), !matches!(body, Body::End(_)));
         let lag = if epoch == shown.epoch { self.shared.since(shown.time) } else { self.shared.age(epoch) };
         Message { epoch, lag, body }
     }

@@ -1,9 +1,8 @@
 //! `freshet gateway`: the node that clients talk to.
 
 use std::net::{SocketAddr, ToSocketAddrs};
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
-use std::time::Duration;
 
 use anyhow::{Context, Result};
 use freshet_gateway::Options;
@@ -45,12 +44,13 @@ pub struct Flags {
     /// The most clients at once [default: as many as the limit on open files allows]
     #[arg(long)]
     max_connections: Option<NonZeroUsize>,
-    /// Threads that write to subscribers. One serves about 20,000
-    #[arg(long, default_value = "4")]
+    /// Threads that write to subscribers. One serves about 15,000
+    #[arg(long, default_value = "2")]
     threads: NonZeroUsize,
-    /// Thousands of subscribers get merged deltas up to this far apart. Less is fresher, and costs more CPU
-    #[arg(long, default_value = "400ms", value_parser = humantime::parse_duration, value_name = "TIME")]
-    max_pacing: Duration,
+    /// Messages a second to all subscribers, evenly spaced. Thousands of them get merged deltas, at most 400 ms apart.
+    /// More is fresher, and costs more CPU
+    #[arg(long, default_value = "30000", value_name = "COUNT")]
+    message_rate: NonZeroU32,
     /// Where `freshet demo` listens for the console's buttons
     #[arg(long, hide = true)]
     demo_socket: Option<PathBuf>,
@@ -74,7 +74,7 @@ pub async fn run(flags: Flags) -> Result<()> {
         secrets: flags.secrets,
         connections_max: flags.max_connections.map_or((files - FILES_RESERVED.min(files / 2)) as usize, Into::into),
         delivery_threads: flags.threads,
-        pacing_max: flags.max_pacing,
+        message_rate: flags.message_rate,
         demo: flags.demo_socket,
     };
     let join = async {

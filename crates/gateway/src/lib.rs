@@ -18,7 +18,7 @@ mod tls;
 mod turns;
 
 use std::net::SocketAddr;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::ops::Deref;
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -63,8 +63,8 @@ pub struct Options {
     pub connections_max: usize,
     /// The threads that write to subscribers. They are apart from all others, so a crowd can't slow ingestion.
     pub delivery_threads: NonZeroUsize,
-    /// How far apart a crowd's messages may be spaced to save CPU.
-    pub pacing_max: Duration,
+    /// Messages a second to all subscribers. Beyond it, each holds more epochs.
+    pub message_rate: NonZeroU32,
     /// The socket of the `freshet demo` that started this gateway, if one did.
     pub demo: Option<PathBuf>,
 }
@@ -139,7 +139,7 @@ impl Gateway {
     ) -> (Gateway, impl Future<Output = ()> + Send + use<>) {
         let (name, access) = (options.name.clone(), access::Access::new(options.token.as_deref()));
         let (uplink, linking) = freshet_uplink::connect(name.clone(), store, network, Clock::System);
-        let (delivery, delivering) = freshet_delivery::start(uplink.clone(), options.pacing_max);
+        let (delivery, delivering) = freshet_delivery::start(uplink.clone(), options.message_rate);
         let cores = limits::Cores::share(1);
         let parts = Parts {
             name,

@@ -59,6 +59,8 @@ fn tune(socket: &TcpStream) -> std::io::Result<()> {
     {
         SockRef::from(socket).set_tcp_notsent_lowat(UNSENT_BYTES_MAX)?;
         SockRef::from(socket).set_tcp_user_timeout(Some(STALL_MAX))?;
+        // A subscriber has a packet or two in flight. If the wait doubled with each loss, four would cost it 3 s.
+        SockRef::from(socket).set_tcp_thin_linear_timeouts(true)?;
     }
     Ok(())
 }

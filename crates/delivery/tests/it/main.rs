@@ -7,12 +7,12 @@ use std::time::Duration;
 use freshet_client::{Message, Replica};
 use freshet_delivery::{Delivery, Interest, Json, Subscription};
 use freshet_protocol::Epoch;
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep, timeout};
-use world::{EPOCH_INTERVAL, Handle, Rows, VIEWS};
+use world::{EPOCH_INTERVAL, Handle, MESSAGE_RATE, Rows, VIEWS};
 
 const SECOND: Duration = Duration::from_secs(1);
 
@@ -169,4 +169,36 @@ async fn a_crowd_costs_the_workers_no_more_questions_than_one_subscriber_of_each
     };
     let (few, many) = (questions(VIEWS).await, questions(5000).await);
     assert!(many <= few + few / 20, "{many} questions for a crowd, and {few} for a few");
+}
+
+/// When each of a crowd got its messages over three seconds, once all have settled, in milliseconds.
+async fn arrivals(crowd: u32) -> Vec<Vec<u128>> {
+    let ((_world, delivery), start) = (world::start(4).await, Instant::now());
+    let listen = |_| {
+        let delivery = delivery.clone();
+        tokio::spawn(async move {
+            let interest = Interest { views: vec!["v1".into()], ..Interest::default() };
+            let (mut subscription, mut times) = (delivery.subscribe(interest).await.unwrap(), Vec::new());
+            while start.elapsed() < 5 * SECOND {
+                subscription.next().await;
+                times.push(start.elapsed().as_millis());
+            }
+            times.into_iter().filter(|time| (2000..5000).contains(time)).collect()
+        })
+    };
+    try_join_all((0..crowd).map(listen)).await.unwrap()
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_few_get_every_epoch_and_a_crowd_is_spread_evenly() {
+    // The last crowd is too large for the rate, and is served every 400 ms all the same.
+    for (crowd, gap_ms) in [(100, 100), (MESSAGE_RATE / 4, 250), (MESSAGE_RATE, 400)] {
+        let arrivals = arrivals(crowd).await;
+        let gaps = arrivals.iter().flat_map(|times| times.windows(2).map(|pair| pair[1] - pair[0]));
+        assert_eq!(gaps.clone().find(|gap| gap.abs_diff(gap_ms) > 10), None, "among {crowd}");
+        let mut all = arrivals.concat();
+        all.sort_unstable();
+        let burst = all.chunk_by(|a, b| a == b).map(<[_]>::len).max().unwrap();
+        assert!(burst <= 150, "{burst} of {crowd} were woken together");
+    }
 }

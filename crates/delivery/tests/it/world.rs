@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep};
 
 pub const VIEWS: u32 = 8;
 pub const EPOCH_INTERVAL: Duration = Duration::from_millis(100);
+pub const MESSAGE_RATE: u32 = 10_000;
 /// In epochs. View 0 is over its budget, and keeps less.
 pub const RETENTION: u64 = 600;
 const RETENTION_OF_VIEW_0: u64 = 200;
@@ -85,7 +86,7 @@ pub async fn start(seed: u64) -> (Handle, Delivery) {
     })));
     let (uplink, linking) =
         freshet_uplink::connect("g".into(), store, Network::over(Wire(handle.clone(), inbox)), clock);
-    let (delivery, delivering) = freshet_delivery::start(uplink, Duration::MAX);
+    let (delivery, delivering) = freshet_delivery::start(uplink, MESSAGE_RATE.try_into().unwrap());
     let sealer = handle.clone();
     tokio::spawn(linking);
     tokio::spawn(delivering);

@@ -117,7 +117,7 @@ pub fn options(listen: SocketAddr) -> Options {
         tls: None,
         allowed_origins: Vec::new(),
         secrets: None,
-        pacing_max: Duration::MAX,
+        message_rate: 40_000.try_into().unwrap(),
         connections_max: 500,
         delivery_threads,
         demo: None,
