@@ -2,6 +2,7 @@
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use bytes::Bytes;
 use freshet_plan::{Column, Type, View};
 use freshet_protocol::results::Failure;
 use freshet_protocol::{CatalogVersion, Epoch, ViewId};
@@ -16,6 +17,8 @@ use crate::{Delta, compute, lock};
 
 /// Subscribers in step share one merge. This many leaves room for those of every `every_ms` and a few stragglers.
 const MERGES_MAX: usize = 32;
+/// Changes up to this size are merged on the spot, which takes a few microseconds and is cheaper than keeping a [`Merge`].
+const SMALL_BYTES_MAX: usize = 4096;
 
 /// From one epoch to a later one.
 type Span = (Epoch, Epoch);
@@ -50,17 +53,23 @@ pub(crate) struct State {
     /// Recalled changes are old, so they need sparing until their subscribers have had their turn.
     pub spared_until: Instant,
     merges: Vec<Merge>,
-    /// The last unfiltered delta that was made. The next subscriber mostly wants the same, and finds it here without a
-    /// cache miss.
-    usual: Option<(Span, Option<Arc<Delta>>)>,
+    /// The last small, unfiltered delta that was made. The next subscriber mostly wants the same.
+    usual: Option<Usual>,
 }
 
-/// The net change over the epochs with changes from `first` to `last`, divided by these filter columns.
+/// A net change, divided by these filter columns.
 struct Merge {
-    first: Epoch,
-    last: Epoch,
+    /// The first and the last of its epochs that have changes.
+    changed: Span,
     columns: Arc<[usize]>,
     deltas: Arc<OnceCell<Deltas>>,
+}
+
+struct Usual {
+    /// From the epoch held to the one wanted.
+    asked: Span,
+    changed: Span,
+    delta: Option<Arc<Delta>>,
 }
 
 /// Changes taken from a ring, which stay good although it moves on.
@@ -70,10 +79,8 @@ pub(crate) enum Found {
 }
 
 pub(crate) struct Unmerged {
-    epochs: Span,
     deltas: Arc<OnceCell<Deltas>>,
-    /// Empty if the merge has been made after all.
-    changes: Vec<bytes::Bytes>,
+    changes: Vec<Bytes>,
 }
 
 impl Channel {
@@ -107,38 +114,45 @@ impl Channel {
 
 impl State {
     /// The changes of `after + 1 ..= upto`, which the ring must hold, or `None` if there are none.
-    pub fn take(&mut self, after: Epoch, upto: Epoch, filter: &Filter) -> Option<Found> {
-        if let Some((epochs, delta)) = &self.usual
-            && *epochs == (after, upto)
-            && filter.columns.is_empty()
-        {
-            return delta.clone().map(Found::Ready);
+    pub fn take(&mut self, shape: &Arc<Shape>, after: Epoch, upto: Epoch, filter: &Filter) -> Option<Found> {
+        let usual = self.usual.as_mut().filter(|_| filter.columns.is_empty());
+        if let Some(usual) = usual.as_ref().filter(|usual| usual.asked == (after, upto)) {
+            return usual.delta.clone().map(Found::Ready);
         }
         let changes = self.ring.between(after, upto);
-        let (first, last) = (changes.clone().next()?.0, changes.clone().next_back()?.0);
-        let same =
-            |merge: &&Merge| (merge.first, merge.last) == (first, last) && merge.columns.iter().eq(&*filter.columns);
+        let changed = (changes.clone().next()?.0, changes.clone().next_back()?.0);
+        if let Some(usual) = usual.filter(|usual| usual.changed == changed) {
+            usual.asked = (after, upto);
+            return usual.delta.clone().map(Found::Ready);
+        }
+        let changes = changes.map(|(_, rows)| rows);
+        if filter.columns.is_empty() && changes.clone().map(Bytes::len).sum::<usize>() <= SMALL_BYTES_MAX {
+            let delta = Deltas::new(shape, changes, &[]).get(filter);
+            self.usual = Some(Usual { asked: (after, upto), changed, delta: delta.clone() });
+            return delta.map(Found::Ready);
+        }
+        let same = |merge: &&Merge| merge.changed == changed && merge.columns.iter().eq(&*filter.columns);
         let deltas = match self.merges.iter().rev().find(same) {
             Some(merge) => merge.deltas.clone(),
             None => {
                 if self.merges.len() == MERGES_MAX {
                     self.merges.remove(0);
                 }
-                let deltas = Arc::<OnceCell<_>>::default();
-                self.merges.push(Merge { first, last, columns: filter.columns.clone(), deltas: deltas.clone() });
-                deltas
+                let merge = Merge { changed, columns: filter.columns.clone(), deltas: Arc::default() };
+                self.merges.push_mut(merge).deltas.clone()
             }
         };
-        let changes = if deltas.initialized() { Vec::new() } else { changes.map(|(_, rows)| rows.clone()).collect() };
-        Some(Found::Unmerged(Unmerged { epochs: (after, upto), deltas, changes }.into()))
+        match deltas.get() {
+            Some(deltas) => deltas.get(filter).map(Found::Ready),
+            None => Some(Found::Unmerged(Unmerged { deltas, changes: changes.cloned().collect() }.into())),
+        }
     }
 
     /// Subscribers always go to the newest epoch shown, so nobody will want a merge that a later change has outdated.
     pub fn forget_merges(&mut self, shown: Epoch) {
-        self.usual.take_if(|((_, upto), _)| *upto < shown);
         if !self.merges.is_empty() {
             let latest = self.ring.latest_change(shown);
-            self.merges.retain(|merge| latest.is_some_and(|latest| merge.last >= latest));
+            self.merges.retain(|merge| latest.is_some_and(|latest| merge.changed.1 >= latest));
         }
     }
 }
@@ -155,14 +169,10 @@ impl Found {
 
 impl Unmerged {
     async fn net(self, channel: &Channel, filter: &Filter) -> Option<Arc<Delta>> {
-        let Unmerged { epochs, deltas, changes } = self;
+        let Unmerged { deltas, changes } = self;
         let (shape, columns) = (channel.shape.clone(), filter.columns.clone());
         let bytes = changes.iter().map(|rows| rows.len()).sum();
-        let merge = || compute(bytes, move || Deltas::new(&shape, &changes, &columns));
-        let delta = deltas.get_or_init(merge).await.get(filter);
-        if filter.columns.is_empty() {
-            channel.state().usual = Some((epochs, delta.clone()));
-        }
-        delta
+        let merge = || compute(bytes, move || Deltas::new(&shape, changes.iter(), &columns));
+        deltas.get_or_init(merge).await.get(filter)
     }
 }

@@ -6,9 +6,9 @@
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
-use foldhash::{HashMap, HashSet};
-use freshet_formats::JsonRows;
-use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec, Rows};
+use foldhash::HashMap;
+use freshet_formats::write_value;
+use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec, Field};
 use tokio::sync::OnceCell;
 
 use crate::{Shape, compute};
@@ -39,8 +39,8 @@ pub(crate) enum Deltas {
 }
 
 impl Deltas {
-    pub fn new(shape: &Arc<Shape>, changes: &[Bytes], columns: &[usize]) -> Deltas {
-        let net = Changes::net(changes.iter().flat_map(|rows| Changes::read(rows)));
+    pub fn new<'a>(shape: &Arc<Shape>, changes: impl Iterator<Item = &'a Bytes>, columns: &[usize]) -> Deltas {
+        let net = Changes::net(changes.flat_map(|rows| Changes::read(rows)));
         let delta = |changes| {
             Arc::new(Delta { shape: shape.clone(), changes, json: OnceCell::new(), removals: OnceLock::new() })
         };
@@ -76,59 +76,76 @@ impl Delta {
         self.removals.get_or_init(index).get(row).copied().unwrap_or(0)
     }
 
+    /// Row by row. Most deltas have only a few, and making columns of them would cost several times as much.
     fn encode(&self) -> Bytes {
-        let shape = &*self.shape;
-        let batches = |sign: i64| shape.batches(self.changes.iter().filter(move |(_, count)| count.signum() == sign));
-        let (mut put, mut delete) = (Vec::new(), Vec::new());
-        let mut replaced = HashSet::<Box<[u8]>>::default();
-        for batch in batches(1) {
-            if let Some(key) = &shape.key {
-                replaced.extend(shape.keys(&batch, key).iter().map(Box::from));
-            }
-            shape.write_rows(&batch, &mut put);
-        }
-        for batch in batches(-1) {
-            let Some(key) = &shape.key else {
-                shape.write_rows(&batch, &mut delete);
-                continue;
-            };
-            let json = JsonRows::new(&batch.columns, &shape.types);
-            for (row, _) in shape.keys(&batch, key).iter().enumerate().filter(|(_, key)| !replaced.contains(*key)) {
-                delete.push(b',');
-                json.write_columns(row, key, &mut delete);
-            }
-        }
-        let mut json = serde_json::to_vec(&shape.name).expect("a string is JSON");
-        let mut before: &[u8] = b":{";
-        for (name, rows) in [(&b"\"put\":["[..], put), (b"\"delete\":[", delete)] {
-            if let Some((_comma, rows)) = rows.split_first() {
-                [before, name, rows, b"]"].iter().for_each(|part| json.extend_from_slice(part));
-                before = b",";
+        let (shape, fields) = (&*self.shape, self.shape.codec.fields());
+        let mut json = Vec::with_capacity(shape.name.len() + 32 + 2 * self.changes.as_bytes().len());
+        serde_json::to_writer(&mut json, &shape.name).expect("a vector takes any write");
+        json.extend_from_slice(b":{");
+        write_list(&mut json, "put", 1, &self.changes, fields.iter());
+        match &shape.key {
+            None => write_list(&mut json, "delete", -1, &self.changes, fields.iter()),
+            Some(key) => {
+                write_list(&mut json, "delete", -1, &self.keys(key), key.iter().map(|column| &fields[*column]))
             }
         }
         json.push(b'}');
         json.into()
     }
+
+    /// The net change of the keys, in which one whose row was replaced cancels out. They are compared as they are
+    /// shown, since a client can't know that `-0` is the key `0`.
+    fn keys(&self, key: &[usize]) -> Changes {
+        let mut keys = Changes::with_capacity(self.changes.as_bytes().len());
+        let (mut fields, mut bytes) = (Vec::new(), Vec::with_capacity(64));
+        let in_reach = &self.shape.codec.fields()[..key.iter().max().map_or(0, |last| last + 1)];
+        for (mut row, count) in self.changes.iter() {
+            fields.clear();
+            fields.extend(in_reach.iter().map(|field| row.split_off(..field.len(row)).expect("a whole field")));
+            bytes.clear();
+            key.iter().for_each(|column| bytes.extend_from_slice(fields[*column]));
+            keys.push(&bytes, count);
+        }
+        keys.consolidate()
+    }
+}
+
+/// Adds a member to an open object, with each copy of the rows whose counts have this sign. An empty one is left out.
+fn write_list<'a>(
+    json: &mut Vec<u8>,
+    name: &str,
+    sign: i64,
+    changes: &Changes,
+    fields: impl Iterator<Item = &'a Field> + Clone,
+) {
+    let copies = |(row, count): (_, i64)| std::iter::repeat_n(row, (count * sign).max(0) as usize);
+    let mut rows = changes.iter().flat_map(copies).peekable();
+    if rows.peek().is_none() {
+        return;
+    }
+    json.extend((json.last() != Some(&b'{')).then_some(b','));
+    [b"\"", name.as_bytes(), b"\":"].iter().for_each(|part| json.extend_from_slice(part));
+    write_array(json, rows, |json, mut row: &[u8]| {
+        write_array(json, fields.clone(), |json, field| write_value(&field.take_value(&mut row), field.ty, json));
+    });
+}
+
+fn write_array<T>(json: &mut Vec<u8>, items: impl Iterator<Item = T>, mut write: impl FnMut(&mut Vec<u8>, T)) {
+    json.push(b'[');
+    for (position, item) in items.enumerate() {
+        json.extend((position > 0).then_some(b','));
+        write(json, item);
+    }
+    json.push(b']');
 }
 
 impl Shape {
-    pub(crate) fn batches<'a>(&'a self, changes: impl Iterator<Item = (&'a [u8], i64)>) -> impl Iterator<Item = Batch> {
+    fn batches<'a>(&'a self, changes: impl Iterator<Item = (&'a [u8], i64)>) -> impl Iterator<Item = Batch> {
         let mut changes = changes.peekable();
         std::iter::from_fn(move || {
             changes.peek()?;
             Some(self.codec.batch(changes.by_ref().take(BATCH_ROWS_MAX)))
         })
-    }
-
-    /// Writes each row as often as it is added or removed, with a comma before it.
-    pub(crate) fn write_rows(&self, batch: &Batch, out: &mut Vec<u8>) {
-        let json = JsonRows::new(&batch.columns, &self.types);
-        for (row, count) in batch.counts.iter().enumerate() {
-            for _ in 0..count.unsigned_abs() {
-                out.push(b',');
-                json.write_row(row, out);
-            }
-        }
     }
 
     /// Groups rows by the values of some columns, encoded as a key.
@@ -139,7 +156,8 @@ impl Shape {
     ) -> HashMap<Box<[u8]>, Changes> {
         let (mut groups, mut rows) = (HashMap::<Box<[u8]>, Changes>::default(), changes.clone());
         for batch in self.batches(changes) {
-            for (values, (row, count)) in self.keys(&batch, columns).iter().zip(&mut rows) {
+            let arrays: Vec<_> = columns.iter().map(|column| batch.columns[*column].clone()).collect();
+            for (values, (row, count)) in self.key_codec(columns).encode(&arrays, batch.len()).iter().zip(&mut rows) {
                 match groups.get_mut(values) {
                     Some(group) => group.push(row, count),
                     None => groups.entry(values.into()).or_default().push(row, count),
@@ -151,10 +169,5 @@ impl Shape {
 
     pub(crate) fn key_codec(&self, columns: &[usize]) -> Codec {
         Codec::keys(&columns.iter().map(|column| self.types[*column]).collect::<Vec<_>>())
-    }
-
-    fn keys(&self, batch: &Batch, columns: &[usize]) -> Rows {
-        let arrays: Vec<_> = columns.iter().map(|column| batch.columns[*column].clone()).collect();
-        self.key_codec(columns).encode(&arrays, batch.len())
     }
 }

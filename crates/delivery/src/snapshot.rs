@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use foldhash::HashMap;
+use freshet_formats::JsonRows;
 use freshet_protocol::Epoch;
 use freshet_rows::{Batch, Changes, varint};
 use tokio::sync::{OnceCell, OwnedSemaphorePermit};
@@ -128,7 +129,11 @@ impl Snapshot {
             return Some(json.clone());
         }
         let (batch, mut json) = (self.next_batch()?, Vec::new());
-        self.shape.write_rows(&batch, &mut json);
+        let rows = JsonRows::new(&batch.columns, &self.shape.types);
+        for row in batch.counts.iter().enumerate().flat_map(|(row, count)| std::iter::repeat_n(row, *count as usize)) {
+            json.push(b',');
+            rows.write_row(row, &mut json);
+        }
         let json = Bytes::from(json);
         if shareable && self.is_finished() {
             *lock(&self.base.json) = Some((self.epoch, json.clone()));

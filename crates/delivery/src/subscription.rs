@@ -266,7 +266,7 @@ impl Subscription {
         }
         match state.ring.coverage(after) {
             _ if after == upto => Taken::Changes(None),
-            Coverage::Held => Taken::Changes(state.take(after, upto, &followed.filter)),
+            Coverage::Held => Taken::Changes(state.take(&followed.channel.shape, after, upto, &followed.filter)),
             Coverage::Missing => {
                 self.shared.recall.want_changes(&followed.channel, state, after);
                 Taken::Lacking(followed.channel.recalled.subscribe())

@@ -30,27 +30,18 @@ impl JsonRows {
     }
 
     pub fn write_row(&self, row: usize, out: &mut Vec<u8>) {
-        write_array(self.columns.iter(), row, out);
-    }
-
-    /// Only these columns of the row, such as its key.
-    pub fn write_columns(&self, row: usize, columns: &[usize], out: &mut Vec<u8>) {
-        write_array(columns.iter().map(|&column| &self.columns[column]), row, out);
-    }
-}
-
-fn write_array<'a>(columns: impl Iterator<Item = &'a Column>, row: usize, out: &mut Vec<u8>) {
-    out.push(b'[');
-    for (position, column) in columns.enumerate() {
-        if position > 0 {
-            out.push(b',');
+        out.push(b'[');
+        for (position, column) in self.columns.iter().enumerate() {
+            if position > 0 {
+                out.push(b',');
+            }
+            match &column.nulls {
+                Some(nulls) if nulls.is_null(row) => out.extend_from_slice(b"null"),
+                _ => (column.write)(row, out),
+            }
         }
-        match &column.nulls {
-            Some(nulls) if nulls.is_null(row) => out.extend_from_slice(b"null"),
-            _ => (column.write)(row, out),
-        }
+        out.push(b']');
     }
-    out.push(b']');
 }
 
 /// The common types are written straight from their arrays.
@@ -90,6 +81,7 @@ pub fn write_value(value: &Value, ty: Type, out: &mut Vec<u8>) {
         (Value::Bool(value), _) => write_plain(value, out),
         (Value::Int(value), Type::Int2 | Type::Int4 | Type::Int8) => write_plain(value, out),
         (Value::Int(micros), Type::Timestamp | Type::TimestampTz) => write_timestamp(*micros, out),
+        (Value::Numeric(units), Type::Numeric { scale, .. }) if ty != QUOTIENT => write_decimal(*units, scale, out),
         (Value::Float(bits), Type::Float4) => write_float(f64::from_bits(*bits) as f32, out),
         (Value::Float(bits), _) => write_float(f64::from_bits(*bits), out),
         _ => write_plain(print(value, ty), out),

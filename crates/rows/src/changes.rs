@@ -9,6 +9,10 @@ use crate::{BATCH_ROWS_MAX, Batch, Codec, Malformed, varint};
 pub struct Changes(Vec<u8>);
 
 impl Changes {
+    pub fn with_capacity(bytes: usize) -> Changes {
+        Changes(Vec::with_capacity(bytes))
+    }
+
     /// Checks the framing of bytes from outside.
     pub fn check(mut bytes: &[u8]) -> Result<(), Malformed> {
         while !bytes.is_empty() {
@@ -64,10 +68,15 @@ impl Changes {
 
     /// As [`Changes::consolidate`], of rows from anywhere.
     pub fn net<'a>(changes: impl IntoIterator<Item = (&'a [u8], i64)>) -> Changes {
-        let mut changes: Vec<_> = changes.into_iter().collect();
-        changes.sort_unstable_by_key(|(row, _)| *row);
-        let sums = changes.chunk_by(|a, b| a.0 == b.0).map(|run| (run[0].0, run.iter().map(|(_, count)| count).sum()));
-        sums.filter(|(_, count)| *count != 0).collect()
+        // Most are small, and growing by doubling would be most of their cost.
+        let mut sorted = Vec::with_capacity(32);
+        sorted.extend(changes);
+        sorted.sort_unstable_by_key(|(row, _)| *row);
+        sorted.dedup_by(|later, first| (later.0 == first.0).then(|| first.1 += later.1).is_some());
+        sorted.retain(|(_, count)| *count != 0);
+        let mut net = Changes::with_capacity(sorted.iter().map(|(row, _)| row.len() + 2).sum());
+        net.extend(sorted);
+        net
     }
 
     pub fn to_batch(&self, codec: &Codec) -> Batch {

@@ -19,7 +19,12 @@ fn read(format: Format, ty: Type, body: impl AsRef<[u8]>) -> String {
         Ok(pieces) => {
             for piece in pieces {
                 let rows = JsonRows::new(&piece, &[Type::Int8, ty]);
-                (0..piece[0].len()).for_each(|row| rows.write_row(row, &mut json));
+                for row in 0..piece[0].len() {
+                    rows.write_row(row, &mut json);
+                    let mut alone = Vec::new();
+                    freshet_formats::write_value(&freshet_rows::value_at(&piece[1], row), ty, &mut alone);
+                    assert!(json.ends_with(&[b",", &alone[..], b"]"].concat()), "a value is written as in its column");
+                }
             }
         }
     }

@@ -4,6 +4,7 @@
 //! message is put together from shared bytes and written in one system call. While that write waits for a slow reader,
 //! nothing queues up behind it.
 
+use std::cell::Cell;
 use std::io::{self, Cursor, Write};
 use std::sync::{Arc, Mutex};
 
@@ -17,12 +18,15 @@ use crate::Grant;
 
 /// Left free before a piece, for the length of its chunk or the header of its frame.
 const PREFIX_BYTES: usize = 10;
-/// Most messages fit, so that their buffer is allocated once.
-const MESSAGE_BYTES_USUAL: usize = 2048;
 /// The largest control frame. A subscriber has nothing longer to say.
 const INBOUND_BYTES_MAX: usize = 131;
 /// A close frame with the code 1000, "normal".
 const WEBSOCKET_CLOSE: &[u8] = b"\x88\x02\x03\xe8";
+
+thread_local! {
+    /// The buffer of the last message that this thread finished, which is still in its cache.
+    static SPARE: Cell<Vec<u8>> = const { Cell::new(Vec::new()) };
+}
 
 #[derive(Clone, Copy)]
 pub(super) enum Framing {
@@ -98,7 +102,7 @@ impl Stream {
 
 impl Framing {
     async fn send(self, socket: &mut (impl AsyncWrite + Unpin), message: Message) -> io::Result<()> {
-        let mut out = Vec::with_capacity(MESSAGE_BYTES_USUAL);
+        let mut out = SPARE.take();
         out.resize(PREFIX_BYTES, 0);
         if let Framing::Http { events: true, .. } = self {
             write!(&mut out as &mut dyn Write, "id: {}\ndata: ", message.epoch)?;
@@ -109,6 +113,7 @@ impl Framing {
             let start = self.frame(&mut out, first, last);
             write(socket, &out[start..]).await?;
             if last {
+                SPARE.set(out);
                 return Ok(());
             }
             out.truncate(PREFIX_BYTES);

@@ -142,3 +142,14 @@ async fn one_who_resumes_from_before_a_view_was_built_gets_a_snapshot() {
         assert_eq!(cluster.get(0, &format!("/v1/subscribe?{query}")).await.0, status, "{query}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_comes_to_be_written_differently_is_deleted() {
+    let schema = "CREATE TABLE t (n INT, span INTERVAL PRIMARY KEY); CREATE MATERIALIZED VIEW v AS SELECT * FROM t";
+    let cluster = Cluster::start(schema).await;
+    let (mut subscription, mut held) = (Subscription::new(cluster.client(0), &["v"]), Replica::default());
+    for row in ["(1, '1 month')", "(2, '30 days')"] {
+        follow(&mut subscription, &mut held, cluster.sql(&format!("INSERT INTO t VALUES {row}")).await).await;
+        assert_holds(&cluster, &held, "true").await;
+    }
+}
