@@ -5,6 +5,7 @@ from __future__ import annotations
 import http.client
 import itertools
 import json
+import random
 import threading
 import time
 import uuid
@@ -18,6 +19,8 @@ RETRY_PAUSE_SECONDS = 0.2
 ACK_WAIT_SECONDS = 15
 # A subscription gets some message every second, or every `every_ms`.
 SILENCE_SECONDS_MAX = 10
+# All the subscribers of a gateway lose it together, and should not come back together.
+RECONNECT_SPREAD_SECONDS = 0.8
 
 
 class Error(Exception):
@@ -76,6 +79,7 @@ class Client:
                 time.sleep(RETRY_PAUSE_SECONDS)
             except Unavailable as error:
                 time.sleep(error.pause_seconds)
+            time.sleep(random.uniform(0, RECONNECT_SPREAD_SECONDS))
 
     def live(self, views: Sequence[str], every_ms: int = 0, filters: Mapping | None = None) -> Iterator[Live]:
         """Gives one and the same collection after each message, so at least every second."""

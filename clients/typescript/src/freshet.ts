@@ -5,6 +5,8 @@ const RETRY_PAUSE_MS = 200;
 const ACK_WAIT_MS = 15_000;
 /** A subscription gets some message every second, or every `everyMs`. */
 const SILENCE_MS_MAX = 10_000;
+/** All the subscribers of a gateway lose it together, and should not come back together. */
+const RECONNECT_SPREAD_MS = 800;
 
 export type Row = Record<string, unknown>;
 export type Column = { name: string; type: string };
@@ -88,6 +90,7 @@ export class Client {
         if (!(error instanceof Unavailable)) throw error;
         await sleep(error.pauseMs);
       }
+      if (!signal?.aborted) await sleep(Math.random() * RECONNECT_SPREAD_MS);
     }
   }
 

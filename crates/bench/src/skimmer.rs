@@ -2,10 +2,13 @@
 //!
 //! A general HTTP client spends as much on a message as the gateway does, and then the benchmark measures itself.
 
-use std::{io, sync::Arc, time::Duration};
+use std::{io, sync::Arc};
 
 use anyhow::{Result, anyhow, bail};
-use freshet_client::{Client, Epoch, Heading};
+use freshet_client::{
+    Client, Epoch, Heading,
+    patience::{CONNECT_WAIT_MAX, FIRST_MESSAGE_WAIT_MAX, SILENCE_MAX, reconnect_pause},
+};
 use httparse::Status::{Complete, Partial};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -13,11 +16,6 @@ use tokio::{
     time::{sleep, timeout},
 };
 
-const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
-/// A gateway sends something every second. One that is silent for this long is taken for lost.
-const SILENCE_MAX: Duration = Duration::from_secs(3);
-/// The first message may wait for a snapshot, or for the gateway to reach `after`.
-const FIRST_MESSAGE_WAIT_MAX: Duration = Duration::from_secs(10);
 const READ_BYTES: usize = 2048;
 
 pub struct Skimmer {
@@ -26,15 +24,16 @@ pub struct Skimmer {
     views: String,
     after: Option<Epoch>,
     connection: Option<(TcpStream, Dechunker)>,
+    pub connections: u32,
 }
 
 impl Skimmer {
     /// The gateways must speak plain HTTP, and the views' names must need no escaping.
     pub fn new(client: Arc<Client>, gateway: usize, views: &[String]) -> Skimmer {
-        Skimmer { client, gateway, views: views.join(","), after: None, connection: None }
+        Skimmer { client, gateway, views: views.join(","), after: None, connection: None, connections: 0 }
     }
 
-    /// After an interruption it resumes on the next gateway.
+    /// After an interruption it resumes on any other gateway, as the real client does.
     pub async fn next(&mut self) -> Result<Heading> {
         loop {
             let patience = if self.connection.is_some() { SILENCE_MAX } else { FIRST_MESSAGE_WAIT_MAX };
@@ -44,16 +43,18 @@ impl Skimmer {
                     return Ok(heading);
                 }
                 Ok(Err(error)) if !error.is::<io::Error>() => return Err(error),
-                _ => (self.connection, self.gateway) = (None, self.gateway + 1),
+                _ => self.connection = None,
             }
-            sleep(RECONNECT_PAUSE).await;
+            self.gateway += rand::random_range(1..self.client.gateways().len().max(2));
+            sleep(reconnect_pause()).await;
         }
     }
 
     /// An `io::Error` is an interruption.
     async fn receive(&mut self) -> Result<Heading> {
         if self.connection.is_none() {
-            self.connection = Some(self.connect().await?);
+            self.connection = Some(Box::pin(self.connect()).await?);
+            self.connections += 1;
         }
         let (socket, body) = self.connection.as_mut().expect("it was just made");
         loop {
@@ -67,7 +68,8 @@ impl Skimmer {
     async fn connect(&self) -> Result<(TcpStream, Dechunker)> {
         let url = &self.client.gateways()[self.gateway % self.client.gateways().len()];
         let host = url.host_str().unwrap_or_default();
-        let mut socket = TcpStream::connect(format!("{host}:{}", url.port().unwrap_or(80))).await?;
+        let socket = timeout(CONNECT_WAIT_MAX, TcpStream::connect(format!("{host}:{}", url.port().unwrap_or(80))));
+        let mut socket = socket.await.map_err(io::Error::from)??;
         let after = self.after.map(|epoch| format!("&after={epoch}")).unwrap_or_default();
         let token = self.client.token().map(|token| format!("Authorization: Bearer {token}\r\n")).unwrap_or_default();
         let target = format!("{}/v1/subscribe?views={}{after}", url.path().trim_end_matches('/'), self.views);

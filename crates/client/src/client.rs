@@ -8,9 +8,9 @@ use std::{
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use crate::patience::CONNECT_WAIT_MAX;
 use crate::{Column, Epoch, Error, Message, Placement, Row, Status};
 
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// The status is answered during faults too, so a gateway that is silent for this long is itself at fault.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -40,7 +40,7 @@ impl Client {
         };
         let gateways = gateways.iter().map(|address| parse(address.as_ref())).collect::<Result<Vec<_>, _>>()?;
         let first = gateways.first().ok_or_else(|| Error::Address(String::new()))?;
-        let mut http = reqwest::Client::builder().connect_timeout(CONNECT_TIMEOUT).no_proxy();
+        let mut http = reqwest::Client::builder().connect_timeout(CONNECT_WAIT_MAX).no_proxy();
         if gateways.iter().all(|url| url.scheme() == "http") {
             // Loading the system's certificates is slow, and fails on a machine that has none.
             http = http.tls_certs_only([]);

@@ -7,6 +7,7 @@
 mod client;
 mod error;
 mod message;
+pub mod patience;
 mod producer;
 mod replica;
 mod status;

@@ -4,13 +4,8 @@ use std::time::Duration;
 
 use reqwest::{Method, Response};
 
+use crate::patience::{FIRST_MESSAGE_WAIT_MAX, SILENCE_MAX, reconnect_pause};
 use crate::{Client, Epoch, Error, Message};
-
-const RECONNECT_PAUSE: Duration = Duration::from_millis(100);
-/// A gateway sends something every second. One that is silent for this much longer is taken for lost.
-const SILENCE_MAX: Duration = Duration::from_secs(3);
-/// The first message may wait for a snapshot, or for the gateway to reach `after`.
-const FIRST_MESSAGE_WAIT_MAX: Duration = Duration::from_secs(10);
 
 #[derive(Debug)]
 pub struct Subscription {
@@ -20,6 +15,7 @@ pub struct Subscription {
     every: Option<Duration>,
     after: Option<Epoch>,
     connection: Option<Connection>,
+    connections: u32,
 }
 
 #[derive(Debug)]
@@ -34,7 +30,7 @@ struct Connection {
 impl Subscription {
     pub fn new(client: Client, views: &[impl AsRef<str>]) -> Subscription {
         let views = views.iter().map(AsRef::as_ref).collect::<Vec<_>>().join(",");
-        Subscription { client, views, filters: Vec::new(), every: None, after: None, connection: None }
+        Subscription { client, views, filters: Vec::new(), every: None, after: None, connection: None, connections: 0 }
     }
 
     /// Continues from an epoch that the caller already holds.
@@ -53,6 +49,11 @@ impl Subscription {
     pub fn filter(mut self, column: &str, value: &str) -> Subscription {
         self.filters.push((format!("filter.{column}"), value.to_owned()));
         self
+    }
+
+    /// How many it has had so far.
+    pub fn connections(&self) -> u32 {
+        self.connections
     }
 
     /// Hangs up. The next message comes from another gateway.
@@ -79,7 +80,7 @@ impl Subscription {
                 return Ok(line);
             }
             self.interrupt();
-            tokio::time::sleep(RECONNECT_PAUSE).await;
+            tokio::time::sleep(reconnect_pause()).await;
         }
     }
 
@@ -94,8 +95,11 @@ impl Subscription {
             Ok(Ok(reply)) => {
                 let patience = FIRST_MESSAGE_WAIT_MAX + self.every.unwrap_or_default();
                 self.connection = Some(Connection { reply, received: Vec::new(), searched: 0, patience });
+                self.connections += 1;
             }
-            Ok(Err(Error::Unavailable { .. } | Error::Overloaded { .. })) => tokio::time::sleep(RECONNECT_PAUSE).await,
+            Ok(Err(Error::Unavailable { .. } | Error::Overloaded { .. })) => {
+                tokio::time::sleep(reconnect_pause()).await
+            }
             Ok(Err(error)) => return Err(error),
             Err(_) => self.client.turn_to_next_gateway(),
         }

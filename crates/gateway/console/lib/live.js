@@ -53,7 +53,8 @@ export class LiveViews {
         if (error instanceof Refusal && error.status < 429) this.ended = error.message;
       }
       this.connected = false;
-      await sleep(RETRY_PAUSE_MS);
+      // All the screens on a gateway lose it together, and should not come back together.
+      await sleep(RETRY_PAUSE_MS * (0.5 + Math.random()));
     }
   }
 
