@@ -1,6 +1,10 @@
 //! What one shard saw. Times are milliseconds since the run's start, which all shards share.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{
+    collections::BTreeMap,
+    ops::{AddAssign, Range},
+    time::Duration,
+};
 
 use freshet_client::{Epoch, Row};
 use serde::{Deserialize, Serialize};
@@ -39,11 +43,36 @@ pub struct Audience {
     pub arrivals: Vec<Arrival>,
     /// Snapshots other than a subscriber's first.
     pub extra_snapshots: u64,
+    pub resumptions: Resumptions,
     /// Subscribers that did not reach the last epoch in time.
     pub stragglers: u64,
     /// For the subscribers that keep their rows: each view's name and [`digest`] at the end.
     pub holdings: Vec<(String, u64)>,
     pub breaches: Vec<String>,
+}
+
+/// How subscribers went on after they had lost a connection.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Resumptions {
+    pub with_deltas: u64,
+    pub with_snapshots: u64,
+    /// From the last new epoch on one connection to the first on the next.
+    pub slowest_ms: u64,
+}
+
+impl Resumptions {
+    pub fn one(with_snapshot: bool, took: Duration) -> Resumptions {
+        let slowest_ms = took.as_millis() as u64;
+        Resumptions { with_deltas: (!with_snapshot).into(), with_snapshots: with_snapshot.into(), slowest_ms }
+    }
+}
+
+impl AddAssign for Resumptions {
+    fn add_assign(&mut self, other: Resumptions) {
+        self.with_deltas += other.with_deltas;
+        self.with_snapshots += other.with_snapshots;
+        self.slowest_ms = self.slowest_ms.max(other.slowest_ms);
+    }
 }
 
 /// At one moment, some subscribers came to hold the epochs above `after` and up to `epoch`.

@@ -8,7 +8,7 @@ use crate::{
     Options, Record,
     freshness::{Freshness, Percentiles},
     meter::{Readings, Role, Sample},
-    record::{Audience, NEVER, Sent},
+    record::{Audience, NEVER, Resumptions, Sent},
     verify::{self, Input, Verdict},
     workload,
 };
@@ -28,6 +28,7 @@ pub struct Report {
     pub abandoned_batches: usize,
     pub abandoned_events: u64,
     pub extra_snapshots: u64,
+    pub resumptions: Resumptions,
     pub freshness: Option<Percentiles>,
     pub freshness_by_minute: Vec<Option<Percentiles>>,
     pub freshness_by_second: Vec<Option<Percentiles>>,
@@ -90,6 +91,8 @@ impl Report {
             FaultFigures { second, label: label.clone(), freshness: freshness.during(second.saturating_sub(1)..end) }
         });
         let events = acknowledged.iter().map(|batch| batch.rows).sum();
+        let mut resumptions = Resumptions::default();
+        audiences.iter().for_each(|audience| resumptions += audience.resumptions);
         Ok(Report {
             options: options.clone(),
             views: cluster.answers.len(),
@@ -100,6 +103,7 @@ impl Report {
             abandoned_batches: abandoned.len(),
             abandoned_events: abandoned.iter().map(|batch| batch.rows).sum(),
             extra_snapshots: audiences.iter().map(|audience| audience.extra_snapshots).sum(),
+            resumptions,
             freshness: freshness.during(0..freshness.seconds()),
             freshness_by_minute: by(60),
             freshness_by_second: by(1),

@@ -22,7 +22,7 @@ use tokio::{
 
 use crate::{
     Options, Shard,
-    record::{Arrival, Audience, NEVER, digest},
+    record::{Arrival, Audience, NEVER, Resumptions, digest},
     skimmer::Skimmer,
 };
 
@@ -57,6 +57,7 @@ struct Subscriber {
     reader: Reader,
     epoch: Epoch,
     snapshots: u64,
+    resumptions: Resumptions,
     breach: Option<String>,
 }
 
@@ -72,7 +73,8 @@ impl Subscribers {
             } else {
                 Reader::Keeping(Subscription::new(client.preferring(gateway), &views).into(), Replica::default())
             };
-            let mut subscriber = Subscriber { reader, epoch: 0, snapshots: 0, breach: None };
+            let mut subscriber =
+                Subscriber { reader, epoch: 0, snapshots: 0, resumptions: Resumptions::default(), breach: None };
             async move {
                 timeout(SNAPSHOT_WAIT_MAX, subscriber.advance()).await.context(
                     "a subscriber got no snapshot\nhint: A process holds only so many files. Add gateways, or shards.",
@@ -116,6 +118,7 @@ impl Subscribers {
         for subscriber in self.reading.join_all().await {
             self.shared.note(subscriber.epoch, NEVER);
             audience.extra_snapshots += subscriber.snapshots - 1;
+            audience.resumptions += subscriber.resumptions;
             audience.breaches.extend(subscriber.breach);
             if subscriber.epoch < last {
                 audience.stragglers += 1;
@@ -133,9 +136,18 @@ impl Subscribers {
 
 impl Shared {
     fn note(&self, after: Epoch, epoch: Epoch) {
-        if let Some(start) = self.start.get().filter(|_| epoch > after) {
+        if let Some(start) = self.start.get() {
             let at_ms = start.elapsed().as_millis() as u64;
             *self.arrivals.lock().unwrap().entry((after, epoch, at_ms)).or_default() += 1;
+        }
+    }
+}
+
+impl Reader {
+    fn connections(&self) -> u32 {
+        match self {
+            Reader::Skimming(skimmer) => skimmer.connections,
+            Reader::Keeping(subscription, _) => subscription.connections(),
         }
     }
 }
@@ -144,9 +156,15 @@ impl Subscriber {
     async fn read(mut self, index: usize, shared: Arc<Shared>, mut stop: watch::Receiver<bool>) -> Subscriber {
         let follow = async {
             loop {
-                let after = self.epoch;
-                if let Err(error) = self.advance().await {
-                    return error;
+                let (after, began, snapshots) = (self.epoch, Instant::now(), self.snapshots);
+                let connections = self.reader.connections();
+                while self.epoch == after {
+                    if let Err(error) = self.advance().await {
+                        return error;
+                    }
+                }
+                if self.reader.connections() > connections {
+                    self.resumptions += Resumptions::one(self.snapshots > snapshots, began.elapsed());
                 }
                 shared.note(after, self.epoch);
                 shared.held[index].store(self.epoch, Relaxed);

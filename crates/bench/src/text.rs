@@ -4,7 +4,7 @@ use std::fmt::{self, Display, Formatter};
 
 use indicatif::{HumanBytes, HumanCount};
 
-use crate::{Report, freshness::Percentiles};
+use crate::{Report, freshness::Percentiles, record::Resumptions};
 
 const FAILURES_SHOWN: usize = 10;
 
@@ -58,6 +58,11 @@ impl Report {
         self.faults
             .iter()
             .try_for_each(|fault| line(&format!("{} at {} s", fault.label, fault.second), fault.freshness))?;
+        let Resumptions { with_deltas, with_snapshots, slowest_ms } = self.resumptions;
+        if with_deltas + with_snapshots > 0 {
+            write!(f, "resumed    {with_deltas} times with deltas and {with_snapshots} with a snapshot; ")?;
+            writeln!(f, "the slowest took {slowest_ms} ms")?;
+        }
         if self.extra_snapshots > 0 {
             writeln!(f, "           {} snapshots were sent in place of deltas", self.extra_snapshots)?;
         }
