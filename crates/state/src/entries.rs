@@ -190,14 +190,14 @@ impl Entries {
     #[inline]
     fn insert(&mut self, key: Key, value: &[u8]) {
         // Shards fill at one pace. Growing by a random share keeps them from all being copied in the same epoch.
-        let some_more = |amount: usize| amount * (16 + key.hash as usize % 16) / 64;
+        let some_more = |amount: usize| amount * (8 + key.hash as usize % 16) / 64;
         let size = Entry::size(key.bytes, value);
         if self.arena.len() + size > self.arena.capacity() {
             let spare = size + some_more(self.size() + size);
-            if self.size() * 8 < self.arena.len() * 7 { self.compact(spare) } else { self.arena.reserve_exact(spare) }
+            if self.size() * 8 < self.arena.len() * 7 { self.compact(spare) } else { self.reserve_bytes(spare) }
         }
         if (self.len() + 1) * 4 > self.buckets.len() * 3 {
-            self.rehash(self.buckets.len() + 2 * some_more(self.buckets.len()) + 4);
+            self.rehash(self.buckets.len() * 5 / 4 + some_more(self.buckets.len()) + 4);
         }
         self.point(Bucket::new(key.hash, self.arena.len()));
         Entry::append(&mut self.arena, key.bytes, value);
@@ -235,15 +235,29 @@ impl Entries {
     }
 
     fn rehash(&mut self, buckets: usize) {
+        let buckets = block_size(buckets * size_of::<Bucket>()) / size_of::<Bucket>();
         let old = std::mem::replace(&mut self.buckets, vec![Bucket::default(); buckets].into());
         old.iter().filter(|bucket| !bucket.is_free()).for_each(|bucket| self.point(*bucket));
     }
 
     /// Makes room for so many more entries, of so many bytes in all.
     pub fn reserve(&mut self, entries: usize, bytes: usize) {
-        self.arena.reserve_exact(bytes);
+        self.reserve_bytes(bytes);
         if (self.len() + entries) * 4 > self.buckets.len() * 3 {
             self.rehash((self.len() + entries) * 5 / 3 + 1);
+        }
+    }
+
+    fn reserve_bytes(&mut self, bytes: usize) {
+        self.arena.reserve_exact(block_size(self.arena.len() + bytes) - self.arena.len());
+    }
+
+    /// Gives back room that was reserved in vain.
+    pub fn trim(&mut self) {
+        if self.size() * 3 < self.arena.capacity() * 2 {
+            self.compact(self.size() / 8);
+        } else if self.len() * 3 < self.buckets.len() {
+            self.rehash(self.len() * 5 / 3 + 1);
         }
     }
 
@@ -276,6 +290,11 @@ impl Entries {
         };
         std::iter::from_fn(next).filter(|entry| !entry.dead).map(|entry| (entry.key, entry.value))
     }
+}
+
+/// What an allocator sets aside for so many bytes: the usual ones have four sizes for each doubling.
+fn block_size(bytes: usize) -> usize {
+    bytes.next_multiple_of((bytes.next_power_of_two() / 8).max(size_of::<Bucket>()))
 }
 
 #[inline]

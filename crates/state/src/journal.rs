@@ -51,14 +51,15 @@ impl Journal {
     /// The changes of the epochs in `(after, upto]`, oldest first.
     pub fn between(&self, after: Epoch, upto: Epoch) -> impl Iterator<Item = Change<'_>> {
         let epochs = self.epochs.iter().filter(move |(epoch, _)| after < *epoch && *epoch <= upto);
-        epochs.flat_map(|(_, bytes)| {
-            let mut input = Reader(bytes);
-            std::iter::from_fn(move || Change::read(&mut input))
-        })
+        epochs.flat_map(|(_, bytes)| changes(bytes))
     }
 
     pub fn after(&self, epoch: Epoch) -> impl Iterator<Item = Change<'_>> {
-        self.between(epoch, Epoch(u64::MAX))
+        self.epochs_after(epoch).flatten()
+    }
+
+    pub fn epochs_after(&self, after: Epoch) -> impl DoubleEndedIterator<Item = impl Iterator<Item = Change<'_>>> {
+        self.epochs.iter().filter(move |(epoch, _)| after < *epoch).map(|(_, bytes)| changes(bytes))
     }
 
     /// Keeps only what it takes to step back to `epoch`.
@@ -69,6 +70,11 @@ impl Journal {
     pub fn footprint(&self) -> usize {
         self.epochs.iter().map(|(_, bytes)| bytes.capacity()).sum()
     }
+}
+
+fn changes(bytes: &[u8]) -> impl Iterator<Item = Change<'_>> {
+    let mut input = Reader(bytes);
+    std::iter::from_fn(move || Change::read(&mut input))
 }
 
 impl<'a> Change<'a> {

@@ -19,10 +19,14 @@ pub(crate) mod tag {
     pub const REMOVE: u8 = 2;
     pub const ADD: u8 = 3;
     pub const TABLE: u8 = 4;
-    pub const RESERVE: u8 = 5;
 }
 
 impl<'a> Record<'a> {
+    pub fn key(self) -> &'a [u8] {
+        let (Record::Set { key, .. } | Record::Add { key, .. }) = self;
+        key
+    }
+
     #[inline]
     pub fn write(self, out: &mut Vec<u8>) {
         match self {
@@ -40,7 +44,7 @@ impl<'a> Record<'a> {
         }
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn read(input: &mut Reader<'a>) -> Option<Self> {
         match input.byte()? {
             tag::PUT => Some(Record::Set { key: input.bytes()?, value: Some(input.bytes()?) }),

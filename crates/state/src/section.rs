@@ -1,8 +1,8 @@
 //! Saving and loading. A section describes one vnode, as records to be applied in order.
 //!
-//! It consists of [`Record`]s and of two markers: `TABLE node kind slot` says which table the next records are for, and
-//! `RESERVE keys bytes` how much is about to come. A whole vnode is its present contents followed by the inverses of
-//! whatever happened after the epoch wanted, so saving never has to wait for epochs in flight. Sections concatenate.
+//! It consists of [`Record`]s, and of markers, `TABLE node kind slot`, that say which table the next records are for.
+//! A whole vnode is its present contents followed by the inverses of whatever happened after the epoch wanted, so
+//! saving never has to wait for epochs in flight.
 
 use bytes::Bytes;
 use freshet_plan::NodeId;
@@ -67,34 +67,73 @@ impl State {
     }
 
     /// Applies a vnode's sections, oldest first, on top of its state or, if `fresh`, of nothing. Loading is not
-    /// journaled. After an error the vnode holds part of them.
+    /// journaled.
     pub fn load(&mut self, vnode: Vnode, fresh: bool, sections: &[Bytes]) -> Result<(), Malformed> {
         if fresh && self.size(vnode) > 0 {
             for node in self.nodes.values() {
                 node.tables().for_each(|(_, _, mut table)| table.clear(&self.vnodes, vnode));
             }
         }
+        let mut stretches = Vec::new();
         for section in sections {
             let mut input = Reader(section);
             while !input.0.is_empty() {
-                let (node, kind, slot) = read_name(&mut input).ok_or(Malformed("it names no table"))?;
-                let mut table = self.nodes.entry(node).or_default().table(kind, slot);
-                let applied = table.change(&self.vnodes, vnode, |shard, _, scratch| {
-                    apply_records(&mut input, kind, vnode, shard, scratch)
-                });
-                applied.ok_or(Malformed("a record is cut short, or does not suit its table"))?;
+                stretches.push(Stretch::read(&mut input)?);
             }
+        }
+        // A table at a time, so that its shard is allocated once and stays in the cache.
+        stretches.sort_by_key(|stretch| stretch.table);
+        for stretches in stretches.chunk_by(|a, b| a.table == b.table) {
+            let (node, kind, slot) = stretches[0].table;
+            let mut table = self.nodes.entry(node).or_default().table(kind, slot);
+            table.change(&self.vnodes, vnode, |shard, _, scratch| apply(stretches, vnode, shard, scratch));
         }
         Ok(())
     }
 }
 
-fn dump(shard: &Shard, kind: Kind, out: &mut Vec<u8>) {
-    if kind != Kind::Bag {
-        out.push(tag::RESERVE);
-        write_unsigned(out, shard.entries.len() as u64);
-        write_unsigned(out, shard.entries.size() as u64);
+/// Records of one table that follow each other in a section.
+struct Stretch<'a> {
+    table: TableName,
+    records: &'a [u8],
+    len: usize,
+}
+
+impl<'a> Stretch<'a> {
+    fn read(input: &mut Reader<'a>) -> Result<Self, Malformed> {
+        let table @ (_, kind, _) = read_name(input).ok_or(Malformed("it names no table"))?;
+        let (start, mut len) = (input.0, 0);
+        while input.0.first().is_some_and(|tag| *tag != tag::TABLE) {
+            let record = Record::read(input).ok_or(Malformed("a record is cut short"))?;
+            if matches!(record, Record::Set { .. }) != (kind == Kind::Map) {
+                return Err(Malformed("a record does not suit its table"));
+            }
+            len += 1;
+        }
+        Ok(Stretch { table, records: &start[..start.len() - input.0.len()], len })
     }
+}
+
+fn apply(stretches: &[Stretch], vnode: Vnode, shard: &mut Shard, scratch: &mut Vec<u8>) {
+    let (_, kind, _) = stretches[0].table;
+    let is_new = shard.is_empty() && kind != Kind::Bag;
+    if is_new {
+        // Enough if every record has a key of its own.
+        let len = stretches.iter().map(|stretch| stretch.len).sum();
+        shard.entries.reserve(len, stretches.iter().map(|stretch| stretch.records.len()).sum::<usize>() + 2 * len);
+    }
+    for stretch in stretches {
+        let mut input = Reader(stretch.records);
+        while let Some(record) = Record::read(&mut input) {
+            shard.apply(kind, vnode, record, scratch);
+        }
+    }
+    if is_new {
+        shard.entries.trim();
+    }
+}
+
+fn dump(shard: &Shard, kind: Kind, out: &mut Vec<u8>) {
     let deferred = shard.backlog().into_iter().flat_map(Backlog::iter);
     deferred.for_each(|(key, row, count)| Record::Add { key, row, count }.write(out));
     for (key, value) in shard.entries.iter() {
@@ -112,22 +151,4 @@ fn read_name(input: &mut Reader) -> Option<TableName> {
     let node = NodeId(input.unsigned()?.try_into().ok()?);
     let kind = *Kind::ALL.get(usize::from(input.byte()?))?;
     Some((node, kind, input.byte().filter(|slot| *slot < SLOTS)?))
-}
-
-/// Reads up to the next table's name.
-fn apply_records(input: &mut Reader, kind: Kind, vnode: Vnode, shard: &mut Shard, scratch: &mut Vec<u8>) -> Option<()> {
-    while let Some(&tag) = input.0.first().filter(|tag| **tag != tag::TABLE) {
-        if tag == tag::RESERVE {
-            input.byte();
-            // Only hints, so they are trusted no further than the section's own length.
-            let (keys, bytes) = (input.unsigned()? as usize, input.unsigned()? as usize);
-            let bytes = bytes.min(2 * input.0.len());
-            shard.entries.reserve(keys.min(input.0.len()), bytes + bytes / 8);
-        } else if (tag == tag::ADD) == (kind != Kind::Map) {
-            shard.apply(kind, vnode, Record::read(input)?, scratch);
-        } else {
-            return None;
-        }
-    }
-    Some(())
 }

@@ -5,7 +5,8 @@ use std::collections::VecDeque;
 
 use freshet_protocol::{Epoch, VNODES, Vnode};
 
-use crate::journal::Journal;
+use crate::journal::{Change, Journal};
+use crate::key::{Key, PREFETCH_KEYS};
 use crate::shard::{Shard, Shards, Weight};
 
 /// For each byte that an expiring index has grown by, so many are swept. Expired rows then add about a quarter.
@@ -15,7 +16,7 @@ const SWEEP_STEPS_MAX: usize = 128;
 /// One that has grown at a stroke, as by loading, is swept in no fewer, so that no epoch has to wait long.
 const SWEEP_STEPS_MIN: usize = 8;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Kind {
     Map,
     Index,
@@ -108,9 +109,18 @@ impl Table {
     /// Steps back to `epoch`, which becomes the start of its history.
     pub fn undo(&mut self, kind: Kind, vnodes: &Vnodes, epoch: Epoch) {
         let journal = std::mem::take(&mut self.journal);
-        let inverses: Vec<_> = journal.after(epoch).map(|change| (change.vnode, change.inverse)).collect();
-        for (vnode, record) in inverses.into_iter().rev() {
-            self.change(vnodes, vnode, |shard, _, scratch| shard.apply(kind, vnode, record, scratch));
+        for changes in journal.epochs_after(epoch).rev() {
+            let changes: Vec<_> = changes.collect();
+            for changes in changes.rchunks(PREFETCH_KEYS) {
+                let keys: Vec<_> = changes.iter().map(|change| Key::new(change.vnode, change.inverse.key())).collect();
+                match kind {
+                    Kind::Bag => self.shards.prefetch_backlogs(&keys),
+                    Kind::Map | Kind::Index => self.shards.prefetch(&keys),
+                }
+                for &Change { vnode, inverse, .. } in changes.iter().rev() {
+                    self.change(vnodes, vnode, |shard, _, scratch| shard.apply(kind, vnode, inverse, scratch));
+                }
+            }
         }
         self.expiry.bounds.retain(|(since, _)| *since <= epoch);
     }
