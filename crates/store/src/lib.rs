@@ -46,6 +46,8 @@ pub struct Store(Arc<Shared>);
 
 struct Shared {
     backend: Arc<dyn ObjectStore>,
+    /// The same, but it repeats a page that fails. We can only repeat a listing whole, and a long one might never end.
+    lister: Arc<dyn ObjectStore>,
     random: Mutex<SmallRng>,
     reads: persist::Lane,
     writes: persist::Lane,
@@ -55,12 +57,13 @@ struct Shared {
 impl Store {
     /// Over any backend, unchecked. The seed must differ between processes, since it names their objects.
     pub fn over(backend: Arc<dyn ObjectStore>, seed: u64) -> Store {
-        Store::new(backend, seed, true)
+        Store::new(Arc::clone(&backend), backend, seed, true)
     }
 
-    fn new(backend: Arc<dyn ObjectStore>, seed: u64, hedged: bool) -> Store {
+    fn new(backend: Arc<dyn ObjectStore>, lister: Arc<dyn ObjectStore>, seed: u64, hedged: bool) -> Store {
         Store(Arc::new(Shared {
             backend,
+            lister,
             random: Mutex::new(SmallRng::seed_from_u64(seed)),
             reads: persist::Lane::new(hedged),
             writes: persist::Lane::new(hedged),

@@ -77,7 +77,7 @@ impl Store {
     /// The names in a folder, sorted.
     pub async fn list(&self, folder: &str) -> Vec<String> {
         let folder = Path::from(folder);
-        let request = || self.0.backend.list(Some(&folder)).try_collect::<Vec<_>>();
+        let request = || self.0.lister.list(Some(&folder)).try_collect::<Vec<_>>();
         let found = self.0.reads.persist(LISTING_BYTES, request).await;
         let mut names: Vec<_> = found.iter().filter_map(|meta| meta.location.filename().map(String::from)).collect();
         names.sort_unstable();

@@ -18,6 +18,8 @@ const CLUSTER: &str = "cluster";
 const PROBE: &str = "probe";
 /// How often a node that is waiting for its store says so.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
+/// How often one page of a listing is tried again before the listing starts over.
+const PAGE_RETRIES_MAX: usize = 5;
 /// Errors that say that the store is there, and that we have asked for it wrongly.
 const REFUSALS: [&str; 5] = ["403 Forbidden", "401 Unauthorized", "NoSuchBucket", "Permission denied", "Read-only"];
 
@@ -35,15 +37,14 @@ pub enum OpenError {
     Damaged(#[from] StoreError),
 }
 
-fn bucket(location: &str) -> Result<Arc<dyn ObjectStore>, String> {
+fn bucket(location: &str, max_retries: usize) -> Result<Arc<dyn ObjectStore>, String> {
     let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
     let plain = ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"]
         .iter()
         .any(|name| std::env::var(name).is_ok_and(|endpoint| endpoint.starts_with("http://")));
     let builder = AmazonS3Builder::from_env()
         .with_bucket_name(bucket)
-        // Retries are ours, so that they are counted and hedged.
-        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+        .with_retry(RetryConfig { max_retries, ..RetryConfig::default() });
     let builder = if plain { builder.with_allow_http(true) } else { builder };
     Ok(Arc::new(PrefixStore::new(builder.build().map_err(|error| error.to_string())?, prefix)))
 }
@@ -62,8 +63,15 @@ impl Store {
         let unusable = |reason| OpenError::Unusable { location: location.to_owned(), reason };
         // A disk is not hedged: a second attempt could see the first one's file before it is synced.
         let store = match location.strip_prefix("s3://") {
-            Some(rest) => Store::new(bucket(rest).map_err(unusable)?, rand::random(), true),
-            None => Store::new(directory(location).map_err(unusable)?, rand::random(), false),
+            Some(rest) => {
+                // But for pages, retries are ours, so that they are counted and hedged.
+                let [backend, lister] = [0, PAGE_RETRIES_MAX].map(|retries| bucket(rest, retries).map_err(unusable));
+                Store::new(backend?, lister?, rand::random(), true)
+            }
+            None => {
+                let backend = directory(location).map_err(unusable)?;
+                Store::new(Arc::clone(&backend), backend, rand::random(), false)
+            }
         };
         let mut claim = std::pin::pin!(store.claim(location));
         loop {
