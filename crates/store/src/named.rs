@@ -49,7 +49,7 @@ impl Store {
     }
 
     pub async fn set(&self, path: &str, value: &impl Serialize) {
-        self.write(path, encode(path, value).into()).await;
+        self.write(path, encode(path, value).into(), 1).await;
     }
 
     /// Creates the object unless it exists, and says whether it now holds this value. An earlier attempt that landed

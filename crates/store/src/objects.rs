@@ -21,6 +21,9 @@ const REQUESTS_MAX: usize = 16;
 /// An object is gathered in chunks, each of which is one write. So a checkpoint's thousands of blocks are not a system
 /// call each, and are never held twice.
 const CHUNK_BYTES: usize = 512 * 1024;
+/// All workers upload a checkpoint at once, so its bytes may take so many times as long as others. A second copy of a
+/// large one is the last thing that a crowded store needs.
+const CHECKPOINT_PATIENCE: usize = 8;
 
 /// An object in the making.
 pub struct Object {
@@ -87,13 +90,15 @@ impl Store {
 
     /// Returns once the object is durable.
     pub async fn put(&self, object: Object) {
-        self.write(&object.key.to_string(), object.payload.freeze()).await;
+        let patience = if object.key.kind == Kind::State { CHECKPOINT_PATIENCE } else { 1 };
+        self.write(&object.key.to_string(), object.payload.freeze(), patience).await;
     }
 
-    pub(crate) async fn write(&self, path: &str, payload: PutPayload) {
+    /// It counts as slow only after the time for `patience` times its bytes.
+    pub(crate) async fn write(&self, path: &str, payload: PutPayload, patience: usize) {
         let path = Path::from(path);
         self.0.bytes_written.fetch_add(payload.content_length() as u64, Relaxed);
-        self.0.writes.persist(payload.content_length(), || self.0.backend.put(&path, payload.clone())).await;
+        self.0.writes.persist(payload.content_length() * patience, || self.0.backend.put(&path, payload.clone())).await;
     }
 
     /// The unpacked blocks, in the order asked for.
