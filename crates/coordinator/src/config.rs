@@ -10,7 +10,7 @@ pub struct Config {
     pub address: Address,
     /// The least time between two epochs. They get longer by themselves while the workers are behind.
     pub epoch_interval: Duration,
-    /// A crash costs the replay of about this much.
+    /// A crash costs the replay of about this much. With hundreds of workers it is up to twice as long.
     pub checkpoint_interval: Duration,
     /// A worker that is silent for this long is given up. Being wrong costs a recovery, never an answer.
     pub failure_timeout: Duration,
@@ -33,7 +33,7 @@ impl Config {
             name,
             address,
             epoch_interval: Duration::from_millis(100),
-            checkpoint_interval: Duration::from_secs(2),
+            checkpoint_interval: Duration::from_secs(1),
             failure_timeout: Duration::from_secs(1),
             routing: None,
             hub_bytes_per_second_max: 60_000_000,

@@ -17,7 +17,7 @@ pub struct Flags {
     /// The least time between two epochs. Shorter is fresher, longer is cheaper [default: 100ms]
     #[arg(long, value_parser = parse_duration, value_name = "TIME")]
     epoch_interval: Option<Duration>,
-    /// A crash costs the replay of about this much [default: 2s]
+    /// A crash costs the replay of about this much; with hundreds of workers, up to twice that [default: 1s]
     #[arg(long, value_parser = parse_duration, value_name = "TIME")]
     checkpoint_interval: Option<Duration>,
     /// A worker that is silent for this long is given up [default: 1s]

@@ -228,7 +228,9 @@ impl Steering {
     }
 
     fn order_save(&mut self, now: Instant, ledger: &Ledger, has_input: bool) {
-        let interval = if has_input { self.config.checkpoint_interval } else { IDLE_CHECKPOINT_INTERVAL };
+        // A checkpoint is a write for each member, so a large cluster takes up to twice as long between two.
+        let (uploads, usual) = (UPLOAD_SPACING * ledger.members.workers.len() as u32, self.config.checkpoint_interval);
+        let interval = if has_input { (uploads * 3 / 2).clamp(usual, usual * 2) } else { IDLE_CHECKPOINT_INTERVAL };
         let due = now - self.last_save >= interval || self.is_handing_over();
         if due && self.saving.is_none() && self.dispatched > ledger.checkpoint.epoch {
             let save = SaveOrder {
@@ -236,7 +238,7 @@ impl Steering {
                 compact: self.moving.is_none(),
                 spread: match self.is_handing_over() {
                     true => Duration::ZERO,
-                    false => (UPLOAD_SPACING * ledger.members.workers.len() as u32).min(interval * 2 / 3),
+                    false => uploads.min(interval * 2 / 3),
                 },
             };
             (self.saving, self.last_save) = (Some(save), now);
