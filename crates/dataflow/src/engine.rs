@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_plan::Catalog;
-use freshet_protocol::engine::{Engine, Halt, Layout, Meter, Step};
+use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step};
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, Level, Vnode};
@@ -116,10 +116,14 @@ impl Engine for Dataflow {
         sections.into_iter().collect()
     }
 
-    fn load(&mut self, vnode: Vnode, fresh: bool, sections: Vec<Bytes>) -> Result<(), Halt> {
-        let lane = self.lane_of(vnode);
-        let lanes = if vnode == Vnode::SHARED { &mut self.lanes[..] } else { &mut self.lanes[lane..=lane] };
-        lanes.iter_mut().try_for_each(|lane| lane.load(vnode, fresh, &sections))
+    fn load(&mut self, loads: &[Load]) -> Result<(), Halt> {
+        let lanes = self.lanes.len();
+        let outcomes = self.each(|index, lane| {
+            let mut own =
+                loads.iter().filter(|load| load.vnode == Vnode::SHARED || load.vnode.index() % lanes == index);
+            own.try_for_each(|load| lane.load(load.vnode, load.fresh, &load.sections))
+        });
+        outcomes.into_iter().collect()
     }
 
     fn forget(&mut self, before: Epoch) {

@@ -40,9 +40,8 @@ pub trait Engine: Send {
     /// in full, and all others by what changed after `after`. A vnode with nothing to say is left out.
     fn save(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode]) -> Vec<(Vnode, Bytes)>;
 
-    /// Applies what [`Engine::save`] gave for a vnode, oldest first, on top of its state or, if `fresh`, of nothing.
     /// An owned vnode is loaded only before the generation's first epoch, a guest at any time.
-    fn load(&mut self, vnode: Vnode, fresh: bool, sections: Vec<Bytes>) -> Result<(), Halt>;
+    fn load(&mut self, loads: &[Load]) -> Result<(), Halt>;
 
     /// No restart, save or question will refer to an epoch before this one, but for [`Question::Changes`].
     fn forget(&mut self, before: Epoch);
@@ -69,6 +68,14 @@ pub struct Layout {
     pub stopped: Vec<ViewId>,
     /// As [`Work::ready`] of the checkpoint's epoch.
     pub built: CatalogVersion,
+}
+
+/// What [`Engine::save`] gave for a vnode, oldest first, to be applied on top of its state or, if `fresh`, of nothing.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Load {
+    pub vnode: Vnode,
+    pub fresh: bool,
+    pub sections: Vec<Bytes>,
 }
 
 /// What comes after a level. All members agree on which it is.

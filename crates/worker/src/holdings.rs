@@ -18,8 +18,8 @@ struct Held {
     owned: bool,
 }
 
-/// How to bring one vnode to a checkpoint.
-pub struct Load {
+/// What it takes to bring one vnode to a checkpoint.
+pub struct Lack {
     pub vnode: Vnode,
     pub chain: Chain,
     /// The checkpoint up to which the engine has its sections already, unless it is to start from nothing.
@@ -82,14 +82,14 @@ impl Holdings {
         self.held.get(&vnode).is_some_and(|held| held.at == checkpoint)
     }
 
-    pub fn plan_load(&self, vnode: Vnode, chain: Chain, checkpoint: Epoch) -> Load {
+    pub fn lack(&self, vnode: Vnode, chain: Chain, checkpoint: Epoch) -> Lack {
         let is_on_the_way = |at: &Epoch| !chain.links.is_empty() && (chain.since..=checkpoint).contains(at);
-        Load { vnode, have: self.held.get(&vnode).map(|held| held.at).filter(is_on_the_way), chain }
+        Lack { vnode, have: self.held.get(&vnode).map(|held| held.at).filter(is_on_the_way), chain }
     }
 
-    pub fn loaded(&mut self, load: Load, checkpoint: Epoch) {
-        let owned = self.owns(load.vnode);
-        self.held.insert(load.vnode, Held { chain: load.chain, at: checkpoint, owned });
+    pub fn loaded(&mut self, lack: Lack, checkpoint: Epoch) {
+        let owned = self.owns(lack.vnode);
+        self.held.insert(lack.vnode, Held { chain: lack.chain, at: checkpoint, owned });
     }
 
     /// Forgets the guests that are not wanted, and gives them.

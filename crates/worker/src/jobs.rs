@@ -4,9 +4,8 @@
 //! which a move or a later recovery waits for; epochs; and only then snapshots and guests, which get a turn at least
 //! once an epoch so that a saturated worker still serves them.
 
-use bytes::Bytes;
 use freshet_protocol::control::Fault;
-use freshet_protocol::engine::{Engine, Halt, Layout, Meter, Step};
+use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step};
 use freshet_protocol::results::{Answer, Reply};
 use freshet_protocol::{Epoch, Generation, Level, Message, Peer, Vnode};
 use futures::FutureExt;
@@ -17,6 +16,9 @@ use crate::checkpoint::{Captured, Save};
 use crate::member::{Io, Member, Phase};
 use crate::node::Worker;
 use crate::pipeline::Runnable;
+
+/// One job loads about this much, so that epochs get a turn between a guest's jobs.
+const LOAD_BYTES_PER_THREAD: usize = 2 * 1024 * 1024;
 
 pub(crate) enum Chore {
     Restart(Layout, Vec<Vnode>),
@@ -60,7 +62,8 @@ impl Worker {
                 Outcome::Done(Ok(()))
             }),
             Some(Chore::Dismiss(guests)) => task(|engine| {
-                Outcome::Done(guests.into_iter().try_for_each(|vnode| engine.load(vnode, true, Vec::new())))
+                let empty = |vnode| Load { vnode, fresh: true, sections: Vec::new() };
+                Outcome::Done(engine.load(&guests.into_iter().map(empty).collect::<Vec<_>>()))
             }),
             Some(Chore::Meter) => {
                 let forget = self.forgettable();
@@ -140,19 +143,13 @@ impl Worker {
     }
 
     fn load(&mut self) -> Option<Task> {
-        let loader = self.loader.as_mut()?;
-        let mut loads: Vec<(Vnode, bool, Vec<Bytes>)> = Vec::new();
-        for (load, sections) in loader.take()? {
-            debug_assert_eq!(self.holdings.owns(load.vnode), self.hosting.is_none());
-            loads.push((load.vnode, load.have.is_none(), sections));
-            self.progress.loaded_bytes += load.missing_bytes();
-            self.holdings.loaded(load, loader.checkpoint);
+        if !self.member.as_ref().is_none_or(Member::engine_has_catalog) {
+            return None;
         }
-        task(|engine| {
-            Outcome::Done(
-                loads.into_iter().try_for_each(|(vnode, fresh, sections)| engine.load(vnode, fresh, sections)),
-            )
-        })
+        let bytes_max = LOAD_BYTES_PER_THREAD * usize::from(self.config.threads);
+        let parcel = self.loader.as_mut()?.take(bytes_max, &mut self.holdings)?;
+        self.progress.loaded_bytes += parcel.bytes as u64;
+        task(|engine| Outcome::Done(parcel.deliver(engine)))
     }
 
     pub(crate) fn computed(&mut self, generation: Generation, outcome: Outcome) {

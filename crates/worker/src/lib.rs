@@ -36,8 +36,8 @@ pub struct Config {
     pub threads: u16,
     pub memory_budget: u64,
     pub exchange: freshet_exchange::Budget,
-    /// A vnode is saved whole once its chain has between half this many links and this many. Longer chains write
-    /// less, and take more requests to load.
+    /// A vnode is saved whole once its chain has about this many links. Longer chains write less, and take more
+    /// requests to load.
     pub chain_links_max: usize,
 }
 

@@ -6,6 +6,7 @@ use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
 use freshet_protocol::control::Sources;
+use freshet_protocol::engine::{Engine, Halt, Load};
 use freshet_protocol::index::{Chain, Index};
 use freshet_protocol::{Epoch, Extent, Vnode};
 use freshet_store::{Store, StoreError};
@@ -14,25 +15,29 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 
 use crate::checkpoint::link;
-use crate::holdings::{Holdings, Load};
-use crate::node::breathe;
+use crate::holdings::{Holdings, Lack};
 
 /// Neighbouring vnodes are read together, so that their sections in each object take one request. Each group
 /// comes back to every object of the chains, and some stores fetch a whole object for any range of it.
 const GROUP_BYTES: u64 = 32 * 1024 * 1024;
 /// Groups being read or waiting for the engine. It bounds the memory that loading takes.
 const GROUPS_MAX: usize = 2;
-/// One job loads about this much, so that epochs get a turn between a guest's jobs.
-const JOB_BYTES: usize = 1024 * 1024;
 
 type Chains = Vec<(Vnode, Chain)>;
-type Group = VecDeque<(Load, Vec<Bytes>)>;
+type Group = VecDeque<(Lack, Vec<Bytes>)>;
+
+/// Vnodes on their way to the engine, each with its [`Lack::have`] and its missing links.
+#[derive(Default)]
+pub struct Parcel {
+    vnodes: Vec<(Vnode, Option<Epoch>, Vec<Bytes>)>,
+    pub bytes: usize,
+}
 
 pub struct Loader {
     pub checkpoint: Epoch,
     store: Store,
     chains: Option<BoxFuture<'static, Result<Chains, StoreError>>>,
-    unread: VecDeque<Load>,
+    unread: VecDeque<Lack>,
     reading: FuturesUnordered<BoxFuture<'static, Result<Group, StoreError>>>,
     read: VecDeque<Group>,
 }
@@ -43,19 +48,14 @@ async fn read_chains(store: Store, index: Extent, vnodes: Vec<Vnode>) -> Result<
     vnodes.into_iter().map(chain).collect()
 }
 
-async fn read_group(store: Store, loads: Vec<Load>) -> Result<Group, StoreError> {
-    let extents: Vec<Extent> = loads.iter().flat_map(Load::missing).copied().collect();
-    let (mut links, mut group) = (store.read(&extents).await?.into_iter(), Group::new());
-    for load in loads {
-        let mut sections = Vec::new();
-        for (extent, link) in load.missing().iter().zip(&mut links) {
-            link::unpack(&link, load.have.unwrap_or_default(), &mut sections)
-                .ok_or_else(|| StoreError::senseless(extent.object))?;
-        }
-        breathe(load.missing_bytes() as usize).await;
-        group.push_back((load, sections));
-    }
-    Ok(group)
+async fn read_group(store: Store, lacks: Vec<Lack>) -> Result<Group, StoreError> {
+    let extents: Vec<Extent> = lacks.iter().flat_map(Lack::missing).copied().collect();
+    let mut links = store.read(&extents).await?.into_iter();
+    let with_links = |lack: Lack| {
+        let own = links.by_ref().take(lack.missing().len()).collect();
+        (lack, own)
+    };
+    Ok(lacks.into_iter().map(with_links).collect())
 }
 
 impl Loader {
@@ -75,15 +75,15 @@ impl Loader {
         if let Some(chains) = &mut self.chains {
             let chains = ready!(chains.poll_unpin(cx))?;
             self.unread =
-                chains.into_iter().map(|(vnode, chain)| holdings.plan_load(vnode, chain, self.checkpoint)).collect();
+                chains.into_iter().map(|(vnode, chain)| holdings.lack(vnode, chain, self.checkpoint)).collect();
             self.chains = None;
             return Poll::Ready(Ok(()));
         }
         while !self.unread.is_empty() && self.reading.len() + self.read.len() < GROUPS_MAX {
             let (mut group, mut bytes) = (Vec::new(), 0);
-            while let Some(load) = self.unread.pop_front_if(|_| bytes < GROUP_BYTES) {
-                bytes += load.missing_bytes();
-                group.push(load);
+            while let Some(lack) = self.unread.pop_front_if(|_| bytes < GROUP_BYTES) {
+                bytes += lack.missing_bytes();
+                group.push(lack);
             }
             self.reading.push(read_group(self.store.clone(), group).boxed());
         }
@@ -93,16 +93,16 @@ impl Loader {
         }
     }
 
-    /// One job's worth of vnodes, with their missing sections.
-    pub fn take(&mut self) -> Option<Vec<(Load, Vec<Bytes>)>> {
-        let group = self.read.front_mut()?;
-        let (mut loads, mut bytes) = (Vec::new(), 0);
-        while let Some(load) = group.pop_front_if(|_| bytes < JOB_BYTES) {
-            bytes += load.1.iter().map(Bytes::len).sum::<usize>();
-            loads.push(load);
+    /// Vnodes for one job, of about so many bytes. From now on they count as loaded.
+    pub fn take(&mut self, bytes_max: usize, holdings: &mut Holdings) -> Option<Parcel> {
+        let (group, mut parcel) = (self.read.front_mut()?, Parcel::default());
+        while let Some((lack, links)) = group.pop_front_if(|_| parcel.bytes < bytes_max) {
+            parcel.bytes += links.iter().map(Bytes::len).sum::<usize>();
+            parcel.vnodes.push((lack.vnode, lack.have, links));
+            holdings.loaded(lack, self.checkpoint);
         }
         self.read.pop_front_if(|group| group.is_empty());
-        Some(loads)
+        Some(parcel)
     }
 
     pub fn is_waiting_for_store(&self) -> bool {
@@ -114,12 +114,26 @@ impl Loader {
     }
 }
 
-impl Load {
+impl Parcel {
+    /// Unpacks only now, so that what waits takes less memory, and the engine finds its sections in the cache.
+    pub fn deliver(self, engine: &mut dyn Engine) -> Result<(), Halt> {
+        let unpack = |(vnode, have, links): (Vnode, Option<Epoch>, Vec<Bytes>)| {
+            let mut sections = Vec::new();
+            let unpacked =
+                links.iter().try_for_each(|link| link::unpack(link, have.unwrap_or_default(), &mut sections));
+            unpacked.ok_or_else(|| Halt::Malformed(format!("a link of vnode {vnode} does not unpack")))?;
+            Ok(Load { vnode, fresh: have.is_none(), sections })
+        };
+        engine.load(&self.vnodes.into_iter().map(unpack).collect::<Result<Vec<_>, _>>()?)
+    }
+}
+
+impl Lack {
     fn missing(&self) -> &[Extent] {
         &self.chain.links[self.chain.links.partition_point(|link| Some(link.object.born) <= self.have)..]
     }
 
-    pub fn missing_bytes(&self) -> u64 {
+    fn missing_bytes(&self) -> u64 {
         self.missing().iter().map(|link| u64::from(link.len)).sum()
     }
 }

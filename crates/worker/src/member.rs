@@ -97,6 +97,11 @@ impl Member {
         matches!(self.phase, Phase::Running)
     }
 
+    /// Vnodes may be read before this, but not given to the engine.
+    pub fn engine_has_catalog(&self) -> bool {
+        matches!(self.phase, Phase::Loading | Phase::Running)
+    }
+
     pub fn fetch(&mut self, store: &Store, fetch: Fetch, delay: Duration) {
         self.reading.insert(fetch.epoch, Instant::now() + delay);
         let store = store.clone();

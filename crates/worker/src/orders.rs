@@ -85,7 +85,8 @@ impl Worker {
 
     /// Owned vnodes come first. A guests' round is finished before the next begins, or a slow store would see none end.
     pub(crate) fn direct_loader(&mut self) {
-        if self.job.is_none() && self.loader.take_if(|loader| loader.is_done()).is_some() {
+        let has_caught_up = self.job.is_none() && self.member.as_ref().is_none_or(Member::engine_has_catalog);
+        if has_caught_up && self.loader.take_if(|loader| loader.is_done()).is_some() {
             match (self.hosting.take(), &mut self.member) {
                 (Some(round), _) => self.progress.hosted = Some(round),
                 (None, Some(member)) => {
@@ -99,8 +100,9 @@ impl Worker {
             return;
         }
         let sources = match &self.member {
-            Some(member) if matches!(member.phase, Phase::Loading) => member.assignment.checkpoint.clone(),
-            Some(member) if !member.is_running() => return,
+            Some(member) if member.fault.is_some() && !member.engine_has_catalog() => return,
+            // The store is read while the engine is still stepping back.
+            Some(member) if !member.is_running() => member.assignment.checkpoint.clone(),
             _ => {
                 let Some(hosting) = self.to_host.take() else { return };
                 let wanted = hosting.guests.indexes.iter().flat_map(|(_, vnodes)| vnodes).copied().collect();

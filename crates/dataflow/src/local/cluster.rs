@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use freshet_protocol::engine::{Engine, Halt, Layout, Step};
+use freshet_protocol::engine::{Engine, Halt, Layout, Load, Step};
 use freshet_protocol::work::{BuildStep, Input, Work};
 use freshet_protocol::{CatalogVersion, Epoch, Level, Owners, Rank, VNODES, ViewId, Vnode};
 use rand::Rng;
@@ -253,7 +253,9 @@ impl Cluster {
 /// Loads all but the first `loaded` of a vnode's sections.
 fn load(sections: &BTreeMap<Vnode, Vec<Bytes>>, engine: &mut Dataflow, vnode: Vnode, loaded: usize) {
     let sections = sections.get(&vnode).map_or(&[][..], |sections| &sections[loaded..]);
-    engine.load(vnode, loaded == 0, sections.to_vec()).expect("they were saved by an engine");
+    engine
+        .load(&[Load { vnode, fresh: loaded == 0, sections: sections.to_vec() }])
+        .expect("they were saved by an engine");
 }
 
 fn owned(owners: &Owners, rank: Rank) -> impl Iterator<Item = Vnode> {

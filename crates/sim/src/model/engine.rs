@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use freshet_protocol::engine::{Engine, Halt, Layout, Meter, Step};
+use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step};
 use freshet_protocol::results::{self, Failure, Question, Reply, Source};
 use freshet_protocol::work::{Operation, Work};
 use freshet_protocol::{Epoch, Level, ViewId, Vnode};
@@ -248,13 +248,15 @@ impl Engine for Model {
         self.owned().chain(shared).filter_map(section).collect()
     }
 
-    fn load(&mut self, vnode: Vnode, fresh: bool, sections: Vec<Bytes>) -> Result<(), Halt> {
-        let is_live = self.owns(vnode) || vnode == Vnode::SHARED;
-        assert!(!is_live || self.last.is_none(), "vnode {vnode} is loaded while it is in use");
-        if fresh {
-            self.state.remove(&vnode);
+    fn load(&mut self, loads: &[Load]) -> Result<(), Halt> {
+        for &Load { vnode, fresh, ref sections } in loads {
+            let is_live = self.owns(vnode) || vnode == Vnode::SHARED;
+            assert!(!is_live || self.last.is_none(), "vnode {vnode} is loaded while it is in use");
+            if fresh {
+                self.state.remove(&vnode);
+            }
+            sections.iter().for_each(|section| self.state.entry(vnode).or_default().load(vnode, section));
         }
-        sections.iter().for_each(|section| self.state.entry(vnode).or_default().load(vnode, section));
         Ok(())
     }
 

@@ -12,21 +12,28 @@ use freshet_store::Store;
 
 use super::Chains;
 
-/// A layer is merged only into one that is so many times as large.
-const GROWTH: u64 = 4;
-/// A merged layer is at most one part in so many of all chains. That bounds the memory that merging takes, and how
-/// late it makes its checkpoint.
-const LAYER_SHARE: u64 = 32;
-/// But it may always be this large.
-const LAYER_BYTES_MIN: u64 = 16 * 1024 * 1024;
+/// A layer is merged into one that is so many times as large, or else is full.
+const GROWTH: u64 = 8;
+/// A layer is full at one part in so many of all layers. That bounds the memory that merging takes, and how late it
+/// makes its checkpoint.
+const FULL_SHARE: u64 = 20;
+/// But not before it is worth a request.
+const FULL_BYTES_MIN: u64 = 1024 * 1024;
 
 /// The oldest of the layers that are to be merged with a new one.
-fn oldest_due(layers: &BTreeMap<Epoch, u64>, new_bytes: u64, room: u64) -> Option<Epoch> {
-    let merges = layers.iter().rev().scan(new_bytes, |merged, (&layer, &bytes)| {
-        *merged += bytes;
-        (*merged <= room).then_some((layer, bytes * GROWTH <= *merged))
-    });
-    merges.filter(|(_, is_due)| *is_due).map(|(layer, _)| layer).last()
+fn oldest_due(layers: &BTreeMap<Epoch, u64>, new_bytes: u64, full: u64) -> Option<Epoch> {
+    let (mut oldest, mut merged) = (None, new_bytes);
+    // One that is half full is left alone, or it would be copied again whenever the chains have grown a little.
+    for (&layer, &bytes) in layers.iter().rev().take_while(|(_, bytes)| **bytes < full / 2) {
+        merged += bytes;
+        if merged >= full.min(bytes * GROWTH) {
+            oldest = Some(layer);
+        }
+        if merged - new_bytes >= full {
+            break;
+        }
+    }
+    oldest
 }
 
 /// Takes the links that are due off their chains, and gives what they hold.
@@ -35,14 +42,16 @@ pub async fn take_newest(store: &Store, chains: &mut Chains, new_bytes: u64) -> 
     for link in chains.values().flat_map(|chain| &chain.links) {
         *layers.entry(link.object.born).or_default() += u64::from(link.len);
     }
-    let room = (chains.values().map(|chain| chain.bytes).sum::<u64>() / LAYER_SHARE).max(LAYER_BYTES_MIN);
-    let Some(oldest) = oldest_due(&layers, new_bytes, room) else { return Vec::new() };
+    let full = (layers.values().sum::<u64>() / FULL_SHARE).max(FULL_BYTES_MIN);
+    let Some(oldest) = oldest_due(&layers, new_bytes, full) else { return Vec::new() };
     let is_due = |link: &Extent| link.object.born >= oldest;
     let due: Vec<Extent> = chains.values().flat_map(|chain| &chain.links).copied().filter(is_due).collect();
     let mut read = match store.read(&due).await {
         Ok(read) => read.into_iter(),
         Err(error) => {
-            // The state is still in memory. Its chains grow until they are rewritten, which leaves the damage behind.
+            // The state is still in memory. Chains that count as all waste are rewritten first, and then need none of it.
+            let suspects = chains.values_mut().filter(|chain| chain.links.iter().any(is_due));
+            suspects.for_each(|chain| chain.bytes = u64::MAX);
             tracing::error!("{error}");
             return Vec::new();
         }
@@ -59,10 +68,10 @@ mod tests {
     use super::*;
 
     /// The most layers that there ever are, and how many times the average byte is written.
-    fn grow(changes: impl Iterator<Item = u64>, room: u64) -> (usize, u64) {
+    fn grow(changes: impl Iterator<Item = u64>, full: u64) -> (usize, u64) {
         let (mut layers, mut most, mut written) = (BTreeMap::new(), 0, 0);
         for (new_bytes, epoch) in changes.zip(1..) {
-            let merged = oldest_due(&layers, new_bytes, room).map(|oldest| layers.split_off(&oldest));
+            let merged = oldest_due(&layers, new_bytes, full).map(|oldest| layers.split_off(&oldest));
             let bytes = new_bytes + merged.iter().flat_map(BTreeMap::values).sum::<u64>();
             layers.insert(Epoch(epoch), bytes);
             (most, written) = (most.max(layers.len()), written + bytes);
@@ -72,9 +81,13 @@ mod tests {
 
     #[test]
     fn layers_stay_few_and_bytes_are_copied_seldom() {
+        // 4,096 is the growth to the fourth.
         let steady = grow(std::iter::repeat_n(100, 4096), 1 << 20);
         let uneven = grow((0..4096).map(|step| 1 + step * step % 199), 1 << 20);
-        assert!([steady, uneven].iter().all(|&(layers, writes)| layers <= 24 && writes <= 6), "{steady:?} {uneven:?}");
-        assert_eq!(grow(std::iter::repeat_n(100, 50), 399), (50, 1), "full layers are left alone");
+        assert!(
+            [steady, uneven].iter().all(|&(layers, writes)| layers <= 7 * 4 + 1 && writes <= 4 + 1),
+            "{steady:?} {uneven:?}"
+        );
+        assert_eq!(grow(std::iter::repeat_n(100, 50), 200), (50, 1), "full layers are left alone");
     }
 }

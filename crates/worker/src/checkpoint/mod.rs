@@ -70,6 +70,7 @@ impl Captured {
     /// Compresses here rather than on the engine's thread, which epochs are waiting for.
     pub async fn upload(self, store: Store) -> Part {
         let Save { upto, late_rows, mut chains, changed_bytes, chain_links_max, .. } = self.save;
+        let rewritten_bytes = self.sections.values().map(|section| section.len() as u64).sum::<u64>() - changed_bytes;
         // What each vnode's new link consists of, in order.
         let mut pieces: BTreeMap<Vnode, Vec<Bytes>> = BTreeMap::new();
         for (vnode, section) in self.sections {
@@ -77,7 +78,7 @@ impl Captured {
             if chain.links.is_empty() {
                 chain.since = upto;
             }
-            chain.bytes += (link::HEAD_BYTES + section.len()) as u64;
+            chain.bytes = chain.bytes.saturating_add((link::HEAD_BYTES + section.len()) as u64);
             pieces.insert(vnode, vec![link::pack(upto, &section)]);
             breathe(section.len()).await;
         }
@@ -94,8 +95,53 @@ impl Captured {
             breathe(link.len as usize).await;
         }
         let index = object.push(Block::of(&Index::new(&chains)));
-        tracing::debug!(epoch = %upto, changed_bytes, object_bytes = object.size(), index_bytes = index.len, "saving");
+        tracing::debug!(epoch = %upto, changed_bytes, rewritten_bytes, object_bytes = object.size(), "saving");
         store.put(object).await;
         Part { saved: Saved { epoch: upto, index, late_rows }, chains, changed_bytes }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+
+    use super::*;
+
+    const VNODE: Vnode = Vnode(7);
+
+    async fn save(store: &Store, chains: Chains, epoch: u8) -> Chains {
+        let (after, upto) = (Epoch(u64::from(epoch) - 1), Epoch(epoch.into()));
+        let save = Save { after, upto, late_rows: 0, chains, changed_bytes: 1, chain_links_max: Some(64) };
+        Captured { save, sections: [(VNODE, vec![epoch].into())].into() }.upload(store.clone()).await.chains
+    }
+
+    #[tokio::test]
+    async fn a_merged_chain_still_catches_up_a_copy_from_any_checkpoint() {
+        let (store, mut chains) = (Store::over(Arc::new(InMemory::new()), 0), Chains::new());
+        for epoch in 1..=100 {
+            chains = save(&store, chains, epoch).await;
+        }
+        let links = store.read(&chains[&VNODE].links).await.unwrap();
+        assert!(links.len() < 16, "{} links", links.len());
+        for have in 0..=100 {
+            let mut sections = Vec::new();
+            links.iter().for_each(|link| link::unpack(link, Epoch(have.into()), &mut sections).unwrap());
+            assert_eq!(sections.concat(), Vec::from_iter(have + 1..=100));
+        }
+    }
+
+    #[tokio::test]
+    async fn a_lost_layer_holds_up_no_checkpoint_and_is_replaced() {
+        let store = Store::over(Arc::new(InMemory::new()), 0);
+        let mut chains = save(&store, Chains::new(), 1).await;
+        store.delete(vec![chains[&VNODE].links[0].object.to_string()]).await;
+        for epoch in 2..=20 {
+            chains = save(&store, chains, epoch).await;
+        }
+        let save =
+            Save { after: Epoch(20), upto: Epoch(21), late_rows: 0, chains, changed_bytes: 1, chain_links_max: None };
+        assert_eq!(rewrite::due(&save, 64, |_| 20), [VNODE]);
     }
 }

@@ -6,7 +6,9 @@ use freshet_protocol::Vnode;
 
 use super::Save;
 
-/// A chain may take this much beyond its vnode's size before a rewrite is worth it.
+/// What a chain may hold beyond its vnode, for each byte of that. More makes loads slower, and less makes more rewrites.
+const WASTE_MAX: f64 = 1.25;
+/// And this much more in any case.
 const SLACK_BYTES: f64 = 8.0 * 1024.0;
 /// A chain that began this many epochs ago is rewritten however lean it is, since it keeps whole objects alive.
 const CHAIN_EPOCHS_MAX: f64 = 30_000.0;
@@ -21,9 +23,9 @@ pub fn due(save: &Save, links_max: usize, size: impl Fn(Vnode) -> u64) -> Vec<Vn
     let mut overdue = Vec::new();
     for (&vnode, chain) in save.chains.range(..Vnode::SHARED).filter(|(_, chain)| !chain.links.is_empty()) {
         // Limits differ between vnodes, or all would come due in the same checkpoint.
-        let leniency = 1.0 - f64::from(vnode.0 % 64) / 128.0;
+        let leniency = 1.0 - f64::from(vnode.0 % 64) / 256.0;
         let urgency = (chain.links.len() as f64 / links_max as f64)
-            .max((chain.bytes as f64 - size(vnode) as f64) / (1.5 * size(vnode) as f64 + SLACK_BYTES))
+            .max((chain.bytes as f64 - size(vnode) as f64) / (WASTE_MAX * size(vnode) as f64 + SLACK_BYTES))
             .max((save.upto.0 - chain.since.0) as f64 / CHAIN_EPOCHS_MAX);
         if urgency >= leniency {
             overdue.push((urgency, vnode));
