@@ -17,6 +17,8 @@ const CHAIN_EPOCHS_MAX: f64 = 30_000.0;
 const BYTES_PER_CHANGED_BYTE: u64 = 2;
 /// Below this, rewriting takes too little time to ration.
 const BYTES_MIN: u64 = 2 * 1024 * 1024;
+/// A chain that is so far beyond its limit does not wait for others.
+const URGENT: f64 = 1.25;
 
 /// The most overdue first.
 pub fn due(save: &Save, links_max: usize, size: impl Fn(Vnode) -> u64) -> Vec<Vnode> {
@@ -28,11 +30,16 @@ pub fn due(save: &Save, links_max: usize, size: impl Fn(Vnode) -> u64) -> Vec<Vn
             .max((chain.bytes as f64 - size(vnode) as f64) / (WASTE_MAX * size(vnode) as f64 + SLACK_BYTES))
             .max((save.upto.0 - chain.since.0) as f64 / CHAIN_EPOCHS_MAX);
         if urgency >= leniency {
-            overdue.push((urgency, vnode));
+            overdue.push((urgency / leniency, vnode));
         }
     }
     overdue.sort_by(|a, b| b.0.total_cmp(&a.0));
     let mut room = (save.changed_bytes * BYTES_PER_CHANGED_BYTE).max(BYTES_MIN);
+    // To save any vnode whole, the engine reads through the recent changes of all. So a few wait for company.
+    let is_urgent = overdue.first().is_some_and(|(urgency, _)| *urgency >= URGENT);
+    if !is_urgent && overdue.iter().map(|(_, vnode)| size(*vnode)).sum::<u64>() < room {
+        return Vec::new();
+    }
     let fits = |vnode: &Vnode| {
         let before = room;
         room = room.saturating_sub(size(*vnode));
