@@ -37,7 +37,8 @@ fn a_gateway_finds_a_way_around_a_cut_link() {
 #[test]
 fn faults_that_can_be_seen_do_not_wait_for_a_longer_timeout() {
     for (name, limit_ms) in [("Leader: Kill", 800), ("Leader: CutLink", 2000), ("Worker: CutLink", 2800)] {
-        let drill_at = |seed| (Drill::of(seed).to_string() == name).then(|| drill(seed, None)).transpose();
+        let drill_at =
+            |seed| (Drill::of(seed).to_string() == name).then(|| Drill::of(seed).run(seed, None)).transpose();
         assert_all_pass(0..6 * DRILLS.len() as u64, |seed| match drill_at(seed)? {
             Some(stall) if stall.worst.as_millis() > limit_ms => Err(format!("{name} costs {stall:?}")),
             _ => Ok(()),
