@@ -27,6 +27,8 @@ pub struct Order {
     pub low: Option<Expr>,
     /// or above this.
     pub high: Option<Expr>,
+    /// If only `low` bounds it: something else of a row, and what of the other side that must not be above.
+    pub stab: Option<[Expr; 2]>,
 }
 
 /// Two right rows treat a left row alike if they agree on `steady`, and it lies between no pair of their `pivots`.
@@ -171,7 +173,7 @@ impl Condition {
         this.rest = Expr::all(rest);
         if let Some(rest) = &this.rest {
             let mut nested = width.all_across(rest).into_iter().map(|across| across.solve(LEFT).0);
-            let unbounded = || nested.find(is_tame).map(|by| Order { by, low: None, high: None });
+            let unbounded = || nested.find(is_tame).map(|by| Order { by, low: None, high: None, stab: None });
             this.orders[LEFT] = this.orders[LEFT].take().or_else(unbounded);
             this.crossing = this.orders[LEFT].as_ref().map(|order| {
                 let mut crossing = Crossing::default();
@@ -187,7 +189,7 @@ fn is_present(expr: &Expr) -> Expr {
     Expr::call(Function::Not, vec![Expr::call(Function::IsNull, vec![expr.clone()], Type::Bool)], Type::Bool)
 }
 
-/// The first order that is bounded at both ends, or else the first.
+/// The first order that is bounded at both ends. Failing that, one of intervals by their ends.
 fn best_order(ranges: &[Across], side: usize) -> Option<Order> {
     let orders = ranges.iter().map(|range| {
         let by = range.solve(side).0;
@@ -195,7 +197,9 @@ fn best_order(ranges: &[Across], side: usize) -> Option<Order> {
             let bounds = ranges.iter().filter(|range| range.limits(side)[end]).map(|range| range.solve(side));
             bounds.filter(|(base, _)| *base == by).map(|(_, bound)| bound).next()
         });
-        Order { by, low, high }
+        let start = ranges.iter().find(|range| range.limits(side)[1]).filter(|_| low.is_some() && high.is_none());
+        let stab = start.map(|range| [side, 1 - side].map(|side| range.operands[side].clone()));
+        Order { by, low, high, stab }
     });
-    orders.min_by_key(|order| order.low.is_none() || order.high.is_none())
+    orders.min_by_key(|order| (order.low.is_none() || order.high.is_none(), order.stab.is_none()))
 }

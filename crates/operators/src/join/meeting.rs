@@ -8,13 +8,14 @@
 
 use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_ROWS_MAX, Batch};
-use freshet_state::{Index, Key, PREFETCH_KEYS, Tables};
+use freshet_state::{Index, Key, PREFETCH_KEYS, Rows, Tables};
 
 use super::crossing::Move;
 use super::kept::Kept;
 use super::matcher::Matcher;
 use super::place::Place;
 use super::shape::Shape;
+use super::stab::PROBES_MIN;
 use super::{LEFT, RIGHT};
 use crate::change::{Change, Pending};
 use crate::{Emit, OverBudget, Watermarks};
@@ -106,14 +107,7 @@ impl<'a> Meeting<'a> {
                 }
             }
         }
-        if !large.is_empty() {
-            let columns =
-                shape.sides[side].layout.decode(large.iter().map(|(at, key, _)| (key.bytes(), changes[*at].row)));
-            for (span, (at, key, rows)) in shape.sides[other].spans(&columns, large.len()).iter().zip(large) {
-                let (from, to) = span.bounds();
-                matcher.offer(at, key, rows.range(from, to))?;
-            }
-        }
+        offer_ranges(shape, side, changes, large, &mut matcher)?;
         matcher.finish()
     }
 
@@ -220,6 +214,45 @@ impl<'a> Meeting<'a> {
             }
         }
     }
+}
+
+/// Offers each of these changes the rows that its bounds allow, among the many that the other side has under its key.
+fn offer_ranges<'a>(
+    shape: &Shape,
+    side: usize,
+    changes: &[Change],
+    mut probes: Vec<(usize, Key<'a>, Rows<'a>)>,
+    matcher: &mut Matcher<'a, '_>,
+) -> Result<(), OverBudget> {
+    if probes.is_empty() {
+        return Ok(());
+    }
+    let other = &shape.sides[1 - side];
+    let place = |(_, key, _): &(usize, Key<'a>, Rows)| (key.vnode(), key.bytes());
+    if other.stab.is_some() {
+        probes.sort_by_key(place);
+    }
+    let columns = shape.sides[side].layout.decode(probes.iter().map(|(at, key, _)| (key.bytes(), changes[*at].row)));
+    let spans = other.spans(&columns, probes.len());
+    let stab = other.stab.as_ref().map(|stab| (stab, stab.points(&columns, probes.len())));
+    let mut done = 0;
+    for of_key in probes.chunk_by(|a, b| stab.is_some() && place(a) == place(b)) {
+        let ((_, key, rows), numbers) = (of_key[0], done..done + of_key.len());
+        done = numbers.end;
+        if let Some((stab, points)) = stab.as_ref().filter(|_| of_key.len() >= PROBES_MIN) {
+            let from = spans[numbers.clone()].iter().map(|span| &span.from).min().expect("there are probes");
+            let intervals = stab.intervals(other, key, rows, from);
+            for n in numbers {
+                matcher.offer(probes[n].0, key, intervals.around(&spans[n], points.get(n)).iter().copied())?;
+            }
+        } else {
+            for n in numbers {
+                let (from, to) = spans[n].bounds();
+                matcher.offer(probes[n].0, key, rows.range(from, to))?;
+            }
+        }
+    }
+    Ok(())
 }
 
 /// Where the other side keeps this key: in the given vnodes, or else in the same one.

@@ -1,7 +1,8 @@
 //! Joins of every kind: both inputs are kept by key, and each change meets the other input's rows.
 //!
 //! - [`condition`] finds in the condition the ranges to probe, which also say what a watermark lets go of.
-//! - [`meeting`] and [`matcher`] do the joining, and [`crossing`] makes it cheap for a bound that moves.
+//! - [`meeting`] and [`matcher`] do the joining, and [`crossing`] makes it cheap for a bound that moves,
+//!   [`stab`] for a point among intervals.
 //! - [`place`] says where rows are kept: in their key's vnode, or spread over many if the join has no keys or the key
 //!   is [`hot`].
 
@@ -14,6 +15,7 @@ mod meeting;
 mod place;
 mod shape;
 mod side;
+mod stab;
 mod tag;
 
 use arrow::array::Array;

@@ -49,6 +49,11 @@ impl Shape {
         if let Some(order) = &mut orders[LEFT] {
             (order.low, order.high) = (order.low.as_ref().map(place), order.high.as_ref().map(place));
         }
+        for (side, order) in orders.iter_mut().enumerate() {
+            if let Some(stab) = order.as_mut().and_then(|order| order.stab.as_mut()) {
+                stab[1 - side] = place(&stab[1 - side]);
+            }
+        }
 
         let keys: (Vec<_>, Vec<_>) = join.keys.iter().map(|key| (key.left.clone(), key.right.clone())).unzip();
         let ([left_gate, right_gate], [left_order, right_order], alone) = (gates, orders, Alone::of(join.kind));

@@ -9,6 +9,7 @@ use freshet_rows::{Batch, Codec};
 use freshet_scalar::Program;
 
 use super::condition::Order;
+use super::stab::Stab;
 use crate::layout::{Layout, above};
 use crate::{Errors, Input, Predicate};
 
@@ -23,6 +24,7 @@ pub struct Side {
     pub order: Option<Order>,
     /// The order's bounds, low and high.
     limits: [Option<Program>; 2],
+    pub stab: Option<Stab>,
     gate: Option<Predicate>,
 }
 
@@ -83,6 +85,7 @@ impl Side {
             unmatchable: Layout::new(&input.types, &[], &[]),
             alone,
             limits: limits.map(|limit| limit.as_ref().map(Program::compile)),
+            stab: order.as_ref().and_then(|order| order.stab.as_ref()).map(Stab::new),
             order,
             gate: Expr::all(gate).as_ref().map(Predicate::new),
         }
