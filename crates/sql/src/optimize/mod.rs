@@ -3,6 +3,7 @@
 
 mod alternatives;
 mod as_of;
+mod constants;
 mod decorrelate;
 mod differences;
 mod extremes;
@@ -58,7 +59,7 @@ pub fn optimize(context: &Context, rel: Rel, outputs: Vec<Expr>) -> Result<Optim
     for value in moving::moving_values(&rel) {
         spans::split_spans(context, &mut rel, &value.ids())?;
     }
-    let rel = trim(Final, push_down(rel));
+    let rel = trim(Final, push_down(constants::spread_constants(rel)));
     let rel = join_order::sink_semi_joins(trim(Final, moving::settle_moving_values(context, rel)?));
     let rel = extremes::keep_extremes(context, trim(Final, alternatives::split_alternatives(context, rel)?))?;
     check_size(&rel)?;

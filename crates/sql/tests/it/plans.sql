@@ -29,3 +29,4 @@ EXPLAIN SELECT id FROM (SELECT *, avg(amount) OVER (PARTITION BY buyer) AS mean 
 EXPLAIN SELECT at FROM events e WHERE EXISTS (SELECT 1 FROM events WHERE who = e.who AND contact <> e.contact);
 EXPLAIN SELECT at, (SELECT max(at) FROM events WHERE who = e.who AND at < e.at) FROM events e;
 EXPLAIN SELECT at > now() - INTERVAL '1' HOUR, count(*) FROM events GROUP BY 1;
+EXPLAIN SELECT email, n FROM users JOIN (SELECT who, count(*) AS n FROM events GROUP BY who) e ON who = id WHERE id = 7;

@@ -1,0 +1,58 @@
+//! `a.k = 7 AND a.k = b.k` implies `b.k = 7`. Where `b` is an aggregate, that spares all its other groups.
+//!
+//! Tables are left alone: views that join the same ones share the join, and filter after it.
+
+use freshet_plan::{Comparison, Expr, JoinKind, Op, Type, Value};
+use freshet_scalar::{can_fail, fold};
+
+use crate::rel::Rel;
+use crate::rel::exprs::{as_key, as_literal, compare, equalities, replace};
+
+/// Leaves the new filters to be pushed down.
+pub fn spread_constants(rel: Rel) -> Rel {
+    let mut rel = rel.map_inputs(spread_constants);
+    let directions: &[(usize, usize)] = match rel.join_kind() {
+        Some(JoinKind::Inner | JoinKind::Semi) => &[(0, 1), (1, 0)],
+        Some(JoinKind::Left | JoinKind::Anti) => &[(0, 1)],
+        _ => &[],
+    };
+    for &(from, to) in directions {
+        let (known, other) = (&rel.inputs[from], &rel.inputs[to]);
+        let implied = |conjunct: &Expr| {
+            let key = as_key(conjunct, &known.ids(), &other.ids()).filter(|key| !can_fail(key.right))?;
+            Some(compare(key.right.clone(), Comparison::Eq, constant(known, key.left)?))
+        };
+        if other.is_computed() {
+            let filter = rel.conjuncts().iter().filter_map(implied).collect();
+            rel.inputs[to].update(|other| other.filter(filter));
+        }
+    }
+    rel
+}
+
+/// What an expression equals in all rows. It is never NULL.
+fn constant(rel: &Rel, expr: &Expr) -> Option<Expr> {
+    let value = fold(replace(expr, &mut |part| column_constant(rel, part)));
+    as_literal(&value).is_some_and(|value| *value != Value::Null).then_some(value)
+}
+
+fn column_constant(rel: &Rel, column: &Expr) -> Option<Expr> {
+    // Equal values of these types can differ.
+    let id = column.as_column().filter(|_| !matches!(column.ty, Type::Float4 | Type::Float8 | Type::Interval))?;
+    let defined =
+        |exprs: &[Expr]| constant(&rel.inputs[0], exprs.get(rel.defines.iter().position(|var| var.id == id)?)?);
+    let (own, inputs) = match &rel.op {
+        Op::Filter(_) => {
+            let conjuncts = rel.conjuncts();
+            let pin =
+                conjuncts.iter().flat_map(equalities).find(|it| it.left == column && as_literal(it.right).is_some());
+            (pin.map(|pin| pin.right.clone()), &rel.inputs[..])
+        }
+        Op::Project(exprs) => (defined(exprs), &rel.inputs[..]),
+        Op::Aggregate(aggregate) => (defined(&aggregate.group), &[][..]),
+        Op::Join(join) if join.kind == JoinKind::Full => return None,
+        Op::Join(join) if join.kind == JoinKind::Left => (None, &rel.inputs[..1]),
+        _ => (None, rel.visible_inputs()),
+    };
+    own.or_else(|| inputs.iter().find_map(|input| column_constant(input, column)))
+}
