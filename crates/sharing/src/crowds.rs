@@ -13,6 +13,8 @@ pub enum Rewrite {
     AggregateBeforeLookups,
     /// Many top-Ns spread over the workers by themselves.
     Shortlist,
+    /// Views whose constants stay below an aggregate or the like each have the joins above it to themselves.
+    KeepPins,
 }
 
 impl Rewrite {
@@ -20,6 +22,7 @@ impl Rewrite {
         match self {
             Self::AggregateBeforeLookups => 4,
             Self::Shortlist => 32,
+            Self::KeepPins => 4,
         }
     }
 }

@@ -20,14 +20,17 @@ impl Normalizer<'_> {
         let width = aggregate.group.len();
         let calls = needed.range(width..).map(|position| aggregate.calls[position - width].clone()).collect();
         let mut aggregate = Aggregate { group: aggregate.group.clone(), calls };
-        let input = self.normalize(&plan.inputs[0], &aggregate.exprs().flat_map(Expr::columns).collect());
+        let mut input = self.normalize(&plan.inputs[0], &aggregate.exprs().flat_map(Expr::columns).collect());
         aggregate.exprs_mut().for_each(|expr| *expr = input.inline(expr));
         let labels: Vec<_> = aggregate.group.iter_mut().map(number_labels).collect();
+        let pins = self.unpin_aggregate(&mut input.rows, &mut aggregate);
 
         let types: Vec<Type> =
             aggregate.group.iter().map(|expr| expr.ty).chain(aggregate.calls.iter().map(|call| call.ty)).collect();
         let eager = self.eager(&input.rows, &aggregate);
-        let totals = eager.unwrap_or_else(|| Query::of(self.totals(&input.rows, aggregate), &types, 0..types.len()));
+        let mut totals =
+            eager.unwrap_or_else(|| Query::of(self.totals(&input.rows, aggregate), &types, 0..types.len()));
+        totals.pin_columns(width, pins);
         let mut columns: Vec<Expr> = plan.types.iter().copied().map(null).collect();
         for (position, column) in (0..width).chain(needed.range(width..).copied()).zip(totals.columns) {
             columns[position] = match labels.get(position) {

@@ -14,7 +14,7 @@ use crate::crowds::Rewrite;
 use crate::sources::{Conjuncts, Lookup, Query, Rows, columns_of};
 
 /// No number of rows that a count can hold makes a sum of these overflow.
-const PRECISION_MAX: u8 = 19;
+pub(super) const PRECISION_MAX: u8 = 19;
 
 impl Normalizer<'_> {
     /// The aggregate's groups and calls, if it can be done in this way.

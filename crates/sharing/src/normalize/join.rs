@@ -7,6 +7,7 @@ use std::collections::BTreeSet;
 
 use freshet_plan::{Expr, ExprKind, Function, JoinKey, JoinKind, Plan};
 
+use super::pins::pinned_alike;
 use super::{Needed, Normalizer};
 use crate::predicates::{can_fail, conjuncts, null};
 use crate::sources::{Conjuncts, Join, Query, Rows, Source, columns_of, fingerprint};
@@ -18,19 +19,29 @@ impl Normalizer<'_> {
         let left_read = join.keys.iter().flat_map(|key| key.left.columns()).chain(read.range(..width).copied());
         let right_read =
             join.keys.iter().flat_map(|key| key.right.columns()).chain(read.range(width..).map(|at| at - width));
-        let left = self.side(left, &left_read.collect(), join.kind == JoinKind::Full);
-        let right = self.side(right, &right_read.collect(), matches!(join.kind, JoinKind::Left | JoinKind::Full));
+        let (is_full, is_padded) = (join.kind == JoinKind::Full, matches!(join.kind, JoinKind::Left | JoinKind::Full));
+        let is_shared =
+            [!is_full, matches!(join.kind, JoinKind::Inner | JoinKind::Semi)].map(|is| is && !join.keys.is_empty());
+        let left = self.feeding_join(is_shared[0], |this| this.side(left, &left_read.collect(), is_full));
+        let right = self.feeding_join(is_shared[1], |this| this.side(right, &right_read.collect(), is_padded));
+        let mut query = self.of_sides(join, left, right);
+        if matches!(join.kind, JoinKind::Semi | JoinKind::Anti) {
+            query.columns.truncate(width);
+        }
+        query
+    }
 
+    fn of_sides(&mut self, join: &freshet_plan::Join, left: Query, right: Query) -> Query {
+        let width = left.columns.len();
         let mut query = self.lookup(join, &left, &right);
         if query.is_none() && join.kind == JoinKind::Inner {
             query = self.lookup(&mirrored(join, width, right.columns.len()), &right, &left);
             query.iter_mut().for_each(|query| query.columns.rotate_right(width));
         }
-        let mut query = query.unwrap_or_else(|| self.general(join, left, right));
-        if matches!(join.kind, JoinKind::Semi | JoinKind::Anti) {
-            query.columns.truncate(width);
-        }
-        query
+        query.unwrap_or_else(|| match self.unpin_semi_join(join, &left, &right) {
+            Some((inner, distinct)) => self.of_sides(&inner, left, distinct),
+            None => self.general(join, left, right),
+        })
     }
 
     /// An input whose columns are NULL if the join pads it with NULLs.
@@ -62,7 +73,17 @@ impl Normalizer<'_> {
         let inline = |exprs: Vec<&Expr>| exprs.into_iter().flat_map(|expr| conjuncts(&output.inline(expr))).collect();
         let (staying, mut filter): (Conjuncts, Conjuncts) = (inline(staying), inline(lifted));
 
-        let (keys, condition) = (inline_keys(join, &left, &right), Expr::all(staying.into_iter().collect()));
+        let (mut keys, condition) = (inline_keys(join, &left, &right), Expr::all(staying.into_iter().collect()));
+        if join.kind == JoinKind::Inner
+            && !keys.iter().flat_map(|key| [&key.left, &key.right]).chain(&condition).any(can_fail)
+        {
+            keys = keys
+                .into_iter()
+                .chain(pinned_alike(&left.rows, &right.rows))
+                .collect::<BTreeSet<_>>()
+                .into_iter()
+                .collect();
+        }
         let mut join = Join { kind: join.kind, left: left.rows, right: right.rows, keys, condition, alias };
         if join.filters_commute_left() {
             filter.append(&mut join.left.filter);

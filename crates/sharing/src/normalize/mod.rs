@@ -7,6 +7,7 @@ mod aggregate;
 mod eager;
 mod join;
 mod lookup;
+mod pins;
 mod step;
 mod top;
 
@@ -27,12 +28,12 @@ type Needed = BTreeSet<usize>;
 /// Adds a materialized view, after the views that it reads.
 pub fn view(sources: &mut Sources, catalog: &Catalog, id: ViewId, view: &View) -> Fingerprint {
     let plan = &view.materialized.as_ref().expect("a materialized view").plan;
-    let query = Normalizer { sources, catalog, version: view.created }.whole(plan);
+    let query = Normalizer { sources, catalog, version: view.created, feeds_join: false }.whole(plan);
     sources.add(Source::Sink(id, query), false)
 }
 
 pub fn query(sources: &mut Sources, catalog: &Catalog, plan: &Plan) -> Fingerprint {
-    let mut normalizer = Normalizer { sources, catalog, version: catalog.version };
+    let mut normalizer = Normalizer { sources, catalog, version: catalog.version, feeds_join: false };
     let query = normalizer.whole(plan);
     normalizer.fence(query).rows.source
 }
@@ -41,6 +42,8 @@ struct Normalizer<'a> {
     sources: &'a mut Sources,
     catalog: &'a Catalog,
     version: CatalogVersion,
+    /// What is being normalized is below a join that filters can rise above.
+    feeds_join: bool,
 }
 
 impl Normalizer<'_> {

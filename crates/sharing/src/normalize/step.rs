@@ -1,7 +1,7 @@
 //! Operators that filters do not pass. They lose the columns that this one view does not need, and gain none for the
 //! sake of other views, since ties break on the whole row.
 
-use freshet_plan::{Expr, Op, Plan, Task};
+use freshet_plan::{Expr, Op, Plan, Task, Type};
 
 use super::{Needed, Normalizer};
 use crate::sources::{Query, Source};
@@ -21,24 +21,33 @@ impl Normalizer<'_> {
         for expr in exprs(&mut op) {
             *expr = expr.remap(&|position| kept.range(..position).count());
         }
+        let feeds_join = self.feeds_join && matches!(op, Op::TopN(_));
         let narrow = |input| {
-            let Query { rows, columns } = self.normalize(input, &kept);
+            let Query { rows, columns } = self.feeding_join(feeds_join, |this| this.normalize(input, &kept));
             Query { rows, columns: kept.iter().map(|&position| columns[position].clone()).collect() }
         };
         let mut inputs: Vec<Query> = plan.inputs.iter().map(narrow).collect();
-        if let Op::TopN(top) = &op {
+        let mut pins = Vec::new();
+        if let Op::TopN(top) = &mut op {
+            let Query { rows, columns } = &mut inputs[0];
+            let exprs = columns.iter().chain(&top.partition).chain(top.order.iter().map(|key| &key.expr));
+            pins = self.unpin(rows, &(&*top, &*columns), exprs);
+            for pin in &pins {
+                top.partition.push(Expr::column(columns.len(), pin.term.ty));
+                columns.push(pin.term.clone());
+            }
             inputs = inputs.into_iter().map(|input| self.candidates(top, input)).collect();
         }
 
         let append_only = matches!(op, Op::Union | Op::Series { .. })
             && inputs.iter().all(|input| self.sources.is_append_only(&input.rows, &input.columns));
-        let outputs = kept.iter().copied().chain(added);
-        let types = outputs.clone().map(|position| plan.types[position]).collect();
-        Query::of(
-            self.sources.add(Source::Step { task: Task::Op(op), inputs, types, since: None }, append_only),
-            &plan.types,
-            outputs,
-        )
+        let all: Vec<Type> = plan.types.iter().copied().chain(pins.iter().map(|pin| pin.term.ty)).collect();
+        let outputs = kept.iter().copied().chain(added).chain(plan.types.len()..all.len());
+        let types = outputs.clone().map(|position| all[position]).collect();
+        let source = self.sources.add(Source::Step { task: Task::Op(op), inputs, types, since: None }, append_only);
+        let mut query = Query::of(source, &all, outputs);
+        query.pin_columns(plan.types.len(), pins);
+        query
     }
 }
 

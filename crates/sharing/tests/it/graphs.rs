@@ -155,3 +155,20 @@ fn an_error_fails_only_the_views_that_want_its_row() {
     cluster.write("sales", Insert, "1,1,50,1; 2,1,0,2; 3,1,0,3");
     assert_eq!(["v1", "v2", "v3"].map(|view| cluster.read(view)), ["2", "division_by_zero", ""]);
 }
+
+#[test]
+fn a_family_shares_its_join_though_its_constant_is_below_an_aggregate() {
+    let queries = [
+        "SELECT city, n FROM (SELECT shop, count(*) n FROM sales WHERE item = $n GROUP BY 1 ORDER BY 2 DESC LIMIT 1) s JOIN shops USING (shop)",
+        "SELECT city, size FROM shops WHERE shop IN (SELECT shop FROM sales WHERE item = $n AND price > 5)",
+    ];
+    for (query, expected) in queries.into_iter().zip(["rome,2", "rome,9"]) {
+        let mut cluster = Cluster::new(1, TABLES);
+        cluster.write("shops", Insert, "1,oslo,3; 2,rome,9");
+        cluster.write("sales", Insert, "1,0,1,1; 2,0,8,2; 2,0,9,3; 1,1,9,4; 1,1,9,5; 1,1,9,6");
+        for (n, joins) in [1, 2, 3, 4, 1, 1].into_iter().enumerate() {
+            cluster.define(&format!("CREATE MATERIALIZED VIEW v{n} AS {}", query.replace("$n", &n.to_string())));
+            assert_eq!((cluster.count(is_join), cluster.read("v0").as_str()), (joins, expected), "{query}");
+        }
+    }
+}
