@@ -43,3 +43,4 @@ latest_minutes_{n}: SELECT path, count(*) FROM requests WHERE tenant = {n} AND a
 rolled_{n}: SELECT path, status, count(*) FROM requests WHERE tenant = {n} GROUP BY ROLLUP (path, status);
 paths_{n}: SELECT count(*) FROM requests WHERE path LIKE '/p/{n}%' OR path ~ '^/q/{n}$';
 prices_{n}: SELECT tenant, sum(millis * {n}) FROM requests GROUP BY 1;
+complained_{n}: SELECT r.path, count(*) FROM requests r JOIN tickets t ON t.user_id = r.user_id WHERE r.tenant = {n} AND t.tenant = {n} GROUP BY 1;

@@ -184,6 +184,11 @@ impl Generator {
         self.aliased(relation)
     }
 
+    pub(super) fn plain_item(&mut self) -> From {
+        let relation = self.relation();
+        self.aliased(relation)
+    }
+
     fn relation(&mut self) -> Relation {
         if self.scale == Scale::Large && self.chance(0.6) {
             return self.relations[0].clone();

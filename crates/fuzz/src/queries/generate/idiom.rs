@@ -11,9 +11,12 @@ const IDIOMS: &str = include_str!("idioms.txt");
 impl Generator {
     pub(super) fn idiom(&mut self) -> Relation {
         let idioms: Vec<&str> = IDIOMS.lines().filter(|line| !line.starts_with('#')).collect();
+        // Only in a family do constants make a difference.
+        let pinned: Vec<&str> = idioms.iter().copied().filter(|idiom| idiom.contains("$pin")).collect();
+        let idioms = if self.is_family() { pinned } else { idioms };
         let (idiom, (a, class, rows)) = (self.pick(&idioms), self.subject());
         let b = if self.chance(0.5) { a.clone() } else { self.subject().0 };
-        let mut sql = idiom.replace("$d", self.direction());
+        let mut sql = idiom.replace("$d", self.direction()).replace("$pin", &self.constant(Class::Int));
         let choices: [(&str, &[&str]); 6] = [
             ("$op", COMPARISONS),
             ("$rank", &["row_number", "rank", "dense_rank"]),
@@ -34,7 +37,7 @@ impl Generator {
 
     /// Also gives the class of its `x`, and a guess at its rows.
     fn subject(&mut self) -> (String, Class, f64) {
-        let from = self.item();
+        let from = if self.chance(0.5) { self.item() } else { self.plain_item() };
         let [k, n] = [(); 2].map(|()| self.atom(Class::Int, &from.atoms).unwrap_or("1 + 0".to_owned()));
         let t = self.atom(Class::Timestamp, &from.atoms);
         let t = t.unwrap_or_else(|| format!("timestamp '2027-01-01' + {n} % 30 * interval '1 minute'"));

@@ -75,6 +75,10 @@ impl Generator {
         options[self.below(options.len())].clone()
     }
 
+    fn is_family(&self) -> bool {
+        self.variety > 0.5
+    }
+
     fn alias(&mut self) -> String {
         self.aliases += 1;
         format!("r{}", self.aliases)

@@ -81,7 +81,7 @@ impl Views {
 
     /// A family of one shape, or else some new shapes and some variants of old ones.
     fn create(&mut self, rng: &mut SmallRng) -> Vec<View> {
-        if rng.random_bool(0.06) {
+        if rng.random_bool(0.12) {
             let family = Generator { variety: 0.8, subqueries: rng.random_range(0..2), ..self.new_shape(rng) };
             return (0..rng.random_range(4..30)).map(|_| self.write(family.clone(), rng)).collect();
         }

@@ -2,7 +2,7 @@
 
 use super::expression::{Atom, COMPARISONS, Scope};
 use super::from::From;
-use super::{Class, Generator, Relation};
+use super::{Class, Generator, Relation, Scale};
 use crate::queries::marks;
 
 /// What is asked of a `SELECT`.
@@ -19,6 +19,8 @@ impl Generator {
     pub(super) fn view(&mut self, is_materialized: bool) -> Relation {
         if is_materialized && self.chance(0.03) {
             self.hazardous_filter()
+        } else if self.is_family() && self.scale != Scale::Large && self.chance(0.5) {
+            self.idiom()
         } else if self.chance(0.5) {
             self.select(Request { classes: None, outer: &[], is_whole: is_materialized })
         } else {
