@@ -57,7 +57,7 @@ groups:
         expr: max(freshet_stopped_views) > 0
         for: 5m
         labels: { severity: critical }
-        annotations: { summary: "A view outgrew the workers' memory, and was stopped." }
+        annotations: { summary: "A view has failed or outgrown the workers' memory. Drop it." }
 
       - alert: FreshetLateRows
         expr: max(increase(freshet_late_rows_total[10m])) > 0

@@ -93,15 +93,8 @@ pub fn failures(lane: &mut Lane, upto: Epoch, wanted: impl Fn(ViewId) -> bool) -
 /// Why nothing at all can be said of a view. That must never look like "no change".
 fn absence(lane: &Lane, view: ViewId) -> Option<Failure> {
     // A gateway may know of a view before this worker has come to its first epoch.
-    let (code, message) = if view.0 < lane.catalog.next_id && !lane.views.contains(&view) {
-        ("view_dropped", "the view was dropped")
-    } else if lane.stopped.contains(&view) {
-        (
-            "out_of_memory",
-            "the view or one that it reads was stopped: for lack of memory, or for a bug that a worker has logged",
-        )
-    } else {
-        return None;
-    };
-    Some(Failure { view, epoch: Epoch(0), code: code.into(), message: message.into() })
+    if view.0 < lane.catalog.next_id && !lane.views.contains(&view) {
+        return Some(Failure::stopped(view, "view_dropped", "the view was dropped"));
+    }
+    lane.stopped.get(&view).cloned()
 }

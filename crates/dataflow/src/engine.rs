@@ -146,6 +146,6 @@ impl Engine for Dataflow {
         if self.lanes.iter().any(|lane| lane.stirred) {
             self.meter = meter::read(&mut self.lanes);
         }
-        Meter { costliest: std::mem::take(&mut self.meter.costliest), ..self.meter }
+        Meter { costliest: std::mem::take(&mut self.meter.costliest), ..self.meter.clone() }
     }
 }

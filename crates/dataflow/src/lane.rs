@@ -3,7 +3,7 @@
 //! Every choice that members must agree on (the circuit, its levels, which epochs are skipped) follows from the
 //! catalog, the layout and the epochs of this generation alone.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 
@@ -12,11 +12,12 @@ use foldhash::HashSet;
 use freshet_operators::OverBudget;
 use freshet_plan::Catalog;
 use freshet_protocol::engine::{Halt, Layout, Step};
+use freshet_protocol::results::Failure;
 use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp, ViewId, Vnode};
 use freshet_state::State;
 
-use crate::circuit::{Circuit, with_readers};
+use crate::circuit::{BUG, Circuit, broken, with_readers};
 use crate::history::History;
 use crate::ledger;
 use crate::run::{Flight, Room, Run};
@@ -37,7 +38,7 @@ pub struct Lane {
     pub views: HashSet<ViewId>,
     pub circuit: Circuit,
     /// The layout's stopped views, and those that read them.
-    pub stopped: BTreeSet<ViewId>,
+    pub stopped: BTreeMap<ViewId, Failure>,
     /// The oldest epoch that the state can still be read at.
     pub oldest: Epoch,
     /// The memory of state and history, when it was last measured.
@@ -71,12 +72,12 @@ impl Lane {
         self.flights.clear();
         self.stirred = true;
         (self.previous, self.compiled, self.oldest) = (None, None, layout.checkpoint);
-        self.stopped = with_readers(&self.catalog, &layout.stopped);
+        self.stopped = spread(&self.catalog, &layout.stopped);
         (self.layout, self.owned) = (Some(layout), owned);
     }
 
     pub fn set_catalog(&mut self, catalog: Arc<Catalog>) {
-        self.stopped = with_readers(&catalog, self.layout.as_ref().map_or(&[], |layout| &layout.stopped));
+        self.stopped = spread(&catalog, self.layout.as_ref().map_or(&[], |layout| &layout.stopped));
         // Members may differ in how often they are given one catalog, but must agree on when the circuit changes.
         self.compiled.take_if(|_| catalog.version != self.catalog.version);
         self.views = catalog.views.keys().copied().collect();
@@ -100,7 +101,7 @@ impl Lane {
         let first = self.compiled.replace(work.built) != Some(work.built);
         if first {
             assert!(self.flights.is_empty(), "the circuit can change only between epochs");
-            self.circuit = Circuit::compile(&self.catalog, work.built, &self.stopped)?;
+            self.circuit = Circuit::compile(&self.catalog, work.built, &self.stopped.keys().copied().collect())?;
             self.state.retain_nodes(work.epoch, |node| node == ledger::NODE || self.circuit.find(node).is_some());
             self.circuit.start(&mut self.state, work.epoch)?;
             self.measure();
@@ -141,7 +142,7 @@ impl Lane {
             // restart undoes the epoch, and the operator's state goes with its views.
             Err(panic) => match run.running_views() {
                 views if views.is_empty() => resume_unwind(panic),
-                views => Err(Halt::Broken(views)),
+                views => Err(broken(views, BUG)),
             },
         }
     }
@@ -213,6 +214,17 @@ impl Lane {
     pub fn in_flight(&self) -> u64 {
         self.flights.values().map(Flight::bytes).sum()
     }
+}
+
+/// Gives each failure to the readers of its view too.
+fn spread(catalog: &Catalog, stopped: &[Failure]) -> BTreeMap<ViewId, Failure> {
+    let mut all = BTreeMap::new();
+    for failure in stopped.iter().filter(|failure| catalog.views.contains_key(&failure.view)) {
+        all.extend(
+            with_readers(catalog, &[failure.view]).into_iter().map(|view| (view, Failure { view, ..failure.clone() })),
+        );
+    }
+    all
 }
 
 /// Why a run ends early.

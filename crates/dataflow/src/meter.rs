@@ -6,12 +6,16 @@ use std::time::Duration;
 
 use freshet_protocol::ViewId;
 use freshet_protocol::engine::Meter;
+use freshet_protocol::results::Failure;
 
+use crate::answer;
 use crate::circuit::Vertex;
 use crate::lane::Lane;
 
 /// How many views a meter names. Every worker reports one a few times a second.
 const COSTLIEST_MAX: usize = 16;
+/// Of a stopped view's failure, which the log keeps, and which may quote a value.
+const MESSAGE_BYTES_MAX: usize = 256;
 
 /// All that a reading needs of a circuit, kept dense: walking the vertices themselves is a cache miss for each.
 #[derive(Default)]
@@ -51,6 +55,7 @@ impl Costs {
 }
 
 pub fn read(lanes: &mut [Lane]) -> Meter {
+    let failed = failed_long_ago(&mut lanes[0]);
     // All lanes run the same circuit.
     let vertices = lanes[0].circuit.vertices.len();
     let (mut bytes, mut nanos, mut total) = (vec![0; vertices], vec![0; vertices], 0);
@@ -70,5 +75,12 @@ pub fn read(lanes: &mut [Lane]) -> Meter {
     let mut costliest: Vec<_> = micros.filter(|(_, micros)| *micros > 0).collect();
     costliest.sort_unstable_by_key(|(view, micros)| (Reverse(*micros), *view));
     costliest.truncate(COSTLIEST_MAX);
-    Meter { bytes: total, largest: costs.by_view(bytes).max_by_key(|(_, bytes)| *bytes), costliest }
+    Meter { bytes: total, largest: costs.by_view(bytes).max_by_key(|(_, bytes)| *bytes), costliest, failed }
+}
+
+fn failed_long_ago(lane: &mut Lane) -> Vec<Failure> {
+    let brief = |Failure { view, code, message, .. }| {
+        Failure::stopped(view, &code, &message[..message.floor_char_boundary(MESSAGE_BYTES_MAX)])
+    };
+    answer::failures(lane, lane.history.floor(), |_| true).into_values().map(brief).collect()
 }

@@ -79,7 +79,6 @@ impl Page {
         }
         self.one("backlog_rows", "Rows acknowledged but not yet computed.", cluster.backlog_rows as f64);
         self.one("problems", "Problems that the status names.", cluster.problems.len() as f64);
-        self.one("stopped_views", "Views stopped for outgrowing the memory.", cluster.stopped_views.len() as f64);
         let progress = cluster.build.as_ref().map_or(1.0, |build| build.progress.into());
         self.one("build_progress_ratio", "How far new views are built. 1 if none is being built.", progress);
 
@@ -122,6 +121,8 @@ impl Page {
     fn views(&self, status: &Status, catalog: &Catalog) {
         let standing = catalog.views.values().filter(|view| view.materialized.is_some());
         self.one("materialized_views", "Standing queries.", standing.count() as f64);
+        let stopped = status.cluster.stopped_views.iter().filter(|id| catalog.views.contains_key(id));
+        self.one("stopped_views", "Views stopped for an error or for lack of memory.", stopped.count() as f64);
         let costs = status.cluster.view_costs.iter();
         let costs = costs.filter_map(|(id, cores)| Some(([&catalog.views.get(id)?.name], f64::from(*cores))));
         self.family("view_cost_cores", "What the costliest views lately used, over all workers.", ["view"], costs);

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use crate::results::Failure;
 use crate::status::Usage;
 use crate::work::Work;
 use crate::{Address, CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name, Owners, Rank, ViewId, Vnode};
@@ -66,6 +67,8 @@ pub enum Fault {
     /// These peers do not answer.
     Unreachable(Vec<Rank>),
     OutOfMemory(Vec<ViewId>),
+    /// As [`crate::engine::Halt::Broken`].
+    Broken(Vec<Failure>),
     /// It was given bytes that make no sense, and has thrown its state away.
     Malformed(String),
 }
@@ -75,8 +78,13 @@ impl Fault {
     pub fn peers(&self) -> &[Rank] {
         match self {
             Fault::Severed(peers) | Fault::Unreachable(peers) => peers,
-            Fault::OutOfMemory(_) | Fault::Malformed(_) => &[],
+            Fault::OutOfMemory(_) | Fault::Broken(_) | Fault::Malformed(_) => &[],
         }
+    }
+
+    /// Whether it came in the middle of a computation, so that the engine can't be asked anything.
+    pub fn has_halted_the_engine(&self) -> bool {
+        !matches!(self, Fault::Severed(_) | Fault::Unreachable(_))
     }
 }
 
@@ -90,6 +98,8 @@ pub struct Vitals {
     pub exchange_bytes_per_second: u64,
     pub state_bytes: u64,
     pub largest_view: Option<(ViewId, u64)>,
+    /// As [`crate::engine::Meter::failed`].
+    pub failed_views: Vec<Failure>,
     /// In cores.
     pub view_costs: Vec<(ViewId, f32)>,
     /// How long the store has kept it waiting.
@@ -158,7 +168,7 @@ pub struct Assignment {
     /// The members that this one talks to.
     pub peers: Vec<(Rank, Contact)>,
     pub owners: Owners,
-    pub stopped: Vec<ViewId>,
+    pub stopped: Vec<Failure>,
     /// Where the vnodes that it owns are, [`Vnode::SHARED`] among them.
     pub checkpoint: Sources,
     /// Its own part of that checkpoint, if it wrote one.

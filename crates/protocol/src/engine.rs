@@ -10,7 +10,7 @@
 
 use bytes::Bytes;
 
-use crate::results::{Question, Reply};
+use crate::results::{Failure, Question, Reply};
 use crate::work::Work;
 use crate::{CatalogVersion, Epoch, Level, Owners, Rank, ViewId, Vnode};
 
@@ -64,8 +64,8 @@ pub struct Layout {
     pub owners: Owners,
     pub checkpoint: Epoch,
     /// Views that must not be computed in any epoch of this generation, nor those that read them. Their state goes,
-    /// and any question about them is answered with a failure.
-    pub stopped: Vec<ViewId>,
+    /// and any question about them is answered with this failure.
+    pub stopped: Vec<Failure>,
     /// As [`Work::ready`] of the checkpoint's epoch.
     pub built: CatalogVersion,
 }
@@ -96,7 +96,7 @@ pub enum Halt {
     /// These views would take the worker past its memory budget.
     OutOfMemory(Vec<ViewId>),
     /// These views can't be computed by any worker, most likely because an operator has a bug and panicked.
-    Broken(Vec<ViewId>),
+    Broken(Vec<Failure>),
     /// Bytes that passed their checksum make no sense.
     Malformed(String),
 }
@@ -109,4 +109,6 @@ pub struct Meter {
     pub largest: Option<(ViewId, u64)>,
     /// The views that took the most time since the last call, in microseconds.
     pub costliest: Vec<(ViewId, u32)>,
+    /// Views that failed so long ago that nobody can ask about the epochs before. They may be stopped with these failures.
+    pub failed: Vec<Failure>,
 }

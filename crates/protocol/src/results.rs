@@ -111,3 +111,14 @@ pub struct Failure {
     pub code: String,
     pub message: String,
 }
+
+impl Failure {
+    /// Of a view that is not computed at all, so that nothing can be said of it at any epoch.
+    pub fn stopped(view: ViewId, code: &str, message: &str) -> Failure {
+        Failure { view, epoch: Epoch(0), code: code.into(), message: message.into() }
+    }
+
+    pub fn out_of_memory(view: ViewId) -> Failure {
+        Failure::stopped(view, "out_of_memory", "the view, or one that it reads, was stopped for lack of memory")
+    }
+}

@@ -29,7 +29,7 @@ pub struct Status {
     pub bottleneck: Option<String>,
     /// What an operator should look at, such as a damaged object by its name.
     pub problems: Vec<String>,
-    /// The views that were stopped because they outgrew the workers' memory.
+    /// The views that are no longer computed, because they outgrew the workers' memory or failed.
     pub stopped_views: Vec<ViewId>,
     /// The costliest views lately, in cores.
     pub view_costs: Vec<(ViewId, f32)>,

@@ -96,7 +96,7 @@ impl Worker {
 
     /// A member whose engine can be asked about its finished epochs.
     fn sound_member(&mut self) -> Option<&mut Member> {
-        let halted = |member: &Member| matches!(member.fault, Some(Fault::OutOfMemory(_) | Fault::Malformed(_)));
+        let halted = |member: &Member| member.fault.as_ref().is_some_and(Fault::has_halted_the_engine);
         self.member.as_mut().filter(|member| member.is_running() && !halted(member))
     }
 
@@ -165,9 +165,8 @@ impl Worker {
             (Outcome::Done(Err(Halt::Malformed(what))) | Outcome::Ran(.., Err(Halt::Malformed(what))), _) => {
                 self.discard_state(what);
             }
-            (Outcome::Ran(.., Err(Halt::OutOfMemory(views) | Halt::Broken(views))), Some(member)) => {
-                member.fail(Fault::OutOfMemory(views));
-            }
+            (Outcome::Ran(.., Err(Halt::OutOfMemory(views))), Some(member)) => member.fail(Fault::OutOfMemory(views)),
+            (Outcome::Ran(.., Err(Halt::Broken(failures))), Some(member)) => member.fail(Fault::Broken(failures)),
             (Outcome::Captured(captured), Some(member)) if captured.epoch() == member.save_ordered => {
                 member.uploading = Some(Instant::now());
                 member.io.push(captured.upload(self.store.clone()).map(Io::Uploaded).boxed());
@@ -192,6 +191,7 @@ impl Worker {
         let micros = (now - std::mem::replace(&mut self.metered, now)).as_micros().max(1) as f32;
         self.vitals.state_bytes = meter.bytes;
         self.vitals.largest_view = meter.largest;
+        self.vitals.failed_views = meter.failed;
         self.vitals.view_costs = meter.costliest.into_iter().map(|(view, cost)| (view, cost as f32 / micros)).collect();
     }
 

@@ -149,7 +149,7 @@ impl Member {
     /// No further epoch runs in this generation. Those that have finished are still right, and still served.
     pub fn fail(&mut self, fault: Fault) {
         // A cut link leaves the engine sound, so a later failure of the engine itself matters more.
-        if self.fault.is_none() || matches!(fault, Fault::OutOfMemory(_) | Fault::Malformed(_)) {
+        if self.fault.is_none() || fault.has_halted_the_engine() {
             tracing::warn!(generation = %self.assignment.generation, ?fault, "can't go on in this generation");
             self.fault = Some(fault);
         }

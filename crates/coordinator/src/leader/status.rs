@@ -43,7 +43,7 @@ impl Leader {
             }),
             coverage: ledger.coverage.clone(),
             problems: problems.into_iter().take(PROBLEMS_MAX).collect(),
-            stopped_views: ledger.members.stopped.clone(),
+            stopped_views: ledger.members.stopped.iter().map(|failure| failure.view).collect(),
             view_costs: self.view_costs(),
         }
     }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use freshet_exchange::Routing;
 use freshet_protocol::control::{Identity, Topology};
 use freshet_protocol::gateway::{Sequence, TableRules};
+use freshet_protocol::results::Failure;
 use freshet_protocol::status::Rebalance;
 use freshet_protocol::work::Work;
 use freshet_protocol::{
@@ -99,8 +100,15 @@ pub struct Members {
     pub owners: Owners,
     pub routing: Routing,
     pub topology: Topology,
-    pub stopped: Vec<ViewId>,
+    /// In the order of their views.
+    pub stopped: Vec<Failure>,
     /// The checkpoint that it started from, and the late rows up to it.
     pub start: Epoch,
     pub late_rows: u64,
+}
+
+impl Members {
+    pub fn has_stopped(&self, view: ViewId) -> bool {
+        self.stopped.binary_search_by_key(&view, |failure| failure.view).is_ok()
+    }
 }

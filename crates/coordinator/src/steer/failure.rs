@@ -6,13 +6,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_protocol::control::{Fault, Identity};
-use freshet_protocol::{Generation, Name, Rank, ViewId};
+use freshet_protocol::results::Failure;
+use freshet_protocol::{Generation, Name, Rank};
 use tokio::time::Instant;
 
 use super::storeless::{STORE_WAIT_MAX, StoreWaits, Wait};
 use super::target::machines;
+use super::warden::Warden;
 use super::{Known, Roster};
-use crate::log::Members;
+use crate::log::{Ledger, Members};
 
 /// A new leader gives the members this long to find it.
 const RECONNECT_GRACE: Duration = Duration::from_millis(1500);
@@ -28,14 +30,8 @@ const REPEAT_OFFENCE: Duration = Duration::from_secs(30);
 const MISREADING_LULL: Duration = Duration::from_secs(1);
 /// Longer than a worker is ever kept out, so that its record is still known when it comes back.
 const QUARREL_MEMORY: Duration = Duration::from_secs(180);
-/// A shortage of memory this soon after losing workers is overload, and not a view's fault.
-const SHORT_HANDED_FOR: Duration = Duration::from_secs(60);
 /// A generation that can only fail again is retried this often.
 const RETRY: Duration = Duration::from_secs(3);
-/// Batches are withheld from a worker that has used this share of its memory budget.
-const MEMORY_SHARE_MAX: f64 = 0.9;
-/// If it stays there for this long, and one view holds a third of its state, that view is stopped.
-const MEMORY_PATIENCE: Duration = Duration::from_secs(10);
 
 pub enum Diagnosis {
     Sound,
@@ -43,15 +39,9 @@ pub enum Diagnosis {
     Unclear,
     Restart {
         workers: Vec<Identity>,
-        stopped: Vec<ViewId>,
+        stopped: Vec<Failure>,
         since: Instant,
     },
-}
-
-impl Known {
-    pub fn is_short_of_memory(&self) -> bool {
-        self.vitals.state_bytes as f64 > self.identity.memory_budget as f64 * MEMORY_SHARE_MAX
-    }
 }
 
 /// What has been noticed about one generation.
@@ -59,7 +49,6 @@ impl Known {
 struct Case {
     generation: Generation,
     ailing_since: Option<Instant>,
-    short_of_memory_since: Option<Instant>,
     misreading: Option<Misreading>,
 }
 
@@ -78,8 +67,7 @@ pub struct Doctor {
     suspects: BTreeMap<Name, Instant>,
     /// Each time that a worker lately could not reach a peer, or be reached by one.
     quarrels: Vec<(Name, Instant)>,
-    /// How many members there were before the last loss, and when that was.
-    before_loss: Option<(usize, Instant)>,
+    warden: Warden,
     /// When a member last found damage that another has taken over reading.
     second_opinion: Option<Instant>,
 }
@@ -92,7 +80,7 @@ impl Doctor {
             store_waits: StoreWaits::default(),
             suspects: BTreeMap::new(),
             quarrels: Vec::new(),
-            before_loss: None,
+            warden: Warden::default(),
             second_opinion: None,
         }
     }
@@ -106,7 +94,8 @@ impl Doctor {
         2 * members.workers.iter().filter(silent).count() > members.workers.len()
     }
 
-    pub fn examine(&mut self, now: Instant, roster: &mut Roster, members: &Members) -> Diagnosis {
+    pub fn examine(&mut self, now: Instant, roster: &mut Roster, ledger: &Ledger) -> Diagnosis {
+        let members = &*ledger.members;
         if self.case.generation != members.generation {
             self.case = Case { generation: members.generation, ..Case::default() };
         }
@@ -122,12 +111,12 @@ impl Doctor {
         let faults: Vec<(Rank, Fault)> = faults.collect();
         let mut storeless = self.store_waits.review(now, &store_waits(roster, members));
         storeless.extend(self.misreader(now, roster, members));
-        let hogs = self.memory_hogs(now, roster, members);
+        let stopped = self.warden.review(now, roster, ledger);
         if !members.workers.is_empty()
             && lost.is_empty()
             && faults.is_empty()
             && storeless.is_empty()
-            && hogs.is_empty()
+            && stopped.is_empty()
         {
             self.case.ailing_since = None;
             return Diagnosis::Sound;
@@ -139,12 +128,14 @@ impl Doctor {
         }
 
         // Whoever is put out while it still answers would come straight back, so that counts double.
-        let (blamed, weight, stopped) = if !lost.is_empty() || members.workers.is_empty() {
-            (lost, 1, Vec::new())
+        let (blamed, weight) = if !lost.is_empty() || members.workers.is_empty() {
+            (lost, 1)
         } else if !storeless.is_empty() {
-            (storeless, 3, Vec::new())
-        } else if let Some((blamed, stopped)) = self.judge(now, since, members, &faults, hogs) {
-            (blamed, 3, stopped)
+            (storeless, 3)
+        } else if !stopped.is_empty() {
+            (Vec::new(), 0)
+        } else if let Some(blamed) = self.judge(now, since, members, &faults) {
+            (blamed, 3)
         } else {
             return Diagnosis::Unclear;
         };
@@ -188,20 +179,19 @@ impl Doctor {
             }
         }
         if workers.len() < members.workers.len() {
-            self.before_loss = Some((members.workers.len(), now));
+            self.warden.note_loss(now, members.workers.len());
         }
         Diagnosis::Restart { workers, stopped, since }
     }
 
-    /// Whom to put out and which views to stop, given that every member is alive. `None` to wait.
+    /// Whom to put out, given that every member is alive. `None` to wait.
     fn judge(
         &mut self,
         now: Instant,
         since: Instant,
         members: &Members,
         faults: &[(Rank, Fault)],
-        mut hogs: Vec<ViewId>,
-    ) -> Option<(Vec<Rank>, Vec<ViewId>)> {
+    ) -> Option<Vec<Rank>> {
         let (mut cuts, mut silent, mut hopeless) = (BTreeSet::new(), false, false);
         for (rank, fault) in faults {
             match fault {
@@ -209,14 +199,8 @@ impl Doctor {
                     silent |= matches!(fault, Fault::Unreachable(_));
                     cuts.extend(peers.iter().filter(|it| it.index() < members.workers.len()).map(|it| (*rank, *it)));
                 }
-                Fault::OutOfMemory(views) if !views.is_empty() && !self.is_short_handed(now, members) => {
-                    hogs.extend(views);
-                }
-                Fault::OutOfMemory(_) | Fault::Malformed(_) => hopeless = true,
+                Fault::OutOfMemory(_) | Fault::Broken(_) | Fault::Malformed(_) => hopeless = true,
             }
-        }
-        if !hogs.is_empty() {
-            return Some((Vec::new(), hogs));
         }
         if now - since < if hopeless { RETRY } else { HEARING } {
             return None;
@@ -238,7 +222,7 @@ impl Doctor {
             let earlier = self.suspects.insert(name(suspect).clone(), now);
             silent || earlier.is_some_and(|earlier| now - earlier < REPEAT_OFFENCE)
         });
-        Some((suspect.into_iter().collect(), Vec::new()))
+        Some(suspect.into_iter().collect())
     }
 
     /// A lone member that keeps finding damage. That may be its own fault, so another gets to read the same objects.
@@ -258,25 +242,6 @@ impl Doctor {
         let is_lasting = now - first > STORE_WAIT_MAX;
         self.second_opinion = is_lasting.then_some(now);
         is_lasting.then_some(rank)
-    }
-
-    fn is_short_handed(&self, now: Instant, members: &Members) -> bool {
-        self.before_loss.is_some_and(|(before, lost)| members.workers.len() < before && now - lost < SHORT_HANDED_FOR)
-    }
-
-    /// The views that keep a worker at its budget, and so keep all ingestion shut.
-    fn memory_hogs(&mut self, now: Instant, roster: &Roster, members: &Members) -> Vec<ViewId> {
-        let short = members.workers.iter().filter_map(|worker| roster.process(worker));
-        let short: Vec<&Known> = short.filter(|known| known.is_short_of_memory()).collect();
-        if short.is_empty() || self.is_short_handed(now, members) {
-            self.case.short_of_memory_since = None;
-        } else if now - *self.case.short_of_memory_since.get_or_insert(now) > MEMORY_PATIENCE {
-            let hog =
-                |known: &Known| known.vitals.largest_view.filter(|(_, bytes)| 3 * bytes > known.vitals.state_bytes);
-            let hogs = short.into_iter().filter_map(hog).map(|(view, _)| view);
-            return hogs.filter(|view| !members.stopped.contains(view)).take(1).collect();
-        }
-        Vec::new()
     }
 }
 

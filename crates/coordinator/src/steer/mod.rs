@@ -12,6 +12,7 @@ mod slow;
 mod storeless;
 mod target;
 mod traffic;
+mod warden;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -144,7 +145,7 @@ impl Steering {
         records.extend(checkpoint.clone().map(Record::Checkpoint));
         let checkpoint = checkpoint.unwrap_or_else(|| Arc::clone(&ledger.checkpoint));
 
-        let (target, began, after_failure) = match self.doctor.examine(now, &mut self.roster, &ledger.members) {
+        let (target, began, after_failure) = match self.doctor.examine(now, &mut self.roster, ledger) {
             Diagnosis::Unclear => return records,
             Diagnosis::Restart { workers, stopped, since } => {
                 (Target::new(&ledger.members, workers, stopped, |_| Cause::Crash, &self.roster), since, true)
@@ -212,14 +213,15 @@ impl Steering {
         let wanted = self.roster.wanted(now);
         self.roster.dismiss(&ledger.members, wanted.is_empty());
         let is_well_routed = ledger.members.routing == self.traffic.routing(&target::machines(&wanted));
-        if wanted.is_empty() || is_well_routed && Target::is_met(&ledger.members, &wanted) {
+        let failed = warden::failed_views(&self.roster, &ledger.members);
+        if wanted.is_empty() || is_well_routed && failed.is_empty() && Target::is_met(&ledger.members, &wanted) {
             self.unbalanced = None;
             return;
         }
         let since = *self.unbalanced.get_or_insert(now);
         if self.catch_up.is_none() && (now - self.roster.changed > SETTLE || now - since > SETTLE_MAX) {
             let cause = |known: &Known| if known.progress.draining { Cause::Leave } else { Cause::Slow };
-            let target = Target::new(&ledger.members, wanted, Vec::new(), cause, &self.roster);
+            let target = Target::new(&ledger.members, wanted, failed, cause, &self.roster);
             let round = self.guests.next_round();
             self.roster.take_loaded_bytes();
             self.moving = Some(Move { target, began: now, round, last_epoch: None, preloaded: None });

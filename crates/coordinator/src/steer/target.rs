@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_placement::{Candidate, place};
 use freshet_protocol::control::Identity;
+use freshet_protocol::results::Failure;
 use freshet_protocol::status::{Cause, Rebalance};
-use freshet_protocol::{Name, Owners, ViewId, Vnode};
+use freshet_protocol::{Name, Owners, Vnode};
 use tokio::time::Instant;
 
 use super::traffic::Traffic;
@@ -15,7 +16,7 @@ use crate::log::{Checkpoint, Members};
 pub struct Target {
     workers: Vec<Identity>,
     owners: Owners,
-    newly_stopped: Vec<ViewId>,
+    newly_stopped: Vec<Failure>,
     changes: Vec<(Cause, Name)>,
 }
 
@@ -43,7 +44,7 @@ impl Target {
     pub fn new(
         before: &Members,
         wanted: Vec<Identity>,
-        newly_stopped: Vec<ViewId>,
+        newly_stopped: Vec<Failure>,
         departure: impl Fn(&Known) -> Cause,
         roster: &Roster,
     ) -> Target {
@@ -107,7 +108,7 @@ impl Target {
             duration_ms: 0,
         };
         let rebalances = self.changes.iter().map(rebalance).collect();
-        let stopped: BTreeSet<ViewId> = before.stopped.iter().copied().chain(self.newly_stopped).collect();
+        let stopped = self.newly_stopped.iter().chain(&before.stopped).map(|failure| (failure.view, failure.clone()));
         let routing = traffic.routing(&machines(&self.workers));
         let members = Members {
             generation: before.generation.next(),
@@ -115,7 +116,7 @@ impl Target {
             topology: routing.topology(&machines(&self.workers)),
             workers: self.workers,
             owners: self.owners,
-            stopped: stopped.into_iter().collect(),
+            stopped: BTreeMap::from_iter(stopped).into_values().collect(),
             start: start.epoch,
             late_rows: start.late_rows,
         };

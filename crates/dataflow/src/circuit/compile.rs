@@ -11,7 +11,7 @@ use freshet_protocol::engine::Halt;
 use freshet_protocol::results::Source;
 use freshet_protocol::{CatalogVersion, TableId, ViewId};
 
-use super::{Circuit, Entrance, Operators, Output, Port, Role, Vertex, node_of, select};
+use super::{BUG, Circuit, Entrance, Operators, Output, Port, Role, TOO_DEEP, Vertex, broken, node_of, select};
 use crate::bag::{Bag, Placer};
 use crate::gate::Gate;
 use crate::keyed::KeyedTable;
@@ -45,14 +45,14 @@ impl Circuit {
         for id in nodes {
             // Every worker would meet the same bug, in every generation.
             catch_unwind(AssertUnwindSafe(|| compiler.add_node(id)))
-                .map_err(|_| Halt::Broken(compiler.circuit.wanting(id)))?;
+                .map_err(|_| broken(compiler.circuit.wanting(id), BUG))?;
         }
 
         let mut circuit = compiler.circuit;
         circuit.costs = Costs::new(&circuit.vertices);
         let too_deep = circuit.vertices.iter().filter(|vertex| vertex.level >= u8::MAX.into());
         let too_deep: Vec<_> = too_deep.filter_map(|vertex| vertex.view).collect();
-        if too_deep.is_empty() { Ok(circuit) } else { Err(Halt::Broken(too_deep)) }
+        if too_deep.is_empty() { Ok(circuit) } else { Err(broken(too_deep, TOO_DEEP)) }
     }
 }
 

@@ -15,7 +15,7 @@ use foldhash::HashMap;
 use freshet_operators::{Operator, Transform, Wake};
 use freshet_plan::{Catalog, NodeId, Type};
 use freshet_protocol::engine::Halt;
-use freshet_protocol::results::Source;
+use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::{CatalogVersion, Epoch, TableId, ViewId};
 use freshet_state::State;
 pub use select::with_readers;
@@ -24,6 +24,18 @@ use crate::bag::Bag;
 use crate::gate::Gate;
 use crate::ledger::Ledger;
 use crate::meter::Costs;
+
+/// The code and the message for a view that can't be computed.
+type Reason = (&'static str, &'static str);
+
+pub const BUG: Reason = ("internal_error", "the view, or one that it reads, met a bug, which a worker has logged");
+const TOO_DEEP: Reason = ("statement_too_complex", "the view and those that it reads are nested too deeply");
+const STRANDED: Reason =
+    ("object_not_in_prerequisite_state", "the view was to share the state of one that was stopped; create it again");
+
+pub fn broken(views: Vec<ViewId>, (code, message): Reason) -> Halt {
+    Halt::Broken(views.into_iter().map(|view| Failure::stopped(view, code, message)).collect())
+}
 
 #[derive(Default)]
 pub struct Circuit {
@@ -170,7 +182,7 @@ impl Circuit {
         let is_stateful = |vertex: usize| matches!(*self.vertices[vertex].role.borrow(), Role::Stateful(_));
         let lapsed = Ledger::open(state, epoch).lapsed();
         if let Some(node) = lapsed.into_iter().find(|node| self.find(*node).is_some_and(is_stateful)) {
-            return Err(Halt::Broken(self.wanting(node)));
+            return Err(broken(self.wanting(node), STRANDED));
         }
         for vertex in &mut self.vertices {
             if let Role::Stateful(operator) = vertex.role.get_mut() {

@@ -4,8 +4,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Step};
+use freshet_protocol::results::Failure;
 use freshet_protocol::work::{BuildStep, Input, Work};
-use freshet_protocol::{CatalogVersion, Epoch, Level, Owners, Rank, VNODES, ViewId, Vnode};
+use freshet_protocol::{CatalogVersion, Epoch, Level, Owners, Rank, VNODES, Vnode};
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -20,7 +21,7 @@ pub struct Cluster {
     pub engines: Vec<Dataflow>,
     /// For each rank, the vnodes of others that it keeps a copy of, as of the checkpoint.
     guests: Vec<BTreeSet<Vnode>>,
-    pub stopped: Vec<ViewId>,
+    pub stopped: Vec<Failure>,
     /// Engines that were given up, and may come back with whatever they held.
     spares: Vec<Dataflow>,
     owners: Owners,
@@ -75,14 +76,17 @@ impl Cluster {
         match result {
             Ok(()) => {}
             // Without a budget no view is ever stopped, so there a broken one is a bug for the test to report.
-            Err(Halt::OutOfMemory(views) | Halt::Broken(views)) if self.budget < u64::MAX => {
-                assert!(views.iter().any(|view| !self.stopped.contains(view)), "stopping {views:?} does not help");
-                self.stopped.extend(views);
-                self.crash(log, self.engines.len());
-            }
+            Err(Halt::Broken(failures)) if self.budget < u64::MAX => self.stop(log, failures),
+            Err(Halt::OutOfMemory(views)) => self.stop(log, views.into_iter().map(Failure::out_of_memory).collect()),
             Err(halt) => panic!("{halt:?}"),
         }
         true
+    }
+
+    pub fn stop(&mut self, log: &Log, views: Vec<Failure>) {
+        assert!(views.iter().any(|view| !self.stopped.contains(view)), "stopping {views:?} does not help");
+        self.stopped.extend(views);
+        self.crash(log, self.engines.len());
     }
 
     fn begin(&mut self, log: &Log) -> Result<(), Halt> {

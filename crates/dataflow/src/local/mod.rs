@@ -68,7 +68,7 @@ impl Local {
         let mut catalog = self.log.catalog.clone();
         catalog.version = catalog.version.next();
         let result = change(&mut catalog)?;
-        self.log.alter(catalog, &self.cluster.stopped);
+        self.log.alter(catalog, &self.stopped());
         Ok(result)
     }
 
@@ -138,8 +138,18 @@ impl Local {
     }
 
     /// The views that outgrew the budget.
-    pub fn stopped(&self) -> &[ViewId] {
-        &self.cluster.stopped
+    pub fn stopped(&self) -> Vec<ViewId> {
+        self.cluster.stopped.iter().map(|failure| failure.view).collect()
+    }
+
+    /// Stops the views that the engines say have failed, as the coordinator would, and returns how many those were.
+    pub fn stop_failed_views(&mut self) -> usize {
+        let failed: Vec<_> = self.engines().flat_map(|engine| engine.meter().failed).collect();
+        let count = failed.len();
+        if count > 0 {
+            self.cluster.stop(&self.log, failed);
+        }
+        count
     }
 
     /// The members' engines, once they have run all sealed epochs.

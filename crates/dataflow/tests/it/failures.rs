@@ -1,3 +1,5 @@
+use std::time::Duration;
+
 use freshet_dataflow::local::Local;
 
 use crate::Sql;
@@ -31,6 +33,25 @@ fn an_error_ends_its_view_and_the_readers_for_good_and_nothing_else() {
     }
     assert_eq!(local.select("later").unwrap_err().code, "division_by_zero");
     assert_eq!(local.select("guarded").unwrap(), [[1, 2], [2, 3]]);
+}
+
+#[test]
+fn a_failed_view_is_stopped_once_nobody_can_resume_it_and_keeps_its_error() {
+    let mut local = with_ratio(0);
+    local.insert("t", &[[1, 0], [2, 4]]);
+    local.seal();
+    for (seconds, stopped) in [(60, 0), (10, 2), (100, 0)] {
+        local.pass_time(Duration::from_secs(seconds));
+        local.seal();
+        local.checkpoint();
+        assert_eq!(local.stop_failed_views(), stopped);
+    }
+    local.define("CREATE MATERIALIZED VIEW later AS SELECT r FROM ratio");
+    local.settle();
+    for view in ["ratio", "reader", "later"] {
+        assert_eq!(local.select(view).unwrap_err().code, "division_by_zero");
+    }
+    assert_eq!(local.select("guarded").unwrap(), [[2, 3]]);
 }
 
 #[test]
@@ -84,7 +105,7 @@ fn a_view_never_takes_over_state_that_has_missed_epochs() {
     local.settle();
     local.insert("t", &[[0, 7]]);
     local.seal();
-    assert_eq!(local.select("sharer").unwrap_err().code, "out_of_memory");
+    assert_eq!(local.select("sharer").unwrap_err().code, "object_not_in_prerequisite_state");
 
     local.define(&format!("CREATE MATERIALIZED VIEW again {sharer}"));
     local.settle();

@@ -32,7 +32,7 @@ function delays(status, names) {
   const line = (name, value) => h("tr", h("td", name), h("td.number.barred", value));
   const stage = ({ field, name }) =>
     line(name, bar(timings[field] / longest, duration(timings[field]), timings[field] > LAG_MS_MAX / 2 ? "bad" : ""));
-  const stopped = stopped_views.filter((id) => names.has(id)).map((id) => `${names.get(id)} outgrew the memory.`);
+  const stopped = stopped_views.filter((id) => names.has(id)).map((id) => `${names.get(id)} has been stopped. Select from it to see why.`);
   const diagnosis = diagnose(status);
   return card(
     "Where the time goes",

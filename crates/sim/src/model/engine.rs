@@ -58,7 +58,11 @@ impl Model {
 
     fn views(&self) -> impl Iterator<Item = View> {
         let views = &self.catalog.as_ref().expect("the catalog is set before any epoch").views;
-        views.iter().copied().filter(|view| !self.layout().stopped.contains(&view.id))
+        views.iter().copied().filter(|view| self.stop(view.id).is_none())
+    }
+
+    fn stop(&self, view: ViewId) -> Option<&Failure> {
+        self.layout().stopped.iter().find(|failure| failure.view == view)
     }
 
     fn finished(&self) -> Epoch {
@@ -118,8 +122,7 @@ impl Model {
 
     /// The view's last stage, or why it has no answer.
     fn sink(&self, id: ViewId) -> Result<Relation, Failure> {
-        let code = if self.layout().stopped.contains(&id) { "out_of_memory" } else { "view_dropped" };
-        let failure = || Failure { view: id, epoch: Epoch(0), code: code.into(), message: String::new() };
+        let failure = || self.stop(id).cloned().unwrap_or_else(|| Failure::stopped(id, "view_dropped", ""));
         self.views().find(|view| view.id == id).map(|view| Relation::Stage(id, view.stages)).ok_or_else(failure)
     }
 
@@ -288,6 +291,6 @@ impl Engine for Model {
     fn meter(&mut self) -> Meter {
         let greedy = self.last.as_ref().and_then(|last| self.views().find(|it| it.greedy && it.created <= last.built));
         let bytes = if greedy.is_some() { MEMORY_BUDGET } else { self.state.values().map(VnodeState::size).sum() };
-        Meter { bytes, largest: greedy.map(|view| (view.id, bytes)), costliest: Vec::new() }
+        Meter { bytes, largest: greedy.map(|view| (view.id, bytes)), ..Meter::default() }
     }
 }
