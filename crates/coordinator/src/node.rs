@@ -8,7 +8,7 @@ use freshet_net::{Clock, Event, Network};
 use freshet_protocol::status::Usage;
 use freshet_protocol::{Extent, Message, Peer};
 use freshet_store::{LeaderHint, Store, StoreError};
-use futures::future::{BoxFuture, Fuse, FusedFuture};
+use futures::future::{BoxFuture, Fuse, FusedFuture, join};
 use futures::{FutureExt, pin_mut};
 use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
@@ -94,7 +94,8 @@ impl Node {
     async fn lead(&mut self, mut leader: Leader) -> Ledger {
         let Config { name, address, collect_interval, orphan_epochs, .. } = self.config.clone();
         let store = self.log.store.clone();
-        let mut advertising = pin!(advertise(store.clone(), LeaderHint { term: leader.ledger().term, name, address }));
+        let hint = LeaderHint { term: leader.ledger().term, name, address };
+        let mut advertising = pin!(join(advertise(store.clone(), hint), store.withdraw_complaint()));
         let mut appending: Fuse<BoxFuture<Option<Entry>>> = Fuse::terminated();
         let (housekeeping, reading) = (Fuse::terminated(), Fuse::terminated());
         pin_mut!(housekeeping, reading);
@@ -126,7 +127,7 @@ impl Node {
                         reading.set(read_page(store.clone(), extent).fuse());
                     }
                 }
-                () = &mut advertising => {}
+                _ = &mut advertising => {}
                 (rested, outcome, page) = &mut housekeeping => {
                     let rest = (collect_began.elapsed() * COLLECT_DUTY).min(collect_interval * COLLECT_DUTY);
                     (collector, collect_at) = (Some(rested), Instant::now() + collect_interval.max(rest));

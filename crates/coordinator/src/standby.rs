@@ -31,7 +31,11 @@ pub async fn stand_by(config: &Config, log: &Log, network: &mut Network, mut kno
         loop {
             match follow(config, log, known.take(), &mut dead).await {
                 Ok(elected) => return elected,
-                Err(error) => tracing::error!("can't read the log: {error}"),
+                Err(error) => {
+                    tracing::error!("can't read the log: {error}");
+                    let complaint = format!("coordinator {} can't read the log: {error}", config.name);
+                    _ = timeout(DAMAGE_RETRY, log.store.set_complaint(&complaint)).await;
+                }
             }
             sleep(DAMAGE_RETRY).await;
         }

@@ -31,7 +31,7 @@ use freshet_store::Store;
 use freshet_uplink::Uplink;
 use futures::FutureExt;
 use futures::future::{OptionFuture, join};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 
 pub use access::Grant;
 pub use error::{Error, Kind, Result};
@@ -119,6 +119,8 @@ pub struct Parts {
     turns: Arc<turns::Turns>,
     sql: sql::Limits,
     kafka: kafka::Problems,
+    /// Why there is no leader, if the store says.
+    complaint: watch::Sender<Option<String>>,
     lags: metrics::Lags,
 }
 
@@ -150,6 +152,7 @@ impl Gateway {
             turns: Arc::default(),
             sql: sql::Limits::default(),
             kafka: Default::default(),
+            complaint: Default::default(),
             lags: Default::default(),
         };
         let gateway = Gateway(parts.into());
@@ -161,6 +164,7 @@ impl Gateway {
             tasks.spawn(delivering);
             tasks.spawn(gateway.clone().watch_revocations());
             tasks.spawn(gateway.clone().sample_lag());
+            tasks.spawn(gateway.clone().watch_complaints());
             tasks.spawn(kafka::run(gateway, secrets));
             tasks.join_all().await;
         })

@@ -1,9 +1,14 @@
 //! The coordinator's last word on the cluster, and what only this gateway knows. It never waits for anybody.
 
+use std::time::Duration;
+
 use freshet_protocol::status::{self, ClusterState, Usage};
 use freshet_protocol::{CatalogVersion, Epoch, Name};
 
 use crate::Gateway;
+
+/// How often a gateway without a leader asks the store why there is none.
+const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, serde::Serialize)]
 pub struct Status {
@@ -23,6 +28,14 @@ pub struct Status {
 }
 
 impl Gateway {
+    pub(crate) async fn watch_complaints(self) {
+        loop {
+            tokio::time::sleep(COMPLAINT_INTERVAL).await;
+            let has_leader = self.uplink.cluster().has_leader();
+            self.complaint.send_replace(if has_leader { None } else { self.uplink.store().complaint().await });
+        }
+    }
+
     pub fn status(&self) -> Status {
         let visible = self.delivery.visible();
         let (heard, has_leader, sealed) = {
@@ -33,6 +46,7 @@ impl Gateway {
         cluster.sealed_epoch = cluster.sealed_epoch.max(sealed);
         if !has_leader {
             cluster.problems.push(format!("gateway {} hears from no coordinator", self.name));
+            cluster.problems.extend(self.complaint.borrow().clone());
             cluster.state = if heard.is_some() { ClusterState::Unavailable } else { ClusterState::Starting };
         } else if cluster.state == ClusterState::Healthy && visible.epoch == Epoch(0) {
             cluster.state = ClusterState::Starting;

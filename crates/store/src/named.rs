@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Block, Store, StoreError};
 
 const LEADER: &str = "leader";
+const COMPLAINT: &str = "complaint";
 /// A listing may be long; it counts as slow only after the time that this many bytes would take.
 const LISTING_BYTES: usize = 200_000_000;
 
@@ -97,6 +98,21 @@ impl Store {
     /// A damaged hint is as good as none, since the leader rewrites it.
     pub async fn leader(&self) -> Option<LeaderHint> {
         self.get(LEADER).await.ok().flatten()
+    }
+
+    /// Why a coordinator could not take the lead, unless one has since. Without a leader nobody else can say it.
+    pub async fn complaint(&self) -> Option<String> {
+        self.get(COMPLAINT).await.ok().flatten()
+    }
+
+    pub async fn set_complaint(&self, complaint: &str) {
+        self.set(COMPLAINT, &complaint).await;
+    }
+
+    pub async fn withdraw_complaint(&self) {
+        if self.complaint().await.is_some() {
+            self.delete(vec![COMPLAINT.to_owned()]).await;
+        }
     }
 
     pub async fn set_leader(&self, hint: &LeaderHint) {

@@ -4,6 +4,7 @@ use std::{
     fs,
     net::TcpListener,
     path::{Path, PathBuf},
+    time::Duration,
 };
 
 use freshet_client::{Batch, Format, Producer};
@@ -75,7 +76,13 @@ async fn a_damaged_store_is_named_and_never_computed_on() {
             assert!(!logs.contains("panicked"), "{logs}");
             damaged.iter().find(|path| logs.contains(path.file_name().unwrap().to_str().unwrap()))
         });
-        let answer = tokio::time::timeout(std::time::Duration::from_secs(2), client.sql("SELECT * FROM v")).await;
+        let named = async {
+            while !client.status().await.is_ok_and(|status| status.problems.concat().contains(&format!("{kind}/"))) {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(60), named).await.expect("the status names it too");
+        let answer = tokio::time::timeout(Duration::from_secs(2), client.sql("SELECT * FROM v")).await;
         assert!(!matches!(answer, Ok(Ok(_))), "{answer:?} came from damaged {kind}");
     }
 }
