@@ -168,7 +168,7 @@ impl Worker {
             (Outcome::Ran(.., Err(Halt::OutOfMemory(views))), Some(member)) => member.fail(Fault::OutOfMemory(views)),
             (Outcome::Ran(.., Err(Halt::Broken(failures))), Some(member)) => member.fail(Fault::Broken(failures)),
             (Outcome::Captured(captured), Some(member)) if captured.epoch() == member.save_ordered => {
-                member.uploading = Some(Instant::now());
+                member.uploading = Some((Instant::now(), captured.allowance()));
                 member.io.push(captured.upload(self.store.clone()).map(Io::Uploaded).boxed());
             }
             (Outcome::Ran(epoch, level, Ok(Step::Send(payloads))), Some(member)) => {

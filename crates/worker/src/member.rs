@@ -48,8 +48,8 @@ pub struct Member {
     pub io: FuturesUnordered<BoxFuture<'static, Io>>,
     /// When each read in `io` began, by its epoch.
     reading: BTreeMap<Epoch, Instant>,
-    /// When the upload in `io` began.
-    pub uploading: Option<Instant>,
+    /// When the upload in `io` began, and how long it may well take.
+    pub uploading: Option<(Instant, Duration)>,
     /// The newest committed checkpoint, and the one before it.
     pub committed: [Epoch; 2],
     /// The oldest epoch whose contents the engine can still tell.
@@ -117,10 +117,11 @@ impl Member {
         self.io.push(read.boxed());
     }
 
-    /// Since when one request has been waiting, whatever became of others. An upload may be large, so it counts only
-    /// while the store reports trouble.
+    /// Since when one request has been waiting, whatever became of others. An upload may be large, so its allowance
+    /// does not count unless the store reports trouble.
     pub fn stuck_since(&self, store: &Store) -> Option<Instant> {
-        let uploading = self.uploading.filter(|_| store.trouble().is_some());
+        let uploading =
+            self.uploading.map(|(began, allowance)| if store.trouble().is_some() { began } else { began + allowance });
         self.reading.values().copied().chain(uploading).min().filter(|_| !self.io.is_empty())
     }
 

@@ -8,6 +8,7 @@ mod merge;
 mod rewrite;
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_protocol::control::Saved;
@@ -19,6 +20,10 @@ use freshet_store::{Block, Store};
 use crate::node::breathe;
 
 type Chains = BTreeMap<Vnode, Chain>;
+
+/// An upload takes its turn behind other members', and may first read older links, so these are generous.
+const UPLOAD_ALLOWANCE_MIN: Duration = Duration::from_secs(4);
+const UPLOAD_BYTES_PER_SECOND_MIN: f64 = 2e6;
 
 pub struct Save {
     pub after: Epoch,
@@ -65,6 +70,12 @@ impl Save {
 impl Captured {
     pub fn epoch(&self) -> Epoch {
         self.save.upto
+    }
+
+    /// How long its upload may take before that counts as waiting for the store.
+    pub fn allowance(&self) -> Duration {
+        let bytes: usize = self.sections.iter().map(|(_, section)| section.len()).sum();
+        UPLOAD_ALLOWANCE_MIN + Duration::from_secs_f64(bytes as f64 / UPLOAD_BYTES_PER_SECOND_MIN)
     }
 
     /// Compresses here rather than on the engine's thread, which epochs are waiting for.
