@@ -5,19 +5,22 @@
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join;
 use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 
-use crate::clients::probe;
-use crate::faults::{Fault, Strike};
+use crate::clients::{explode, probe};
+use crate::faults::{Fault, Strike, ail};
 use crate::scenario::Scenario;
 use crate::simulate;
-use crate::world::{Dice, Host, Role, World};
+use crate::world::{Ailment, Dice, Host, Role, Symptom, World};
 
 const WARM_UP: Duration = Duration::from_secs(6);
 const FAULT_LASTS: Duration = Duration::from_secs(30);
 /// The fault's end is a change too.
 const AFTERMATH: Duration = Duration::from_secs(8);
+/// Time enough for that, but not for its move to begin.
+const JOINER_SAYS_HELLO: Duration = Duration::from_millis(100);
 const PROBE_INTERVAL: Duration = Duration::from_millis(100);
 /// A batch that takes longer than this to be published is stale.
 const FRESH: Duration = Duration::from_secs(1);
@@ -26,6 +29,15 @@ const FRESH: Duration = Duration::from_secs(1);
 pub struct Drill {
     fault: Fault,
     victim: Victim,
+    complication: Option<Complication>,
+}
+
+/// Something else that goes wrong at about the same time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Complication {
+    /// A worker has just joined, and then lost its way to the store.
+    StuckJoiner,
+    Explosion,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -39,10 +51,10 @@ enum Victim {
 pub const DRILLS: [Drill; 26] = {
     use Fault::*;
     const fn worker(fault: Fault) -> Drill {
-        Drill { fault, victim: Victim::Worker }
+        Drill { fault, victim: Victim::Worker, complication: None }
     }
     const fn leader(fault: Fault) -> Drill {
-        Drill { fault, victim: Victim::Leader }
+        Drill { fault, victim: Victim::Leader, complication: None }
     }
     [
         worker(Join),
@@ -84,7 +96,12 @@ pub struct Stall {
 
 impl Drill {
     /// It is not among [`DRILLS`], in which another gateway would hide that one is stale.
-    pub const GATEWAY_CUT_FROM_A_WORKER: Drill = Drill { fault: Fault::CutLink, victim: Victim::Gateway };
+    pub const GATEWAY_CUT_FROM_A_WORKER: Drill =
+        Drill { fault: Fault::CutLink, victim: Victim::Gateway, complication: None };
+    pub const SLOW_WORKER_BESIDE_A_STUCK_JOINER: Drill =
+        Drill { fault: Fault::Stutter, victim: Victim::Worker, complication: Some(Complication::StuckJoiner) };
+    pub const CRASH_BESIDE_AN_EXPLOSION: Drill =
+        Drill { fault: Fault::Kill, victim: Victim::Worker, complication: Some(Complication::Explosion) };
 
     /// Seeds take turns among the drills.
     pub fn of(seed: u64) -> Drill {
@@ -117,7 +134,18 @@ impl Drill {
             Victim::Leader => world.leader().expect("a sound cluster has a leader"),
             Victim::Gateway => world.hosts(Some(Role::Gateway))[0],
         };
-        Strike { fault: self.fault, hosts: [host].into(), across, lasts: FAULT_LASTS }.inflict(world, dice).await;
+        let strike = Strike { fault: self.fault, hosts: [host].into(), across, lasts: FAULT_LASTS };
+        match self.complication {
+            None => strike.inflict(world, dice).await,
+            Some(Complication::Explosion) => _ = join(explode(world, dice.fork()), strike.inflict(world, dice)).await,
+            Some(Complication::StuckJoiner) => {
+                world.add(Role::Worker);
+                sleep(JOINER_SAYS_HELLO).await;
+                let hosts = world.hosts(None).pop().into_iter().collect();
+                let ailment = Ailment { symptom: Symptom::Hanging, hosts, share: 1.0 };
+                join(ail(world, ailment, FAULT_LASTS), strike.inflict(world, dice)).await;
+            }
+        }
     }
 }
 

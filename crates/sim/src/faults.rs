@@ -229,7 +229,7 @@ async fn cut(world: &World, cuts: Vec<Cut>, lasts: Duration) {
     numbers.into_iter().for_each(|number| world.wires.fabric().heal(number));
 }
 
-async fn ail(world: &World, ailment: Ailment, lasts: Duration) {
+pub async fn ail(world: &World, ailment: Ailment, lasts: Duration) {
     tracing::info!(symptom = ?ailment.symptom, ailment.share, hosts = ailment.hosts.len(), "the store ails");
     world.bucket.health().ailments.push(ailment.clone());
     sleep(lasts).await;

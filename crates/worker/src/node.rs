@@ -249,7 +249,7 @@ impl Worker {
         }
     }
 
-    /// The problem is reported until an epoch finishes again.
+    /// The problem is reported until an epoch finishes again or, if it is no member, until its guests are loaded.
     pub fn complain(&mut self, problem: &impl ToString) {
         let problem = problem.to_string();
         if self.vitals.problem.as_ref() != Some(&problem) {

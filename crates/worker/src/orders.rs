@@ -88,7 +88,10 @@ impl Worker {
         let has_caught_up = self.job.is_none() && self.member.as_ref().is_none_or(Member::engine_has_catalog);
         if has_caught_up && self.loader.take_if(|loader| loader.is_done()).is_some() {
             match (self.hosting.take(), &mut self.member) {
-                (Some(round), _) => self.progress.hosted = Some(round),
+                (Some(round), member) => {
+                    self.progress.hosted = Some(round);
+                    self.vitals.problem.take_if(|_| member.is_none());
+                }
                 (None, Some(member)) => {
                     tracing::info!(took = ?member.began.elapsed(), "stepped back and loaded");
                     member.phase = Phase::Running;

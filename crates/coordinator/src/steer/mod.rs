@@ -7,6 +7,7 @@
 mod assign;
 mod failure;
 mod guests;
+mod moving;
 mod roster;
 mod slow;
 mod storeless;
@@ -18,7 +19,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_protocol::control::{Order, Round, SaveOrder};
+use freshet_protocol::control::{Order, SaveOrder};
 use freshet_protocol::status::{Cause, Rebalance};
 use freshet_protocol::{Epoch, Name, Term};
 use tokio::time::Instant;
@@ -31,6 +32,7 @@ use crate::Config;
 use crate::log::{Ledger, Record};
 use failure::{Diagnosis, Doctor};
 use guests::Guests;
+use moving::{Move, Preload};
 use traffic::Traffic;
 
 /// Without input a checkpoint only shortens the replay of empty epochs.
@@ -41,30 +43,8 @@ const UPLOAD_SPACING: Duration = Duration::from_millis(5);
 const SETTLE: Duration = Duration::from_millis(150);
 /// But it is not put off for longer than this.
 const SETTLE_MAX: Duration = Duration::from_secs(2);
-/// A move whose guests are still not loaded goes ahead without them, and its pause is longer.
-const PRELOAD_MAX: Duration = Duration::from_secs(120);
-/// A slow worker gets this long to write its last checkpoint. Then the move starts from the one before, and replays.
-const SLOW_HANDOVER_MAX: Duration = Duration::from_millis(600);
 /// The heirs of a member begin to load its vnodes once it has been silent for this share of the failure timeout.
 const SUSPECT_SHARE: f32 = 0.4;
-
-struct Move {
-    target: Target,
-    began: Instant,
-    /// The first round of guests that included this move's.
-    round: Round,
-    /// The last epoch of the old generation, once the new owners are ready. No later one is dispatched.
-    last_epoch: Option<Epoch>,
-    /// Since when the new owners have had their guests.
-    preloaded: Option<Instant>,
-}
-
-impl Move {
-    fn is_due(&self, now: Instant, checkpoint: Epoch) -> bool {
-        let is_held_up = self.preloaded.is_some_and(|since| now - since > SLOW_HANDOVER_MAX);
-        self.last_epoch == Some(checkpoint) || is_held_up && self.target.sheds_slow_worker()
-    }
-}
 
 /// A generation has begun, and has not caught up with the epochs that were sealed by then.
 pub struct CatchUp {
@@ -197,11 +177,19 @@ impl Steering {
         }
         match &mut self.moving {
             Some(moving @ Move { last_epoch: None, .. }) => {
-                let round = moving.round.max(self.guests.previous);
-                let loaded = |name| self.roster.get(name).is_some_and(|known| known.progress.hosted >= Some(round));
-                if moving.target.gains(&ledger.members).keys().all(loaded) || now - moving.began > PRELOAD_MAX {
-                    moving.preloaded.get_or_insert(now);
-                    moving.last_epoch = self.saving.is_none().then_some(self.dispatched);
+                match moving.preload(now, &self.roster, &self.guests, &ledger.members) {
+                    Preload::Underway => {}
+                    Preload::Done => {
+                        moving.preloaded.get_or_insert(now);
+                        moving.last_epoch = self.saving.is_none().then_some(self.dispatched);
+                    }
+                    Preload::Stuck(joiners) => {
+                        tracing::warn!(?joiners, "going on without joiners that can't load their vnodes");
+                        let stuck = self.roster.iter_mut().filter(|known| joiners.contains(&known.identity.name));
+                        stuck.for_each(|known| known.failed(now, 3));
+                        self.moving = None;
+                        self.choose_guests(ledger);
+                    }
                 }
             }
             Some(_) => {}

@@ -28,11 +28,20 @@ pub async fn administer(world: &World, ids: impl Iterator<Item = ViewId>, mut di
 }
 
 /// Builds a view on all events that there ever were, which reads every segment and page that had to be kept.
-pub async fn audit(world: &World, mut dice: Dice) {
+pub async fn audit(world: &World, dice: Dice) {
+    insist_on_view(world, false, dice).await;
+}
+
+/// Makes a view that no epoch fits in memory with.
+pub async fn explode(world: &World, dice: Dice) {
+    insist_on_view(world, true, dice).await;
+}
+
+async fn insist_on_view(world: &World, greedy: bool, mut dice: Dice) {
     let id = ViewId(0);
     while !world.recorder.history().catalogs.values().flat_map(|catalog| &catalog.views).any(|view| view.id == id) {
         let create = |views: &mut Vec<View>, newest: Sealed| {
-            views.push(View { id, table: EVENTS, stages: 1, created: newest.catalog.version.next(), greedy: false });
+            views.push(View { id, table: EVENTS, stages: 1, created: newest.catalog.version.next(), greedy });
             BuildChange::Start { replay: vec![EVENTS], scan: Vec::new() }
         };
         alter(world, &world.uplink(&mut dice), create).await;

@@ -4,6 +4,6 @@ mod admin;
 mod producer;
 mod reader;
 
-pub use admin::{administer, audit};
+pub use admin::{administer, audit, explode};
 pub use producer::{probe, produce};
 pub use reader::read;

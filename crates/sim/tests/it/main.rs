@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::thread::available_parallelism;
 
-use freshet_sim::{DRILLS, Drill, for_each_seed, run};
+use freshet_sim::{DRILLS, Drill, drill, for_each_seed, run};
 
 fn assert_all_pass<T>(seeds: Range<u64>, run: impl Fn(u64) -> Result<T, String> + Sync) {
     let mut failures = Vec::new();
@@ -31,6 +31,21 @@ fn results_are_fresh_again_while_a_fault_lasts() {
 #[test]
 fn a_gateway_finds_a_way_around_a_cut_link() {
     assert_all_pass(0..12, |seed| is_timely(Drill::GATEWAY_CUT_FROM_A_WORKER, seed));
+}
+
+#[test]
+fn a_joiner_that_can_not_load_does_not_keep_a_slow_worker_in() {
+    assert_all_pass(0..12, |seed| is_timely(Drill::SLOW_WORKER_BESIDE_A_STUCK_JOINER, seed));
+}
+
+#[test]
+fn a_view_that_explodes_after_a_crash_is_stopped_at_once() {
+    assert_all_pass(0..12, |seed| is_timely(Drill::CRASH_BESIDE_AN_EXPLOSION, seed));
+}
+
+#[test]
+fn an_erratic_link_and_hung_uploads_are_found_in_time() {
+    [30902, 27809].into_iter().for_each(|seed| is_timely(Drill::of(seed), seed).unwrap());
 }
 
 /// The time is simulated, so this judges the protocol and not the machine.

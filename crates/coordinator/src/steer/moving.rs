@@ -1,0 +1,71 @@
+//! A planned change of placement, from when its new owners begin to load until it is due.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use freshet_protocol::control::Round;
+use freshet_protocol::{Epoch, Name};
+use tokio::time::Instant;
+
+use super::{Guests, Known, Roster, Target};
+use crate::log::Members;
+
+/// A move whose guests are still not loaded goes ahead without them, and its pause is longer.
+const PRELOAD_MAX: Duration = Duration::from_secs(120);
+/// A slow worker gets this long to write its last checkpoint. Then the move starts from the one before, and replays.
+const SLOW_HANDOVER_MAX: Duration = Duration::from_millis(600);
+/// A joiner that the store has kept waiting for this long is stuck.
+const JOINER_STORE_WAIT_MAX: Duration = Duration::from_secs(10);
+/// Or for this long, while a member is waiting to go.
+const URGENT_STORE_WAIT_MAX: Duration = Duration::from_secs(1);
+
+pub struct Move {
+    pub target: Target,
+    pub began: Instant,
+    /// The first round of guests that included this move's.
+    pub round: Round,
+    /// The last epoch of the old generation, once the new owners are ready. No later one is dispatched.
+    pub last_epoch: Option<Epoch>,
+    /// Since when the new owners have had their guests.
+    pub preloaded: Option<Instant>,
+}
+
+pub enum Preload {
+    Underway,
+    Done,
+    /// These joiners get nowhere, and must be left out for a while.
+    Stuck(Vec<Name>),
+}
+
+impl Move {
+    /// A joiner that is stuck is waited for as long as it holds up nothing else.
+    pub fn preload(&self, now: Instant, roster: &Roster, guests: &Guests, members: &Members) -> Preload {
+        let round = self.round.max(guests.previous);
+        let hosts = self.target.gains(members).into_keys().filter_map(|name| roster.get(&name));
+        let loading: Vec<&Known> = hosts.filter(|known| known.progress.hosted < Some(round)).collect();
+        if loading.is_empty() {
+            return Preload::Done;
+        }
+        let mut others = roster.wanted(now);
+        let staying: BTreeSet<u64> = others.iter().map(|worker| worker.incarnation).collect();
+        let is_urgent = members.workers.iter().any(|member| !staying.contains(&member.incarnation));
+        let patience = if is_urgent { URGENT_STORE_WAIT_MAX } else { JOINER_STORE_WAIT_MAX };
+        let is_stuck = |Known { identity, vitals, .. }: &Known| {
+            let waited = Duration::from_millis(vitals.store_wait_ms.into());
+            (waited > patience || vitals.problem.is_some()) && !members.workers.contains(identity)
+        };
+        let stuck: Vec<Name> = loading.iter().filter(|it| is_stuck(it)).map(|it| it.identity.name.clone()).collect();
+        others.retain(|worker| !stuck.contains(&worker.name));
+        let holds_up = stuck.len() == loading.len() && !others.is_empty() && !Target::is_met(members, &others);
+        match now - self.began > PRELOAD_MAX {
+            true if stuck.is_empty() => Preload::Done,
+            false if !holds_up => Preload::Underway,
+            _ => Preload::Stuck(stuck),
+        }
+    }
+
+    pub fn is_due(&self, now: Instant, checkpoint: Epoch) -> bool {
+        let is_held_up = self.preloaded.is_some_and(|since| now - since > SLOW_HANDOVER_MAX);
+        self.last_epoch == Some(checkpoint) || is_held_up && self.target.sheds_slow_worker()
+    }
+}
