@@ -74,7 +74,7 @@ impl Captured {
 
     /// How long its upload may take before that counts as waiting for the store.
     pub fn allowance(&self) -> Duration {
-        let bytes: usize = self.sections.iter().map(|(_, section)| section.len()).sum();
+        let bytes: usize = self.sections.values().map(Bytes::len).sum();
         UPLOAD_ALLOWANCE_MIN + Duration::from_secs_f64(bytes as f64 / UPLOAD_BYTES_PER_SECOND_MIN)
     }
 
