@@ -59,7 +59,7 @@ async fn a_damaged_store_is_named_and_never_computed_on() {
         let (directory, mut cluster) = cluster(|layout| freshet_launch::Layout { environment, ..layout }).await;
         let client = cluster.client();
         client.sql("CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM t").await.unwrap();
-        Producer::new(client.clone(), "p").send(&Batch::new("t", Format::Csv, "n\n1\n2\n")).await.unwrap();
+        let ack = Producer::new(client.clone(), "p").send(&Batch::new("t", Format::Csv, "n\n1\n2\n")).await.unwrap();
         let names = cluster.kill_all();
 
         let damaged = files_under(&directory.path().join("store").join(kind));
@@ -82,7 +82,13 @@ async fn a_damaged_store_is_named_and_never_computed_on() {
             }
         };
         tokio::time::timeout(Duration::from_secs(60), named).await.expect("the status names it too");
-        let answer = tokio::time::timeout(Duration::from_secs(2), client.sql("SELECT * FROM v")).await;
-        assert!(!matches!(answer, Ok(Ok(_))), "{answer:?} came from damaged {kind}");
+        for min_epoch in [0, ack.epoch] {
+            let answer =
+                tokio::time::timeout(Duration::from_secs(2), client.select("SELECT * FROM v", min_epoch)).await;
+            // The epochs before the batch need no segment.
+            let Ok(Ok(answer)) = answer else { continue };
+            let is_sound = kind == "segments" && (min_epoch..ack.epoch).contains(&answer.epoch);
+            assert!(is_sound && answer.rows == [[serde_json::Value::Null]], "{answer:?} came from damaged {kind}");
+        }
     }
 }
