@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::thread::available_parallelism;
 
-use freshet_sim::{DRILLS, Drill, drill, for_each_seed, run};
+use freshet_sim::{DRILLS, Drill, for_each_seed, run};
 
 fn assert_all_pass<T>(seeds: Range<u64>, run: impl Fn(u64) -> Result<T, String> + Sync) {
     let mut failures = Vec::new();
