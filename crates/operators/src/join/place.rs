@@ -1,7 +1,7 @@
 //! A join is linear in each side that it does not count matches of. So that side's rows can be dealt out at will, as
 //! long as each share meets all of the other side, and the shares' outputs add up to the answer.
 
-use freshet_protocol::Vnode;
+use freshet_protocol::{VNODES, Vnode};
 use freshet_rows::key_hash;
 use freshet_state::{Index, Tables};
 
@@ -9,8 +9,9 @@ use super::kept::Kept;
 use super::shape::Shape;
 use super::{LEFT, RIGHT};
 
-/// Over how many vnodes spread rows are dealt. A change of the replicated side has to probe each.
-const LANES: u64 = 256;
+/// Over how many vnodes the rows of a join without keys are dealt. Each tick of a clock has to probe them all. The rows
+/// of hot keys are dealt over all vnodes, since of fewer some workers of a large cluster would have twice their share.
+const KEYLESS_LANES: usize = 256;
 /// So many appended rows go to one lane together, to find the same part of its state in cache.
 const RUN_ROWS: usize = 64;
 
@@ -77,6 +78,6 @@ impl Dealer {
             self.lane = if self.dealt == 0 { hash() } else { self.lane.wrapping_add(1) };
         }
         self.dealt += 1;
-        Vnode((self.lane % LANES) as u16)
+        Vnode((self.lane as usize % if key.is_empty() { KEYLESS_LANES } else { VNODES }) as u16)
     }
 }
