@@ -14,6 +14,9 @@ use freshet_protocol::work::{BuildStep, Input, Operation, Slice, Work};
 use freshet_protocol::*;
 use freshet_rows::{Changes, encode_slice, key_hash};
 use freshet_tidewater::{Fleet, Mix, Share, time};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::SliceRandom;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -30,6 +33,9 @@ struct Flags {
     members: usize,
     #[arg(long, default_value_t = 50)]
     epochs: u64,
+    /// Epochs of events that come before those, and are not timed.
+    #[arg(long, default_value_t = 0)]
+    warm_epochs: u64,
     #[arg(long, default_value_t = 400_000)]
     epoch_events: u64,
     #[arg(long, default_value_t = 8192)]
@@ -52,10 +58,14 @@ fn mix(name: &str) -> Result<Mix, std::num::ParseIntError> {
     })
 }
 
-/// The time that each member spent on one kind of work.
+/// The time spent on one kind of work.
 #[derive(Clone, Default)]
 struct Cost {
     members: Vec<Duration>,
+    /// The same in the current epoch.
+    lately: Vec<Duration>,
+    /// The sum over the epochs of the busiest member's time, for which all others wait.
+    busiest: Duration,
     bytes: usize,
 }
 
@@ -63,13 +73,25 @@ impl Cost {
     fn time<T>(&mut self, member: usize, task: impl FnOnce() -> T) -> T {
         let start = cpu_time();
         let result = task();
-        self.members.resize(self.members.len().max(member + 1), Duration::ZERO);
-        self.members[member] += cpu_time() - start;
+        self.lately.resize(self.lately.len().max(member + 1), Duration::ZERO);
+        self.lately[member] += cpu_time() - start;
         result
     }
 
-    fn total(&self) -> Duration {
-        self.members.iter().sum()
+    fn close_epoch(&mut self) {
+        self.busiest += self.lately.iter().max().copied().unwrap_or_default();
+        self.members.resize(self.members.len().max(self.lately.len()), Duration::ZERO);
+        self.members.iter_mut().zip(self.lately.drain(..)).for_each(|(sum, time)| *sum += time);
+    }
+
+    fn plus(mut self, other: &Self) -> Self {
+        self.members.resize(self.members.len().max(other.members.len()), Duration::ZERO);
+        self.members.iter_mut().zip(&other.members).for_each(|(sum, time)| *sum += *time);
+        Self { busiest: self.busiest + other.busiest, bytes: self.bytes + other.bytes, ..self }
+    }
+
+    fn seconds(&self) -> f64 {
+        self.members.iter().sum::<Duration>().as_secs_f64()
     }
 }
 
@@ -98,7 +120,10 @@ impl Bench {
         freshet_sql::define(&mut catalog, &freshet_sql::parse(&script).unwrap()).unwrap();
         freshet_sharing::update(&Catalog::default(), &mut catalog, false, &[]);
         let (members, encoded) = (flags.members, Bytes::from(catalog.encode()));
-        let owners: Owners = (0..VNODES).map(|vnode| Rank((vnode % members) as u16)).collect();
+        // Equal shares in no pattern, as in a cluster.
+        let mut owners: Vec<_> = (0..VNODES).map(|vnode| Rank((vnode % members) as u16)).collect();
+        owners.shuffle(&mut SmallRng::seed_from_u64(flags.seed));
+        let owners = Owners::from(owners);
         let engine = |me| {
             let (mut engine, (checkpoint, stopped, built)) = (Dataflow::new(1, u64::MAX), Default::default());
             engine.restart(Layout { me: Rank(me), members, owners: owners.clone(), checkpoint, stopped, built }, &[]);
@@ -205,31 +230,33 @@ impl Bench {
                 self.saves.time(me, || engine.forget(epoch));
             }
         }
+        self.levels.iter_mut().chain([&mut self.answers, &mut self.saves]).for_each(Cost::close_epoch);
     }
 
     fn report(&mut self) {
         let (epochs, events) = (self.flags.epochs, self.flags.epochs * self.flags.epoch_events);
         let levels = self.levels.iter().enumerate().map(|(level, cost)| (format!("level {level}"), cost));
         let costs: Vec<_> = levels.chain([("answers".into(), &self.answers), ("saves".into(), &self.saves)]).collect();
-        println!("            CPU s  us a member and epoch  busiest/mean   MB out");
-        for (name, cost) in &costs {
-            let (total, members) = (cost.total().as_secs_f64(), self.flags.members as f64);
-            let busiest = cost.members.iter().max().map_or(0.0, Duration::as_secs_f64) * members / total;
-            let each = total * 1e6 / members / epochs as f64;
-            println!("{name:9} {total:7.3} {each:22.0} {busiest:13.2} {:8.1}", cost.bytes as f64 / 1e6);
+        let all = costs.iter().fold(Cost::default(), |all, (_, cost)| all.plus(cost));
+        println!("            CPU s  us a member and epoch  busiest/mean  in an epoch   MB out");
+        for (name, cost) in costs.iter().chain([&("all".into(), &all)]) {
+            let (total, members) = (cost.seconds(), self.flags.members as f64);
+            let [busiest, in_an_epoch] = [cost.members.iter().max().copied().unwrap_or_default(), cost.busiest]
+                .map(|time| time.as_secs_f64() * members / total);
+            let (each, megabytes) = (total * 1e6 / members / epochs as f64, cost.bytes as f64 / 1e6);
+            println!("{name:9} {total:7.3} {each:22.0} {busiest:13.2} {in_an_epoch:12.2} {megabytes:8.1}");
         }
-        let seconds = costs.iter().map(|(_, cost)| cost.total()).sum::<Duration>().as_secs_f64();
         let memory = self.engines.iter_mut().map(|engine| engine.meter().bytes).sum::<u64>() as f64 / 1e6;
-        let rate = events as f64 / seconds;
+        let rate = events as f64 / all.seconds();
         println!("{events} events, {rate:.0} a CPU-second, {memory:.0} MB of state, digest {:016x}", self.digest);
     }
 }
 
 fn main() {
     let mut bench = Bench::new(Flags::parse());
-    for epoch in 1..=bench.flags.epochs + 2 {
-        if epoch == 3 {
-            bench.levels.clear();
+    for epoch in 1..=bench.flags.warm_epochs + bench.flags.epochs + 2 {
+        if epoch == bench.flags.warm_epochs + 3 {
+            (bench.levels, bench.answers, bench.saves) = Default::default();
         }
         let (work, slices) = bench.seal(epoch);
         bench.run(&work, &slices);
