@@ -11,6 +11,12 @@ pub fn put(out: &mut Vec<u8>, mut value: u64) {
     out.push(value as u8);
 }
 
+/// How many bytes [`put`] writes.
+#[inline]
+pub fn len(value: u64) -> usize {
+    (value | 1).ilog2() as usize / 7 + 1
+}
+
 #[inline]
 pub fn take(bytes: &mut &[u8]) -> Option<u64> {
     let mut value = 0;

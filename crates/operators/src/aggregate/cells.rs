@@ -10,9 +10,10 @@ use indexmap::IndexMap;
 
 use super::Accumulation;
 use super::grouping::{Grouped, Grouper};
-use super::lanes::{Addends, AddendsByTerm};
+use super::lanes::Addends;
 use super::partials::Member;
-use crate::select::{Chunk, Memo, Selector};
+use super::pass::Prepared;
+use crate::select::{Chunk, Selector};
 
 /// With fewer, forming the cells would cost more than it saves.
 const MEMBERS_MIN: usize = 32;
@@ -39,7 +40,7 @@ pub fn condense<'a>(
     selector: &Selector,
     member: &Member,
     grouper: &mut Grouper,
-) -> Option<(Chunk<'a>, AddendsByTerm)> {
+) -> Option<(Chunk<'a>, Prepared)> {
     let (mut key, mut summed) = (member.group.clone(), Vec::new());
     for call in &member.calls {
         key.extend(call.filter.map(|filter| (filter, Field::row(Type::Bool))));
@@ -71,10 +72,10 @@ pub fn condense<'a>(
     let grouped = Grouped { rows: &rows, groups: &cells.of_row, len: cells.examples.len() };
     let mut counts = vec![0; grouped.len];
     grouped.pairs().for_each(|(row, cell)| counts[cell] += chunk.counts()[row]);
-    let addends = Memo::default();
+    let prepared = Prepared::default();
     for (term, lane) in summed {
         let of_rows = || Addends::new(chunk.column(term), lane, chunk.counts());
-        addends.get((term, lane), || of_rows().sum(grouped, chunk.counts()).into());
+        prepared.addends.get((term, lane), || of_rows().sum(grouped, chunk.counts()).into());
     }
-    Some((chunk.narrowed(&cells.examples).with_counts(counts), addends))
+    Some((chunk.narrowed(&cells.examples).with_counts(counts), prepared))
 }

@@ -9,7 +9,7 @@ use freshet_plan::Value;
 
 use super::exact::Exact;
 use super::grouping::Grouped;
-use crate::select::{Column, Memo, Term};
+use crate::select::Column;
 
 /// What is added up over the values that are not NULL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -49,8 +49,6 @@ impl Lane {
         }
     }
 }
-
-pub type AddendsByTerm = Memo<(Term, Lane), Addends>;
 
 /// What each row of a chunk adds, already multiplied by its count.
 pub enum Addends {

@@ -6,6 +6,7 @@
 mod bags;
 mod cells;
 mod cutoff;
+mod endings;
 mod exact;
 mod finish;
 mod group;

@@ -7,10 +7,10 @@ use freshet_rows::{Batch, Field};
 use indexmap::IndexMap;
 
 use super::grouping::Grouper;
-use super::pass::Pass;
+use super::pass::{Pass, Prepared};
 use super::values::Scratch;
 use super::{Accumulation, cells};
-use crate::select::{Memo, Selector, Term, Terms, Wants};
+use crate::select::{Selector, Term, Terms, Wants};
 use crate::{Emit, OverBudget, Transform};
 
 pub struct Partials {
@@ -72,10 +72,10 @@ impl Cohort {
         let chunk = self.selector.chunk(&batch);
         let typical = self.members.values().next().filter(|_| self.is_family);
         let condensed = typical.and_then(|member| cells::condense(&chunk, &self.selector, member, grouper));
-        let (chunk, addends) = condensed.unwrap_or((chunk, Memo::default()));
+        let (chunk, prepared) = condensed.unwrap_or((chunk, Prepared::default()));
         self.selector.select(&chunk, out, |outputs, narrowed, rows, out| {
-            let addends = if narrowed.is_some() { &Memo::default() } else { &addends };
-            let mut pass = Pass { chunk: narrowed.unwrap_or(&chunk), grouper, scratch, addends };
+            let prepared = if narrowed.is_some() { &Prepared::default() } else { &prepared };
+            let mut pass = Pass { chunk: narrowed.unwrap_or(&chunk), grouper, scratch, prepared };
             outputs.iter().try_for_each(|output| pass.member(&self.members[output], *output, rows, out))
         })
     }

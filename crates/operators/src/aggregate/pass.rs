@@ -9,11 +9,12 @@ use arrow::compute::take;
 use freshet_rows::{BATCH_ROWS_MAX, Batch, Codec, Field, Rows, varint};
 
 use super::Accumulation;
+use super::endings::{Endings, Packer};
 use super::grouping::{Grouped, Grouper};
-use super::lanes::{Addends, AddendsByTerm, Lane, Sums};
+use super::lanes::{Addends, Lane, Sums};
 use super::partials::{Call, Member};
 use super::values::{Scratch, Values};
-use crate::select::{Chunk, Dictionary, Term};
+use crate::select::{Chunk, Dictionary, Memo, Term};
 use crate::{Emit, OverBudget};
 
 /// Records are emitted when they take this much, even if they are few.
@@ -25,6 +26,7 @@ enum Piece<'a> {
     Least(Rows, Field),
     /// For a heap, with the rows' ordinals and what turns them into its order.
     Bag(Values, Option<(&'a [i64], i64)>),
+    Packed(Packer),
 }
 
 /// The work on one chunk.
@@ -32,7 +34,14 @@ pub struct Pass<'a> {
     pub chunk: &'a Chunk<'a>,
     pub grouper: &'a mut Grouper,
     pub scratch: &'a mut Scratch,
-    pub addends: &'a AddendsByTerm,
+    pub prepared: &'a Prepared,
+}
+
+/// What is computed from a chunk's columns once, for all views.
+#[derive(Default)]
+pub struct Prepared {
+    pub addends: Memo<(Term, Lane), Addends>,
+    endings: Memo<(Term, Field), Option<Rc<Endings>>>,
 }
 
 impl<'a> Pass<'a> {
@@ -64,7 +73,7 @@ impl<'a> Pass<'a> {
                 Accumulation::Bag(fields) => pieces.push(self.bag(call, fields, grouped)),
             }
         }
-        self.emit(&key, &groups.examples, &pieces, output, out)
+        self.emit(&key, &groups.examples, &mut pieces, output, out)
     }
 
     /// `sizes` are the numbers of rows in the groups, if those are known.
@@ -76,7 +85,7 @@ impl<'a> Pass<'a> {
         let addends = call
             .terms
             .first()
-            .map(|&arg| self.addends.get((arg, lane), || Addends::new(self.chunk.column(arg), lane, counts)));
+            .map(|&arg| self.prepared.addends.get((arg, lane), || Addends::new(self.chunk.column(arg), lane, counts)));
         match (addends.as_deref().unwrap_or(&Addends::Counts), sizes) {
             (Addends::Counts, Some(sizes)) => sizes.clone(),
             (addends, _) => Rc::new(addends.sum(grouped, counts)),
@@ -112,6 +121,13 @@ impl<'a> Pass<'a> {
         let nulls = arg.array.nulls().filter(|nulls| call.skips_nulls && nulls.null_count() > 0);
         let present = nulls.map(|nulls| grouped.filter(|row| nulls.is_valid(row)));
         let grouped = present.as_ref().map_or(grouped, |(rows, groups)| Grouped { rows, groups, ..grouped });
+        if call.is_extreme {
+            let (field, counts) = (fields[0], self.chunk.counts());
+            let prepare = || Endings::new(arg, field, counts).map(Rc::new);
+            if let Some(endings) = &*self.prepared.endings.get((call.terms[0], field), prepare) {
+                return Piece::Packed(Packer::new(grouped, endings.clone(), counts));
+            }
+        }
         let dictionaries = columns.zip(fields).map(|(column, field)| column.dictionary(*field)).collect();
         let order =
             arg.ordinals().filter(|_| call.is_extreme).map(|ordinals| (ordinals, -i64::from(fields[0].descending)));
@@ -123,7 +139,7 @@ impl<'a> Pass<'a> {
         &mut self,
         key: &[Rc<Dictionary>],
         examples: &[u32],
-        pieces: &[Piece],
+        pieces: &mut [Piece],
         output: u32,
         out: &mut dyn Emit,
     ) -> Result<(), OverBudget> {
@@ -133,7 +149,7 @@ impl<'a> Pass<'a> {
             let start = bytes.len();
             Dictionary::write_row(key, *row, bytes);
             let key_end = bytes.len();
-            pieces.iter().for_each(|piece| self.write(piece, group, bytes));
+            pieces.iter_mut().for_each(|piece| self.write(piece, group, bytes));
             // So it is for a group without rows, or whose rows were replaced by some that are the same to this view.
             if bytes[key_end..].iter().all(|byte| *byte == 0) {
                 bytes.truncate(start);
@@ -150,7 +166,7 @@ impl<'a> Pass<'a> {
 
     /// Nothing, be it no sum, no value or no change, is one zero byte.
     #[inline]
-    fn write(&mut self, piece: &Piece, group: usize, out: &mut Vec<u8>) {
+    fn write(&mut self, piece: &mut Piece, group: usize, out: &mut Vec<u8>) {
         match piece {
             Piece::Sums(sums) => sums.write(group, out),
             Piece::Least(least, field) => {
@@ -160,6 +176,7 @@ impl<'a> Pass<'a> {
                 let rank = order.map(|(ordinals, flip)| move |row: u32| ordinals[row as usize] ^ flip);
                 values.write(group, self.chunk.counts(), rank, self.scratch, out);
             }
+            Piece::Packed(packer) => packer.write(group, [&mut self.scratch.changes, &mut self.scratch.page], out),
         }
     }
 }

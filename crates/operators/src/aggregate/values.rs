@@ -5,7 +5,8 @@ use std::rc::Rc;
 use freshet_rows::varint;
 
 use super::grouping::{Grouped, Grouper};
-use crate::heap::{self, SPARE_VALUES};
+use crate::heap::SPARE_VALUES;
+use crate::heap::page::write_listed;
 use crate::select::{Dictionary, sort_by_bucket};
 
 /// Fewer values are not worth a page of their own.
@@ -26,8 +27,8 @@ pub struct Scratch {
     /// For each code, where it was last entered. That may have been for another group or call.
     positions: Vec<u32>,
     entries: Vec<Entry>,
-    changes: Vec<u8>,
-    page: Vec<u8>,
+    pub changes: Vec<u8>,
+    pub page: Vec<u8>,
 }
 
 pub struct Values {
@@ -79,7 +80,7 @@ impl Values {
         varint::put_bytes(changes, page);
         for entries in entries[paged_from..].chunks(PAGE_VALUES_MAX) {
             let least = entries.iter().min_by_key(|entry| rank.as_ref().map(|rank| rank(entry.row))).expect("a chunk");
-            heap::write_page(self.dictionaries[0].value(least.row), page, |page| self.write_entries(entries, page));
+            write_listed(self.dictionaries[0].value(least.row), page, |page| self.write_entries(entries, page));
             varint::put_bytes(changes, page);
         }
         varint::put_bytes(out, changes);

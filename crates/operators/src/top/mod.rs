@@ -4,6 +4,7 @@
 //! what can happen to them:
 //! - If one row of an append-only input is wanted, as in "the latest row of each key", it is the value of a map.
 //! - If a few rows of an input that retracts are wanted, all are kept, since any may move up, but in lazy [`Heaps`].
+//!   Without partitions they travel in pages, few of which the one receiver ever has to read.
 //! - Otherwise they are in an index: all of them if the input retracts, and else only those wanted.
 
 mod shrink;
@@ -16,6 +17,7 @@ use freshet_rows::{Batch, Changes, key_hash};
 use freshet_state::{Index, Key, Map, PREFETCH_KEYS, Tables, Update, compare};
 
 use crate::change::{self, Change, Pending};
+use crate::heap::page::{self, Page};
 use crate::heap::{Head, Heaps};
 use crate::layout::Layout;
 use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record};
@@ -24,6 +26,10 @@ use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record};
 const LANES: usize = 16;
 /// Beyond this many rows an index is better than a heap, whose head is written whole at every change.
 const HEAP_ROWS_MAX: i64 = 256;
+/// Fewer rows are not worth a page.
+const PAGE_ROWS_MIN: usize = 8;
+/// The count of a change whose row is a page of changes.
+const PAGE: i64 = 0;
 
 pub struct Top {
     layout: Layout,
@@ -33,24 +39,33 @@ pub struct Top {
     counting: Counting,
     append_only: bool,
     in_lanes: bool,
+    sends_pages: bool,
 }
 
 impl Top {
     pub fn new(top: &TopN, input: &Input) -> Self {
         let clamp = |rows: u64| rows.min(i64::MAX as u64 / 4) as i64;
-        Self {
+        let mut this = Self {
             layout: Layout::new(&input.types, &top.partition, &top.order),
             offset: clamp(top.offset),
             end: top.limit.map(|limit| clamp(top.offset) + clamp(limit)),
             counting: top.counting,
             append_only: input.append_only,
             in_lanes: false,
-        }
+            sends_pages: false,
+        };
+        this.sends_pages = top.partition.is_empty() && this.heap_rows().is_some();
+        this
     }
 
     /// Yields at least the rows that `top` needs to see, and spreads each partition over many vnodes to find them.
     pub fn shortlist(top: &TopN, input: &Input) -> Self {
-        Self { offset: 0, in_lanes: true, ..Self::new(top, input) }
+        Self { offset: 0, in_lanes: true, sends_pages: false, ..Self::new(top, input) }
+    }
+
+    /// How many rows are wanted, if they are kept in heaps.
+    fn heap_rows(&self) -> Option<i64> {
+        self.end.filter(|end| self.counting == Counting::Rows && !self.append_only && *end <= HEAP_ROWS_MAX)
     }
 
     fn vnode(&self, outbox: &Outbox, key: &[u8], row: &[u8]) -> Vnode {
@@ -99,7 +114,15 @@ impl Top {
                 let key = changes[0].key;
                 heads.update(key, |old, new| {
                     let old = Head::read(old.unwrap_or_default());
-                    heaps.update(key, end as usize, old, changes.iter().map(|change| (change.row, change.count)), new);
+                    let (mut update, last) = (heaps.open(key, old), old.values().nth(end as usize - 1));
+                    for change in *changes {
+                        match (change.count == PAGE).then(|| Page::read(change.row)) {
+                            None => update.change(std::iter::once((change.row, change.count))),
+                            Some(page) if last.is_some_and(|(last, _)| last < page.least) => update.file(change.row),
+                            Some(page) => update.change(page.listed().expect("rows are not packed")),
+                        }
+                    }
+                    update.close(end as usize, new);
                     let [before, after] =
                         [old, Head::read(new)].map(|head| self.between(head.values(), self.offset, end));
                     push_difference(key, before, after, &mut pending);
@@ -232,17 +255,23 @@ impl Operator for Top {
         match self.end {
             Some(0) => {}
             Some(end) if self.is_bounded() => shrink::shrink(&encoded, end as usize, send),
-            _ => encoded.iter().for_each(|(key, row, count)| send(key, row, count)),
+            _ if self.sends_pages && encoded.counts.len() >= PAGE_ROWS_MIN => {
+                let entries: Vec<_> = encoded.iter().map(|(_, row, count)| (row, count)).collect();
+                page::write_all(&entries, &mut Vec::new(), |page| send(&[], page, PAGE));
+            }
+            _ => {
+                encoded.iter().filter(|(.., count)| *count != PAGE).for_each(|(key, row, count)| send(key, row, count))
+            }
         }
     }
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
-        match (self.counting, self.append_only, self.offset, self.end) {
-            (Counting::Rows, true, 0, Some(1)) => self.receive_best(context.tables.map(0), records, out),
-            (Counting::Rows, false, _, Some(end @ ..=HEAP_ROWS_MAX)) => {
-                self.receive_heaps(context.tables, end, records, out)
-            }
-            _ => self.receive_many(context.tables.index(0), records, out),
+        if self.is_bounded() && (self.offset, self.end) == (0, Some(1)) {
+            self.receive_best(context.tables.map(0), records, out)
+        } else if let Some(end) = self.heap_rows() {
+            self.receive_heaps(context.tables, end, records, out)
+        } else {
+            self.receive_many(context.tables.index(0), records, out)
         }
     }
 }

@@ -7,17 +7,18 @@
 //! Every value in the head is less than every value in a page. What is stored depends on the order of the changes, but
 //! the wanted values do not.
 
-use crate::recycled;
+pub mod page;
+
 use foldhash::fast::FixedState;
 use freshet_rows::{Changes, key_hash, varint};
 use freshet_state::{Index, Key, compare};
 use hashbrown::HashMap;
 
+use self::page::{Page, write_entries};
+use crate::recycled;
+
 /// How many values the head keeps beyond those wanted, so that retractions seldom exhaust it. It may grow to twice that.
 pub const SPARE_VALUES: usize = 8;
-
-/// Refilling the head reads about a page for each value that it gains.
-const PAGE_BYTES_MAX: usize = 4096;
 
 /// Pages are checked for values that repeat or cancel when they take this much, and then as they multiply.
 const CHECKED_BYTES_MIN: usize = 4096;
@@ -25,7 +26,7 @@ const CHECKED_BYTES_MIN: usize = 4096;
 /// A check looks at about so many bytes' worth of the values.
 const SAMPLE_BYTES: usize = 2048;
 
-type Entry<'a> = (&'a [u8], i64);
+pub type Entry<'a> = (&'a [u8], i64);
 
 /// The part of a heap that its owner stores. No bytes are an empty heap.
 #[derive(Clone, Copy, Default)]
@@ -72,9 +73,9 @@ impl<'b> Update<'_, '_, 'b> {
         self.entries.extend(changes);
     }
 
-    /// Adds the changes that [`write_page`] wrote, without reading them.
+    /// Adds the changes of a page, without reading them.
     pub fn file(&mut self, page: &'b [u8]) {
-        let least = split_page(page).0;
+        let least = Page::read(page).least;
         let (bound, _) = self.pages.get_or_insert((least, CHECKED_BYTES_MIN));
         *bound = least.min(*bound);
         self.heaps.pages.add(self.key, page, 1);
@@ -110,7 +111,7 @@ impl<'b> Update<'_, '_, 'b> {
                 heaps.refill(key, kept - least.len(), &mut head);
             }
             let first = heaps.pages.rows(key).iter().next();
-            write_head(&head, first.map(|(page, _)| (split_page(page).0, check_at)), out);
+            write_head(&head, first.map(|(page, _)| (Page::read(page).least, check_at)), out);
         }
         heaps.entries = recycled(least);
     }
@@ -128,40 +129,18 @@ impl<'a> Heaps<'a> {
         update
     }
 
-    /// Applies all of an epoch's changes to a heap, and writes its new head.
-    pub fn update<'b>(
-        &mut self,
-        key: Key,
-        wanted: usize,
-        old: Head<'b>,
-        changes: impl Iterator<Item = Entry<'b>>,
-        out: &mut Vec<u8>,
-    ) {
-        let mut update = self.open(key, old);
-        update.change(changes);
-        update.close(wanted, out);
+    fn spill(&mut self, key: Key, entries: &[Entry]) {
+        page::write_all(entries, &mut self.page, |page| _ = self.pages.add(key, page, 1));
     }
 
-    fn spill(&mut self, key: Key, mut entries: &[Entry]) {
-        while !entries.is_empty() {
-            let mut bytes = 0;
-            let fitting = entries.iter().take_while(|(value, _)| {
-                let has_room = bytes < PAGE_BYTES_MAX;
-                bytes += value.len() + 2;
-                has_room
-            });
-            let page = entries.split_off(..fitting.count()).expect("no more than there are");
-            let least = page.iter().map(|entry| entry.0).min_by(|a, b| compare(a, b)).expect("one at least fits");
-            write_page(least, &mut self.page, |out| write_entries(page, out));
-            self.pages.add(key, &self.page, 1);
-        }
-    }
-
-    /// Removes the first so many pages.
+    /// Removes the first so many pages, and returns their changes.
     fn take_pages(&mut self, key: Key, pages: usize) -> Changes {
-        let taken: Changes = self.pages.rows(key).iter().take(pages).collect();
-        taken.iter().for_each(|(page, copies)| _ = self.pages.add(key, page, -copies));
-        taken
+        let (taken, mut changes) = (self.pages.rows(key).iter().take(pages).collect::<Changes>(), Changes::default());
+        for (page, copies) in taken.iter() {
+            self.pages.add(key, page, -copies);
+            Page::read(page).visit(|value, count| changes.push(value, count * copies));
+        }
+        changes
     }
 
     /// Moves values from the pages to the head until it has gained so many, or there are no more.
@@ -169,10 +148,10 @@ impl<'a> Heaps<'a> {
         let mut pages = SPARE_VALUES;
         while missing > 0 && !self.pages.rows(key).is_empty() {
             let taken = self.take_pages(key, pages);
-            let mut entries: Vec<Entry> = taken.iter().flat_map(entries_of).collect();
+            let mut entries: Vec<Entry> = taken.iter().collect();
             net(&mut entries);
             // Only below the next page are the counts complete.
-            let next = self.pages.rows(key).iter().next().map(|(page, _)| split_page(page).0);
+            let next = self.pages.rows(key).iter().next().map(|(page, _)| Page::read(page).least);
             let gained =
                 next.map_or(entries.len(), |next| entries.partition_point(|entry| entry.0 < next)).min(missing);
             write_entries(&entries[..gained], head);
@@ -185,8 +164,15 @@ impl<'a> Heaps<'a> {
     fn compact(&mut self, key: Key) -> usize {
         let pages = self.pages.rows(key);
         let one_in = (pages.size() / SAMPLE_BYTES).next_power_of_two() as u64;
-        let entries = pages.iter().flat_map(entries_of);
-        let mut sample: Vec<Entry> = entries.filter(|entry| key_hash(entry.0) & (one_in - 1) == 0).collect();
+        let mut picked = Changes::default();
+        for (page, copies) in pages.iter() {
+            Page::read(page).visit(|value, count| {
+                if key_hash(value) & (one_in - 1) == 0 {
+                    picked.push(value, count * copies);
+                }
+            });
+        }
+        let mut sample: Vec<Entry> = picked.iter().collect();
         let sampled = sample.len();
         net(&mut sample);
         // A sample misses everything only if the values are few.
@@ -195,7 +181,7 @@ impl<'a> Heaps<'a> {
             let distinct = sample.len() * one_in as usize;
             let taken = self.take_pages(key, usize::MAX);
             let mut counts = HashMap::with_capacity_and_hasher(distinct, FixedState::default());
-            taken.iter().flat_map(entries_of).for_each(|(value, count)| *counts.entry(value).or_insert(0) += count);
+            taken.iter().for_each(|(value, count)| *counts.entry(value).or_insert(0) += count);
             self.spill(key, &counts.into_iter().filter(|entry| entry.1 != 0).collect::<Vec<_>>());
         }
         // Heaps grow at one pace. A varying margin keeps them from all being netted in the same epoch.
@@ -205,37 +191,12 @@ impl<'a> Heaps<'a> {
     }
 }
 
-/// Makes `page` its least value, the [`Changes`] that are written, and the length of that value.
-pub fn write_page(least: &[u8], page: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
-    page.clear();
-    page.extend_from_slice(least);
-    write(page);
-    page.extend_from_slice(&(least.len() as u32).to_le_bytes());
-}
-
-fn write_entries(entries: &[Entry], out: &mut Vec<u8>) {
-    for (value, count) in entries {
-        varint::put_bytes(out, value);
-        varint::put_signed(out, *count);
-    }
-}
-
 fn write_head(values: &[u8], pages: Option<(&[u8], usize)>, out: &mut Vec<u8>) {
     varint::put_bytes(out, values);
     if let Some((bound, check_at)) = pages {
         varint::put(out, check_at as u64);
         out.extend_from_slice(bound);
     }
-}
-
-/// Its least value, and its changes.
-fn split_page(page: &[u8]) -> (&[u8], &[u8]) {
-    let (page, len) = page.split_last_chunk().expect("a whole page");
-    page.split_at(u32::from_le_bytes(*len) as usize)
-}
-
-fn entries_of((page, copies): (&[u8], i64)) -> impl Iterator<Item = Entry<'_>> {
-    Changes::read(split_page(page).1).map(move |(value, count)| (value, count * copies))
 }
 
 fn net(entries: &mut Vec<Entry>) {
@@ -276,13 +237,9 @@ mod tests {
 
             let mut heaps = Heaps::new(state.tables(NodeId(0), Epoch(epoch)).index(0));
             let old = std::mem::take(&mut head);
-            heaps.update(
-                key,
-                wanted,
-                Head::read(&old),
-                changes.iter().map(|(value, count)| (&value[..], *count)),
-                &mut head,
-            );
+            let mut update = heaps.open(key, Head::read(&old));
+            update.change(changes.iter().map(|(value, count)| (&value[..], *count)));
+            update.close(wanted, &mut head);
             let least = model.iter().map(|(value, count)| (&value[..], *count));
             assert!(Head::read(&head).values().take(wanted).eq(least.take(wanted)), "epoch {epoch}");
             assert!(heaps.pages.rows(key).size() <= 64 * model.len() + 8 * CHECKED_BYTES_MIN || epoch > 200);
