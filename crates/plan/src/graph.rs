@@ -102,12 +102,19 @@ pub struct Totals {
     pub calls: Vec<TotalsCall>,
     /// No input row is ever retracted, so of a minimum nothing need be kept but itself.
     pub append_only: bool,
-    pub cutoff: Option<Cutoff>,
+    /// One for each output. Without any there is one output, which has all rows and calls.
+    pub cutoffs: Vec<Cutoff>,
 }
 
-/// Lets an aggregate leave out rows, as long as it yields the first so many and their ties.
+/// Lets an output of an aggregate leave out rows, as long as it yields the first so many and their ties.
+///
+/// Which others it yields depends on its history. So whoever keeps them must have read this very node from the start.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Cutoff {
+    /// Its columns are the group and then these calls.
+    pub calls: Vec<usize>,
+    /// A count. The groups for which it is zero are not this output's.
+    pub presence: Option<usize>,
     pub order: Vec<SortKey>,
     pub rows: u64,
     /// Evaluated for every row, so that no error is left out with it.
@@ -128,7 +135,13 @@ impl TotalsCall {
 }
 
 impl Totals {
-    pub fn types(&self) -> Vec<Type> {
-        self.group.iter().copied().chain(self.calls.iter().map(|call| call.ty)).collect()
+    /// The columns of each output.
+    pub fn outputs(&self) -> Vec<Vec<Type>> {
+        let types =
+            |calls: &[usize]| self.group.iter().copied().chain(calls.iter().map(|call| self.calls[*call].ty)).collect();
+        if self.cutoffs.is_empty() {
+            return vec![types(&Vec::from_iter(0..self.calls.len()))];
+        }
+        self.cutoffs.iter().map(|cutoff| types(&cutoff.calls)).collect()
     }
 }

@@ -10,17 +10,17 @@ use indexmap::IndexSet;
 
 pub type Circuit = BTreeMap<NodeId, Part<NodeId>>;
 
-/// A node with one output.
 #[derive(Clone, Debug)]
 pub struct Part<Id> {
     pub task: Task,
     pub inputs: Vec<Edge<Id>>,
-    pub types: Vec<Type>,
+    pub outputs: Vec<Vec<Type>>,
 }
 
 #[derive(Clone, Debug)]
 pub struct Edge<Id> {
     pub from: Id,
+    pub output: u32,
     pub via: Via,
 }
 
@@ -33,8 +33,12 @@ pub enum Via {
 
 impl<Id: Copy> Part<Id> {
     pub fn renamed<New>(&self, mut id: impl FnMut(Id) -> New) -> Part<New> {
-        let inputs = self.inputs.iter().map(|edge| Edge { from: id(edge.from), via: edge.via.clone() }).collect();
-        Part { task: self.task.clone(), inputs, types: self.types.clone() }
+        let inputs = self
+            .inputs
+            .iter()
+            .map(|edge| Edge { from: id(edge.from), output: edge.output, via: edge.via.clone() })
+            .collect();
+        Part { task: self.task.clone(), inputs, outputs: self.outputs.clone() }
     }
 }
 
@@ -62,12 +66,15 @@ pub fn fuse(circuit: &Circuit, next: &mut NodeId) -> Graph {
     let mut partials = Fusion::default();
     let mut nodes = BTreeMap::new();
     for (&id, part) in circuit {
-        let inputs = part.inputs.iter().map(|edge| match &edge.via {
-            Via::Whole => Stream { node: edge.from, output: 0 },
-            Via::Select(selection) => selects.add(edge.from, selection, next),
-            Via::Partial(partial) => partials.add(edge.from, partial, next),
+        let inputs = part.inputs.iter().map(|edge| {
+            let from = Stream { node: edge.from, output: edge.output };
+            match &edge.via {
+                Via::Whole => from,
+                Via::Select(selection) => selects.add(from, selection, next),
+                Via::Partial(partial) => partials.add(from, partial, next),
+            }
         });
-        nodes.insert(id, Node { task: part.task.clone(), inputs: inputs.collect(), outputs: vec![part.types.clone()] });
+        nodes.insert(id, Node { task: part.task.clone(), inputs: inputs.collect(), outputs: part.outputs.clone() });
     }
     nodes.extend(selects.into_nodes(Task::Select, Selection::types));
     nodes.extend(partials.into_nodes(Task::Partials, |_| Partial::TYPES.to_vec()));
@@ -77,23 +84,24 @@ pub fn fuse(circuit: &Circuit, next: &mut NodeId) -> Graph {
 pub fn split(graph: &Graph) -> Circuit {
     let edge = |stream: &Stream| {
         let (node, output) = (&graph.nodes[&stream.node], stream.output as usize);
-        match &node.task {
-            Task::Select(members) => Edge { from: node.inputs[0].node, via: Via::Select(members[output].clone()) },
-            Task::Partials(members) => Edge { from: node.inputs[0].node, via: Via::Partial(members[output].clone()) },
-            _ => Edge { from: stream.node, via: Via::Whole },
-        }
+        let (from, via) = match &node.task {
+            Task::Select(members) => (node.inputs[0], Via::Select(members[output].clone())),
+            Task::Partials(members) => (node.inputs[0], Via::Partial(members[output].clone())),
+            _ => (*stream, Via::Whole),
+        };
+        Edge { from: from.node, output: from.output, via }
     };
     let part = |node: &Node| Part {
         task: node.task.clone(),
         inputs: node.inputs.iter().map(edge).collect(),
-        types: node.outputs[0].clone(),
+        outputs: node.outputs.clone(),
     };
     let parts = graph.nodes.iter().filter(|(_, node)| !matches!(node.task, Task::Select(_) | Task::Partials(_)));
     parts.map(|(id, node)| (*id, part(node))).collect()
 }
 
-/// The fused node after each node, and its members.
-struct Fusion<'a, Member>(BTreeMap<NodeId, (NodeId, IndexSet<&'a Member>)>);
+/// The fused node after each stream, and its members.
+struct Fusion<'a, Member>(BTreeMap<Stream, (NodeId, IndexSet<&'a Member>)>);
 
 impl<Member> Default for Fusion<'_, Member> {
     fn default() -> Self {
@@ -102,7 +110,7 @@ impl<Member> Default for Fusion<'_, Member> {
 }
 
 impl<'a, Member: Clone + Eq + std::hash::Hash> Fusion<'a, Member> {
-    fn add(&mut self, from: NodeId, member: &'a Member, next: &mut NodeId) -> Stream {
+    fn add(&mut self, from: Stream, member: &'a Member, next: &mut NodeId) -> Stream {
         let (node, members) = self.0.entry(from).or_insert_with(|| (next.take(), IndexSet::new()));
         Stream { node: *node, output: members.insert_full(member).0 as u32 }
     }
@@ -115,7 +123,7 @@ impl<'a, Member: Clone + Eq + std::hash::Hash> Fusion<'a, Member> {
         self.0.into_iter().map(move |(from, (id, members))| {
             let outputs = members.iter().copied().map(types).collect();
             let task = task(members.into_iter().cloned().collect());
-            (id, Node { task, inputs: vec![Stream { node: from, output: 0 }], outputs })
+            (id, Node { task, inputs: vec![from], outputs })
         })
     }
 }

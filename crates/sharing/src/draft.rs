@@ -3,14 +3,16 @@
 use std::collections::HashMap;
 
 use freshet_plan::{
-    Expr, Fingerprint, Join, JoinKey, JoinKind, Op, Partial, Selection, Task, Totals, TotalsCall, Type,
+    Aggregate, Cutoff, Expr, Fingerprint, Join, JoinKey, JoinKind, Op, Partial, Selection, Task, Totals, TotalsCall,
+    Type,
 };
 use indexmap::IndexMap;
 
 use crate::circuit::{Edge, Part, Via};
 use crate::demand::{Read, Shape, shapes};
+use crate::leagues::{leagues, merge};
 use crate::predicates::can_fail;
-use crate::sources::{Columns, Conjuncts, Name, Query, Source, Sources, aliased, fingerprint};
+use crate::sources::{Columns, Conjuncts, Name, Query, Rows, Source, Sources, aliased, fingerprint};
 
 /// Nodes by their contents, each after its inputs. Two nodes with the same contents have the same state, whatever
 /// their inputs are.
@@ -18,7 +20,8 @@ pub type Draft = IndexMap<Fingerprint, Part<Fingerprint>>;
 
 /// The nodes that these sources need.
 pub fn draft(sources: &Sources, roots: impl IntoIterator<Item = Fingerprint>) -> Draft {
-    let mut drafter = Drafter { sources, shapes: shapes(sources), taps: HashMap::new(), draft: Draft::new() };
+    let (shapes, leagues) = (shapes(sources), leagues(sources));
+    let mut drafter = Drafter { sources, shapes, leagues, taps: HashMap::new(), draft: Draft::new() };
     roots.into_iter().for_each(|root| _ = drafter.tap_of(root));
     drafter.draft
 }
@@ -26,12 +29,17 @@ pub fn draft(sources: &Sources, roots: impl IntoIterator<Item = Fingerprint>) ->
 /// Where a source, or a lookup, can be read.
 struct Tap {
     node: Fingerprint,
+    output: u32,
     columns: Vec<(Name, Type)>,
     /// Conjuncts that its readers need not check.
     holds: Conjuncts,
 }
 
 impl Tap {
+    fn edge(&self, via: Via) -> Edge<Fingerprint> {
+        Edge { from: self.node, output: self.output, via }
+    }
+
     fn place(&self, expr: &Expr) -> Expr {
         expr.remap(&|name| position(&self.columns, name))
     }
@@ -44,6 +52,7 @@ impl Tap {
 struct Drafter<'a> {
     sources: &'a Sources,
     shapes: HashMap<Fingerprint, Shape>,
+    leagues: HashMap<Fingerprint, Vec<Fingerprint>>,
     taps: HashMap<Fingerprint, Tap>,
     draft: Draft,
 }
@@ -56,40 +65,62 @@ impl Drafter<'_> {
             Source::Join(_) => return self.join(contents),
             Source::Dimension { table, types, .. } => {
                 let task = Task::Op(Op::Table(*table));
-                (fingerprint(&task), Part { task, inputs: Vec::new(), types: types.clone() })
+                (fingerprint(&task), Part { task, inputs: Vec::new(), outputs: vec![types.clone()] })
             }
             Source::Step { task, inputs, types, .. } => {
                 // Views of any age read one node of a table. It is their own nodes that hold different ranges of it.
                 let node =
                     if matches!(task, Task::Op(Op::Table(_) | Op::Late(_))) { fingerprint(task) } else { contents };
                 let inputs = inputs.iter().map(|input| self.query(input)).collect();
-                (node, Part { task: task.clone(), inputs, types: types.clone() })
+                (node, Part { task: task.clone(), inputs, outputs: vec![types.clone()] })
             }
-            Source::Sink(view, input) => {
-                (contents, Part { task: Task::Sink(*view), inputs: vec![self.query(input)], types: input.types() })
-            }
+            Source::Sink(view, input) => (
+                contents,
+                Part { task: Task::Sink(*view), inputs: vec![self.query(input)], outputs: vec![input.types()] },
+            ),
+            Source::Aggregate { .. } if self.leagues.contains_key(&contents) => return self.league(contents),
             Source::Aggregate { parts, append_only, cutoff } => {
-                let mut inputs = Vec::new();
-                for (rows, part) in parts {
-                    let read = Read::new(rows, part.exprs());
-                    let tap = self.tap(&read);
-                    let mut aggregate = part.clone();
-                    aggregate.exprs_mut().for_each(|expr| *expr = tap.place(expr));
-                    let partial = Partial { filter: tap.filter(&read), aggregate, append_only: *append_only };
-                    inputs.push(Edge { from: tap.node, via: Via::Partial(partial) });
-                }
-                let totals = Totals {
-                    group: parts[0].1.group.iter().map(|expr| expr.ty).collect(),
-                    calls: parts[0].1.calls.iter().map(TotalsCall::of).collect(),
-                    append_only: *append_only,
-                    cutoff: cutoff.clone(),
-                };
-                (contents, Part { types: totals.types(), task: Task::Totals(totals), inputs })
+                let partials = parts.iter().map(|(rows, part)| self.partial(rows, part, *append_only)).collect();
+                (contents, totals(partials, cutoff.iter().cloned().collect()))
             }
         };
-        let columns = part.types.iter().copied().enumerate().collect();
         self.draft.insert(node, part);
-        Tap { node, columns, holds: Conjuncts::new() }
+        self.whole(node, 0)
+    }
+
+    /// An output whose columns are named by their positions.
+    fn whole(&self, node: Fingerprint, output: usize) -> Tap {
+        let columns = self.draft[&node].outputs[output].iter().copied().enumerate().collect();
+        Tap { node, output: output as u32, columns, holds: Conjuncts::new() }
+    }
+
+    /// Returns it with the edge that it belongs on.
+    fn partial(&mut self, rows: &Rows, aggregate: &Aggregate, append_only: bool) -> (Edge<Fingerprint>, Partial) {
+        let (read, mut aggregate) = (Read::new(rows, aggregate.exprs()), aggregate.clone());
+        let tap = self.tap(&read);
+        aggregate.exprs_mut().for_each(|expr| *expr = tap.place(expr));
+        (tap.edge(Via::Whole), Partial { filter: tap.filter(&read), aggregate, append_only })
+    }
+
+    fn league(&mut self, member: Fingerprint) -> Tap {
+        let (sources, members) = (self.sources, self.leagues[&member].clone());
+        let placed = |member| {
+            let Source::Aggregate { parts, append_only, cutoff: Some(cutoff) } = &sources.sources[member] else {
+                unreachable!("a league is of aggregates with cutoffs")
+            };
+            let (edge, partial) = self.partial(&parts[0].0, &parts[0].1, *append_only);
+            (edge, (partial, cutoff.clone()))
+        };
+        let (edges, placed): (Vec<_>, Vec<_>) = members.iter().map(placed).unzip();
+        let (partial, cutoffs) = merge(placed);
+        let part = totals(vec![(edges[0].clone(), partial)], cutoffs);
+        // It also counts rows that no member wants. Which those are depends on what the join before it keeps.
+        let node = fingerprint(&(&members, edges[0].from));
+        self.draft.insert(node, part);
+        for (output, other) in members.iter().enumerate() {
+            self.taps.insert(*other, self.whole(node, output));
+        }
+        self.taps.remove(&member).expect("it is a member")
     }
 
     fn join(&mut self, name: Fingerprint) -> Tap {
@@ -114,9 +145,9 @@ impl Drafter<'_> {
         }
         let node = fingerprint(&shape);
         let task = Task::Op(Op::Join(Join { kind: shape.kind, keys, condition }));
-        self.draft
-            .insert(node, Part { task, inputs: inputs.into(), types: columns.iter().map(|column| column.1).collect() });
-        Tap { node, columns, holds: shape.holds }
+        let outputs = vec![columns.iter().map(|column| column.1).collect()];
+        self.draft.insert(node, Part { task, inputs: inputs.into(), outputs });
+        Tap { node, output: 0, columns, holds: shape.holds }
     }
 
     fn query(&mut self, query: &Query) -> Edge<Fingerprint> {
@@ -129,7 +160,7 @@ impl Drafter<'_> {
         let selection = Selection { lenient: read.lenient && filter.iter().any(can_fail), filter, columns };
         let is_whole = selection.filter.is_empty()
             && selection.columns.iter().map(Expr::as_column).eq((0..tap.columns.len()).map(Some));
-        Edge { from: tap.node, via: if is_whole { Via::Whole } else { Via::Select(selection) } }
+        tap.edge(if is_whole { Via::Whole } else { Via::Select(selection) })
     }
 
     fn tap(&mut self, read: &Read) -> &Tap {
@@ -144,6 +175,18 @@ impl Drafter<'_> {
         }
         &self.taps[&name]
     }
+}
+
+fn totals(partials: Vec<(Edge<Fingerprint>, Partial)>, cutoffs: Vec<Cutoff>) -> Part<Fingerprint> {
+    let Partial { aggregate, append_only, .. } = &partials[0].1;
+    let totals = Totals {
+        group: aggregate.group.iter().map(|expr| expr.ty).collect(),
+        calls: aggregate.calls.iter().map(TotalsCall::of).collect(),
+        append_only: *append_only,
+        cutoffs,
+    };
+    let inputs = partials.into_iter().map(|(edge, partial)| Edge { via: Via::Partial(partial), ..edge }).collect();
+    Part { outputs: totals.outputs(), task: Task::Totals(totals), inputs }
 }
 
 fn position(columns: &[(Name, Type)], name: Name) -> usize {

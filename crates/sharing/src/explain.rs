@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use freshet_plan::{Catalog, Expr, Graph, NodeId, Op, Partial, Selection, Stream, Task, Totals};
+use freshet_plan::{Catalog, Expr, Graph, NodeId, Op, Partial, Selection, Stream, Task};
 use freshet_protocol::ViewId;
 
 /// Describes an operator in one line, given how many columns its first input has.
@@ -53,8 +53,10 @@ impl Explainer<'_> {
             Task::Op(op) => (describe(op), None),
             Task::Sink(view) => (describe(&Op::View(*view)), None),
             Task::Shortlist(top) => (format!("Partial {}", describe(&Op::TopN(top.clone()))), None),
-            Task::Totals(Totals { cutoff: Some(cutoff), .. }) => (format!("Totals near the top {}", cutoff.rows), None),
-            Task::Totals(_) => ("Totals".to_owned(), None),
+            Task::Totals(totals) => match totals.cutoffs.get(stream.output as usize) {
+                Some(cutoff) => (format!("Totals near the top {}", cutoff.rows), None),
+                None => ("Totals".to_owned(), None),
+            },
             Task::Gate => unreachable!("only a build has gates"),
             Task::Select(members) => {
                 let Selection { columns, filter: conjuncts, .. } = &members[stream.output as usize];

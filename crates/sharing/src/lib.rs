@@ -2,7 +2,8 @@
 //!
 //! Views pass through these modules in turn:
 //! 1. `normalize` rewrites each plan, by itself, over `sources`: relations named by a fingerprint of their contents.
-//! 2. `demand` decides which rows and columns each join must keep to serve all its readers.
+//! 2. `demand` decides which rows and columns each join must keep to serve all its readers, and `leagues` which
+//!    aggregates are kept as one.
 //! 3. `draft` turns the sources into a `circuit` of nodes, with filters and pre-aggregations on its edges.
 //! 4. `update` gives each node the id of an older one with the same contents, or has it built on `scaffolding`.
 //! 5. `circuit` fuses the edges that leave one node into one operator, which shares predicates and groupings.
@@ -15,6 +16,7 @@ mod crowds;
 mod demand;
 mod draft;
 mod explain;
+mod leagues;
 mod normalize;
 mod predicates;
 mod scaffolding;

@@ -49,7 +49,8 @@ impl Scaffolding<'_> {
         let (id, part) = if is_gated {
             let from = self.ids[&contents];
             self.circuit.entry(from).or_insert_with(|| part.renamed(|input| self.ids[&input]));
-            (next.take(), Part { task: Task::Gate, inputs: vec![Edge { from, via: Via::Whole }], types: part.types })
+            let inputs = vec![Edge { from, output: 0, via: Via::Whole }];
+            (next.take(), Part { task: Task::Gate, inputs, outputs: part.outputs })
         } else {
             (if is_missing { self.ids[&contents] } else { next.take() }, part.renamed(|input| self.build(input, next)))
         };

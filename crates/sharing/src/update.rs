@@ -100,14 +100,17 @@ impl Change {
     fn replan(&mut self, catalog: &Catalog, fresh: &[ViewId], stopped: &BTreeSet<ViewId>) -> Circuit {
         self.forget_stopped(stopped);
         let older = self.circuit.clone();
-        let mut ids: HashMap<Fingerprint, NodeId> =
-            self.contents.iter().map(|(id, contents)| (*contents, *id)).collect();
 
         // What an older view has seen of a table that forgets could not be built again, so its nodes stay as they are.
         let replanned = materialized(catalog)
             .filter(|(id, plan)| fresh.binary_search(id).is_ok() || !(stopped.contains(id) || forgets(catalog, plan)));
         let mut crowds = Crowds::default();
         let together = draft_of(catalog, &replanned.map(|(id, _)| id).collect::<Vec<_>>(), &mut crowds);
+        let mut ids: HashMap<Fingerprint, NodeId> =
+            self.contents.iter().map(|(id, contents)| (*contents, *id)).collect();
+        for parted in self.parted(&together, &ids) {
+            ids.remove(&parted).inspect(|id| _ = self.contents.remove(id));
+        }
         let mut missing = BTreeSet::new();
         for (&contents, part) in &together {
             let id = *ids.entry(contents).or_insert_with(|| {
@@ -124,6 +127,23 @@ impl Change {
         let alone = draft_of(catalog, fresh, &mut crowds);
         let draft = if missing.iter().all(|contents| alone.contains_key(contents)) { alone } else { together };
         erect(older, draft, &missing, &ids, &mut self.next)
+    }
+
+    /// What a cutoff has shown depends on its history. So an aggregate that has any, and the nodes that read it, stay
+    /// only if all of them are there and have been together. Returns those that must be built anew.
+    fn parted(&self, draft: &Draft, ids: &HashMap<Fingerprint, NodeId>) -> Vec<Fingerprint> {
+        let mut readers: BTreeMap<Fingerprint, Vec<Fingerprint>> = BTreeMap::new();
+        for (contents, from) in draft.iter().filter_map(|(contents, part)| Some((contents, part.inputs.first()?.from)))
+        {
+            if matches!(&draft[&from].task, Task::Totals(totals) if !totals.cutoffs.is_empty()) {
+                readers.entry(from).or_default().push(*contents);
+            }
+        }
+        let input = |reader: &Fingerprint| Some(self.circuit.get(ids.get(reader)?)?.inputs[0].from);
+        readers.retain(|from, readers| {
+            readers.iter().any(|reader| input(reader).is_none_or(|id| Some(&id) != ids.get(from)))
+        });
+        readers.into_iter().flat_map(|(from, readers)| readers.into_iter().chain([from])).collect()
     }
 
     fn forget_stopped(&mut self, stopped: &BTreeSet<ViewId>) {
@@ -148,7 +168,7 @@ fn weight(circuit: &Circuit, id: &NodeId) -> usize {
         (_, Via::Select(selection)) => selection.filter.iter().map(alternatives).fold(ALTERNATIVES_MAX, usize::min),
         _ => ALTERNATIVES_MAX,
     };
-    part.types.len() * part.inputs.iter().map(rows).sum::<usize>()
+    part.outputs[0].len() * part.inputs.iter().map(rows).sum::<usize>()
 }
 
 fn draft_of(catalog: &Catalog, views: &[ViewId], crowds: &mut Crowds) -> Draft {

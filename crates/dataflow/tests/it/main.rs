@@ -1,6 +1,7 @@
 mod failures;
 mod histories;
 mod hot_keys;
+mod rankings;
 mod results;
 mod tables;
 

@@ -4,6 +4,9 @@
 use freshet_rows::varint;
 use num_bigint::{BigInt, Sign};
 
+/// A smaller integer is written *plain*: as one even varint.
+const PLAIN_END: u128 = 1 << 61;
+
 /// A mantissa times two to an exponent.
 #[derive(Clone, Debug)]
 pub enum Exact {
@@ -118,7 +121,7 @@ impl Exact {
         thirds.into_iter().fold(mantissa as f64 / divisor, |value, part| value * 2f64.powi(part.clamp(-1022, 1023)))
     }
 
-    /// A plain integer of 62 bits is one even varint. An odd one gives the length of a mantissa after an exponent.
+    /// An odd varint gives the length of a mantissa after an exponent.
     #[inline]
     pub fn write(&self, out: &mut Vec<u8>) {
         let mut write_long = |mantissa: &[u8], exponent: i32| {
@@ -128,12 +131,30 @@ impl Exact {
         };
         match *self {
             Self::Small(0, _) => out.push(0),
-            Self::Small(mantissa, 0) if mantissa.unsigned_abs() < 1 << 61 => {
+            Self::Small(mantissa, 0) if mantissa.unsigned_abs() < PLAIN_END => {
                 varint::put_signed(out, (mantissa as i64) << 1)
             }
             Self::Small(mantissa, exponent) => write_long(&mantissa.to_le_bytes(), exponent),
             Self::Big(ref mantissa, exponent) => write_long(&mantissa.to_signed_bytes_le(), exponent),
         }
+    }
+
+    #[inline(always)]
+    pub fn write_integer(integer: i128, out: &mut Vec<u8>) {
+        if integer.unsigned_abs() < PLAIN_END {
+            varint::put_signed(out, (integer as i64) << 1);
+        } else {
+            Self::integer(integer).write(out);
+        }
+    }
+
+    /// Takes the number at the front only if it is plain, as nearly all are.
+    #[inline(always)]
+    pub fn take_plain(bytes: &mut &[u8]) -> Option<i64> {
+        let mut rest = *bytes;
+        let head = varint::take_signed(&mut rest).filter(|head| head & 1 == 0)?;
+        *bytes = rest;
+        Some(head >> 1)
     }
 
     #[inline]

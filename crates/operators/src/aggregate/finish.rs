@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array};
+use arrow::buffer::{BooleanBuffer, NullBuffer};
+use arrow::datatypes::Decimal128Type;
 use freshet_plan::{AggregateFunction, TotalsCall, Type, Value};
-use freshet_rows::{Codec, array_of};
+use freshet_rows::{Codec, array_of, data_type};
 use freshet_scalar::{Code, Decimal, Error, Interval, Result};
 use num_bigint::{BigInt, Sign};
 
@@ -28,14 +30,8 @@ pub fn column(
         });
         return codec.decode(results).remove(0);
     };
-    if call.ty == Type::Int8 {
-        // A count, or a sum of integers: the commonest by far.
-        let results = states.iter_mut().enumerate().map(|(row, state)| {
-            let len = Exact::read(state);
-            let total = if lanes.len() == 1 { len } else { Some(Exact::read(state)).filter(|_| !len.is_zero())? };
-            bigint(&total).map_err(|error| failed(row, error)).ok()
-        });
-        return Arc::new(Int64Array::from_iter(results));
+    if let Some(column) = plain_column(call, lanes.len(), states) {
+        return column;
     }
     let mut sums = Vec::with_capacity(lanes.len());
     let results = states.iter_mut().enumerate().map(|(row, state)| {
@@ -47,6 +43,50 @@ pub fn column(
         })
     });
     array_of(call.ty, &results.collect::<Vec<_>>())
+}
+
+/// A count, or an exact sum, of which no number is large: the commonest by far. Otherwise it takes nothing.
+fn plain_column(call: &TotalsCall, lanes: usize, states: &mut [&[u8]]) -> Option<ArrayRef> {
+    let scale_of_arg = if let Some(Type::Numeric { scale, .. }) = call.arg { scale } else { 0 };
+    match (&call.function, call.ty) {
+        (AggregateFunction::Count, _) | (AggregateFunction::Sum, Type::Int8) => {}
+        (AggregateFunction::Sum, Type::Numeric { scale, .. }) if scale == scale_of_arg => {}
+        _ => return None,
+    }
+    let take_lane = |states: &mut [&[u8]]| {
+        let mut is_plain = true;
+        let take = |state| Exact::take_plain(state).unwrap_or_else(|| std::mem::take(&mut is_plain).into());
+        Some(states.iter_mut().map(take).collect::<Vec<i64>>()).filter(|_| is_plain)
+    };
+    let mut rests = states.to_vec();
+    let lens = take_lane(&mut rests)?;
+    let column = if lanes == 1 {
+        Int64Array::from(lens)
+    } else {
+        let nulls = NullBuffer::new(BooleanBuffer::collect_bool(lens.len(), |row| lens[row] > 0));
+        Int64Array::new(take_lane(&mut rests)?.into(), Some(nulls).filter(|nulls| nulls.null_count() > 0))
+    };
+    states.copy_from_slice(&rests);
+    Some(match call.ty {
+        Type::Int8 => Arc::new(column),
+        ty => Arc::new(column.unary::<_, Decimal128Type>(i128::from).with_data_type(data_type(ty))),
+    })
+}
+
+/// Whether [`column`] might call `failed`.
+pub fn can_fail(call: &TotalsCall) -> bool {
+    use AggregateFunction::*;
+    !matches!((&call.function, call.arg), (Min | Max, _) | (Avg, Some(Type::Int2 | Type::Int4)))
+}
+
+/// Passes over what [`column`] would read.
+pub fn skip(accumulation: &Accumulation, states: &mut [&[u8]]) {
+    match accumulation {
+        Accumulation::Sums(lanes) => {
+            states.iter_mut().for_each(|state| lanes.iter().for_each(|_| _ = Exact::read(state)))
+        }
+        _ => states.iter_mut().for_each(|state| _ = take_bytes(state)),
+    }
 }
 
 /// In a field whose NULLs come last.

@@ -3,17 +3,15 @@
 //! The row is a function of the state alone, so a row to retract is computed again instead of being kept.
 
 use freshet_plan::TotalsCall;
-use freshet_protocol::Vnode;
-use freshet_rows::{Batch, Codec, varint};
+use freshet_rows::{Codec, varint};
 use freshet_state::Key;
 
+use super::Accumulation;
 use super::bags::Bags;
 use super::exact::Exact;
-use super::{Accumulation, finish};
-use crate::Errors;
 
 pub struct Schema {
-    key: Codec,
+    pub key: Codec,
     pub append_only: bool,
     pub calls: Vec<(TotalsCall, Accumulation)>,
 }
@@ -33,12 +31,6 @@ impl Schema {
         bags: &mut Bags,
         new: &mut Written,
     ) -> bool {
-        let sum = |old: Option<&mut &[u8]>, parts: &mut [&[u8]], new: &mut Vec<u8>| {
-            let mut sum = old.map_or(Exact::ZERO, Exact::read);
-            parts.iter_mut().for_each(|part| sum.add(&Exact::read(part)));
-            sum.write(new);
-            !sum.is_zero()
-        };
         new.hidden.clear();
         new.shown.clear();
         let has_rows = sum(old.as_mut().map(|old| &mut old.hidden), parts, &mut new.hidden);
@@ -61,17 +53,25 @@ impl Schema {
         }
         has_rows
     }
+}
 
-    pub fn batch(&self, rows: &Unfinished, errors: &mut dyn Errors) -> Batch {
-        let starts = [0].into_iter().chain(rows.ends.iter().copied());
-        let mut states: Vec<&[u8]> = starts.zip(&rows.ends).map(|(start, end)| &rows.bytes[start..*end]).collect();
-        let mut columns = self.key.take_columns(&mut states);
-        for (call, accumulation) in &self.calls {
-            let failed = |row: usize, error| errors.error(None, &error, rows.counts[row]);
-            columns.push(finish::column(call, accumulation, &mut states, failed));
-        }
-        Batch::new(columns, rows.counts.clone())
-    }
+/// Adds up the numbers at the front of the old state and of the records. Returns whether their sum is not zero.
+#[inline(always)]
+fn sum(old: Option<&mut &[u8]>, parts: &mut [&[u8]], new: &mut Vec<u8>) -> bool {
+    let (mut plain, mut other) = (0, None);
+    let mut add = |bytes: &mut &[u8]| match Exact::take_plain(bytes) {
+        Some(number) => plain += i128::from(number),
+        None => other.get_or_insert(Exact::ZERO).add(&Exact::read(bytes)),
+    };
+    old.map(&mut add);
+    parts.iter_mut().for_each(add);
+    let Some(mut sum) = other else {
+        Exact::write_integer(plain, new);
+        return plain != 0;
+    };
+    sum.add(&Exact::integer(plain));
+    sum.write(new);
+    !sum.is_zero()
 }
 
 #[inline]
@@ -99,36 +99,4 @@ impl<'a> Stored<'a> {
 pub struct Written {
     pub hidden: Vec<u8>,
     pub shown: Vec<u8>,
-}
-
-/// Rows, each as its key and what is shown of its state.
-#[derive(Default)]
-pub struct Unfinished {
-    bytes: Vec<u8>,
-    ends: Vec<usize>,
-    counts: Vec<i64>,
-    pub vnodes: Vec<Vnode>,
-}
-
-impl Unfinished {
-    pub fn with_capacity(rows: usize) -> Self {
-        let (ends, counts, vnodes) = (Vec::with_capacity(rows), Vec::with_capacity(rows), Vec::with_capacity(rows));
-        Self { bytes: Vec::with_capacity(32 * rows), ends, counts, vnodes }
-    }
-
-    #[inline]
-    pub fn push(&mut self, vnode: Vnode, key: &[u8], shown: &[u8], count: i64) {
-        self.bytes.extend_from_slice(key);
-        self.bytes.extend_from_slice(shown);
-        self.ends.push(self.bytes.len());
-        self.counts.push(count);
-        self.vnodes.push(vnode);
-    }
-
-    pub fn clear(&mut self) {
-        self.bytes.clear();
-        self.ends.clear();
-        self.counts.clear();
-        self.vnodes.clear();
-    }
 }

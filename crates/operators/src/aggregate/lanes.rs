@@ -55,12 +55,20 @@ pub enum Addends {
     Zeros,
     /// Just the counts.
     Counts,
+    /// Integers so small that no sum of them needs more than 64 bits.
+    Small(Vec<i64>),
     /// Each times two to this exponent.
     Narrow(Vec<i64>, i32),
     Wide(Vec<Exact>),
 }
 
 impl Addends {
+    pub fn narrow(addends: Vec<i64>, exponent: i32) -> Self {
+        let bits = addends.iter().fold(0, |bits, addend| bits | addend.unsigned_abs());
+        let is_small = exponent == 0 && u128::from(bits) * addends.len() as u128 <= i64::MAX as u128;
+        if is_small { Self::Small(addends) } else { Self::Narrow(addends, exponent) }
+    }
+
     pub fn new(column: &Column, lane: Lane, counts: &[i64]) -> Self {
         let array = &column.array;
         let weights: &[i64] = match array.nulls().filter(|nulls| nulls.null_count() > 0) {
@@ -69,7 +77,7 @@ impl Addends {
             None => counts,
         };
         match array.data_type() {
-            _ if lane == Lane::Values => Self::Narrow(weights.to_vec(), 0),
+            _ if lane == Lane::Values => Self::narrow(weights.to_vec(), 0),
             DataType::Float64 => Self::of_floats(array.as_primitive::<Float64Type>().values(), lane, weights),
             DataType::Float32 => {
                 let floats: Vec<f64> =
@@ -101,7 +109,7 @@ impl Addends {
             if !floats.iter().any(|float| is_counted(*float)) {
                 return Self::Zeros;
             }
-            Self::Narrow(
+            Self::narrow(
                 floats.iter().zip(weights).map(|(float, weight)| i64::from(is_counted(*float)) * weight).collect(),
                 0,
             )
@@ -147,7 +155,7 @@ impl Addends {
         if overflows {
             return Self::wide(integers.iter().map(|integer| Exact::Small((*integer).into(), exponent)), lane, weights);
         }
-        Self::Narrow(addends, if is_squared { 2 * exponent } else { exponent })
+        Self::narrow(addends, if is_squared { 2 * exponent } else { exponent })
     }
 
     fn wide(values: impl Iterator<Item = Exact>, lane: Lane, weights: &[i64]) -> Self {
@@ -173,6 +181,14 @@ impl Addends {
         match self {
             Self::Zeros => Sums::Zeros,
             Self::Counts => narrow(counts, 0),
+            Self::Small(addends) if grouped.len == 1 => {
+                Sums::Small(vec![grouped.rows.iter().map(|row| addends[*row as usize]).sum()])
+            }
+            Self::Small(addends) => {
+                let mut sums = vec![0; grouped.len];
+                grouped.pairs().for_each(|(row, group)| sums[group] += addends[row]);
+                Sums::Small(sums)
+            }
             Self::Narrow(addends, exponent) => narrow(addends, *exponent),
             Self::Wide(addends) => {
                 let mut sums = vec![Exact::ZERO; grouped.len];
@@ -186,6 +202,7 @@ impl Addends {
 /// One lane's sum for each group.
 pub enum Sums {
     Zeros,
+    Small(Vec<i64>),
     Narrow(Vec<i128>, i32),
     Wide(Vec<Exact>),
 }
@@ -194,9 +211,10 @@ impl From<Sums> for Addends {
     fn from(sums: Sums) -> Self {
         match sums {
             Sums::Zeros => Self::Zeros,
+            Sums::Small(sums) => Self::narrow(sums, 0),
             Sums::Wide(sums) => Self::Wide(sums),
             Sums::Narrow(sums, exponent) => match sums.iter().map(|sum| i64::try_from(*sum)).collect() {
-                Ok(narrow) => Self::Narrow(narrow, exponent),
+                Ok(narrow) => Self::narrow(narrow, exponent),
                 Err(_) => Self::Wide(sums.into_iter().map(|sum| Exact::Small(sum, exponent)).collect()),
             },
         }
@@ -207,7 +225,8 @@ impl Sums {
     #[inline]
     pub fn write(&self, group: usize, out: &mut Vec<u8>) {
         match self {
-            Self::Zeros => Exact::ZERO.write(out),
+            Self::Zeros => Exact::write_integer(0, out),
+            Self::Small(sums) => Exact::write_integer(sums[group].into(), out),
             Self::Narrow(sums, exponent) => Exact::Small(sums[group], *exponent).write(out),
             Self::Wide(sums) => sums[group].write(out),
         }

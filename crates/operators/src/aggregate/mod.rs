@@ -4,6 +4,7 @@
 //! A record is the group's key, its number of rows, and then for each call what its [`Accumulation`] says.
 
 mod bags;
+mod bounds;
 mod cells;
 mod cutoff;
 mod endings;
@@ -15,6 +16,7 @@ mod lanes;
 mod partials;
 mod pass;
 mod quantile;
+mod results;
 mod sliding;
 mod totals;
 mod values;

@@ -64,7 +64,11 @@ impl Cohort {
             wants.push(Wants { output, filter, lenient: false, terms });
             members.insert(output, Member { group, calls });
         }
-        Self { selector: Selector::new(&wants, terms), members, is_family }
+        // A family's cells are cut by all that is indexed.
+        let calls =
+            members.keys().filter(|_| !is_family).flat_map(|output| &partials[*output as usize].aggregate.calls);
+        let tests: Vec<_> = calls.filter_map(|call| call.filter.as_ref()).collect();
+        Self { selector: Selector::new(&wants, &tests, terms), members, is_family }
     }
 
     fn flush(&mut self, grouper: &mut Grouper, scratch: &mut Scratch, out: &mut dyn Emit) -> Result<(), OverBudget> {
@@ -73,9 +77,11 @@ impl Cohort {
         let typical = self.members.values().next().filter(|_| self.is_family);
         let condensed = typical.and_then(|member| cells::condense(&chunk, &self.selector, member, grouper));
         let (chunk, prepared) = condensed.unwrap_or((chunk, Prepared::default()));
-        self.selector.select(&chunk, out, |outputs, narrowed, rows, out| {
+        let matcher = self.selector.matcher(&chunk);
+        self.selector.select(&matcher, out, |outputs, narrowed, rows, out| {
             let prepared = if narrowed.is_some() { &Prepared::default() } else { &prepared };
-            let mut pass = Pass { chunk: narrowed.unwrap_or(&chunk), grouper, scratch, prepared };
+            let matcher = narrowed.is_none().then_some(&matcher);
+            let mut pass = Pass { chunk: narrowed.unwrap_or(&chunk), matcher, grouper, scratch, prepared };
             outputs.iter().try_for_each(|output| pass.member(&self.members[output], *output, rows, out))
         })
     }

@@ -1,5 +1,7 @@
 //! Turns one view's rows of a chunk into records.
 
+use std::borrow::Cow;
+use std::cell::OnceCell;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -14,8 +16,8 @@ use super::grouping::{Grouped, Grouper};
 use super::lanes::{Addends, Lane, Sums};
 use super::partials::{Call, Member};
 use super::values::{Scratch, Values};
-use crate::select::{Chunk, Dictionary, Memo, Term};
-use crate::{Emit, OverBudget};
+use crate::select::{Chunk, Dictionary, Matcher, Memo, Term};
+use crate::{Emit, Errors, OverBudget};
 
 /// Records are emitted when they take this much, even if they are few.
 const BATCH_BYTES_MAX: usize = 1024 * 1024;
@@ -29,9 +31,25 @@ enum Piece<'a> {
     Packed(Packer),
 }
 
+/// The rows that a call takes, and how many of them each group has.
+struct Subset<'a> {
+    rows: Cow<'a, [u32]>,
+    groups: Vec<u32>,
+    len: usize,
+    sizes: Rc<Sums>,
+}
+
+impl Subset<'_> {
+    fn grouped(&self) -> Grouped<'_> {
+        Grouped { rows: &self.rows, groups: &self.groups, len: self.len }
+    }
+}
+
 /// The work on one chunk.
 pub struct Pass<'a> {
     pub chunk: &'a Chunk<'a>,
+    /// Unless the chunk was narrowed.
+    pub matcher: Option<&'a Matcher<'a>>,
     pub grouper: &'a mut Grouper,
     pub scratch: &'a mut Scratch,
     pub prepared: &'a Prepared,
@@ -40,6 +58,7 @@ pub struct Pass<'a> {
 /// What is computed from a chunk's columns once, for all views.
 #[derive(Default)]
 pub struct Prepared {
+    counts: OnceCell<Addends>,
     pub addends: Memo<(Term, Lane), Addends>,
     endings: Memo<(Term, Field), Option<Rc<Endings>>>,
 }
@@ -50,24 +69,18 @@ impl<'a> Pass<'a> {
         member.group.iter().for_each(|(term, _)| chunk.column(*term).report_failures(rows, counts, output, out));
         let key: Vec<_> = member.group.iter().map(|(term, field)| chunk.column(*term).dictionary(*field)).collect();
         let groups = self.grouper.group(rows, key.iter().map(|dictionary| dictionary.digits()));
-        let all = Grouped { rows, groups: &groups.of_row, len: groups.examples.len() };
-
-        let sizes = Rc::new(Addends::Counts.sum(all, counts));
+        let (all, filtered) = (self.subset(rows.into(), groups.of_row, groups.examples.len()), Memo::default());
         let mut pieces = Vec::with_capacity(1 + 2 * member.calls.len());
-        pieces.push(Piece::Sums(sizes.clone()));
+        pieces.push(Piece::Sums(all.sizes.clone()));
         for call in &member.calls {
-            let filtered = call.filter.map(|filter| {
-                let column = chunk.column(filter);
-                column.report_failures(rows, counts, output, out);
-                let truth = column.array.as_boolean();
-                all.filter(|row| truth.is_valid(row) & truth.value(row))
-            });
-            let grouped = filtered.as_ref().map_or(all, |(rows, groups)| Grouped { rows, groups, ..all });
+            let subset =
+                call.filter.map(|filter| filtered.get(filter, || self.filter(filter, all.grouped(), output, out)));
+            let subset = subset.as_deref().unwrap_or(&all);
+            let grouped = subset.grouped();
             call.terms.iter().for_each(|term| chunk.column(*term).report_failures(grouped.rows, counts, output, out));
             match &call.accumulation {
                 Accumulation::Sums(lanes) => {
-                    let sizes = filtered.is_none().then_some(&sizes);
-                    pieces.extend(lanes.iter().map(|lane| Piece::Sums(self.sums(call, *lane, grouped, sizes))));
+                    pieces.extend(lanes.iter().map(|lane| Piece::Sums(self.sums(call, *lane, subset))));
                 }
                 Accumulation::Least(field) => pieces.push(self.least(call.terms[0], *field, grouped)),
                 Accumulation::Bag(fields) => pieces.push(self.bag(call, fields, grouped)),
@@ -76,19 +89,36 @@ impl<'a> Pass<'a> {
         self.emit(&key, &groups.examples, &mut pieces, output, out)
     }
 
-    /// `sizes` are the numbers of rows in the groups, if those are known.
-    fn sums(&self, call: &Call, lane: Lane, grouped: Grouped, sizes: Option<&Rc<Sums>>) -> Rc<Sums> {
-        if grouped.rows.is_empty() {
+    fn subset<'r>(&self, rows: Cow<'r, [u32]>, groups: Vec<u32>, len: usize) -> Subset<'r> {
+        let counts = self.chunk.counts();
+        let addends = self.prepared.counts.get_or_init(|| Addends::narrow(counts.to_vec(), 0));
+        let sizes = Rc::new(addends.sum(Grouped { rows: &rows, groups: &groups, len }, counts));
+        Subset { rows, groups, len, sizes }
+    }
+
+    /// Those that pass a call's filter.
+    fn filter(&self, filter: Term, all: Grouped, output: u32, errors: &mut dyn Errors) -> Subset<'static> {
+        let (rows, groups) = if let Some(passing) = self.matcher.and_then(|matcher| matcher.passing(filter)) {
+            all.filter(|row| passing.value(row))
+        } else {
+            let column = self.chunk.column(filter);
+            column.report_failures(all.rows, self.chunk.counts(), output, errors);
+            let truth = column.array.as_boolean();
+            all.filter(|row| truth.is_valid(row) & truth.value(row))
+        };
+        self.subset(rows.into(), groups, all.len)
+    }
+
+    fn sums(&self, call: &Call, lane: Lane, subset: &Subset) -> Rc<Sums> {
+        if subset.rows.is_empty() {
             return Rc::new(Sums::Zeros);
         }
         let counts = self.chunk.counts();
-        let addends = call
-            .terms
-            .first()
-            .map(|&arg| self.prepared.addends.get((arg, lane), || Addends::new(self.chunk.column(arg), lane, counts)));
-        match (addends.as_deref().unwrap_or(&Addends::Counts), sizes) {
-            (Addends::Counts, Some(sizes)) => sizes.clone(),
-            (addends, _) => Rc::new(addends.sum(grouped, counts)),
+        let prepare =
+            |&arg| self.prepared.addends.get((arg, lane), || Addends::new(self.chunk.column(arg), lane, counts));
+        match call.terms.first().map(prepare).as_deref() {
+            None | Some(Addends::Counts) => subset.sizes.clone(),
+            Some(addends) => Rc::new(addends.sum(subset.grouped(), counts)),
         }
     }
 

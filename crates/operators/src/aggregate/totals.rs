@@ -6,44 +6,67 @@ use arrow::array::AsArray;
 use foldhash::fast::FixedState;
 use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_ROWS_MAX, Batch, varint};
-use freshet_scalar::Error;
 use freshet_state::{Key, Map, PREFETCH_KEYS, Update, compare};
 use hashbrown::HashTable;
 
 use super::bags::Bags;
-use super::cutoff::{Cutoff, Lane, Lanes};
-use super::group::{Schema, Stored, Unfinished, Written, take_bytes};
-use crate::{Context, Emit, Errors, Operator, Outbox, OverBudget, Record, recycled};
+use super::bounds::{self, Bound, Bounds};
+use super::cutoff::Cutoff;
+use super::finish;
+use super::group::{Schema, Stored, Written, take_bytes};
+use super::results::{Results, Unfinished};
+use crate::{Context, Emit, Operator, Outbox, OverBudget, Record, recycled};
 
 const GROUPS: u8 = 0;
-const LANES: u8 = 1;
+const BOUNDS: u8 = 1;
 
 pub struct Totals {
     schema: Schema,
-    cutoff: Option<Cutoff>,
+    /// One for each output. Without any there is one output, which has all rows.
+    cutoffs: Vec<Cutoff>,
+    /// The calls that are finished only for rows near the top.
+    put_off: Vec<usize>,
     /// Its output is, which takes an append-only input and no calls.
     append_only: bool,
 }
 
 impl Totals {
     pub fn new(totals: &freshet_plan::Totals) -> Self {
-        let cutoff = totals.cutoff.as_ref().map(Cutoff::new);
-        let append_only = totals.append_only && totals.calls.is_empty() && cutoff.is_none();
-        Self { schema: Schema::new(totals), cutoff, append_only }
+        let cutoff = |(cutoff, output)| Cutoff::new(cutoff, output, totals.group.len());
+        let cutoffs: Vec<_> = totals.cutoffs.iter().zip(0..).map(cutoff).collect();
+        let can_wait = |call: &usize| {
+            !finish::can_fail(&totals.calls[*call]) && cutoffs.iter().all(|cutoff| !cutoff.ranked_calls.contains(call))
+        };
+        Self {
+            schema: Schema::new(totals),
+            put_off: (0..totals.calls.len()).filter(|call| !cutoffs.is_empty() && can_wait(call)).collect(),
+            append_only: totals.append_only && totals.calls.is_empty() && cutoffs.is_empty(),
+            cutoffs,
+        }
     }
 
-    fn emit(&self, changed: &mut Unfinished, lanes: Option<&mut Lanes>, out: &mut dyn Emit) -> Result<(), OverBudget> {
+    fn emit(
+        &self,
+        changed: &mut Unfinished,
+        bounds: Option<&mut Bounds>,
+        out: &mut dyn Emit,
+    ) -> Result<(), OverBudget> {
         if changed.vnodes.is_empty() {
             return Ok(());
         }
-        let mut batch = self.schema.batch(changed, out);
-        if let Some((cutoff, lanes)) = self.cutoff.as_ref().zip(lanes) {
-            let keys = cutoff.sort_keys(&batch, out);
-            let is_shown = |row: &usize| lanes.get(changed.vnodes[*row]).admit(keys.get(*row), batch.counts[*row]);
-            batch = batch.take((0..batch.len()).filter(is_shown).map(|row| row as u32).collect());
+        if let Some(bounds) = bounds {
+            let results = Results::new(&self.schema, changed, &self.put_off, |call, error, count| {
+                let readers = self.cutoffs.iter().zip(0..).filter(|(cutoff, _)| cutoff.calls.contains(&call));
+                readers.for_each(|(_, output)| out.error(Some(output), error, count));
+            });
+            let starts: Vec<usize> = changed.vnodes.iter().map(|lane| bounds.open(*lane)).collect();
+            self.cutoffs.iter().try_for_each(|cutoff| cutoff.admit(&results, &starts, bounds.all(), out))?;
+        } else {
+            let results = Results::new(&self.schema, changed, &[], |_, error, count| out.error(None, error, count));
+            out.emit(0, results.into_batch())?;
         }
         changed.clear();
-        out.emit(0, batch)
+        Ok(())
     }
 
     /// A DISTINCT of rows that never leave need not count them.
@@ -67,40 +90,27 @@ impl Totals {
         Ok(())
     }
 
-    /// Gives a lane a new bound, and emits the rows between that and the old one.
-    fn move_bound(
-        &self,
-        cutoff: &Cutoff,
-        vnode: Vnode,
-        lane: &mut Lane,
-        groups: &Map,
-        out: &mut dyn Emit,
-    ) -> Result<(), OverBudget> {
+    /// Reads a lane, if any of its bounds has to move.
+    fn revise(&self, lane: Vnode, bounds: &mut [Bound], groups: &Map, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        if !self.cutoffs.iter().zip(&*bounds).any(|(cutoff, bound)| cutoff.has_outlived(bound)) {
+            return Ok(());
+        }
         let mut rows = Unfinished::default();
-        groups.scan(vnode).for_each(|(key, state)| rows.push(vnode, key, Stored::read(state).shown, 1));
-        let batch = self.schema.batch(&rows, &mut Reported);
-        let keys = cutoff.sort_keys(&batch, &mut Reported);
-        let old = std::mem::replace(lane, cutoff.bounded(&keys));
-        let counts: Vec<i64> = keys.iter().map(|key| i64::from(lane.shows(key)) - i64::from(old.shows(key))).collect();
-        let crossing = (0..).zip(&counts).filter(|(_, count)| **count != 0).map(|(row, _)| row).collect();
-        Batch::new(batch.columns, counts).take(crossing).chunks().try_for_each(|batch| out.emit(0, batch))
+        groups.scan(lane).for_each(|(key, state)| rows.push(lane, key, Stored::read(state).shown, 1));
+        // Their errors were reported when they arose.
+        let results = Results::new(&self.schema, &rows, &self.put_off, |_, _, _| {});
+        self.cutoffs.iter().zip(bounds).try_for_each(|(cutoff, bound)| cutoff.revise(&results, bound, out))
     }
-}
-
-/// For rows whose errors were reported when they arose.
-struct Reported;
-
-impl Errors for Reported {
-    fn error(&mut self, _output: Option<u32>, _error: &Error, _count: i64) {}
 }
 
 impl Operator for Totals {
     fn push(&mut self, _input: usize, batch: &Batch, outbox: &mut Outbox) {
         let records = batch.columns[0].as_binary::<i32>();
-        let origin = self.cutoff.as_ref().map(|_| outbox.own_vnode(&[]));
+        let origin = self.cutoffs.first().map(|_| outbox.own_vnode(&[]));
         for record in (0..batch.len()).map(|row| records.value(row)) {
-            let vnode = outbox.own_vnode(take_bytes(&mut &*record));
-            outbox.send(origin.map_or(vnode, |origin| Cutoff::lane(vnode, origin)), &[record]);
+            let key = take_bytes(&mut &*record);
+            let home = outbox.own_vnode(key);
+            outbox.send(origin.map_or(home, |origin| bounds::lane(key, home, origin)), &[record]);
         }
     }
 
@@ -110,7 +120,7 @@ impl Operator for Totals {
         }
         let (keys, latest, earlier) = by_key(records);
         let (mut groups, mut bags) = (context.tables.map(GROUPS), Bags::new(context.tables, self.schema.append_only));
-        let mut lanes = self.cutoff.as_ref().map(|_| Lanes::new(context.tables.map(LANES)));
+        let mut bounds = self.cutoffs.first().map(|_| Bounds::new(context.tables.map(BOUNDS), self.cutoffs.len()));
         let mut changed = Unfinished::with_capacity((2 * keys.len()).min(BATCH_ROWS_MAX + 2 * PREFETCH_KEYS));
         let (mut new, mut spare) = (Written::default(), Vec::<&[u8]>::new());
         for (keys, latest) in keys.chunks(PREFETCH_KEYS).zip(latest.chunks(PREFETCH_KEYS)) {
@@ -135,14 +145,11 @@ impl Operator for Totals {
                 });
             }
             if changed.vnodes.len() >= BATCH_ROWS_MAX {
-                self.emit(&mut changed, lanes.as_mut(), out)?;
+                self.emit(&mut changed, bounds.as_mut(), out)?;
             }
         }
-        self.emit(&mut changed, lanes.as_mut(), out)?;
-        let Some((cutoff, lanes)) = self.cutoff.as_ref().zip(lanes) else { return Ok(()) };
-        lanes.close(|vnode, lane| {
-            if cutoff.needs_new_bound(lane) { self.move_bound(cutoff, vnode, lane, &groups, out) } else { Ok(()) }
-        })
+        self.emit(&mut changed, bounds.as_mut(), out)?;
+        bounds.map_or(Ok(()), |bounds| bounds.close(|lane, bounds| self.revise(lane, bounds, &groups, out)))
     }
 
     fn is_append_only(&self) -> bool {

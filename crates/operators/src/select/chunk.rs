@@ -139,7 +139,7 @@ impl Column {
 }
 
 /// For all but floats they are the values themselves. Of floats, `-0` comes just before `0`.
-pub(super) fn ordinals(array: &dyn Array) -> Option<Vec<i64>> {
+pub fn ordinals(array: &dyn Array) -> Option<Vec<i64>> {
     fn each<T: ArrowPrimitiveType>(array: &dyn Array, ordinal: impl Fn(T::Native) -> i64) -> Option<Vec<i64>> {
         Some(array.as_primitive::<T>().values().iter().map(|value| ordinal(*value)).collect())
     }

@@ -24,6 +24,8 @@ const CLASSED_TERMS_MAX: usize = 12;
 
 pub struct Filters {
     pub filters: Vec<Filter>,
+    /// The conditions of some terms that members test their own rows by.
+    tests: IndexMap<Term, Vec<usize>>,
     conditions: Vec<Condition>,
     classifiers: Vec<Classifier>,
 }
@@ -40,12 +42,15 @@ pub struct Filter {
 }
 
 impl Filters {
-    pub fn new<'a>(members: &[Wants<'a>], terms: &mut Terms) -> Self {
+    pub fn new<'a>(members: &[Wants<'a>], tests: &[&'a Expr], terms: &mut Terms) -> Self {
         let mut distinct: IndexMap<(&[Expr], bool), Vec<u32>> = IndexMap::new();
         members
             .iter()
             .for_each(|member| distinct.entry((member.filter, member.lenient)).or_default().push(member.output));
-        let mut conditions = Conditions::new(distinct.keys().flat_map(|(filter, _)| *filter), terms);
+        let tests = tests.iter().copied().filter(|test| !can_fail(test));
+        let conjuncts = distinct.keys().flat_map(|(filter, _)| *filter).chain(tests.clone());
+        let mut conditions = Conditions::new(conjuncts, terms);
+        let tests = tests.map(|test| (terms.add(test), conditions.add(std::slice::from_ref(test), terms))).collect();
         let filter = |((filter, lenient), members): ((&[Expr], _), _)| {
             let fallible: Vec<Term> =
                 filter.iter().flat_map(leaves).filter(|leaf| can_fail(leaf)).map(|leaf| terms.add(leaf)).collect();
@@ -55,7 +60,12 @@ impl Filters {
         };
         let filters = distinct.into_iter().map(filter).collect();
         let Conditions { conditions, classifiers } = conditions;
-        Self { filters, conditions: conditions.into_iter().collect(), classifiers: classifiers.into_values().collect() }
+        Self {
+            filters,
+            tests,
+            conditions: conditions.into_iter().collect(),
+            classifiers: classifiers.into_values().collect(),
+        }
     }
 
     /// All that the filters can tell of each row, as codes and how many there may be of each. `None` if they test too
@@ -82,19 +92,19 @@ impl Filters {
 /// The filters at work on one chunk.
 pub struct Matcher<'a> {
     filters: &'a Filters,
-    chunk: &'a Chunk<'a>,
+    pub(super) chunk: &'a Chunk<'a>,
     classes: Vec<OnceCell<Classes>>,
     bitmaps: Vec<OnceCell<BooleanBuffer>>,
 }
 
 impl<'a> Matcher<'a> {
-    pub fn new(filters: &'a Filters, chunk: &'a Chunk<'a>) -> Self {
+    pub(super) fn new(filters: &'a Filters, chunk: &'a Chunk<'a>) -> Self {
         let classes = filters.classifiers.iter().map(|_| OnceCell::new()).collect();
         Self { filters, chunk, classes, bitmaps: vec![OnceCell::new(); filters.conditions.len()] }
     }
 
     /// Makes `rows` those that pass, in no particular order.
-    pub fn find(&self, filter: &Filter, rows: &mut Vec<u32>, errors: &mut dyn Errors) {
+    pub(super) fn find(&self, filter: &Filter, rows: &mut Vec<u32>, errors: &mut dyn Errors) {
         rows.clear();
         if filter.fallible.iter().any(|term| self.chunk.column(*term).fails()) {
             return self.find_carefully(filter, rows, errors);
@@ -112,6 +122,12 @@ impl<'a> Matcher<'a> {
             _ if filter.conditions.is_empty() => rows.extend(0..self.chunk.len() as u32),
             _ => rows.extend(self.combine(&filter.conditions, |a, b| *a &= b).set_indices_u32()),
         }
+    }
+
+    /// The rows for which one of the tests is true, unless it can fail.
+    pub fn passing(&self, test: Term) -> Option<BooleanBuffer> {
+        let conditions = self.filters.tests.get(&test).filter(|conditions| !conditions.is_empty())?;
+        Some(self.combine(conditions, |a, b| *a &= b))
     }
 
     fn narrow(&self, condition: usize, rows: &mut Vec<u32>) {

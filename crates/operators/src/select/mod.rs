@@ -11,9 +11,10 @@ mod dictionary;
 mod filters;
 mod selector;
 
-pub(crate) use chunk::{Chunk, Column, Memo, Term, Terms};
+pub(crate) use chunk::{Chunk, Column, Memo, Term, Terms, ordinals};
 pub(crate) use classes::sort_by_bucket;
 pub(crate) use dictionary::Dictionary;
+pub(crate) use filters::Matcher;
 use freshet_plan::Selection;
 use freshet_rows::{BATCH_ROWS_MAX, Batch};
 pub(crate) use selector::{Selector, Wants};
@@ -37,7 +38,7 @@ impl Select {
             Wants { output, filter: &member.filter, lenient: member.lenient, terms }
         };
         let wants: Vec<Wants> = members.iter().zip(0..).map(wants).collect();
-        let selector = Selector::new(&wants, terms);
+        let selector = Selector::new(&wants, &[], terms);
         Self { selector, members: members.to_vec(), columns: wants.into_iter().map(|wants| wants.terms).collect() }
     }
 }
@@ -62,7 +63,7 @@ impl Transform for Select {
     fn flush(&mut self, out: &mut dyn Emit) -> Result<(), OverBudget> {
         let Some(batch) = self.selector.take() else { return Ok(()) };
         let chunk = self.selector.chunk(&batch);
-        self.selector.select(&chunk, out, |members, narrowed, rows, out| {
+        self.selector.select(&self.selector.matcher(&chunk), out, |members, narrowed, rows, out| {
             let chunk = narrowed.unwrap_or(&chunk);
             members.iter().try_for_each(|&member| project(&self.columns[member as usize], chunk, rows, member, out))
         })

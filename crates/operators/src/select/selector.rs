@@ -43,9 +43,9 @@ pub struct Wants<'a> {
 }
 
 impl Selector {
-    /// The members are in the order of their outputs.
-    pub fn new(members: &[Wants], mut terms: Terms) -> Self {
-        let filters = Filters::new(members, &mut terms);
+    /// The members are in the order of their outputs. `tests` are what they will ask [`Matcher::passing`] for.
+    pub fn new<'a>(members: &[Wants<'a>], tests: &[&'a Expr], mut terms: Terms) -> Self {
+        let filters = Filters::new(members, tests, &mut terms);
         let member = |output: &u32| &members[members.partition_point(|member| member.output < *output)];
         let terms_of = |filter: &Filter| filter.members.iter().flat_map(|output| &member(output).terms).collect();
         let wanted: Vec<BTreeSet<&Term>> = filters.filters.iter().map(terms_of).collect();
@@ -85,6 +85,10 @@ impl Selector {
         Chunk::new(batch, &self.terms)
     }
 
+    pub fn matcher<'a>(&'a self, chunk: &'a Chunk<'a>) -> Matcher<'a> {
+        Matcher::new(&self.filters, chunk)
+    }
+
     /// As [`Filters::classes`].
     pub fn classes(&self, chunk: &Chunk) -> Option<Vec<(Vec<u32>, usize)>> {
         self.filters.classes(chunk)
@@ -93,11 +97,11 @@ impl Selector {
     /// Visits the members of each filter that has any rows, with those rows of this chunk or of a narrowed one.
     pub fn select(
         &self,
-        chunk: &Chunk,
+        matcher: &Matcher,
         out: &mut dyn Emit,
         mut visit: impl FnMut(&[u32], Option<&Chunk>, &[u32], &mut dyn Emit) -> Result<(), OverBudget>,
     ) -> Result<(), OverBudget> {
-        let (matcher, mut rows) = (Matcher::new(&self.filters, chunk), Vec::new());
+        let (chunk, mut rows) = (matcher.chunk, Vec::new());
         for (filter, share) in self.filters.filters.iter().zip(&self.shares) {
             matcher.find(filter, &mut rows, out);
             if rows.is_empty() {

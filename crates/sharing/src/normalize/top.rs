@@ -40,7 +40,7 @@ impl Normalizer<'_> {
         }
         let order = top.order.iter().map(|key| SortKey { expr: input.inline(&key.expr), ..*key }).collect();
         let checks = input.columns.iter().filter(|column| freshet_scalar::can_fail(column)).cloned().collect();
-        let cutoff = Cutoff { order, rows, checks };
+        let cutoff = Cutoff { calls: (0..parts[0].1.calls.len()).collect(), presence: None, order, rows, checks };
         Some(Source::Aggregate { parts: parts.clone(), append_only: *append_only, cutoff: Some(cutoff) })
     }
 }

@@ -1,0 +1,128 @@
+//! Rankings of more groups than a cutoff shows, and extremes of more values than a head holds, against a model.
+
+use std::collections::BTreeMap;
+
+use freshet_dataflow::local::Local;
+use freshet_protocol::work::Operation;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+
+use crate::Sql;
+
+const TABLE: &str = "CREATE TABLE t (id BIGINT PRIMARY KEY, g BIGINT, x INT, at BIGINT)";
+const SCORES: [&str; 4] = ["count(*)", "sum(x)", "max(at)", "min(at)"];
+
+/// The rows of `t`, by their ids.
+type Rows = BTreeMap<i64, [i64; 4]>;
+
+#[derive(Debug)]
+struct Ranking {
+    /// Groups are `g` over this.
+    coarseness: i64,
+    above: i64,
+    score: usize,
+    descending: bool,
+    offset: usize,
+    limit: usize,
+}
+
+impl Ranking {
+    fn random(rng: &mut SmallRng) -> Self {
+        Self {
+            coarseness: [1, 1, 1, 60_000][rng.random_range(0..4)],
+            above: [-1, -1, 3, 6][rng.random_range(0..4)],
+            score: rng.random_range(0..SCORES.len()),
+            descending: rng.random_bool(0.7),
+            offset: rng.random_range(0..2),
+            limit: rng.random_range(1..3),
+        }
+    }
+
+    fn create(&self, name: &str) -> String {
+        let Self { coarseness, above, offset, limit, .. } = self;
+        let (score, direction) = (SCORES[self.score], if self.descending { "DESC" } else { "" });
+        let filter = if *above < 0 { String::new() } else { format!("WHERE x > {above}") };
+        format!(
+            "CREATE MATERIALIZED VIEW {name} AS SELECT g / {coarseness} AS g, {score} AS score, max(x) AS most
+             FROM t {filter} GROUP BY 1 ORDER BY 2 {direction}, 1 LIMIT {limit} OFFSET {offset}"
+        )
+    }
+
+    /// Best first.
+    fn all(&self, rows: &Rows) -> Vec<Vec<i64>> {
+        let mut groups = BTreeMap::new();
+        for &[_, g, x, at] in rows.values().filter(|[_, _, x, _]| *x > self.above) {
+            let [count, sum, max, min, most] = groups.entry(g / self.coarseness).or_insert([0, 0, at, at, x]);
+            (*count, *sum, *max, *min, *most) = (*count + 1, *sum + x, at.max(*max), at.min(*min), x.max(*most));
+        }
+        let mut ranked: Vec<_> = groups.into_iter().map(|(g, calls)| vec![g, calls[self.score], calls[4]]).collect();
+        ranked.sort_by_key(|row| if self.descending { -row[1] } else { row[1] });
+        ranked
+    }
+
+    fn check(&self, local: &mut Local, name: &str, rows: &Rows) {
+        let mut expected: Vec<_> = self.all(rows).into_iter().skip(self.offset).take(self.limit).collect();
+        expected.sort();
+        assert_eq!(local.select(name), Ok(expected), "{name}: {self:?}");
+    }
+}
+
+fn write(local: &mut Local, rows: &mut Rows, rng: &mut SmallRng, len: usize) {
+    let mut row = |_| {
+        let [id, g, x, at] = [30_000, 9000, 10, 1 << 20].map(|end| rng.random_range(0..end));
+        [id, g * 20, x, (1 << 40) + at]
+    };
+    let written: Vec<_> = (0..len).map(&mut row).collect();
+    rows.extend(written.iter().map(|row| (row[0], *row)));
+    local.insert("t", &written);
+}
+
+#[test]
+fn rankings_stay_right_while_they_come_and_go_and_their_leaders_leave() {
+    for seed in 0..3 {
+        let (mut local, mut rng) = (Local::new(3, seed), SmallRng::seed_from_u64(seed));
+        let (mut rows, mut views) = (Rows::new(), BTreeMap::<String, Ranking>::new());
+        local.define(TABLE);
+        for round in 0..24 {
+            if round < 6 || rng.random_bool(0.4) {
+                let (name, ranking) = (format!("v{round}"), Ranking::random(&mut rng));
+                local.define(&ranking.create(&name));
+                views.insert(name, ranking);
+            } else if rng.random_bool(0.3) {
+                views.pop_first().inspect(|(name, _)| local.define(&format!("DROP MATERIALIZED VIEW {name}")));
+            }
+            write(&mut local, &mut rows, &mut rng, 4000);
+            local.seal();
+            local.shake();
+            if let Some(ranking) = views.values().nth(round % 5).filter(|ranking| ranking.coarseness == 1) {
+                let leaders: Vec<_> = ranking.all(&rows).iter().take(round * 120).map(|row| row[0]).collect();
+                let gone: Vec<_> =
+                    rows.extract_if(.., |_, row| leaders.contains(&row[1])).map(|(_, row)| row).collect();
+                local.send("t", Operation::Delete, &gone);
+            }
+            local.settle();
+            views.iter().for_each(|(name, ranking)| ranking.check(&mut local, name, &rows));
+        }
+    }
+}
+
+/// The second top-N was once built on a copy of the aggregate, whose lanes showed other rows than the first's.
+#[test]
+fn a_new_reader_of_an_old_cutoff_is_right() {
+    let (mut local, mut rng, mut rows) = (Local::new(3, 1), SmallRng::seed_from_u64(1), Rows::new());
+    let ranking = |offset, limit| Ranking { coarseness: 1, above: -1, score: 2, descending: true, offset, limit };
+    local.define(TABLE);
+    local.define(&ranking(0, 2).create("first"));
+    for round in 0..12 {
+        if round == 4 {
+            local.define(&ranking(1, 1).create("second"));
+        }
+        write(&mut local, &mut rows, &mut rng, 8000);
+        local.settle();
+    }
+    let gone: Vec<_> = rows.extract_if(5.., |_, _| true).map(|(_, row)| row).collect();
+    local.send("t", Operation::Delete, &gone);
+    local.settle();
+    ranking(0, 2).check(&mut local, "first", &rows);
+    ranking(1, 1).check(&mut local, "second", &rows);
+}

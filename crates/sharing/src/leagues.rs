@@ -1,0 +1,74 @@
+//! Aggregates that are only ranked, and have the same groups of the same rows, are kept as one: a *league*.
+//!
+//! A ranking is mostly of many groups (`GROUP BY customer ORDER BY count(*) DESC LIMIT 10`), so adding up rows before
+//! the shuffle gains little, and each aggregate costs a record, a probe and a journal entry for each row. A league pays
+//! for those once. Its members' filters become filters of their calls, and each member has an output and a cutoff.
+//!
+//! Like a join, a league is built anew when it gains a member.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use freshet_plan::{
+    Aggregate, AggregateCall, AggregateFunction, Comparison, Cutoff, Expr, ExprKind, Fingerprint, Function, Partial,
+    Type,
+};
+use freshet_scalar::can_fail;
+use indexmap::IndexSet;
+
+use crate::demand::Read;
+use crate::predicates::{conjuncts, implied};
+use crate::sources::{Conjuncts, Source, Sources};
+
+/// A row that one member wants costs something for each of the others.
+const MEMBERS_MAX: usize = 32;
+
+/// The members of the league of each aggregate that is in one, in the order of their outputs.
+pub fn leagues(sources: &Sources) -> HashMap<Fingerprint, Vec<Fingerprint>> {
+    let mut alike: BTreeMap<_, BTreeSet<Fingerprint>> = BTreeMap::new();
+    for (contents, source) in &sources.sources {
+        if let Source::Aggregate { parts, append_only, cutoff: Some(_) } = source
+            && let [(rows, aggregate)] = &parts[..]
+            && !rows.filter.iter().chain(aggregate.exprs()).any(can_fail)
+            && !rows.filter.iter().any(is_pin)
+        {
+            let tap = (rows.source, Read::new(rows, aggregate.exprs()).last_lookup(sources));
+            alike.entry((tap, &aggregate.group, append_only)).or_default().insert(*contents);
+        }
+    }
+    let alike: Vec<_> = alike.into_values().map(Vec::from_iter).collect();
+    let leagues = alike.iter().flat_map(|alike| alike.chunks(alike.len().div_ceil(alike.len().div_ceil(MEMBERS_MAX))));
+    let leagues = leagues.filter(|members| members.len() > 1);
+    leagues.flat_map(|members| members.iter().map(|member| (*member, members.to_vec()))).collect()
+}
+
+/// A view with such a filter takes few rows, and others like it take other ones.
+fn is_pin(conjunct: &Expr) -> bool {
+    matches!(conjunct.kind, ExprKind::Call(Function::Compare(Comparison::Eq), _))
+}
+
+/// The members' pre-aggregations as one, and their cutoffs over that.
+pub fn merge(members: Vec<(Partial, Cutoff)>) -> (Partial, Vec<Cutoff>) {
+    let filter_of = |partial: &Partial| -> Conjuncts { partial.filter.iter().cloned().collect() };
+    let filter = implied(&members.iter().map(|(partial, _)| filter_of(partial)).collect());
+    let (group, append_only) = (members[0].0.aggregate.group.clone(), members[0].0.append_only);
+    let mut calls = IndexSet::new();
+    let cutoff = |(partial, cutoff): (Partial, Cutoff)| {
+        let own = &filter_of(&partial) - &filter;
+        let mut add = |call: AggregateCall| {
+            let filter = &own | &call.filter.iter().flat_map(conjuncts).collect();
+            calls.insert_full(AggregateCall { filter: Expr::all(filter.into_iter().collect()), ..call }).0
+        };
+        let count = AggregateCall {
+            function: AggregateFunction::Count,
+            arg: None,
+            distinct: false,
+            filter: None,
+            ty: Type::Int8,
+        };
+        let presence = (!own.is_empty()).then(|| add(count));
+        Cutoff { presence, calls: partial.aggregate.calls.into_iter().map(add).collect(), ..cutoff }
+    };
+    let cutoffs = members.into_iter().map(cutoff).collect();
+    let aggregate = Aggregate { group, calls: calls.into_iter().collect() };
+    (Partial { filter: filter.into_iter().collect(), aggregate, append_only }, cutoffs)
+}
