@@ -103,7 +103,7 @@ impl Node {
                 if std::mem::take(&mut self.greeted) {
                     tracing::info!("lost the connection to the coordinator");
                 }
-                self.requests.abandon_sent();
+                self.requests.abandon_sent(Instant::now());
                 self.greet();
             }
             LinkEvent::Leader(Message::Notice(_, notice)) => self.note(notice),

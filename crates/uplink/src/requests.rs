@@ -1,4 +1,7 @@
 //! Requests to the coordinator, from when they are ready until their verdicts.
+//!
+//! When the leader is lost, a numbered batch is offered again, since its number keeps it from applying twice. So a
+//! failover costs its producer no retry. But the first offer may have applied, so only success is passed on.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -29,13 +32,21 @@ pub(crate) type MakeRequest = Box<dyn FnOnce(Ticket) -> Request + Send>;
 
 pub(crate) enum Unsent {
     Offer(Batch),
+    OfferAgain(Batch),
     Other(MakeRequest),
+}
+
+struct Sent {
+    waiter: Waiter,
+    /// If it may be offered again.
+    numbered: Option<Batch>,
+    is_repeat: bool,
 }
 
 #[derive(Default)]
 pub(crate) struct Requests {
     unsent: VecDeque<(Unsent, Waiter, Instant)>,
-    sent: BTreeMap<Ticket, Waiter>,
+    sent: BTreeMap<Ticket, Sent>,
     last_ticket: Ticket,
 }
 
@@ -50,31 +61,77 @@ impl Requests {
         for (unsent, waiter, _) in self.unsent.drain(..).filter(|(_, waiter, _)| !waiter.reply.is_closed()) {
             self.last_ticket += 1;
             let ticket = self.last_ticket;
-            self.sent.insert(ticket, waiter);
-            match (unsent, requests.last_mut()) {
-                (Unsent::Offer(batch), Some(Request::Offer(offers))) => offers.push((ticket, batch)),
-                (Unsent::Offer(batch), _) => requests.push(Request::Offer(vec![(ticket, batch)])),
-                (Unsent::Other(make), _) => requests.push(make(ticket)),
+            let is_repeat = matches!(unsent, Unsent::OfferAgain(_));
+            let mut numbered = None;
+            match unsent {
+                Unsent::Offer(batch) | Unsent::OfferAgain(batch) => {
+                    numbered = batch.sequence.is_some().then(|| batch.clone());
+                    match requests.last_mut() {
+                        Some(Request::Offer(offers)) => offers.push((ticket, batch)),
+                        _ => requests.push(Request::Offer(vec![(ticket, batch)])),
+                    }
+                }
+                Unsent::Other(make) => requests.push(make(ticket)),
             }
+            self.sent.insert(ticket, Sent { waiter, numbered, is_repeat });
         }
         requests
     }
 
     pub fn settle(&mut self, ticket: Ticket, verdict: Verdict) {
-        if let Some(waiter) = self.sent.remove(&ticket) {
-            waiter.tell(Ok(verdict));
+        let is_certain = |sent: &Sent| !sent.is_repeat || matches!(verdict, Verdict::Applied(_));
+        if let Some(sent) = self.sent.remove(&ticket).filter(is_certain) {
+            sent.waiter.tell(Ok(verdict));
         }
     }
 
     /// The connection has ended, and with it any hope of verdicts for what it carried.
-    pub fn abandon_sent(&mut self) {
-        self.sent.clear();
+    pub fn abandon_sent(&mut self, now: Instant) {
+        for Sent { waiter, numbered, .. } in std::mem::take(&mut self.sent).into_values().rev() {
+            if let Some(batch) = numbered {
+                self.unsent.push_front((Unsent::OfferAgain(batch), waiter, now));
+            }
+        }
     }
 
     pub fn expire(&mut self, now: Instant) {
-        while let Some((_, waiter, _)) = self.unsent.pop_front_if(|(_, _, since)| now > *since + LEADER_WAIT_MAX) {
-            waiter.tell(Err(Unanswered::NoLeader));
+        while let Some((unsent, waiter, _)) = self.unsent.pop_front_if(|(_, _, since)| now > *since + LEADER_WAIT_MAX) {
+            let is_repeat = matches!(unsent, Unsent::OfferAgain(_));
+            waiter.tell(Err(if is_repeat { Unanswered::Unknown } else { Unanswered::NoLeader }));
         }
-        self.sent.retain(|_, waiter| !waiter.reply.is_closed());
+        self.sent.retain(|_, sent| !sent.waiter.reply.is_closed());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_protocol::gateway::Sequence;
+    use freshet_protocol::work::Operation;
+    use freshet_protocol::{Epoch, TableId};
+
+    use super::*;
+
+    /// What the producer is told if the leader is lost, and the next gives this verdict on whatever it is offered.
+    fn after_failover(sequence: Option<Sequence>, verdict: Verdict) -> Option<Verdict> {
+        let (mut requests, (reply, mut told)) = (Requests::default(), oneshot::channel());
+        let batch =
+            Batch { table: TableId(1), operation: Operation::Insert, sequence, slices: Vec::new(), newest: None };
+        requests.push(Unsent::Offer(batch), Waiter { reply, _room: None }, Instant::now());
+        requests.flush();
+        requests.abandon_sent(Instant::now());
+        if let Some(Request::Offer(offers)) = requests.flush().pop() {
+            requests.settle(offers[0].0, verdict);
+        }
+        told.try_recv().ok()?.ok()
+    }
+
+    #[test]
+    fn only_a_numbered_batch_is_offered_again_and_only_its_success_is_certain() {
+        let numbered = || Some(Sequence { producer: "p".into(), first: 1, last: 1 });
+        let applied = Verdict::Applied(Epoch(7));
+        assert_eq!(after_failover(numbered(), applied), Some(applied));
+        assert_eq!(after_failover(None, applied), None);
+        assert_eq!(after_failover(numbered(), Verdict::Duplicate(Epoch(6))), None);
+        assert_eq!(after_failover(numbered(), Verdict::Overloaded), None);
     }
 }
