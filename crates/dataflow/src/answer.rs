@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use freshet_protocol::results::{Change, Failure, Reply, Source};
-use freshet_protocol::{Epoch, ViewId, Vnode};
+use freshet_protocol::results::{Failure, Reply, Source};
+use freshet_protocol::{Epoch, ViewId, ViewSet, Vnode};
 use freshet_rows::Changes;
 use freshet_state::State;
 
@@ -16,28 +16,26 @@ use crate::ledger::Ledger;
 /// A page ends with the vnode that takes it past this. A gateway holds one from every worker at once.
 const PAGE_BYTES: usize = 512 << 10;
 
-pub fn changes(lanes: &mut [Lane], views: &[ViewId], after: Epoch, upto: Epoch) -> Reply {
-    let mut failures = failures(&mut lanes[0], upto, |view| views.binary_search(&view).is_ok());
-    let mut running = Vec::with_capacity(views.len());
-    for view in views {
-        match absence(&lanes[0], *view) {
-            Some(failure) => {
-                failures.entry(*view).or_insert(failure);
-            }
-            None => running.push(*view),
-        }
+/// It costs by what this worker has to say and not by the number of views, since in a large cluster it has little.
+pub fn changes(lanes: &mut [Lane], views: &ViewSet, after: Epoch, upto: Epoch) -> Reply {
+    let mut failures = failures(&mut lanes[0], upto, |view| views.contains(view));
+    let stopped = lanes[0].stopped.keys().copied().filter(|view| views.contains(*view));
+    let absent = views.difference(&lanes[0].views).chain(stopped).filter_map(|view| absence(&lanes[0], view));
+    let absent: BTreeMap<_, _> = absent.map(|failure| (failure.view, failure)).collect();
+    let running = if absent.is_empty() {
+        views.clone()
+    } else {
+        views.iter().filter(|view| !absent.contains_key(view)).collect()
+    };
+    for (view, failure) in absent {
+        failures.entry(view).or_insert(failure);
     }
-    let mut changes = BTreeMap::<_, Vec<u8>>::new();
-    for lane in lanes {
-        for view in &running {
-            let Some(epochs) = lane.history.changes(*view, after, upto) else { return Reply::TooOld };
-            for (epoch, rows) in epochs {
-                changes.entry((epoch, *view)).and_modify(|all| all.extend_from_slice(&rows)).or_insert(rows);
-            }
-        }
+    let mut changes = Vec::new();
+    for lane in lanes.iter_mut().filter(|_| !running.is_empty()) {
+        let Some(more) = lane.history.changes(&running, after, upto) else { return Reply::TooOld };
+        changes.extend(more);
     }
-    let changes = changes.into_iter().map(|((epoch, view), rows)| Change { epoch, view, rows: rows.into() });
-    Reply::Changes { changes: changes.collect(), failures: failures.into_values().collect() }
+    Reply::Changes { changes, failures: failures.into_values().collect() }
 }
 
 pub fn contents(lanes: &mut [Lane], source: Source, epoch: Epoch, from: Vnode) -> Reply {
@@ -93,7 +91,7 @@ pub fn failures(lane: &mut Lane, upto: Epoch, wanted: impl Fn(ViewId) -> bool) -
 /// Why nothing at all can be said of a view. That must never look like "no change".
 fn absence(lane: &Lane, view: ViewId) -> Option<Failure> {
     // A gateway may know of a view before this worker has come to its first epoch.
-    if view.0 < lane.catalog.next_id && !lane.views.contains(&view) {
+    if view.0 < lane.catalog.next_id && !lane.views.contains(view) {
         return Some(Failure::stopped(view, "view_dropped", "the view was dropped"));
     }
     lane.stopped.get(&view).cloned()

@@ -8,13 +8,12 @@ use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use foldhash::HashSet;
 use freshet_operators::OverBudget;
 use freshet_plan::Catalog;
 use freshet_protocol::engine::{Halt, Layout, Step};
 use freshet_protocol::results::Failure;
 use freshet_protocol::work::Work;
-use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp, ViewId, Vnode};
+use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp, ViewId, ViewSet, Vnode};
 use freshet_state::State;
 
 use crate::circuit::{BUG, Circuit, broken, with_readers};
@@ -35,7 +34,7 @@ pub struct Lane {
     pub history: History,
     pub catalog: Arc<Catalog>,
     /// The catalog's, where they are quicker to find.
-    pub views: HashSet<ViewId>,
+    pub views: ViewSet,
     pub circuit: Circuit,
     /// The layout's stopped views, and those that read them.
     pub stopped: BTreeMap<ViewId, Failure>,

@@ -12,7 +12,7 @@ use bytes::Bytes;
 use freshet_plan::View;
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::{Question, Reply};
-use freshet_protocol::{Epoch, ViewId};
+use freshet_protocol::{Epoch, ViewId, ViewSet};
 use tokio::time::Instant;
 
 use crate::channel::Channel;
@@ -56,7 +56,7 @@ impl Shared {
     /// Asks for the changes of `after + 1 ..= upto`. Also gives the newest epoch that every worker has finished.
     pub async fn ask_changes(
         &self,
-        views: Vec<ViewId>,
+        views: ViewSet,
         after: Epoch,
         upto: Epoch,
     ) -> (Option<BTreeMap<ViewId, Run>>, Epoch) {
@@ -79,7 +79,7 @@ fn gather(replies: impl Iterator<Item = Reply>) -> Option<BTreeMap<ViewId, Run>>
             }
         }
     }
-    parts.sort_by_key(|part| (part.view, part.epoch));
+    parts.sort_unstable_by_key(|part| (part.view, part.epoch));
     for parts in parts.chunk_by(|a, b| (a.view, a.epoch) == (b.view, b.epoch)) {
         let rows = match parts {
             [only] => only.rows.clone(),
@@ -95,7 +95,7 @@ pub(crate) async fn run(shared: &Shared) {
     let mut done = shared.uplink.until(|cluster| cluster.status().map(|status| status.computed_epoch)).await;
     loop {
         let visible = shared.visible();
-        let views = if visible.epoch == Epoch(0) { Vec::new() } else { askable(shared, &visible) };
+        let views = if visible.epoch == Epoch(0) { ViewSet::default() } else { askable(shared, &visible) };
         let reach = if views.is_empty() { done } else { done.min(Epoch(visible.epoch.0 + ROUND_EPOCHS_MAX)) };
         let upto = reach.max(visible.epoch.next());
         let after = if views.is_empty() { Epoch(upto.0 - 1) } else { visible.epoch };
@@ -108,22 +108,22 @@ pub(crate) async fn run(shared: &Shared) {
             _ => {
                 tracing::warn!(%after, "fell behind the changes that the workers retain");
                 let sealed = shared.uplink.until(|cluster| cluster.at_or_after(done)).await;
-                (_, done) = shared.ask_changes(Vec::new(), Epoch(sealed.epoch.0 - 1), sealed.epoch).await;
-                publish(shared, sealed, &[], BTreeMap::new(), &mut history);
+                (_, done) = shared.ask_changes(ViewSet::default(), Epoch(sealed.epoch.0 - 1), sealed.epoch).await;
+                publish(shared, sealed, &ViewSet::default(), BTreeMap::new(), &mut history);
             }
         }
     }
 }
 
-/// The watched views that every worker knows of and that have not ended, in order.
-fn askable(shared: &Shared, visible: &Sealed) -> Vec<ViewId> {
+/// The watched views that every worker knows of and that have not ended.
+fn askable(shared: &Shared, visible: &Sealed) -> ViewSet {
     let channels = lock(&shared.channels.0);
     let live = |channel: &Channel| channel.created <= visible.catalog.version && channel.state().ring.end().is_none();
     channels.iter().filter(|(_, (channel, _))| live(channel)).map(|(id, _)| *id).collect()
 }
 
 /// Brings every ring to the epoch and only then shows it, all under the lock that a new channel needs.
-fn publish(shared: &Shared, sealed: Sealed, asked: &[ViewId], mut runs: BTreeMap<ViewId, Run>, history: &mut History) {
+fn publish(shared: &Shared, sealed: Sealed, asked: &ViewSet, mut runs: BTreeMap<ViewId, Run>, history: &mut History) {
     let (now, shown) = (Instant::now(), shared.visible().epoch);
     let (old, recent) = history.push(sealed.epoch, now);
     let mut channels = lock(&shared.channels.0);
@@ -133,9 +133,9 @@ fn publish(shared: &Shared, sealed: Sealed, asked: &[ViewId], mut runs: BTreeMap
             *used = now;
         }
         let mut state = channel.state();
-        match asked.binary_search(id) {
-            Ok(_) => state.ring.append(runs.remove(id).unwrap_or_default(), sealed.epoch),
-            Err(_) => state.ring.skip_to(sealed.epoch),
+        match asked.contains(*id) {
+            true => state.ring.append(runs.remove(id).unwrap_or_default(), sealed.epoch),
+            false => state.ring.skip_to(sealed.epoch),
         }
         if now >= state.spared_until {
             state.ring.trim(old, recent, bytes_max);

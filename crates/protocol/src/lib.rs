@@ -13,11 +13,13 @@ pub mod peer;
 pub mod results;
 pub mod status;
 mod time;
+mod view_set;
 pub mod work;
 
 pub use ids::*;
 pub use objects::*;
 pub use time::*;
+pub use view_set::ViewSet;
 
 use serde::{Deserialize, Serialize};
 

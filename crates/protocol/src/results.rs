@@ -7,7 +7,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Epoch, Generation, TableId, ViewId, Vnode};
+use crate::{Epoch, Generation, TableId, ViewId, ViewSet, Vnode};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Query {
@@ -19,8 +19,8 @@ pub struct Query {
 /// A worker answers once it has finished the epoch asked for, however long that takes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Question {
-    /// What changed in these views (sorted) in each epoch of `after + 1 ..= upto`.
-    Changes { views: Vec<ViewId>, after: Epoch, upto: Epoch },
+    /// What changed in these views in each epoch of `after + 1 ..= upto`.
+    Changes { views: ViewSet, after: Epoch, upto: Epoch },
     /// A page of the rows at `epoch`: whole vnodes, from `from` upwards.
     Contents { source: Source, epoch: Epoch, from: Vnode },
     /// All rows at `epoch` of those of these views that are small. It saves a question for each.
@@ -57,8 +57,8 @@ pub struct Answer {
 /// `rows` are everywhere whole rows with signed counts (`freshet_rows::Changes`), and may be concatenated.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
-    /// Each change is net within its epoch. `failures` holds those of the views asked for that have failed by `upto`
-    /// and whose failure this worker keeps.
+    /// A view may have several changes for an epoch, which have no row in common. `failures` holds those of the views
+    /// asked for that have failed by `upto` and whose failure this worker keeps.
     Changes { changes: Vec<Change>, failures: Vec<Failure> },
     /// `next` is where the following page starts. `failure` is set by the worker that keeps the view's failure.
     Contents { rows: Bytes, next: Option<Vnode>, failure: Option<Failure> },

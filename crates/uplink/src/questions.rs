@@ -155,7 +155,7 @@ impl Questions {
     /// On a new connection. No worker is in generation 0, and no inquiry has the id 0.
     fn probe(&mut self, member: Address) {
         self.closed(&member);
-        let question = Question::SmallViews { views: Vec::new(), epoch: Epoch(0) };
+        let question = Question::SmallViews { views: Default::default(), epoch: Epoch(0) };
         let probe = Query { id: 0, generation: Generation(0), question };
         self.actions.extend([Action::Close(member.clone()), Action::Send(member, probe)]);
     }
@@ -190,7 +190,7 @@ mod tests {
 
     fn asking() -> (Questions, oneshot::Receiver<Answers>) {
         let (mut questions, (reply, answers)) = (Questions::default(), oneshot::channel());
-        let question = Question::Changes { views: Vec::new(), after: Epoch(4), upto: Epoch(5) };
+        let question = Question::Changes { views: Default::default(), after: Epoch(4), upto: Epoch(5) };
         questions.ask(question, Audience::Everyone, reply);
         questions.set_members(Generation(1), vec!["a".into(), "b".into()]);
         (questions, answers)

@@ -6,7 +6,7 @@
 
 use freshet_protocol::control::Fault;
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step};
-use freshet_protocol::results::{Answer, Reply};
+use freshet_protocol::results::{Answer, Query, Reply};
 use freshet_protocol::{Epoch, Generation, Level, Message, Peer, Vnode};
 use futures::FutureExt;
 use tokio::sync::oneshot;
@@ -19,6 +19,8 @@ use crate::pipeline::Runnable;
 
 /// One job loads about this much, so that epochs get a turn between a guest's jobs.
 const LOAD_BYTES_PER_THREAD: usize = 2 * 1024 * 1024;
+/// The first of them waits for the last.
+const ANSWERS_A_JOB_MAX: usize = 16;
 
 pub(crate) enum Chore {
     Restart(Layout, Vec<Vnode>),
@@ -33,7 +35,7 @@ pub(crate) enum Outcome {
     Metered(Meter),
     Ran(Epoch, Level, Result<Step, Halt>),
     Captured(Captured),
-    Answered(Peer, Epoch, Answer),
+    Answered(Vec<(Peer, Epoch, Answer)>),
 }
 
 type Task = Box<dyn FnOnce(&mut dyn Engine) -> Outcome + Send>;
@@ -102,11 +104,18 @@ impl Worker {
 
     fn answer(&mut self, live: bool) -> Option<Task> {
         let (done, readable) = self.sound_member().map(|member| (member.pipeline.done(), member.readable))?;
-        let (peer, query) = self.questions.next_due(self.generation, done, live)?;
-        let too_old = !live && query.question.epoch() < readable;
+        // Every gateway waits for the same epoch, and handing a job over costs more than such an answer.
+        let due = std::iter::from_fn(|| self.questions.next_due(self.generation, done, live));
+        let due: Vec<_> = due.take(if live { ANSWERS_A_JOB_MAX } else { 1 }).collect();
+        if due.is_empty() {
+            return None;
+        }
         task(move |engine| {
-            let reply = if too_old { Reply::TooOld } else { engine.answer(&query.question) };
-            Outcome::Answered(peer, query.question.epoch(), Answer { id: query.id, done, reply })
+            let answer = |(peer, Query { id, question, .. })| {
+                let reply = if !live && question.epoch() < readable { Reply::TooOld } else { engine.answer(&question) };
+                (peer, question.epoch(), Answer { id, done, reply })
+            };
+            Outcome::Answered(due.into_iter().map(answer).collect())
         })
     }
 
@@ -155,11 +164,13 @@ impl Worker {
     pub(crate) fn computed(&mut self, generation: Generation, outcome: Outcome) {
         let current = self.member.as_mut().filter(|_| generation == self.generation);
         match (outcome, current) {
-            (Outcome::Answered(peer, epoch, answer), _) => {
-                if let Reply::Contents { next: Some(_), .. } = answer.reply {
-                    self.questions.pin(Instant::now(), epoch);
+            (Outcome::Answered(answers), _) => {
+                for (peer, epoch, answer) in answers {
+                    if let Reply::Contents { next: Some(_), .. } = answer.reply {
+                        self.questions.pin(Instant::now(), epoch);
+                    }
+                    self.network.send(&peer, Message::Answer(answer));
                 }
-                self.network.send(&peer, Message::Answer(answer));
             }
             (Outcome::Metered(meter), _) => self.note(meter),
             (Outcome::Done(Err(Halt::Malformed(what))) | Outcome::Ran(.., Err(Halt::Malformed(what))), _) => {

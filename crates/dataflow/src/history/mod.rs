@@ -9,9 +9,11 @@
 mod sections;
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem::replace;
 use std::time::Duration;
 
-use freshet_protocol::{Epoch, Timestamp, ViewId, Vnode};
+use bytes::BytesMut;
+use freshet_protocol::{Epoch, Timestamp, ViewId, ViewSet, Vnode, results};
 use freshet_rows::varint;
 
 use crate::bag::Change;
@@ -66,7 +68,7 @@ fn entries(mut run: &[u8]) -> impl Iterator<Item = (Vnode, &[u8])> {
 
 impl Log {
     fn between(&self, after: Epoch, upto: Epoch) -> impl Iterator<Item = &(Epoch, Box<[u8]>)> {
-        let newer = self.epochs.iter().rev().take_while(|(epoch, _)| self.newest > after && *epoch > after).count();
+        let newer = self.epochs.iter().rev().take_while(|(epoch, _)| *epoch > after).count();
         self.epochs.range(self.epochs.len() - newer..).take_while(move |(epoch, _)| *epoch <= upto)
     }
 }
@@ -99,23 +101,24 @@ impl History {
         }
     }
 
-    /// The changes of each epoch in `after + 1 ..= upto` that has any, or `None` if some may be missing.
-    pub fn changes(
-        &mut self,
-        view: ViewId,
-        after: Epoch,
-        upto: Epoch,
-    ) -> Option<impl Iterator<Item = (Epoch, Vec<u8>)>> {
+    /// The views' changes in `after + 1 ..= upto`, or `None` if some may be missing.
+    pub fn changes(&mut self, views: &ViewSet, after: Epoch, upto: Epoch) -> Option<Vec<results::Change>> {
         self.merge();
-        let log = self.views.get(&view);
-        let strip = |run: &[u8]| {
-            let mut changes = Vec::with_capacity(run.len());
-            entries(run).for_each(|(_, change)| changes.extend_from_slice(change));
-            changes
-        };
-        let changes = log.into_iter().flat_map(move |log| log.between(after, upto));
-        let complete = after >= self.floor && log.is_none_or(|log| after >= log.floor);
-        complete.then_some(changes.map(move |(epoch, run)| (*epoch, strip(run))))
+        let (mut rows, mut ends) = (BytesMut::with_capacity(4096), Vec::with_capacity(64));
+        let news = self.views.iter().filter(|(_, log)| log.newest.max(log.floor) > after);
+        for (view, log) in news.filter(|(view, _)| views.contains(**view)) {
+            if after < log.floor {
+                return None;
+            }
+            for (epoch, run) in log.between(after, upto) {
+                entries(run).for_each(|(_, change)| rows.extend_from_slice(change));
+                ends.push((*epoch, *view, rows.len()));
+            }
+        }
+        let (rows, mut start) = (rows.freeze(), 0);
+        let change =
+            |(epoch, view, end)| results::Change { epoch, view, rows: rows.slice(replace(&mut start, end)..end) };
+        (after >= self.floor).then(|| ends.into_iter().map(change).collect())
     }
 
     /// Later epochs may yet be saved, so they stay whatever their age or size.

@@ -210,7 +210,7 @@ impl Local {
     pub fn changes(&mut self, view: ViewId, after: Epoch, upto: Epoch) -> Result<BTreeMap<Epoch, Changes>, Unread> {
         let mut epochs = BTreeMap::<Epoch, Changes>::new();
         for engine in self.engines() {
-            let question = Question::Changes { views: vec![view], after, upto };
+            let question = Question::Changes { views: [view].into_iter().collect(), after, upto };
             let Reply::Changes { changes, mut failures } = engine.answer(&question) else { return Err(Unread::TooOld) };
             if let Some(failure) = failures.pop() {
                 return Err(Unread::Failed(failure));

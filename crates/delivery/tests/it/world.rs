@@ -177,11 +177,11 @@ impl World {
         };
         match &query.question {
             Question::Changes { views, after, upto } => {
-                let retention = if views.contains(&ViewId(0)) { RETENTION_OF_VIEW_0 } else { RETENTION };
+                let retention = if views.contains(ViewId(0)) { RETENTION_OF_VIEW_0 } else { RETENTION };
                 if !views.is_empty() && after.0 + retention < self.done.0 {
                     return Reply::TooOld;
                 }
-                let asked = (after.0 + 1..=upto.0).flat_map(|epoch| views.iter().map(move |view| (epoch, *view)));
+                let asked = (after.0 + 1..=upto.0).flat_map(|epoch| views.iter().map(move |view| (epoch, view)));
                 let changed = |(epoch, view): &(u64, ViewId)| {
                     self.history[*epoch as usize][view.0 as usize] != self.history[*epoch as usize - 1][view.0 as usize]
                 };

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step};
 use freshet_protocol::results::{self, Failure, Question, Reply, Source};
 use freshet_protocol::work::{Operation, Work};
-use freshet_protocol::{Epoch, Level, ViewId, Vnode};
+use freshet_protocol::{Epoch, Level, ViewId, ViewSet, Vnode};
 use serde::{Deserialize, Serialize};
 
 use super::state::{Change, Relation, VnodeState};
@@ -126,8 +126,8 @@ impl Model {
         self.views().find(|view| view.id == id).map(|view| Relation::Stage(id, view.stages)).ok_or_else(failure)
     }
 
-    fn changes(&self, views: &[ViewId], after: Epoch, upto: Epoch) -> Reply {
-        let sinks: Vec<Relation> = views.iter().filter_map(|&view| self.sink(view).ok()).collect();
+    fn changes(&self, views: &ViewSet, after: Epoch, upto: Epoch) -> Reply {
+        let sinks: Vec<Relation> = views.iter().filter_map(|view| self.sink(view).ok()).collect();
         let mut maps: BTreeMap<(Epoch, ViewId), Map> = BTreeMap::new();
         for change in self.owned().flat_map(|(_, state)| state.changes(after, upto)) {
             if let (Relation::Stage(view, _), true) = (change.relation, sinks.contains(&change.relation)) {
@@ -135,7 +135,7 @@ impl Model {
             }
         }
         let changes = maps.iter().map(|(&(epoch, view), map)| results::Change { epoch, view, rows: encode(map) });
-        let failures = views.iter().filter_map(|&view| self.sink(view).err());
+        let failures = views.iter().filter_map(|view| self.sink(view).err());
         Reply::Changes { changes: changes.collect(), failures: failures.collect() }
     }
 
