@@ -6,13 +6,13 @@ use std::{io, sync::Arc};
 
 use anyhow::{Result, anyhow, bail};
 use freshet_client::{
-    Client, Epoch, Heading,
+    Client, Epoch, Heading, Url,
     patience::{CONNECT_WAIT_MAX, FIRST_MESSAGE_WAIT_MAX, SILENCE_MAX, reconnect_pause},
 };
 use httparse::Status::{Complete, Partial};
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
-    net::TcpStream,
+    net::{TcpSocket, TcpStream, lookup_host},
     time::{sleep, timeout},
 };
 
@@ -25,12 +25,14 @@ pub struct Skimmer {
     after: Option<Epoch>,
     connection: Option<(TcpStream, Dechunker)>,
     pub connections: u32,
+    /// Its reader will stop, and the kernel must not go on reading in its place.
+    stalling: bool,
 }
 
 impl Skimmer {
     /// The gateways must speak plain HTTP, and the views' names must need no escaping.
-    pub fn new(client: Arc<Client>, gateway: usize, views: &[String]) -> Skimmer {
-        Skimmer { client, gateway, views: views.join(","), after: None, connection: None, connections: 0 }
+    pub fn new(client: Arc<Client>, gateway: usize, views: &[String], stalling: bool) -> Skimmer {
+        Skimmer { client, gateway, views: views.join(","), after: None, connection: None, connections: 0, stalling }
     }
 
     /// After an interruption it resumes on any other gateway, as the real client does.
@@ -67,9 +69,7 @@ impl Skimmer {
 
     async fn connect(&self) -> Result<(TcpStream, Dechunker)> {
         let url = &self.client.gateways()[self.gateway % self.client.gateways().len()];
-        let host = url.host_str().unwrap_or_default();
-        let socket = timeout(CONNECT_WAIT_MAX, TcpStream::connect(format!("{host}:{}", url.port().unwrap_or(80))));
-        let mut socket = socket.await.map_err(io::Error::from)??;
+        let mut socket = timeout(CONNECT_WAIT_MAX, self.dial(url)).await.map_err(io::Error::from)??;
         let after = self.after.map(|epoch| format!("&after={epoch}")).unwrap_or_default();
         let token = self.client.token().map(|token| format!("Authorization: Bearer {token}\r\n")).unwrap_or_default();
         let target = format!("{}/v1/subscribe?views={}{after}", url.path().trim_end_matches('/'), self.views);
@@ -90,6 +90,23 @@ impl Skimmer {
                 _ => bail!("a subscription was refused: {}", String::from_utf8_lossy(&wire)),
             };
         }
+    }
+
+    async fn dial(&self, url: &Url) -> io::Result<TcpStream> {
+        let mut failure = io::ErrorKind::NotFound.into();
+        for address in
+            lookup_host(format!("{}:{}", url.host_str().unwrap_or_default(), url.port().unwrap_or(80))).await?
+        {
+            let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+            if self.stalling {
+                socket.set_recv_buffer_size(READ_BYTES as u32)?;
+            }
+            match socket.connect(address).await {
+                Ok(socket) => return Ok(socket),
+                Err(error) => failure = error,
+            }
+        }
+        Err(failure)
     }
 }
 

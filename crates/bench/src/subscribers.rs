@@ -65,11 +65,12 @@ impl Subscribers {
     /// Returns once each of the shard's subscribers has its snapshot.
     pub async fn connect(client: &Client, options: &Options, views: &[View], shard: Shard) -> Result<Subscribers> {
         let (client, dashboard) = (Arc::new(client.clone()), View::draw_dashboards(views, options.seed));
+        let first_stalled = options.subscribers - (options.subscribers as f64 * options.stalled_share) as u64;
         let connect = |number: u64| {
             // Counted within the shard, or a shard might use only one of the gateways.
             let (gateway, views) = ((number / shard.count) as usize, dashboard(number));
             let reader = if number >= KEEPING_ROWS && client.gateways().iter().all(|url| url.scheme() == "http") {
-                Reader::Skimming(Skimmer::new(client.clone(), gateway, &views))
+                Reader::Skimming(Skimmer::new(client.clone(), gateway, &views, number >= first_stalled))
             } else {
                 Reader::Keeping(Subscription::new(client.preferring(gateway), &views).into(), Replica::default())
             };
@@ -82,7 +83,6 @@ impl Subscribers {
                 anyhow::Ok((number, subscriber))
             }
         };
-        let first_stalled = options.subscribers - (options.subscribers as f64 * options.stalled_share) as u64;
         let readers = shard.part_of(first_stalled).map(|_| 0.into()).collect();
         let mut all = Subscribers {
             shared: Arc::new(Shared { held: readers, ..Shared::default() }),

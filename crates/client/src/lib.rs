@@ -19,6 +19,7 @@ pub use error::{Error, Refusal};
 pub use message::{Column, Delta, Heading, Kind, Message, Row, Snapshot};
 pub use producer::{Ack, Batch, Format, Producer};
 pub use replica::{Breach, Replica, View};
+pub use reqwest::Url;
 pub use status::{Placement, Rebalance, Status, Usage, WorkerStatus};
 pub use subscription::Subscription;
 pub use token::Token;
