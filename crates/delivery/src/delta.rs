@@ -7,10 +7,10 @@ use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use freshet_formats::write_value;
-use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec, Field};
+use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec};
 use tokio::sync::OnceCell;
 
+use crate::encoded::Encoded;
 use crate::{Shape, compute};
 
 /// Passes the rows that have these values in these columns. Without columns it passes all.
@@ -28,7 +28,7 @@ pub struct Delta {
     pub shape: Arc<Shape>,
     /// Each row once.
     pub changes: Changes,
-    json: OnceCell<Bytes>,
+    json: OnceCell<Encoded>,
     removals: OnceLock<HashMap<Box<[u8]>, i64>>,
 }
 
@@ -61,13 +61,18 @@ impl Deltas {
 }
 
 impl Delta {
-    /// `"name":{"put":[..],"delete":[..]}`. Only the first to ask encodes it.
-    pub(crate) async fn json(self: &Arc<Self>) -> &Bytes {
+    /// Only the first to ask encodes it.
+    pub(crate) async fn json(self: &Arc<Self>) -> &Encoded {
         if let Some(json) = self.json.get() {
             return json;
         }
         let delta = self.clone();
-        Box::pin(self.json.get_or_init(|| compute(self.changes.as_bytes().len(), move || delta.encode()))).await
+        Box::pin(
+            self.json.get_or_init(|| {
+                compute(self.changes.as_bytes().len(), move || Encoded::new(&delta.shape, &delta.changes))
+            }),
+        )
+        .await
     }
 
     /// How many copies of a row it removes.
@@ -75,68 +80,6 @@ impl Delta {
         let index = || self.changes.iter().filter(|(_, count)| *count < 0).map(|(row, n)| (row.into(), -n)).collect();
         self.removals.get_or_init(index).get(row).copied().unwrap_or(0)
     }
-
-    /// Row by row. Most deltas have only a few, and making columns of them would cost several times as much.
-    fn encode(&self) -> Bytes {
-        let (shape, fields) = (&*self.shape, self.shape.codec.fields());
-        let mut json = Vec::with_capacity(shape.name.len() + 32 + 2 * self.changes.as_bytes().len());
-        serde_json::to_writer(&mut json, &shape.name).expect("a vector takes any write");
-        json.extend_from_slice(b":{");
-        write_list(&mut json, "put", 1, &self.changes, fields.iter());
-        match &shape.key {
-            None => write_list(&mut json, "delete", -1, &self.changes, fields.iter()),
-            Some(key) => {
-                write_list(&mut json, "delete", -1, &self.keys(key), key.iter().map(|column| &fields[*column]))
-            }
-        }
-        json.push(b'}');
-        json.into()
-    }
-
-    /// The net change of the keys, in which one whose row was replaced cancels out. They are compared as they are
-    /// shown, since a client can't know that `-0` is the key `0`.
-    fn keys(&self, key: &[usize]) -> Changes {
-        let mut keys = Changes::with_capacity(self.changes.as_bytes().len());
-        let (mut fields, mut bytes) = (Vec::new(), Vec::with_capacity(64));
-        let in_reach = &self.shape.codec.fields()[..key.iter().max().map_or(0, |last| last + 1)];
-        for (mut row, count) in self.changes.iter() {
-            fields.clear();
-            fields.extend(in_reach.iter().map(|field| row.split_off(..field.len(row)).expect("a whole field")));
-            bytes.clear();
-            key.iter().for_each(|column| bytes.extend_from_slice(fields[*column]));
-            keys.push(&bytes, count);
-        }
-        keys.consolidate()
-    }
-}
-
-/// Adds a member to an open object, with each copy of the rows whose counts have this sign. An empty one is left out.
-fn write_list<'a>(
-    json: &mut Vec<u8>,
-    name: &str,
-    sign: i64,
-    changes: &Changes,
-    fields: impl Iterator<Item = &'a Field> + Clone,
-) {
-    let copies = |(row, count): (_, i64)| std::iter::repeat_n(row, (count * sign).max(0) as usize);
-    let mut rows = changes.iter().flat_map(copies).peekable();
-    if rows.peek().is_none() {
-        return;
-    }
-    json.extend((json.last() != Some(&b'{')).then_some(b','));
-    [b"\"", name.as_bytes(), b"\":"].iter().for_each(|part| json.extend_from_slice(part));
-    write_array(json, rows, |json, mut row: &[u8]| {
-        write_array(json, fields.clone(), |json, field| write_value(&field.take_value(&mut row), field.ty, json));
-    });
-}
-
-fn write_array<T>(json: &mut Vec<u8>, items: impl Iterator<Item = T>, mut write: impl FnMut(&mut Vec<u8>, T)) {
-    json.push(b'[');
-    for (position, item) in items.enumerate() {
-        json.extend((position > 0).then_some(b','));
-        write(json, item);
-    }
-    json.push(b']');
 }
 
 impl Shape {

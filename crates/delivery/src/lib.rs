@@ -15,6 +15,7 @@
 mod catalogs;
 mod channel;
 mod delta;
+mod encoded;
 mod feed;
 mod message;
 mod pacer;

@@ -56,11 +56,13 @@ pub struct Json {
     rows: Option<bool>,
     /// Shared bytes that are still to be copied.
     rest: Bytes,
+    /// What follows them of a delta that is too large to copy at once.
+    pieces: Option<Box<dyn Iterator<Item = Bytes> + Send>>,
 }
 
 impl From<Message> for Json {
     fn from(message: Message) -> Json {
-        Json { message, begun: false, views: 0, rows: None, rest: Bytes::new() }
+        Json { message, begun: false, views: 0, rows: None, rest: Bytes::new(), pieces: None }
     }
 }
 
@@ -76,6 +78,8 @@ impl Json {
                 let len = self.rest.len().min(limit - out.len());
                 out.extend_from_slice(&self.rest[..len]);
                 self.rest.advance(len);
+            } else if let Some(piece) = self.pieces.as_mut().and_then(Iterator::next) {
+                self.rest = piece;
             } else if !self.advance(out, limit).await {
                 return true;
             }
@@ -83,16 +87,17 @@ impl Json {
         false
     }
 
-    /// Writes the next bit of the body, or leaves it in `rest`. False once the message is closed.
+    /// Writes the next bit of the body, or leaves it to be copied. False once the message is closed.
     async fn advance(&mut self, out: &mut Vec<u8>, limit: usize) -> bool {
         let comma: &[u8] = if self.views > 0 { b"," } else { b"" };
         match (&mut self.message.body, &mut self.rows) {
             (Body::Progress | Body::End(_), _) => return false,
             (Body::Delta { deltas, .. }, _) if self.views < deltas.len() => {
                 out.extend_from_slice(comma);
-                match deltas[self.views].json().await {
-                    json if out.len() + json.len() <= limit => out.extend_from_slice(json),
-                    json => self.rest = json.clone(),
+                let json = deltas[self.views].json().await;
+                match json.whole().filter(|whole| out.len() + whole.len() <= limit) {
+                    Some(whole) => out.extend_from_slice(whole),
+                    None => self.pieces = Some(Box::new(json.pieces())),
                 }
                 self.views += 1;
             }
