@@ -33,6 +33,8 @@ const BUSY: f32 = 0.4;
 const ROUND_TRIP_SLACK: Duration = Duration::from_millis(40);
 /// A longer one counts as this, so that one hiccup has faded well before [`SLOW_FOR`].
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(300);
+/// Of a longer gap between two reviews nothing is known.
+const REVIEW_GAP_MAX: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Copy, Default)]
 pub struct Speed {
@@ -43,6 +45,9 @@ pub struct Speed {
     spells: u32,
     /// To the leader. It rises fast and falls slowly, since a barrier waits for the worst of many messages.
     round_trip: Duration,
+    /// The time for which that was too long, less the time for which it was not, and when this was last added up. An
+    /// erratic link is good now and then, which must not make it start afresh.
+    distant: Option<(Duration, Instant)>,
 }
 
 impl Speed {
@@ -53,6 +58,13 @@ impl Speed {
     pub fn note_round_trip(&mut self, latest: Duration) {
         let (latest, inertia) = (latest.min(ROUND_TRIP_MAX), if latest > self.round_trip { 1 } else { 7 });
         self.round_trip = (self.round_trip * inertia + latest) / (inertia + 1);
+    }
+
+    fn note_distance(&mut self, now: Instant, is_distant: bool) -> Duration {
+        let (total, noted) = self.distant.unwrap_or((Duration::ZERO, now));
+        let elapsed = (now - noted).min(REVIEW_GAP_MAX);
+        let total = if is_distant { total + elapsed } else { total.saturating_sub(elapsed) };
+        self.distant.insert((total.min(SLOW_FOR), now)).0
     }
 
     pub fn was_ever_slow(&self) -> bool {
@@ -88,11 +100,13 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration) {
         let sluggishness = effort.max(stretch(known) / usual_stretch);
         let slowness = sluggishness.max(remoteness);
         let speed = &mut known.speed;
+        let distant_for = speed.note_distance(now, remoteness > SLOW);
+        let is_distant = remoteness > SLOW && distant_for >= if is_stalled { DISTANT_FOR } else { SLOW_FOR };
         let (contradicts, patience) = match speed.slow {
             true => (slowness < WELL, WELL_FOR * (1 << (speed.spells - 1).min(DOUBLINGS_MAX))),
+            false if is_distant => (true, Duration::ZERO),
             false if backlog_age > HELD_UP && sluggishness > CRAWLING => (true, CRAWLING_FOR),
-            false if is_stalled && remoteness > SLOW => (true, DISTANT_FOR),
-            false => (slowness > SLOW, SLOW_FOR),
+            false => (sluggishness > SLOW, SLOW_FOR),
         };
         if !contradicts {
             speed.contradicted = None;

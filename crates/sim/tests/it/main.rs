@@ -45,7 +45,7 @@ fn a_view_that_explodes_after_a_crash_is_stopped_at_once() {
 
 #[test]
 fn an_erratic_link_and_hung_uploads_are_found_in_time() {
-    [30902, 27809].into_iter().for_each(|seed| is_timely(Drill::of(seed), seed).unwrap());
+    [30902, 53626, 53678, 27809].into_iter().for_each(|seed| is_timely(Drill::of(seed), seed).unwrap());
 }
 
 /// The time is simulated, so this judges the protocol and not the machine.
