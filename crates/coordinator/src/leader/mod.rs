@@ -189,9 +189,7 @@ impl Leader {
         let page = self.page.take().filter(|page| page.last >= oldest);
         records
             .extend(page.filter(|page| !self.sealer.is_too_old(page.extent.object, &self.ledger)).map(Record::Paged));
-        let (computed, has_input) = (self.admission.computed(), self.admission.has_unsaved());
-        self.steering.review_speeds(now, self.admission.backlog_age(now));
-        records.extend(self.steering.decide(now, &self.ledger, computed, has_input));
+        records.extend(self.steering.decide(now, &self.ledger, &self.admission));
         records.extend(self.sealer.seal(now, time, &self.ledger, &mut self.admission).map(Record::Seal));
         if records.is_empty() && self.sealer.verdicts.is_empty() && now - self.proposed < ENTRY_INTERVAL_MAX {
             return None;

@@ -30,6 +30,7 @@ pub use target::Target;
 
 use crate::Config;
 use crate::log::{Ledger, Record};
+use crate::seal::Admission;
 use failure::{Diagnosis, Doctor};
 use guests::Guests;
 use moving::{Move, Preload};
@@ -112,13 +113,11 @@ impl Steering {
         self.guests.send(name, &mut self.roster, &ledger.checkpoint);
     }
 
-    /// Decides who is slow. A backlog that a new generation is working off says nothing about that.
-    pub fn review_speeds(&mut self, now: Instant, backlog_age: Duration) {
-        slow::review(now, &mut self.roster, if self.catch_up.is_some() { Duration::ZERO } else { backlog_age });
-    }
-
-    /// The records for the next entry. `has_input` is whether any rows have come since the last checkpoint.
-    pub fn decide(&mut self, now: Instant, ledger: &Ledger, computed: Epoch, has_input: bool) -> Vec<Record> {
+    /// The records for the next entry.
+    pub fn decide(&mut self, now: Instant, ledger: &Ledger, admission: &Admission) -> Vec<Record> {
+        // A backlog that a new generation is working off says nothing about who is slow.
+        let backlog_age = if self.catch_up.is_some() { Duration::ZERO } else { admission.backlog_age(now) };
+        slow::review(now, &mut self.roster, backlog_age);
         self.traffic.review(now, &self.roster, &ledger.members);
         let mut records = Vec::new();
         let checkpoint = self.saving.and_then(|save| self.roster.checkpoint(save.epoch, ledger)).map(Arc::new);
@@ -130,15 +129,15 @@ impl Steering {
             Diagnosis::Restart { workers, stopped, since } => {
                 (Target::new(&ledger.members, workers, stopped, |_| Cause::Crash, &self.roster), since, true)
             }
-            Diagnosis::Sound => match self.moving.take_if(|moving| moving.is_due(now, checkpoint.epoch)) {
+            Diagnosis::Sound => match self.moving.take_if(|moving| moving.is_due(now, checkpoint.epoch, backlog_age)) {
                 Some(Move { target, began, .. }) => (target, began, false),
                 None => {
-                    if self.catch_up.as_ref().is_some_and(|catch_up| computed >= catch_up.epoch) {
+                    if self.catch_up.as_ref().is_some_and(|catch_up| admission.computed() >= catch_up.epoch) {
                         records.extend(self.finish_catch_up(now));
                     } else if records.is_empty() {
                         self.advance_move(now, ledger);
                         self.review_suspects(now, ledger);
-                        self.order_save(now, ledger, has_input);
+                        self.order_save(now, ledger, admission.has_unsaved());
                     }
                     return records;
                 }

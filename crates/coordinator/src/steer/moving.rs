@@ -14,6 +14,8 @@ use crate::log::Members;
 const PRELOAD_MAX: Duration = Duration::from_secs(120);
 /// A slow worker gets this long to write its last checkpoint. Then the move starts from the one before, and replays.
 const SLOW_HANDOVER_MAX: Duration = Duration::from_millis(600);
+/// One that is this far behind would not make it, and is not waited for.
+const FAR_BEHIND: Duration = Duration::from_secs(2);
 /// A joiner that the store has kept waiting for this long is stuck.
 const JOINER_STORE_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Or for this long, while a member is waiting to go.
@@ -64,8 +66,9 @@ impl Move {
         }
     }
 
-    pub fn is_due(&self, now: Instant, checkpoint: Epoch) -> bool {
-        let is_held_up = self.preloaded.is_some_and(|since| now - since > SLOW_HANDOVER_MAX);
+    pub fn is_due(&self, now: Instant, checkpoint: Epoch, backlog_age: Duration) -> bool {
+        let is_held_up =
+            self.preloaded.is_some_and(|since| now - since > SLOW_HANDOVER_MAX || backlog_age > FAR_BEHIND);
         self.last_epoch == Some(checkpoint) || is_held_up && self.target.sheds_slow_worker()
     }
 }
