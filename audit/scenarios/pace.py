@@ -1,13 +1,17 @@
 """Scenarios about pace: how fresh results are, how much state there is, and readers that stop."""
 import asyncio
 import contextlib
+import itertools
 import json
 import time
 from asyncio import sleep
 from urllib.parse import urlencode
 
+import aiohttp
+
+from clients import as_csv
 from cluster import port
-from record import View
+from record import Batch, View
 from workload import hospital
 
 from .common import WORKERS, leader, scenario, settled
@@ -150,3 +154,43 @@ async def crowd(cluster, traffic, rng):
         await rng.choice([cluster.crash, cluster.freeze])(*names)
     await cluster.leave("w3")
     await sleep(5)
+
+
+@scenario()
+async def flood(cluster, traffic, rng):
+    """More producers than a costly view can bear, and then a crash. A batch that got 429 is given up, and must not count."""
+    clients, record, numbers = traffic.clients, traffic.record, itertools.count()
+    costly = "SELECT count(*) AS n, sum(spark) AS s, sum(length(md5(repeat(spark::TEXT, 8000)))) AS work FROM sparks"
+    view = View("costly", costly, in_duckdb="SELECT count(*), sum(spark), sum(32) FROM sparks")
+    await clients.create(view)
+    stream, calm = traffic.watch(view, transport="lines"), time.time() + 40
+
+    async def produce(producer):
+        await sleep(rng.uniform(0, 15))
+        seq, patience = 1, aiohttp.ClientTimeout()
+        while time.time() < calm:
+            rows, sent = [[next(numbers), 0] for _ in range(1000)], time.time()
+            url, (kind, text) = f"/v1/tables/sparks/rows?producer={producer}&seq={seq}", as_csv(["spark", "pole"], rows)
+            request = {"data": text, "headers": {"Content-Type": kind}}
+            async with clients.http.post(clients.url(url), timeout=patience, **request) as response:
+                reply = await response.json()
+            clients.check_form(url, response, reply)
+            if response.status == 429:
+                record.counts["batches given up after 429"] += 1
+                await sleep(int(response.headers["Retry-After"]))
+                continue
+            if response.status == 503:
+                _, reply = await clients.call("POST", url, **request)
+            record.batches.append(Batch("sparks", rows, False, sent, time.time(), reply["epoch"]))
+            seq += 1
+
+    producers = asyncio.gather(*(produce(f"flood{number}") for number in range(200)))
+    await sleep(28)
+    crashed = time.time()
+    for batch in [batch for batch in record.batches if batch.acknowledged < crashed - 10]:
+        if not any(at < batch.acknowledged + 10 and message["epoch"] >= batch.epoch for at, message in stream.messages):
+            record.breach("overload", f"epoch {batch.epoch} was acknowledged over 10 s ahead of the results")
+    await cluster.crash("w1", await leader(traffic))
+    await producers
+    if not record.counts["batches given up after 429"]:
+        record.breach("overload", "nobody was refused")

@@ -1,6 +1,7 @@
 """Scenarios in which the store is late, fails or is damaged."""
 import time
 from asyncio import sleep
+from functools import partial
 
 from .common import WORKERS, leader, outlast, scenario, settled, status
 
@@ -20,7 +21,7 @@ async def during_collection(cluster, traffic, rng):
 
 
 @scenario(on_s3=True)
-async def long_sleepers(cluster, traffic, rng):
+async def long_sleepers(cluster, traffic, rng, epochs=450):
     """A leader, a gateway and a worker sleep with their writes in the air, until what they knew has been collected."""
     await sleep(3)
     sleepers = [await leader(traffic), "g2", "w1"]
@@ -29,13 +30,16 @@ async def long_sleepers(cluster, traffic, rng):
     cluster.pause(*sleepers)
     traffic.clients.gateways = cluster.gateways[:1]
     epoch = (await status(traffic))["sealed_epoch"]
-    while (await status(traffic))["sealed_epoch"] < epoch + 450:
+    while (await status(traffic))["sealed_epoch"] < epoch + epochs:
         await sleep(1)
     cluster.bucket.stalled = lambda node, verb, key: False
     cluster.resume(*sleepers)
     traffic.clients.gateways = cluster.gateways
     await sleep(8)
     await cluster.blackout()
+
+
+scenario(name="long_sleepers_in_a_hurry", on_s3=True, hurried=True)(partial(long_sleepers, epochs=2500))
 
 
 @scenario(on_s3=True)
