@@ -73,7 +73,8 @@ class Record:
 
     def longest_stall(self):
         """The longest time, in seconds, in which no subscriber got a new epoch."""
-        arrivals = sorted((at, message["epoch"]) for stream in self.streams for at, message in stream.messages)
+        messages = (each for stream in self.streams for each in stream.messages)
+        arrivals = sorted((at, message["epoch"]) for at, message in messages if message["type"] != "end")
         longest, since, newest = 0, None, 0
         for at, epoch in arrivals:
             if epoch > newest:

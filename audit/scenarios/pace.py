@@ -184,13 +184,16 @@ async def flood(cluster, traffic, rng):
             record.batches.append(Batch("sparks", rows, False, sent, time.time(), reply["epoch"]))
             seq += 1
 
-    producers = asyncio.gather(*(produce(f"flood{number}") for number in range(200)))
+    producers = asyncio.gather(*(produce(f"flood{number}") for number in range(600)))
     await sleep(28)
     crashed = time.time()
-    for batch in [batch for batch in record.batches if batch.acknowledged < crashed - 10]:
-        if not any(at < batch.acknowledged + 10 and message["epoch"] >= batch.epoch for at, message in stream.messages):
-            record.breach("overload", f"epoch {batch.epoch} was acknowledged over 10 s ahead of the results")
     await cluster.crash("w1", await leader(traffic))
     await producers
+    await traffic.reach(stream, max(batch.epoch for batch in record.batches))
+    for batch in {batch.epoch: batch for batch in record.batches}.values():
+        seen = next(at for at, message in stream.messages if message["epoch"] >= batch.epoch)
+        # What the crash itself adds to a batch that was already acknowledged is no fault of admission.
+        if (ahead := (min(seen, crashed) if batch.acknowledged < crashed else seen) - batch.acknowledged) > 10:
+            record.breach("overload", f"epoch {batch.epoch} was acknowledged {ahead:.0f} s ahead of the results")
     if not record.counts["batches given up after 429"]:
         record.breach("overload", "nobody was refused")
