@@ -7,6 +7,7 @@ import pickle
 import random
 import resource
 import sys
+import time
 import traceback
 from pathlib import Path
 
@@ -53,7 +54,11 @@ def main(name, binary, seed, folder):
     faulthandler.dump_traceback_later(VERDICT_S, exit=True)
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)  # For `crowd`.
     folder, record = Path(folder), Record()
+    offset = time.time() - time.monotonic()
     asyncio.run(play(name, binary, seed, folder, record))
+    # A virtual machine that was suspended finds its clock ahead.
+    jump = abs(time.time() - time.monotonic() - offset)
+    record.clocks_agree &= jump < 0.5
     (folder / "timeline.txt").write_text("\n".join(record.timeline) + "\n")
     (folder / "record.pickle").write_bytes(pickle.dumps(record))
     Judge(record, folder).run()
@@ -61,6 +66,7 @@ def main(name, binary, seed, folder):
         f"{len(record.batches)} batches, {record.counts['answers compared']} answers compared, "
         f"longest stall {record.longest_stall():.1f} s"
     )
+    summary += f"; this machine's clock jumped by {jump:.0f} s" if jump >= 0.5 else ""
     breaches = [f"{promise}: {text}" for promise, text in record.breaches[:8]]
     if breaches:
         breaches.append(str(dict(collections.Counter(promise for promise, _ in record.breaches))))
