@@ -43,7 +43,7 @@ fn rising_with(expr: &Expr) -> Option<usize> {
     // Adding months is not monotonic: January 30 at noon lands after January 31 at dawn.
     let duration = |arg: &Expr| matches!(arg.kind, ExprKind::Literal(Value::Interval { months: 0, .. }));
     match (function, &args[..]) {
-        (Function::Cast, [time]) => rising_with(time),
+        (Function::Cast | Function::OrNull, [time]) => rising_with(time),
         (Function::Add | Function::Subtract, [time, shift]) if duration(shift) => rising_with(time),
         (Function::Add, [shift, time]) if duration(shift) => rising_with(time),
         (Function::Named(name), [unit, time, origin @ ..]) if name == "date_trunc" || name == "date_bin" => {

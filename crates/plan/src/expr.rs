@@ -44,6 +44,8 @@ pub enum Function {
     Negate,
     /// Any other, by PostgreSQL's name for it (`date_trunc`, `like`, `textcat`).
     Named(String),
+    /// Its argument, or NULL where that fails. SQL has no word for it.
+    OrNull,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

@@ -10,12 +10,14 @@ mod decimal;
 mod error;
 mod eval;
 mod interval;
+mod stages;
 pub mod text;
 mod typing;
 
+pub use self::stages::Stages;
 pub use decimal::{Decimal, QUOTIENT};
 pub use error::{Code, Error, Result};
-pub use eval::{Program, RowFailure, can_fail, constant, fold};
+pub use eval::{Program, RowFailure, can_fail, constant, fold, is_tame};
 pub use interval::Interval;
 pub use text::{parse, print, type_name};
 pub use typing::{

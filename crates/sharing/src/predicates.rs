@@ -2,12 +2,15 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::{Comparison, Expr, ExprKind, Function, Type, Value};
+use freshet_plan::{AggregateCall, AggregateFunction, Comparison, Expr, ExprKind, Function, Type, Value};
 
 use crate::sources::Conjuncts;
 
 /// With more readers than this, the OR of their filters lets most rows pass, and is not worth its evaluation.
 pub const ALTERNATIVES_MAX: usize = 8;
+
+/// No number of rows that a count can hold makes a sum of these overflow.
+const PRECISION_MAX: u8 = 19;
 
 pub fn null(ty: Type) -> Expr {
     Expr::literal(Value::Null, ty)
@@ -97,4 +100,14 @@ pub fn can_fail(expr: &Expr) -> bool {
 
 fn is_short_interval(expr: &Expr) -> bool {
     matches!(expr.kind, ExprKind::Literal(Value::Interval { months: -1200..=1200, days: -36_500..=36_500, .. }))
+}
+
+/// Whether a result can be out of range for a number of rows that a cluster could ever see.
+pub fn can_overflow(call: &AggregateCall) -> bool {
+    use AggregateFunction::*;
+    match (&call.function, call.arg.as_ref().map(|arg| arg.ty)) {
+        (Sum | Avg, Some(Type::Int2 | Type::Int4 | Type::Int8)) => false,
+        (Sum | Avg, Some(Type::Numeric { precision, .. })) => precision > PRECISION_MAX,
+        (function, _) => matches!(function, Sum | Avg | VarPop | VarSamp | StddevPop | StddevSamp | StringAgg { .. }),
+    }
 }

@@ -5,7 +5,7 @@
 //! a conjunct is false for it, and rows whose compared values are NULL are turned away before they meet any.
 
 use freshet_plan::{Comparison, Expr, ExprKind, Function, Join, JoinKey, Type, Value};
-use freshet_scalar::can_fail;
+use freshet_scalar::{can_fail, is_tame};
 
 use super::{LEFT, RIGHT};
 
@@ -92,7 +92,10 @@ impl Width {
 impl Across {
     /// Moves constants away from one side: `a + 5 < b` is about `a`, and its bound is `b - 5`.
     fn solve(&self, side: usize) -> (Expr, Expr) {
-        let (mut base, mut bound) = (&self.operands[side], self.operands[1 - side].clone());
+        let (operand, other) = (&self.operands[side], &self.operands[1 - side]);
+        let is_softened = matches!(operand.kind, ExprKind::Call(Function::OrNull, _));
+        let mut base = if let ExprKind::Call(Function::OrNull, args) = &operand.kind { &args[0] } else { operand };
+        let mut bound = other.clone();
         while let ExprKind::Call(function, args) = &base.kind {
             let (inverse, inner, shift) = match (function, &args[..]) {
                 (Function::Add, [inner, shift] | [shift, inner]) if is_shift(inner, shift) => {
@@ -107,7 +110,7 @@ impl Across {
             bound = Expr::call(inverse, vec![bound, shift.clone()], base.ty);
             base = inner;
         }
-        (base.clone(), bound)
+        if is_softened && can_fail(base) { (operand.clone(), other.clone()) } else { (base.clone(), bound) }
     }
 
     /// Whether it bounds this side from below, and from above.
@@ -128,14 +131,6 @@ fn is_shift(base: &Expr, shift: &Expr) -> bool {
         (Type::Timestamp | Type::TimestampTz, ExprKind::Literal(Value::Interval { months: 0, .. }))
             | (Type::Int2 | Type::Int4 | Type::Int8 | Type::Date, ExprKind::Literal(Value::Int(_)))
     ) && shift.ty != Type::Date
-}
-
-/// Whether it fails at most by overflowing. Such an operand is computed for each row, even one that meets no other.
-fn is_tame(expr: &Expr) -> bool {
-    match &expr.kind {
-        ExprKind::Call(Function::Add | Function::Subtract | Function::Multiply, args) => args.iter().all(is_tame),
-        _ => !can_fail(expr),
-    }
 }
 
 impl Condition {

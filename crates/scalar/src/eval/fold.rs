@@ -88,12 +88,23 @@ fn live_branches(args: Vec<Expr>) -> Vec<Expr> {
 pub fn can_fail(expr: &Expr) -> bool {
     let ExprKind::Call(function, args) = &expr.kind else { return false };
     let itself = match (function, &args[..]) {
+        (Function::OrNull, _) => return false,
         (Function::Cast, [arg]) => cast::can_fail(arg.ty, expr.ty),
         (Function::Divide | Function::Modulo, [_, Expr { kind: ExprKind::Literal(Value::Int(1..)), .. }]) => false,
         (Function::Named(name), [first, second]) if let Some(known) = fails_by_constant(name, first, second) => known,
         _ => builtins::find(function, args).is_some_and(|builtin| builtin.can_fail),
     };
     itself || args.iter().any(can_fail)
+}
+
+/// Whether it fails at most by overflowing. It is then computed wherever that is cheapest, even outside its `CASE` or
+/// for a row that a join drops.
+pub fn is_tame(expr: &Expr) -> bool {
+    match &expr.kind {
+        ExprKind::Call(Function::Add | Function::Subtract | Function::Multiply, args) => args.iter().all(is_tame),
+        ExprKind::Call(Function::Cast, args) if args[0].ty != Type::Text => is_tame(&args[0]),
+        _ => !can_fail(expr),
+    }
 }
 
 /// For the functions that fail only by their pattern or field: whether this one, being constant, makes them.

@@ -21,7 +21,7 @@ use freshet_rows::{array_of, value_at};
 
 use self::bulk::Room;
 use self::compare::Constants;
-pub use self::fold::{can_fail, fold};
+pub use self::fold::{can_fail, fold, is_tame};
 use self::kernel::{Call, Kernel, Memo};
 use crate::{Error, Result, builtins};
 
@@ -109,6 +109,7 @@ impl Step {
             Function::IsNull => compare::is_null,
             Function::IsNotDistinctFrom => compare::is_not_distinct,
             Function::In => compare::is_in,
+            Function::OrNull => |mut args, _| Operand { failures: Vec::new(), ..args.remove(0) },
             Function::Case => choice::case,
             Function::Coalesce => choice::coalesce,
             Function::Named(name) if name == "greatest" => choice::greatest,

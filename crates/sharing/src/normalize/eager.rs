@@ -6,15 +6,14 @@
 
 use std::collections::BTreeMap;
 
-use freshet_plan::{Aggregate, AggregateCall, AggregateFunction, Expr, Fingerprint, Function, JoinKey, Type, Value};
+use freshet_plan::{Aggregate, AggregateCall, Expr, Fingerprint, JoinKey};
+use freshet_scalar::Stages;
 use indexmap::IndexSet;
 
 use super::Normalizer;
 use crate::crowds::Rewrite;
+use crate::predicates::can_overflow;
 use crate::sources::{Conjuncts, Lookup, Query, Rows, columns_of};
-
-/// No number of rows that a count can hold makes a sum of these overflow.
-pub(super) const PRECISION_MAX: u8 = 19;
 
 impl Normalizer<'_> {
     /// The aggregate's groups and calls, if it can be done in this way.
@@ -23,6 +22,7 @@ impl Normalizer<'_> {
         let lookups = self.sources.lookups_for(facts, &columns_of(rows.filter.iter().chain(aggregate.exprs())));
         let unfiltered = Rows { source: facts, filter: Conjuncts::new() };
         if lookups.is_empty()
+            || aggregate.calls.iter().any(can_overflow)
             || !self.sources.crowds.allow(Rewrite::AggregateBeforeLookups, facts)
             || !self.sources.is_append_only(&unfiltered, [])
         {
@@ -40,20 +40,16 @@ impl Normalizer<'_> {
         }
 
         let group: IndexSet<Expr> = keys.chain(aggregate.group.iter().filter(|expr| is_below(expr))).cloned().collect();
-        let mut split = Split {
-            width_below: group.len(),
-            width_above: aggregate.group.len(),
-            below: Vec::new(),
-            above: Vec::new(),
-        };
-        let results: Vec<Expr> = aggregate.calls.iter().map(|call| split.add(call)).collect::<Option<_>>()?;
-        let inner = Aggregate { group: group.iter().cloned().collect(), calls: split.below };
+        let mut stages = Stages::new([group.len(), aggregate.group.len()]);
+        let results: Vec<Expr> = aggregate.calls.iter().map(|call| stages.add(call)).collect::<Option<_>>()?;
+        let [first, second] = stages.calls;
+        let inner = Aggregate { group: group.iter().cloned().collect(), calls: first };
         let source = self.totals(&Rows { source: facts, filter: below }, inner);
         self.sources.crowds.count(Rewrite::AggregateBeforeLookups, facts, source);
 
         let mut lift = |expr: &Expr| self.over_groups(expr, facts, source, &group);
         let rows = Rows { source, filter: above.iter().map(&mut lift).collect() };
-        let outer = Aggregate { group: aggregate.group.iter().map(&mut lift).collect(), calls: split.above };
+        let outer = Aggregate { group: aggregate.group.iter().map(&mut lift).collect(), calls: second };
         let groups = outer.group.iter().enumerate().map(|(position, expr)| Expr::column(position, expr.ty));
         let columns = groups.chain(results).collect();
         Some(Query { rows: Rows { source: self.totals(&rows, outer), filter: Conjuncts::new() }, columns })
@@ -80,49 +76,5 @@ impl Normalizer<'_> {
             moved.insert(name, self.sources.rename(alias, &Expr::column(inner, ty)));
         }
         expr.substitute(&|name, _| moved[&name].clone())
-    }
-}
-
-/// The calls below the lookups, and for each the call above them that combines its results.
-struct Split {
-    /// How many columns the groups have.
-    width_below: usize,
-    width_above: usize,
-    below: Vec<AggregateCall>,
-    above: Vec<AggregateCall>,
-}
-
-impl Split {
-    /// Returns the call's result, over the output of the aggregate above.
-    fn add(&mut self, call: &AggregateCall) -> Option<Expr> {
-        use AggregateFunction::*;
-        let wide = match call.arg.as_ref().map(|arg| arg.ty) {
-            Some(Type::Int2 | Type::Int4 | Type::Int8) => Some(Type::Numeric { precision: 38, scale: 0 }),
-            Some(Type::Numeric { precision: ..=PRECISION_MAX, scale }) => Some(Type::Numeric { precision: 38, scale }),
-            _ => None,
-        };
-        match call.function {
-            _ if call.distinct => None,
-            Min | Max | BoolAnd | BoolOr => Some(self.pair(call, call.function.clone(), call.ty, call.ty)),
-            Sum => Some(self.pair(call, Sum, wide?, call.ty)),
-            Count => {
-                let count = self.pair(call, Count, Type::Int8, Type::Int8);
-                Some(Expr::call(Function::Coalesce, vec![count, Expr::literal(Value::Int(0), Type::Int8)], Type::Int8))
-            }
-            Avg => {
-                let (sum, count) = (self.pair(call, Sum, wide?, wide?), self.pair(call, Count, Type::Int8, Type::Int8));
-                freshet_scalar::binary("/", sum, count).ok().filter(|quotient| quotient.ty == call.ty)
-            }
-            _ => None,
-        }
-    }
-
-    fn pair(&mut self, call: &AggregateCall, function: AggregateFunction, below: Type, ty: Type) -> Expr {
-        let position = self.below.len();
-        self.below.push(AggregateCall { function: function.clone(), ty: below, ..call.clone() });
-        let function = if function == AggregateFunction::Count { AggregateFunction::Sum } else { function };
-        let arg = Some(Expr::column(self.width_below + position, below));
-        self.above.push(AggregateCall { function, arg, distinct: false, filter: None, ty });
-        Expr::column(self.width_above + position, ty)
     }
 }

@@ -24,6 +24,7 @@ impl Normalizer<'_> {
             [!is_full, matches!(join.kind, JoinKind::Inner | JoinKind::Semi)].map(|is| is && !join.keys.is_empty());
         let left = self.feeding_join(is_shared[0], |this| this.side(left, &left_read.collect(), is_full));
         let right = self.feeding_join(is_shared[1], |this| this.side(right, &right_read.collect(), is_padded));
+        let join = &self.check_apart(join, [&left, &right]);
         let mut query = self.of_sides(join, left, right);
         if matches!(join.kind, JoinKind::Semi | JoinKind::Anti) {
             query.columns.truncate(width);
@@ -67,7 +68,9 @@ impl Normalizer<'_> {
         let mut output = left.clone();
         output.columns.extend(right.columns.iter().map(|column| self.sources.rename(alias, column)));
         let stays = |conjunct: &&Expr| {
-            join.kind != JoinKind::Inner || join.keys.is_empty() || compares_sides(conjunct, left.columns.len())
+            join.kind != JoinKind::Inner
+                || join.keys.is_empty()
+                || compares_sides(conjunct, left.columns.len()) && !can_fail(&output.inline(conjunct))
         };
         let (staying, lifted): (Vec<_>, Vec<_>) = join.condition.iter().flat_map(Expr::conjuncts).partition(stays);
         let inline = |exprs: Vec<&Expr>| exprs.into_iter().flat_map(|expr| conjuncts(&output.inline(expr))).collect();

@@ -7,7 +7,7 @@ use freshet_plan::{Comparison, Expr, ExprKind, Fingerprint, Function, Join, Join
 use freshet_protocol::TableId;
 
 use super::Normalizer;
-use super::join::{compares_sides, inline_keys};
+use super::join::inline_keys;
 use crate::predicates::{all, can_fail, conjuncts, is_not_null, not, null, truth};
 use crate::sources::{Columns, Conjuncts, Lookup, Name, Query, Source, columns_of};
 
@@ -22,12 +22,9 @@ impl Normalizer<'_> {
         let both = Query { rows: left.rows.clone(), columns: [&left.columns[..], &right.columns[..]].concat() };
         let condition = join.condition.as_ref().map(|condition| both.inline(condition));
         let mut conditions = condition.iter().chain(&right.rows.filter);
-        let is_fallible_bound =
-            |conjunct| compares_sides(conjunct, left.columns.len()) && can_fail(&both.inline(conjunct));
         if join.kind == JoinKind::Full
             || keys.iter().chain(&other_keys).any(|key| can_fail(&key.left) || can_fail(&key.right))
             || (join.kind != JoinKind::Inner && conditions.any(can_fail))
-            || join.condition.iter().flat_map(Expr::conjuncts).any(is_fallible_bound)
         {
             return None;
         }

@@ -4,6 +4,7 @@
 //! evaluated only for the rows that need it, and only these can make it fail.
 
 mod aggregate;
+mod checks;
 mod eager;
 mod join;
 mod lookup;
@@ -28,12 +29,12 @@ type Needed = BTreeSet<usize>;
 /// Adds a materialized view, after the views that it reads.
 pub fn view(sources: &mut Sources, catalog: &Catalog, id: ViewId, view: &View) -> Fingerprint {
     let plan = &view.materialized.as_ref().expect("a materialized view").plan;
-    let query = Normalizer { sources, catalog, version: view.created, feeds_join: false }.whole(plan);
+    let query = Normalizer::new(sources, catalog, view.created).whole(plan);
     sources.add(Source::Sink(id, query), false)
 }
 
 pub fn query(sources: &mut Sources, catalog: &Catalog, plan: &Plan) -> Fingerprint {
-    let mut normalizer = Normalizer { sources, catalog, version: catalog.version, feeds_join: false };
+    let mut normalizer = Normalizer::new(sources, catalog, catalog.version);
     let query = normalizer.whole(plan);
     normalizer.fence(query).rows.source
 }
@@ -44,11 +45,17 @@ struct Normalizer<'a> {
     version: CatalogVersion,
     /// What is being normalized is below a join that filters can rise above.
     feeds_join: bool,
+    checks: Vec<Rows>,
 }
 
-impl Normalizer<'_> {
+impl<'a> Normalizer<'a> {
+    fn new(sources: &'a mut Sources, catalog: &'a Catalog, version: CatalogVersion) -> Self {
+        Self { sources, catalog, version, feeds_join: false, checks: Vec::new() }
+    }
+
     fn whole(&mut self, plan: &Plan) -> Query {
-        self.normalize(plan, &(0..plan.types.len()).collect())
+        let query = self.normalize(plan, &(0..plan.types.len()).collect());
+        self.with_checks(query)
     }
 
     /// The result has all of the plan's columns, but those that are not needed are NULL.

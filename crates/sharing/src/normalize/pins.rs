@@ -1,4 +1,4 @@
-//! Lets a family share a join although its constant stands below an aggregate, a top-N or an `EXISTS`.
+//! Lets a family share a join although its constant stands below an aggregate, a top-N, a window or an `EXISTS`.
 //!
 //! A *pin* is a conjunct such as `tenant = 7`. If what feeds a join differs in its pins, each view has a join of its
 //! own, with its own copy of the other side. So once there are many, their pinned terms are grouped by, or partitioned
@@ -6,16 +6,14 @@
 //!
 //! Rows that no view wants are then evaluated too, so nothing that a pin rises above may be able to fail.
 
-use freshet_plan::{
-    Aggregate, AggregateCall, AggregateFunction, Comparison, Expr, ExprKind, Function, Join, JoinKey, JoinKind, Type,
-};
+use freshet_plan::{Aggregate, Comparison, Expr, ExprKind, Function, Join, JoinKey, JoinKind, Op, Type, WindowCall};
 use freshet_scalar::can_fail;
 use serde::Serialize;
 
-use super::Normalizer;
-use super::eager::PRECISION_MAX;
 use super::join::inline_keys;
+use super::{Normalizer, step};
 use crate::crowds::Rewrite;
+use crate::predicates::can_overflow;
 use crate::sources::{Conjuncts, Query, Rows, fingerprint};
 
 pub(super) struct Pin {
@@ -64,6 +62,26 @@ impl Normalizer<'_> {
         }
         let pins = self.unpin(rows, aggregate, aggregate.exprs());
         aggregate.group.extend(pins.iter().map(|pin| pin.term.clone()));
+        pins
+    }
+
+    /// Likewise for a top-N or a window. Their terms become the input's last columns.
+    pub(super) fn unpin_partitions(&mut self, op: &mut Op, Query { rows, columns }: &mut Query) -> Vec<Pin> {
+        let mut written = op.clone();
+        let partition = match op {
+            Op::TopN(top) => &mut top.partition,
+            Op::Window(window) if !window.calls.iter().any(|call| matches!(call, WindowCall::Aggregate(..))) => {
+                &mut window.partition
+            }
+            _ => return Vec::new(),
+        };
+        let operator = fingerprint(&(&written, &*columns));
+        let pins =
+            self.unpin(rows, &operator, step::exprs(&mut written).into_iter().map(|expr| &*expr).chain(&*columns));
+        for pin in &pins {
+            partition.push(Expr::column(columns.len(), pin.term.ty));
+            columns.push(pin.term.clone());
+        }
         pins
     }
 
@@ -116,13 +134,4 @@ pub(super) fn pinned_alike(left: &Rows, right: &Rows) -> Vec<JoinKey> {
         Some(JoinKey { left: left.term, right: right.term.clone(), nulls_equal: false })
     };
     pins(left).into_iter().filter_map(key).collect()
-}
-
-fn can_overflow(call: &AggregateCall) -> bool {
-    use AggregateFunction::*;
-    match (&call.function, call.arg.as_ref().map(|arg| arg.ty)) {
-        (Sum | Avg, Some(Type::Int2 | Type::Int4 | Type::Int8)) => false,
-        (Sum | Avg, Some(Type::Numeric { precision, .. })) => precision > PRECISION_MAX,
-        (function, _) => matches!(function, Sum | Avg | VarPop | VarSamp | StddevPop | StddevSamp | StringAgg { .. }),
-    }
 }

@@ -21,28 +21,21 @@ impl Normalizer<'_> {
         for expr in exprs(&mut op) {
             *expr = expr.remap(&|position| kept.range(..position).count());
         }
-        let feeds_join = self.feeds_join && matches!(op, Op::TopN(_));
+        let feeds_join = self.feeds_join && matches!(op, Op::TopN(_) | Op::Window(_));
         let narrow = |input| {
             let Query { rows, columns } = self.feeding_join(feeds_join, |this| this.normalize(input, &kept));
             Query { rows, columns: kept.iter().map(|&position| columns[position].clone()).collect() }
         };
         let mut inputs: Vec<Query> = plan.inputs.iter().map(narrow).collect();
-        let mut pins = Vec::new();
-        if let Op::TopN(top) = &mut op {
-            let Query { rows, columns } = &mut inputs[0];
-            let exprs = columns.iter().chain(&top.partition).chain(top.order.iter().map(|key| &key.expr));
-            pins = self.unpin(rows, &(&*top, &*columns), exprs);
-            for pin in &pins {
-                top.partition.push(Expr::column(columns.len(), pin.term.ty));
-                columns.push(pin.term.clone());
-            }
+        let pins = self.unpin_partitions(&mut op, &mut inputs[0]);
+        if let Op::TopN(top) = &op {
             inputs = inputs.into_iter().map(|input| self.candidates(top, input)).collect();
         }
 
         let append_only = matches!(op, Op::Union | Op::Series { .. })
             && inputs.iter().all(|input| self.sources.is_append_only(&input.rows, &input.columns));
         let all: Vec<Type> = plan.types.iter().copied().chain(pins.iter().map(|pin| pin.term.ty)).collect();
-        let outputs = kept.iter().copied().chain(added).chain(plan.types.len()..all.len());
+        let outputs = kept.iter().copied().chain(plan.types.len()..all.len()).chain(added);
         let types = outputs.clone().map(|position| all[position]).collect();
         let source = self.sources.add(Source::Step { task: Task::Op(op), inputs, types, since: None }, append_only);
         let mut query = Query::of(source, &all, outputs);
@@ -51,7 +44,7 @@ impl Normalizer<'_> {
     }
 }
 
-fn exprs(op: &mut Op) -> Vec<&mut Expr> {
+pub(super) fn exprs(op: &mut Op) -> Vec<&mut Expr> {
     match op {
         Op::Series { start, stop, step } => vec![start, stop, step],
         Op::TopN(top) => top.partition.iter_mut().chain(top.order.iter_mut().map(|key| &mut key.expr)).collect(),

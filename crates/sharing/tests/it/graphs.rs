@@ -172,3 +172,16 @@ fn a_family_shares_its_join_though_its_constant_is_below_an_aggregate() {
         }
     }
 }
+
+#[test]
+fn a_join_that_computes_is_shared_and_fails_only_the_views_that_want_the_row() {
+    let view = |item| {
+        let join = "sales a JOIN sales b ON a.shop + 1 = b.shop AND a.price * 1000 > b.price";
+        format!("CREATE MATERIALIZED VIEW v{item} AS SELECT count(*) FROM {join} WHERE a.item = {item};")
+    };
+    let mut cluster = Cluster::new(1, &(TABLES.to_owned() + &(1..=3).map(view).collect::<String>()));
+    assert_eq!(cluster.count(is_join), 1);
+    cluster.write("sales", Insert, "1,1,5,1; 2,9,70,2; 1,2,9000000,3; 2147483647,3,1,4");
+    let overflow = "numeric_value_out_of_range";
+    assert_eq!(["v1", "v2", "v3"].map(|view| cluster.read(view)), ["1", overflow, overflow]);
+}

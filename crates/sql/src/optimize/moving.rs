@@ -6,7 +6,7 @@
 //! keeps the copy whose outcome is the true one.
 
 use freshet_plan::{Comparison, Expr, ExprKind, Function, JoinKind, Op, Type};
-use freshet_scalar::can_fail;
+use freshet_scalar::is_tame;
 
 use super::differences::separate;
 use crate::Result;
@@ -106,15 +106,6 @@ pub fn as_comparison(expr: &Expr, steady: &Ids, moving: &Ids) -> Option<Expr> {
     let (left, comparison, right) = both_ways.into_iter().find(|(a, _, b)| is_over(a, steady) && is_over(b, moving))?;
     let fits = comparison != Comparison::NotEq && is_tame(left) && is_tame(right);
     fits.then(|| compare(left.clone(), comparison, right.clone()))
-}
-
-/// Whether it fails at most by overflowing, so that it may be taken out of the `CASE` that it stands in.
-fn is_tame(expr: &Expr) -> bool {
-    match &expr.kind {
-        ExprKind::Call(Function::Add | Function::Subtract | Function::Multiply, args) => args.iter().all(is_tame),
-        ExprKind::Call(Function::Cast, args) if args[0].ty != Type::Text => is_tame(&args[0]),
-        _ => !can_fail(expr),
-    }
 }
 
 /// A column that is 1 where a comparison is true, 2 where its bound is NULL, and else 0.
