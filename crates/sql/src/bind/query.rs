@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use freshet_plan::{Comparison, Expr, Op, SortKey, TopN, Type, Value, WindowCall};
+use freshet_plan::{Comparison, Expr, Function, Op, SortKey, TopN, Type, Value, WindowCall};
 use freshet_scalar as scalar;
 use sqlparser::ast::{self, LimitClause, OrderByKind, OrderBySort, SetExpr};
 
@@ -10,8 +10,8 @@ use super::scope::Scope;
 use super::{Binder, Query};
 use crate::error::refuse;
 use crate::limits::check_depth;
-use crate::rel::Rel;
-use crate::rel::exprs::{as_literal, bigint, compare};
+use crate::rel::exprs::{as_literal, bigint, compare, integer, null};
+use crate::rel::{Rel, Var};
 use crate::syntax::identifier;
 use crate::{Condition, Error, Result};
 
@@ -33,6 +33,9 @@ pub fn sort_key(expr: Expr, written: &ast::OrderByExpr) -> Result<SortKey> {
     let descending = written.options.sort == Some(OrderBySort::Desc);
     Ok(SortKey { expr, descending, nulls_first: written.options.nulls_first.unwrap_or(descending) })
 }
+
+/// Each row of such a list evaluates all rows' expressions.
+const NUMBERED_ROWS_MAX: usize = 64;
 
 impl Binder<'_> {
     pub fn query(&mut self, query: &ast::Query) -> Result<Query> {
@@ -192,8 +195,25 @@ impl Binder<'_> {
             |row: &Query| row.outputs.iter().map(|expr| as_literal(&scalar::fold(expr.clone())).cloned()).collect();
         let rel = match rows.iter().map(constants).collect() {
             Some(rows) => Rel::source(Op::Values(rows), vars.clone()),
+            None if rows.len() <= NUMBERED_ROWS_MAX && rows.iter().all(|row| row.rel.is_unit()) => {
+                self.numbered(&vars, &rows)
+            }
             None => Rel::union(vars.clone(), rows.into_iter().map(|row| (row.rel, row.outputs)).collect()),
         };
         Ok(Scope::new(None, (1..=vars.len()).map(|number| format!("column{number}")), &vars).into_query(rel))
+    }
+
+    /// Rows as a series and a choice by its number. Under `LATERAL` that needs no state, which a union would.
+    fn numbered(&self, vars: &[Var], rows: &[Query]) -> Rel {
+        let number = self.context.var(Type::Int4);
+        let column = |(at, var): (usize, &Var)| {
+            let branches = rows
+                .iter()
+                .zip(1..)
+                .flat_map(|(row, n)| [compare(number.expr(), Comparison::Eq, integer(n)), row.outputs[at].clone()]);
+            (*var, Expr::call(Function::Case, branches.chain([null(var.ty)]).collect(), var.ty))
+        };
+        let series = Op::Series { start: integer(1), stop: integer(rows.len() as i32), step: integer(1) };
+        Rel::unit().then(series, vec![number]).map(vars.iter().enumerate().map(column).collect())
     }
 }

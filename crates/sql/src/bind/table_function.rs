@@ -152,8 +152,13 @@ impl Binder<'_> {
                 }
                 ("hop", [slide, size, offset @ ..]) if offset.len() <= 1 => {
                     let (slide, size) = (binder.length(slide)?, binder.length(size)?);
-                    let before = binder.bin(&slide, binary("-", time.clone(), size.clone())?, offset)?;
-                    let (start, stop) = (binary("+", before, slide.clone())?, time);
+                    // With a whole number of slides, a row's windows follow from its slide alone.
+                    let stop = binder.bin(&slide, time.clone(), offset)?;
+                    let before = match span(&size) % span(&slide) {
+                        0 => binary("-", stop.clone(), size.clone())?,
+                        _ => binder.bin(&slide, binary("-", time, size.clone())?, offset)?,
+                    };
+                    let start = binary("+", before, slide.clone())?;
                     let var = binder.context.var(stop.ty);
                     query.rel.update(|rel| rel.then(Op::Series { start, stop, step: slide }, vec![var]));
                     Ok([var.expr(), binary("+", var.expr(), size)?])
@@ -225,4 +230,12 @@ impl Binder<'_> {
         });
         Ok([start.expr(), binary("+", last.expr(), gap)?])
     }
+}
+
+/// The microseconds of a window's length.
+fn span(length: &Expr) -> i128 {
+    let Some(&Value::Interval { days, micros, .. }) = as_literal(length) else {
+        unreachable!("a length is a constant")
+    };
+    i128::from(days) * i128::from(scalar::calendar::DAY) + i128::from(micros)
 }

@@ -27,6 +27,10 @@ fn join(context: &Context, left: Rel, mut kind: JoinKind, mut right: Rel, mut on
     if kind == JoinKind::Inner && right.is_unit() {
         return Ok(left.filter(on));
     }
+    // Repeating each row needs no state.
+    if kind == JoinKind::Inner && on.is_empty() && matches!(right.op, Op::Series { .. }) && right.inputs[0].is_unit() {
+        return Ok(left.then(right.op, right.defines));
+    }
     let outer = &right.free() & &left.ids();
     if outer.is_empty() {
         return Ok(left.join(kind, right, on));

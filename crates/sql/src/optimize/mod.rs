@@ -11,6 +11,7 @@ mod first_rows;
 mod join_order;
 mod lower;
 mod moving;
+mod panes;
 mod partitions;
 mod peaks;
 mod predicates;
@@ -63,7 +64,7 @@ pub fn optimize(context: &Context, rel: Rel, outputs: Vec<Expr>) -> Result<Optim
     let rel = join_order::sink_semi_joins(trim(Final, moving::settle_moving_values(context, rel)?));
     let rel = extremes::keep_extremes(context, trim(Final, alternatives::split_alternatives(context, rel)?))?;
     check_size(&rel)?;
-    let plan = peaks::find_peaks(lower::lower(rel, &vars));
+    let plan = peaks::find_peaks(panes::add_up_panes(lower::lower(rel, &vars)));
     check_plan(&plan, 1)?;
     Ok(Optimized { plan, key })
 }

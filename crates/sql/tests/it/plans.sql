@@ -30,3 +30,5 @@ EXPLAIN SELECT at FROM events e WHERE EXISTS (SELECT 1 FROM events WHERE who = e
 EXPLAIN SELECT at, (SELECT max(at) FROM events WHERE who = e.who AND at < e.at) FROM events e;
 EXPLAIN SELECT at > now() - INTERVAL '1' HOUR, count(*) FROM events GROUP BY 1;
 EXPLAIN SELECT email, n FROM users JOIN (SELECT who, count(*) AS n FROM events GROUP BY who) e ON who = id WHERE id = 7;
+EXPLAIN SELECT window_start, who, count(*) FROM HOP(events, at, INTERVAL '1' MINUTE, INTERVAL '1' HOUR) GROUP BY 1, 2;
+EXPLAIN SELECT v.* FROM users, LATERAL (VALUES ('email', email), ('phone', phone)) v (kind, contact);
