@@ -50,6 +50,7 @@ trend: SELECT device_id, regr_slope(value, id), corr(value, id) FROM readings GR
 pivot: SELECT device_id, max(CASE metric WHEN 'temp' THEN value END) AS temp, avg(CASE metric WHEN 'load' THEN value END) AS load FROM readings GROUP BY 1;
 local_days: SELECT s.id, (r.at AT TIME ZONE s.zone)::date AS day, count(*) FROM readings r JOIN devices d ON d.id = r.device_id JOIN sites s ON s.id = d.site_id GROUP BY 1, 2;
 normalized: SELECT width_bucket(value / (SELECT max(value) FROM readings), 0, 1, 10) AS tenth, count(*) FROM readings GROUP BY 1;
+unpivoted: SELECT field, max(x) FROM readings, LATERAL (VALUES ('value', value), ('status', status)) v (field, x) GROUP BY 1;
 neighbours: SELECT a.id, count(*) FROM sites a JOIN sites b ON a.id <> b.id AND sqrt(power(a.lat - b.lat, 2) + power(a.lon - b.lon, 2)) < 10 GROUP BY 1;
 
 device_{n}: SELECT at, value, value - lag(value) OVER (ORDER BY at, id) AS change FROM readings WHERE device_id = {n} AND metric = 'temp' AND at > now() - INTERVAL '1 day';

@@ -44,3 +44,13 @@ rolled_{n}: SELECT path, status, count(*) FROM requests WHERE tenant = {n} GROUP
 paths_{n}: SELECT count(*) FROM requests WHERE path LIKE '/p/{n}%' OR path ~ '^/q/{n}$';
 prices_{n}: SELECT tenant, sum(millis * {n}) FROM requests GROUP BY 1;
 complained_{n}: SELECT r.path, count(*) FROM requests r JOIN tickets t ON t.user_id = r.user_id WHERE r.tenant = {n} AND t.tenant = {n} GROUP BY 1;
+habit_{n}: SELECT count(*) FROM requests r WHERE tenant = {n} AND millis > 2 * (SELECT avg(millis) FROM requests q WHERE q.user_id = r.user_id);
+ranged_top_{n}: SELECT u.name, t.calls FROM (SELECT user_id, count(*) AS calls FROM requests WHERE tenant BETWEEN {n} AND {n} + 2 GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10) t JOIN users u ON u.id = t.user_id;
+product_top_{n}: SELECT u.name, t.calls FROM (SELECT user_id, sum(millis * status) AS calls FROM requests WHERE tenant = {n} GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10) t JOIN users u ON u.id = t.user_id;
+ranked_{n}: SELECT u.name, place FROM (SELECT user_id, row_number() OVER (ORDER BY count(*) DESC, user_id) AS place FROM requests WHERE tenant = {n} GROUP BY 1) t JOIN users u ON u.id = t.user_id WHERE place <= 10;
+not_in_{n}: SELECT count(*) FROM requests WHERE tenant = {n} AND user_id NOT IN (SELECT user_id FROM tickets WHERE state = 'open');
+intersect_{n}: SELECT count(*) FROM (SELECT user_id FROM requests WHERE tenant = {n} INTERSECT SELECT user_id FROM requests WHERE status = 500) x;
+next_id_{n}: SELECT count(*) FROM requests a JOIN errors e ON e.request_id = a.id + 1 WHERE e.code = {n};
+ratio_{n}: SELECT count(*) FROM requests a JOIN errors e ON e.request_id = a.id WHERE e.code = {n} AND a.millis * 2 > e.code;
+asof_{n}: SELECT r.id, (SELECT state FROM tickets t WHERE t.user_id = r.user_id AND t.opened_at <= r.at ORDER BY opened_at DESC, id LIMIT 1) FROM requests r WHERE tenant = {n};
+lateral_{n}: SELECT u.id, r.id AS r FROM users u, LATERAL (SELECT id FROM requests WHERE user_id = u.id ORDER BY at DESC, id LIMIT 3) r WHERE u.tenant = {n};

@@ -1,7 +1,7 @@
 //! Shapes that the planner has a rule for, and that chance alone would hardly ever write. They are in `idioms.txt`.
 //!
-//! There `$a`, `$b` and `$e` are relations of those names, with integers `k` and `n`, a time `t` and any `x`. An idiom
-//! yields an integer and the `x` of `$a`.
+//! There `$a`, `$b` and `$e` are relations of those names, with integers `k` and `n`, a time `t` and any `x`. `$s` is `$a`
+//! without its name. An idiom yields an integer and the `x` of `$a`.
 
 use super::expression::COMPARISONS;
 use super::{Class, Generator, Relation};
@@ -30,6 +30,7 @@ impl Generator {
                 sql = sql.replacen(hole, self.pick(options), 1);
             }
         }
+        let sql = sql.replace("$s", &a);
         let sql =
             sql.replace("$a", &format!("{a} a")).replace("$b", &format!("{b} b")).replace("$e", &format!("{b} e"));
         Relation { sql: format!("({sql})"), classes: vec![Class::Int, class], rows }
