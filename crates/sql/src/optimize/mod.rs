@@ -57,9 +57,8 @@ pub fn optimize(context: &Context, rel: Rel, outputs: Vec<Expr>) -> Result<Optim
     // The rest makes the plan cheaper to maintain, and hides its keys.
     let rel = push_down(partitions::join_partitions(context, rel, false)?);
     let mut rel = trim(Final, first_rows::sink_limits(context, rel));
-    for value in moving::moving_values(&rel) {
-        spans::split_spans(context, &mut rel, &value.ids())?;
-    }
+    let moving = moving::moving_values(&rel).iter().flat_map(Rel::ids).collect();
+    spans::split_spans(context, &mut rel, &moving)?;
     let rel = trim(Final, push_down(constants::spread_constants(rel)));
     let rel = join_order::sink_semi_joins(trim(Final, moving::settle_moving_values(context, rel)?));
     let rel = extremes::keep_extremes(context, trim(Final, alternatives::split_alternatives(context, rel)?))?;

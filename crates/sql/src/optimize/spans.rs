@@ -11,7 +11,7 @@ use crate::Result;
 use crate::rel::exprs::{and, boolean, coalesce, compare, integer, intern, not, null, or, reads_any};
 use crate::rel::{Context, Ids, Rel, Var, never_null};
 
-/// `moving` are the variables of a value that keeps moving.
+/// `moving` are the variables of all values that keep moving.
 pub fn split_spans(context: &Context, rel: &mut Rel, moving: &Ids) -> Result<()> {
     rel.inputs.iter_mut().try_for_each(|input| split_spans(context, input, moving))?;
     let Op::Aggregate(aggregate) = &rel.op else { return Ok(()) };
@@ -28,7 +28,8 @@ pub fn split_spans(context: &Context, rel: &mut Rel, moving: &Ids) -> Result<()>
     }
     let copy = |(filter, at)| Ok(context.copy(input)?.filter(vec![filter]).map(vec![(tag, integer(at))]));
     let inputs = spans.filters.into_iter().zip(0..).map(copy).collect::<Result<_>>()?;
-    rel.inputs[0] = Rel { op: Op::Union, inputs, defines: [input.columns(), vec![tag]].concat() };
+    let defines = input.columns().into_iter().filter(|var| !moving.contains(&var.id)).chain([tag]).collect();
+    rel.inputs[0] = Rel { op: Op::Union, inputs, defines };
     rel.op = Op::Aggregate(aggregate);
     Ok(())
 }

@@ -14,8 +14,11 @@ impl Generator {
         // Only in a family do constants make a difference.
         let pinned: Vec<&str> = idioms.iter().copied().filter(|idiom| idiom.contains("$pin")).collect();
         let idioms = if self.is_family() { pinned } else { idioms };
-        let (idiom, (a, class, rows)) = (self.pick(&idioms), self.subject());
-        let b = if self.chance(0.5) { a.clone() } else { self.subject().0 };
+        let idiom = self.pick(&idioms);
+        // Marks for dialects do not nest.
+        let is_plain = idiom.contains("$s") || self.chance(0.5);
+        let (a, class, rows) = self.subject(is_plain);
+        let b = if self.chance(0.5) { a.clone() } else { self.subject(is_plain).0 };
         let mut sql = idiom.replace("$d", self.direction()).replace("$pin", &self.constant(Class::Int));
         let choices: [(&str, &[&str]); 6] = [
             ("$op", COMPARISONS),
@@ -37,8 +40,8 @@ impl Generator {
     }
 
     /// Also gives the class of its `x`, and a guess at its rows.
-    fn subject(&mut self) -> (String, Class, f64) {
-        let from = if self.chance(0.5) { self.item() } else { self.plain_item() };
+    fn subject(&mut self, is_plain: bool) -> (String, Class, f64) {
+        let from = if is_plain { self.plain_item() } else { self.item() };
         let [k, n] = [(); 2].map(|()| self.atom(Class::Int, &from.atoms).unwrap_or("1 + 0".to_owned()));
         let t = self.atom(Class::Timestamp, &from.atoms);
         let t = t.unwrap_or_else(|| format!("timestamp '2027-01-01' + {n} % 30 * interval '1 minute'"));
