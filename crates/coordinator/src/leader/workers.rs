@@ -85,14 +85,15 @@ impl Leader {
         let computed = computed.clamp(self.ledger.checkpoint.epoch, self.ledger.sealed().epoch);
         self.late_rows = self.late_rows.max(late_rows);
 
-        let (mut busiest, mut short_of_memory) = (0.0f32, None);
+        let (mut busiest, mut mean_just_now, mut short_of_memory) = (0.0f32, 0.0, None);
         for known in members.workers.iter().filter_map(|worker| roster.process(worker)) {
             busiest = busiest.max(known.busy);
+            mean_just_now += known.vitals.pace.busy / members.workers.len() as f32;
             short_of_memory = short_of_memory.or(known.is_short_of_memory().then(|| known.identity.name.clone()));
         }
         let stalled = self.steering.catch_up.is_some() || self.steering.is_handing_over();
         self.admission.short_of_memory = short_of_memory;
-        self.admission.observe(now, computed, members.workers.len(), (!stalled).then_some(busiest));
+        self.admission.observe(now, computed, members.workers.len(), (!stalled).then_some(busiest.max(mean_just_now)));
         self.sealer.builder.observe(now, computed);
     }
 }

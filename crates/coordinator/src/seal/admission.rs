@@ -20,8 +20,10 @@ const UNSAVED_AGE_MAX: Duration = Duration::from_secs(15);
 const MEASURE_INTERVAL: Duration = Duration::from_millis(400);
 /// Workers that are mostly idle are credited with at most this many times the rate that they have shown.
 const HEADROOM_MAX: f64 = 4.0;
-/// The window grows at once, but shrinks by this factor a measurement, so that a hiccup does not close it.
-const DECAY: f64 = 0.8;
+/// A rate is credited with at least this much time, so that a few quick epochs promise little.
+const SECONDS_MIN: f64 = 0.25;
+/// The weight that earlier measurements keep at each new one.
+const MEMORY: f64 = 0.6;
 /// An epoch is full with this share of the window. While one waits at a barrier, the workers have others to work on.
 const EPOCH_SHARE: f64 = 0.25;
 
@@ -39,13 +41,25 @@ struct Admitted {
     sealed: Instant,
 }
 
+/// Rows that were computed, and the time that the busiest worker spent on them.
+///
+/// The two are summed apart: epochs often finish in a bunch, long after the work on them began.
+#[derive(Clone, Copy, Default)]
+struct Effort {
+    rows: f64,
+    seconds: f64,
+}
+
 pub struct Admission {
     /// The epochs with rows that are not in a checkpoint yet.
     unsaved: VecDeque<Admitted>,
     computed: Epoch,
     window: f64,
+    observed: Instant,
     measured: Instant,
-    rows_since_measured: u64,
+    /// Since the last measurement, and before it.
+    recent: Effort,
+    earlier: Effort,
     /// A worker that is near its memory budget.
     pub short_of_memory: Option<Name>,
 }
@@ -56,8 +70,10 @@ impl Admission {
             unsaved: VecDeque::new(),
             computed,
             window: MEMBER_ROWS_MIN,
+            observed: now,
             measured: now,
-            rows_since_measured: 0,
+            recent: Effort::default(),
+            earlier: Effort::default(),
             short_of_memory: None,
         }
     }
@@ -84,18 +100,23 @@ impl Admission {
     /// `computed` goes back in a recovery. `busy` is the busiest worker's share, or `None` while the cluster is
     /// stalled for a reason that says nothing about its speed.
     pub fn observe(&mut self, now: Instant, computed: Epoch, members: usize, busy: Option<f32>) {
-        let finished = self.backlog().take_while(|admitted| admitted.epoch <= computed);
-        self.rows_since_measured += finished.map(|admitted| admitted.rows).sum::<u64>();
-        self.computed = computed;
-        if now - self.measured >= MEASURE_INTERVAL {
-            let rate = self.rows_since_measured as f64 / (now - self.measured).as_secs_f64();
-            self.window = match busy {
-                Some(busy) => (rate * f64::from(busy).recip().min(HEADROOM_MAX)).max(self.window * DECAY),
-                None => self.window.max(rate),
-            }
-            .max(MEMBER_ROWS_MIN * members.clamp(2, COUNTED_MEMBERS_MAX) as f64);
-            (self.measured, self.rows_since_measured) = (now, 0);
+        let elapsed = (now - std::mem::replace(&mut self.observed, now)).as_secs_f64();
+        let is_idle =
+            self.backlog().next().is_none() && self.recent.rows == 0.0 && now - self.measured > MEASURE_INTERVAL;
+        if let Some(busy) = busy.filter(|_| !is_idle) {
+            let finished = self.backlog().take_while(|admitted| admitted.epoch <= computed);
+            self.recent.rows += finished.map(|admitted| admitted.rows as f64).sum::<f64>();
+            self.recent.seconds += elapsed * f64::from(busy).max(HEADROOM_MAX.recip());
         }
+        self.computed = computed;
+        if self.recent.rows > 0.0 && now - self.measured >= MEASURE_INTERVAL {
+            let Effort { rows, seconds } = std::mem::take(&mut self.recent);
+            let Effort { rows: earlier_rows, seconds: earlier_seconds } = self.earlier;
+            self.earlier = Effort { rows: rows + earlier_rows * MEMORY, seconds: seconds + earlier_seconds * MEMORY };
+            self.measured = now;
+        }
+        let rate = self.earlier.rows / self.earlier.seconds.max(SECONDS_MIN);
+        self.window = rate.max(MEMBER_ROWS_MIN * members.clamp(2, COUNTED_MEMBERS_MAX) as f64);
     }
 
     fn backlog(&self) -> impl Iterator<Item = &Admitted> {
@@ -126,5 +147,36 @@ impl Admission {
             Some(_) => 0,
             None => (self.window * EPOCH_SHARE).ceil() as u64,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The window after two workers have had these epochs to compute. Each is its rows, and when it finishes in seconds.
+    fn window_after(epochs: &[(u64, f64)], busy: f32) -> f64 {
+        let start = Instant::now();
+        let mut admission = Admission::new(start, Epoch(0));
+        let admitted =
+            (1..).zip(epochs).map(|(epoch, &(rows, _))| Admitted { epoch: Epoch(epoch), rows, sealed: start });
+        admission.unsaved.extend(admitted);
+        for elapsed in (1..2000).map(|tick| f64::from(tick) / 100.0) {
+            let computed = epochs.iter().filter(|(_, finished)| *finished <= elapsed).count();
+            admission.observe(start + Duration::from_secs_f64(elapsed), Epoch(computed as u64), 2, Some(busy));
+        }
+        admission.window
+    }
+
+    #[test]
+    fn epochs_that_finish_in_a_bunch_are_not_taken_for_speed() {
+        assert!(window_after(&[(25_000, 10.0), (300_000, 10.5)], 1.0) <= 55_000.0);
+    }
+
+    #[test]
+    fn idle_workers_are_credited_with_more_than_they_have_shown() {
+        let steady: Vec<_> = (1..50).map(|epoch| (100_000, f64::from(epoch) / 10.0)).collect();
+        assert!((750_000.0..1_100_000.0).contains(&window_after(&steady, 1.0)));
+        assert!((1_500_000.0..2_200_000.0).contains(&window_after(&steady, 0.5)));
     }
 }
