@@ -7,6 +7,7 @@
 //! - A write that was given up may still land, at any later time.
 
 mod block;
+mod listing;
 pub mod lz4;
 mod named;
 mod objects;
@@ -46,8 +47,8 @@ pub struct Store(Arc<Shared>);
 
 struct Shared {
     backend: Arc<dyn ObjectStore>,
-    /// The same, but it repeats a page that fails. We can only repeat a listing whole, and a long one might never end.
-    lister: Arc<dyn ObjectStore>,
+    /// Only a bucket has them.
+    pages: Option<listing::Pages>,
     random: Mutex<SmallRng>,
     reads: persist::Lane,
     writes: persist::Lane,
@@ -57,13 +58,13 @@ struct Shared {
 impl Store {
     /// Over any backend, unchecked. The seed must differ between processes, since it names their objects.
     pub fn over(backend: Arc<dyn ObjectStore>, seed: u64) -> Store {
-        Store::new(Arc::clone(&backend), backend, seed, true)
+        Store::new(backend, None, seed, true)
     }
 
-    fn new(backend: Arc<dyn ObjectStore>, lister: Arc<dyn ObjectStore>, seed: u64, hedged: bool) -> Store {
+    fn new(backend: Arc<dyn ObjectStore>, pages: Option<listing::Pages>, seed: u64, hedged: bool) -> Store {
         Store(Arc::new(Shared {
             backend,
-            lister,
+            pages,
             random: Mutex::new(SmallRng::seed_from_u64(seed)),
             reads: persist::Lane::new(hedged),
             writes: persist::Lane::new(hedged),

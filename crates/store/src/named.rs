@@ -4,7 +4,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
 use freshet_protocol::{Address, Name, Term};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode, PutPayload};
 use serde::de::DeserializeOwned;
@@ -14,8 +14,6 @@ use crate::{Block, Store, StoreError};
 
 const LEADER: &str = "leader";
 const COMPLAINT: &str = "complaint";
-/// A listing may be long; it counts as slow only after the time that this many bytes would take.
-const LISTING_BYTES: usize = 200_000_000;
 
 /// Where the leader was last known to be. It may be stale: only the log says who leads.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -73,16 +71,6 @@ impl Store {
             }
         };
         self.0.writes.persist(bytes.len(), request).await
-    }
-
-    /// The names in a folder, sorted.
-    pub async fn list(&self, folder: &str) -> Vec<String> {
-        let folder = Path::from(folder);
-        let request = || self.0.lister.list(Some(&folder)).try_collect::<Vec<_>>();
-        let found = self.0.reads.persist(LISTING_BYTES, request).await;
-        let mut names: Vec<_> = found.iter().filter_map(|meta| meta.location.filename().map(String::from)).collect();
-        names.sort_unstable();
-        names
     }
 
     /// Makes one attempt. What is left is garbage that the next collection finds again.

@@ -11,6 +11,7 @@ use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, RetryConfig};
 use tokio::time::timeout;
 
+use crate::listing::Pages;
 use crate::{Store, StoreError};
 
 /// The first object in every store. It holds the cluster's secret.
@@ -18,8 +19,6 @@ const CLUSTER: &str = "cluster";
 const PROBE: &str = "probe";
 /// How often a node that is waiting for its store says so.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
-/// How often one page of a listing is tried again before the listing starts over.
-const PAGE_RETRIES_MAX: usize = 5;
 /// Errors that say that the store is there, and that we have asked for it wrongly.
 const REFUSALS: [&str; 5] = ["403 Forbidden", "401 Unauthorized", "NoSuchBucket", "Permission denied", "Read-only"];
 
@@ -37,42 +36,36 @@ pub enum OpenError {
     Damaged(#[from] StoreError),
 }
 
-fn bucket(location: &str, max_retries: usize) -> Result<Arc<dyn ObjectStore>, String> {
+fn bucket(location: &str) -> Result<Store, String> {
     let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
     let plain = ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"]
         .iter()
         .any(|name| std::env::var(name).is_ok_and(|endpoint| endpoint.starts_with("http://")));
     let builder = AmazonS3Builder::from_env()
         .with_bucket_name(bucket)
-        .with_retry(RetryConfig { max_retries, ..RetryConfig::default() });
+        // Retries are ours, so that they are counted and hedged.
+        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
     let builder = if plain { builder.with_allow_http(true) } else { builder };
-    Ok(Arc::new(PrefixStore::new(builder.build().map_err(|error| error.to_string())?, prefix)))
+    let bucket = builder.build().map_err(|error| error.to_string())?;
+    let pages = Pages { bucket: Arc::new(bucket.clone()), root: prefix.into() };
+    Ok(Store::new(Arc::new(PrefixStore::new(bucket, prefix)), Some(pages), rand::random(), true))
 }
 
-fn directory(location: &str) -> Result<Arc<dyn ObjectStore>, String> {
+fn directory(location: &str) -> Result<Store, String> {
     if location.contains("://") {
         return Err("only s3:// is known".to_owned());
     }
     std::fs::create_dir_all(location).map_err(|error| error.to_string())?;
-    Ok(Arc::new(LocalFileSystem::new_with_prefix(location).map_err(|error| error.to_string())?.with_fsync(true)))
+    let files = LocalFileSystem::new_with_prefix(location).map_err(|error| error.to_string())?.with_fsync(true);
+    // A disk is not hedged: a second attempt could see the first one's file before it is synced.
+    Ok(Store::new(Arc::new(files), None, rand::random(), false))
 }
 
 impl Store {
     /// An empty store becomes a new cluster's. One that is down is waited for, so that nodes can start in an outage.
     pub async fn open(location: &str) -> Result<Store, OpenError> {
         let unusable = |reason| OpenError::Unusable { location: location.to_owned(), reason };
-        // A disk is not hedged: a second attempt could see the first one's file before it is synced.
-        let store = match location.strip_prefix("s3://") {
-            Some(rest) => {
-                // But for pages, retries are ours, so that they are counted and hedged.
-                let [backend, lister] = [0, PAGE_RETRIES_MAX].map(|retries| bucket(rest, retries).map_err(unusable));
-                Store::new(backend?, lister?, rand::random(), true)
-            }
-            None => {
-                let backend = directory(location).map_err(unusable)?;
-                Store::new(Arc::clone(&backend), backend, rand::random(), false)
-            }
-        };
+        let store = location.strip_prefix("s3://").map_or_else(|| directory(location), bucket).map_err(unusable)?;
         let mut claim = std::pin::pin!(store.claim(location));
         loop {
             if let Ok(outcome) = timeout(COMPLAINT_INTERVAL, &mut claim).await {
