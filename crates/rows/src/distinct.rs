@@ -5,6 +5,10 @@ use std::hash::{BuildHasher, Hash};
 use arrow::array::{Array, StringArray};
 use foldhash::fast::RandomState;
 
+/// Most columns have few values, so the table starts with a size that is quick to clear.
+const SLOTS_MIN: usize = 4096;
+const FREE: u32 = u32::MAX;
+
 /// Values are numbered in the order in which they first appear. NULL counts as one.
 pub struct Distinct {
     /// For each row.
@@ -16,30 +20,38 @@ pub struct Distinct {
 impl Distinct {
     /// `key` is equal just for equal values. Gives up if there are more than `limit`.
     pub fn by<K: Copy + Eq + Hash>(array: &dyn Array, limit: usize, key: impl Fn(usize) -> K) -> Option<Self> {
-        const FREE: u32 = u32::MAX;
         let (nulls, hasher) = (array.nulls().filter(|nulls| nulls.null_count() > 0), RandomState::default());
-        // At most a quarter full, since a collision between frequent values is a branch that is often mispredicted.
-        // The last slot is NULL's.
-        let mask = (4 * limit.min(array.len())).next_power_of_two() - 1;
-        let mut slots = vec![FREE; mask + 2];
-        let (mut codes, mut examples, mut keys) = (vec![0; array.len()], Vec::new(), Vec::new());
+        let mut slots = vec![FREE; (4 * array.len()).next_power_of_two().min(SLOTS_MIN)];
+        let (mut codes, mut examples, mut keys) = (vec![0; array.len()], Vec::new(), Vec::<Option<K>>::new());
+        let slot_of = |key: Option<K>, slots: &[u32], keys: &[Option<K>]| {
+            let mut slot = key.map_or(0, |key| hasher.hash_one(key)) as usize & (slots.len() - 1);
+            while keys.get(slots[slot] as usize).is_some_and(|known| *known != key) {
+                slot = (slot + 1) & (slots.len() - 1);
+            }
+            slot
+        };
         for (row, code) in codes.iter_mut().enumerate() {
-            let (key, mut slot) = (key(row), mask + 1);
-            if nulls.is_none_or(|nulls| nulls.is_valid(row)) {
-                slot = hasher.hash_one(key) as usize & mask;
-                while keys.get(slots[slot] as usize).is_some_and(|known| *known != key) {
-                    slot = (slot + 1) & mask;
-                }
-            }
-            if slots[slot] == FREE {
-                if keys.len() == limit {
-                    return None;
-                }
-                slots[slot] = keys.len() as u32;
-                keys.push(key);
-                examples.push(row as u32);
-            }
+            let key = nulls.is_none_or(|nulls| nulls.is_valid(row)).then(|| key(row));
+            let slot = slot_of(key, &slots, &keys);
             *code = slots[slot];
+            if *code != FREE {
+                continue;
+            }
+            if keys.len() == limit {
+                return None;
+            }
+            *code = keys.len() as u32;
+            slots[slot] = *code;
+            keys.push(key);
+            examples.push(row as u32);
+            // At most a quarter full, since a collision between frequent values is a branch that is often mispredicted.
+            if 4 * keys.len() > slots.len() {
+                slots = vec![FREE; (4 * limit.min(array.len())).next_power_of_two().max(2 * slots.len())];
+                for (key, code) in keys.iter().zip(0..) {
+                    let slot = slot_of(*key, &slots, &keys);
+                    slots[slot] = code;
+                }
+            }
         }
         Some(Self { codes, examples })
     }

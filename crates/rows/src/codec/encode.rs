@@ -32,7 +32,7 @@ pub fn allocate(fields: &[Field], columns: &[ArrayRef], len: usize) -> Rows {
 /// What a field may need apart from the bytes of its string.
 fn room(ty: Type) -> usize {
     match ty {
-        Type::Text => 1,
+        Type::Text => 8,
         Type::Bytea => 3,
         Type::Numeric { .. } | Type::Uuid => 17,
         Type::Interval => 17 + 9 + 9,
@@ -61,7 +61,8 @@ pub fn column(field: Field, array: &dyn Array, rows: &mut Rows) {
         Type::Float8 => each!(natives::<Float64Type>(array), |out, value| put_float(out, value, canonical)),
         Type::Text => {
             let strings = array.as_string::<i32>();
-            each!(slices(strings.value_offsets(), strings.value_data()), put_text);
+            let (bytes, spans) = (strings.value_data(), strings.value_offsets().windows(2));
+            each!(spans, |out, ends: &[i32]| put_text(out, &bytes[ends[0] as usize..], (ends[1] - ends[0]) as usize));
         }
         Type::Bytea => {
             let strings = array.as_binary::<i32>();

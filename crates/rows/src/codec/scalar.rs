@@ -114,11 +114,16 @@ pub fn take_float(bytes: &mut &[u8], mask: u8) -> f64 {
     f64::from_bits(if bits >> 63 == 1 { bits ^ 1 << 63 } else { !bits })
 }
 
+/// Of the first `len` bytes of `text`. Needs 8 bytes of room beyond them, since it works a word at a time.
 #[inline(always)]
-pub fn put_text(out: &mut [u8], text: &[u8]) -> usize {
-    out[text.len()] = TEXT_END;
-    out.iter_mut().zip(text).for_each(|(out, byte)| *out = byte + TEXT_SHIFT);
-    text.len() + 1
+pub fn put_text(out: &mut [u8], text: &[u8], len: usize) -> usize {
+    let mut at = 0;
+    while at < len {
+        out[at..at + 8].copy_from_slice(&word(&text[at..]).wrapping_add(each(TEXT_SHIFT)).to_le_bytes());
+        at += 8;
+    }
+    out[len] = TEXT_END;
+    len + 1
 }
 
 /// Without its end.
@@ -129,9 +134,37 @@ pub fn text_len(bytes: &[u8], mask: u8) -> usize {
 
 #[inline(always)]
 pub fn take_text(bytes: &mut &[u8], mask: u8, text: &mut Vec<u8>) {
-    let len = text_len(bytes, mask);
-    text.extend(bytes[..len].iter().map(|byte| (byte ^ mask).wrapping_sub(TEXT_SHIFT)));
-    *bytes = &bytes[len + 1..];
+    loop {
+        let word = word(bytes) ^ each(mask);
+        // Its lowest bit that is set is in the first byte that is an end.
+        let ends = (word ^ each(TEXT_END)).wrapping_sub(each(1)) & !word & each(0x80);
+        let len = ends.trailing_zeros() as usize / 8;
+        let end = text.len() + len;
+        text.extend_from_slice(&word.wrapping_sub(each(TEXT_SHIFT)).to_le_bytes());
+        text.truncate(end);
+        if ends != 0 {
+            *bytes = &bytes[len + 1..];
+            return;
+        }
+        *bytes = &bytes[8..];
+    }
+}
+
+/// A word with this in each of its bytes.
+const fn each(byte: u8) -> u64 {
+    u64::from_le_bytes([byte; 8])
+}
+
+/// The first eight bytes, or as many as there are and then zeros.
+#[inline(always)]
+fn word(bytes: &[u8]) -> u64 {
+    if let Some(word) = bytes.first_chunk() {
+        u64::from_le_bytes(*word)
+    } else if let Some((low, high)) = bytes.first_chunk().zip(bytes.last_chunk()) {
+        u64::from(u32::from_le_bytes(*low)) | u64::from(u32::from_le_bytes(*high)) << (8 * (bytes.len() - 4))
+    } else {
+        bytes.iter().rev().fold(0, |word, byte| word << 8 | u64::from(*byte))
+    }
 }
 
 pub fn put_bytea(out: &mut [u8], bytea: &[u8]) -> usize {
