@@ -49,6 +49,8 @@ pub struct Lane {
     /// For each vnode, [`Vnode::SHARED`] too.
     owned: Vec<bool>,
     flights: BTreeMap<Epoch, Flight>,
+    /// For each level, the mean size of the last payloads.
+    payload_bytes: Vec<usize>,
     previous: Option<Previous>,
     /// The [`Work::built`] that the circuit was made for. `None` if the catalog or the layout has changed since.
     compiled: Option<CatalogVersion>,
@@ -103,6 +105,7 @@ impl Lane {
             self.circuit = Circuit::compile(&self.catalog, work.built, &self.stopped.keys().copied().collect())?;
             self.state.retain_nodes(work.epoch, |node| node == ledger::NODE || self.circuit.find(node).is_some());
             self.circuit.start(&mut self.state, work.epoch)?;
+            self.payload_bytes = vec![0; self.circuit.depth() + 1];
             self.measure();
         }
         self.history.note_time(work.epoch, work.time);
@@ -111,7 +114,7 @@ impl Lane {
         if work.quiet && work.build.is_none() && !first && !watermarks_moved && !self.circuit.follows_time() {
             return Ok(false);
         }
-        let mut flight = Flight::new(work, self.circuit.depth());
+        let mut flight = Flight::new(work, &self.payload_bytes);
         (flight.first, flight.watermarks_moved) = (first, watermarks_moved);
         flight.previous_time = previous.map(|previous| previous.time);
         if work.build.as_ref().is_none_or(|step| step.last) {
@@ -151,7 +154,9 @@ impl Lane {
         let flight = self.flights.get_mut(&epoch).expect("the epoch is open");
         if level < self.circuit.depth() {
             let members = self.layout.as_ref().expect("a generation has started").members;
-            return Ok(Step::Send(flight.take_payloads(level + 1, members)));
+            let payloads = flight.take_payloads(level + 1, members);
+            self.payload_bytes[level + 1] = payloads.iter().map(Bytes::len).sum::<usize>() / members;
+            return Ok(Step::Send(payloads));
         }
         let late_rows = flight.late_rows;
         self.flights.remove(&epoch);

@@ -22,7 +22,6 @@ pub struct Record<'a> {
 /// One level's payloads while they are written, one for each rank.
 pub struct Payloads(Vec<Payload>);
 
-#[derive(Clone, Default)]
 struct Payload {
     bytes: Vec<u8>,
     /// The node of the last run, and where its records start.
@@ -47,8 +46,9 @@ impl Payload {
 }
 
 impl Payloads {
-    pub fn new(members: usize) -> Self {
-        Self(vec![Payload::default(); members])
+    /// `bytes` are about how many each will have.
+    pub fn new(members: usize, bytes: usize) -> Self {
+        Self((0..members).map(|_| Payload { bytes: Vec::with_capacity(bytes), run: None }).collect())
     }
 
     pub fn finish(mut self) -> Vec<Bytes> {

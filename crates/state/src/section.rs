@@ -20,6 +20,8 @@ type TableName = (NodeId, Kind, u8);
 struct Section {
     bytes: Vec<u8>,
     table: Option<TableName>,
+    /// A guess at its length, to save growing it.
+    expected: usize,
 }
 
 impl Section {
@@ -28,6 +30,7 @@ impl Section {
     fn of(&mut self, table: TableName) -> &mut Vec<u8> {
         if self.table.replace(table) != Some(table) {
             let (node, kind, slot) = table;
+            self.bytes.reserve(std::mem::take(&mut self.expected));
             self.bytes.push(tag::TABLE);
             write_unsigned(&mut self.bytes, node.0.into());
             self.bytes.extend([kind as u8, slot]);
@@ -43,7 +46,10 @@ impl State {
         let whole: Vec<_> = whole.iter().copied().filter(|vnode| self.vnodes.owned[vnode.index()]).collect();
         let is_whole = flags(&whole);
         let mut sections = vec![Section::default(); VNODES + 1];
-        whole.iter().for_each(|vnode| sections[vnode.index()].bytes.reserve(self.size(*vnode) as usize));
+        for (vnode, section) in Vnode::all().zip(&mut sections) {
+            let last = self.vnodes.last_changes[vnode.index()].get();
+            section.expected = if is_whole[vnode.index()] { self.size(vnode) as usize } else { last + last / 4 };
+        }
         for (id, node) in self.nodes.iter().filter(|(_, node)| node.dropped.is_none_or(|dropped| dropped > upto)) {
             for (kind, slot, table) in node.tables() {
                 let name = (*id, kind, slot);
@@ -61,6 +67,9 @@ impl State {
                 let later: Vec<_> = table.journal.after(upto).filter(|change| is_whole[change.vnode.index()]).collect();
                 later.iter().rev().for_each(|change| change.inverse.write(sections[change.vnode.index()].of(name)));
             }
+        }
+        for vnode in Vnode::all().filter(|vnode| !is_whole[vnode.index()]) {
+            self.vnodes.last_changes[vnode.index()].set(sections[vnode.index()].bytes.len());
         }
         let sections = (0..).map(Vnode).zip(sections).filter(|(_, section)| !section.bytes.is_empty());
         sections.map(|(vnode, section)| (vnode, section.bytes.into())).collect()

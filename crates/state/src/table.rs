@@ -32,11 +32,14 @@ impl Kind {
 pub(crate) struct Vnodes {
     pub owned: Box<[bool]>,
     pub sizes: Box<[Cell<usize>]>,
+    /// The length of the last section of changes.
+    pub last_changes: Box<[Cell<usize>]>,
 }
 
 impl Default for Vnodes {
     fn default() -> Self {
-        Self { owned: vec![true; VNODES + 1].into(), sizes: vec![Cell::new(0); VNODES + 1].into() }
+        let zeros = || vec![Cell::new(0); VNODES + 1].into();
+        Self { owned: vec![true; VNODES + 1].into(), sizes: zeros(), last_changes: zeros() }
     }
 }
 

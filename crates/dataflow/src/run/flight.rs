@@ -38,31 +38,38 @@ pub struct Flight {
 #[derive(Default)]
 struct Waiting {
     payloads: Option<Payloads>,
+    /// A guess at the size of each, to save growing them.
+    expected_bytes: usize,
     /// How many of their bytes are for each vertex.
     bytes: BTreeMap<usize, u64>,
 }
 
 impl Flight {
-    pub fn new(work: &Work, depth: usize) -> Self {
+    /// `payload_bytes` are, for each level, about how many a payload has had.
+    pub fn new(work: &Work, payload_bytes: &[usize]) -> Self {
         Self {
             epoch: work.epoch,
             time: work.time,
             watermarks: work.watermarks.clone(),
             feeding: work.build.as_ref().map_or(0..0, |step| step.vnodes.clone()),
-            waiting: (0..=depth).map(|_| Waiting::default()).collect(),
+            waiting: payload_bytes
+                .iter()
+                .map(|bytes| Waiting { expected_bytes: bytes + bytes / 4, ..Waiting::default() })
+                .collect(),
             ..Self::default()
         }
     }
 
     pub fn take_payloads(&mut self, level: usize, members: usize) -> Vec<Bytes> {
-        let Waiting { payloads, bytes } = std::mem::take(&mut self.waiting[level]);
+        let Waiting { payloads, bytes, .. } = std::mem::take(&mut self.waiting[level]);
         self.waiting_bytes -= bytes.values().sum::<u64>();
         payloads.map_or_else(|| vec![Bytes::new(); members], Payloads::finish)
     }
 
     /// Lets `write` add records for a level, and returns how many bytes it did.
     pub(super) fn send(&mut self, layout: &Layout, node: NodeId, level: usize, write: impl FnOnce(&mut Outbox)) -> u64 {
-        let payloads = self.waiting[level].payloads.get_or_insert_with(|| Payloads::new(layout.members));
+        let Waiting { payloads, expected_bytes, .. } = &mut self.waiting[level];
+        let payloads = payloads.get_or_insert_with(|| Payloads::new(layout.members, *expected_bytes));
         let mut errors = self.raised.by(node);
         let mut outbox = Outbox::new(node, &layout.owners, payloads, &mut errors);
         write(&mut outbox);

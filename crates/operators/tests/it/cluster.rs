@@ -133,7 +133,7 @@ impl Cluster {
     /// Each worker takes its share of the rows.
     fn send(&mut self, rank: usize, step: &Step) {
         let members = self.workers.len();
-        let (worker, mut payloads, mut errors) = (&mut self.workers[rank], Payloads::new(members), Bag::default());
+        let (worker, mut payloads, mut errors) = (&mut self.workers[rank], Payloads::new(members, 0), Bag::default());
         let mut outbox = Outbox::new(NODE, &self.owners, &mut payloads, &mut errors);
         for (input, changes) in step.changes.iter().enumerate() {
             let mut share: Vec<_> = changes.iter().skip(rank).step_by(members).cloned().collect();
