@@ -4,14 +4,14 @@
 
 use std::rc::Rc;
 
-use freshet_rows::{Field, varint};
+use freshet_rows::{Codec, Field, varint};
 
 use super::grouping::Grouped;
 use crate::heap::page::Stem;
 use crate::select::Column;
 
-/// With fewer distinct values in a chunk, netting leaves less to send than packing does.
-const DISTINCT_MIN: usize = 512;
+/// So many of a chunk's rows are looked at. If over a quarter of them repeat, netting leaves less than packing does.
+const SAMPLE_ROWS: usize = 256;
 /// Fewer values are not worth a page of their own.
 const PAGE_VALUES_MIN: usize = 12;
 
@@ -25,13 +25,30 @@ pub struct Endings {
 impl Endings {
     /// `None` if the column is not worth packing, or can't be.
     pub fn new(column: &Column, field: Field, counts: &[i64]) -> Option<Self> {
-        let dictionary = column.dictionary(field);
-        if dictionary.values.len() < DISTINCT_MIN || counts.iter().any(|count| count.unsigned_abs() != 1) {
+        let (ordinals, flip) = (column.ordinals()?, -i64::from(field.descending));
+        let nulls = column.array.nulls().filter(|nulls| nulls.null_count() > 0);
+        let present = || (0..ordinals.len()).filter(|row| nulls.is_none_or(|nulls| nulls.is_valid(*row)));
+        let mut sample: Vec<i64> = present().take(SAMPLE_ROWS).map(|row| ordinals[row]).collect();
+        let sampled = sample.len();
+        sample.sort_unstable();
+        sample.dedup();
+        if 4 * sample.len() < 3 * sampled || counts.iter().any(|count| count.unsigned_abs() != 1) {
             return None;
         }
-        let stem = Stem::of(dictionary.values.iter().filter(|value| !field.is_null(value)))?;
-        let of_code: Vec<u64> = dictionary.values.iter().map(|value| stem.ending(value)).collect();
-        Some(Self { stem, of_row: dictionary.codes.iter().map(|code| of_code[*code as usize]).collect() })
+
+        let rank = |row: &usize| ordinals[*row] ^ flip;
+        let ends = [present().min_by_key(rank)?, present().max_by_key(rank)?];
+        let encode = |row| Codec::new([field]).encode(&[column.array.slice(row, 1)], 1);
+        let [least, greatest] = ends.map(encode);
+        let stem = Stem::of(least.get(0), greatest.get(0))?;
+        // Between values of one length and sign, the bytes count up just as the ordinals do.
+        let offset = |bytes, row| stem.ending(bytes).wrapping_sub(rank(row) as u64);
+        let offset =
+            Some(offset(least.get(0), &ends[0])).filter(|first| *first == offset(greatest.get(0), &ends[1]))?;
+        Some(Self {
+            of_row: ordinals.iter().map(|ordinal| offset.wrapping_add((ordinal ^ flip) as u64)).collect(),
+            stem,
+        })
     }
 }
 

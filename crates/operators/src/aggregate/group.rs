@@ -59,12 +59,12 @@ impl Schema {
 #[inline(always)]
 fn sum(old: Option<&mut &[u8]>, parts: &mut [&[u8]], new: &mut Vec<u8>) -> bool {
     let (mut plain, mut other) = (0, None);
-    let mut add = |bytes: &mut &[u8]| match Exact::take_plain(bytes) {
-        Some(number) => plain += i128::from(number),
-        None => other.get_or_insert(Exact::ZERO).add(&Exact::read(bytes)),
-    };
-    old.map(&mut add);
-    parts.iter_mut().for_each(add);
+    if let Some(old) = old {
+        plain += take_number(old, &mut other);
+    }
+    for part in parts {
+        plain += take_number(part, &mut other);
+    }
     let Some(mut sum) = other else {
         Exact::write_integer(plain, new);
         return plain != 0;
@@ -72,6 +72,17 @@ fn sum(old: Option<&mut &[u8]>, parts: &mut [&[u8]], new: &mut Vec<u8>) -> bool 
     sum.add(&Exact::integer(plain));
     sum.write(new);
     !sum.is_zero()
+}
+
+/// Returns it if it is plain, and otherwise adds it to the `other` ones.
+#[inline(always)]
+fn take_number(bytes: &mut &[u8], other: &mut Option<Exact>) -> i128 {
+    #[cold]
+    fn take_other(bytes: &mut &[u8], other: &mut Option<Exact>) -> i64 {
+        other.get_or_insert(Exact::ZERO).add(&Exact::read(bytes));
+        0
+    }
+    Exact::take_plain(bytes).unwrap_or_else(|| take_other(bytes, other)).into()
 }
 
 #[inline]

@@ -161,7 +161,7 @@ impl<'a> Pass<'a> {
         let dictionaries = columns.zip(fields).map(|(column, field)| column.dictionary(*field)).collect();
         let order =
             arg.ordinals().filter(|_| call.is_extreme).map(|ordinals| (ordinals, -i64::from(fields[0].descending)));
-        Piece::Bag(Values::new(grouped, dictionaries, self.grouper), order)
+        Piece::Bag(Values::new(grouped, dictionaries, self.chunk.counts(), self.grouper), order)
     }
 
     /// `examples` are a row of each group.
@@ -204,7 +204,7 @@ impl<'a> Pass<'a> {
             }
             Piece::Bag(values, order) => {
                 let rank = order.map(|(ordinals, flip)| move |row: u32| ordinals[row as usize] ^ flip);
-                values.write(group, self.chunk.counts(), rank, self.scratch, out);
+                values.write(group, rank, self.scratch, out);
             }
             Piece::Packed(packer) => packer.write(group, [&mut self.scratch.changes, &mut self.scratch.page], out),
         }

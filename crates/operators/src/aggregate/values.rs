@@ -33,38 +33,54 @@ pub struct Scratch {
 
 pub struct Values {
     dictionaries: Vec<Rc<Dictionary>>,
-    /// Each row and the code of its value, in the order of the groups.
-    sorted: Vec<(u32, u32)>,
+    /// In the order of the groups. A value may come several times.
+    sorted: Vec<Entry>,
     starts: Vec<u32>,
     codes: usize,
 }
 
 impl Values {
-    pub fn new(grouped: Grouped, dictionaries: Vec<Rc<Dictionary>>, grouper: &mut Grouper) -> Self {
+    pub fn new(grouped: Grouped, dictionaries: Vec<Rc<Dictionary>>, counts: &[i64], grouper: &mut Grouper) -> Self {
+        if let [only] = &dictionaries[..]
+            && grouped.len * only.values.len() <= 2 * grouped.rows.len()
+        {
+            return Self::tabulated(grouped, dictionaries, counts);
+        }
         let (order, starts) = sort_by_bucket(grouped.groups, grouped.len);
         let rows = order.iter().map(|position| grouped.rows[*position as usize]);
+        let entry = |row: u32, code| Entry { row, code, count: counts[row as usize] };
         let (sorted, codes) = if let [only] = &dictionaries[..] {
-            (rows.map(|row| (row, only.codes[row as usize])).collect(), only.values.len())
+            (rows.map(|row| entry(row, only.codes[row as usize])).collect(), only.values.len())
         } else {
             let values = grouper.group(grouped.rows, dictionaries.iter().map(|dictionary| dictionary.digits()));
-            (rows.zip(order.iter().map(|at| values.of_row[*at as usize])).collect(), values.examples.len())
+            (rows.zip(&order).map(|(row, at)| entry(row, values.of_row[*at as usize])).collect(), values.examples.len())
         };
         Self { dictionaries, sorted, starts, codes }
+    }
+
+    /// With few groups and few values, counting each pair in a table is quicker than sorting the rows.
+    fn tabulated(grouped: Grouped, dictionaries: Vec<Rc<Dictionary>>, counts: &[i64]) -> Self {
+        let Dictionary { codes, examples, .. } = &*dictionaries[0];
+        let mut table = vec![0; grouped.len * examples.len()];
+        grouped.pairs().for_each(|(row, group)| table[group * examples.len() + codes[row] as usize] += counts[row]);
+        let (mut sorted, mut starts) = (Vec::new(), vec![0]);
+        for counts in table.chunks(examples.len()) {
+            let entries = counts.iter().zip(examples).zip(0..).map(|((&count, &row), code)| Entry { row, code, count });
+            sorted.extend(entries.filter(|entry| entry.count != 0));
+            starts.push(sorted.len() as u32);
+        }
+        Self { codes: examples.len(), dictionaries, sorted, starts }
     }
 
     /// Writes nothing, or a group's changes and then pages of a heap with the rest of them.
     ///
     /// There are pages only if there is a `rank`, which orders rows as their values' bytes are. The receiver files
     /// them unread, so most values are touched only here.
-    pub fn write(
-        &self,
-        group: usize,
-        counts: &[i64],
-        rank: Option<impl Fn(u32) -> i64>,
-        scratch: &mut Scratch,
-        out: &mut Vec<u8>,
-    ) {
-        self.net(group, counts, scratch);
+    pub fn write(&self, group: usize, rank: Option<impl Fn(u32) -> i64>, scratch: &mut Scratch, out: &mut Vec<u8>) {
+        if self.starts[group] == self.starts[group + 1] {
+            return out.push(0);
+        }
+        self.net(group, scratch);
         let Scratch { entries, changes, page, .. } = scratch;
         if entries.is_empty() {
             return out.push(0);
@@ -86,12 +102,12 @@ impl Values {
         varint::put_bytes(out, changes);
     }
 
-    fn net(&self, group: usize, counts: &[i64], Scratch { positions, entries, .. }: &mut Scratch) {
+    fn net(&self, group: usize, Scratch { positions, entries, .. }: &mut Scratch) {
         let rows = &self.sorted[self.starts[group] as usize..self.starts[group + 1] as usize];
         positions.resize(positions.len().max(self.codes), 0);
         entries.clear();
-        for &(row, code) in rows {
-            let (position, count) = (&mut positions[code as usize], counts[row as usize]);
+        for &Entry { row, code, count } in rows {
+            let position = &mut positions[code as usize];
             match entries.get_mut(*position as usize).filter(|entry| entry.code == code) {
                 Some(entry) => entry.count += count,
                 None => {

@@ -23,6 +23,12 @@ pub const SPARE_VALUES: usize = 8;
 /// Pages are checked for values that repeat or cancel when they take this much, and then as they multiply.
 const CHECKED_BYTES_MIN: usize = 4096;
 
+/// Netting the pages writes them to the journal twice more, so it has to make them this many times smaller.
+const COMPACTION_GAIN_MIN: usize = 3;
+
+/// So many changes of one epoch are netted before they are paged, since each worker may have sent the same few values.
+const NETTED_SPILL_MIN: usize = 64;
+
 /// A check looks at about so many bytes' worth of the values.
 const SAMPLE_BYTES: usize = 2048;
 
@@ -102,6 +108,9 @@ impl<'b> Update<'_, '_, 'b> {
             write_head(&heaps.page, pages, out);
         } else {
             let mut head = heaps.page.clone();
+            if spilled.len() >= NETTED_SPILL_MIN {
+                spilled = net_unordered(spilled.iter().copied(), spilled.len());
+            }
             heaps.spill(key, &spilled);
             let mut check_at = pages.map_or(CHECKED_BYTES_MIN, |(_, check_at)| check_at);
             if heaps.pages.rows(key).size() > check_at {
@@ -176,13 +185,11 @@ impl<'a> Heaps<'a> {
         let sampled = sample.len();
         net(&mut sample);
         // A sample misses everything only if the values are few.
-        let is_wasteful = sample.len() * 3 <= sampled * 2;
+        let is_wasteful = sample.len() * COMPACTION_GAIN_MIN <= sampled;
         if is_wasteful {
             let distinct = sample.len() * one_in as usize;
             let taken = self.take_pages(key, usize::MAX);
-            let mut counts = HashMap::with_capacity_and_hasher(distinct, FixedState::default());
-            taken.iter().for_each(|(value, count)| *counts.entry(value).or_insert(0) += count);
-            self.spill(key, &counts.into_iter().filter(|entry| entry.1 != 0).collect::<Vec<_>>());
+            self.spill(key, &net_unordered(taken.iter(), distinct));
         }
         // Heaps grow at one pace. A varying margin keeps them from all being netted in the same epoch.
         let size = self.pages.rows(key).size();
@@ -197,6 +204,13 @@ fn write_head(values: &[u8], pages: Option<(&[u8], usize)>, out: &mut Vec<u8>) {
         varint::put(out, check_at as u64);
         out.extend_from_slice(bound);
     }
+}
+
+/// `distinct` is about how many values there are.
+fn net_unordered<'a>(entries: impl Iterator<Item = Entry<'a>>, distinct: usize) -> Vec<Entry<'a>> {
+    let mut counts = HashMap::with_capacity_and_hasher(distinct, FixedState::default());
+    entries.for_each(|(value, count)| *counts.entry(value).or_insert(0) += count);
+    counts.into_iter().filter(|entry| entry.1 != 0).collect()
 }
 
 fn net(entries: &mut Vec<Entry>) {

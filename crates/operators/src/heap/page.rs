@@ -89,18 +89,12 @@ pub struct Stem {
 }
 
 impl Stem {
-    /// `None` if the values differ in length, or before their last eight bytes, or not at all.
-    pub fn of<'a>(mut values: impl Iterator<Item = &'a [u8]>) -> Option<Self> {
-        let first = values.next()?;
-        let mut stem = first;
-        for value in values {
-            if value.len() != first.len() {
-                return None;
-            }
-            stem = &stem[..stem.iter().zip(value).take_while(|(a, b)| a == b).count()];
-        }
-        let width = first.len() - stem.len();
-        (1..=8).contains(&width).then(|| Self { bytes: stem.to_vec(), width })
+    /// Of the values from one to another. `None` if these differ in length, or before their last eight bytes, or not at all.
+    pub fn of(least: &[u8], greatest: &[u8]) -> Option<Self> {
+        let len = least.iter().zip(greatest).take_while(|(a, b)| a == b).count();
+        let width = least.len() - len;
+        (least.len() == greatest.len() && (1..=8).contains(&width))
+            .then(|| Self { bytes: least[..len].to_vec(), width })
     }
 
     /// Endings are in the order of their values.
@@ -150,7 +144,7 @@ mod tests {
         for shift in [0, 13, 50] {
             let value = |number: u64| [&b"stem"[..], &(number << shift).to_be_bytes()].concat();
             let values: Vec<_> = (3..5000).rev().map(value).collect();
-            let stem = Stem::of(values.iter().map(Vec::as_slice)).unwrap();
+            let stem = Stem::of(values.last().unwrap(), &values[0]).unwrap();
             let (mut pages, mut read) = (Vec::new(), Vec::new());
             stem.write_packed(&values.iter().map(|value| stem.ending(value)).collect::<Vec<_>>(), -1, &mut pages);
             let mut pages = &pages[..];

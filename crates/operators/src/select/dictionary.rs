@@ -15,6 +15,8 @@ pub struct Dictionary {
     pub codes: Vec<u32>,
     /// For each code. Some codes may be unused.
     pub values: Rows,
+    /// For each code, a row that has it, if any does.
+    pub examples: Vec<u32>,
     /// Each value after its length, as far as that fits. It is quicker to copy too much than to call `memcpy`.
     framed: Vec<[u8; 16]>,
 }
@@ -34,15 +36,14 @@ impl Dictionary {
             let encoded = column.encoded(field);
             by_hash(array, |row| encoded.get(row))
         };
-        let len = examples.len();
-        let examples = take(array, &UInt32Array::from(examples), None).expect("a column under 2 GiB");
-        let values = Codec::new([field]).encode(&[examples], len);
+        let values = take(array, &UInt32Array::from(examples.clone()), None).expect("a column under 2 GiB");
+        let values = Codec::new([field]).encode(&[values], examples.len());
         let frame = |value: &[u8]| {
             let mut framed = [value.len().min(16) as u8; 16];
             framed[1..].iter_mut().zip(value).for_each(|(to, from)| *to = *from);
             framed
         };
-        Self { codes, framed: values.iter().map(frame).collect(), values }
+        Self { codes, framed: values.iter().map(frame).collect(), values, examples }
     }
 
     #[inline]
