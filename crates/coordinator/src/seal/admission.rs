@@ -175,8 +175,8 @@ mod tests {
 
     #[test]
     fn idle_workers_are_credited_with_more_than_they_have_shown() {
-        let steady: Vec<_> = (1..50).map(|epoch| (100_000, f64::from(epoch) / 10.0)).collect();
-        assert!((750_000.0..1_100_000.0).contains(&window_after(&steady, 1.0)));
-        assert!((1_500_000.0..2_200_000.0).contains(&window_after(&steady, 0.5)));
+        let steady: Vec<_> = (1..200).map(|epoch| (100_000, f64::from(epoch) / 10.0)).collect();
+        assert!((900_000.0..1_100_000.0).contains(&window_after(&steady, 1.0)));
+        assert!((1_800_000.0..2_200_000.0).contains(&window_after(&steady, 0.5)));
     }
 }
