@@ -99,7 +99,7 @@ impl Drill {
     pub const GATEWAY_CUT_FROM_A_WORKER: Drill =
         Drill { fault: Fault::CutLink, victim: Victim::Gateway, complication: None };
     pub const SLOW_WORKER_BESIDE_A_STUCK_JOINER: Drill =
-        Drill { fault: Fault::Stutter, victim: Victim::Worker, complication: Some(Complication::StuckJoiner) };
+        Drill { fault: Fault::Slow, victim: Victim::Worker, complication: Some(Complication::StuckJoiner) };
     pub const CRASH_BESIDE_AN_EXPLOSION: Drill =
         Drill { fault: Fault::Kill, victim: Victim::Worker, complication: Some(Complication::Explosion) };
 

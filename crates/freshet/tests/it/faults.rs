@@ -44,13 +44,11 @@ fn relays_die_like_any_worker() {
 async fn a_gateway_that_slept_through_ddl_does_not_answer_by_the_old_catalog() {
     let (_directory, mut cluster) = cluster(|layout| Layout { gateways: 2, ..layout }).await;
     let (sleeper, other) = (cluster.client_of("g1"), cluster.client_of("g2"));
-    for turn in 0..10 {
-        cluster.pause("g1").unwrap();
-        other.sql(&format!("DROP VIEW IF EXISTS v; CREATE VIEW v AS SELECT {turn}")).await.unwrap();
-        let wake = async {
-            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
-            cluster.resume("g1").unwrap();
-        };
-        assert_eq!(tokio::join!(sleeper.sql("SELECT * FROM v"), wake).0.unwrap().rows, [[turn]]);
-    }
+    sleeper.sql("CREATE VIEW v AS SELECT 'old'; SELECT * FROM v").await.unwrap();
+    cluster.pause("g1").unwrap();
+    // So that the news is not waiting for it when it wakes.
+    cluster.kill("c1").and_then(|()| cluster.restart("c1")).unwrap();
+    while other.sql("DROP VIEW v; CREATE VIEW v AS SELECT 'new'").await.is_err() {}
+    cluster.resume("g1").unwrap();
+    assert_eq!(sleeper.sql("SELECT * FROM v").await.unwrap().rows, [["new"]]);
 }
