@@ -9,8 +9,11 @@ use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, Name};
 use tokio::time::Instant;
 
-/// The backlog that is allowed for each member before anything has been measured, and however slow they are.
-const MEMBER_ROWS_MIN: f64 = 25_000.0;
+/// The backlog that is allowed for each member unless they have been seen at their limit, and however slow they are.
+const MEMBER_ROWS_PRESUMED: f64 = 25_000.0;
+const MEMBER_ROWS_MIN: f64 = 2_000.0;
+/// With the busiest this busy, the measured rate is about what they can do.
+const AT_LIMIT: f64 = 0.6;
 /// Members beyond this many add nothing to that: a hot key may leave all the work to a few.
 const COUNTED_MEMBERS_MAX: usize = 64;
 /// No more is admitted while an acknowledged row has waited this long.
@@ -48,6 +51,17 @@ struct Admitted {
 struct Effort {
     rows: f64,
     seconds: f64,
+    elapsed: f64,
+}
+
+impl Effort {
+    fn after(self, earlier: Effort) -> Effort {
+        Effort {
+            rows: self.rows + earlier.rows * MEMORY,
+            seconds: self.seconds + earlier.seconds * MEMORY,
+            elapsed: self.elapsed + earlier.elapsed * MEMORY,
+        }
+    }
 }
 
 pub struct Admission {
@@ -69,7 +83,7 @@ impl Admission {
         Admission {
             unsaved: VecDeque::new(),
             computed,
-            window: MEMBER_ROWS_MIN,
+            window: MEMBER_ROWS_PRESUMED,
             observed: now,
             measured: now,
             recent: Effort::default(),
@@ -107,16 +121,15 @@ impl Admission {
             let finished = self.backlog().take_while(|admitted| admitted.epoch <= computed);
             self.recent.rows += finished.map(|admitted| admitted.rows as f64).sum::<f64>();
             self.recent.seconds += elapsed * f64::from(busy).max(HEADROOM_MAX.recip());
+            self.recent.elapsed += elapsed;
         }
         self.computed = computed;
         if self.recent.rows > 0.0 && now - self.measured >= MEASURE_INTERVAL {
-            let Effort { rows, seconds } = std::mem::take(&mut self.recent);
-            let Effort { rows: earlier_rows, seconds: earlier_seconds } = self.earlier;
-            self.earlier = Effort { rows: rows + earlier_rows * MEMORY, seconds: seconds + earlier_seconds * MEMORY };
-            self.measured = now;
+            (self.earlier, self.measured) = (std::mem::take(&mut self.recent).after(self.earlier), now);
         }
-        let rate = self.earlier.rows / self.earlier.seconds.max(SECONDS_MIN);
-        self.window = rate.max(MEMBER_ROWS_MIN * members.clamp(2, COUNTED_MEMBERS_MAX) as f64);
+        let Effort { rows, seconds, elapsed } = self.earlier;
+        let least = if seconds > elapsed * AT_LIMIT { MEMBER_ROWS_MIN } else { MEMBER_ROWS_PRESUMED };
+        self.window = (rows / seconds.max(SECONDS_MIN)).max(least * members.clamp(2, COUNTED_MEMBERS_MAX) as f64);
     }
 
     fn backlog(&self) -> impl Iterator<Item = &Admitted> {
@@ -171,6 +184,13 @@ mod tests {
     #[test]
     fn epochs_that_finish_in_a_bunch_are_not_taken_for_speed() {
         assert!(window_after(&[(25_000, 10.0), (300_000, 10.5)], 1.0) <= 55_000.0);
+    }
+
+    #[test]
+    fn costly_rows_shrink_the_window_but_a_trickle_does_not() {
+        let trickle: Vec<_> = (1..20).map(|epoch| (5_000, f64::from(epoch))).collect();
+        assert!(window_after(&trickle, 1.0) < 6_000.0);
+        assert_eq!(window_after(&trickle, 0.1), 2.0 * MEMBER_ROWS_PRESUMED);
     }
 
     #[test]
