@@ -22,11 +22,15 @@ The simulator's drills, whose time is the protocol's alone. Median and worst sta
 | the leader's link to a worker is cut | 1.1, 3.2 | 1.1, 1.5 | silence in both directions |
 | the leader's store is slow | 1.6, 2.8 | 0.3, 3.2 | its successor tells it so, and it hangs up on its workers |
 | a link between two workers is cut | 3.2, 3.4 | 1.8, 2.1 | the grace for a first contact follows the cluster's size |
-| a worker is slow | 0.4, 3.9 | 0.4, 2.0 | one that is 3.5 times slower and holds epochs up goes after 0.8 s, not 3 |
+| a worker is slow | 0.4, 3.9 | 0.4, 2.0 | one that is 3.5 times slower and holds epochs up goes after 0.8 s, not 3; but see below |
 | the leader's connections keep breaking | 1.2, 2.4 | **1.9, 3.4** | worse; we did not find out why |
 
 The heirs of a silent member now begin to load its vnodes after 0.4 s, as guests, while it is only suspected. That needed no new
 mechanism, since guests are a cache. On 304 real workers, six that froze for good cost 1.85 s at worst, and a killed one 1.26 s.
+
+That haste for a slow worker was partly taken back. On a crowded machine, under overload, it put out two healthy workers whose
+threads had been unlucky, and each time seconds of work were replayed. It now applies to a process that is *stopped* most of the
+time, as under a CPU quota. One that merely computes slowly gets its 3 s, unless it is twelve times slower.
 
 ## The cure that fed the disease
 With 64 workers on the BI mix, checkpoints swamped a small store, and every read took 10 s. The rule was that a member who waits

@@ -17,8 +17,10 @@ const SLOW: f32 = 2.6;
 const WELL: f32 = 1.6;
 /// It must be slow in every report for this long.
 const SLOW_FOR: Duration = Duration::from_secs(3);
-/// One that computes this many times slower needs only this long, once an epoch has waited for [`HELD_UP`].
+/// One that is stopped for all but one part in so many of the time needs only this long, once an epoch has waited for
+/// [`HELD_UP`]. Its computing must be slower by far more: on a crowded machine any thread gets a fifth for a second.
 const CRAWLING: f32 = 3.5;
+const STUCK: f32 = 12.0;
 const CRAWLING_FOR: Duration = Duration::from_millis(800);
 const HELD_UP: Duration = Duration::from_millis(500);
 /// A long round trip needs only this long, once an epoch has waited for [`STALLED`] while no worker is busy.
@@ -97,16 +99,16 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration) {
         let pace = known.vitals.pace;
         let effort = if pace.busy > BUSY { pace.effort / usual_effort } else { 1.0 };
         let remoteness = distance(known) / usual_distance;
-        let sluggishness = effort.max(stretch(known) / usual_stretch);
-        let slowness = sluggishness.max(remoteness);
+        let stutter = stretch(known) / usual_stretch;
+        let slowness = effort.max(stutter).max(remoteness);
         let speed = &mut known.speed;
         let distant_for = speed.note_distance(now, remoteness > SLOW);
         let is_distant = remoteness > SLOW && distant_for >= if is_stalled { DISTANT_FOR } else { SLOW_FOR };
         let (contradicts, patience) = match speed.slow {
             true => (slowness < WELL, WELL_FOR * (1 << (speed.spells - 1).min(DOUBLINGS_MAX))),
             false if is_distant => (true, Duration::ZERO),
-            false if backlog_age > HELD_UP && sluggishness > CRAWLING => (true, CRAWLING_FOR),
-            false => (sluggishness > SLOW, SLOW_FOR),
+            false if backlog_age > HELD_UP && (stutter > CRAWLING || effort > STUCK) => (true, CRAWLING_FOR),
+            false => (effort.max(stutter) > SLOW, SLOW_FOR),
         };
         if !contradicts {
             speed.contradicted = None;
