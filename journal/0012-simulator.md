@@ -86,7 +86,7 @@ changes to the coordinator lie between those two builds. Real noise, such as a c
 
 At 3fe3157 drills 10,000 to 11,039 all pass, and the worst stall is 4.6 s.
 
-**Still failing** at 3fe3157, from those 600:
+**Still failing** at 3fe3157, from those 600 (both pass since [0132](0132-what-is-waited-for.md)):
 - 30902, 6.6 s. A worker's round trip is erratic, and it takes over seven seconds to be found slow.
 - 27809, 5.2 s. Two in five of a worker's store requests hang. No checkpoint completes for some twenty seconds, so putting it
   out is followed by a long replay. By our reading every attempt of one upload hangs, which is not yet an error and does not
