@@ -103,6 +103,11 @@ impl Store {
 
     /// The unpacked blocks, in the order asked for.
     pub async fn read(&self, extents: &[Extent]) -> Result<Vec<Bytes>, StoreError> {
+        self.read_noting(extents, || ()).await
+    }
+
+    /// As [`Store::read`], with a call for each reply: a large read is slow without being stuck.
+    pub async fn read_noting(&self, extents: &[Extent], note_reply: impl Fn()) -> Result<Vec<Bytes>, StoreError> {
         let mut blocks = vec![Bytes::new(); extents.len()];
         let mut replies = stream::iter(coalesce(extents))
             .map(|request| async move {
@@ -112,9 +117,14 @@ impl Store {
             })
             .buffer_unordered(REQUESTS_MAX);
         while let Some((request, path, bytes)) = replies.try_next().await? {
+            note_reply();
+            // Blocks share the reply's memory, unless they would keep much more of it alive than they need.
+            let is_sparse =
+                request.serves.iter().map(|&i| extents[i].len as usize).sum::<usize>() < bytes.len() * 3 / 4;
             for i in request.serves {
                 let start = (extents[i].offset - request.range.start) as usize;
                 let stored = bytes.slice(start.min(bytes.len())..(start + extents[i].len as usize).min(bytes.len()));
+                let stored = if is_sparse { Bytes::copy_from_slice(&stored) } else { stored };
                 blocks[i] = Block::unpack(&stored, &path, extents[i].offset)
                     .map_err(|reason| StoreError::Damaged { path: path.clone(), reason })?;
             }

@@ -2,6 +2,8 @@
 //! move, and guests alike.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
 use bytes::Bytes;
@@ -19,7 +21,9 @@ use crate::holdings::{Holdings, Lack};
 
 /// Neighbouring vnodes are read together, so that their sections in each object take one request. Each group
 /// comes back to every object of the chains, and some stores fetch a whole object for any range of it.
-const GROUP_BYTES: u64 = 32 * 1024 * 1024;
+const GROUP_BYTES_MAX: u64 = 128 * 1024 * 1024;
+/// Nor is a group more than one part in so many of the memory budget.
+const GROUP_SHARE: u64 = 16;
 /// Groups being read or waiting for the engine. It bounds the memory that loading takes.
 const GROUPS_MAX: usize = 2;
 
@@ -36,6 +40,8 @@ pub struct Parcel {
 pub struct Loader {
     pub checkpoint: Epoch,
     store: Store,
+    group_bytes: u64,
+    answered: Arc<AtomicBool>,
     chains: Option<BoxFuture<'static, Result<Chains, StoreError>>>,
     unread: VecDeque<Lack>,
     reading: FuturesUnordered<BoxFuture<'static, Result<Group, StoreError>>>,
@@ -48,9 +54,9 @@ async fn read_chains(store: Store, index: Extent, vnodes: Vec<Vnode>) -> Result<
     vnodes.into_iter().map(chain).collect()
 }
 
-async fn read_group(store: Store, lacks: Vec<Lack>) -> Result<Group, StoreError> {
+async fn read_group(store: Store, lacks: Vec<Lack>, answered: Arc<AtomicBool>) -> Result<Group, StoreError> {
     let extents: Vec<Extent> = lacks.iter().flat_map(Lack::missing).copied().collect();
-    let mut links = store.read(&extents).await?.into_iter();
+    let mut links = store.read_noting(&extents, || answered.store(true, Relaxed)).await?.into_iter();
     let with_links = |lack: Lack| {
         let own = links.by_ref().take(lack.missing().len()).collect();
         (lack, own)
@@ -59,15 +65,16 @@ async fn read_group(store: Store, lacks: Vec<Lack>) -> Result<Group, StoreError>
 }
 
 impl Loader {
-    pub fn new(store: Store, sources: &Sources, holdings: &Holdings) -> Loader {
+    pub fn new(store: Store, sources: &Sources, holdings: &Holdings, memory_budget: u64) -> Loader {
         let reads = sources.indexes.iter().filter_map(|(index, vnodes)| {
             let behind: Vec<_> =
                 vnodes.iter().copied().filter(|&vnode| !holdings.is_at(vnode, sources.epoch)).collect();
             (!behind.is_empty()).then(|| read_chains(store.clone(), *index, behind))
         });
         let chains = Some(try_join_all(reads).map(|parts| Ok(parts?.concat())).boxed());
-        let (unread, reading, read) = Default::default();
-        Loader { checkpoint: sources.epoch, store, chains, unread, reading, read }
+        let (answered, unread, reading, read) = Default::default();
+        let group_bytes = (memory_budget / GROUP_SHARE).clamp(1, GROUP_BYTES_MAX);
+        Loader { checkpoint: sources.epoch, store, group_bytes, answered, chains, unread, reading, read }
     }
 
     /// Ready whenever it has got further. After an error it must be dropped.
@@ -81,11 +88,11 @@ impl Loader {
         }
         while !self.unread.is_empty() && self.reading.len() + self.read.len() < GROUPS_MAX {
             let (mut group, mut bytes) = (Vec::new(), 0);
-            while let Some(lack) = self.unread.pop_front_if(|_| bytes < GROUP_BYTES) {
+            while let Some(lack) = self.unread.pop_front_if(|_| bytes < self.group_bytes) {
                 bytes += lack.missing_bytes();
                 group.push(lack);
             }
-            self.reading.push(read_group(self.store.clone(), group).boxed());
+            self.reading.push(read_group(self.store.clone(), group, Arc::clone(&self.answered)).boxed());
         }
         match ready!(self.reading.poll_next_unpin(cx)) {
             Some(group) => Poll::Ready(group.map(|group| self.read.push_back(group))),
@@ -103,6 +110,11 @@ impl Loader {
         }
         self.read.pop_front_if(|group| group.is_empty());
         Some(parcel)
+    }
+
+    /// Whether the store has answered since the last call. A whole group may take long on one that is well.
+    pub fn take_answered(&self) -> bool {
+        self.answered.swap(false, Relaxed)
     }
 
     pub fn is_waiting_for_store(&self) -> bool {

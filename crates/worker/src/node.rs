@@ -261,7 +261,8 @@ impl Worker {
     fn tick(&mut self, now: Instant, frozen: Duration) {
         self.store_served += frozen;
         let loading = self.loader.as_ref().is_some_and(Loader::is_waiting_for_store);
-        if !loading && self.member.as_ref().is_none_or(|member| member.io.is_empty()) {
+        let answered = self.loader.as_ref().is_some_and(Loader::take_answered);
+        if answered || !loading && self.member.as_ref().is_none_or(|member| member.io.is_empty()) {
             self.store_served = now;
         }
         let Some(member) = &mut self.member else { return };

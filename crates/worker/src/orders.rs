@@ -114,7 +114,7 @@ impl Worker {
                 hosting.guests
             }
         };
-        self.loader = Some(Loader::new(self.store.clone(), &sources, &self.holdings));
+        self.loader = Some(Loader::new(self.store.clone(), &sources, &self.holdings, self.config.memory_budget));
     }
 }
 
