@@ -17,7 +17,7 @@ mod typing;
 pub use self::stages::Stages;
 pub use decimal::{Decimal, QUOTIENT};
 pub use error::{Code, Error, Result};
-pub use eval::{Program, RowFailure, can_fail, constant, fold, is_tame};
+pub use eval::{Program, RowFailure, can_fail, constant, fold, is_tame, whole_digits};
 pub use interval::Interval;
 pub use text::{parse, print, type_name};
 pub use typing::{

@@ -9,8 +9,8 @@ use crate::sources::Conjuncts;
 /// With more readers than this, the OR of their filters lets most rows pass, and is not worth its evaluation.
 pub const ALTERNATIVES_MAX: usize = 8;
 
-/// No number of rows that a count can hold makes a sum of these overflow.
-const PRECISION_MAX: u8 = 19;
+/// Ten trillion numbers of so many digits have a sum that fits, and their average does if 19 are before the point.
+const SUMMED_DIGITS_MAX: u8 = 25;
 
 pub fn null(ty: Type) -> Expr {
     Expr::literal(Value::Null, ty)
@@ -107,7 +107,10 @@ pub fn can_overflow(call: &AggregateCall) -> bool {
     use AggregateFunction::*;
     match (&call.function, call.arg.as_ref().map(|arg| arg.ty)) {
         (Sum | Avg, Some(Type::Int2 | Type::Int4 | Type::Int8)) => false,
-        (Sum | Avg, Some(Type::Numeric { precision, .. })) => precision > PRECISION_MAX,
+        (Sum | Avg, Some(Type::Numeric { scale, .. })) => {
+            let whole = call.arg.as_ref().and_then(freshet_scalar::whole_digits).unwrap_or(u8::MAX - scale);
+            whole + scale > SUMMED_DIGITS_MAX || whole > 19 && call.function == Avg
+        }
         (function, _) => matches!(function, Sum | Avg | VarPop | VarSamp | StddevPop | StddevSamp | StringAgg { .. }),
     }
 }

@@ -7,26 +7,20 @@ use super::Operand;
 use super::kernel::{
     Bool, Call, Date, Float4, Float8, Int2, Int4, Int8, Interval, Numeric, Param, Text, Time, Timestamp,
 };
+use super::magnitude;
 use crate::builtins::{Integer, narrow_float};
 use crate::calendar::{self, DAY};
 use crate::decimal::{DIGITS_MAX, scale_of};
 use crate::{Decimal, Result, parse, print};
 
 pub(super) fn can_fail(from: Type, to: Type) -> bool {
-    let whole_digits = |ty| match ty {
-        Type::Int2 => Some(5),
-        Type::Int4 => Some(10),
-        Type::Int8 => Some(19),
-        Type::Numeric { precision, scale } => Some(precision.saturating_sub(scale)),
-        _ => None,
-    };
     match (from, to) {
         (_, Type::Text) | (Type::Bool, _) => false,
         (Type::Text, _) | (Type::Float8, Type::Float4) => true,
         (Type::Numeric { .. } | Type::Float4 | Type::Float8, Type::Int2 | Type::Int4 | Type::Int8) => true,
         (_, Type::Int2 | Type::Int4 | Type::Int8 | Type::Numeric { .. }) => {
             scale_of(from) > scale_of(to)
-                || whole_digits(from).unwrap_or(DIGITS_MAX + 1) > whole_digits(to).unwrap_or(0)
+                || magnitude::of_type(from).unwrap_or(DIGITS_MAX + 1) > magnitude::of_type(to).unwrap_or(0)
         }
         _ => false,
     }

@@ -2,7 +2,7 @@
 
 use freshet_plan::{Expr, ExprKind, Function, Type, Value};
 
-use super::{cast, constant};
+use super::{cast, constant, magnitude};
 use crate::builtins;
 
 /// A longer text is left to be computed for each row, or a short statement could make a huge plan.
@@ -89,6 +89,7 @@ pub fn can_fail(expr: &Expr) -> bool {
     let ExprKind::Call(function, args) = &expr.kind else { return false };
     let itself = match (function, &args[..]) {
         (Function::OrNull, _) => return false,
+        _ if magnitude::always_fits(expr) => false,
         (Function::Cast, [arg]) => cast::can_fail(arg.ty, expr.ty),
         (Function::Divide | Function::Modulo, [_, Expr { kind: ExprKind::Literal(Value::Int(1..)), .. }]) => false,
         (Function::Named(name), [first, second]) if let Some(known) = fails_by_constant(name, first, second) => known,

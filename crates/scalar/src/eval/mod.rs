@@ -10,6 +10,7 @@ mod choice;
 mod compare;
 mod fold;
 pub(crate) mod kernel;
+mod magnitude;
 pub(crate) mod output;
 
 use std::sync::Arc;
@@ -23,6 +24,7 @@ use self::bulk::Room;
 use self::compare::Constants;
 pub use self::fold::{can_fail, fold, is_tame};
 use self::kernel::{Call, Kernel, Memo};
+pub use self::magnitude::whole_digits;
 use crate::{Error, Result, builtins};
 
 #[derive(Clone, Debug, PartialEq, Eq)]

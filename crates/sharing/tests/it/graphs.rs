@@ -185,3 +185,16 @@ fn a_join_that_computes_is_shared_and_fails_only_the_views_that_want_the_row() {
     let overflow = "numeric_value_out_of_range";
     assert_eq!(["v1", "v2", "v3"].map(|view| cluster.read(view)), ["1", overflow, overflow]);
 }
+
+#[test]
+fn a_product_of_short_numbers_is_known_not_to_fail() {
+    let view = |n| {
+        let totals = format!("SELECT shop, sum(qty * price) s FROM lines WHERE item = {n} GROUP BY 1");
+        format!("CREATE MATERIALIZED VIEW v{n} AS SELECT city, s FROM ({totals}) t JOIN shops USING (shop);")
+    };
+    for (price, joins) in [("NUMERIC(10, 2)", 1), ("NUMERIC(30, 2)", 6)] {
+        let lines = format!("CREATE TABLE lines (shop INT, item INT, qty INT, price {price});");
+        let cluster = Cluster::new(1, &format!("{TABLES} {lines} {}", (0..6).map(view).collect::<String>()));
+        assert_eq!(cluster.count(is_join), joins);
+    }
+}

@@ -1,0 +1,51 @@
+//! How large an exact number can be. A computed `numeric` has the type of 38 digits, but `price * quantity` never has that many.
+
+use freshet_plan::{Expr, ExprKind, Function, Type, Value};
+
+use crate::decimal::scale_of;
+
+/// The most digits that it can have before the point. `None` unless it is an integer or a `numeric`.
+pub fn whole_digits(expr: &Expr) -> Option<u8> {
+    let of_type = of_type(expr.ty)?;
+    Some(needed(expr).map_or(of_type, |needed| needed.min(of_type)))
+}
+
+/// Whether its operands are too small for a `numeric` result ever to overflow.
+pub(super) fn always_fits(expr: &Expr) -> bool {
+    matches!(expr.ty, Type::Numeric { .. }) && needed(expr).is_some_and(|needed| Some(needed) <= of_type(expr.ty))
+}
+
+pub(super) fn of_type(ty: Type) -> Option<u8> {
+    match ty {
+        Type::Int2 => Some(5),
+        Type::Int4 => Some(10),
+        Type::Int8 => Some(19),
+        Type::Numeric { precision, scale } => Some(precision.saturating_sub(scale)),
+        _ => None,
+    }
+}
+
+/// As far as its operands tell, whatever its type. Rounding can add a digit.
+fn needed(expr: &Expr) -> Option<u8> {
+    let scale = scale_of(expr.ty);
+    let digits = |units: u128| (units.checked_ilog10().map_or(0, |log| log as u8 + 1)).saturating_sub(scale);
+    let (function, args) = match &expr.kind {
+        ExprKind::Column(_) => return None,
+        ExprKind::Literal(Value::Int(value)) => return Some(digits(value.unsigned_abs().into())),
+        ExprKind::Literal(Value::Numeric(units)) => return Some(digits(units.unsigned_abs())),
+        ExprKind::Literal(_) => return Some(0),
+        ExprKind::Call(function, args) => (function, &args[..]),
+    };
+    let greatest =
+        |exprs: &mut dyn Iterator<Item = &Expr>| exprs.map(whole_digits).try_fold(0, |most, it| Some(it?.max(most)));
+    match (function, args) {
+        (Function::Cast, [arg]) => Some(whole_digits(arg)? + u8::from(scale_of(arg.ty) > scale)),
+        (Function::Add | Function::Subtract, _) => Some(greatest(&mut args.iter())? + 1),
+        (Function::Multiply, [a, b]) => {
+            Some(whole_digits(a)? + whole_digits(b)? + u8::from(scale_of(a.ty) + scale_of(b.ty) > scale))
+        }
+        (Function::Negate | Function::Coalesce, _) => greatest(&mut args.iter()),
+        (Function::Case, _) => greatest(&mut args.chunks(2).filter_map(<[Expr]>::last)),
+        _ => None,
+    }
+}
