@@ -36,6 +36,7 @@ mod field;
 mod math;
 mod number_template;
 mod patterns;
+mod pieces;
 mod strings;
 mod time_template;
 mod zone;
@@ -63,6 +64,7 @@ const TABLES: &[&[Builtin]] = &[
     math::FUNCTIONS,
     number_template::FUNCTIONS,
     patterns::FUNCTIONS,
+    pieces::FUNCTIONS,
     strings::FUNCTIONS,
     time_template::FUNCTIONS,
     zone::FUNCTIONS,

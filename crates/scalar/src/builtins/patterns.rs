@@ -142,7 +142,7 @@ fn similar_to_regex(pattern: &str) -> String {
 
 /// Compiled on first use, since the flags are another argument.
 #[derive(Clone)]
-struct Posix {
+pub(super) struct Posix {
     source: String,
     by_ignore_case: [OnceLock<Result<Regex>>; 2],
 }
@@ -170,7 +170,7 @@ impl FromStr for Posix {
 
 impl Posix {
     #[inline]
-    fn regex(&self, flags: &str) -> Result<&Regex> {
+    pub fn regex(&self, flags: &str) -> Result<&Regex> {
         let known = flags.bytes().all(|flag| b"cgi".contains(&flag));
         Code::InvalidParameter.unless(known, "the flags of a regular expression are c, g and i")?;
         let ignore_case = flags.rfind('i') > flags.rfind('c');

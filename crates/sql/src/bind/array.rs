@@ -1,15 +1,100 @@
-//! There is no array type, but an array that is written out is a list of expressions.
+//! There is no array type, but an array that is written out is a list of expressions, and one that is cut from a text
+//! is a function for its length and one for its items. Likewise JSON is only ever a text on its way to `->>`.
 
-use freshet_plan::{Comparison, Expr, Type, Value};
+use freshet_plan::{Comparison, Expr, Op, Type, Value};
 use freshet_scalar::{self as scalar, binary};
-use sqlparser::ast;
+use sqlparser::ast::{self, BinaryOperator, DataType, FunctionArguments};
 
 use super::Binder;
+use super::function::positional;
 use super::literal::cast;
-use crate::rel::exprs::{and, as_literal, compare, integer, not, null, or, text};
+use crate::error::refuse;
+use crate::rel::Var;
+use crate::rel::exprs::{and, as_literal, boolean, compare, if_else, integer, not, null, or, text};
+use crate::syntax::builtin_name;
 use crate::{Condition, Error, Result};
 
+/// The functions that cut a text into an array, each with the one that yields the same as rows.
+const CUTTERS: &[(&str, &str)] =
+    &[("string_to_array", "string_to_table"), ("regexp_split_to_array", "regexp_split_to_table"), ("regexp_match", "")];
+
+pub enum Array {
+    Listed(Vec<Expr>),
+    Cut(&'static str, Vec<Expr>),
+}
+
+impl Array {
+    pub fn length(&self) -> Result<Expr> {
+        match self {
+            Self::Listed(items) => Ok(integer(items.len() as i32)),
+            Self::Cut(function, args) => Ok(scalar::resolve(&format!("{function} length"), args.clone())?),
+        }
+    }
+}
+
 impl Binder<'_> {
+    pub(super) fn array(&mut self, written: &ast::Expr) -> Result<Array> {
+        match written {
+            ast::Expr::Nested(inner) => self.nested(|binder| binder.array(inner)),
+            ast::Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. })
+                if let Some((function, _)) = CUTTERS.iter().find(|(function, _)| *function == builtin_name(name)) =>
+            {
+                self.cut(function, &positional(&list.args)?)
+            }
+            _ => Ok(Array::Listed(self.array_items(written)?)),
+        }
+    }
+
+    fn cut(&mut self, function: &'static str, args: &[&ast::Expr]) -> Result<Array> {
+        refuse(args.len() != 2, &format!("{function} with other than two arguments"))?;
+        Ok(Array::Cut(function, args.iter().map(|arg| self.expr(arg)).collect::<Result<_>>()?))
+    }
+
+    /// The array whose items a function yields as rows, if it is such a one.
+    pub(super) fn unnested(&mut self, name: &str, args: &[&ast::Expr]) -> Result<Option<Array>> {
+        match (CUTTERS.iter().find(|(_, as_rows)| *as_rows == name), args) {
+            (Some((function, _)), _) => self.cut(function, args).map(Some),
+            (None, [array]) if name == "unnest" => self.array(array).map(Some),
+            _ => Ok(None),
+        }
+    }
+
+    /// The operator that counts an array's items, and its column.
+    pub(super) fn positions(&self, array: &Array) -> Result<(Var, Op)> {
+        Ok((self.context.var(Type::Int4), Op::Series { start: integer(1), stop: array.length()?, step: integer(1) }))
+    }
+
+    /// `array[position]`
+    pub(super) fn item(&self, array: Array, position: Expr) -> Result<Expr> {
+        match array {
+            Array::Listed(items) => {
+                let branch =
+                    |(item, at)| Ok((compare(self.charge(position.clone())?, Comparison::Eq, integer(at)), item));
+                first_of(items.into_iter().zip(1..).map(branch).collect::<Result<_>>()?)
+            }
+            Array::Cut(function, args) => {
+                Ok(scalar::resolve(&format!("{function} item"), [args, vec![position]].concat())?)
+            }
+        }
+    }
+
+    /// `json -> key`, as a text that is still JSON.
+    pub(super) fn json_member(&mut self, json: &ast::Expr, key: &ast::Expr) -> Result<Expr> {
+        let json = match json {
+            ast::Expr::Nested(inner) => return self.nested(|binder| binder.json_member(inner, key)),
+            ast::Expr::BinaryOp { left, op: BinaryOperator::Arrow, right } => {
+                self.nested(|binder| binder.json_member(left, right))?
+            }
+            ast::Expr::Cast { expr, data_type: DataType::JSON | DataType::JSONB, .. } => self.expr(expr)?,
+            _ => {
+                return Err(
+                    Error::unsupported("a JSON value").hint("Cast a text where it is read: payload::json ->> 'key'.")
+                );
+            }
+        };
+        Ok(scalar::resolve("json member", vec![json, self.expr(key)?])?)
+    }
+
     /// `left op ANY (array)` and `left op ALL (array)`.
     pub(super) fn over_array(
         &mut self,
@@ -18,7 +103,17 @@ impl Binder<'_> {
         array: &ast::Expr,
         all: bool,
     ) -> Result<Expr> {
-        let (left, op, items) = (self.expr(left)?, op.to_string(), self.array_items(array)?);
+        let (left, op) = (self.expr(left)?, op.to_string());
+        let items = match (self.array(array)?, op.as_str(), all) {
+            (Array::Listed(items), ..) => items,
+            (Array::Cut("string_to_array", args), "=", false) => {
+                // Even NULL is not in an empty array.
+                let is_empty = binary("=", args[0].clone(), text(""))?;
+                let has = scalar::resolve("string_to_array has", [args, vec![left]].concat())?;
+                return Ok(if_else(is_empty, boolean(false), has));
+            }
+            _ => return Err(Error::unsupported(format_args!("{op} with all items of {array}"))),
+        };
         match (op.as_str(), all, items.len()) {
             ("=", false, 1..) => Ok(scalar::in_list(left, items)?),
             ("<>", true, 1..) => Ok(not(scalar::in_list(left, items)?)),
@@ -39,14 +134,6 @@ impl Binder<'_> {
             }
             _ => array_elements(&self.expr(array)?),
         }
-    }
-
-    /// `array[position]`
-    pub(super) fn array_item(&mut self, array: &ast::Expr, position: &ast::Expr) -> Result<Expr> {
-        let position = scalar::assign(self.expr_near(position, Type::Int4)?, Type::Int4)?;
-        let items = self.array_items(array)?;
-        let branch = |(item, at)| Ok((compare(self.charge(position.clone())?, Comparison::Eq, integer(at)), item));
-        first_of(items.into_iter().zip(1..).map(branch).collect::<Result<_>>()?)
     }
 
     pub(super) fn array_position(&mut self, array: &ast::Expr, wanted: &ast::Expr) -> Result<Expr> {

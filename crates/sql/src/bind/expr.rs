@@ -61,6 +61,9 @@ impl Binder<'_> {
             E::UnaryOp { op: UnaryOperator::Minus, expr } => self.negative(expr)?,
             E::UnaryOp { op, expr } => scalar::unary(&op.to_string(), self.expr(expr)?)?,
             E::BinaryOp { left, op: BinaryOperator::Overlaps, right } => self.overlaps(left, right)?,
+            E::BinaryOp { left, op: BinaryOperator::LongArrow, right } => {
+                scalar::resolve("json text", vec![self.json_member(left, right)?])?
+            }
             E::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
                 let operands = left_chain(written, op).into_iter().map(|operand| self.condition(operand));
                 let function = if *op == BinaryOperator::And { Function::And } else { Function::Or };

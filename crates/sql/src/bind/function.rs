@@ -1,6 +1,6 @@
 //! Calls: which kind of function a name is, and the functions that have a syntax of their own.
 
-use freshet_plan::{Comparison, Expr, Type};
+use freshet_plan::{Comparison, Expr, Op, Type};
 use freshet_scalar as scalar;
 use sqlparser::ast::{
     self, AccessExpr, CeilFloorKind, DataType, DateTimeField, DuplicateTreatment, FunctionArg, FunctionArgExpr,
@@ -13,6 +13,7 @@ use super::literal::{cast, named_type};
 use super::names::trim_function;
 use super::{Binder, Clause};
 use crate::error::refuse;
+use crate::rel::Var;
 use crate::rel::exprs::{and, boolean, compare, if_else, integer, is_not_null, null, or, text};
 use crate::syntax::{builtin_name, identifier, relation_name};
 use crate::{Condition, Error, Result};
@@ -137,11 +138,21 @@ impl Binder<'_> {
             (_, [arg]) if let Some(ty) = named_type(name) => Ok(scalar::cast(self.expr(arg)?, ty)?),
             ("grouping", args @ [_, ..]) => self.grouping(args),
             ("generate_series", args) => {
-                refuse(self.level().clause != Clause::Output, "generate_series outside FROM and the select list")?;
-                let (var, series) = self.series(args)?;
-                let (var, known) = self.level().series.get_or_insert((var, series.clone()));
-                refuse(*known != series, "a second generate_series in one select list")?;
-                Ok(var.expr())
+                let series = self.series(args)?;
+                self.output_series(series)
+            }
+            ("cardinality", [array]) => self.array(array)?.length(),
+            ("array_length", [array, dimension]) => {
+                let is_first = scalar::binary("=", self.expr(dimension)?, integer(1))?;
+                Ok(if_else(
+                    is_first,
+                    scalar::resolve("nullif", vec![self.array(array)?.length()?, integer(0)])?,
+                    null(Type::Int4),
+                ))
+            }
+            (_, args) if let Some(array) = self.unnested(name, args)? => {
+                let position = self.output_series(self.positions(&array)?)?;
+                self.item(array, position)
             }
             _ if VOLATILE.contains(&name) => Err(Error::unsupported(format_args!("the volatile function {name}"))
                 .hint(
@@ -149,6 +160,14 @@ impl Binder<'_> {
                 )),
             (_, args) => self.call(name, args),
         }
+    }
+
+    /// The column of a function in the select list that yields rows. Several of one length go side by side.
+    fn output_series(&mut self, (var, series): (Var, Op)) -> Result<Expr> {
+        refuse(self.level().clause != Clause::Output, "a function that yields rows, outside FROM and the select list")?;
+        let (var, known) = self.level().series.get_or_insert((var, series.clone()));
+        refuse(*known != series, "a second function that yields other rows in one select list")?;
+        Ok(var.expr())
     }
 
     pub(super) fn call(&mut self, name: &str, written: &[&ast::Expr]) -> Result<Expr> {
@@ -260,7 +279,10 @@ impl Binder<'_> {
             {
                 match Call::array_agg(root) {
                     Some(array) => self.element(&array, index),
-                    None => self.array_item(root, index),
+                    None => {
+                        let (array, position) = (self.array(root)?, self.expr_near(index, Type::Int4)?);
+                        self.item(array, scalar::assign(position, Type::Int4)?)
+                    }
                 }
             }
             E::Array(_) | E::Tuple(_) => Err(Error::unsupported(format_args!("{written} as a value"))

@@ -19,6 +19,7 @@ fn own_name(expr: &Expr) -> Option<String> {
         Expr::Nested(inner) | Expr::Cast { expr: inner, .. } | Expr::Collate { expr: inner, .. } => {
             return own_name(inner);
         }
+        Expr::CompoundFieldAccess { root, .. } => return own_name(root),
         Expr::Case { else_result, .. } => return own_name(else_result.as_ref()?),
         Expr::Subquery(query) => return first_column(&query.body),
         Expr::Exists { negated: false, .. } => "exists",

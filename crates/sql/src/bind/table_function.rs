@@ -4,6 +4,7 @@ use freshet_plan::{AggregateFunction, Comparison, Expr, Op, Type, Value, WindowC
 use freshet_scalar::{self as scalar, binary};
 use sqlparser::ast::{self, FunctionArguments, TableFactor};
 
+use super::array::Array;
 use super::function::positional;
 use super::scope::Scope;
 use super::{Binder, Query};
@@ -52,7 +53,7 @@ impl Binder<'_> {
         let names = vec![column, "ordinality".to_owned()];
         let mut query = match (call.name.as_str(), args) {
             ("generate_series", _) => self.series_rows(args, names)?,
-            ("unnest", [array]) => self.unnest(array, names)?,
+            (name, _) if let Some(array) = self.unnested(name, args)? => self.unnest(array, names)?,
             ("tumble" | "hop" | "session", [table, time, rest @ ..]) => {
                 refuse(call.with_ordinality, "WITH ORDINALITY on a window")?;
                 return self.time_windows(&call.name, table, time, rest);
@@ -107,8 +108,13 @@ impl Binder<'_> {
         Ok(Query { rel: rel.then(series, vec![var]), names, outputs, order: Vec::new() })
     }
 
-    fn unnest(&mut self, array: &ast::Expr, names: Vec<String>) -> Result<Query> {
-        let items = self.array_items(array)?;
+    fn unnest(&mut self, array: Array, names: Vec<String>) -> Result<Query> {
+        let Array::Listed(items) = array else {
+            let ((position, series), mut rel) = (self.positions(&array)?, Rel::unit());
+            self.attach(&mut rel, op_exprs(&series))?;
+            let outputs = vec![self.item(array, position.expr())?, scalar::cast(position.expr(), Type::Int8)?];
+            return Ok(Query { rel: rel.then(series, vec![position]), names, outputs, order: Vec::new() });
+        };
         refuse(items.is_empty(), "unnest of an empty array")?;
         let mut rows = Vec::new();
         for (item, ordinal) in items.into_iter().zip(1..) {
