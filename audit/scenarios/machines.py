@@ -63,7 +63,7 @@ async def wrong_clocks(cluster, traffic, rng):
 
 @scenario(own_machines=True, relayed=True)
 async def split_pairs(cluster, traffic, rng):
-    """Two nodes can't reach each other, and both reach all others. Only a gateway may then fall behind."""
+    """Two nodes can't reach each other, and both reach all others. Results must go on, also on such a gateway."""
     for others in (["w2"], ["leader"], ["w2", "w3"], ["g1"]):
         await settled(cluster, traffic)
         one, others = rng.choice(["w1", "w4"]), [await leader(traffic) if each == "leader" else each for each in others]
@@ -71,7 +71,7 @@ async def split_pairs(cluster, traffic, rng):
         for target, source in pairs:
             cluster.relays[target].shunned.add(cluster.machines[source].address)
         if others == ["g1"]:
-            traffic.clients.gateways = cluster.gateways[1:]
+            traffic.clients.gateways = cluster.gateways[:1]
         await outlast(traffic, f"{one} and {others} can't reach each other")
         traffic.clients.gateways = cluster.gateways
         await cluster.crash("w3")
