@@ -8,6 +8,10 @@ use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
+/// For a node of one thread whose store is a directory; further requests queue. Each keeps memory of its own, and since
+/// they take turns, the hundreds that one restore would start are never idle for long enough to end.
+const FILE_THREADS_MAX: usize = 32;
+
 #[derive(clap::Args)]
 #[command(next_help_heading = "Logs")]
 pub struct LogFlags {
@@ -31,6 +35,9 @@ pub fn run(logs: &LogFlags, threads: Option<usize>, command: impl Future<Output 
     let mut runtime = if threads == Some(1) { Builder::new_current_thread() } else { Builder::new_multi_thread() };
     if let Some(threads) = threads {
         runtime.worker_threads(threads);
+    }
+    if threads == Some(1) {
+        runtime.max_blocking_threads(FILE_THREADS_MAX);
     }
     let runtime = runtime.enable_all().build()?;
     let outcome = runtime.block_on(command);
