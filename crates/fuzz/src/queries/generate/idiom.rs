@@ -5,6 +5,7 @@
 
 use super::expression::COMPARISONS;
 use super::{Class, Generator, Relation};
+use crate::queries::marks;
 
 const IDIOMS: &str = include_str!("idioms.txt");
 
@@ -36,7 +37,9 @@ impl Generator {
         let sql = sql.replace("$s", &a);
         let sql =
             sql.replace("$a", &format!("{a} a")).replace("$b", &format!("{b} b")).replace("$e", &format!("{b} e"));
-        Relation { sql: format!("({sql})"), classes: vec![Class::Int, class], rows }
+        // PostgreSQL 15 gives wrong rows if a correlated condition on a window's count gets to end the window early.
+        let fence = marks::dialects("", " OFFSET 0");
+        Relation { sql: format!("(SELECT * FROM ({sql}) idiom{fence})"), classes: vec![Class::Int, class], rows }
     }
 
     /// Also gives the class of its `x`, and a guess at its rows.
