@@ -54,3 +54,4 @@ next_id_{n}: SELECT count(*) FROM requests a JOIN errors e ON e.request_id = a.i
 ratio_{n}: SELECT count(*) FROM requests a JOIN errors e ON e.request_id = a.id WHERE e.code = {n} AND a.millis * 2 > e.code;
 asof_{n}: SELECT r.id, (SELECT state FROM tickets t WHERE t.user_id = r.user_id AND t.opened_at <= r.at ORDER BY opened_at DESC, id LIMIT 1) FROM requests r WHERE tenant = {n};
 lateral_{n}: SELECT u.id, r.id AS r FROM users u, LATERAL (SELECT id FROM requests WHERE user_id = u.id ORDER BY at DESC, id LIMIT 3) r WHERE u.tenant = {n};
+listed_{n}: SELECT user_id, sum(millis) FROM requests WHERE tenant IN ({n}, {n} + 2) GROUP BY 1 ORDER BY 2 DESC, 1 LIMIT 10;

@@ -17,14 +17,18 @@ use indexmap::IndexSet;
 
 use crate::demand::Read;
 use crate::predicates::{conjuncts, implied};
-use crate::sources::{Conjuncts, Source, Sources};
+use crate::sources::{Conjuncts, Source, Sources, fingerprint};
 
 /// A row that one member wants costs something for each of the others.
 const MEMBERS_MAX: usize = 32;
 
+/// So many equal aggregates that each pick a part of one column are taken to pick different parts, and stay apart.
+const FAMILY_MIN: usize = 16;
+
 /// The members of the league of each aggregate that is in one, in the order of their outputs.
 pub fn leagues(sources: &Sources) -> HashMap<Fingerprint, Vec<Fingerprint>> {
     let mut alike: BTreeMap<_, BTreeSet<Fingerprint>> = BTreeMap::new();
+    let mut families: BTreeMap<_, Vec<Fingerprint>> = BTreeMap::new();
     for (contents, source) in &sources.sources {
         if let Source::Aggregate { parts, append_only, cutoff: Some(_) } = source
             && let [(rows, aggregate)] = &parts[..]
@@ -33,9 +37,17 @@ pub fn leagues(sources: &Sources) -> HashMap<Fingerprint, Vec<Fingerprint>> {
         {
             let tap = (rows.source, Read::new(rows, aggregate.exprs()).last_lookup(sources));
             alike.entry((tap, &aggregate.group, append_only)).or_default().insert(*contents);
+            for term in narrowed(&rows.filter) {
+                families
+                    .entry((fingerprint(&(rows.source, aggregate)), term, rows.filter.len()))
+                    .or_default()
+                    .push(*contents);
+            }
         }
     }
-    let alike: Vec<_> = alike.into_values().map(Vec::from_iter).collect();
+    let apart: BTreeSet<_> = families.into_values().filter(|family| family.len() >= FAMILY_MIN).flatten().collect();
+    alike.values_mut().for_each(|alike| alike.retain(|contents| !apart.contains(contents)));
+    let alike: Vec<_> = alike.into_values().filter(|alike| !alike.is_empty()).map(Vec::from_iter).collect();
     let leagues = alike.iter().flat_map(|alike| alike.chunks(alike.len().div_ceil(alike.len().div_ceil(MEMBERS_MAX))));
     let leagues = leagues.filter(|members| members.len() > 1);
     leagues.flat_map(|members| members.iter().map(|member| (*member, members.to_vec()))).collect()
@@ -44,6 +56,21 @@ pub fn leagues(sources: &Sources) -> HashMap<Fingerprint, Vec<Fingerprint>> {
 /// A view with such a filter takes few rows, and others like it take other ones.
 fn is_pin(conjunct: &Expr) -> bool {
     matches!(conjunct.kind, ExprKind::Call(Function::Compare(Comparison::Eq), _))
+}
+
+/// The terms that a filter confines to a list, a pattern or a range with two ends.
+fn narrowed(filter: &Conjuncts) -> BTreeSet<&Expr> {
+    let (mut narrowed, mut bounded) = (BTreeSet::new(), BTreeSet::new());
+    for conjunct in filter {
+        match &conjunct.kind {
+            ExprKind::Call(Function::Compare(_), args) if bounded.insert(&args[0]) => {}
+            ExprKind::Call(Function::Compare(_) | Function::In | Function::Named(_), args) => {
+                _ = narrowed.insert(&args[0])
+            }
+            _ => {}
+        }
+    }
+    narrowed
 }
 
 /// The members' pre-aggregations as one, and their cutoffs over that.

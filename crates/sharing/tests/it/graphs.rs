@@ -198,3 +198,15 @@ fn a_product_of_short_numbers_is_known_not_to_fail() {
         assert_eq!(cluster.count(is_join), joins);
     }
 }
+
+#[test]
+fn rankings_of_many_narrow_parts_stay_apart() {
+    for (filter, aggregates) in [("price > $n", 1), ("price IN ($n, 99)", 20), ("price BETWEEN $n AND $n + 1", 20)] {
+        let view = |n: i32| {
+            let query = format!("SELECT item, count(*) FROM sales WHERE {filter} GROUP BY 1 ORDER BY 2 DESC LIMIT 3");
+            format!("CREATE MATERIALIZED VIEW v{n} AS {};", query.replace("$n", &n.to_string()))
+        };
+        let cluster = Cluster::new(1, &(TABLES.to_owned() + &(0..20).map(view).collect::<String>()));
+        assert_eq!(cluster.count(|task| matches!(task, Task::Totals(_))), aggregates, "{filter}");
+    }
+}
