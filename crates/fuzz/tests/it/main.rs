@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use freshet_fuzz::campaign::{Campaign, Report};
 use freshet_fuzz::postgres::Server;
+use freshet_fuzz::workloads::{Scale, Workload, measure};
 use freshet_fuzz::{decoders, expressions, queries};
 
 fn seeds(count: u64) -> Campaign {
@@ -37,5 +38,14 @@ fn scalar_functions_equal_postgres() -> anyhow::Result<()> {
 fn decoders_survive_damage() -> anyhow::Result<()> {
     let report = decoders::run(&seeds(500), None)?;
     assert_clean(&report, &[("arrow: accepted", 10), ("sql: accepted", 10), ("block: accepted", 10)]);
+    Ok(())
+}
+
+#[test]
+fn workloads_can_be_planned_and_run() -> anyhow::Result<()> {
+    for file in std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/workloads"))? {
+        let workload = Workload::parse(&std::fs::read_to_string(file?.path())?)?;
+        measure(&workload, Scale { rounds: 2, events: 200, family: 5, seed: 0 })?;
+    }
     Ok(())
 }
