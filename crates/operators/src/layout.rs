@@ -44,7 +44,7 @@ impl Layout {
         let sorted = exprs.len();
         let position = |column: usize| {
             // Keys are canonical, which for these types loses something.
-            let lossy = matches!(types[column], Type::Float4 | Type::Float8 | Type::Interval);
+            let lossy = !types[column].has_one_form();
             exprs[..sorted].iter().position(|expr| !lossy && expr.as_column() == Some(column)).unwrap_or_else(|| {
                 exprs.push(Expr::column(column, types[column]));
                 exprs.len() - 1

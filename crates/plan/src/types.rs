@@ -37,6 +37,13 @@ pub enum Type {
     Interval,
 }
 
+impl Type {
+    /// Whether equal values are the same value. Not so `0` and `-0`, or `1 day` and `24 hours`.
+    pub fn has_one_form(self) -> bool {
+        !matches!(self, Self::Float4 | Self::Float8 | Self::Interval)
+    }
+}
+
 /// One value of a type that is known from its context.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Value {

@@ -2,7 +2,7 @@
 //!
 //! Tables are left alone: views that join the same ones share the join, and filter after it.
 
-use freshet_plan::{Comparison, Expr, JoinKind, Op, Type, Value};
+use freshet_plan::{Comparison, Expr, JoinKind, Op, Value};
 use freshet_scalar::{can_fail, fold};
 
 use crate::rel::Rel;
@@ -37,8 +37,7 @@ fn constant(rel: &Rel, expr: &Expr) -> Option<Expr> {
 }
 
 fn column_constant(rel: &Rel, column: &Expr) -> Option<Expr> {
-    // Equal values of these types can differ.
-    let id = column.as_column().filter(|_| !matches!(column.ty, Type::Float4 | Type::Float8 | Type::Interval))?;
+    let id = column.as_column().filter(|_| column.ty.has_one_form())?;
     let defined =
         |exprs: &[Expr]| constant(&rel.inputs[0], exprs.get(rel.defines.iter().position(|var| var.id == id)?)?);
     let (own, inputs) = match &rel.op {

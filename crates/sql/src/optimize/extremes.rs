@@ -6,7 +6,7 @@ use freshet_plan::{AggregateFunction, Comparison, Expr, ExprKind, Function, Join
 use freshet_scalar::can_fail;
 
 use crate::Result;
-use crate::rel::exprs::{aggregate, as_key, compare, is_over, null, or, reads_any, replace};
+use crate::rel::exprs::{aggregate, as_across, as_key, compare, null, or, reads_any, replace};
 use crate::rel::{Context, Rel};
 
 pub fn keep_extremes(context: &Context, mut rel: Rel) -> Result<Rel> {
@@ -69,10 +69,7 @@ impl Inequality {
             }
         }
         let [conjunct] = &others[..] else { return None };
-        let ExprKind::Call(Function::Compare(comparison), sides) = &conjunct.kind else { return None };
-        let both_ways = [(&sides[0], *comparison, &sides[1]), (&sides[1], comparison.flipped(), &sides[0])];
-        let (own, comparison, other) =
-            both_ways.into_iter().find(|(a, _, b)| is_over(a, &left) && is_over(b, &right))?;
+        let (own, comparison, other) = as_across(conjunct, &left, &right)?;
         let is_single = join.inputs[1].dependencies(context).is_key(keys.iter().filter_map(Expr::as_column).collect());
         let operands = [own.clone(), other.clone()];
         (!is_single && !can_fail(other)).then(|| Self { keys, comparison, operands, conjunct: conjunct.clone() })

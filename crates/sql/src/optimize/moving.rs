@@ -5,13 +5,14 @@
 //! `GROUP BY at > now() - '1 hour'`: each row is repeated once for each possible outcome, and a semi join
 //! keeps the copy whose outcome is the true one.
 
-use freshet_plan::{Comparison, Expr, ExprKind, Function, JoinKind, Op, Type};
+use freshet_plan::{Comparison, Expr, Function, JoinKind, Op, Type};
 use freshet_scalar::is_tame;
 
 use super::differences::separate;
 use crate::Result;
 use crate::rel::exprs::{
-    args, boolean, compare, if_else, integer, intern, is_not_null, is_null, is_over, null, reads_any, replace,
+    args, as_across, boolean, compare, if_else, integer, intern, is_not_null, is_null, is_over, null, reads_any,
+    replace,
 };
 use crate::rel::{Context, Ids, Rel, Var, is_null_with, never_null};
 
@@ -101,9 +102,7 @@ fn mark_comparisons(context: &Context, rel: &mut Rel, value: &Rel) -> Result<boo
 /// The expression as an inequality of something steady with something moving, in that order.
 pub fn as_comparison(expr: &Expr, steady: &Ids, moving: &Ids) -> Option<Expr> {
     let expr = separate(expr, steady, moving).unwrap_or_else(|| expr.clone());
-    let ExprKind::Call(Function::Compare(comparison), sides) = &expr.kind else { return None };
-    let both_ways = [(&sides[0], *comparison, &sides[1]), (&sides[1], comparison.flipped(), &sides[0])];
-    let (left, comparison, right) = both_ways.into_iter().find(|(a, _, b)| is_over(a, steady) && is_over(b, moving))?;
+    let (left, comparison, right) = as_across(&expr, steady, moving)?;
     let fits = comparison != Comparison::NotEq && is_tame(left) && is_tame(right);
     fits.then(|| compare(left.clone(), comparison, right.clone()))
 }

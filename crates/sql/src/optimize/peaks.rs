@@ -4,7 +4,7 @@
 //! plan, where two spellings of the same rows are equal.
 
 use freshet_plan::{
-    AggregateFunction, Comparison, Counting, Expr, ExprKind, Function, Join, JoinKind, Op, Plan, SortKey, TopN, Type,
+    AggregateFunction, Comparison, Counting, Expr, ExprKind, Function, Join, JoinKind, Op, Plan, SortKey, TopN,
 };
 
 use super::lower::{filter, identity, project};
@@ -32,8 +32,8 @@ fn peaks(plan: &Plan, join: &Join, side: usize) -> Option<Plan> {
         _ => return None,
     };
     let ((base, wanted), (other_base, mut ranked)) = (unfiltered(rows), unfiltered(&extremes.inputs[0]));
-    // Equal values of these types can differ, so a row's own can't stand for the aggregate's.
-    let are_exact = !extremes.types.iter().any(|ty| matches!(ty, Type::Float4 | Type::Float8 | Type::Interval));
+    // Only then can a row's own value stand for the aggregate's.
+    let are_exact = extremes.types.iter().all(|ty| ty.has_one_form());
     if base != other_base || join.kind == JoinKind::Inner && !are_exact {
         return None;
     }

@@ -153,6 +153,13 @@ pub fn as_key<'a>(conjunct: &'a Expr, left: &Ids, right: &Ids) -> Option<Equalit
     equalities(conjunct).find(|equality| is_over(equality.left, left) && is_over(equality.right, right))
 }
 
+/// The expression as a comparison of something over the first columns with something over the second, in that order.
+pub fn as_across<'a>(expr: &'a Expr, first: &Ids, second: &Ids) -> Option<(&'a Expr, Comparison, &'a Expr)> {
+    let ExprKind::Call(Function::Compare(comparison), sides) = &expr.kind else { return None };
+    let both_ways = [(&sides[0], *comparison, &sides[1]), (&sides[1], comparison.flipped(), &sides[0])];
+    both_ways.into_iter().find(|(a, _, b)| is_over(a, first) && is_over(b, second))
+}
+
 /// The position of `item`, which is added unless it is there.
 pub fn intern<T: PartialEq>(items: &mut Vec<T>, item: T) -> usize {
     items.iter().position(|other| *other == item).unwrap_or_else(|| {

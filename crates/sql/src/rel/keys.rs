@@ -84,8 +84,7 @@ impl Dependencies {
 /// The column whose value can be told from the expression's.
 fn recoverable_column(expr: &Expr) -> Option<usize> {
     match &expr.kind {
-        // Equal values of these types can differ: 0 and -0, '1 day' and '24 hours'.
-        _ if matches!(expr.ty, Type::Float4 | Type::Float8 | Type::Interval) => None,
+        _ if !expr.ty.has_one_form() => None,
         ExprKind::Column(id) => Some(*id),
         ExprKind::Call(Function::Cast, args) => match (args[0].ty, expr.ty) {
             (Type::Int2 | Type::Int4 | Type::Int8, Type::Int4 | Type::Int8 | Type::Numeric { .. } | Type::Text) => {
