@@ -36,49 +36,12 @@ pub fn take(bytes: &mut &[u8]) -> Option<u64> {
 
 #[inline]
 pub fn put_signed(out: &mut Vec<u8>, value: i64) {
-    put(out, zigzag(value));
+    put(out, ((value << 1) ^ (value >> 63)) as u64);
 }
 
 #[inline]
 pub fn take_signed(bytes: &mut &[u8]) -> Option<i64> {
-    take(bytes).map(unzigzag)
-}
-
-/// Makes numbers of either sign small if they are near zero.
-#[inline]
-pub fn zigzag(value: i64) -> u64 {
-    ((value << 1) ^ (value >> 63)) as u64
-}
-
-#[inline]
-pub fn unzigzag(value: u64) -> i64 {
-    (value >> 1) as i64 ^ -((value & 1) as i64)
-}
-
-/// As [`put`], for numbers whose lengths can't be predicted: those of up to four bytes take no branch.
-#[inline(always)]
-pub fn put_evenly(out: &mut Vec<u8>, value: u64) {
-    if value >= 1 << 28 {
-        return put(out, value);
-    }
-    let (len, value) = (len(value), value as u32);
-    let spread = (0..4).fold(0, |word, byte| word | (value << byte) & (0x7f << (8 * byte)));
-    let end = out.len() + len;
-    out.extend_from_slice(&(spread | (0x80_8080 >> (32 - 8 * len))).to_le_bytes());
-    out.truncate(end);
-}
-
-/// Likewise as [`take`].
-#[inline(always)]
-pub fn take_evenly(bytes: &mut &[u8]) -> Option<u64> {
-    let word = bytes.first_chunk().map_or(u32::MAX, |word| u32::from_le_bytes(*word));
-    let lasts = !word & 0x8080_8080;
-    if lasts == 0 {
-        return take(bytes);
-    }
-    let word = word & (lasts ^ (lasts - 1));
-    *bytes = &bytes[lasts.trailing_zeros() as usize / 8 + 1..];
-    Some((0..4).fold(0, |value, byte| value | (word & (0x7f << (8 * byte))) >> byte).into())
+    take(bytes).map(|zigzag| (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
 }
 
 /// Writes the bytes after their length.

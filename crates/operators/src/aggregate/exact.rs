@@ -142,7 +142,7 @@ impl Exact {
     #[inline(always)]
     pub fn write_integer(integer: i128, out: &mut Vec<u8>) {
         if integer.unsigned_abs() < PLAIN_END {
-            varint::put_evenly(out, varint::zigzag((integer as i64) << 1));
+            varint::put_signed(out, (integer as i64) << 1);
         } else {
             Self::integer(integer).write(out);
         }
@@ -152,7 +152,7 @@ impl Exact {
     #[inline(always)]
     pub fn take_plain(bytes: &mut &[u8]) -> Option<i64> {
         let mut rest = *bytes;
-        let head = varint::take_evenly(&mut rest).map(varint::unzigzag).filter(|head| head & 1 == 0)?;
+        let head = varint::take_signed(&mut rest).filter(|head| head & 1 == 0)?;
         *bytes = rest;
         Some(head >> 1)
     }
