@@ -1,7 +1,7 @@
 //! Decides what each join keeps: the columns that any reader needs, of the rows that any reader may want.
 //!
 //! With one reader this puts its filters back below the join, where they were. All lookups of a source form one chain,
-//! narrow tables first, and each reader leaves the chain after the last lookup that it needs.
+//! narrow tables first, and each reader asks nothing of the chain after the last lookup that it needs.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -27,9 +27,37 @@ impl Read {
 
     /// The last lookup that it needs, as a position in [`Sources::lookups`].
     pub fn last_lookup(&self, sources: &Sources) -> Option<usize> {
+        sources.lookups_for(self.rows.source, &self.all_columns()).pop_last()
+    }
+
+    /// The source, or the alias of the lookup, after which it can first be read.
+    pub fn first_tap(&self, sources: &Sources) -> Fingerprint {
+        let lookup = self.last_lookup(sources).and_then(|index| sources.lookups.get_index(index));
+        lookup.map_or(self.rows.source, |(alias, _)| *alias)
+    }
+
+    /// Likewise the last, if it needs any lookup: later ones may pass on all its rows and columns anyway. Aggregates
+    /// meet there, so that each column is prepared once for all of them, and not again after each lookup.
+    pub fn last_tap(&self, sources: &Sources, shapes: &Shapes) -> Fingerprint {
+        let Some(first) = self.last_lookup(sources) else { return self.rows.source };
+        let (mut tap, columns) = (self.first_tap(sources), self.all_columns());
+        for next in sources.lookups.keys().skip(first + 1).filter_map(|alias| shapes.get(alias)) {
+            if next.kind == JoinKind::Left
+                && next.left.rows.source == self.rows.source
+                && next.left.rows.filter.is_empty()
+                && columns.keys().all(|name| next.left.columns.contains_key(name))
+                && next.left.first_tap(sources) == tap
+            {
+                tap = next.alias;
+            }
+        }
+        tap
+    }
+
+    fn all_columns(&self) -> Columns {
         let mut columns = columns_of(&self.rows.filter);
         columns.extend(&self.columns);
-        sources.lookups_for(self.rows.source, &columns).pop_last()
+        columns
     }
 }
 
@@ -47,7 +75,9 @@ pub struct Shape {
 }
 
 /// The shape of each join, by its fingerprint, and of each lookup that is used, by its alias.
-pub fn shapes(sources: &Sources) -> HashMap<Fingerprint, Shape> {
+pub type Shapes = HashMap<Fingerprint, Shape>;
+
+pub fn shapes(sources: &Sources) -> Shapes {
     let mut demand = Demand { sources, reads: HashMap::new() };
     let mut shapes = HashMap::new();
     let mut chains: HashMap<Fingerprint, Vec<usize>> = HashMap::new();

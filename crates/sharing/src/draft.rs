@@ -9,7 +9,7 @@ use freshet_plan::{
 use indexmap::IndexMap;
 
 use crate::circuit::{Edge, Part, Via};
-use crate::demand::{Read, Shape, shapes};
+use crate::demand::{Read, Shapes, shapes};
 use crate::leagues::{leagues, merge};
 use crate::predicates::can_fail;
 use crate::sources::{Columns, Conjuncts, Name, Query, Rows, Source, Sources, aliased, fingerprint};
@@ -20,7 +20,8 @@ pub type Draft = IndexMap<Fingerprint, Part<Fingerprint>>;
 
 /// The nodes that these sources need.
 pub fn draft(sources: &Sources, roots: impl IntoIterator<Item = Fingerprint>) -> Draft {
-    let (shapes, leagues) = (shapes(sources), leagues(sources));
+    let shapes = &shapes(sources);
+    let leagues = leagues(sources, shapes);
     let mut drafter = Drafter { sources, shapes, leagues, taps: HashMap::new(), draft: Draft::new() };
     roots.into_iter().for_each(|root| _ = drafter.tap_of(root));
     drafter.draft
@@ -51,7 +52,7 @@ impl Tap {
 
 struct Drafter<'a> {
     sources: &'a Sources,
-    shapes: HashMap<Fingerprint, Shape>,
+    shapes: &'a Shapes,
     leagues: HashMap<Fingerprint, Vec<Fingerprint>>,
     taps: HashMap<Fingerprint, Tap>,
     draft: Draft,
@@ -97,7 +98,7 @@ impl Drafter<'_> {
     /// Returns it with the edge that it belongs on.
     fn partial(&mut self, rows: &Rows, aggregate: &Aggregate, append_only: bool) -> (Edge<Fingerprint>, Partial) {
         let (read, mut aggregate) = (Read::new(rows, aggregate.exprs()), aggregate.clone());
-        let tap = self.tap(&read);
+        let tap = self.tap_of(read.last_tap(self.sources, self.shapes));
         aggregate.exprs_mut().for_each(|expr| *expr = tap.place(expr));
         (tap.edge(Via::Whole), Partial { filter: tap.filter(&read), aggregate, append_only })
     }
@@ -124,7 +125,7 @@ impl Drafter<'_> {
     }
 
     fn join(&mut self, name: Fingerprint) -> Tap {
-        let shape = self.shapes.remove(&name).expect("each join that is read has a shape");
+        let shape = self.shapes.get(&name).expect("each join that is read has a shape");
         let listed = |columns: &Columns| columns.iter().map(|(name, ty)| (*name, *ty)).collect::<Vec<_>>();
         let (left, right) = (listed(&shape.left.columns), listed(&shape.right.columns));
         let inputs = [(&shape.left, &left), (&shape.right, &right)].map(|(read, columns)| {
@@ -143,11 +144,11 @@ impl Drafter<'_> {
         if matches!(shape.kind, JoinKind::Semi | JoinKind::Anti) {
             columns.truncate(left.len());
         }
-        let node = fingerprint(&shape);
+        let node = fingerprint(shape);
         let task = Task::Op(Op::Join(Join { kind: shape.kind, keys, condition }));
         let outputs = vec![columns.iter().map(|column| column.1).collect()];
         self.draft.insert(node, Part { task, inputs: inputs.into(), outputs });
-        Tap { node, output: 0, columns, holds: shape.holds }
+        Tap { node, output: 0, columns, holds: shape.holds.clone() }
     }
 
     fn query(&mut self, query: &Query) -> Edge<Fingerprint> {
@@ -155,17 +156,12 @@ impl Drafter<'_> {
     }
 
     fn select(&mut self, read: &Read, columns: &[Expr]) -> Edge<Fingerprint> {
-        let tap = self.tap(read);
+        let tap = self.tap_of(read.first_tap(self.sources));
         let (filter, columns) = (tap.filter(read), columns.iter().map(|expr| tap.place(expr)).collect());
         let selection = Selection { lenient: read.lenient && filter.iter().any(can_fail), filter, columns };
         let is_whole = selection.filter.is_empty()
             && selection.columns.iter().map(Expr::as_column).eq((0..tap.columns.len()).map(Some));
         tap.edge(if is_whole { Via::Whole } else { Via::Select(selection) })
-    }
-
-    fn tap(&mut self, read: &Read) -> &Tap {
-        let lookup = read.last_lookup(self.sources).and_then(|index| self.sources.lookups.get_index(index));
-        self.tap_of(lookup.map_or(read.rows.source, |(alias, _)| *alias))
     }
 
     fn tap_of(&mut self, name: Fingerprint) -> &Tap {

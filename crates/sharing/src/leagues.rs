@@ -15,18 +15,18 @@ use freshet_plan::{
 use freshet_scalar::can_fail;
 use indexmap::IndexSet;
 
-use crate::demand::Read;
+use crate::demand::{Read, Shapes};
 use crate::predicates::{conjuncts, implied};
 use crate::sources::{Conjuncts, Source, Sources, fingerprint};
 
 /// A row that one member wants costs something for each of the others.
-const MEMBERS_MAX: usize = 32;
+const MEMBERS_MAX: usize = 64;
 
 /// So many equal aggregates that each pick a part of one column are taken to pick different parts, and stay apart.
 const FAMILY_MIN: usize = 16;
 
 /// The members of the league of each aggregate that is in one, in the order of their outputs.
-pub fn leagues(sources: &Sources) -> HashMap<Fingerprint, Vec<Fingerprint>> {
+pub fn leagues(sources: &Sources, shapes: &Shapes) -> HashMap<Fingerprint, Vec<Fingerprint>> {
     let mut alike: BTreeMap<_, BTreeSet<Fingerprint>> = BTreeMap::new();
     let mut families: BTreeMap<_, Vec<Fingerprint>> = BTreeMap::new();
     for (contents, source) in &sources.sources {
@@ -35,7 +35,7 @@ pub fn leagues(sources: &Sources) -> HashMap<Fingerprint, Vec<Fingerprint>> {
             && !rows.filter.iter().chain(aggregate.exprs()).any(can_fail)
             && !rows.filter.iter().any(is_pin)
         {
-            let tap = (rows.source, Read::new(rows, aggregate.exprs()).last_lookup(sources));
+            let tap = Read::new(rows, aggregate.exprs()).last_tap(sources, shapes);
             alike.entry((tap, &aggregate.group, append_only)).or_default().insert(*contents);
             for term in narrowed(&rows.filter) {
                 families

@@ -210,3 +210,41 @@ fn rankings_of_many_narrow_parts_stay_apart() {
         assert_eq!(cluster.count(|task| matches!(task, Task::Totals(_))), aggregates, "{filter}");
     }
 }
+
+#[test]
+fn rankings_of_the_same_groups_are_one_aggregate() {
+    let ranking = |name, score, filter| {
+        format!(
+            "CREATE MATERIALIZED VIEW {name} AS SELECT item, {score} FROM sales {filter} GROUP BY 1 ORDER BY 2 LIMIT 1;"
+        )
+    };
+    let mut cluster = Cluster::new(1, &(TABLES.to_owned() + &ranking("rare", "count(*)", "")));
+    cluster.write("sales", Insert, "1,7,5,1; 1,8,20,2; 1,8,30,3; 2,9,90,4; 2,9,1,5");
+    cluster.define(&ranking("cheap", "sum(price)", "WHERE price > 10"));
+    assert_eq!([cluster.read("rare"), cluster.read("cheap")], ["7,1", "8,50"]);
+    assert_eq!(cluster.count(|task| matches!(task, Task::Totals(_))), 1);
+}
+
+#[test]
+fn an_error_in_a_league_fails_only_its_own_ranking() {
+    let ranking = |name, sum| {
+        format!("CREATE MATERIALIZED VIEW {name} AS SELECT g, {sum} FROM t GROUP BY 1 ORDER BY count(*) LIMIT 1;")
+    };
+    let views = ranking("large", "sum(x)") + &ranking("small", "sum(g)");
+    let mut cluster = Cluster::new(1, &format!("CREATE TABLE t (g INT, x FLOAT8); {views}"));
+    assert_eq!(cluster.count(|task| matches!(task, Task::Totals(_))), 1);
+    cluster.write("t", Insert, "1,1e308; 1,1e308; 2,0");
+    assert_eq!([cluster.read("large"), cluster.read("small")], ["numeric_value_out_of_range", "2,2"]);
+}
+
+#[test]
+fn aggregates_meet_after_the_last_lookup_that_passes_their_rows() {
+    let view = |name, group| {
+        format!(
+            "CREATE MATERIALIZED VIEW {name} AS SELECT {group}, count(*) FROM sales
+             LEFT JOIN items USING (item) LEFT JOIN shops USING (shop) GROUP BY {group};"
+        )
+    };
+    let cluster = Cluster::new(1, &(TABLES.to_owned() + &view("short", "kind") + &view("long", "kind, city")));
+    assert_eq!(cluster.count(|task| matches!(task, Task::Partials(_))), 1);
+}
