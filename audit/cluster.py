@@ -77,7 +77,8 @@ class Cluster:
                 self.machines[name] = self.machines.get(name) or Machine(self.folder, name)
                 environment |= self.machines[name].environment
             with open(self.folder / f"{name}.log", "ab") as log:
-                self.running[name] = subprocess.Popen(command, stdout=log, stderr=log, env=environment)
+                # In the audit's own process group, a paused node would get SIGHUP when the shell that began it ends.
+                self.running[name] = subprocess.Popen(command, stdout=log, stderr=log, env=environment, process_group=0)
         self.record.note(f"start {' '.join(names)}")
 
     def signal(self, number, names):

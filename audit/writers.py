@@ -18,7 +18,7 @@ SCHEMA = """
 async def clerk(traffic):
     """Writes, updates and deletes slips over PostgreSQL's protocol, without retries.
 
-    A statement applies whole or not at all, one that was answered is read back, and no slip returns to an earlier stage.
+    A statement applies whole or not at all, an answered one is read back, and no slip returns to an earlier stage.
     """
     record, rng, numbers = traffic.record, traffic.rng("clerk"), itertools.count()
     stages = {}  # For each slip, the stages that it may be in, oldest first. None is no rows.

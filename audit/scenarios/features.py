@@ -195,8 +195,8 @@ async def replaced_tables(cluster, traffic, rng):
         for seq in itertools.count(1):
             n = producer * 100_000 + seq
             request = {"data": f"n,twice,word\n{n},{2 * n},w{n}", "params": {"producer": f"p{producer}", "seq": seq}}
-            sent, headers = time.time(), {"Content-Type": "text/csv"}
-            while (answer := await clients.call("POST", "/v1/tables/crates/rows", **request, headers=headers))[0] != 200:
+            sent, request["headers"] = time.time(), {"Content-Type": "text/csv"}
+            while (answer := await clients.call("POST", "/v1/tables/crates/rows", **request))[0] != 200:
                 assert answer[0] == 404, answer  # The table was dropped under it, which does not use up the seq.
             acknowledged[n] = sent, answer[1]["epoch"]
 

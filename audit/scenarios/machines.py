@@ -10,7 +10,7 @@ from .common import WORKERS, leader, outlast, scenario, settled
 
 @scenario(own_machines=True)
 async def power_cuts(cluster, traffic, rng):
-    """The store is a directory, and loses all that was not synced. Some nodes die first, with their writes half done."""
+    """The store is a directory, and loses all that was not synced. Some nodes die first, in mid-write."""
     for _ in range(7):
         for machine in cluster.machines.values():
             machine.knobs.sync_delay_ms = rng.choice([0, 20, 150])

@@ -8,6 +8,7 @@ from .common import scenario, settled
 
 MAYHEM_S = 60
 HANDS = 3  # Each does one fault at a time.
+REQUESTS = ["", "PUT", "GET", "DELETE", "LIST", "PUT .*/state/", "GET .*/state/", "GET .*/segments/"]
 
 
 class Mayhem:
@@ -31,7 +32,7 @@ class Mayhem:
 
     async def stall_store(self, seconds):
         who = self.rng.choice([r"\w+", "w.", "c.", "w1", "w5", "c1", "g1"])
-        what = self.rng.choice(["", "PUT", "GET", "DELETE", "LIST", "PUT .*/state/", "GET .*/state/", "GET .*/segments/"])
+        what = self.rng.choice(REQUESTS)
         self.note(f"the store stalls {who} {what} for {seconds} s")
         self.stalls.append(pattern := f"{who} {what}")
         await sleep(seconds)

@@ -22,7 +22,8 @@ FRESH_IN_A_MOVE_S = 5
 
 async def add_scans(traffic):
     """About 40 MB of rows, all replaced every 15 s."""
-    view = View("archive", "SELECT drug % 4 AS g, count(*) AS n, min(image) AS first, sum(scan) AS s FROM scans GROUP BY 1")
+    sql = "SELECT drug % 4 AS g, count(*) AS n, min(image) AS first, sum(scan) AS s FROM scans GROUP BY 1"
+    view = View("archive", sql)
     await traffic.clients.create(view)
     traffic.watch(view, every_ms=1000, transport="lines")
     traffic.senders.append(asyncio.create_task(traffic.produce(hospital.imaging)))
@@ -158,7 +159,7 @@ async def crowd(cluster, traffic, rng):
 
 @scenario()
 async def flood(cluster, traffic, rng):
-    """More producers than a costly view can bear, and then a crash. A batch that got 429 is given up, and must not count."""
+    """More producers than a costly view can bear, and then a crash. A batch that got 429 is given up for good."""
     clients, record, numbers = traffic.clients, traffic.record, itertools.count()
     costly = "SELECT count(*) AS n, sum(spark) AS s, sum(length(md5(repeat(spark::TEXT, 8000)))) AS work FROM sparks"
     view = View("costly", costly, in_duckdb="SELECT count(*), sum(spark), sum(32) FROM sparks")

@@ -141,5 +141,6 @@ def swaps(rng):
 def imaging(rng):
     """Wide rows that replace each other, so that checkpoints are large and are soon rewritten."""
     while True:
-        yield "scans", [[rng.randrange(200_000), rng.randrange(32), rng.randbytes(90).hex()] for _ in range(5000)], False
+        rows = [[rng.randrange(200_000), rng.randrange(32), rng.randbytes(90).hex()] for _ in range(5000)]
+        yield "scans", rows, False
         yield "scans", [[rng.randrange(200_000)] for _ in range(1000)], True
