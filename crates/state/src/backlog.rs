@@ -11,8 +11,8 @@ use foldhash::fast::FixedState;
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
-use crate::entries::prefetch;
 use crate::key::{self, Key};
+use crate::memory::prefetch;
 use crate::record::{Reader, write_bytes, write_signed};
 use crate::shard::Weight;
 

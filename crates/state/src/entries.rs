@@ -1,18 +1,15 @@
 //! A hash table of byte strings in two allocations: an arena of entries, and buckets that point into it.
 //!
-//! - An entry is its two lengths, its key and its value, padded to [`ALIGN`]. One that changes size is marked dead and
-//!   written again at the end; the dead are left behind whenever the arena has to be copied anyway.
+//! - An [`Entry`] that changes size is marked dead and written again at the end. The dead are left behind whenever the
+//!   arena has to be copied anyway.
 //! - A bucket holds all 32 bits of a hash, so a probe reads only the entry that it wants, and growing reads none.
 //! - Iteration follows the arena. Bucket order would pile up in any smaller table that it was copied to.
 
+use crate::entry::{ALIGN, DEAD, Entry};
 use crate::key::{self, Key};
+use crate::memory::{block_size, prefetch};
 use crate::order::compare;
-use crate::record::{Reader, unsigned_len, write_unsigned};
-
-/// Entries start at multiples of this. The padding lets most updates stay in place.
-const ALIGN: usize = 4;
-/// The lowest bit of an entry's first byte.
-const DEAD: u8 = 1;
+use crate::record::unsigned_len;
 
 #[derive(Clone, Copy, Default)]
 struct Bucket {
@@ -52,43 +49,6 @@ pub(crate) struct Found {
     offset: usize,
     size: usize,
     value_len: usize,
-}
-
-struct Entry<'a> {
-    key: &'a [u8],
-    value: &'a [u8],
-    dead: bool,
-    size: usize,
-}
-
-impl<'a> Entry<'a> {
-    #[inline]
-    fn at(arena: &'a [u8], offset: usize) -> Self {
-        let parse = || {
-            let mut input = Reader(&arena[offset..]);
-            let (head, value_len) = (input.unsigned()? as usize, input.unsigned()? as usize);
-            let (key, value) = (input.take(head >> 1)?, input.take(value_len)?);
-            let size = (arena.len() - input.0.len() - offset).next_multiple_of(ALIGN);
-            Some(Entry { key, value, dead: head as u8 & DEAD != 0, size })
-        };
-        parse().expect("an entry starts here")
-    }
-
-    #[inline]
-    fn size(key: &[u8], value: &[u8]) -> usize {
-        (unsigned_len(key.len() << 1) + unsigned_len(value.len()) + key.len() + value.len()).next_multiple_of(ALIGN)
-    }
-
-    #[inline]
-    fn append(arena: &mut Vec<u8>, key: &[u8], value: &[u8]) {
-        write_unsigned(arena, (key.len() << 1) as u64);
-        write_unsigned(arena, value.len() as u64);
-        arena.extend_from_slice(key);
-        arena.extend_from_slice(value);
-        while !arena.len().is_multiple_of(ALIGN) {
-            arena.push(0);
-        }
-    }
 }
 
 impl Entries {
@@ -290,20 +250,4 @@ impl Entries {
         };
         std::iter::from_fn(next).filter(|entry| !entry.dead).map(|entry| (entry.key, entry.value))
     }
-}
-
-/// What an allocator sets aside for so many bytes: the usual ones have four sizes for each doubling.
-fn block_size(bytes: usize) -> usize {
-    bytes.next_multiple_of((bytes.next_power_of_two() / 8).max(size_of::<Bucket>()))
-}
-
-#[inline]
-pub(crate) fn prefetch<T>(address: *const T) {
-    #[cfg(target_arch = "x86_64")]
-    // SAFETY: a prefetch is only a hint, and is harmless at any address.
-    unsafe {
-        std::arch::x86_64::_mm_prefetch::<{ std::arch::x86_64::_MM_HINT_T0 }>(address.cast());
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = address;
 }

@@ -8,10 +8,12 @@
 mod backlog;
 mod bag;
 mod entries;
+mod entry;
 mod index;
 mod journal;
 mod key;
 mod map;
+mod memory;
 mod order;
 mod record;
 mod run;
