@@ -21,7 +21,8 @@ the limit: with 300 workers at 2M events/s, a join raised the median freshness o
 Each worker writes one object for a checkpoint, with a section for each vnode that changed and an index of every vnode's
 *chain* of sections. The index is in the object and not in the log, so the coordinator's work is by worker and never by vnode.
 A long chain is replaced by one whole section; a sixteenth of the state at most is rewritten at a time, so that no epoch waits
-long for it. A guest whose chain is a prefix of the newest reads only the rest.
+long for it. A guest whose chain is a prefix of the newest reads only the rest. (Superseded by
+[0120](0120-checkpoints-by-the-changes.md).)
 
 ## What real machines taught us
 - **We expected** the 300 uploads of a checkpoint not to matter, since nothing waits for them. But epochs read their input from

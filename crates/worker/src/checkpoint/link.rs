@@ -44,4 +44,14 @@ mod tests {
         assert_eq!(sections, [&b"newer newer newer"[..], b""]);
         assert_eq!(unpack(&link[..link.len() - 1], Epoch(0), &mut sections), None);
     }
+
+    #[test]
+    fn no_flipped_bit_makes_it_panic() {
+        let link = [pack(Epoch(3), &[7; 500]), pack(Epoch(5), b"freight freight freight")].concat();
+        for bit in 0..link.len() * 8 {
+            let mut damaged = link.clone();
+            damaged[bit / 8] ^= 1 << (bit % 8);
+            unpack(&damaged, Epoch(0), &mut Vec::new());
+        }
+    }
 }
