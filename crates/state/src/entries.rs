@@ -150,14 +150,14 @@ impl Entries {
     #[inline]
     fn insert(&mut self, key: Key, value: &[u8]) {
         // Shards fill at one pace. Growing by a random share keeps them from all being copied in the same epoch.
-        let some_more = |amount: usize| amount * (8 + key.hash as usize % 16) / 64;
+        let some_more = |amount: usize| amount * (192 + key.hash as usize % 256) / 1024;
         let size = Entry::size(key.bytes, value);
         if self.arena.len() + size > self.arena.capacity() {
             let spare = size + some_more(self.size() + size);
             if self.size() * 8 < self.arena.len() * 7 { self.compact(spare) } else { self.reserve_bytes(spare) }
         }
         if (self.len() + 1) * 4 > self.buckets.len() * 3 {
-            self.rehash(self.buckets.len() * 5 / 4 + some_more(self.buckets.len()) + 4);
+            self.rehash(self.buckets.len() + 2 * some_more(self.buckets.len()) + 4);
         }
         self.point(Bucket::new(key.hash, self.arena.len()));
         Entry::append(&mut self.arena, key.bytes, value);

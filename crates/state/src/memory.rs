@@ -1,8 +1,12 @@
 //! What tables know of the allocator and the cache.
 
-/// What an allocator sets aside for so many bytes: the usual ones have four sizes for each doubling.
+/// Larger blocks are not rounded up. Large shards hardly differ, so all of a table's would outgrow a size at once.
+const ROUNDED_BYTES_MAX: usize = 16 * 1024;
+
+/// What to allocate for so many bytes. The usual allocators have four sizes for each doubling, and waste the rest.
 pub(crate) fn block_size(bytes: usize) -> usize {
-    bytes.next_multiple_of((bytes.next_power_of_two() / 8).max(size_of::<u64>()))
+    let step = if bytes <= ROUNDED_BYTES_MAX { bytes.next_power_of_two() / 8 } else { 0 };
+    bytes.next_multiple_of(step.max(size_of::<u64>()))
 }
 
 #[inline]

@@ -169,3 +169,19 @@ fn expired_rows_go_and_no_others() {
     }
     assert!(sizes[sizes.len() - 1] < 2 * sizes[WINDOW as usize]);
 }
+
+#[test]
+fn large_shards_that_fill_alike_do_not_grow_together() {
+    let (mut state, mut footprints) = (State::default(), Vec::new());
+    for epoch in 1..=400u64 {
+        let mut map = state.tables(MAP, Epoch(epoch)).map(0);
+        for serial in epoch * 2560..(epoch + 1) * 2560 {
+            map.put(Key::new(Vnode(serial as u16 % 128), &serial.to_le_bytes()), &[0; 20]);
+        }
+        drop(map);
+        state.forget(Epoch(epoch));
+        footprints.push(state.footprints().map(|(_, bytes)| bytes).sum::<u64>());
+    }
+    let worst = footprints[200..].windows(2).map(|pair| pair[1] * 100 / pair[0]).max();
+    assert!(worst < Some(103), "an epoch grew the table to {worst:?}%");
+}
