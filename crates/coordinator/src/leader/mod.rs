@@ -71,7 +71,7 @@ fn note(longest_ms: &mut u32, took: Duration) {
 impl Leader {
     /// The ledger's last entry is this term's first.
     pub fn new(config: Config, now: Instant, ledger: Ledger, nonce: u64) -> Leader {
-        let mut admission = Admission::new(now, ledger.checkpoint.epoch);
+        let mut admission = Admission::new(now, ledger.checkpoint.epoch, ledger.window);
         for work in ledger.epochs_after(ledger.checkpoint.epoch) {
             // The backlog keeps its age, or each change of leader would admit a few more seconds of input.
             admission.sealed(now.checked_sub(ledger.sealed().time.since(work.time)).unwrap_or(now), work);

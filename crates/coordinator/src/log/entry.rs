@@ -58,6 +58,8 @@ pub struct Seal {
     pub tables: Option<Vec<TableRules>>,
     /// How far the build has come after it, if it has a step of one.
     pub build: Option<Build>,
+    /// The rows that admission then allowed to wait. The next leader starts from it.
+    pub window: u64,
 }
 
 /// Feeding old data to new views: first the vnodes, then the retained inputs.

@@ -36,6 +36,8 @@ pub struct Ledger {
     pub members: Arc<Members>,
     pub rebalances: VecDeque<Rebalance>,
     pub ingested_rows: u64,
+    /// See [`Seal::window`].
+    pub window: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -106,7 +108,8 @@ impl Ledger {
         }
     }
 
-    fn seal(&mut self, Seal { work, sequences, newest, tables, build }: &Seal) {
+    fn seal(&mut self, Seal { work, sequences, newest, tables, build, window }: &Seal) {
+        self.window = *window;
         assert_eq!(work.epoch, self.sealed().epoch.next(), "epochs are sealed in order");
         if let Some(tables) = tables {
             let table = |&rules: &TableRules| {

@@ -10,7 +10,7 @@ use freshet_protocol::{Epoch, Name};
 use tokio::time::Instant;
 
 /// The backlog that is allowed for each member unless they have been seen at their limit, and however slow they are.
-const MEMBER_ROWS_PRESUMED: f64 = 25_000.0;
+const MEMBER_ROWS_PRESUMED: f64 = 12_500.0;
 const MEMBER_ROWS_MIN: f64 = 2_000.0;
 /// With the busiest this busy, the measured rate is about what they can do.
 const AT_LIMIT: f64 = 0.6;
@@ -20,12 +20,13 @@ const COUNTED_MEMBERS_MAX: usize = 64;
 const BACKLOG_AGE_MAX: Duration = Duration::from_secs(3);
 /// Nor while a row has gone this long without a checkpoint, since a crash would have to replay it.
 const UNSAVED_AGE_MAX: Duration = Duration::from_secs(15);
-const MEASURE_INTERVAL: Duration = Duration::from_millis(400);
+/// A longer spell without input is not counted as time in which the workers could do no more.
+const LULL: Duration = Duration::from_millis(400);
 /// Workers that are mostly idle are credited with at most this many times the rate that they have shown.
 const HEADROOM_MAX: f64 = 4.0;
 /// A rate is credited with at least this much time, so that a few quick epochs promise little.
-const SECONDS_MIN: f64 = 0.25;
-/// The weight that earlier measurements keep at each new one.
+const SECONDS_MIN: f64 = 0.1;
+/// The weight that earlier measurements keep after one that spans a [`LULL`] or more.
 const MEMORY: f64 = 0.6;
 /// An epoch is full with this share of the window. While one waits at a barrier, the workers have others to work on.
 const EPOCH_SHARE: f64 = 0.25;
@@ -56,10 +57,11 @@ struct Effort {
 
 impl Effort {
     fn after(self, earlier: Effort) -> Effort {
+        let kept = MEMORY.powf((self.elapsed / LULL.as_secs_f64()).min(1.0));
         Effort {
-            rows: self.rows + earlier.rows * MEMORY,
-            seconds: self.seconds + earlier.seconds * MEMORY,
-            elapsed: self.elapsed + earlier.elapsed * MEMORY,
+            rows: self.rows + earlier.rows * kept,
+            seconds: self.seconds + earlier.seconds * kept,
+            elapsed: self.elapsed + earlier.elapsed * kept,
         }
     }
 }
@@ -79,7 +81,9 @@ pub struct Admission {
 }
 
 impl Admission {
-    pub fn new(now: Instant, computed: Epoch) -> Admission {
+    /// `window` is the last leader's, or 0.
+    pub fn new(now: Instant, computed: Epoch, window: u64) -> Admission {
+        let seconds = if window > 0 { SECONDS_MIN } else { 0.0 };
         Admission {
             unsaved: VecDeque::new(),
             computed,
@@ -87,13 +91,17 @@ impl Admission {
             observed: now,
             measured: now,
             recent: Effort::default(),
-            earlier: Effort::default(),
+            earlier: Effort { rows: window as f64 * seconds, seconds, elapsed: seconds },
             short_of_memory: None,
         }
     }
 
     pub fn computed(&self) -> Epoch {
         self.computed
+    }
+
+    pub fn window(&self) -> u64 {
+        self.window as u64
     }
 
     pub fn sealed(&mut self, now: Instant, work: &Work) {
@@ -115,8 +123,7 @@ impl Admission {
     /// stalled for a reason that says nothing about its speed.
     pub fn observe(&mut self, now: Instant, computed: Epoch, members: usize, busy: Option<f32>) {
         let elapsed = (now - std::mem::replace(&mut self.observed, now)).as_secs_f64();
-        let is_idle =
-            self.backlog().next().is_none() && self.recent.rows == 0.0 && now - self.measured > MEASURE_INTERVAL;
+        let is_idle = self.backlog().next().is_none() && now - self.measured > LULL;
         if let Some(busy) = busy.filter(|_| !is_idle) {
             let finished = self.backlog().take_while(|admitted| admitted.epoch <= computed);
             self.recent.rows += finished.map(|admitted| admitted.rows as f64).sum::<f64>();
@@ -124,7 +131,7 @@ impl Admission {
             self.recent.elapsed += elapsed;
         }
         self.computed = computed;
-        if self.recent.rows > 0.0 && now - self.measured >= MEASURE_INTERVAL {
+        if self.recent.rows > 0.0 {
             (self.earlier, self.measured) = (std::mem::take(&mut self.recent).after(self.earlier), now);
         }
         let Effort { rows, seconds, elapsed } = self.earlier;
@@ -170,7 +177,7 @@ mod tests {
     /// The window after two workers have had these epochs to compute. Each is its rows, and when it finishes in seconds.
     fn window_after(epochs: &[(u64, f64)], busy: f32) -> f64 {
         let start = Instant::now();
-        let mut admission = Admission::new(start, Epoch(0));
+        let mut admission = Admission::new(start, Epoch(0), 0);
         let admitted =
             (1..).zip(epochs).map(|(epoch, &(rows, _))| Admitted { epoch: Epoch(epoch), rows, sealed: start });
         admission.unsaved.extend(admitted);
@@ -191,6 +198,15 @@ mod tests {
         let trickle: Vec<_> = (1..20).map(|epoch| (5_000, f64::from(epoch))).collect();
         assert!(window_after(&trickle, 1.0) < 6_000.0);
         assert_eq!(window_after(&trickle, 0.1), 2.0 * MEMBER_ROWS_PRESUMED);
+    }
+
+    #[test]
+    fn a_new_leader_starts_from_the_window_of_the_last() {
+        for window in [9_000, 5_000_000] {
+            let mut admission = Admission::new(Instant::now(), Epoch(0), window);
+            admission.observe(Instant::now(), Epoch(0), 4, None);
+            assert!(admission.window().abs_diff(window) <= 1);
+        }
     }
 
     #[test]

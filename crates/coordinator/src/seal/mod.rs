@@ -166,6 +166,7 @@ impl Sealer {
             built,
         };
         Some(Seal {
+            window: admission.window(),
             build,
             work: Arc::new(work),
             sequences: intake.sequences.into_values().collect(),

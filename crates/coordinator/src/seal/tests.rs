@@ -19,7 +19,7 @@ impl Bench {
     /// A second later, when the leader's clock reads `time`.
     fn seal(&mut self, time: Timestamp) -> Timestamp {
         self.now += Duration::from_secs(1);
-        let mut admission = Admission::new(self.now, self.ledger.sealed().epoch);
+        let mut admission = Admission::new(self.now, self.ledger.sealed().epoch, 0);
         let seal = self.sealer.seal(self.now, time, &self.ledger, &mut admission).expect("one is due");
         self.ledger.apply(&Entry { term: Term(1), leader: "c".into(), nonce: 0, records: vec![Record::Seal(seal)] });
         self.ledger.sealed().time
