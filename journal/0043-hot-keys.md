@@ -32,3 +32,5 @@ in flight.
 
 **A wrong guess.** The 256 vnodes were every sixteenth. Straws don't care, but a benchmark that deals vnodes in turn gave
 all of them to one member (3.92 of 4). They are now consecutive.
+
+[0112](0112-cost-of-the-bi-mix.md) deals the rows of hot keys over all vnodes.
