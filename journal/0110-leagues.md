@@ -6,7 +6,7 @@ showed 53M records for aggregates with a cutoff, nearly seven an event, and 22 o
 
 **Options.**
 1. Make the record cheaper. It would remain a probe, a journal entry and some 20 bytes of state for each view.
-2. Share only aggregates that are equal but for their limit. We counted about a quarter of the records so. Not built.
+2. Share only aggregates that are equal but for their limit. We guessed that a quarter of the records would go. Not built.
 3. One aggregate for all rankings with the same groups of the same rows: a *league*. A member's filter becomes a filter
    of its calls, and each member has an output and a cutoff of its own.
 

@@ -43,7 +43,7 @@ flight together must hide that. It includes the noise of a shared machine, a hea
 change, which is redone by whoever holds its rows. Over the first 12 epochs, while keys were being spread, it was 3.3.
 
 ## Tried, or thought through
-- Delaying the allocator's purges from 1 s to 4 s: within 1% in the three runs of `dbf41ff` above.
+- Delaying the allocator's purges from 1 s to 4 s: about 1% in each of the three runs of `dbf41ff` above.
 - Writing only a key's last value to a checkpoint, and netting an index's changes: counted, 480 bytes an event would be 355 over 15 epochs.
   Most of that was heaps being rewritten, which they now are less often, and the rest shrinks with the interval. Not built.
 - Small dimensions on every worker, with their facts kept once and in columns, would remove two of a ping's three joins. It
