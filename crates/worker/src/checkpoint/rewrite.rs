@@ -17,29 +17,30 @@ const CHAIN_EPOCHS_MAX: f64 = 30_000.0;
 const BYTES_PER_CHANGED_BYTE: u64 = 2;
 /// Below this, rewriting takes too little time to ration.
 const BYTES_MIN: u64 = 2 * 1024 * 1024;
-/// A chain that is so far beyond its limit does not wait for others.
+/// A chain that is so much too long or too old does not wait for others.
 const URGENT: f64 = 1.25;
 
 /// The most overdue first.
 pub fn due(save: &Save, links_max: usize, size: impl Fn(Vnode) -> u64) -> Vec<Vnode> {
-    let mut overdue = Vec::new();
+    let (mut overdue, mut overdue_bytes, mut is_urgent) = (Vec::new(), 0u64, false);
     for (&vnode, chain) in save.chains.range(..Vnode::SHARED).filter(|(_, chain)| !chain.links.is_empty()) {
+        let waste = (chain.bytes as f64 - size(vnode) as f64) / (WASTE_MAX * size(vnode) as f64 + SLACK_BYTES);
+        let length = chain.links.len() as f64 / links_max as f64;
+        let age = (save.upto.0 - chain.since.0) as f64 / CHAIN_EPOCHS_MAX;
         // Limits differ between vnodes, or all would come due in the same checkpoint.
-        let leniency = 1.0 - f64::from(vnode.0 % 64) / 256.0;
-        let urgency = (chain.links.len() as f64 / links_max as f64)
-            .max((chain.bytes as f64 - size(vnode) as f64) / (WASTE_MAX * size(vnode) as f64 + SLACK_BYTES))
-            .max((save.upto.0 - chain.since.0) as f64 / CHAIN_EPOCHS_MAX);
-        if urgency >= leniency {
-            overdue.push((urgency / leniency, vnode));
+        let urgency = waste.max(length).max(age) / (1.0 - f64::from(vnode.0 % 64) / 256.0);
+        if urgency >= 1.0 {
+            overdue.push((urgency, vnode));
+            overdue_bytes = overdue_bytes.saturating_add(chain.bytes);
+            is_urgent |= length.max(age) >= URGENT;
         }
     }
-    overdue.sort_by(|a, b| b.0.total_cmp(&a.0));
     let mut room = (save.changed_bytes * BYTES_PER_CHANGED_BYTE).max(BYTES_MIN);
     // To save any vnode whole, the engine reads through the recent changes of all. So a few wait for company.
-    let is_urgent = overdue.first().is_some_and(|(urgency, _)| *urgency >= URGENT);
-    if !is_urgent && overdue.iter().map(|(_, vnode)| size(*vnode)).sum::<u64>() < room {
+    if overdue_bytes < room && !is_urgent {
         return Vec::new();
     }
+    overdue.sort_by(|a, b| b.0.total_cmp(&a.0));
     let fits = |vnode: &Vnode| {
         let before = room;
         room = room.saturating_sub(size(*vnode));
@@ -57,17 +58,26 @@ mod tests {
 
     const MIB: u64 = 1 << 20;
 
-    /// How many vnodes of 1 MiB are rewritten, if each has a chain of so many bytes.
-    fn rewritten(bytes: u64, changed_bytes: u64) -> usize {
+    /// How many of so many vnodes are rewritten, if each has a chain of so many bytes.
+    fn rewritten(vnodes: usize, bytes: u64, size: u64, changed_bytes: u64) -> usize {
         let link = Extent { object: ObjectKey { kind: Kind::State, born: Epoch(1), nonce: 0 }, offset: 0, len: 1 };
-        let chains = Vnode::all().map(|vnode| (vnode, Chain { since: Epoch(1), bytes, links: vec![link] })).collect();
+        let chains = Vnode::all()
+            .take(vnodes)
+            .map(|vnode| (vnode, Chain { since: Epoch(1), bytes, links: vec![link] }))
+            .collect();
         let save = Save { after: Epoch(1), upto: Epoch(2), late_rows: 0, chains, changed_bytes, chain_links_max: None };
-        due(&save, 64, |_| MIB).len()
+        due(&save, 64, |_| size).len()
     }
 
     #[test]
     fn rewriting_follows_the_changes_and_not_the_state() {
-        assert_eq!(rewritten(MIB, 100 * MIB), 0);
-        assert_eq!([0, 10 * MIB, 100 * MIB].map(|changed| rewritten(3 * MIB, changed)), [2, 20, 200]);
+        assert_eq!(rewritten(4096, MIB, MIB, 100 * MIB), 0);
+        assert_eq!([0, 10 * MIB, 100 * MIB].map(|changed| rewritten(4096, 3 * MIB, MIB, changed)), [2, 20, 200]);
+    }
+
+    #[test]
+    fn a_little_waste_waits_however_wasteful_its_chain() {
+        assert_eq!(rewritten(1, MIB, 100, 0), 0);
+        assert_eq!(rewritten(3, MIB, 100, 0), 3);
     }
 }
