@@ -1,5 +1,7 @@
 # 0080: A crowd's messages are paced by what they cost
 
+Its waves were replaced in [0140](0140-a-line-instead-of-waves.md).
+
 **Problem.** Freshness ends when a subscriber holds an epoch, so even one whose views did not change needs a message for
 it. Epochs come ten times a second: 400,000 writes a second for 40,000 subscribers. We had guessed 6 µs a write. A profile
 of a gateway on a shared machine gave 23 µs, two thirds of it in the kernel, which over loopback also receives the packet
