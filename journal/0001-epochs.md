@@ -32,7 +32,7 @@ and a subscriber who moves between them needs a delta that starts exactly there.
 A bound in rows or bytes can't serve both a count and a join that multiplies rows. The bound is a second's worth at the
 measured rate, scaled up while the workers are mostly idle. Our first guess for where it starts was 100,000 rows for any
 cluster; 300 idle workers then had a p99 above a second for the first two seconds of every run. It now starts from the
-number of members.
+number of members. [0007](0007-the-window.md) goes on from here.
 
 ## Deleting the log without reopening it
 A leader may stall just before it creates entry *n*. If its successor goes on, and *n* is collected, that create succeeds.
