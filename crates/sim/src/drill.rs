@@ -100,6 +100,8 @@ impl Drill {
         Drill { fault: Fault::CutLink, victim: Victim::Gateway, complication: None };
     pub const SLOW_WORKER_BESIDE_A_STUCK_JOINER: Drill =
         Drill { fault: Fault::Slow, victim: Victim::Worker, complication: Some(Complication::StuckJoiner) };
+    pub const STUTTERING_WORKER_BESIDE_A_STUCK_JOINER: Drill =
+        Drill { fault: Fault::Stutter, ..Drill::SLOW_WORKER_BESIDE_A_STUCK_JOINER };
     pub const CRASH_BESIDE_AN_EXPLOSION: Drill =
         Drill { fault: Fault::Kill, victim: Victim::Worker, complication: Some(Complication::Explosion) };
 

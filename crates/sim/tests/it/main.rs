@@ -36,6 +36,7 @@ fn a_gateway_finds_a_way_around_a_cut_link() {
 #[test]
 fn a_joiner_that_can_not_load_does_not_keep_a_slow_worker_in() {
     assert_all_pass(0..12, |seed| is_timely(Drill::SLOW_WORKER_BESIDE_A_STUCK_JOINER, seed));
+    assert_all_pass(0..12, |seed| is_timely(Drill::STUTTERING_WORKER_BESIDE_A_STUCK_JOINER, seed));
 }
 
 #[test]
