@@ -59,7 +59,7 @@ class Record:
         self.streams = []
         self.selects = []  # (view, reply)
         self.blackouts = []
-        self.clocks_agree = True  # Otherwise spans of time, as in lag and retention, are not judged.
+        self.clocks_agree = True  # Otherwise spans of time, as in lag, retention and resuming, are not judged.
         self.late_rows = None  # As the last status counted them.
         self.timeline = []
         self.breaches = []

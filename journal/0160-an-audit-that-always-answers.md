@@ -43,7 +43,7 @@ faults drawn at random. The findings ([verification](../docs/verification.md)) c
 - Objects were damaged, but none was missing, and the log was left alone.
 
 A stall of 126 s was the shared machine being suspended: the coordinator's own monotonic timer had seen 49 s where the wall clock
-saw 155. The audit now says when its clock jumped.
+saw 155. The audit now says when its clock jumped, and judges such a run like any other.
 
 ## In `scripts/test`
 
