@@ -24,6 +24,10 @@ others kept overloaded. A query is given up after 3 s of CPU, so some figures on
 | `unpivoted` | `LATERAL (VALUES ..)` | 3,421, 2,591, 3,836 | 246, 156, 224 | no state: 63 MB to under 1 |
 | (not kept) | `HOP`, 60 windows a row, 100 groups | 3,231, 3,447, 4,012 | 2,205, 2,564, 2,836 | each slide added up once |
 
+The named ones but `unpivoted` were run again on a machine that did nothing else, at 6d152cd and b24194f in turn, three times
+on one new seed. The medians, in the table's order: 6,488 to 249; 16,485 to 258; 8,316 to 531; 6,836 to 806; 2,965 to 161; 41,774 to 486;
+5,396 to 435; 63,402 to 1,046; 17,684 to 4,159; 7,528 to 1,707; 41,489 to 733; 5,551 to 1,495; 955 to 569.
+
 ## Choices
 We built one option in each case, so the others have no figures.
 

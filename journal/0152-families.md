@@ -15,6 +15,7 @@ Measured as in [0151](0151-cliffs.md); the state is at the end of the run, or wh
 | `next_id` | so can the key `a.id + 1` | 52,432, 37,242, 31,149 | 636, 600, 1,065 | 416 to 11 |
 | `habit` | so can `2 * (SELECT avg ..)` | 367,444, 254,265, 332,035 | 5,163, 3,964, 3,539 | 193 to 13 |
 
+Only `wanted` was also run on a quiet machine: 15,078, 14,905, 21,088 before and 947, 1,298, 979 after.
 None of this changes a plan of Tidewater's standard or BI mix.
 
 ## A constant below an aggregate
