@@ -43,6 +43,6 @@ pub struct Config {
 
 impl Config {
     pub fn new(name: Name, address: Address, threads: u16, memory_budget: u64) -> Config {
-        Config { name, address, threads, memory_budget, exchange: Default::default(), chain_links_max: 64 }
+        Config { name, address, threads, memory_budget, exchange: Default::default(), chain_links_max: 96 }
     }
 }
