@@ -12,8 +12,11 @@ use tokio::time::Instant;
 /// The backlog that is allowed for each member unless they have been seen at their limit, and however slow they are.
 const MEMBER_ROWS_PRESUMED: f64 = 12_500.0;
 const MEMBER_ROWS_MIN: f64 = 2_000.0;
-/// With the busiest this busy, the measured rate is about what they can do.
+/// With the busiest this busy, or epochs this slow, the measured rate is about what they can do.
 const AT_LIMIT: f64 = 0.6;
+const SLOW_EPOCH: Duration = Duration::from_millis(700);
+/// Afterwards each easy epoch raises the floor by this factor.
+const RELIEF: f64 = 1.2;
 /// Members beyond this many add nothing to that: a hot key may leave all the work to a few.
 const COUNTED_MEMBERS_MAX: usize = 64;
 /// No more is admitted while an acknowledged row has waited this long.
@@ -71,6 +74,8 @@ pub struct Admission {
     unsaved: VecDeque<Admitted>,
     computed: Epoch,
     window: f64,
+    /// The least window, for each member.
+    floor: f64,
     observed: Instant,
     measured: Instant,
     /// Since the last measurement, and before it.
@@ -83,11 +88,12 @@ pub struct Admission {
 impl Admission {
     /// `window` is the last leader's, or 0.
     pub fn new(now: Instant, computed: Epoch, window: u64) -> Admission {
-        let seconds = if window > 0 { SECONDS_MIN } else { 0.0 };
+        let (seconds, floor) = if window > 0 { (SECONDS_MIN, MEMBER_ROWS_MIN) } else { (0.0, MEMBER_ROWS_PRESUMED) };
         Admission {
             unsaved: VecDeque::new(),
             computed,
-            window: MEMBER_ROWS_PRESUMED,
+            window: floor,
+            floor,
             observed: now,
             measured: now,
             recent: Effort::default(),
@@ -130,13 +136,15 @@ impl Admission {
             self.recent.seconds += elapsed * f64::from(busy).max(HEADROOM_MAX.recip());
             self.recent.elapsed += elapsed;
         }
+        let is_slow = self.backlog_age(now) > SLOW_EPOCH;
         self.computed = computed;
         if self.recent.rows > 0.0 {
             (self.earlier, self.measured) = (std::mem::take(&mut self.recent).after(self.earlier), now);
+            let is_at_limit = is_slow || self.earlier.seconds > self.earlier.elapsed * AT_LIMIT;
+            self.floor = if is_at_limit { MEMBER_ROWS_MIN } else { MEMBER_ROWS_PRESUMED.min(self.floor * RELIEF) };
         }
-        let Effort { rows, seconds, elapsed } = self.earlier;
-        let least = if seconds > elapsed * AT_LIMIT { MEMBER_ROWS_MIN } else { MEMBER_ROWS_PRESUMED };
-        self.window = (rows / seconds.max(SECONDS_MIN)).max(least * members.clamp(2, COUNTED_MEMBERS_MAX) as f64);
+        let rate = self.earlier.rows / self.earlier.seconds.max(SECONDS_MIN);
+        self.window = rate.max(self.floor * members.clamp(2, COUNTED_MEMBERS_MAX) as f64);
     }
 
     fn backlog(&self) -> impl Iterator<Item = &Admitted> {
@@ -174,30 +182,41 @@ impl Admission {
 mod tests {
     use super::*;
 
-    /// The window after two workers have had these epochs to compute. Each is its rows, and when it finishes in seconds.
-    fn window_after(epochs: &[(u64, f64)], busy: f32) -> f64 {
+    /// The window after two workers have had these epochs to compute. Each is its rows, and the seconds at which it is
+    /// sealed and finished.
+    fn window_after(epochs: &[(u64, f64, f64)], busy: f32) -> f64 {
         let start = Instant::now();
+        let at = |seconds| start + Duration::from_secs_f64(seconds);
         let mut admission = Admission::new(start, Epoch(0), 0);
-        let admitted =
-            (1..).zip(epochs).map(|(epoch, &(rows, _))| Admitted { epoch: Epoch(epoch), rows, sealed: start });
-        admission.unsaved.extend(admitted);
+        let admitted = |(epoch, &(rows, sealed, _))| Admitted { epoch: Epoch(epoch), rows, sealed: at(sealed) };
+        admission.unsaved.extend((1..).zip(epochs).map(admitted));
         for elapsed in (1..2000).map(|tick| f64::from(tick) / 100.0) {
-            let computed = epochs.iter().filter(|(_, finished)| *finished <= elapsed).count();
-            admission.observe(start + Duration::from_secs_f64(elapsed), Epoch(computed as u64), 2, Some(busy));
+            let computed = epochs.iter().filter(|(.., finished)| *finished <= elapsed).count();
+            admission.observe(at(elapsed), Epoch(computed as u64), 2, Some(busy));
         }
         admission.window
     }
 
+    /// Twenty seconds of equal epochs.
+    fn steady(rows: u64, interval: f64, latency: f64) -> Vec<(u64, f64, f64)> {
+        let sealed = (0..(20.0 / interval) as u32).map(|epoch| f64::from(epoch) * interval);
+        sealed.map(|sealed| (rows, sealed, sealed + latency)).collect()
+    }
+
     #[test]
     fn epochs_that_finish_in_a_bunch_are_not_taken_for_speed() {
-        assert!(window_after(&[(25_000, 10.0), (300_000, 10.5)], 1.0) <= 55_000.0);
+        assert!(window_after(&[(25_000, 0.0, 10.0), (300_000, 0.0, 10.5)], 1.0) <= 55_000.0);
     }
 
     #[test]
     fn costly_rows_shrink_the_window_but_a_trickle_does_not() {
-        let trickle: Vec<_> = (1..20).map(|epoch| (5_000, f64::from(epoch))).collect();
-        assert!(window_after(&trickle, 1.0) < 6_000.0);
-        assert_eq!(window_after(&trickle, 0.1), 2.0 * MEMBER_ROWS_PRESUMED);
+        assert!(window_after(&steady(5_000, 1.0, 0.1), 1.0) < 6_000.0);
+        assert_eq!(window_after(&steady(5_000, 1.0, 0.1), 0.1), 2.0 * MEMBER_ROWS_PRESUMED);
+    }
+
+    #[test]
+    fn slow_epochs_keep_the_window_small_although_nobody_seems_busy() {
+        assert!(window_after(&steady(2_000, 1.0, 2.0), 0.4) < 6_000.0);
     }
 
     #[test]
@@ -211,7 +230,7 @@ mod tests {
 
     #[test]
     fn idle_workers_are_credited_with_more_than_they_have_shown() {
-        let steady: Vec<_> = (1..200).map(|epoch| (100_000, f64::from(epoch) / 10.0)).collect();
+        let steady = steady(100_000, 0.1, 0.1);
         assert!((900_000.0..1_100_000.0).contains(&window_after(&steady, 1.0)));
         assert!((1_800_000.0..2_200_000.0).contains(&window_after(&steady, 0.5)));
     }
