@@ -12,7 +12,7 @@ use crate::log::{Checkpoint, Ledger, Members};
 
 /// A worker that failed again is kept out for this long, doubled each further time, so that flapping costs little.
 const BAN_MIN: Duration = Duration::from_secs(2);
-const BAN_MAX: Duration = Duration::from_secs(60);
+const BAN_MAX: Duration = Duration::from_secs(30);
 /// Failures are forgiven after this long without one.
 const FORGIVE_AFTER: Duration = Duration::from_secs(120);
 /// A worker that is gone stays in the status for this long.
