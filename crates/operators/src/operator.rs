@@ -13,7 +13,8 @@ use freshet_state::Tables;
 
 use crate::{Outbox, Record, Watermarks};
 
-/// The worker is out of memory. Pass it up at once: the epoch will be undone, so nothing need be left in order.
+/// The worker is out of memory, or a receiving half has more rows than it can count. Pass it up at once: the epoch will
+/// be undone and the views stopped, so nothing need be left in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OverBudget;
 

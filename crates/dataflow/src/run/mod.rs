@@ -110,7 +110,12 @@ impl<'a> Run<'a> {
                 let wanted = operator.wake() == Wake::OnWatermark;
                 let watermarks = &if wanted { self.input_watermarks(vertex, known) } else { Watermarks::default() };
                 let context = Context { epoch, time, tables, watermarks };
-                operator.receive(&context, records, &mut Emitter::new(self, vertex))
+                let outcome = operator.receive(&context, records, &mut Emitter::new(self, vertex));
+                if outcome.is_err() && self.flight.bytes() <= self.room.bytes {
+                    // There is memory left, so unless a reader made too many rows, this operator did.
+                    self.runaway.get_or_insert(vertex);
+                }
+                outcome
             }
             Role::Bag(bag) => {
                 let changes = Bag::receive(tables, records);

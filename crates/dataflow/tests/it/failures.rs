@@ -88,6 +88,26 @@ fn an_exploding_join_is_stopped_by_name() {
     assert_eq!(local.select("total").unwrap(), [[5000]]);
 }
 
+/// The count of `four` once wrapped around, and was shown as a negative number.
+#[test]
+fn a_join_with_more_rows_than_can_be_counted_is_stopped() {
+    for (seed, epochs) in [(0, 1), (1, 20)] {
+        let mut local = Local::with_budget(2, seed, 1 << 30);
+        local.define(
+            "CREATE TABLE t (k INT);
+             CREATE MATERIALIZED VIEW three AS SELECT count(*) FROM t a, t b, t c;
+             CREATE MATERIALIZED VIEW four AS SELECT count(*) FROM t a, t b, t c, t d",
+        );
+        local.settle();
+        for _ in 0..epochs {
+            local.insert("t", &vec![[0]; 60_000 / epochs]);
+            local.seal();
+        }
+        assert_eq!(local.select("four").unwrap_err().code, "out_of_memory");
+        assert_eq!(local.select("three").unwrap(), [[60_000i64.pow(3)]]);
+    }
+}
+
 /// The gateway plans `sharer` before any worker has come to the epoch that stops `pairs`.
 #[test]
 fn a_view_never_takes_over_state_that_has_missed_epochs() {

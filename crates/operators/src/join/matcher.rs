@@ -9,6 +9,10 @@ use super::shape::Shape;
 use crate::change::{Change, Pending};
 use crate::{Emit, OverBudget};
 
+/// Equal rows are counted and not listed, so a few joins can make more of one than a count can hold. A join that yields
+/// more than this at once gives up. That leaves room for its readers to add up thousands of such counts.
+const COPIES_MAX: u64 = 1_000_000_000_000_000;
+
 /// A change, and a row that the other side has under its key.
 #[derive(Clone, Copy)]
 pub struct Pair<'a> {
@@ -103,7 +107,13 @@ impl<'a, 'b> Matcher<'a, 'b> {
             }
         }
         self.pairs.drain(..).for_each(|pair| self.matched[pair.change] += pair.count);
-        if shape.yields_pairs { self.out.emit(0, batch) } else { Ok(()) }
+        if !shape.yields_pairs {
+            return Ok(());
+        }
+        if batch.counts.iter().any(|count| count.unsigned_abs() > COPIES_MAX) {
+            return Err(OverBudget);
+        }
+        self.out.emit(0, batch)
     }
 
     fn decode(&self) -> Batch {
@@ -112,7 +122,7 @@ impl<'a, 'b> Matcher<'a, 'b> {
         let found =
             self.shape.sides[1 - self.side].layout.decode(self.pairs.iter().map(|pair| (pair.key.bytes(), pair.row)));
         let counts: Vec<_> =
-            self.pairs.iter().map(|pair| pair.count.wrapping_mul(self.changes[pair.change].count)).collect();
+            self.pairs.iter().map(|pair| pair.count.saturating_mul(self.changes[pair.change].count)).collect();
         Batch::new(in_order(self.side, changed, found), counts)
     }
 }
