@@ -13,7 +13,7 @@ use freshet_state::Tables;
 
 use crate::{Outbox, Record, Watermarks};
 
-/// The worker is out of memory, or a receiving half has more rows than it can count. Pass it up at once: the epoch will
+/// The worker is out of memory, or a receiving half has more rows than it can handle. Pass it up at once: the epoch will
 /// be undone and the views stopped, so nothing need be left in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OverBudget;
@@ -22,7 +22,7 @@ pub trait Errors {
     /// Counts an evaluation error against the views that read `output`, or any output if that is `None`.
     ///
     /// An error is a row: retracting its cause must report an equal error with the opposite count. A view fails at the
-    /// first epoch in which they do not cancel.
+    /// first epoch in which they do not cancel. The node's state must stay right, since a new view may come to share it.
     fn error(&mut self, output: Option<u32>, error: &Error, count: i64);
 }
 

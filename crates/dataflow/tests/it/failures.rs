@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use freshet_dataflow::local::Local;
+use freshet_protocol::work::Operation;
 
 use crate::Sql;
 
@@ -106,6 +107,33 @@ fn a_join_with_more_rows_than_can_be_counted_is_stopped() {
         assert_eq!(local.select("four").unwrap_err().code, "out_of_memory");
         assert_eq!(local.select("three").unwrap(), [[60_000i64.pow(3)]]);
     }
+}
+
+/// The window once left out the changes that were too many for it, and `again` then took over its state.
+#[test]
+fn a_window_that_gave_up_is_not_shared() {
+    let mut local = Local::with_budget(2, 0, 1 << 30);
+    local.define(
+        "CREATE TABLE t (k INT PRIMARY KEY, v INT);
+         CREATE TABLE u (k INT PRIMARY KEY);
+         CREATE VIEW numbered AS SELECT row_number() OVER (ORDER BY v) AS n FROM t, u;
+         CREATE MATERIALIZED VIEW first AS SELECT max(n) FROM numbered",
+    );
+    local.settle();
+    let (t, u): (Vec<_>, Vec<_>) = (0..4000).map(|k| ([k, i64::from(k == 0)], [k])).unzip();
+    local.insert("t", &t);
+    local.insert("u", &u);
+    local.seal();
+    assert!(local.select("first").is_err());
+    local.send("t", Operation::Delete, &t[1..]);
+    local.send("u", Operation::Delete, &u[1..]);
+    local.seal();
+
+    local.define("CREATE MATERIALIZED VIEW again AS SELECT n FROM numbered");
+    local.settle();
+    local.insert("t", &[[1, 2]]);
+    local.seal();
+    assert_eq!(local.select("again").unwrap(), [[1], [2]]);
 }
 
 /// The gateway plans `sharer` before any worker has come to the epoch that stops `pairs`.

@@ -14,7 +14,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 
 use freshet_plan::{Expr, ExprKind, Type, Value};
 use freshet_rows::{Batch, Changes, Codec, Field, array_of, varint, vnode_of};
-use freshet_scalar::{Code, Result};
+use freshet_scalar::Result;
 use freshet_state::{Index, Key, PREFETCH_KEYS, Rows};
 
 use self::call::{Call, starts_peers};
@@ -65,14 +65,11 @@ impl Window {
         changes: &[Change],
         output: &mut Output,
         out: &mut dyn Emit,
-    ) -> usize {
+    ) -> Result<usize, OverBudget> {
         let key = changes[0].key;
         let stretch = self.reach.stretch(&self.layout, index.rows(key), marks.rows(key), changes);
         if stretch.repeats() > REPEATS_MAX {
-            let message = format!("a window's partition can have at most {REPEATS_MAX} rows that repeat others");
-            // It is never retracted: the view fails in this epoch, and what it holds no longer matters.
-            out.error(None, &Code::InvalidParameter.error(message), 1);
-            return changes.len();
+            return Err(OverBudget);
         }
         let mut summaries = stretch.mark.map(|mark| self.layout.split(mark).1).unwrap_or_default();
         let summaries: Vec<_> =
@@ -90,7 +87,7 @@ impl Window {
         let applied = stretch.changes;
         remarks.unwrap_or_default().iter().for_each(|(mark, count)| _ = marks.add(key, mark, count));
         changes[..applied].iter().for_each(|change| _ = index.add(key, change.row, change.count));
-        applied
+        Ok(applied)
     }
 
     /// The changes that bring the marks after `start` up to date, given all rows from there on.
@@ -197,7 +194,7 @@ impl Operator for Window {
             for mut changes in partitions.iter().copied() {
                 horizon.as_ref().inspect(|horizon| self.trim(&mut indexes, changes[0].key, horizon));
                 while !changes.is_empty() {
-                    changes = &changes[self.apply(&mut indexes, changes, &mut output, out)..];
+                    changes = &changes[self.apply(&mut indexes, changes, &mut output, out)?..];
                     if output.rows.is_full() {
                         self.emit(&mut output, out)?;
                     }
