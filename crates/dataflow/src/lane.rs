@@ -139,6 +139,7 @@ impl Lane {
         match catch_unwind(AssertUnwindSafe(|| task(&mut run, &mut self.state, &mut self.history))) {
             Ok(Ok(())) => Ok(()),
             Ok(Err(Stop::OverBudget)) => Err(Halt::OutOfMemory(run.culprits())),
+            Ok(Err(Stop::Broken(failures))) => Err(Halt::Broken(failures)),
             Ok(Err(Stop::Malformed(reason))) => Err(Halt::Malformed(reason)),
             // An epoch is deterministic, so a bug in an operator would take down each worker that replays it. The
             // restart undoes the epoch, and the operator's state goes with its views.
@@ -234,6 +235,7 @@ fn spread(catalog: &Catalog, stopped: &[Failure]) -> BTreeMap<ViewId, Failure> {
 /// Why a run ends early.
 pub enum Stop {
     OverBudget,
+    Broken(Vec<Failure>),
     Malformed(String),
 }
 

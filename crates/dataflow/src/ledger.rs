@@ -44,6 +44,11 @@ impl Raised {
         RaisedBy(self, node)
     }
 
+    /// Where [`Error::OF_BATCH`] was raised, whatever its count.
+    pub fn of_batches(&self) -> impl Iterator<Item = Origin> {
+        self.0.keys().filter(|(_, error)| *error == Error::OF_BATCH).map(|(origin, _)| *origin)
+    }
+
     pub fn send(self, outbox: &mut Outbox) {
         for ((origin, error), count) in self.0.iter().filter(|(_, count)| **count != 0) {
             outbox.send(HOME, &[&encode(&(origin, (error.code.name(), &*error.message), count))]);

@@ -63,6 +63,9 @@ impl OneShot {
             Halt::OutOfMemory(_) => Code::LimitExceeded.error(
                 "the query needs too much memory for a gateway; make it a materialized view, and select from that",
             ),
+            Halt::Broken(failures) if failures.iter().any(|it| it.message == Error::OF_BATCH.message) => {
+                Error::OF_BATCH
+            }
             Halt::Broken(_) => {
                 Code::NotSupported.error("the query is nested too deeply, or met a bug that the gateway has logged")
             }

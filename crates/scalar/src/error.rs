@@ -79,6 +79,10 @@ impl Code {
 }
 
 impl Error {
+    /// The one error that is no row's own. The same rows may succeed in smaller batches, so it does not cancel.
+    pub const OF_BATCH: Self =
+        Self { code: Code::LimitExceeded, message: Cow::Borrowed("an expression makes too much text for one batch") };
+
     pub fn division_by_zero() -> Self {
         Code::DivisionByZero.error("division by zero")
     }

@@ -83,6 +83,7 @@ impl<'a> Run<'a> {
             // No view reads what ran in this level, so its errors concern nobody.
             return Ledger::open(state, epoch).close_epoch(circuit, self.flight, &errors);
         }
+        self.check_batches()?;
         let raised = std::mem::take(&mut self.flight.raised);
         if !raised.is_empty() {
             self.flight.send(self.layout, ledger::NODE, circuit.depth(), |outbox| raised.send(outbox));

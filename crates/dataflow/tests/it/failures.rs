@@ -136,6 +136,28 @@ fn a_window_that_gave_up_is_not_shared() {
     assert_eq!(local.select("again").unwrap(), [[1], [2]]);
 }
 
+/// Rows that came in small batches once failed to leave in a large one, and `long` went on counting them.
+#[test]
+fn a_batch_that_makes_too_much_text_stops_just_its_views() {
+    let mut local = Local::with_budget(1, 0, 1 << 30);
+    local.define(
+        "CREATE TABLE t (k INT PRIMARY KEY, v INT);
+         CREATE MATERIALIZED VIEW long AS SELECT count(*) FROM t GROUP BY repeat(v::text, 100000);
+         CREATE MATERIALIZED VIEW short AS SELECT count(*) FROM t GROUP BY v",
+    );
+    local.settle();
+    let rows: Vec<_> = (0..3000).map(|k| [k, 1]).collect();
+    for rows in rows.chunks(1000) {
+        local.insert("t", rows);
+        local.seal();
+    }
+    assert_eq!(local.select("long").unwrap(), [[3000]]);
+    local.send("t", Operation::Delete, &rows[1..]);
+    local.seal();
+    assert_eq!(local.select("long").unwrap_err().code, "program_limit_exceeded");
+    assert_eq!(local.select("short").unwrap(), [[1]]);
+}
+
 /// The gateway plans `sharer` before any worker has come to the epoch that stops `pairs`.
 #[test]
 fn a_view_never_takes_over_state_that_has_missed_epochs() {

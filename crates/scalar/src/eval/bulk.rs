@@ -36,7 +36,11 @@ impl Room {
 impl Operand {
     /// Every row has failed for too much text.
     pub(super) fn overflowed(ty: Type, len: usize) -> Operand {
-        let failures = (0..len).map(|row| RowFailure { row, error: too_much_text() }).collect();
+        Self::failed(ty, len, &too_much_text())
+    }
+
+    fn failed(ty: Type, len: usize, error: &Error) -> Operand {
+        let failures = (0..len).map(|row| RowFailure { row, error: error.clone() }).collect();
         Operand { failures, ..Operand::new(new_null_array(&data_type(ty), len), ty) }
     }
 
@@ -76,7 +80,7 @@ impl Node {
             };
             bytes += piece.text_bytes();
             if bytes > RESULT_BYTES_MAX {
-                return Operand::overflowed(self.ty, len);
+                return Operand::failed(self.ty, len, &Error::OF_BATCH);
             }
             failures.extend(piece.failures.into_iter().map(|it| RowFailure { row: start + it.row, ..it }));
             arrays.push(piece.array);
