@@ -16,7 +16,7 @@ use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp, ViewId, ViewSet, Vnode};
 use freshet_state::State;
 
-use crate::circuit::{BUG, Circuit, broken, with_readers};
+use crate::circuit::{BUG, Circuit, broken};
 use crate::history::History;
 use crate::ledger;
 use crate::run::{Flight, Room, Run};
@@ -226,7 +226,7 @@ fn spread(catalog: &Catalog, stopped: &[Failure]) -> BTreeMap<ViewId, Failure> {
     let mut all = BTreeMap::new();
     for failure in stopped.iter().filter(|failure| catalog.views.contains_key(&failure.view)) {
         all.extend(
-            with_readers(catalog, &[failure.view]).into_iter().map(|view| (view, Failure { view, ..failure.clone() })),
+            catalog.with_readers(&[failure.view]).into_iter().map(|view| (view, Failure { view, ..failure.clone() })),
         );
     }
     all

@@ -19,7 +19,7 @@ use freshet_scalar::Error;
 use freshet_state::{Key, Map, State};
 use serde::{Deserialize, Serialize};
 
-use crate::circuit::{Circuit, with_readers};
+use crate::circuit::Circuit;
 use crate::lane::Stop;
 use crate::run::Flight;
 
@@ -147,7 +147,7 @@ impl<'a> Ledger<'a> {
         // A view that failed earlier fails its new readers too, even if the cause has been retracted since.
         let failures: BTreeMap<_, _> = self.failures().map(|failure| (failure.view, failure)).collect();
         for (failed, failure) in failures {
-            for view in with_readers(&circuit.catalog, &[failed]).intersection(born) {
+            for view in circuit.catalog.with_readers(&[failed]).intersection(born) {
                 self.fail(*view, (&failure.code, &failure.message));
             }
         }

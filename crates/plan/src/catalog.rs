@@ -1,6 +1,6 @@
 //! Everything that DDL has made. A version is stored whole, and never changes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_protocol::{CatalogVersion, Epoch, TableId, ViewId};
@@ -96,6 +96,18 @@ impl Catalog {
         let table = || self.tables.iter().find(|(_, table)| table.name == name).map(|(id, _)| Relation::Table(*id));
         let view = || self.views.iter().find(|(_, view)| view.name == name).map(|(id, _)| Relation::View(*id));
         table().or_else(view)
+    }
+
+    /// These views, and all that read them, directly or not.
+    pub fn with_readers(&self, views: &[ViewId]) -> BTreeSet<ViewId> {
+        let mut found: BTreeSet<_> = views.iter().copied().collect();
+        // A view is younger than those that it reads, so one pass in the order of their numbers finds all.
+        for (id, view) in self.views.iter().filter(|_| !views.is_empty()) {
+            if view.reads.iter().any(|read| matches!(read, Relation::View(read) if found.contains(read))) {
+                found.insert(*id);
+            }
+        }
+        found
     }
 
     pub fn encode(&self) -> Vec<u8> {

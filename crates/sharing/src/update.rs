@@ -9,7 +9,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use freshet_plan::{Build, Catalog, Fingerprint, Graph, NodeId, Op, Plan, Relation, Task};
+use freshet_plan::{Build, Catalog, Fingerprint, Graph, NodeId, Op, Plan, Task};
 use freshet_protocol::ViewId;
 use freshet_protocol::gateway::BuildChange;
 
@@ -41,7 +41,7 @@ pub fn update(old: &Catalog, new: &mut Catalog, old_build_running: bool, stopped
         }
         _ => {
             let scaffolding = if !fresh.is_empty() {
-                Some(change.replan(new, &fresh, &with_readers(old, stopped)))
+                Some(change.replan(new, &fresh, &old.with_readers(stopped)))
             } else if stopped.is_empty() {
                 change.narrow(new, is_live)
             } else {
@@ -188,16 +188,6 @@ fn draft_of(catalog: &Catalog, views: &[ViewId], crowds: &mut Crowds) -> Draft {
 /// Oldest first, so each comes after those that it reads.
 fn materialized(catalog: &Catalog) -> impl Iterator<Item = (ViewId, &Plan)> {
     catalog.views.iter().filter_map(|(id, view)| Some((*id, &view.materialized.as_ref()?.plan)))
-}
-
-fn with_readers(catalog: &Catalog, views: &[ViewId]) -> BTreeSet<ViewId> {
-    let mut found: BTreeSet<ViewId> = views.iter().copied().collect();
-    for (id, view) in &catalog.views {
-        if view.reads.iter().any(|read| matches!(read, Relation::View(read) if found.contains(read))) {
-            found.insert(*id);
-        }
-    }
-    found
 }
 
 fn forgets(catalog: &Catalog, plan: &Plan) -> bool {

@@ -18,7 +18,6 @@ use freshet_protocol::engine::Halt;
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::{CatalogVersion, Epoch, TableId, ViewId};
 use freshet_state::State;
-pub use select::with_readers;
 
 use crate::bag::Bag;
 use crate::gate::Gate;

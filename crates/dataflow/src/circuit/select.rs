@@ -2,20 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::{Catalog, Graph, NodeId, Op, Relation, Task};
+use freshet_plan::{Catalog, Graph, NodeId, Op, Task};
 use freshet_protocol::{CatalogVersion, ViewId};
-
-/// These views, and all that read them, directly or not.
-pub fn with_readers(catalog: &Catalog, views: &[ViewId]) -> BTreeSet<ViewId> {
-    let mut found: BTreeSet<_> = views.iter().copied().collect();
-    // A view is younger than those that it reads, so one pass in the order of their numbers finds all.
-    for (id, view) in catalog.views.iter().filter(|_| !views.is_empty()) {
-        if view.reads.iter().any(|read| matches!(read, Relation::View(read) if found.contains(read))) {
-            found.insert(*id);
-        }
-    }
-    found
-}
 
 /// The graph for epochs with this [`freshet_protocol::work::Work::built`], and its nodes to run, each after its inputs.
 pub fn nodes<'a>(catalog: &'a Catalog, built: CatalogVersion, stopped: &BTreeSet<ViewId>) -> (&'a Graph, Vec<NodeId>) {
