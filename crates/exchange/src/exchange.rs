@@ -23,7 +23,7 @@ pub struct Exchange {
     budget: Budget,
     inbound: Vec<Link>,
     outbound: Vec<Link>,
-    levels: BTreeMap<Level, Lane>,
+    levels: BTreeMap<Level, OpenEpochs>,
     ledger: Ledger,
     allowances: BTreeMap<Channel, Allowance>,
     /// The inbound channels that are in the middle of an epoch.
@@ -36,13 +36,13 @@ pub struct Exchange {
 
 /// The epochs that are open at one level.
 #[derive(Default)]
-struct Lane {
+struct OpenEpochs {
     shuffles: BTreeMap<Epoch, Shuffle>,
     /// The newest that this worker has sent.
     sent: Epoch,
 }
 
-impl Lane {
+impl OpenEpochs {
     fn due(&self) -> Option<Epoch> {
         self.shuffles.iter().find(|(_, shuffle)| shuffle.sent && !shuffle.taken).map(|(&epoch, _)| epoch)
     }
@@ -73,9 +73,9 @@ impl Exchange {
     /// All members send the same epochs at each level, in rising order.
     pub fn send(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) {
         assert_eq!(payloads.len(), self.route.members(), "there is a payload for each rank");
-        let lane = self.levels.entry(level).or_default();
-        assert!(epoch > lane.sent, "epoch {epoch} follows {} at level {level}", lane.sent);
-        lane.sent = epoch;
+        let open = self.levels.entry(level).or_default();
+        assert!(epoch > open.sent, "epoch {epoch} follows {} at level {level}", open.sent);
+        open.sent = epoch;
         self.traffic += payloads.iter().map(|payload| payload.len() as u64).sum::<u64>();
         self.shuffle(epoch, level).sent = true;
         for (bytes, rank) in payloads.into_iter().zip(0..).filter(|(bytes, _)| !bytes.is_empty()) {
@@ -130,14 +130,14 @@ impl Exchange {
 
     /// The non-empty payloads for this worker, in the order of their senders, once all have come.
     pub fn take(&mut self, epoch: Epoch, level: Level) -> Option<Vec<Bytes>> {
-        let lane = self.levels.get_mut(&level).filter(|lane| lane.due() == Some(epoch))?;
-        let shuffle = lane.shuffles.get_mut(&epoch).filter(|shuffle| shuffle.has_all_for(self.route.hops()))?;
+        let open = self.levels.get_mut(&level).filter(|open| open.due() == Some(epoch))?;
+        let shuffle = open.shuffles.get_mut(&epoch).filter(|shuffle| shuffle.has_all_for(self.route.hops()))?;
         let payloads = shuffle.take();
         self.traffic += payloads.iter().map(|payload| payload.len() as u64).sum::<u64>();
         if shuffle.is_over() {
-            lane.shuffles.remove(&epoch);
+            open.shuffles.remove(&epoch);
         }
-        if let Some(next) = lane.due() {
+        if let Some(next) = open.due() {
             self.admit(next, level);
         }
         Some(payloads)
@@ -160,8 +160,8 @@ impl Exchange {
 
     /// The peers whose barrier or credit holds up the oldest level that this worker has sent.
     pub fn waiting_for(&self) -> Vec<Rank> {
-        let oldest_of_each = self.levels.iter().filter_map(|(&level, lane)| {
-            lane.shuffles.iter().filter(|(_, shuffle)| shuffle.sent).find_map(|(&epoch, shuffle)| {
+        let oldest_of_each = self.levels.iter().filter_map(|(&level, open)| {
+            open.shuffles.iter().filter(|(_, shuffle)| shuffle.sent).find_map(|(&epoch, shuffle)| {
                 let is_spent = |link| self.allowances.get(&Channel::new(link, level)).is_some_and(Allowance::is_spent);
                 let blocked = shuffle.parcels.iter().filter(|&(&link, parcel)| parcel.bytes() > 0 && is_spent(link));
                 let peers: BTreeSet<Rank> = shuffle.laggards().chain(blocked.map(|(link, _)| link.peer)).collect();
@@ -196,9 +196,9 @@ impl Exchange {
         if self.inbound.binary_search(&channel.link()).is_err() || !cargo.labels.iter().all(is_on_route) {
             return Err(ExchangeError::Misrouted);
         }
-        let is_expected = self.levels.get(&level).is_none_or(|lane| match lane.shuffles.get(&epoch) {
+        let is_expected = self.levels.get(&level).is_none_or(|open| match open.shuffles.get(&epoch) {
             Some(shuffle) => shuffle.awaits(channel.link()),
-            None => epoch > lane.sent && lane.shuffles.len() < OPEN_EPOCHS_MAX,
+            None => epoch > open.sent && open.shuffles.len() < OPEN_EPOCHS_MAX,
         });
         if !is_expected || self.unfinished.get(&channel).is_some_and(|&unfinished| unfinished != epoch) {
             return Err(ExchangeError::OutOfOrder { epoch, level });
@@ -221,7 +221,7 @@ impl Exchange {
                 self.ledger.receive(channel, body.len() as u64, backlog);
             }
         }
-        let is_due = self.levels.get(&level).and_then(Lane::due) == Some(epoch);
+        let is_due = self.levels.get(&level).and_then(OpenEpochs::due) == Some(epoch);
         if is_due && rest != Rest::Barrier && hop + 1 == self.route.hops() {
             self.ledger.exempt_backlog(channel);
         }
@@ -252,7 +252,7 @@ impl Exchange {
 
     /// An epoch has become due: its bytes for this worker, here or yet to come, no longer count against the budget.
     fn admit(&mut self, epoch: Epoch, level: Level) {
-        let shuffle = self.levels.get_mut(&level).and_then(|lane| lane.shuffles.get_mut(&epoch));
+        let shuffle = self.levels.get_mut(&level).and_then(|open| open.shuffles.get_mut(&epoch));
         shuffle.expect("a due epoch is open").release_arrived(&mut self.ledger);
         for (&channel, &unfinished) in &self.unfinished {
             if (unfinished, channel.level, channel.hop + 1) == (epoch, level, self.route.hops()) {

@@ -10,9 +10,9 @@ use indexmap::IndexMap;
 
 use super::Accumulation;
 use super::grouping::{Grouped, Grouper};
-use super::lanes::Addends;
 use super::partials::Member;
 use super::pass::Prepared;
+use super::tallies::Addends;
 use crate::select::{Chunk, Selector};
 
 /// With fewer, forming the cells would cost more than it saves.
@@ -34,7 +34,7 @@ pub fn families(partials: &[Partial]) -> Vec<Vec<u32>> {
     families.into_values().filter(|family| family.len() >= MEMBERS_MIN && pin_alike(family)).collect()
 }
 
-/// A chunk with one row for each cell, and what those rows add to the lanes. `None` if cells are many or a row fails.
+/// A chunk with one row for each cell, and what those rows add to the tallies. `None` if cells are many or a row fails.
 pub fn condense<'a>(
     chunk: &Chunk<'a>,
     selector: &Selector,
@@ -45,8 +45,8 @@ pub fn condense<'a>(
     for call in &member.calls {
         key.extend(call.filter.map(|filter| (filter, Field::row(Type::Bool))));
         match &call.accumulation {
-            Accumulation::Sums(lanes) => {
-                summed.extend(call.terms.iter().flat_map(|arg| lanes.iter().map(|lane| (*arg, *lane))))
+            Accumulation::Sums(tallies) => {
+                summed.extend(call.terms.iter().flat_map(|arg| tallies.iter().map(|tally| (*arg, *tally))))
             }
             Accumulation::Least(field) => key.push((call.terms[0], *field)),
             Accumulation::Bag(fields) => key.extend(call.terms.iter().copied().zip(fields.iter().copied())),
@@ -73,9 +73,9 @@ pub fn condense<'a>(
     let mut counts = vec![0; grouped.len];
     grouped.pairs().for_each(|(row, cell)| counts[cell] += chunk.counts()[row]);
     let prepared = Prepared::default();
-    for (term, lane) in summed {
-        let of_rows = || Addends::new(chunk.column(term), lane, chunk.counts());
-        prepared.addends.get((term, lane), || of_rows().sum(grouped, chunk.counts()).into());
+    for (term, tally) in summed {
+        let of_rows = || Addends::new(chunk.column(term), tally, chunk.counts());
+        prepared.addends.get((term, tally), || of_rows().sum(grouped, chunk.counts()).into());
     }
     Some((chunk.narrowed(&cells.examples).with_counts(counts), prepared))
 }

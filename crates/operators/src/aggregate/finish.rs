@@ -22,7 +22,7 @@ pub fn column(
     states: &mut [&[u8]],
     mut failed: impl FnMut(usize, Error),
 ) -> ArrayRef {
-    let Accumulation::Sums(lanes) = accumulation else {
+    let Accumulation::Sums(tallies) = accumulation else {
         let codec = Codec::new([result_field(call)]);
         let results = states.iter_mut().map(|state| match take_bytes(state) {
             [] => NULL,
@@ -30,13 +30,13 @@ pub fn column(
         });
         return codec.decode(results).remove(0);
     };
-    if let Some(column) = plain_column(call, lanes.len(), states) {
+    if let Some(column) = plain_column(call, tallies.len(), states) {
         return column;
     }
-    let mut sums = Vec::with_capacity(lanes.len());
+    let mut sums = Vec::with_capacity(tallies.len());
     let results = states.iter_mut().enumerate().map(|(row, state)| {
         sums.clear();
-        sums.extend(lanes.iter().map(|_| Exact::read(state)));
+        sums.extend(tallies.iter().map(|_| Exact::read(state)));
         result(call, &sums).unwrap_or_else(|error| {
             failed(row, error);
             Value::Null
@@ -46,25 +46,25 @@ pub fn column(
 }
 
 /// A count, or an exact sum, of which no number is large: the commonest by far. Otherwise it takes nothing.
-fn plain_column(call: &TotalsCall, lanes: usize, states: &mut [&[u8]]) -> Option<ArrayRef> {
+fn plain_column(call: &TotalsCall, tallies: usize, states: &mut [&[u8]]) -> Option<ArrayRef> {
     let scale_of_arg = if let Some(Type::Numeric { scale, .. }) = call.arg { scale } else { 0 };
     match (&call.function, call.ty) {
         (AggregateFunction::Count, _) | (AggregateFunction::Sum, Type::Int8) => {}
         (AggregateFunction::Sum, Type::Numeric { scale, .. }) if scale == scale_of_arg => {}
         _ => return None,
     }
-    let take_lane = |states: &mut [&[u8]]| {
+    let take_tally = |states: &mut [&[u8]]| {
         let mut is_plain = true;
         let take = |state| Exact::take_plain(state).unwrap_or_else(|| std::mem::take(&mut is_plain).into());
         Some(states.iter_mut().map(take).collect::<Vec<i64>>()).filter(|_| is_plain)
     };
     let mut rests = states.to_vec();
-    let lens = take_lane(&mut rests)?;
-    let column = if lanes == 1 {
+    let lens = take_tally(&mut rests)?;
+    let column = if tallies == 1 {
         Int64Array::from(lens)
     } else {
         let nulls = NullBuffer::new(BooleanBuffer::collect_bool(lens.len(), |row| lens[row] > 0));
-        Int64Array::new(take_lane(&mut rests)?.into(), Some(nulls).filter(|nulls| nulls.null_count() > 0))
+        Int64Array::new(take_tally(&mut rests)?.into(), Some(nulls).filter(|nulls| nulls.null_count() > 0))
     };
     states.copy_from_slice(&rests);
     Some(match call.ty {
@@ -82,8 +82,8 @@ pub fn can_fail(call: &TotalsCall) -> bool {
 /// Passes over what [`column`] would read.
 pub fn skip(accumulation: &Accumulation, states: &mut [&[u8]]) {
     match accumulation {
-        Accumulation::Sums(lanes) => {
-            states.iter_mut().for_each(|state| lanes.iter().for_each(|_| _ = Exact::read(state)))
+        Accumulation::Sums(tallies) => {
+            states.iter_mut().for_each(|state| tallies.iter().for_each(|_| _ = Exact::read(state)))
         }
         _ => states.iter_mut().for_each(|state| _ = take_bytes(state)),
     }
@@ -92,7 +92,7 @@ pub fn skip(accumulation: &Accumulation, states: &mut [&[u8]]) {
 /// In a field whose NULLs come last.
 const NULL: &[u8] = &[0xff];
 
-/// `sums` are in the order that [`Accumulation::of`] gives their lanes.
+/// `sums` are in the order that [`Accumulation::of`] gives their tallies.
 pub fn result(call: &TotalsCall, sums: &[Exact]) -> Result<Value> {
     use AggregateFunction::*;
     let len = sums[0].to_i128().ok_or_else(|| out_of_range(Type::Int8))?;

@@ -36,8 +36,8 @@ impl Schema {
         let has_rows = sum(old.as_mut().map(|old| &mut old.hidden), parts, &mut new.hidden);
         for (index, (call, accumulation)) in self.calls.iter().enumerate() {
             match accumulation {
-                Accumulation::Sums(lanes) => {
-                    lanes.iter().for_each(|_| _ = sum(old.as_mut().map(|old| &mut old.shown), parts, &mut new.shown));
+                Accumulation::Sums(tallies) => {
+                    tallies.iter().for_each(|_| _ = sum(old.as_mut().map(|old| &mut old.shown), parts, &mut new.shown));
                 }
                 Accumulation::Least(_) => {
                     let values = parts.iter_mut().chain(old.as_mut().map(|old| &mut old.shown)).map(take_bytes);

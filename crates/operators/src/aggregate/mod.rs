@@ -12,26 +12,26 @@ mod exact;
 mod finish;
 mod group;
 mod grouping;
-mod lanes;
 mod partials;
 mod pass;
 mod quantile;
 mod results;
 mod sliding;
+mod tallies;
 mod totals;
 mod values;
 
 use freshet_plan::{AggregateFunction, TotalsCall, Type};
 use freshet_rows::Field;
-use lanes::Lane;
 pub use partials::Partials;
 pub use sliding::Sliding;
+use tallies::Tally;
 pub use totals::Totals;
 
 /// What is kept for a call. None of these depends on the order of the rows.
 enum Accumulation {
-    /// One exact number for each lane.
-    Sums(&'static [Lane]),
+    /// One exact number for each tally.
+    Sums(&'static [Tally]),
     /// The least value so far, by its bytes in this field.
     Least(Field),
     /// Every value with its count, as these fields, the last of which is the argument. A record has the changes, as
@@ -42,7 +42,7 @@ enum Accumulation {
 impl Accumulation {
     fn of(call: &TotalsCall, append_only: bool) -> Self {
         use AggregateFunction::*;
-        use Lane::*;
+        use Tally::*;
         let Some(ty) = call.arg else { return Self::Sums(&[Values]) };
         let is_float = matches!(ty, Type::Float4 | Type::Float8);
         let field = |descending| Field { descending, ..Field::row(ty) };

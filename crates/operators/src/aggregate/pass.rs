@@ -13,8 +13,8 @@ use freshet_rows::{BATCH_ROWS_MAX, Batch, Codec, Field, Rows, varint};
 use super::Accumulation;
 use super::endings::{Endings, Packer};
 use super::grouping::{Grouped, Grouper};
-use super::lanes::{Addends, Lane, Sums};
 use super::partials::{Call, Member};
+use super::tallies::{Addends, Sums, Tally};
 use super::values::{Scratch, Values};
 use crate::select::{Chunk, Dictionary, Matcher, Memo, Term};
 use crate::{Emit, Errors, OverBudget};
@@ -59,7 +59,7 @@ pub struct Pass<'a> {
 #[derive(Default)]
 pub struct Prepared {
     counts: OnceCell<Addends>,
-    pub addends: Memo<(Term, Lane), Addends>,
+    pub addends: Memo<(Term, Tally), Addends>,
     endings: Memo<(Term, Field), Option<Rc<Endings>>>,
 }
 
@@ -79,8 +79,8 @@ impl<'a> Pass<'a> {
             let grouped = subset.grouped();
             call.terms.iter().for_each(|term| chunk.column(*term).report_failures(grouped.rows, counts, output, out));
             match &call.accumulation {
-                Accumulation::Sums(lanes) => {
-                    pieces.extend(lanes.iter().map(|lane| Piece::Sums(self.sums(call, *lane, subset))));
+                Accumulation::Sums(tallies) => {
+                    pieces.extend(tallies.iter().map(|tally| Piece::Sums(self.sums(call, *tally, subset))));
                 }
                 Accumulation::Least(field) => pieces.push(self.least(call.terms[0], *field, grouped)),
                 Accumulation::Bag(fields) => pieces.push(self.bag(call, fields, grouped)),
@@ -109,13 +109,13 @@ impl<'a> Pass<'a> {
         self.subset(rows.into(), groups, all.len)
     }
 
-    fn sums(&self, call: &Call, lane: Lane, subset: &Subset) -> Rc<Sums> {
+    fn sums(&self, call: &Call, tally: Tally, subset: &Subset) -> Rc<Sums> {
         if subset.rows.is_empty() {
             return Rc::new(Sums::Zeros);
         }
         let counts = self.chunk.counts();
         let prepare =
-            |&arg| self.prepared.addends.get((arg, lane), || Addends::new(self.chunk.column(arg), lane, counts));
+            |&arg| self.prepared.addends.get((arg, tally), || Addends::new(self.chunk.column(arg), tally, counts));
         match call.terms.first().map(prepare).as_deref() {
             None | Some(Addends::Counts) => subset.sizes.clone(),
             Some(addends) => Rc::new(addends.sum(subset.grouped(), counts)),

@@ -52,9 +52,9 @@ impl Sliding {
 
     /// Starts from what [`Accumulator::summarize`] wrote, or from no bytes for no rows.
     pub fn resume<'a>(&'a self, mut summary: &'a [u8]) -> Accumulator<'a> {
-        let lanes = if let Accumulation::Sums(lanes) = self.accumulation { lanes.len() } else { 0 };
+        let tallies = if let Accumulation::Sums(tallies) = self.accumulation { tallies.len() } else { 0 };
         let sums =
-            (0..lanes).map(|_| if summary.is_empty() { Exact::ZERO } else { Exact::read(&mut summary) }).collect();
+            (0..tallies).map(|_| if summary.is_empty() { Exact::ZERO } else { Exact::read(&mut summary) }).collect();
         Accumulator {
             of: self,
             sums,
@@ -70,9 +70,9 @@ impl<'a> Accumulator<'a> {
         if field.is_null(arg) {
             return;
         }
-        if let Accumulation::Sums(lanes) = self.of.accumulation {
+        if let Accumulation::Sums(tallies) = self.of.accumulation {
             let (value, count) = (field.take_value(&mut arg), Exact::integer(count));
-            self.sums.iter_mut().zip(lanes).for_each(|(sum, lane)| sum.add(&lane.addend(&value).times(&count)));
+            self.sums.iter_mut().zip(tallies).for_each(|(sum, tally)| sum.add(&tally.addend(&value).times(&count)));
             return;
         }
         let copies = self.bag.entry(inputs).or_default();

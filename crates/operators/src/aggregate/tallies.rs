@@ -1,6 +1,6 @@
 //! The sums from which counts, averages and variances are made.
 //!
-//! A lane's addends are prepared once for a chunk, whatever the number of views. Floats, too, are nearly always scaled
+//! A tally's addends are prepared once for a chunk, whatever the number of views. Floats, too, are nearly always scaled
 //! to plain integers there, so that every aggregate runs the same short loop.
 
 use arrow::array::{Array, AsArray};
@@ -13,7 +13,7 @@ use crate::select::Column;
 
 /// What is added up over the values that are not NULL.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Lane {
+pub enum Tally {
     /// One for each.
     Values,
     /// The finite ones themselves. A numeric counts in units of its last digit, and true as one.
@@ -27,18 +27,18 @@ pub enum Lane {
     Micros,
 }
 
-impl Lane {
+impl Tally {
     /// What one value adds. It must not be NULL.
     pub fn addend(self, value: &Value) -> Exact {
         let float = if let Value::Float(bits) = value { f64::from_bits(*bits) } else { 0.0 };
         match (self, value) {
-            (Lane::Values, _) => Exact::integer(1),
-            (Lane::NaNs, _) => Exact::integer(float.is_nan()),
-            (Lane::Infinities, _) => Exact::integer(float == f64::INFINITY),
-            (Lane::NegativeInfinities, _) => Exact::integer(float == f64::NEG_INFINITY),
-            (Lane::Months, Value::Interval { months, .. }) => Exact::integer(*months),
-            (Lane::Days, Value::Interval { days, .. }) => Exact::integer(*days),
-            (Lane::Squares, _) => Lane::Total.addend(value).times(&Lane::Total.addend(value)),
+            (Tally::Values, _) => Exact::integer(1),
+            (Tally::NaNs, _) => Exact::integer(float.is_nan()),
+            (Tally::Infinities, _) => Exact::integer(float == f64::INFINITY),
+            (Tally::NegativeInfinities, _) => Exact::integer(float == f64::NEG_INFINITY),
+            (Tally::Months, Value::Interval { months, .. }) => Exact::integer(*months),
+            (Tally::Days, Value::Interval { days, .. }) => Exact::integer(*days),
+            (Tally::Squares, _) => Tally::Total.addend(value).times(&Tally::Total.addend(value)),
             (_, Value::Int(int) | Value::Interval { micros: int, .. }) => Exact::integer(*int),
             (_, Value::Bool(truth)) => Exact::integer(*truth),
             (_, Value::Numeric(units)) => Exact::integer(*units),
@@ -69,42 +69,42 @@ impl Addends {
         if is_small { Self::Small(addends) } else { Self::Narrow(addends, exponent) }
     }
 
-    pub fn new(column: &Column, lane: Lane, counts: &[i64]) -> Self {
+    pub fn new(column: &Column, tally: Tally, counts: &[i64]) -> Self {
         let array = &column.array;
         let weights: &[i64] = match array.nulls().filter(|nulls| nulls.null_count() > 0) {
             Some(nulls) => &counts.iter().zip(nulls).map(|(count, valid)| count * i64::from(valid)).collect::<Vec<_>>(),
-            None if lane == Lane::Values => return Self::Counts,
+            None if tally == Tally::Values => return Self::Counts,
             None => counts,
         };
         match array.data_type() {
-            _ if lane == Lane::Values => Self::narrow(weights.to_vec(), 0),
-            DataType::Float64 => Self::of_floats(array.as_primitive::<Float64Type>().values(), lane, weights),
+            _ if tally == Tally::Values => Self::narrow(weights.to_vec(), 0),
+            DataType::Float64 => Self::of_floats(array.as_primitive::<Float64Type>().values(), tally, weights),
             DataType::Float32 => {
                 let floats: Vec<f64> =
                     array.as_primitive::<Float32Type>().values().iter().map(|float| f64::from(*float)).collect();
-                Self::of_floats(&floats, lane, weights)
+                Self::of_floats(&floats, tally, weights)
             }
             DataType::Interval(_) => {
                 let intervals = array.as_primitive::<IntervalMonthDayNanoType>().values().iter();
-                let parts = intervals.map(|interval| match lane {
-                    Lane::Months => interval.months.into(),
-                    Lane::Days => interval.days.into(),
+                let parts = intervals.map(|interval| match tally {
+                    Tally::Months => interval.months.into(),
+                    Tally::Days => interval.days.into(),
                     _ => interval.nanoseconds / 1000,
                 });
-                Self::of_integers(&parts.collect::<Vec<_>>(), 0, lane, weights)
+                Self::of_integers(&parts.collect::<Vec<_>>(), 0, tally, weights)
             }
             _ => match column.ordinals() {
-                Some(integers) => Self::of_integers(integers, 0, lane, weights),
+                Some(integers) => Self::of_integers(integers, 0, tally, weights),
                 None => Self::wide(
                     array.as_primitive::<Decimal128Type>().values().iter().copied().map(Exact::integer),
-                    lane,
+                    tally,
                     weights,
                 ),
             },
         }
     }
 
-    fn of_floats(floats: &[f64], lane: Lane, weights: &[i64]) -> Self {
+    fn of_floats(floats: &[f64], tally: Tally, weights: &[i64]) -> Self {
         let count = |is_counted: fn(f64) -> bool| {
             if !floats.iter().any(|float| is_counted(*float)) {
                 return Self::Zeros;
@@ -114,10 +114,10 @@ impl Addends {
                 0,
             )
         };
-        match lane {
-            Lane::NaNs => return count(f64::is_nan),
-            Lane::Infinities => return count(|float| float == f64::INFINITY),
-            Lane::NegativeInfinities => return count(|float| float == f64::NEG_INFINITY),
+        match tally {
+            Tally::NaNs => return count(f64::is_nan),
+            Tally::Infinities => return count(|float| float == f64::INFINITY),
+            Tally::NegativeInfinities => return count(|float| float == f64::NEG_INFINITY),
             _ => {}
         }
         let decompose = |(float, weight): (&f64, &i64)| {
@@ -132,18 +132,18 @@ impl Addends {
             Self::Zeros
         } else if highest - lowest < 64 {
             let scaled = parts.iter().map(|(mantissa, exponent)| mantissa.wrapping_shl((exponent - lowest) as u32));
-            Self::of_integers(&scaled.collect::<Vec<_>>(), lowest, lane, weights)
+            Self::of_integers(&scaled.collect::<Vec<_>>(), lowest, tally, weights)
         } else {
             Self::wide(
                 parts.iter().map(|(mantissa, exponent)| Exact::Small((*mantissa).into(), *exponent)),
-                lane,
+                tally,
                 weights,
             )
         }
     }
 
-    fn of_integers(integers: &[i64], exponent: i32, lane: Lane, weights: &[i64]) -> Self {
-        let is_squared = lane == Lane::Squares;
+    fn of_integers(integers: &[i64], exponent: i32, tally: Tally, weights: &[i64]) -> Self {
+        let is_squared = tally == Tally::Squares;
         let mut overflows = false;
         let addends = integers.iter().zip(weights).map(|(integer, weight)| {
             let (addend, first) = integer.overflowing_mul(*weight);
@@ -153,14 +153,18 @@ impl Addends {
         });
         let addends = addends.collect();
         if overflows {
-            return Self::wide(integers.iter().map(|integer| Exact::Small((*integer).into(), exponent)), lane, weights);
+            return Self::wide(
+                integers.iter().map(|integer| Exact::Small((*integer).into(), exponent)),
+                tally,
+                weights,
+            );
         }
         Self::narrow(addends, if is_squared { 2 * exponent } else { exponent })
     }
 
-    fn wide(values: impl Iterator<Item = Exact>, lane: Lane, weights: &[i64]) -> Self {
+    fn wide(values: impl Iterator<Item = Exact>, tally: Tally, weights: &[i64]) -> Self {
         let addend = |(value, weight): (Exact, &i64)| {
-            let value = if lane == Lane::Squares { value.times(&value) } else { value };
+            let value = if tally == Tally::Squares { value.times(&value) } else { value };
             if *weight == 1 { value } else { value.times(&Exact::integer(*weight)) }
         };
         Self::Wide(values.zip(weights).map(addend).collect())
@@ -199,7 +203,7 @@ impl Addends {
     }
 }
 
-/// One lane's sum for each group.
+/// One tally's sum for each group.
 pub enum Sums {
     Zeros,
     Small(Vec<i64>),
