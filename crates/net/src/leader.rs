@@ -51,9 +51,11 @@ impl LeaderLink {
         LeaderLink { store, peer: None, term: Term(0), heard: Instant::now(), doubtful: false, silence, lookup: None }
     }
 
-    /// Whether there was a connection to send it on.
-    pub fn send(&self, network: &mut Network, message: Message) -> bool {
-        self.peer.as_ref().map(|peer| network.send(peer, message)).is_some()
+    /// Without a connection the message is dropped. Greet again at [`LinkEvent::Connecting`].
+    pub fn send(&self, network: &mut Network, message: Message) {
+        if let Some(peer) = &self.peer {
+            network.send(peer, message);
+        }
     }
 
     /// Use in place of [`Network::recv`]. Safe to cancel.

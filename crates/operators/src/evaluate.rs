@@ -1,7 +1,7 @@
 //! Expressions over batches. A row on which one fails turns into an error with the row's count.
 
 use arrow::array::{ArrayRef, AsArray, BooleanArray};
-use freshet_plan::{Expr, Type};
+use freshet_plan::Expr;
 use freshet_rows::Batch;
 use freshet_scalar::Program;
 
@@ -9,17 +9,11 @@ use crate::Errors;
 
 pub struct Evaluator {
     programs: Vec<Program>,
-    types: Vec<Type>,
 }
 
 impl Evaluator {
     pub fn new<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> Self {
-        let (programs, types) = exprs.into_iter().map(|expr| (Program::compile(expr), expr.ty)).unzip();
-        Self { programs, types }
-    }
-
-    pub fn types(&self) -> &[Type] {
-        &self.types
+        Self { programs: exprs.into_iter().map(Program::compile).collect() }
     }
 
     /// A column for each expression, without the rows that fail. Each of those reports its first error.

@@ -111,7 +111,6 @@ pub enum Cause {
     Crash,
     Slow,
     Recovered,
-    Skew,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
