@@ -14,7 +14,7 @@ use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig, crypto, ve
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
 /// Changes whenever a message's encoding does, so that nodes which would misread each other can't connect.
-const PROTOCOL: &[u8] = b"freshet/1";
+const PROTOCOL: &[u8] = b"freshet/2";
 /// In every node's certificate. Nodes are told apart by what they say, not by their names.
 const NODE: &str = "node.freshet.invalid";
 /// What makes 32 bytes an Ed25519 private key in PKCS #8 (RFC 8410).
