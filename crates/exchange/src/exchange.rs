@@ -143,7 +143,7 @@ impl Exchange {
         Some(payloads)
     }
 
-    /// The bytes that wait to be sent, this worker's own and relayed ones. Stop opening epochs when they are many.
+    /// The bytes that wait to be sent, this worker's own and relayed ones. The epochs that it may have open bound them.
     pub fn queued_bytes(&self) -> u64 {
         self.queued
     }

@@ -95,7 +95,7 @@ pub enum Step {
 pub enum Halt {
     /// These views would take the worker past its memory budget.
     OutOfMemory(Vec<ViewId>),
-    /// These views can't be computed by any worker, most likely because an operator has a bug and panicked.
+    /// These views can't be computed by any worker: they are past a limit, or an operator has a bug and panicked.
     Broken(Vec<Failure>),
     /// Bytes that passed their checksum make no sense.
     Malformed(String),

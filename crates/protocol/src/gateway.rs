@@ -1,6 +1,7 @@
 //! Between a gateway and the coordinator.
 //!
-//! A request is sent at most once. If the connection ends before its answer, the outcome is unknown.
+//! If the connection ends before a request's answer, the outcome is unknown. Only a batch with a [`Sequence`] may then be
+//! sent again, since that keeps it from applying twice.
 
 use std::sync::Arc;
 use std::time::Duration;

@@ -1,7 +1,7 @@
 //! The vocabulary of a Freshet cluster: its names, what it stores, and what its nodes say to each other.
 //!
 //! Everything here is plain data. Rows, state and the catalog pass through as opaque bytes, so that the protocol
-//! crates build, and can be simulated, without Arrow or DataFusion.
+//! crates build, and can be simulated, without Arrow.
 
 pub mod control;
 pub mod engine;

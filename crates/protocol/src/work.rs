@@ -36,7 +36,7 @@ pub struct Input {
 /// catalog version, and every vnode, comes exactly once.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BuildStep {
-    /// The catalog version that started the build. Its first epoch has the first step; later ones may have none.
+    /// The catalog version that started the build. Its first epoch has the first step.
     pub version: CatalogVersion,
     /// Inputs of earlier epochs to append-only tables, in no particular order.
     pub inputs: Vec<Input>,

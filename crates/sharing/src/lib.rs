@@ -9,7 +9,8 @@
 //! 5. `circuit` fuses the edges that leave one node into one operator, which shares predicates and groupings.
 //!
 //! Sharing never changes an answer, nor whether a view fails: only step 1 moves an expression that can fail, and where
-//! it does so it takes no account of other views. `predicates::can_fail` has the one exception.
+//! it does so it takes no account of other views. `predicates::can_fail` has the one exception. But a node that
+//! outgrows the workers stops all views that read it.
 
 mod circuit;
 mod crowds;

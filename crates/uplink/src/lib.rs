@@ -3,7 +3,7 @@
 //! [`connect`] gives one future, which owns the connections, and an [`Uplink`] handle to share. Rows and the catalog
 //! pass through as opaque bytes.
 //!
-//! - A request is sent to a coordinator at most once. If its verdict does not come, the caller hears
+//! - Only a numbered batch is ever sent to a coordinator twice. If a verdict does not come, the caller hears
 //!   [`Unanswered::Unknown`] and decides what to do.
 //! - Batches are offered in the order in which they were handed in, and only once their segment is durable.
 //! - A question's answers all come from one generation, one from each member.
