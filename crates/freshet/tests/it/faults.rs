@@ -41,6 +41,21 @@ fn relays_die_like_any_worker() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_waited_for_a_sleeping_gateway_sees_the_ddl_before_it() {
+    let (_directory, mut cluster) = cluster(|layout| Layout { gateways: 2, ..layout }).await;
+    let (sleeper, other) = (cluster.client_of("g1"), cluster.client_of("g2"));
+    for turn in 0..10 {
+        cluster.pause("g1").unwrap();
+        other.sql(&format!("DROP VIEW IF EXISTS v; CREATE VIEW v AS SELECT {turn}")).await.unwrap();
+        let wake = async {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+            cluster.resume("g1").unwrap();
+        };
+        assert_eq!(tokio::join!(sleeper.sql("SELECT * FROM v"), wake).0.unwrap().rows, [[turn]]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_gateway_that_slept_through_ddl_does_not_answer_by_the_old_catalog() {
     let (_directory, mut cluster) = cluster(|layout| Layout { gateways: 2, ..layout }).await;
     let (sleeper, other) = (cluster.client_of("g1"), cluster.client_of("g2"));
