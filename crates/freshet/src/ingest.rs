@@ -67,6 +67,7 @@ pub async fn run(flags: Flags) -> Result<()> {
     progress.finish_and_clear();
     match rows {
         0 => print("no new rows"),
+        1 => print(format_args!("1 row, in every result from epoch {epoch} on")),
         _ => print(format_args!("{rows} rows, in every result from epoch {epoch} on")),
     }
 }
