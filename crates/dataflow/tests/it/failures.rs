@@ -1,6 +1,8 @@
 use std::time::Duration;
 
 use freshet_dataflow::local::Local;
+use freshet_plan::Value;
+use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
 
 use crate::Sql;
@@ -156,6 +158,37 @@ fn a_batch_that_makes_too_much_text_stops_just_its_views() {
     local.seal();
     assert_eq!(local.select("long").unwrap_err().code, "program_limit_exceeded");
     assert_eq!(local.select("short").unwrap(), [[1]]);
+}
+
+/// Each row of `u` adds just under 10^15 copies, which once added up to a negative count.
+#[test]
+fn counts_that_add_up_to_too_much_stop_their_views() {
+    for (seed, epochs) in [(0, 1), (1, 20)] {
+        let mut local = Local::with_budget(2, seed, 1 << 30);
+        local.define(
+            "CREATE TABLE t (k INT);
+             CREATE TABLE u (k INT PRIMARY KEY);
+             CREATE MATERIALIZED VIEW ones AS
+             SELECT 1 AS one FROM t a, t b, t c, t d, t e, u WHERE u.k >= greatest(a.k, b.k, c.k, d.k, e.k)",
+        );
+        local.settle();
+        local.insert("t", &[[0]; 990]);
+        local.seal();
+        let ones = Source::View(local.view("ones"));
+        // Copies that have left do not count.
+        for _ in 0..3 {
+            local.insert("u", &[[0]]);
+            local.seal();
+            assert_eq!(local.rows(ones).unwrap(), [(vec![Value::Int(1)], 990i64.pow(5))]);
+            local.send("u", Operation::Delete, &[[0]]);
+            local.seal();
+        }
+        for rows in Vec::from_iter((0..10_000).map(|k| [k])).chunks(10_000 / epochs) {
+            local.insert("u", rows);
+            local.seal();
+        }
+        assert_eq!(local.rows(ones).unwrap_err().code, "out_of_memory");
+    }
 }
 
 /// The gateway plans `sharer` before any worker has come to the epoch that stops `pairs`.

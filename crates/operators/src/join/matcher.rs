@@ -1,17 +1,14 @@
 //! Turns the pairs that a probe finds into output.
 
 use arrow::array::{ArrayRef, new_null_array};
+use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_ROWS_MAX, Batch, data_type};
-use freshet_state::{Index, Key};
+use freshet_state::{Index, Key, Tables};
 
-use super::LEFT;
 use super::shape::Shape;
+use super::{LEFT, copies};
 use crate::change::{Change, Pending};
 use crate::{Emit, OverBudget};
-
-/// Equal rows are counted and not listed, so a few joins can make more of one than a count can hold. A join that yields
-/// more than this at once gives up. That leaves room for its readers to add up thousands of such counts.
-const COPIES_MAX: u64 = 1_000_000_000_000_000;
 
 /// A change, and a row that the other side has under its key.
 #[derive(Clone, Copy)]
@@ -35,6 +32,7 @@ pub struct Matcher<'a, 'b> {
     matches: &'a mut Index<'b>,
     /// The other side's rows that gained their first match or lost their last.
     flipped: Pending,
+    tables: Tables<'b>,
     out: &'a mut dyn Emit,
 }
 
@@ -44,10 +42,11 @@ impl<'a, 'b> Matcher<'a, 'b> {
         side: usize,
         changes: &'a [Change<'a>],
         matches: &'a mut Index<'b>,
+        tables: Tables<'b>,
         out: &'a mut dyn Emit,
     ) -> Self {
         let (pairs, matched) = (Vec::with_capacity(changes.len()), vec![0; changes.len()]);
-        Self { shape, side, changes, pairs, matched, matches, flipped: Pending::default(), out }
+        Self { shape, side, changes, pairs, matched, matches, flipped: Pending::default(), tables, out }
     }
 
     /// Takes rows that a change may match.
@@ -106,14 +105,16 @@ impl<'a, 'b> Matcher<'a, 'b> {
                 shape.emit_alone(other, self.flipped.take(&shape.sides[other].layout), self.out)?;
             }
         }
+        if shape.yields_pairs {
+            copies::book(self.tables, &batch.counts, |at| self.vnode_of(self.pairs[at]))?;
+        }
         self.pairs.drain(..).for_each(|pair| self.matched[pair.change] += pair.count);
-        if !shape.yields_pairs {
-            return Ok(());
-        }
-        if batch.counts.iter().any(|count| count.unsigned_abs() > COPIES_MAX) {
-            return Err(OverBudget);
-        }
-        self.out.emit(0, batch)
+        if shape.yields_pairs { self.out.emit(0, batch) } else { Ok(()) }
+    }
+
+    /// That of the side which is not replicated.
+    fn vnode_of(&self, pair: Pair) -> Vnode {
+        if pair.key.vnode() == Vnode::SHARED { self.changes[pair.change].key.vnode() } else { pair.key.vnode() }
     }
 
     fn decode(&self) -> Batch {

@@ -28,12 +28,13 @@ pub struct Meeting<'a> {
     place: Place,
     rows: [Kept<'a>; 2],
     matches: [Index<'a>; 2],
+    tables: Tables<'a>,
 }
 
 impl<'a> Meeting<'a> {
     pub fn open(shape: &'a Shape, place: Place, tables: Tables<'a>) -> Self {
         let rows = [LEFT, RIGHT].map(|side| place.rows(shape, side, tables));
-        Self { shape, place, rows, matches: [LEFT, RIGHT].map(|side| place.matches(side, tables)) }
+        Self { shape, place, rows, matches: [LEFT, RIGHT].map(|side| place.matches(side, tables)), tables }
     }
 
     pub fn apply(&mut self, side: usize, mut changes: Vec<Change>, out: &mut dyn Emit) -> Result<(), OverBudget> {
@@ -82,7 +83,7 @@ impl<'a> Meeting<'a> {
             return Ok(vec![0; changes.len()]);
         }
         self.rows[other].prepare(changes.iter().flat_map(|change| probes(change.key, lanes)));
-        let mut matcher = Matcher::new(shape, side, changes, &mut self.matches[other], out);
+        let mut matcher = Matcher::new(shape, side, changes, &mut self.matches[other], self.tables, out);
         let Kept::Ordered(index) = &self.rows[other] else {
             for (at, change) in changes.iter().enumerate() {
                 probes(change.key, lanes)
@@ -114,7 +115,7 @@ impl<'a> Meeting<'a> {
     fn apply_moves(&mut self, moves: &[Move], lanes: Option<&[Vnode]>, out: &mut dyn Emit) -> Result<(), OverBudget> {
         let Kept::Ordered(left) = &self.rows[LEFT] else { unreachable!("a bound moves through ordered rows") };
         let changes: Vec<_> = moves.iter().flat_map(|update| update.changes).collect();
-        let mut matcher = Matcher::new(self.shape, RIGHT, &changes, &mut self.matches[LEFT], out);
+        let mut matcher = Matcher::new(self.shape, RIGHT, &changes, &mut self.matches[LEFT], self.tables, out);
         for (at, change) in changes.iter().enumerate() {
             for (from, to) in moves[at / 2].spans.iter().map(|span| span.bounds()) {
                 for key in probes(change.key, lanes) {
