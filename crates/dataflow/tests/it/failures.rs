@@ -191,6 +191,25 @@ fn counts_that_add_up_to_too_much_stop_their_views() {
     }
 }
 
+/// The index of a filter once took the failed values for NULLs, and dropped their rows.
+#[test]
+fn a_filter_on_too_much_text_for_one_batch_keeps_its_rows() {
+    let mut local = Local::with_budget(1, 0, 1 << 30);
+    let text = format!("coalesce(nullif(v::text, '1'), '{}')", "x".repeat(100_000));
+    local.define(&format!(
+        "CREATE TABLE t (k INT PRIMARY KEY, v INT);
+         CREATE MATERIALIZED VIEW filtered AS SELECT count(*) FROM t WHERE {text} NOT IN ('a', 'b', 'c');
+         CREATE TABLE u (k INT PRIMARY KEY, v INT);
+         CREATE MATERIALIZED VIEW tested AS SELECT count(*) FILTER (WHERE {text} NOT IN ('a', 'b', 'c')) FROM u"
+    ));
+    local.settle();
+    let rows: Vec<_> = (0..3000).map(|k| [k, 1]).collect();
+    local.insert("t", &rows);
+    local.insert("u", &rows);
+    local.seal();
+    assert_eq!([local.select("filtered").unwrap(), local.select("tested").unwrap()], [[[3000]]; 2]);
+}
+
 /// The gateway plans `sharer` before any worker has come to the epoch that stops `pairs`.
 #[test]
 fn a_view_never_takes_over_state_that_has_missed_epochs() {

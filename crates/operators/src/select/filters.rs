@@ -7,7 +7,7 @@ use std::cell::OnceCell;
 
 use arrow::array::{Array, AsArray};
 use arrow::buffer::BooleanBuffer;
-use freshet_plan::Expr;
+use freshet_plan::{Expr, Type};
 use freshet_scalar::can_fail;
 use indexmap::IndexMap;
 
@@ -28,6 +28,8 @@ pub struct Filters {
     tests: IndexMap<Term, Vec<usize>>,
     conditions: Vec<Condition>,
     classifiers: Vec<Classifier>,
+    /// The indexed terms that make text. Even if no row can make one fail, a chunk can, by having too much of it.
+    bulky: Vec<Term>,
 }
 
 pub struct Filter {
@@ -51,9 +53,12 @@ impl Filters {
         let conjuncts = distinct.keys().flat_map(|(filter, _)| *filter).chain(tests.clone());
         let mut conditions = Conditions::new(conjuncts, terms);
         let tests = tests.map(|test| (terms.add(test), conditions.add(std::slice::from_ref(test), terms))).collect();
+        let makes_text = |term: &&Expr| matches!(term.ty, Type::Text | Type::Bytea) && term.as_column().is_none();
+        let bulky: Vec<&Expr> = conditions.classifiers.keys().copied().filter(makes_text).collect();
+        let may_fail = |leaf: &&Expr| can_fail(leaf) || bulky.contains(leaf);
         let filter = |((filter, lenient), members): ((&[Expr], _), _)| {
             let fallible: Vec<Term> =
-                filter.iter().flat_map(leaves).filter(|leaf| can_fail(leaf)).map(|leaf| terms.add(leaf)).collect();
+                filter.iter().flat_map(leaves).filter(may_fail).map(|leaf| terms.add(leaf)).collect();
             let conjuncts =
                 filter.iter().filter(|_| !fallible.is_empty()).map(|conjunct| terms.add(conjunct)).collect();
             Filter { members, conditions: conditions.add(filter, terms), fallible, conjuncts, lenient }
@@ -65,7 +70,12 @@ impl Filters {
             tests,
             conditions: conditions.into_iter().collect(),
             classifiers: classifiers.into_values().collect(),
+            bulky: bulky.iter().map(|term| terms.add(term)).collect(),
         }
+    }
+
+    fn has_too_much_text(&self, chunk: &Chunk) -> bool {
+        self.bulky.iter().any(|term| chunk.column(*term).fails())
     }
 
     /// All that the filters can tell of each row, as codes and how many there may be of each. `None` if they test too
@@ -73,6 +83,7 @@ impl Filters {
     pub fn classes(&self, chunk: &Chunk) -> Option<Vec<(Vec<u32>, usize)>> {
         let tested = (0..self.conditions.len()).filter(|id| matches!(self.conditions[*id], Condition::Is(..)));
         if self.classifiers.len() + tested.clone().count() > CLASSED_TERMS_MAX
+            || self.has_too_much_text(chunk)
             || self.filters.iter().flat_map(|filter| &filter.fallible).any(|term| chunk.column(*term).fails())
         {
             return None;
@@ -124,10 +135,10 @@ impl<'a> Matcher<'a> {
         }
     }
 
-    /// The rows for which one of the tests is true, unless it can fail.
+    /// The rows for which one of the tests is true, unless it can fail or the index can't tell.
     pub fn passing(&self, test: Term) -> Option<BooleanBuffer> {
         let conditions = self.filters.tests.get(&test).filter(|conditions| !conditions.is_empty())?;
-        Some(self.combine(conditions, |a, b| *a &= b))
+        (!self.filters.has_too_much_text(self.chunk)).then(|| self.combine(conditions, |a, b| *a &= b))
     }
 
     fn narrow(&self, condition: usize, rows: &mut Vec<u32>) {
