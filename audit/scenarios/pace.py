@@ -190,9 +190,9 @@ async def flood(cluster, traffic, rng):
     crashed = time.time()
     await cluster.crash("w1", await leader(traffic))
     await producers
-    batches = {batch.epoch: batch for batch in record.batches}
-    await traffic.reach(stream, max(batches))
-    for batch in batches.values():
+    batches = list(record.batches)
+    await traffic.reach(stream, max(batch.epoch for batch in batches))
+    for batch in batches:
         seen = next(at for at, message in stream.messages if message["epoch"] >= batch.epoch)
         # What the crash itself adds to a batch that was already acknowledged is no fault of admission.
         if (ahead := (min(seen, crashed) if batch.acknowledged < crashed else seen) - batch.acknowledged) > 10:
