@@ -191,6 +191,38 @@ fn counts_that_add_up_to_too_much_stop_their_views() {
     }
 }
 
+/// The join's result can be counted, but not ten thousand times over.
+#[test]
+fn a_series_over_too_many_copies_stops_its_views() {
+    let mut local = Local::with_budget(2, 0, 1 << 30);
+    local.define(
+        "CREATE TABLE t (k INT);
+         CREATE MATERIALIZED VIEW many AS
+         SELECT count(*) FROM (SELECT greatest(a.k, b.k, c.k, d.k, e.k) AS k FROM t a, t b, t c, t d, t e) joined,
+                              generate_series(1, joined.k)",
+    );
+    local.settle();
+    local.insert("t", &[[10_000]; 990]);
+    local.seal();
+    assert_eq!(local.select("many").unwrap_err().code, "out_of_memory");
+}
+
+/// Nothing in the filter counts as able to fail, and the row was once dropped in silence.
+#[test]
+fn a_filter_on_too_much_text_for_one_row_fails_its_view() {
+    let mut local = Local::with_budget(1, 0, 1 << 30);
+    let pieces = ["s"; 40].join(" || ");
+    local.define(&format!(
+        "CREATE TABLE t (k INT PRIMARY KEY, v INT);
+         CREATE MATERIALIZED VIEW long AS SELECT k, repeat('x', v) AS s FROM t ORDER BY k LIMIT 5;
+         CREATE MATERIALIZED VIEW filtered AS SELECT count(*) FROM long WHERE length({pieces}) > 0"
+    ));
+    local.settle();
+    local.insert("t", &[[1, 1_000_000]]);
+    local.seal();
+    assert_eq!(local.select("filtered").unwrap_err().code, "program_limit_exceeded");
+}
+
 /// The index of a filter once took the failed values for NULLs, and dropped their rows.
 #[test]
 fn a_filter_on_too_much_text_for_one_batch_keeps_its_rows() {

@@ -7,9 +7,9 @@ use std::cell::OnceCell;
 
 use arrow::array::{Array, AsArray};
 use arrow::buffer::BooleanBuffer;
-use freshet_plan::{Expr, Type};
+use freshet_plan::{Expr, ExprKind, Type};
 use freshet_scalar::can_fail;
-use indexmap::IndexMap;
+use indexmap::{IndexMap, IndexSet};
 
 use super::classes::{Classes, Classifier};
 use super::conditions::{Condition, Conditions, leaves};
@@ -28,7 +28,7 @@ pub struct Filters {
     tests: IndexMap<Term, Vec<usize>>,
     conditions: Vec<Condition>,
     classifiers: Vec<Classifier>,
-    /// The indexed terms that make text. Even if no row can make one fail, a chunk can, by having too much of it.
+    /// The terms that make text. Even one that counts as unable to fail does so if there is too much of it.
     bulky: Vec<Term>,
 }
 
@@ -43,6 +43,11 @@ pub struct Filter {
     lenient: bool,
 }
 
+fn makes_text(expr: &Expr) -> bool {
+    let ExprKind::Call(_, args) = &expr.kind else { return false };
+    matches!(expr.ty, Type::Text | Type::Bytea) || args.iter().any(makes_text)
+}
+
 impl Filters {
     pub fn new<'a>(members: &[Wants<'a>], tests: &[&'a Expr], terms: &mut Terms) -> Self {
         let mut distinct: IndexMap<(&[Expr], bool), Vec<u32>> = IndexMap::new();
@@ -51,10 +56,9 @@ impl Filters {
             .for_each(|member| distinct.entry((member.filter, member.lenient)).or_default().push(member.output));
         let tests = tests.iter().copied().filter(|test| !can_fail(test));
         let conjuncts = distinct.keys().flat_map(|(filter, _)| *filter).chain(tests.clone());
+        let bulky: IndexSet<&Expr> = conjuncts.clone().flat_map(leaves).filter(|leaf| makes_text(leaf)).collect();
         let mut conditions = Conditions::new(conjuncts, terms);
         let tests = tests.map(|test| (terms.add(test), conditions.add(std::slice::from_ref(test), terms))).collect();
-        let makes_text = |term: &&Expr| matches!(term.ty, Type::Text | Type::Bytea) && term.as_column().is_none();
-        let bulky: Vec<&Expr> = conditions.classifiers.keys().copied().filter(makes_text).collect();
         let may_fail = |leaf: &&Expr| can_fail(leaf) || bulky.contains(leaf);
         let filter = |((filter, lenient), members): ((&[Expr], _), _)| {
             let fallible: Vec<Term> =
