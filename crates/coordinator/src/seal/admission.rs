@@ -220,6 +220,14 @@ mod tests {
     }
 
     #[test]
+    fn after_a_slow_epoch_the_floor_comes_back_step_by_step() {
+        let easy = |count| (0..count).map(|epoch| (10, 3.0 + f64::from(epoch), 3.1 + f64::from(epoch)));
+        let window = |count| window_after(&Vec::from_iter([(10, 0.0, 2.0)].into_iter().chain(easy(count))), 0.1);
+        assert!(window(1) < 3.0 * MEMBER_ROWS_MIN);
+        assert_eq!(window(15), 2.0 * MEMBER_ROWS_PRESUMED);
+    }
+
+    #[test]
     fn a_new_leader_starts_from_the_window_of_the_last() {
         for window in [9_000, 5_000_000] {
             let mut admission = Admission::new(Instant::now(), Epoch(0), window);
