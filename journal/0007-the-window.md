@@ -28,12 +28,17 @@ proved it failed. An event also costs half as much again on 64 workers as on 4, 
 
 ## The window's own history
 Making the pipeline full showed that the window had been protected by its own faults. An independent flood test, with a view that
-takes 13,000 to 35,000 rows a second, found acknowledgements 26 s ahead of the results. It took three attempts.
+takes 13,000 to 35,000 rows a second, found acknowledgements 26 s ahead of the results. It took four attempts.
 
 1. Epochs often finish in a bunch, long after the work on them began, and the last 400 ms then looked ten times faster than the
    workers were. Rows and busy time are now summed apart, and divided last.
 2. The floor, 25,000 rows a member, was eight seconds of that view. It now holds only until the workers have been seen at their limit.
 3. A new leader began from that floor again. Each epoch's entry now carries the window, and the window is measured at every
    finished epoch, so that the first guess could be halved.
+4. The floor came back at once whenever the workers seemed idle, a sixfold jump. It now comes back step by step.
 
-The test's longest stall went from 24 s to 4.5 and 6.2 s, on two seeds.
+The test had failed one run in four before the last of these, and has passed five of five since, on a less crowded machine.
+
+**Price.** A burst from idle is admitted more slowly. On a store with 100 ms writes, the first second of a run at 2M events/s took in
+330,000 to 620,000 rows where it had taken 1M, and its worst freshness was 0.9 to 2.8 s instead of 0.6 (three runs against one, on a
+noisy disk). Nothing tells a cheap row from a costly one before the first of them has been computed, and we chose the bound.
