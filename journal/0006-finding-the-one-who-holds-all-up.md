@@ -41,3 +41,9 @@ results had stood still for over 40 s. No answer was wrong, and the simulator ha
 We had written that every rule should err towards acting. That holds only where acting is cheap whatever the cause. Now a member
 is put out after 3 s only if those waiting are on one machine (or one in sixteen), and the store has not lately been slow for
 many. Otherwise it takes 15 s, and one wave is followed by no second within that time.
+
+## A failover's last second was the producer's
+On 304 workers a standby took over in 76 ms, and results were still 1.4 s late. Batches in flight had got a 503, and had to be sent
+again. A gateway now offers a *numbered* batch to the next leader by itself, since its number keeps it from applying twice, and
+passes on only a success. In the full run a killed leader then cost 1.2 s at worst. That is one run each on other machines, so the
+gain is not shown.
