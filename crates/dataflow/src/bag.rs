@@ -1,6 +1,6 @@
 //! The rows of a view, or the late rows of a table: a map from each row to how often it occurs.
 
-use freshet_operators::{Outbox, Record};
+use freshet_operators::{Outbox, Record, counts};
 use freshet_plan::Type;
 use freshet_protocol::{Epoch, Vnode};
 use freshet_rows::{Batch, Codec, Rows, varint, vnode_of};
@@ -63,7 +63,9 @@ impl Bag {
         changes.sort_unstable();
         changes.dedup_by(|next, kept| {
             let same = (next.0, next.1) == (kept.0, kept.1);
-            kept.2 += if same { next.2 } else { 0 };
+            if same {
+                kept.2 = counts::add(kept.2, next.2);
+            }
             same
         });
         changes.retain(|(_, _, count)| *count != 0);
@@ -74,7 +76,7 @@ impl Bag {
             rows.prefetch(&keys);
             for (key, (_, _, change)) in keys.into_iter().zip(changes) {
                 rows.update(key, |old, new| {
-                    let count = old.map_or(0, count_of) + change;
+                    let count = counts::add(old.map_or(0, count_of), *change);
                     varint::put_signed(new, count);
                     if count == 0 { Update::Remove } else { Update::Put }
                 });

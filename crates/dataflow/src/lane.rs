@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_operators::OverBudget;
+use freshet_operators::counts::CountOverflow;
 use freshet_plan::Catalog;
 use freshet_protocol::engine::{Halt, Layout, Step};
 use freshet_protocol::results::Failure;
@@ -16,7 +17,7 @@ use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp, ViewId, ViewSet, Vnode};
 use freshet_state::State;
 
-use crate::circuit::{BUG, Circuit, broken};
+use crate::circuit::{BUG, Circuit, TOO_MANY_ROWS, broken};
 use crate::history::History;
 use crate::ledger;
 use crate::run::{Flight, Room, Run};
@@ -145,6 +146,7 @@ impl Lane {
             // restart undoes the epoch, and the operator's state goes with its views.
             Err(panic) => match run.running_views() {
                 views if views.is_empty() => resume_unwind(panic),
+                views if panic.is::<CountOverflow>() => Err(broken(views, TOO_MANY_ROWS)),
                 views => Err(broken(views, BUG)),
             },
         }

@@ -13,7 +13,7 @@ use freshet_rows::{Batch, Changes, Codec};
 use freshet_scalar::{Code, Error};
 
 use crate::answer;
-use crate::circuit::Port;
+use crate::circuit::{Port, TOO_MANY_ROWS};
 use crate::lane::Lane;
 
 /// For the records of one query. Its state takes about as much again.
@@ -65,6 +65,9 @@ impl OneShot {
             ),
             Halt::Broken(failures) if failures.iter().any(|it| it.message == Error::OF_BATCH.message) => {
                 Error::OF_BATCH
+            }
+            Halt::Broken(failures) if failures.iter().any(|it| it.message == TOO_MANY_ROWS.1) => {
+                Code::OutOfRange.error(TOO_MANY_ROWS.1)
             }
             Halt::Broken(_) => {
                 Code::NotSupported.error("the query is nested too deeply, or met a bug that the gateway has logged")

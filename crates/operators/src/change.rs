@@ -10,7 +10,7 @@ use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
 use crate::layout::Layout;
-use crate::{Emit, Outbox, OverBudget, Record};
+use crate::{Emit, Outbox, OverBudget, Record, counts};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Change<'a> {
@@ -58,7 +58,9 @@ impl<'a> Change<'a> {
             match firsts.entry(hash(&change), same, |first| hash(&changes[*first as usize])) {
                 Entry::Vacant(entry) => drop(entry.insert(at as u32)),
                 Entry::Occupied(first) => {
-                    changes[*first.get() as usize].count += std::mem::take(&mut changes[at].count)
+                    changes[at].count = 0;
+                    let first = &mut changes[*first.get() as usize];
+                    first.count = counts::add(first.count, change.count);
                 }
             }
         }
@@ -76,7 +78,9 @@ impl<'a> Change<'a> {
         changes.sort_unstable_by(|a, b| a.key.cmp(&b.key).then_with(|| compare(a.row, b.row)));
         changes.dedup_by(|next, kept| {
             let same = (next.key, next.row) == (kept.key, kept.row);
-            kept.count += if same { next.count } else { 0 };
+            if same {
+                kept.count = counts::add(kept.count, next.count);
+            }
             same
         });
         changes.retain(|change| change.count != 0);

@@ -6,6 +6,7 @@
 mod aggregate;
 mod change;
 mod constant;
+pub mod counts;
 mod evaluate;
 mod heap;
 mod join;

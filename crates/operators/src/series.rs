@@ -5,7 +5,6 @@ use freshet_plan::{Expr, Function, Type, Value};
 use freshet_rows::{BATCH_ROWS_MAX, Batch, array_of, value_at};
 use freshet_scalar::{Code, Error};
 
-use crate::simple::may_multiply;
 use crate::{Emit, Evaluator, OverBudget, Transform, Watermarks};
 
 /// The longest series of one row. Nothing can interrupt an epoch, so a mistaken bound must fail its view instead.
@@ -70,7 +69,6 @@ fn number(value: &Value) -> Option<i128> {
 
 impl Transform for Series {
     fn push(&mut self, _input: usize, batch: &Batch, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        may_multiply(batch)?;
         let width = batch.columns.len();
         let mut input = self.bounds.extend(batch, None, out);
         let bounds: [ArrayRef; 3] = input.columns.split_off(width).try_into().expect("three were added");

@@ -40,19 +40,10 @@ impl Transform for Project {
     }
 }
 
-/// A join bounds its own result. An operator that multiplies that again has no state to keep a balance in.
-const COPIES_AT_ONCE_MAX: u64 = 1_000_000_000;
-
-/// Refuses counts so large that a feasible number of them would add up to more than 64 bits hold.
-pub fn may_multiply(batch: &Batch) -> Result<(), OverBudget> {
-    if batch.counts.iter().any(|count| count.unsigned_abs() > COPIES_AT_ONCE_MAX) { Err(OverBudget) } else { Ok(()) }
-}
-
 pub struct Union;
 
 impl Transform for Union {
     fn push(&mut self, _input: usize, batch: &Batch, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        may_multiply(batch)?;
         out.emit(0, batch.clone())
     }
 

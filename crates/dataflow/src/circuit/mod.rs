@@ -28,6 +28,7 @@ use crate::meter::Costs;
 type Reason = (&'static str, &'static str);
 
 pub const BUG: Reason = ("internal_error", "the view, or one that it reads, met a bug, which a worker has logged");
+pub const TOO_MANY_ROWS: Reason = ("numeric_value_out_of_range", "the query makes more rows than a bigint can count");
 const TOO_DEEP: Reason = ("statement_too_complex", "the view and those that it reads are nested too deeply");
 const STRANDED: Reason =
     ("object_not_in_prerequisite_state", "the view was to share the state of one that was stopped; create it again");

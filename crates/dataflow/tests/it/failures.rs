@@ -106,7 +106,7 @@ fn a_join_with_more_rows_than_can_be_counted_is_stopped() {
             local.insert("t", &vec![[0]; 60_000 / epochs]);
             local.seal();
         }
-        assert_eq!(local.select("four").unwrap_err().code, "out_of_memory");
+        assert_eq!(local.select("four").unwrap_err().code, "numeric_value_out_of_range");
         assert_eq!(local.select("three").unwrap(), [[60_000i64.pow(3)]]);
     }
 }
@@ -187,13 +187,13 @@ fn counts_that_add_up_to_too_much_stop_their_views() {
             local.insert("u", rows);
             local.seal();
         }
-        assert_eq!(local.rows(ones).unwrap_err().code, "out_of_memory");
+        assert_eq!(local.rows(ones).unwrap_err().code, "numeric_value_out_of_range");
     }
 }
 
 /// The join's result can be counted, but not ten thousand times over.
 #[test]
-fn a_series_over_too_many_copies_stops_its_views() {
+fn a_series_over_too_many_copies_is_an_error() {
     let mut local = Local::with_budget(2, 0, 1 << 30);
     local.define(
         "CREATE TABLE t (k INT);
@@ -204,7 +204,62 @@ fn a_series_over_too_many_copies_stops_its_views() {
     local.settle();
     local.insert("t", &[[10_000]; 990]);
     local.seal();
-    assert_eq!(local.select("many").unwrap_err().code, "out_of_memory");
+    assert_eq!(local.select("many").unwrap_err().code, "numeric_value_out_of_range");
+}
+
+/// Each outer join doubles the rows and pairs none of them, so no product is large. The count was once negative.
+#[test]
+fn rows_that_double_in_outer_joins_are_counted_exactly_or_not_at_all() {
+    let mut local = Local::with_budget(2, 0, 1 << 30);
+    local.define("CREATE TABLE t (k INT); CREATE MATERIALIZED VIEW v0 AS SELECT 0 * (a.k + b.k + c.k + d.k + e.k) AS k FROM t a, t b, t c, t d, t e");
+    for n in 0..14 {
+        local.settle();
+        local.define(&format!(
+            "CREATE MATERIALIZED VIEW v{} AS SELECT coalesce(a.k, b.k) AS k FROM v{n} a FULL JOIN v{n} b ON a.k = b.k + 1;
+             CREATE MATERIALIZED VIEW n{0} AS SELECT count(*) FROM v{0}",
+            n + 1
+        ));
+    }
+    local.settle();
+    local.insert("t", &[[0]; 1000]);
+    local.seal();
+    assert_eq!(local.select("n12").unwrap(), [[1000i64.pow(5) << 12]]);
+    assert_eq!(local.select("n14").unwrap_err().code, "numeric_value_out_of_range");
+}
+
+/// Each row of `u` adds 10^18 equal rows in an epoch of its own, so only the sums in the operators' state overflow.
+#[test]
+fn no_operator_lets_a_stored_count_wrap_around() {
+    for query in [
+        "SELECT count(*) FROM many",
+        "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY k) FROM many",
+        "SELECT count(DISTINCT k), max(k) FROM many",
+        "SELECT k FROM many ORDER BY k LIMIT 1",
+        "SELECT count(*) FROM many JOIN empty USING (k) WHERE many.k <> empty.v",
+        "SELECT count(*) FROM empty LEFT JOIN many USING (k)",
+    ] {
+        let mut local = Local::with_budget(2, 0, 1 << 30);
+        local.define(&format!(
+            "CREATE TABLE t (k INT);
+             CREATE TABLE u (k INT PRIMARY KEY);
+             CREATE TABLE empty (k INT, v INT);
+             CREATE VIEW many AS SELECT 0 * (a.k + b.k + c.k + d.k + e.k + f.k + u.k) AS k FROM t a, t b, t c, t d, t e, t f, u;
+             CREATE MATERIALIZED VIEW v AS {query}"
+        ));
+        local.settle();
+        local.insert("t", &[[0]; 1000]);
+        let mut first = None;
+        for k in 0..20 {
+            local.insert("u", &[[k]]);
+            local.seal();
+            match local.select("v") {
+                // More copies change no answer but the first query's, which is too large from here on.
+                Ok(rows) if k >= 9 => assert_eq!(Some(rows), first, "{query}"),
+                Ok(rows) => _ = first.get_or_insert(rows),
+                Err(failure) => assert!(k >= 4 && failure.code == "numeric_value_out_of_range", "{query}: {failure:?}"),
+            }
+        }
+    }
 }
 
 /// Nothing in the filter counts as able to fail, and the row was once dropped in silence.

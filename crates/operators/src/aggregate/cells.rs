@@ -34,7 +34,8 @@ pub fn families(partials: &[Partial]) -> Vec<Vec<u32>> {
     families.into_values().filter(|family| family.len() >= MEMBERS_MIN && pin_alike(family)).collect()
 }
 
-/// A chunk with one row for each cell, and what those rows add to the tallies. `None` if cells are many or a row fails.
+/// A chunk with one row for each cell, and what those rows add to the tallies. `None` if cells are many, a row fails,
+/// or a cell has too many rows to count.
 pub fn condense<'a>(
     chunk: &Chunk<'a>,
     selector: &Selector,
@@ -70,8 +71,10 @@ pub fn condense<'a>(
     }
 
     let grouped = Grouped { rows: &rows, groups: &cells.of_row, len: cells.examples.len() };
-    let mut counts = vec![0; grouped.len];
-    grouped.pairs().for_each(|(row, cell)| counts[cell] += chunk.counts()[row]);
+    let mut counts = vec![0i64; grouped.len];
+    for (row, cell) in grouped.pairs() {
+        counts[cell] = counts[cell].checked_add(chunk.counts()[row])?;
+    }
     let prepared = Prepared::default();
     for (term, tally) in summed {
         let of_rows = || Addends::new(chunk.column(term), tally, chunk.counts());

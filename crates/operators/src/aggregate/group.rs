@@ -47,11 +47,22 @@ impl Schema {
                     );
                 }
                 Accumulation::Bag(fields) => {
+                    check_size(&new.hidden);
                     bags.update((key, index), (call, fields), parts.iter_mut().map(take_bytes), &mut old, new);
                 }
             }
         }
         has_rows
+    }
+}
+
+/// A bag counts its values in 64 bits. If the number of the group's rows fits those, so does every such count and their sum.
+#[inline]
+fn check_size(mut hidden: &[u8]) {
+    if Exact::take_plain(&mut hidden).is_none()
+        && Exact::read(&mut hidden).to_i128().is_none_or(|rows| i64::try_from(rows).is_err())
+    {
+        crate::counts::overflow();
     }
 }
 

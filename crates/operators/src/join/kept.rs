@@ -3,6 +3,15 @@
 use freshet_protocol::Vnode;
 use freshet_state::{Bag, Index, Key};
 
+use crate::change::Change;
+use crate::counts;
+
+/// A bag is written without being read, so only a change with more copies than this is checked against the stored count.
+const UNCHECKED_COPIES_MAX: i64 = 1 << 16;
+
+/// A checked change may leave this many copies of a row. From there it takes 2^46 unchecked changes of that row to overflow.
+const STORED_COPIES_MAX: i128 = 1 << 62;
+
 /// A left side is mostly facts that look up a right side that seldom changes. Unless they must be found by range or
 /// be counted, they go into a bag, which costs next to nothing until it is read.
 pub enum Kept<'a> {
@@ -31,5 +40,23 @@ impl Kept<'_> {
             Kept::Ordered(index) => index.rows(key).iter().collect(),
             Kept::Unordered(bag) => bag.rows(key),
         }
+    }
+}
+
+/// Adds a change to a bag, whose counts would wrap around by themselves.
+#[inline]
+pub fn add_to_bag(bag: &mut Bag, change: &Change) {
+    if change.count > UNCHECKED_COPIES_MAX {
+        check_room(bag, change);
+    }
+    bag.add(change.key, change.row, change.count);
+}
+
+#[cold]
+fn check_room(bag: &mut Bag, change: &Change) {
+    bag.prepare(change.key.vnode());
+    let stored = bag.rows(change.key).into_iter().filter(|(row, _)| *row == change.row);
+    if stored.map(|(_, count)| i128::from(count)).sum::<i128>() + i128::from(change.count) > STORED_COPIES_MAX {
+        counts::overflow();
     }
 }

@@ -1,14 +1,13 @@
 //! Turns the pairs that a probe finds into output.
 
 use arrow::array::{ArrayRef, new_null_array};
-use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_ROWS_MAX, Batch, data_type};
-use freshet_state::{Index, Key, Tables};
+use freshet_state::{Index, Key};
 
+use super::LEFT;
 use super::shape::Shape;
-use super::{LEFT, copies};
 use crate::change::{Change, Pending};
-use crate::{Emit, OverBudget};
+use crate::{Emit, OverBudget, counts};
 
 /// A change, and a row that the other side has under its key.
 #[derive(Clone, Copy)]
@@ -32,7 +31,6 @@ pub struct Matcher<'a, 'b> {
     matches: &'a mut Index<'b>,
     /// The other side's rows that gained their first match or lost their last.
     flipped: Pending,
-    tables: Tables<'b>,
     out: &'a mut dyn Emit,
 }
 
@@ -42,11 +40,10 @@ impl<'a, 'b> Matcher<'a, 'b> {
         side: usize,
         changes: &'a [Change<'a>],
         matches: &'a mut Index<'b>,
-        tables: Tables<'b>,
         out: &'a mut dyn Emit,
     ) -> Self {
         let (pairs, matched) = (Vec::with_capacity(changes.len()), vec![0; changes.len()]);
-        Self { shape, side, changes, pairs, matched, matches, flipped: Pending::default(), tables, out }
+        Self { shape, side, changes, pairs, matched, matches, flipped: Pending::default(), out }
     }
 
     /// Takes rows that a change may match.
@@ -93,28 +90,22 @@ impl<'a, 'b> Matcher<'a, 'b> {
                 for pair in &self.pairs {
                     let gained = self.changes[pair.change].count;
                     let copies = if shape.counts_matches {
-                        let now = self.matches.add(pair.key, pair.row, gained);
+                        let now = counts::add_to(self.matches, pair.key, pair.row, gained);
                         alone.copies(now != 0) - alone.copies(now != gained)
                     } else {
                         gained * (alone.copies(true) - alone.copies(false))
                     };
                     if copies != 0 {
-                        self.flipped.push(pair.key.bytes(), pair.row, copies * pair.count);
+                        self.flipped.push(pair.key.bytes(), pair.row, counts::multiply(copies, pair.count));
                     }
                 }
                 shape.emit_alone(other, self.flipped.take(&shape.sides[other].layout), self.out)?;
             }
         }
-        if shape.yields_pairs {
-            copies::book(self.tables, &batch.counts, |at| self.vnode_of(self.pairs[at]))?;
+        for pair in self.pairs.drain(..) {
+            self.matched[pair.change] = counts::add(self.matched[pair.change], pair.count);
         }
-        self.pairs.drain(..).for_each(|pair| self.matched[pair.change] += pair.count);
         if shape.yields_pairs { self.out.emit(0, batch) } else { Ok(()) }
-    }
-
-    /// That of the side which is not replicated.
-    fn vnode_of(&self, pair: Pair) -> Vnode {
-        if pair.key.vnode() == Vnode::SHARED { self.changes[pair.change].key.vnode() } else { pair.key.vnode() }
     }
 
     fn decode(&self) -> Batch {
@@ -123,7 +114,7 @@ impl<'a, 'b> Matcher<'a, 'b> {
         let found =
             self.shape.sides[1 - self.side].layout.decode(self.pairs.iter().map(|pair| (pair.key.bytes(), pair.row)));
         let counts: Vec<_> =
-            self.pairs.iter().map(|pair| pair.count.saturating_mul(self.changes[pair.change].count)).collect();
+            self.pairs.iter().map(|pair| counts::multiply(pair.count, self.changes[pair.change].count)).collect();
         Batch::new(in_order(self.side, changed, found), counts)
     }
 }

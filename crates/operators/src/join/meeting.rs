@@ -11,14 +11,14 @@ use freshet_rows::{BATCH_ROWS_MAX, Batch};
 use freshet_state::{Index, Key, PREFETCH_KEYS, Rows, Tables};
 
 use super::crossing::Move;
-use super::kept::Kept;
+use super::kept::{Kept, add_to_bag};
 use super::matcher::Matcher;
 use super::place::Place;
 use super::shape::Shape;
 use super::stab::PROBES_MIN;
 use super::{LEFT, RIGHT};
 use crate::change::{Change, Pending};
-use crate::{Emit, OverBudget, Watermarks};
+use crate::{Emit, OverBudget, Watermarks, counts};
 
 /// Up to this size it is cheaper to test all of a key's rows than to compute the range that may match.
 const SCAN_BYTES_MAX: usize = 128;
@@ -28,13 +28,12 @@ pub struct Meeting<'a> {
     place: Place,
     rows: [Kept<'a>; 2],
     matches: [Index<'a>; 2],
-    tables: Tables<'a>,
 }
 
 impl<'a> Meeting<'a> {
     pub fn open(shape: &'a Shape, place: Place, tables: Tables<'a>) -> Self {
         let rows = [LEFT, RIGHT].map(|side| place.rows(shape, side, tables));
-        Self { shape, place, rows, matches: [LEFT, RIGHT].map(|side| place.matches(side, tables)), tables }
+        Self { shape, place, rows, matches: [LEFT, RIGHT].map(|side| place.matches(side, tables)) }
     }
 
     pub fn apply(&mut self, side: usize, mut changes: Vec<Change>, out: &mut dyn Emit) -> Result<(), OverBudget> {
@@ -83,7 +82,7 @@ impl<'a> Meeting<'a> {
             return Ok(vec![0; changes.len()]);
         }
         self.rows[other].prepare(changes.iter().flat_map(|change| probes(change.key, lanes)));
-        let mut matcher = Matcher::new(shape, side, changes, &mut self.matches[other], self.tables, out);
+        let mut matcher = Matcher::new(shape, side, changes, &mut self.matches[other], out);
         let Kept::Ordered(index) = &self.rows[other] else {
             for (at, change) in changes.iter().enumerate() {
                 probes(change.key, lanes)
@@ -115,7 +114,7 @@ impl<'a> Meeting<'a> {
     fn apply_moves(&mut self, moves: &[Move], lanes: Option<&[Vnode]>, out: &mut dyn Emit) -> Result<(), OverBudget> {
         let Kept::Ordered(left) = &self.rows[LEFT] else { unreachable!("a bound moves through ordered rows") };
         let changes: Vec<_> = moves.iter().flat_map(|update| update.changes).collect();
-        let mut matcher = Matcher::new(self.shape, RIGHT, &changes, &mut self.matches[LEFT], self.tables, out);
+        let mut matcher = Matcher::new(self.shape, RIGHT, &changes, &mut self.matches[LEFT], out);
         for (at, change) in changes.iter().enumerate() {
             for (from, to) in moves[at / 2].spans.iter().map(|span| span.bounds()) {
                 for key in probes(change.key, lanes) {
@@ -155,7 +154,7 @@ impl<'a> Meeting<'a> {
                     keys.clear();
                     keys.extend(changes.iter().map(|change| change.key));
                     bag.prefetch(&keys);
-                    changes.iter().for_each(|change| bag.add(change.key, change.row, change.count));
+                    changes.iter().for_each(|change| add_to_bag(bag, change));
                 }
                 return flips;
             }
@@ -166,13 +165,13 @@ impl<'a> Meeting<'a> {
             index.prefetch(&keys);
             for (&Change { key, row, count }, &matched) in changes.iter().zip(matched) {
                 let was_empty = watches_keys && index.rows(key).is_empty();
-                let now = index.add(key, row, count);
+                let now = counts::add_to(index, key, row, count);
                 if watches_keys && was_empty != index.rows(key).is_empty() {
                     flips.push((key, was_empty));
                 }
                 let appeared = i64::from(now != 0) - i64::from(now != count);
                 if counts_matches && appeared != 0 && matched != 0 {
-                    self.matches[side].add(key, row, appeared * matched);
+                    counts::add_to(&mut self.matches[side], key, row, appeared * matched);
                 }
             }
         }

@@ -5,10 +5,8 @@
 //!   [`stab`] for a point among intervals.
 //! - [`place`] says where rows are kept: in their key's vnode, or spread over many if the join has no keys or the key
 //!   is [`hot`].
-//! - [`copies`] gives up on a result that is too large to count.
 
 mod condition;
-mod copies;
 mod crossing;
 mod hot;
 mod kept;

@@ -20,7 +20,7 @@ use crate::change::{self, Change, Pending};
 use crate::heap::page::{self, Page};
 use crate::heap::{Head, Heaps};
 use crate::layout::Layout;
-use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record};
+use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record, counts};
 
 /// Into how many parts a shortlist cuts a partition. More would spread it more evenly, and pass more rows on.
 const LANES: usize = 16;
@@ -167,7 +167,7 @@ impl Top {
         }
         let before: Changes = self.between(index.rows(key).iter(), from, if reaches { to } else { 0 }).collect();
         for change in changes.iter().take(if self.is_bounded() { to as usize } else { usize::MAX }) {
-            index.add(key, change.row, change.count);
+            counts::add_to(index, key, change.row, change.count);
         }
         if !reaches {
             return;
@@ -203,7 +203,8 @@ impl Top {
             if self.counting == Counting::Rows || previous.replace(self.rank_of(row)) != previous {
                 numbers.start = numbers.end;
             }
-            numbers.end = if self.counting == Counting::DenseRanks { numbers.start + 1 } else { numbers.end + count };
+            numbers.end =
+                if self.counting == Counting::DenseRanks { numbers.start + 1 } else { counts::add(numbers.end, count) };
             ((row, count), numbers.clone())
         })
     }

@@ -144,7 +144,10 @@ impl Reach {
             } else {
                 return;
             }
-            stretch.entries.push(Entry { row, counts: [count, count + change.map_or(0, |change| change.count)] });
+            stretch.entries.push(Entry {
+                row,
+                counts: [count, crate::counts::add(count, change.map_or(0, |change| change.count))],
+            });
         }
     }
 }
