@@ -1,9 +1,15 @@
 //! A keyed table: a map from each key to its row. It turns writes into changes.
 //!
-//! Of an epoch's writes to one key only the last counts, and one that changes nothing emits nothing.
+//! Of an epoch's writes to one key only the outcome counts, and one that changes nothing emits nothing.
 
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, Int64Array};
+use arrow::datatypes::Int64Type;
 use freshet_operators::{Context, Emit, Operator, Outbox, OverBudget, Record};
 use freshet_plan::Type;
+use freshet_protocol::Vnode;
 use freshet_protocol::work::{Input, Operation};
 use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec, key_hash, varint, vnode_of_hash};
 use freshet_state::{Key, PREFETCH_KEYS, Update};
@@ -15,27 +21,118 @@ use crate::bag::Placer;
 /// How many of a batch's keys the sender remembers. It only has to catch the hot ones.
 const RECENT_KEYS: usize = 1024;
 
-/// The table's input is not a change but writes, and where a change has counts they have stamps: twice a write's
-/// position in the epoch, plus one for a delete.
-pub fn stamps(input: &Input) -> Vec<i64> {
-    let delete = i64::from(input.operation == Operation::Delete);
-    (0..input.slice.rows).map(|row| (input.position as i64 + i64::from(row)) * 2 + delete).collect()
+/// The low bits of a stamp say what kind of write it is, and the others its position in the epoch.
+const KIND_BITS: u32 = 2;
+const INSERT: u64 = 0;
+const DELETE: u64 = 1;
+const UPDATE: u64 = 2;
+const CLEAR: u64 = 3;
+
+/// The table's input is not a change but writes, and where a change has counts they have stamps. An
+/// [`Operation::Update`] has one more column, at the end, with the bits of the columns that it keeps.
+pub fn writes(input: &Input, mut columns: Vec<ArrayRef>) -> Batch {
+    let kind = match input.operation {
+        Operation::Insert => INSERT,
+        Operation::Delete => DELETE,
+        Operation::Update { kept } => {
+            columns.push(Arc::new(Int64Array::from_value(kept as i64, input.slice.rows as usize)));
+            UPDATE
+        }
+        Operation::Clear => CLEAR,
+    };
+    let stamps = (0..input.slice.rows).map(|row| ((input.position + u64::from(row)) << KIND_BITS | kind) as i64);
+    Batch::new(columns, stamps.collect::<Vec<_>>())
+}
+
+fn kind(stamp: u64) -> u64 {
+    stamp & ((1 << KIND_BITS) - 1)
 }
 
 pub struct KeyedTable {
     placer: Placer,
     codec: Codec,
+    /// Each of one column, to take a row apart.
+    column_codecs: Vec<Codec>,
 }
 
 impl KeyedTable {
     pub fn new(types: &[Type], key: &[usize]) -> Self {
-        Self { placer: Placer::new(types, Some(key)), codec: Codec::rows(types) }
+        let column_codecs = types.chunks(1).map(Codec::rows).collect();
+        Self { placer: Placer::new(types, Some(key)), codec: Codec::rows(types), column_codecs }
+    }
+
+    /// The row that an update makes of `old`. Without an old row, the kept columns are as the update has them: NULL.
+    fn updated(&self, old: Option<&[u8]>, mut update: &[u8]) -> Vec<u8> {
+        let kept = varint::take(&mut update).expect("an update says what it keeps");
+        let Some(mut old) = old else { return update.to_vec() };
+        let mut row = Vec::with_capacity(old.len());
+        for (column, codec) in self.column_codecs.iter().enumerate() {
+            let (old_value, new_value);
+            (old_value, old) = codec.split(old);
+            (new_value, update) = codec.split(update);
+            row.extend_from_slice(if column < 64 && kept >> column & 1 == 1 { old_value } else { new_value });
+        }
+        row
+    }
+
+    /// Applies writes in which order matters, because some are updates or clear the table. It is slower than
+    /// [`last_writes`], since it sorts them.
+    fn replay(&self, context: &Context, records: &[Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let (clears, mut writes): (Vec<_>, Vec<_>) =
+            records.iter().map(Write::read).partition(|write| kind(write.stamp) == CLEAR);
+        let cleared_at = clears.iter().map(|clear| clear.stamp).max();
+        writes.retain(|write| Some(write.stamp) > cleared_at);
+        writes.sort_unstable_by_key(|write| (write.key.bytes(), write.stamp));
+
+        let (mut rows, mut changes, mut pending) = (context.tables.map(0), Changes::default(), 0);
+        let mut change = |old: Option<&[u8]>, new: Option<&[u8]>| {
+            for (row, count) in [(old, -1), (new, 1)] {
+                if let Some(row) = row {
+                    changes.push(row, count);
+                }
+            }
+            pending += 2;
+            if pending >= BATCH_ROWS_MAX {
+                pending = 0;
+                return out.emit(0, std::mem::take(&mut changes).to_batch(&self.codec));
+            }
+            Ok(())
+        };
+        for vnode in clears.iter().map(|clear| clear.vnode).collect::<BTreeSet<_>>() {
+            let is_rewritten = |key: &[u8]| writes.binary_search_by_key(&key, |write| write.key.bytes()).is_ok();
+            let gone = rows.scan(vnode).filter(|(key, _)| !is_rewritten(key));
+            for (key, row) in gone.map(|(key, row)| (key.to_vec(), row.to_vec())).collect::<Vec<_>>() {
+                rows.remove(Key::new(vnode, &key));
+                change(Some(&row), None)?;
+            }
+        }
+        for writes in writes.chunk_by(|a, b| a.key == b.key) {
+            let key = writes[0].key;
+            let old = rows.get(key).map(<[u8]>::to_vec);
+            let mut new = if cleared_at.is_some() { None } else { old.clone() };
+            for write in writes {
+                new = match kind(write.stamp) {
+                    INSERT => Some(write.row.to_vec()),
+                    UPDATE => Some(self.updated(new.as_deref(), write.row)),
+                    _ => None,
+                };
+            }
+            if old != new {
+                match &new {
+                    Some(row) => rows.put(key, row),
+                    None => rows.remove(key),
+                }
+                change(old.as_deref(), new.as_deref())?;
+            }
+        }
+        out.emit(0, changes.to_batch(&self.codec))
     }
 }
 
-/// As a record: the stamp, the key's length, the key, and unless it is a delete the row.
+/// As a record: the stamp, the key's length, the key, the kept columns if it is an update, and the row if it has one.
 struct Write<'a> {
     stamp: u64,
+    vnode: Vnode,
     key: Key<'a>,
     row: &'a [u8],
 }
@@ -44,12 +141,12 @@ impl<'a> Write<'a> {
     fn read(&Record { vnode, mut bytes }: &Record<'a>) -> Self {
         let stamp = varint::take(&mut bytes).expect("a write has a stamp");
         let key = varint::take_bytes(&mut bytes).expect("a write has a key");
-        Self { stamp, key: Key::new(vnode, key), row: bytes }
+        Self { stamp, vnode, key: Key::new(vnode, key), row: bytes }
     }
 }
 
 fn is_delete(stamp: u64) -> bool {
-    stamp % 2 == 1
+    kind(stamp) == DELETE
 }
 
 fn last_writes<'a>(records: &[Record<'a>]) -> Vec<Write<'a>> {
@@ -71,8 +168,17 @@ fn last_writes<'a>(records: &[Record<'a>]) -> Vec<Write<'a>> {
 
 impl Operator for KeyedTable {
     fn push(&mut self, _input: usize, writes: &Batch, outbox: &mut Outbox) {
-        let (keys, rows) = (self.placer.keys(writes), self.codec.encode(&writes.columns, writes.len()));
         let (mut recent, mut head) = ([None; RECENT_KEYS], Vec::new());
+        if let Some(&stamp) = writes.counts.first().filter(|stamp| kind(**stamp as u64) == CLEAR) {
+            varint::put(&mut head, stamp as u64);
+            varint::put_bytes(&mut head, &[]);
+            for vnode in 0..Vnode::SHARED.0 {
+                outbox.send(Vnode(vnode), &[&head]);
+            }
+            return;
+        }
+        let (columns, kept) = writes.columns.split_at(self.column_codecs.len());
+        let (keys, rows) = (self.placer.keys(writes), self.codec.encode(columns, writes.len()));
         // Stamps rise within a batch, so going backwards a key's first write is the one that counts.
         for index in (0..writes.len()).rev() {
             let (key, stamp) = (keys.get(index), writes.counts[index] as u64);
@@ -84,11 +190,18 @@ impl Operator for KeyedTable {
             head.clear();
             varint::put(&mut head, stamp);
             varint::put_bytes(&mut head, key);
+            if let [kept] = kept {
+                varint::put(&mut head, kept.as_primitive::<Int64Type>().value(index) as u64);
+            }
             outbox.send(vnode_of_hash(hash), &[&head, if is_delete(stamp) { &[] } else { rows.get(index) }]);
         }
     }
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        // A stamp is a varint with its low bits first, so a record's first byte tells its kind.
+        if records.iter().any(|record| kind(record.bytes[0].into()) >= UPDATE) {
+            return self.replay(context, records, out);
+        }
         let (mut rows, mut keys) = (context.tables.map(0), Vec::with_capacity(PREFETCH_KEYS));
         for writes in last_writes(records).chunks(BATCH_ROWS_MAX / 2) {
             let mut changes = Changes::default();

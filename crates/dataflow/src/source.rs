@@ -35,7 +35,7 @@ impl Run<'_> {
                 return Err(Stop::Malformed(format!("a slice does not have the {rows} rows that the log says")));
             }
             if entrance.keyed {
-                let writes = Batch::new(columns, keyed::stamps(input));
+                let writes = keyed::writes(input, columns);
                 writes
                     .chunks()
                     .try_for_each(|writes| self.push(Port { vertex: entrance.vertex, index: 0 }, &writes))?;

@@ -43,8 +43,13 @@ impl<'a> Target<'a> {
         let all: Vec<_> = (0..table.columns.len()).collect();
         let (read, required) = match (operation, &table.key) {
             (Operation::Insert, _) => (&all, &table.required),
+            (Operation::Update { kept }, Some(_)) => {
+                let is_given = |column: &usize| *column >= 64 || kept >> column & 1 == 0;
+                (&all, &table.required.iter().copied().filter(is_given).collect())
+            }
             (Operation::Delete, Some(key)) => (key, key),
-            (Operation::Delete, None) => return Err(RowError::batch("only a table with a primary key takes deletes")),
+            (Operation::Clear, Some(_)) => (&all, &Vec::new()),
+            (_, None) => return Err(RowError::batch("only a table with a primary key takes deletes")),
         };
         Ok(Self {
             table,

@@ -12,11 +12,11 @@ use bytes::Bytes;
 use freshet_delivery::Version;
 use freshet_formats::Format;
 use freshet_plan::{Relation, Table};
-use freshet_protocol::gateway::{Sequence, Verdict};
+use freshet_protocol::gateway::{Sequence, Verdict, Write};
 use freshet_protocol::work::Operation;
 use freshet_protocol::{Epoch, TableId, Timestamp};
 use freshet_store::Block;
-use freshet_uplink::{Room, Upload};
+use freshet_uplink::{Room, UnstoredWrite, Upload};
 
 use crate::turns::Turn;
 use crate::{Error, Gateway, Kind, Result};
@@ -104,15 +104,15 @@ impl Admission {
     ) -> Result<Acknowledgement> {
         let (version, destination, id) = (self.version.clone(), self.destination.clone(), self.table);
         let horizon = self.gateway.uplink.now() + FUTURE_MAX;
-        let pack = move || {
+        let prepare = move || {
             let table = &version.catalog.tables[&id];
-            Ok(upload(id, table, destination, decode(table)?, horizon))
+            Ok(Upload::of(destination.sequence, pack(id, table, destination.operation, decode(table)?, horizon)))
         };
-        let upload = match self.gateway.cores.run(pack).await {
+        let upload = match self.gateway.cores.run(prepare).await {
             Ok(upload) => upload,
             Err(error) => return Err(self.gateway.unless_replaced(&self.destination, id, error).await),
         };
-        let rows = upload.slices.iter().map(|(_, rows)| u64::from(*rows)).sum();
+        let rows = upload.rows();
         self.room.grow_to(upload.bytes())?;
 
         if let Some(turn) = &self.turn {
@@ -157,14 +157,20 @@ impl Gateway {
     }
 }
 
-fn upload(id: TableId, table: &Table, to: Destination, mut slices: Vec<Vec<ArrayRef>>, horizon: Timestamp) -> Upload {
+/// Encodes slices for the store. Event times beyond `horizon` do not move the watermark.
+pub(crate) fn pack(
+    id: TableId,
+    table: &Table,
+    operation: Operation,
+    mut slices: Vec<Vec<ArrayRef>>,
+    horizon: Timestamp,
+) -> UnstoredWrite {
     let rows = |columns: &[ArrayRef]| columns.first().map_or(0, |column| column.len() as u32);
     slices.retain(|columns| rows(columns) > 0);
     let newest_of = |column: usize| slices.iter().filter_map(|columns| newest(&columns[column], horizon)).max();
-    Upload {
+    Write {
         table: id,
-        operation: to.operation,
-        sequence: to.sequence,
+        operation,
         newest: table.watermark.and_then(|watermark| newest_of(watermark.column)),
         slices: slices
             .iter()

@@ -28,13 +28,31 @@ pub enum Request {
 /// Pairs a verdict with its request, on one connection.
 pub type Ticket = u64;
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// Writes that one epoch applies together, or that are not applied at all.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Batch {
+    pub sequence: Option<Sequence>,
+    /// In the order in which they apply. A client's batch has one. A source's may have many, to several tables, or none.
+    pub writes: Vec<Write>,
+    /// Other producers whose positions are set if the batch applies, whatever they were. A source records in them what
+    /// must be sealed together with its rows, such as which tables it has copied.
+    pub marks: Vec<(Arc<str>, u64)>,
+}
+
+impl Batch {
+    /// The slices of all its writes.
+    pub fn slices(&self) -> impl Iterator<Item = &Slice> {
+        self.writes.iter().flat_map(|write| &write.slices)
+    }
+}
+
+/// Rows that all do the same to one table. `S` is a slice in the store, or one that is yet to be stored.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Write<S = Slice> {
     pub table: TableId,
     pub operation: Operation,
-    pub sequence: Option<Sequence>,
     /// In row order. There may be none.
-    pub slices: Vec<Slice>,
+    pub slices: Vec<S>,
     /// The greatest value of the table's watermark column, among those that may move the watermark.
     pub newest: Option<Timestamp>,
 }

@@ -11,6 +11,13 @@ pub enum Operation {
     /// Appends to an append-only table, replaces by key in a keyed one.
     Insert,
     Delete,
+    /// As `Insert` into a keyed table, but some columns keep the value that the key's row has. Bit `i` of `kept` stands
+    /// for column `i`. It is for sources that leave out large values which have not changed.
+    Update {
+        kept: u64,
+    },
+    /// Deletes every row of a keyed table that was written before. Its slice has one row, whose values mean nothing.
+    Clear,
 }
 
 /// A run of rows from one batch, small enough to be one worker's unit of reading.

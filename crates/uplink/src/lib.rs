@@ -21,7 +21,7 @@ mod time;
 use std::time::Duration;
 
 use freshet_net::{Clock, Network};
-use freshet_protocol::gateway::{BuildChange, CatalogChange, Request, TableRules, Ticket, Verdict};
+use freshet_protocol::gateway::{BuildChange, CatalogChange, Request, TableRules, Ticket, Verdict, Write};
 use freshet_protocol::results::{Answer, Question, Source};
 use freshet_protocol::{CatalogVersion, Epoch, Generation, Kind, Name, Rank, Timestamp};
 use freshet_store::{Block, Store};
@@ -31,7 +31,7 @@ use tokio::time::timeout;
 pub use cluster::{Cluster, Placement};
 pub use contents::{Contents, Unread};
 pub use room::Room;
-pub use segments::Upload;
+pub use segments::{UnstoredWrite, Upload};
 
 use node::Command;
 use questions::Audience;
@@ -39,6 +39,10 @@ use time::ClusterClock;
 
 /// Longer than a coordinator holds a batch back, so it passes only when the store or the leader hangs.
 const VERDICT_WAIT_MAX: Duration = Duration::from_secs(20);
+
+/// A staged segment is named as if it were born this many epochs from now, so that the collector spares it and the log
+/// still accepts it. That is two hours of the shortest epochs, which is how long a batch may take to be staged.
+const STAGED_EPOCHS: u64 = 72_000;
 
 /// Why a request has no verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -123,6 +127,17 @@ impl Uplink {
         let (reply, verdict) = oneshot::channel();
         self.command(Command::Ingest(upload, requests::Waiter { reply, _room: Some(room) }));
         await_verdict(verdict)
+    }
+
+    /// Stores a part of a batch that is too large to hold. It has no effect until a batch names the returned writes.
+    pub async fn stage(&self, writes: Vec<UnstoredWrite>) -> Vec<Write> {
+        let born = Epoch(self.until(Cluster::sealed_epoch).await.0 + STAGED_EPOCHS);
+        let mut segment = self.store.object(Kind::Segment, born);
+        let batch = Upload { writes, ..Upload::default() }.place(&mut segment);
+        if segment.size() > 0 {
+            self.store.put(segment).await;
+        }
+        batch.writes
     }
 
     /// Stores a catalog, and makes it the successor of `base` unless that has one.

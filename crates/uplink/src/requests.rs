@@ -105,17 +105,15 @@ impl Requests {
 
 #[cfg(test)]
 mod tests {
+    use freshet_protocol::Epoch;
     use freshet_protocol::gateway::Sequence;
-    use freshet_protocol::work::Operation;
-    use freshet_protocol::{Epoch, TableId};
 
     use super::*;
 
     /// What the producer is told if the leader is lost, and the next gives this verdict on whatever it is offered.
     fn after_failover(sequence: Option<Sequence>, verdict: Verdict) -> Option<Verdict> {
         let (mut requests, (reply, mut told)) = (Requests::default(), oneshot::channel());
-        let batch =
-            Batch { table: TableId(1), operation: Operation::Insert, sequence, slices: Vec::new(), newest: None };
+        let batch = Batch { sequence, ..Batch::default() };
         requests.push(Unsent::Offer(batch), Waiter { reply, _room: None }, Instant::now());
         requests.flush();
         requests.abandon_sent(Instant::now());

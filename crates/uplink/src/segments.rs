@@ -6,9 +6,9 @@
 use std::collections::VecDeque;
 use std::time::Duration;
 
-use freshet_protocol::gateway::{Batch, Sequence};
-use freshet_protocol::work::{Operation, Slice};
-use freshet_protocol::{Epoch, Kind, TableId, Timestamp};
+use freshet_protocol::gateway::{Batch, Sequence, Write};
+use freshet_protocol::work::Slice;
+use freshet_protocol::{Epoch, Kind};
 use freshet_store::{Block, Object, Store};
 use futures::future::BoxFuture;
 use futures::stream::FuturesOrdered;
@@ -25,27 +25,41 @@ const SEGMENT_BYTES_FULL: usize = 8 * 1024 * 1024;
 /// Enough to keep the pace against a store that takes 300 ms a write. Beyond it, batches wait.
 const SEGMENTS_IN_FLIGHT_MAX: usize = 16;
 
+/// A write whose slices are not stored yet. Each is a block and its number of rows.
+pub type UnstoredWrite = Write<(Block, u32)>;
+
 /// A validated batch, not yet stored.
+#[derive(Default)]
 pub struct Upload {
-    pub table: TableId,
-    pub operation: Operation,
-    pub sequence: Option<Sequence>,
-    /// Each with its number of rows.
-    pub slices: Vec<(Block, u32)>,
-    /// See [`Batch::newest`].
-    pub newest: Option<Timestamp>,
+    /// Its sequence, its marks, and the writes that [`Uplink::stage`](crate::Uplink::stage) has stored already.
+    pub batch: Batch,
+    /// They follow those of `batch`.
+    pub writes: Vec<UnstoredWrite>,
 }
 
 impl Upload {
-    /// As stored.
-    pub fn bytes(&self) -> usize {
-        self.slices.iter().map(|(block, _)| block.size()).sum()
+    /// A batch of one write.
+    pub fn of(sequence: Option<Sequence>, write: UnstoredWrite) -> Upload {
+        Upload { batch: Batch { sequence, ..Batch::default() }, writes: vec![write] }
     }
 
-    fn place(self, segment: &mut Object) -> Batch {
-        let Upload { table, operation, sequence, slices, newest } = self;
-        let slices = slices.into_iter().map(|(block, rows)| Slice { extent: segment.push(block), rows }).collect();
-        Batch { table, operation, sequence, slices, newest }
+    /// As stored.
+    pub fn bytes(&self) -> usize {
+        self.writes.iter().flat_map(|write| &write.slices).map(|(block, _)| block.size()).sum()
+    }
+
+    /// The rows that are yet to be stored.
+    pub fn rows(&self) -> u64 {
+        self.writes.iter().flat_map(|write| &write.slices).map(|(_, rows)| u64::from(*rows)).sum()
+    }
+
+    pub(crate) fn place(self, segment: &mut Object) -> Batch {
+        let Upload { mut batch, writes } = self;
+        for Write { table, operation, slices, newest } in writes {
+            let slices = slices.into_iter().map(|(block, rows)| Slice { extent: segment.push(block), rows }).collect();
+            batch.writes.push(Write { table, operation, slices, newest });
+        }
+        batch
     }
 }
 

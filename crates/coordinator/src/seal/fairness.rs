@@ -17,7 +17,7 @@ pub type Turn = u64;
 enum Producer {
     Named(Arc<str>),
     /// All that come without a name through one gateway to one table.
-    Unnamed(Peer, TableId),
+    Unnamed(Peer, Option<TableId>),
 }
 
 #[derive(Default)]
@@ -31,11 +31,11 @@ impl Turns {
     pub fn take(&mut self, gateway: &Peer, batch: &Batch) -> Turn {
         let producer = match &batch.sequence {
             Some(sequence) => Producer::Named(sequence.producer.clone()),
-            None => Producer::Unnamed(gateway.clone(), batch.table),
+            None => Producer::Unnamed(gateway.clone(), batch.writes.first().map(|write| write.table)),
         };
         let end = self.ends.entry(producer).or_default();
         let turn = self.serving.max(*end);
-        *end = turn + batch.slices.iter().map(|slice| u64::from(slice.rows)).sum::<u64>();
+        *end = turn + batch.slices().map(|slice| u64::from(slice.rows)).sum::<u64>();
         turn
     }
 
@@ -48,7 +48,7 @@ impl Turns {
 
 #[cfg(test)]
 mod tests {
-    use freshet_protocol::gateway::Sequence;
+    use freshet_protocol::gateway::{Sequence, Write};
     use freshet_protocol::work::{Operation, Slice};
     use freshet_protocol::{Epoch, Extent, Kind, ObjectKey};
 
@@ -58,10 +58,8 @@ mod tests {
         let extent = Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
         let sequence = Some(Sequence { producer: producer.into(), first: 1, last: 1 });
         let slices = vec![Slice { extent, rows }];
-        turns.take(
-            &Peer::Accepted(0),
-            &Batch { table: TableId(0), operation: Operation::Insert, sequence, slices, newest: None },
-        )
+        let writes = vec![Write { table: TableId(0), operation: Operation::Insert, slices, newest: None }];
+        turns.take(&Peer::Accepted(0), &Batch { sequence, writes, marks: Vec::new() })
     }
 
     #[test]

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_protocol::gateway::{Batch, BuildChange, CatalogChange, Sequence, TableRules, Ticket, Verdict};
+use freshet_protocol::gateway::{Batch, BuildChange, CatalogChange, Sequence, TableRules, Ticket, Verdict, Write};
 use freshet_protocol::work::{Input, Work};
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, ObjectKey, Peer, TableId, Timestamp};
 use tokio::time::Instant;
@@ -108,7 +108,7 @@ impl Sealer {
     }
 
     fn offered_rows(&self) -> u64 {
-        self.offers.iter().flat_map(|offer| &offer.batch.slices).map(|slice| u64::from(slice.rows)).sum()
+        self.offers.iter().flat_map(|offer| offer.batch.slices()).map(|slice| u64::from(slice.rows)).sum()
     }
 
     /// Whether the collector may already have taken it for an orphan.
@@ -207,15 +207,14 @@ impl Sealer {
                 continue;
             }
             let Offer { asker, batch, .. } = offer;
-            let exists = new_tables.map_or(ledger.tables.contains_key(&batch.table), |tables| {
-                tables.iter().any(|rules| rules.id == batch.table)
+            let exists = batch.writes.iter().all(|write| match new_tables {
+                Some(tables) => tables.iter().any(|rules| rules.id == write.table),
+                None => ledger.tables.contains_key(&write.table),
             });
             let verdict = match misplaced {
                 Some(verdict) => verdict,
                 None if !exists => Verdict::Unknown,
-                None if batch.slices.iter().any(|slice| self.is_too_old(slice.extent.object, ledger)) => {
-                    Verdict::Overloaded
-                }
+                None if batch.slices().any(|slice| self.is_too_old(slice.extent.object, ledger)) => Verdict::Overloaded,
                 None => {
                     let follows = |early: &Offer| {
                         let sequences = early.batch.sequence.as_ref().zip(batch.sequence.as_ref());
@@ -264,7 +263,16 @@ impl Intake {
         }
     }
 
-    fn push(&mut self, Batch { table, operation, sequence, slices, newest }: Batch, ledger: &Ledger) {
+    fn push(&mut self, Batch { sequence, writes, marks }: Batch, ledger: &Ledger) {
+        for write in writes {
+            self.write(write, ledger);
+        }
+        let marks =
+            marks.into_iter().map(|(producer, position)| Sequence { producer, first: position, last: position });
+        self.sequences.extend(marks.chain(sequence).map(|sequence| (sequence.producer.clone(), sequence)));
+    }
+
+    fn write(&mut self, Write { table, operation, slices, newest }: Write, ledger: &Ledger) {
         let watermark = ledger.tables.get(&table).and_then(|table| table.watermark());
         for slice in slices {
             self.inputs.push(Input { table, operation, slice, position: self.rows, watermark });
@@ -273,7 +281,6 @@ impl Intake {
         if let Some(time) = newest {
             self.newest.entry(table).and_modify(|newest| *newest = time.max(*newest)).or_insert(time);
         }
-        self.sequences.extend(sequence.map(|sequence| (sequence.producer.clone(), sequence)));
     }
 }
 

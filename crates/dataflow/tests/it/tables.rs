@@ -17,6 +17,30 @@ fn the_last_write_to_a_key_wins() {
 }
 
 #[test]
+fn updates_keep_columns_and_a_clear_takes_only_earlier_rows() {
+    for seed in 0..20 {
+        let mut local = Local::new(3, seed);
+        local.define("CREATE TABLE t (k INT PRIMARY KEY, a INT, b INT)");
+        local.define("CREATE MATERIALIZED VIEW total AS SELECT count(*), sum(a + b) FROM t");
+        local.insert("t", &[[1, 1, 1], [2, 2, 2], [3, 3, 3]]);
+        local.settle();
+        local.send("t", Operation::Update { kept: 0b100 }, &[[1, 5, 0], [2, 6, 0]]);
+        local.send("t", Operation::Update { kept: 0b010 }, &[[2, 0, 7]]);
+        local.seal();
+        local.shake();
+        assert_eq!(local.select("t").unwrap(), [[1, 5, 1], [2, 6, 7], [3, 3, 3]]);
+        local.insert("t", &[[4, 4, 4]]);
+        local.send("t", Operation::Clear, &[[0, 0, 0]]);
+        local.insert("t", &[[3, 3, 3], [5, 5, 5]]);
+        local.send("t", Operation::Update { kept: 0b100 }, &[[5, 9, 0]]);
+        local.seal();
+        local.shake();
+        assert_eq!(local.select("t").unwrap(), [[3, 3, 3], [5, 9, 5]]);
+        assert_eq!(local.select("total").unwrap(), [[2, 20]]);
+    }
+}
+
+#[test]
 fn rows_behind_the_watermark_are_diverted_also_for_a_later_view() {
     const MINUTE: i64 = 60_000_000;
     let mut local = Local::new(2, 0);
