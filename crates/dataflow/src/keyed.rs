@@ -11,7 +11,7 @@ use freshet_operators::{Context, Emit, Operator, Outbox, OverBudget, Record};
 use freshet_plan::Type;
 use freshet_protocol::Vnode;
 use freshet_protocol::work::{Input, Operation};
-use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec, key_hash, varint, vnode_of_hash};
+use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Changes, Codec, key_hash, varint, vnode_of_hash};
 use freshet_state::{Key, PREFETCH_KEYS, Update};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
@@ -221,6 +221,9 @@ impl Operator for KeyedTable {
                         stored.extend_from_slice(new);
                         Update::Put
                     });
+                    if changes.as_bytes().len() >= BATCH_BYTES_MAX {
+                        out.emit(0, std::mem::take(&mut changes).to_batch(&self.codec))?;
+                    }
                 }
             }
             out.emit(0, changes.to_batch(&self.codec))?;

@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
 use freshet_protocol::Vnode;
-use freshet_rows::{BATCH_ROWS_MAX, Batch, varint};
+use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, varint};
 use freshet_state::{Key, compare};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
@@ -108,7 +108,7 @@ impl Pending {
     }
 
     pub fn is_full(&self) -> bool {
-        self.counts.len() >= BATCH_ROWS_MAX
+        self.counts.len() >= BATCH_ROWS_MAX || self.bytes.len() >= BATCH_BYTES_MAX
     }
 
     /// Empties it.

@@ -13,8 +13,8 @@ use freshet_state::Tables;
 
 use crate::{Outbox, Record, Watermarks};
 
-/// The worker is out of memory, or a receiving half has more rows than it can handle. Pass it up at once: the epoch will
-/// be undone and the views stopped, so nothing need be left in order.
+/// The epoch must be given up: it was interrupted, a view is past its limit of memory or CPU time, or a receiving half has
+/// more rows than it can handle. Pass it up at once. The epoch will be undone, so nothing need be left in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct OverBudget;
 
@@ -27,8 +27,19 @@ pub trait Errors {
 }
 
 pub trait Emit: Errors {
-    /// Runs what reads `output` on a batch of up to about [`freshet_rows::BATCH_ROWS_MAX`] rows. It may be empty.
+    /// Runs what reads `output` on a batch of up to about [`freshet_rows::BATCH_ROWS_MAX`] rows and
+    /// [`freshet_rows::BATCH_BYTES_MAX`] bytes. It may be empty.
     fn emit(&mut self, output: u32, batch: Batch) -> Result<(), OverBudget>;
+
+    /// Says that the work from here on is done for these outputs, or for all of them if the list is empty, and asks whether
+    /// to go on. It costs a few nanoseconds.
+    ///
+    /// CPU time, memory and panics are blamed on the views behind those outputs. So an operator that serves several views
+    /// calls it before it evaluates anything for some of them. A loop that may run for long without emitting calls it every
+    /// few thousand rows, so that the epoch can be interrupted.
+    fn work(&mut self, _outputs: &[u32]) -> Result<(), OverBudget> {
+        Ok(())
+    }
 }
 
 /// A node without state.

@@ -2,12 +2,12 @@
 
 use arrow::array::ArrayRef;
 use freshet_plan::{Expr, Function, Type, Value};
-use freshet_rows::{BATCH_ROWS_MAX, Batch, array_of, value_at};
+use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, array_of, value_at};
 use freshet_scalar::{Code, Error};
 
 use crate::{Emit, Evaluator, OverBudget, Transform, Watermarks};
 
-/// The longest series of one row. Nothing can interrupt an epoch, so a mistaken bound must fail its view instead.
+/// The longest series of one row. A mistaken bound puts its view in error, which is milder than stopping it.
 const SERIES_ROWS_MAX: usize = 10_000_000;
 const DAY_MICROS: i128 = 86_400_000_000;
 
@@ -78,12 +78,15 @@ impl Transform for Series {
             pairs.clear();
             batch
         };
-        let mut pairs = Vec::new();
+        let (mut pairs, mut bytes) = (Vec::new(), 0);
         for row in 0..input.len() {
+            let row_bytes = input.variable_bytes(row);
             let series = self.values(bounds.each_ref().map(|bound| value_at(bound, row)));
             for value in series.inspect_err(|error| out.error(None, error, input.counts[row])).into_iter().flatten() {
                 pairs.push((row as u32, value));
-                if pairs.len() == BATCH_ROWS_MAX {
+                bytes += row_bytes;
+                if pairs.len() == BATCH_ROWS_MAX || bytes >= BATCH_BYTES_MAX {
+                    bytes = 0;
                     out.emit(0, joined(&mut pairs))?;
                 }
             }

@@ -9,6 +9,9 @@ use crate::{array_of, value_at};
 /// Operators cut their output at about this many rows: enough to hide the cost of a call, few enough to stay in cache.
 pub const BATCH_ROWS_MAX: usize = 4096;
 
+/// They cut it at about this many bytes too, since a few thousand copies of a wide row would not fit in memory.
+pub const BATCH_BYTES_MAX: usize = 4 << 20;
+
 /// A change to a bag of rows: row `i` is added `counts[i]` times, or removed if that is negative.
 #[derive(Clone, Debug)]
 pub struct Batch {
@@ -44,6 +47,15 @@ impl Batch {
 
     pub fn is_empty(&self) -> bool {
         self.counts.is_empty()
+    }
+
+    /// The bytes that one row has in its columns of variable width.
+    pub fn variable_bytes(&self, row: usize) -> usize {
+        let bytes_in = |column: &ArrayRef| match column.as_string_opt::<i32>() {
+            Some(texts) => texts.value_length(row),
+            None => column.as_binary_opt::<i32>().map_or(0, |values| values.value_length(row)),
+        };
+        self.columns.iter().map(|column| bytes_in(column) as usize).sum()
     }
 
     /// The rows for which `keep` is true, and not NULL.

@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 
-use crate::{BATCH_ROWS_MAX, Batch, Codec, Malformed, varint};
+use crate::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Codec, Malformed, varint};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Changes(Vec<u8>);
@@ -83,10 +83,19 @@ impl Changes {
         codec.batch(self.iter())
     }
 
-    /// In runs of at most [`BATCH_ROWS_MAX`] rows.
+    /// In runs of at most [`BATCH_ROWS_MAX`] rows and about [`BATCH_BYTES_MAX`] bytes.
     pub fn batches(&self, codec: &Codec) -> impl Iterator<Item = Batch> {
-        let mut changes = self.iter().peekable();
-        std::iter::from_fn(move || changes.peek().is_some().then(|| codec.batch(changes.by_ref().take(BATCH_ROWS_MAX))))
+        let mut rest = &self.0[..];
+        std::iter::from_fn(move || {
+            let before = rest.len();
+            let changes =
+                std::iter::from_fn(
+                    || {
+                        if before - rest.len() < BATCH_BYTES_MAX { take_change(&mut rest) } else { None }
+                    },
+                );
+            (before > 0).then(|| codec.batch(changes.take(BATCH_ROWS_MAX)))
+        })
     }
 }
 

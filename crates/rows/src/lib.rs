@@ -15,7 +15,7 @@ mod slice;
 mod values;
 pub mod varint;
 
-pub use batch::{BATCH_ROWS_MAX, Batch};
+pub use batch::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch};
 pub use changes::Changes;
 pub use codec::{Codec, Rows};
 pub use distinct::Distinct;

@@ -65,6 +65,7 @@ pub struct Prepared {
 
 impl<'a> Pass<'a> {
     pub fn member(&mut self, member: &Member, output: u32, rows: &[u32], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        out.work(&[output])?;
         let (chunk, counts) = (self.chunk, self.chunk.counts());
         member.group.iter().for_each(|(term, _)| chunk.column(*term).report_failures(rows, counts, output, out));
         let key: Vec<_> = member.group.iter().map(|(term, field)| chunk.column(*term).dictionary(*field)).collect();

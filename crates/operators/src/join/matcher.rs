@@ -1,7 +1,7 @@
 //! Turns the pairs that a probe finds into output.
 
 use arrow::array::{ArrayRef, new_null_array};
-use freshet_rows::{BATCH_ROWS_MAX, Batch, data_type};
+use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, data_type};
 use freshet_state::{Index, Key};
 
 use super::LEFT;
@@ -25,6 +25,8 @@ pub struct Matcher<'a, 'b> {
     side: usize,
     changes: &'a [Change<'a>],
     pairs: Vec<Pair<'a>>,
+    /// About how many bytes the pairs take once they are decoded.
+    pair_bytes: usize,
     /// For each change, how many of the other side's rows it has matched.
     matched: Vec<i64>,
     /// The same for the other side's rows, as their counts.
@@ -43,7 +45,7 @@ impl<'a, 'b> Matcher<'a, 'b> {
         out: &'a mut dyn Emit,
     ) -> Self {
         let (pairs, matched) = (Vec::with_capacity(changes.len()), vec![0; changes.len()]);
-        Self { shape, side, changes, pairs, matched, matches, flipped: Pending::default(), out }
+        Self { shape, side, changes, pairs, pair_bytes: 0, matched, matches, flipped: Pending::default(), out }
     }
 
     /// Takes rows that a change may match.
@@ -58,9 +60,11 @@ impl<'a, 'b> Matcher<'a, 'b> {
             self.matched[change] += i64::from(rows.next().is_some());
             return Ok(());
         }
+        let change_bytes = key.bytes().len() + self.changes[change].row.len();
         for (row, count) in rows {
             self.pairs.push(Pair { change, key, row, count });
-            if self.pairs.len() == BATCH_ROWS_MAX {
+            self.pair_bytes += change_bytes + row.len();
+            if self.pairs.len() == BATCH_ROWS_MAX || self.pair_bytes >= BATCH_BYTES_MAX {
                 self.flush()?;
             }
         }
@@ -77,6 +81,9 @@ impl<'a, 'b> Matcher<'a, 'b> {
         if self.pairs.is_empty() {
             return Ok(());
         }
+        // A condition may reject every pair, and then nothing is emitted that could end the loop.
+        self.out.work(&[])?;
+        self.pair_bytes = 0;
         let (shape, other) = (self.shape, 1 - self.side);
         let mut batch = self.decode();
         if let Some(condition) = &shape.condition {

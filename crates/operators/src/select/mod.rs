@@ -44,6 +44,7 @@ impl Select {
 }
 
 fn project(terms: &[Term], chunk: &Chunk, rows: &[u32], output: u32, out: &mut dyn Emit) -> Result<(), OverBudget> {
+    out.work(&[output])?;
     let columns = terms.iter().map(|term| chunk.column(*term));
     columns.clone().for_each(|column| column.report_failures(rows, chunk.counts(), output, out));
     let all = Batch::new(columns.map(|column| column.array.clone()).collect(), chunk.counts().clone());

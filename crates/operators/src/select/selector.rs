@@ -103,6 +103,7 @@ impl Selector {
     ) -> Result<(), OverBudget> {
         let (chunk, mut rows) = (matcher.chunk, Vec::new());
         for (filter, share) in self.filters.filters.iter().zip(&self.shares) {
+            out.work(&filter.members)?;
             matcher.find(filter, &mut rows, out);
             if rows.is_empty() {
                 continue;
@@ -115,7 +116,7 @@ impl Selector {
                 visit(&filter.members, None, &rows, out)?;
             }
         }
-        Ok(())
+        out.work(&[])
     }
 }
 
