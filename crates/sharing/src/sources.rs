@@ -21,6 +21,7 @@ pub type Columns = BTreeMap<Name, Type>;
 pub type Conjuncts = BTreeSet<Expr>;
 
 pub fn fingerprint(value: &impl Serialize) -> Fingerprint {
+    freshet_limits::interruption_point();
     Fingerprint(xxhash_rust::xxh3::xxh3_128(&postcard::to_stdvec(value).expect("plans are plain data")))
 }
 

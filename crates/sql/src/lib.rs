@@ -21,6 +21,7 @@ pub use command::*;
 use define::Definer;
 pub use error::{Condition, Error, Result};
 pub use explain::describe_operator;
+pub use limits::STACK_BYTES;
 use limits::on_large_stack;
 use rel::Context;
 pub use syntax::{CopyFormat, Directive, Subscribe};

@@ -39,11 +39,12 @@ pub const INLINED_NODES_MAX: usize = 200;
 const WORK_MAX: usize = 4_000_000;
 
 /// For recursion over [`CHAIN_TOKENS_MAX`] levels of syntax. Only the pages that are touched cost memory.
-const STACK_BYTES: usize = 256 << 20;
+pub const STACK_BYTES: usize = 256 << 20;
 
 /// Syntax trees are made, used and dropped only inside this call.
 pub fn on_large_stack<T>(work: impl FnOnce() -> T) -> T {
-    stacker::grow(STACK_BYTES, work)
+    // Mapping a stack costs more than planning a short query, so a thread that has one of this size uses its own.
+    stacker::maybe_grow(STACK_BYTES - (16 << 20), STACK_BYTES, work)
 }
 
 /// What is left of one statement's [`WORK_MAX`].
@@ -55,12 +56,14 @@ impl Budget {
     }
 
     pub fn spend(&self, nodes: usize) -> Result<()> {
+        freshet_limits::interruption_point();
         self.0.set(self.0.get().checked_sub(nodes).ok_or_else(|| too_complex("is too large"))?);
         Ok(())
     }
 }
 
 pub fn check_depth(depth: usize) -> Result<()> {
+    freshet_limits::interruption_point();
     if depth > DEPTH_MAX { Err(too_complex("is nested too deeply")) } else { Ok(()) }
 }
 

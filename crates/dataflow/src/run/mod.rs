@@ -135,6 +135,7 @@ impl<'a> Run<'a> {
     }
 
     pub fn push(&mut self, Port { vertex, index }: Port, batch: &Batch) -> Result<(), OverBudget> {
+        freshet_limits::interruption_point();
         self.flight.unflushed.insert(vertex);
         self.timed(vertex, |run| match &mut *run.circuit.vertices[vertex].role.borrow_mut() {
             Role::Stateless(transform) => transform.push(index, batch, &mut Emitter::new(run, vertex)),

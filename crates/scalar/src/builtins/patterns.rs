@@ -24,7 +24,7 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "~*"(s: Text, pattern: Parsed<Posix>) -> Bool = pattern.regex("i")?.is_match(s);
     partial "regexp_like"(s: Text, pattern: Parsed<Posix>) -> Bool = pattern.regex("")?.is_match(s);
     partial "regexp_like"(s: Text, pattern: Parsed<Posix>, flags: Text) -> Bool = pattern.regex(flags)?.is_match(s);
-    partial "regexp_count"(s: Text, pattern: Parsed<Posix>) -> Int4 = pattern.regex("")?.find_iter(s).count() as i32;
+    partial "regexp_count"(s: Text, pattern: Parsed<Posix>) -> Int4 = pattern.count(s)?;
     partial "regexp_substr"(s: Text, pattern: Parsed<Posix>) -> Text = pattern.regex("")?.find(s).map(|found| found.as_str());
     partial "substring"(s: Text, pattern: Parsed<Posix>) -> Text = first_group(pattern.regex("")?, s);
     partial "regexp_replace"(s: Text, pattern: Parsed<Posix>, with: Text) -> Text = pattern.replace(s, with, "")?;
@@ -178,10 +178,16 @@ impl Posix {
         regex.as_ref().map_err(Error::clone)
     }
 
+    /// Each search may read all the rest of the text, so many matches can take very long.
+    fn count(&self, s: &str) -> Result<i32> {
+        Ok(self.regex("")?.find_iter(s).inspect(|_| freshet_limits::interruption_point()).count() as i32)
+    }
+
     /// In `with`, `\1` to `\9` stand for the groups and `\&` for the whole match.
     fn replace<'a>(&self, s: &'a str, with: &str, flags: &str) -> Result<Cow<'a, str>> {
         let (mut replaced, mut copied) = (String::new(), 0);
         for groups in self.regex(flags)?.captures_iter(s).take(if flags.contains('g') { usize::MAX } else { 1 }) {
+            freshet_limits::interruption_point();
             let group = |index| groups.get(index).map_or("", |group| group.as_str());
             replaced.push_str(&s[copied..groups.get_match().start()]);
             copied = groups.get_match().end();

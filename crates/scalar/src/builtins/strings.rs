@@ -41,9 +41,9 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     total "btrim"(s: Text) -> Text = s.trim_matches(' ');
     total "ltrim"(s: Text) -> Text = s.trim_start_matches(' ');
     total "rtrim"(s: Text) -> Text = s.trim_end_matches(' ');
-    total "btrim"(s: Text, any_of: Text) -> Text = s.trim_matches(|c| any_of.contains(c));
-    total "ltrim"(s: Text, any_of: Text) -> Text = s.trim_start_matches(|c| any_of.contains(c));
-    total "rtrim"(s: Text, any_of: Text) -> Text = s.trim_end_matches(|c| any_of.contains(c));
+    total "btrim"(s: Text, any_of: Text) -> Text = s.trim_matches(|c| is_among(c, any_of));
+    total "ltrim"(s: Text, any_of: Text) -> Text = s.trim_start_matches(|c| is_among(c, any_of));
+    total "rtrim"(s: Text, any_of: Text) -> Text = s.trim_end_matches(|c| is_among(c, any_of));
     partial "lpad"(s: Text, width: Int4) -> Text = padding(s, width, " ")? + split(s, width.into()).0;
     partial "lpad"(s: Text, width: Int4, fill: Text) -> Text = padding(s, width, fill)? + split(s, width.into()).0;
     partial "rpad"(s: Text, width: Int4) -> Text = [split(s, width.into()).0, &padding(s, width, " ")?].concat();
@@ -61,7 +61,15 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
 const GROWTH_BYTES_MAX: usize = 1 << 20;
 
 pub(super) fn check_growth(bytes: usize) -> Result<()> {
-    Code::LimitExceeded.unless(bytes <= GROWTH_BYTES_MAX, "requested length too large")
+    Code::LimitExceeded.unless(bytes <= GROWTH_BYTES_MAX, "requested length too large")?;
+    freshet_limits::before_allocating(bytes);
+    Ok(())
+}
+
+/// Whether a character is among these. It is called for each character of another text, which may take very long.
+fn is_among(c: char, chars: &str) -> bool {
+    freshet_limits::interruption_point();
+    chars.contains(c)
 }
 
 fn only_hex(format: &str) -> Result<()> {
@@ -129,6 +137,7 @@ fn initcap(s: &str) -> String {
 
 fn translate(s: &str, from: &str, to: &str) -> String {
     s.chars()
+        .inspect(|_| freshet_limits::interruption_point())
         .filter_map(|c| from.chars().position(|other| other == c).map_or(Some(c), |at| to.chars().nth(at)))
         .collect()
 }

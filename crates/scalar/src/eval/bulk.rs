@@ -48,7 +48,7 @@ impl Operand {
         self.failures.iter().any(|failure| failure.error == too_much_text())
     }
 
-    fn text_bytes(&self) -> usize {
+    pub(super) fn text_bytes(&self) -> usize {
         let offsets = match self.ty {
             Type::Text => self.array.as_string::<i32>().offsets(),
             Type::Bytea => self.array.as_binary::<i32>().offsets(),

@@ -134,7 +134,11 @@ params! {
     };
     Text: Type::Text => &'a str, |arg| {
         let (array, mask) = (arg.array.as_string::<i32>(), arg.mask());
-        move |row: usize| array.value(row & mask)
+        move |row: usize| {
+            // Only functions of text can take long over one batch.
+            freshet_limits::interruption_point();
+            array.value(row & mask)
+        }
     };
     Bytea: Type::Bytea => &'a [u8], |arg| {
         let (array, mask) = (arg.array.as_binary::<i32>(), arg.mask());

@@ -88,6 +88,7 @@ impl Node {
     /// `None` if it makes more text than there is room for.
     fn evaluate(&self, columns: &[ArrayRef], len: usize, room: &mut Room) -> Option<Operand> {
         let args: Vec<_> = self.args.iter().map(|arg| arg.evaluate(columns, len, room)).collect::<Option<_>>()?;
+        freshet_limits::interruption_point();
         let result = match &self.step {
             Step::Column(index) => return Some(Operand::new(columns[*index].clone(), self.ty)),
             Step::Literal(array) => Operand { is_constant: true, ..Operand::new(array.clone(), self.ty) },
@@ -154,6 +155,7 @@ impl Operand {
     /// With a value for each row.
     fn expanded(&self, len: usize) -> ArrayRef {
         if self.is_constant && len != 1 {
+            freshet_limits::before_allocating(self.text_bytes().saturating_mul(len));
             take(&self.array, &UInt32Array::from(vec![0; len]), None).expect("a batch of a literal fits an array")
         } else {
             self.array.clone()

@@ -122,6 +122,9 @@ macro_rules! variable_width {
                 if builder.bytes.len() + self.len() > TEXT_BYTES_MAX {
                     return Err(too_much_text());
                 }
+                if builder.bytes.len() + self.len() > builder.bytes.capacity() {
+                    freshet_limits::before_allocating(builder.bytes.len() + self.len());
+                }
                 builder.bytes.extend_from_slice(AsRef::<[u8]>::as_ref(&self[..]));
                 Self::skip(builder);
                 Ok(true)

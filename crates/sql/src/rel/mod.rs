@@ -151,6 +151,7 @@ impl Rel {
     }
 
     pub fn map_inputs(self, change: impl FnMut(Rel) -> Rel) -> Rel {
+        freshet_limits::interruption_point();
         Rel { inputs: self.inputs.into_iter().map(change).collect(), ..self }
     }
 
@@ -198,6 +199,7 @@ impl Rel {
     }
 
     pub fn ids(&self) -> Ids {
+        freshet_limits::interruption_point();
         ids(&self.columns())
     }
 

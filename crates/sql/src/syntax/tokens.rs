@@ -24,6 +24,8 @@ pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
     if sql.len() > SCRIPT_BYTES_MAX {
         return Err(too_complex("is too long"));
     }
+    let separators = sql.bytes().filter(|byte| !byte.is_ascii_alphanumeric()).count();
+    freshet_limits::before_allocating(2 * separators * size_of::<TokenWithSpan>());
     let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location().map_err(ParserError::from)?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     Ok(tokens)

@@ -1,0 +1,13 @@
+//! Limits on what a client's request may cost.
+//!
+//! - A [`Budget`] is a number of bytes that its holders share. Each holds a [`Claim`].
+//! - [`supervise`] runs a computation that can be stopped from outside, at any [`interruption_point`] in it.
+//! - [`CountingAllocator`] tells the supervisor how much memory the computation holds, whatever code allocated it.
+
+mod allocator;
+mod budget;
+mod interrupt;
+
+pub use allocator::CountingAllocator;
+pub use budget::{Budget, Claim, Exhausted};
+pub use interrupt::{before_allocating, interruption_point, supervise};
