@@ -75,7 +75,8 @@ pub fn read(lanes: &mut [Lane]) -> Meter {
     let mut costliest: Vec<_> = micros.filter(|(_, micros)| *micros > 0).collect();
     costliest.sort_unstable_by_key(|(view, micros)| (Reverse(*micros), *view));
     costliest.truncate(COSTLIEST_MAX);
-    Meter { bytes: total, largest: costs.by_view(bytes).max_by_key(|(_, bytes)| *bytes), costliest, failed }
+    let largest = costs.by_view(bytes).max_by_key(|(_, bytes)| *bytes);
+    Meter { bytes: total, resident_bytes: total, largest, costliest, failed, ..Meter::default() }
 }
 
 fn failed_long_ago(lane: &mut Lane) -> Vec<Failure> {

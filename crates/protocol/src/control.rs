@@ -96,7 +96,20 @@ pub struct Vitals {
     pub echo: Option<Echo>,
     /// Its own payloads, sent and taken. What it relays does not count, so the figure is the same on any route.
     pub exchange_bytes_per_second: u64,
+    /// All of its state, wherever that is.
     pub state_bytes: u64,
+    /// The part that is in memory.
+    pub resident_bytes: u64,
+    /// The sorted runs on its local disk, mirrors included.
+    pub disk_bytes: u64,
+    /// What its part of the last checkpoint refers to in the store.
+    pub stored_bytes: u64,
+    /// Its local disk has no room for all of its own sorted runs.
+    pub is_cache_full: bool,
+    /// As [`crate::engine::Meter::wants_checkpoint`].
+    pub wants_checkpoint: bool,
+    /// In blocks of sorted runs read a second.
+    pub view_misses: Vec<(ViewId, f32)>,
     pub largest_view: Option<(ViewId, u64)>,
     /// As [`crate::engine::Meter::failed`].
     pub failed_views: Vec<Failure>,

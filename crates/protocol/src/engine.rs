@@ -11,6 +11,7 @@
 use bytes::Bytes;
 
 use crate::results::{Failure, Question, Reply};
+use crate::runs::{Capture, RunChange, RunJob};
 use crate::work::Work;
 use crate::{CatalogVersion, Epoch, Level, Owners, Rank, ViewId, Vnode};
 
@@ -39,6 +40,22 @@ pub trait Engine: Send {
     /// Describes owned vnodes as of the finished epoch `upto`, although later epochs may have run: those in `whole`
     /// in full, and all others by what changed after `after`. A vnode with nothing to say is left out.
     fn save(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode]) -> Vec<(Vnode, Bytes)>;
+
+    /// As [`Engine::save`], but an engine that is short of memory also flushes some vnodes to sorted runs. During a
+    /// move (`is_moving`) it flushes only if it must, because the new owners have to load those vnodes again.
+    fn save_and_flush(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode], _is_moving: bool) -> Capture {
+        Capture { sections: self.save(after, upto, whole), ..Capture::default() }
+    }
+
+    /// The merges of owned vnodes' runs that are due. It is called again only when their changes have been adopted,
+    /// or abandoned.
+    fn plan_merges(&mut self) -> Vec<RunJob> {
+        Vec::new()
+    }
+
+    /// The log has named the checkpoint at this epoch, and our part of it has these changes. It is called before any
+    /// later save or restart.
+    fn adopt(&mut self, _checkpoint: Epoch, _changes: &[RunChange]) {}
 
     /// An owned vnode is loaded only before the generation's first epoch, a guest at any time.
     fn load(&mut self, loads: &[Load]) -> Result<(), Halt>;
@@ -103,8 +120,14 @@ pub enum Halt {
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Meter {
-    /// State, undo records and open epochs.
+    /// State wherever it is, undo records and open epochs.
     pub bytes: u64,
+    /// The part of `bytes` that is in memory, and the cache of sorted runs. It is what the memory budget limits.
+    pub resident_bytes: u64,
+    /// Memory is filling with what only a checkpoint can free, so the next should come early.
+    pub wants_checkpoint: bool,
+    /// The views that read the most blocks of sorted runs since the last call, and how many.
+    pub misses: Vec<(ViewId, u32)>,
     /// The view that holds the most state, and how much. Shared state is divided among its views.
     pub largest: Option<(ViewId, u64)>,
     /// The views that took the most time since the last call, in microseconds.

@@ -15,10 +15,13 @@ pub struct Chain<Link = Extent> {
     pub bytes: u64,
     /// Oldest first. Each is a block of one or more sections, none of them later than its object.
     pub links: Vec<Link>,
+    /// Where the vnode's sorted runs are, roughly oldest first. The sections say what they mean: see [`crate::runs`].
+    /// These are plain ranges of their objects and not blocks. The engine has checksums of its own in them.
+    pub runs: Vec<Link>,
 }
 
 impl Chain {
-    pub const EMPTY: Chain = Chain { since: Epoch(0), bytes: 0, links: Vec::new() };
+    pub const EMPTY: Chain = Chain { since: Epoch(0), bytes: 0, links: Vec::new(), runs: Vec::new() };
 }
 
 /// Chains, with each object spelled out once. A vnode that is not listed is empty.
@@ -26,6 +29,9 @@ impl Chain {
 pub struct Index {
     objects: Vec<ObjectKey>,
     chains: BTreeMap<Vnode, Chain<ShortExtent>>,
+    /// Set while a merge is writing sorted runs that a later checkpoint will name. Its objects were born in this epoch,
+    /// so no state object that is as young may be collected.
+    pub merging_since: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -46,23 +52,27 @@ impl Index {
             ShortExtent { object, offset, len }
         };
         let chains = chains.iter().filter(|(_, chain)| !chain.links.is_empty());
-        let chains = chains.map(|(&vnode, &Chain { since, bytes, ref links })| {
-            (vnode, Chain { since, bytes, links: links.iter().map(&mut shorten).collect() })
+        let chains = chains.map(|(&vnode, &Chain { since, bytes, ref links, ref runs })| {
+            let [links, runs] = [links, runs].map(|extents| extents.iter().map(&mut shorten).collect());
+            (vnode, Chain { since, bytes, links, runs })
         });
-        Index { chains: chains.collect(), objects }
+        Index { chains: chains.collect(), objects, merging_since: None }
     }
 
-    /// Every object that a chain leads through.
+    /// Every object that a chain leads through, or that holds a sorted run.
     pub fn objects(&self) -> &[ObjectKey] {
         &self.objects
     }
 
     /// `None` if the index contradicts itself.
     pub fn chain(&self, vnode: Vnode) -> Option<Chain> {
-        let Some(&Chain { since, bytes, ref links }) = self.chains.get(&vnode) else { return Some(Chain::EMPTY) };
+        let Some(&Chain { since, bytes, ref links, ref runs }) = self.chains.get(&vnode) else {
+            return Some(Chain::EMPTY);
+        };
         let extent = |&ShortExtent { object, offset, len }| {
             self.objects.get(object as usize).map(|&object| Extent { object, offset, len })
         };
-        Some(Chain { since, bytes, links: links.iter().map(extent).collect::<Option<_>>()? })
+        let [links, runs] = [links, runs].map(|extents| extents.iter().map(extent).collect::<Option<_>>());
+        Some(Chain { since, bytes, links: links?, runs: runs? })
     }
 }

@@ -11,6 +11,7 @@ pub mod index;
 mod objects;
 pub mod peer;
 pub mod results;
+pub mod runs;
 pub mod status;
 mod time;
 mod view_set;

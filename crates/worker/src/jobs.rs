@@ -7,7 +7,7 @@
 use freshet_protocol::control::Fault;
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step};
 use freshet_protocol::results::{Answer, Query, Reply};
-use freshet_protocol::{Epoch, Generation, Level, Message, Peer, Vnode};
+use freshet_protocol::{Epoch, Generation, Level, Message, Peer, ViewId, Vnode};
 use futures::FutureExt;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -201,6 +201,10 @@ impl Worker {
         let now = Instant::now();
         let micros = (now - std::mem::replace(&mut self.metered, now)).as_micros().max(1) as f32;
         self.vitals.state_bytes = meter.bytes;
+        self.vitals.resident_bytes = meter.resident_bytes;
+        self.vitals.wants_checkpoint = meter.wants_checkpoint;
+        let per_second = |(view, reads): (ViewId, u32)| (view, reads as f32 * 1e6 / micros);
+        self.vitals.view_misses = meter.misses.into_iter().map(per_second).collect();
         self.vitals.largest_view = meter.largest;
         self.vitals.failed_views = meter.failed;
         self.vitals.view_costs = meter.costliest.into_iter().map(|(view, cost)| (view, cost as f32 / micros)).collect();

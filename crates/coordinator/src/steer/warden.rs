@@ -25,7 +25,8 @@ const RESTART_WAIT_MAX: Duration = Duration::from_secs(4);
 
 impl Known {
     pub fn is_short_of_memory(&self) -> bool {
-        self.vitals.state_bytes as f64 > self.identity.memory_budget as f64 * MEMORY_SHARE_MAX
+        self.vitals.is_cache_full
+            || self.vitals.resident_bytes as f64 > self.identity.memory_budget as f64 * MEMORY_SHARE_MAX
     }
 }
 

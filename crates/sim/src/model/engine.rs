@@ -291,6 +291,6 @@ impl Engine for Model {
     fn meter(&mut self) -> Meter {
         let greedy = self.last.as_ref().and_then(|last| self.views().find(|it| it.greedy && it.created <= last.built));
         let bytes = if greedy.is_some() { MEMORY_BUDGET } else { self.state.values().map(VnodeState::size).sum() };
-        Meter { bytes, largest: greedy.map(|view| (view.id, bytes)), ..Meter::default() }
+        Meter { bytes, resident_bytes: bytes, largest: greedy.map(|view| (view.id, bytes)), ..Meter::default() }
     }
 }

@@ -54,10 +54,17 @@ pub struct Part {
 
 impl Save {
     pub fn capture(mut self, engine: &mut dyn Engine) -> Captured {
+        // Every member has the shared vnode, and the owner of vnode 0 saves it. The others let go of their chain for it,
+        // so whoever takes over as its writer starts a new one.
+        let writes_shared = self.chains.contains_key(&Vnode(0));
+        if !writes_shared {
+            self.chains.insert(Vnode::SHARED, Chain::EMPTY);
+        }
         let size = |vnode| engine.size(vnode);
         let mut whole = self.chain_links_max.map_or_else(Vec::new, |links_max| rewrite::due(&self, links_max, size));
-        // It is small, and saving it whole lets any member take over as its writer.
-        whole.push(Vnode::SHARED);
+        if writes_shared && self.chains.get(&Vnode::SHARED).is_none_or(|chain| chain.links.is_empty()) {
+            whole.push(Vnode::SHARED);
+        }
         whole.sort_unstable();
         let sections = BTreeMap::from_iter(engine.save(self.after, self.upto, &whole));
         let changes = sections.iter().filter(|(vnode, _)| whole.binary_search(vnode).is_err());

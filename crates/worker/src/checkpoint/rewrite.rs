@@ -23,7 +23,7 @@ const URGENT: f64 = 1.25;
 /// The most overdue first.
 pub fn due(save: &Save, links_max: usize, size: impl Fn(Vnode) -> u64) -> Vec<Vnode> {
     let (mut overdue, mut overdue_bytes, mut is_urgent) = (Vec::new(), 0u64, false);
-    for (&vnode, chain) in save.chains.range(..Vnode::SHARED).filter(|(_, chain)| !chain.links.is_empty()) {
+    for (&vnode, chain) in save.chains.iter().filter(|(_, chain)| !chain.links.is_empty()) {
         let waste = (chain.bytes as f64 - size(vnode) as f64) / (WASTE_MAX * size(vnode) as f64 + SLACK_BYTES);
         let length = chain.links.len() as f64 / links_max as f64;
         let age = (save.upto.0 - chain.since.0) as f64 / CHAIN_EPOCHS_MAX;
@@ -63,7 +63,7 @@ mod tests {
         let link = Extent { object: ObjectKey { kind: Kind::State, born: Epoch(1), nonce: 0 }, offset: 0, len: 1 };
         let chains = Vnode::all()
             .take(vnodes)
-            .map(|vnode| (vnode, Chain { since: Epoch(1), bytes, links: vec![link] }))
+            .map(|vnode| (vnode, Chain { since: Epoch(1), bytes, links: vec![link], runs: Vec::new() }))
             .collect();
         let save = Save { after: Epoch(1), upto: Epoch(2), late_rows: 0, chains, changed_bytes, chain_links_max: None };
         due(&save, 64, |_| size).len()

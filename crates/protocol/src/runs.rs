@@ -1,0 +1,64 @@
+//! How an engine keeps the state that does not fit in its memory: in *sorted runs*, which are immutable, belong to one
+//! vnode each, and lie in the store's objects beside the checkpoints' sections.
+//!
+//! The engine alone knows what is in a run. The worker places its bytes, names them in checkpoints and copies them to
+//! its local disk. A run's life has three steps:
+//! 1. The engine gives a [`RunJob`], which the worker runs in the background. It *flushes* changes into new runs, or
+//!    *merges* old runs into fewer.
+//! 2. The job's [`RunChange`]s become part of a checkpoint.
+//! 3. Once the log has named that checkpoint, the engine *adopts* the changes, and frees the memory of what it flushed.
+//!
+//! So an engine only ever reads runs that a committed checkpoint names, and no restart has to undo one.
+
+use bytes::Bytes;
+
+use crate::{Extent, Vnode};
+
+/// A run can't be read or written. The message says which object and why.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RunError(pub String);
+
+/// Reads parts of runs: from the local disk if they are there, and otherwise from the store.
+pub trait RunReader: Send + Sync {
+    /// Blocks until all extents have been read, and shows each to `accept` together with its position in `extents`.
+    ///
+    /// `accept` verifies the checksum and returns false if it is wrong. That extent is then read from the store, and
+    /// only if that copy is refused too is it an error.
+    fn read(&self, extents: &[Extent], accept: &mut dyn FnMut(usize, &[u8]) -> bool) -> Result<(), RunError>;
+}
+
+/// Takes the bytes of new runs. All are durable by the time the job's result is used.
+pub trait RunWriter {
+    /// Says where the bytes will be. It blocks while earlier ones wait for the store, and fails if the job has been
+    /// abandoned.
+    fn append(&mut self, bytes: &[u8]) -> Result<Extent, RunError>;
+
+    /// A number that nobody else draws, to identify a run.
+    fn nonce(&mut self) -> u64;
+}
+
+/// A flush or a merge. It shares nothing mutable with the engine, so any thread may run it.
+pub type RunJob = Box<dyn FnOnce(&mut dyn RunWriter) -> Result<Vec<RunChange>, RunError> + Send>;
+
+/// What a job did to the runs of one vnode.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RunChange {
+    pub vnode: Vnode,
+    /// Describes the change to the engine. It goes into the vnode's chain after the checkpoint's other section.
+    pub section: Bytes,
+    /// Where the new run is, if there is one.
+    pub added: Vec<Extent>,
+    /// Where the runs were that it replaces.
+    pub removed: Vec<Extent>,
+}
+
+/// The engine's part of a checkpoint in which it may flush.
+#[derive(Default)]
+pub struct Capture {
+    /// As [`crate::engine::Engine::save`] gives them. Those of flushed vnodes are whole, but for what the jobs write.
+    pub sections: Vec<(Vnode, Bytes)>,
+    /// The vnodes that are flushed. Their chains start afresh.
+    pub flushed: Vec<Vnode>,
+    /// They must have ended before the checkpoint is complete.
+    pub jobs: Vec<RunJob>,
+}
