@@ -156,6 +156,10 @@ impl Node {
                     }
                 }
             }
+            for peer in leader.hang_ups.drain(..) {
+                self.network.close(&peer);
+                peers.remove(&peer);
+            }
             leader.take_messages().into_iter().for_each(|(peer, message)| self.network.send(&peer, message));
         }
         peers.iter().for_each(|peer| self.network.close(peer));

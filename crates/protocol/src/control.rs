@@ -26,6 +26,7 @@ pub enum Report {
 pub struct Identity {
     pub name: Name,
     pub address: Address,
+    pub pool: Name,
     /// Tells this process from earlier ones of the same name.
     pub incarnation: u64,
     pub threads: u16,
@@ -140,6 +141,9 @@ pub struct Pace {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Order {
+    /// The number of the log entry that opened your pool. If it was another before, the pool has started afresh from
+    /// the default pool's checkpoint, and you must drop all that you hold, guests too.
+    Enroll(u64),
     /// Be a member of this generation. If it is the current one, only the checkpoint is news.
     Start(Box<Assignment>),
     /// Be no member, and drop what you owned.

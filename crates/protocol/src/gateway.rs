@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::status::Status;
 use crate::work::{Operation, Slice};
-use crate::{Address, CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name, TableId, Timestamp};
+use crate::{Address, CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name, TableId, Timestamp, ViewSet};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Request {
@@ -75,6 +75,46 @@ pub struct CatalogChange {
     /// Every table of the new version.
     pub tables: Vec<TableRules>,
     pub build: BuildChange,
+    /// Every pool that has views or settings in the new version. One that has views must be open, or the verdict is
+    /// `Conflict`.
+    pub pools: Vec<PoolRules>,
+}
+
+/// What the coordinator must know of a pool's part of the catalog.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PoolRules {
+    pub name: Name,
+    pub settings: PoolSettings,
+    /// The views that it computes.
+    pub views: ViewSet,
+    /// Whether another pool computes some of them too. Epochs then keep the pace of whichever is ahead.
+    pub replicates: bool,
+    /// Whether it takes part in the build that this version starts. Other pools see nothing of that build.
+    pub builds: bool,
+}
+
+impl PoolRules {
+    /// The rules of a catalog that uses no pool but the default one.
+    pub fn default_only(views: ViewSet, build: &BuildChange) -> Vec<PoolRules> {
+        let builds = matches!(build, BuildChange::Start { .. });
+        let name = crate::DEFAULT_POOL.into();
+        vec![PoolRules { name, settings: PoolSettings::default(), views, replicates: false, builds }]
+    }
+}
+
+/// What `ALTER POOL` sets. Neither setting applies to the default pool, which always holds producers back.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PoolSettings {
+    /// Whether producers are slowed down when the pool falls behind.
+    pub backpressure: bool,
+    /// How far a pool without backpressure may fall behind before its views are stopped.
+    pub max_lag: Duration,
+}
+
+impl Default for PoolSettings {
+    fn default() -> PoolSettings {
+        PoolSettings { backpressure: false, max_lag: Duration::from_secs(3600) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -123,8 +163,9 @@ pub enum Notice {
     Verdicts(Vec<(Ticket, Verdict)>),
     /// Consecutive sealed epochs. The first notice on a connection goes back a few minutes, and may be empty.
     Sealed(Vec<Sealed>),
-    /// Whom to ask for results: on connecting, and for each new generation.
+    /// Whom to ask for a pool's results: on connecting, and for each new generation.
     Members {
+        pool: Name,
         generation: Generation,
         addresses: Vec<Address>,
     },
@@ -132,6 +173,7 @@ pub enum Notice {
     Status(Arc<Status>),
     /// The owner of each vnode, as an index into `names`, since `epoch`: on connecting, and for each new generation.
     Placement {
+        pool: Name,
         epoch: Epoch,
         names: Vec<Name>,
         owners: crate::Owners,

@@ -74,6 +74,17 @@ pub enum Reply {
 const SMALL_VIEWS_BYTES_MAX: usize = 1 << 20;
 
 impl Reply {
+    /// Whether it has all that was asked for. If not, another pool that computes the same views may do better.
+    pub fn is_whole(&self) -> bool {
+        let is_stopped = |failure: &Failure| failure.epoch == Epoch(0);
+        match self {
+            Reply::Changes { failures, .. } => !failures.iter().any(is_stopped),
+            Reply::Contents { failure, .. } => !failure.as_ref().is_some_and(is_stopped),
+            Reply::SmallViews { .. } => true,
+            Reply::TooOld | Reply::Superseded => false,
+        }
+    }
+
     /// Answers [`Question::SmallViews`] from the answers about each view's first page.
     pub fn small_views(views: &[ViewId], epoch: Epoch, mut answer: impl FnMut(&Question) -> Reply) -> Reply {
         let (mut small, mut left_out, mut bytes) = (Vec::new(), Vec::new(), 0);

@@ -19,7 +19,10 @@ pub struct Status {
     pub timings: Timings,
     pub coordinator: Name,
     pub coordinator_usage: Usage,
+    /// Of all pools.
     pub workers: Vec<WorkerStatus>,
+    /// Every open pool. The other fields describe the default pool, as far as they differ between pools.
+    pub pools: Vec<PoolStatus>,
     /// The latest, oldest first.
     pub rebalances: Vec<Rebalance>,
     pub build: Option<BuildStatus>,
@@ -33,6 +36,24 @@ pub struct Status {
     pub stopped_views: Vec<ViewId>,
     /// The costliest views lately, in cores.
     pub view_costs: Vec<(ViewId, f32)>,
+}
+
+/// How far one pool has come.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct PoolStatus {
+    pub name: Name,
+    pub state: ClusterState,
+    /// The newest epoch that every worker of the pool has finished.
+    pub computed_epoch: Epoch,
+    pub checkpoint_epoch: Epoch,
+    /// Rows that are acknowledged, and that the pool has not computed yet.
+    pub backlog_rows: u64,
+    /// Whether it holds producers back when it falls behind.
+    pub backpressure: bool,
+    /// The views that are stopped in this pool. Another pool may still compute them.
+    pub stopped_views: Vec<ViewId>,
+    /// The latest, oldest first. Those of the default pool are in [`Status::rebalances`] instead.
+    pub rebalances: Vec<Rebalance>,
 }
 
 /// Where the time goes between a batch's offer and its results: the longest of each stage since the last status.
@@ -63,6 +84,7 @@ pub enum ClusterState {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct WorkerStatus {
     pub name: Name,
+    pub pool: Name,
     pub state: WorkerState,
     pub vnodes: u16,
     pub weight: f64,

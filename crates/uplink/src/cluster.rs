@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::status::Status;
-use freshet_protocol::{Epoch, Name, Owners};
+use freshet_protocol::{DEFAULT_POOL, Epoch, Name, Owners};
 use tokio::time::Instant;
 
 /// Several minutes' worth, which outlasts the deltas that workers retain.
@@ -19,7 +19,8 @@ pub struct Cluster {
     /// There is a gap wherever this gateway was away for longer than a coordinator remembers.
     sealed: BTreeMap<Epoch, Sealed>,
     status: Option<(Arc<Status>, Instant)>,
-    pub placement: Option<Arc<Placement>>,
+    /// Of each pool that has had members.
+    pub placements: BTreeMap<Name, Arc<Placement>>,
 }
 
 #[derive(Debug)]
@@ -54,6 +55,15 @@ impl Cluster {
     /// The last one heard, however old.
     pub fn status(&self) -> Option<&Arc<Status>> {
         self.status.as_ref().map(|(status, _)| status)
+    }
+
+    /// The newest epoch that every worker of a pool is said to have finished. `None` if no such pool is known.
+    pub fn computed_epoch(&self, pool: &str) -> Option<Epoch> {
+        let status = self.status()?;
+        if pool == DEFAULT_POOL {
+            return Some(status.computed_epoch);
+        }
+        status.pools.iter().find(|status| *status.name == *pool).map(|status| status.computed_epoch)
     }
 
     pub fn has_leader(&self) -> bool {

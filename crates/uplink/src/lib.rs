@@ -18,13 +18,17 @@ mod room;
 mod segments;
 mod time;
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_net::{Clock, Network};
-use freshet_protocol::gateway::{BuildChange, CatalogChange, Request, TableRules, Ticket, Verdict, Write};
+use freshet_protocol::gateway::{BuildChange, CatalogChange, PoolRules, Request, TableRules, Ticket, Verdict, Write};
 use freshet_protocol::results::{Answer, Question, Source};
-use freshet_protocol::{CatalogVersion, Epoch, Generation, Kind, Name, Rank, Timestamp};
+use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Generation, Kind, Name, Rank, Timestamp};
 use freshet_store::{Block, Store};
+use futures::StreamExt;
+use futures::future::select_ok;
+use futures::stream::FuturesUnordered;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
@@ -70,6 +74,8 @@ pub struct Uplink {
     buffers: room::Buffers,
     store: Store,
     clock: ClusterClock,
+    /// Whom its questions go to.
+    pools: Arc<[Name]>,
 }
 
 /// Nothing happens unless the future runs. It ends when the last handle is dropped.
@@ -78,7 +84,8 @@ pub fn connect(name: Name, store: Store, network: Network, clock: Clock) -> (Upl
     let (publisher, cluster) = watch::channel(Cluster::default());
     let clock = ClusterClock::new(clock);
     let node = node::Node::new(name, store.clone(), network, clock.clone(), publisher);
-    (Uplink { commands, cluster, buffers: room::Buffers::default(), store, clock }, node.run(inbox))
+    let pools = [DEFAULT_POOL.into()].into();
+    (Uplink { commands, cluster, buffers: room::Buffers::default(), store, clock, pools }, node.run(inbox))
 }
 
 impl Uplink {
@@ -147,6 +154,7 @@ impl Uplink {
         catalog: Block,
         tables: Vec<TableRules>,
         build: BuildChange,
+        pools: Vec<PoolRules>,
     ) -> Result<Verdict, Unanswered> {
         let stored = async {
             let mut object = self.store.object(Kind::Catalog, self.until(Cluster::sealed_epoch).await);
@@ -155,7 +163,7 @@ impl Uplink {
             extent
         };
         let extent = timeout(VERDICT_WAIT_MAX, stored).await.map_err(|_| Unanswered::Unknown)?;
-        self.request(move |ticket| Request::Alter(ticket, CatalogChange { base, extent, tables, build })).await
+        self.request(move |ticket| Request::Alter(ticket, CatalogChange { base, extent, tables, build, pools })).await
     }
 
     pub async fn drain(&self, worker: Name) -> Result<Verdict, Unanswered> {
@@ -167,14 +175,33 @@ impl Uplink {
         self.request(Request::Sync).await.map(drop)
     }
 
-    /// Asks every worker, for as long as it takes, through any fault. No answer is `Superseded`.
+    /// A handle whose questions go to these pools, in place of the default pool. Each of them must be able to answer.
+    pub fn among(&self, pools: impl IntoIterator<Item = Name>) -> Uplink {
+        let pools: Arc<[Name]> = pools.into_iter().collect();
+        assert!(!pools.is_empty(), "a question needs a pool");
+        Uplink { pools, ..self.clone() }
+    }
+
+    /// Asks every worker of a pool, for as long as it takes, through any fault. No answer is `Superseded`.
+    ///
+    /// Of several pools, the first whose answers lack nothing counts, or else the last.
     pub async fn ask(&self, question: Question) -> Answers {
-        or_never(self.inquire(question, Audience::Everyone).await).await
+        let ask = |pool: &Name| self.inquire(pool, question.clone(), Audience::Everyone);
+        let mut asked: FuturesUnordered<_> = self.pools.iter().map(ask).collect();
+        loop {
+            let answers = or_never(asked.next().await.expect("the last pool's answers are returned")).await;
+            if asked.is_empty() || answers.answers.iter().all(|answer| answer.reply.is_whole()) {
+                return answers;
+            }
+        }
     }
 
     /// Asks one member. `None` if its generation ends first.
     async fn ask_member(&self, generation: Generation, rank: Rank, question: Question) -> Option<Answer> {
-        self.inquire(question, Audience::Member(generation, rank)).await.ok()?.answers.pop()
+        // Only the pool that is in this generation takes the question.
+        let asked =
+            self.pools.iter().map(|pool| self.inquire(pool, question.clone(), Audience::Member(generation, rank)));
+        select_ok(asked).await.ok()?.0.answers.pop()
     }
 
     /// Reads all rows of a view or table at one epoch.
@@ -182,9 +209,9 @@ impl Uplink {
         Contents::new(self.clone(), source, epoch)
     }
 
-    fn inquire(&self, question: Question, audience: Audience) -> oneshot::Receiver<Answers> {
+    fn inquire(&self, pool: &Name, question: Question, audience: Audience) -> oneshot::Receiver<Answers> {
         let (reply, answers) = oneshot::channel();
-        self.command(Command::Ask(question, audience, reply));
+        self.command(Command::Ask(pool.clone(), question, audience, reply));
         answers
     }
 

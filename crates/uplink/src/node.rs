@@ -1,11 +1,12 @@
 //! The uplink's one future: it owns the connections and the timers, and drives the state machines.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use freshet_net::{Event, LeaderLink, LinkEvent, Network};
 use freshet_protocol::gateway::{Notice, Request};
-use freshet_protocol::results::Question;
-use freshet_protocol::{Epoch, Message, Name, Peer};
+use freshet_protocol::results::{Answer, Question};
+use freshet_protocol::{Address, Epoch, Message, Name, Peer};
 use freshet_store::Store;
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
@@ -22,7 +23,7 @@ const TICK: Duration = Duration::from_millis(100);
 pub(crate) enum Command {
     Ingest(Upload, Waiter),
     Request(MakeRequest, Waiter),
-    Ask(Question, Audience, oneshot::Sender<Answers>),
+    Ask(Name, Question, Audience, oneshot::Sender<Answers>),
 }
 
 pub(crate) struct Node {
@@ -35,7 +36,8 @@ pub(crate) struct Node {
     cluster: watch::Sender<Cluster>,
     segments: Segments,
     requests: Requests,
-    questions: Questions,
+    /// By pool.
+    questions: BTreeMap<Name, Questions>,
 }
 
 impl Node {
@@ -55,7 +57,7 @@ impl Node {
             cluster,
             segments: Segments::new(store),
             requests: Requests::default(),
-            questions: Questions::default(),
+            questions: BTreeMap::new(),
         }
     }
 
@@ -93,8 +95,13 @@ impl Node {
         match command {
             Command::Ingest(upload, waiter) => self.segments.push(upload, waiter, Instant::now()),
             Command::Request(make, waiter) => self.requests.push(Unsent::Other(make), waiter, Instant::now()),
-            Command::Ask(question, audience, reply) => self.questions.ask(question, audience, reply),
+            Command::Ask(pool, question, audience, reply) => self.questions_of(pool).ask(question, audience, reply),
         }
+    }
+
+    fn questions_of(&mut self, pool: Name) -> &mut Questions {
+        let ordinal = self.questions.len();
+        self.questions.entry(pool).or_insert_with(|| Questions::of_pool(ordinal))
     }
 
     fn hear(&mut self, event: LinkEvent) {
@@ -108,13 +115,26 @@ impl Node {
             }
             LinkEvent::Leader(Message::Notice(_, notice)) => self.note(notice),
             LinkEvent::Other(Event::Message(Peer::Dialed(from), Message::Answer(answer))) => {
-                self.questions.answered(&from, answer);
+                for questions in self.questions.values_mut() {
+                    questions.heard(&from);
+                }
+                self.note_answer(&from, answer);
             }
             LinkEvent::Other(Event::Message(_, Message::AnswerFrom(from, answer))) => {
-                self.questions.note(&from, answer)
+                self.note_answer(&from, answer);
             }
-            LinkEvent::Other(Event::Closed(Peer::Dialed(address))) => self.questions.closed(&address),
+            LinkEvent::Other(Event::Closed(Peer::Dialed(address))) => {
+                for questions in self.questions.values_mut() {
+                    questions.closed(&address);
+                }
+            }
             LinkEvent::Leader(_) | LinkEvent::Other(_) => {}
+        }
+    }
+
+    fn note_answer(&mut self, from: &Address, answer: Answer) {
+        if let Some(questions) = self.questions.values_mut().find(|questions| questions.is_open(answer.id)) {
+            questions.note(from, answer);
         }
     }
 
@@ -127,15 +147,18 @@ impl Node {
                 epochs.last().into_iter().for_each(|newest| self.clock.heard(newest.time));
                 self.cluster.send_modify(|cluster| cluster.add_sealed(epochs));
             }
-            Notice::Members { generation, addresses } => self.questions.set_members(generation, addresses),
+            Notice::Members { pool, generation, addresses } => {
+                self.questions_of(pool).set_members(generation, addresses)
+            }
             Notice::Status(status) => {
                 if !std::mem::replace(&mut self.greeted, true) {
                     tracing::info!(coordinator = %status.coordinator, "connected");
                 }
                 self.cluster.send_modify(|cluster| cluster.set_status(status));
             }
-            Notice::Placement { epoch, names, owners } => {
-                self.cluster.send_modify(|cluster| cluster.placement = Some(Placement { epoch, names, owners }.into()));
+            Notice::Placement { pool, epoch, names, owners } => {
+                let placement = Placement { epoch, names, owners }.into();
+                self.cluster.send_modify(|cluster| drop(cluster.placements.insert(pool, placement)));
             }
         }
     }
@@ -151,8 +174,9 @@ impl Node {
         if self.born().is_none() {
             self.segments.expire(now);
         }
-        let computed = self.cluster.borrow().status().map_or(Epoch(0), |status| status.computed_epoch);
-        self.questions.tick(computed, now);
+        for (pool, questions) in &mut self.questions {
+            questions.tick(self.cluster.borrow().computed_epoch(pool).unwrap_or_default(), now);
+        }
     }
 
     /// The epoch to name a new segment by. There is none without a leader, since the log refuses a stale one.
@@ -163,7 +187,7 @@ impl Node {
 
     /// Does what the last event made possible. Returns when the next segment is due.
     fn act(&mut self, now: Instant) -> Option<Instant> {
-        for action in self.questions.actions() {
+        for action in self.questions.values_mut().flat_map(Questions::actions) {
             match action {
                 Action::Send(to, query) => self.network.send(&Peer::Dialed(to), Message::Query(query)),
                 Action::Detour { via, to, query } => {

@@ -1,4 +1,4 @@
-//! Collects the workers' answers to questions. A pure state machine.
+//! Collects one pool's answers to questions. A pure state machine.
 //!
 //! Asking is harmless, so every mishap has one cure, which is to ask again: one member after a closed connection or
 //! `Superseded`, and all of them, under a new id, in a new generation. An answer that is overdue although its epoch
@@ -60,6 +60,12 @@ pub(crate) struct Questions {
 }
 
 impl Questions {
+    /// For the pool that a gateway has come to know as this one in order. No two pools' inquiries share an id, so an
+    /// answer can't be mistaken even if a worker's address has passed from one pool to another.
+    pub fn of_pool(ordinal: usize) -> Questions {
+        Questions { last_id: (ordinal as u64) << 48, ..Questions::default() }
+    }
+
     pub fn actions(&mut self) -> Vec<Action> {
         std::mem::take(&mut self.actions)
     }
@@ -92,9 +98,13 @@ impl Questions {
         }
     }
 
-    pub fn answered(&mut self, from: &Address, answer: Answer) {
+    /// A worker has said something on its own connection.
+    pub fn heard(&mut self, from: &Address) {
         self.detours.heard(from);
-        self.note(from, answer);
+    }
+
+    pub fn is_open(&self, id: u64) -> bool {
+        self.open.contains_key(&id)
     }
 
     /// Takes an answer, by whichever way it came.
@@ -206,7 +216,8 @@ mod tests {
     }
 
     fn answer(questions: &mut Questions, from: &str, id: u64, reply: Reply) {
-        questions.answered(&from.into(), Answer { id, done: Epoch(5), reply });
+        questions.heard(&from.into());
+        questions.note(&from.into(), Answer { id, done: Epoch(5), reply });
     }
 
     #[test]

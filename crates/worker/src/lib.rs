@@ -22,7 +22,7 @@ mod questions;
 mod thread;
 mod vitals;
 
-use freshet_protocol::{Address, Name};
+use freshet_protocol::{Address, DEFAULT_POOL, Name};
 
 pub use compute::{Compute, Job};
 pub use node::run;
@@ -33,6 +33,8 @@ pub struct Config {
     pub name: Name,
     /// What peers and gateways dial.
     pub address: Address,
+    /// The pool that it works for.
+    pub pool: Name,
     pub threads: u16,
     pub memory_budget: u64,
     pub exchange: freshet_exchange::Budget,
@@ -43,6 +45,14 @@ pub struct Config {
 
 impl Config {
     pub fn new(name: Name, address: Address, threads: u16, memory_budget: u64) -> Config {
-        Config { name, address, threads, memory_budget, exchange: Default::default(), chain_links_max: 96 }
+        Config {
+            name,
+            address,
+            pool: DEFAULT_POOL.into(),
+            threads,
+            memory_budget,
+            exchange: Default::default(),
+            chain_links_max: 96,
+        }
     }
 }

@@ -43,6 +43,8 @@ pub(crate) struct Worker {
     pub chores: VecDeque<Chore>,
     /// The newest that we were a member of, or were told to sit out.
     pub generation: Generation,
+    /// As in the last [`freshet_protocol::control::Order::Enroll`].
+    pub pool_opened: Option<u64>,
     pub member: Option<Member>,
     pub early: VecDeque<Envelope>,
     pub holdings: Holdings,
@@ -154,10 +156,10 @@ fn poll_store(
 
 impl Worker {
     fn new(config: Config, store: Store, network: Network, compute: Box<dyn Compute>) -> Worker {
-        let Config { name, address, threads, memory_budget, .. } = config.clone();
+        let Config { name, address, pool, threads, memory_budget, .. } = config.clone();
         let now = Instant::now();
         Worker {
-            identity: Identity { name, address, incarnation: store.nonce(), threads, memory_budget },
+            identity: Identity { name, address, pool, incarnation: store.nonce(), threads, memory_budget },
             config,
             store,
             network,
@@ -165,6 +167,7 @@ impl Worker {
             job: None,
             chores: [Chore::empty_engine()].into(),
             generation: Generation(0),
+            pool_opened: None,
             member: None,
             early: VecDeque::new(),
             holdings: Holdings::default(),

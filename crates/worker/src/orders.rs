@@ -13,6 +13,11 @@ use crate::node::Worker;
 impl Worker {
     pub(crate) fn obey(&mut self, order: Order) {
         match (order, &mut self.member) {
+            (Order::Enroll(opened), _) => {
+                if self.pool_opened.replace(opened).is_some_and(|before| before != opened) {
+                    self.rest();
+                }
+            }
             (Order::Start(assignment), _) if assignment.generation > self.generation => self.start(*assignment),
             (Order::Start(assignment), _) => assignment.part.into_iter().for_each(|part| self.commit(part)),
             (Order::Rest, Some(_)) => self.rest(),

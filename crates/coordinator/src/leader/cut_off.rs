@@ -5,6 +5,7 @@
 
 use std::time::Duration;
 
+use freshet_protocol::DEFAULT_POOL;
 use tokio::time::Instant;
 
 use super::Leader;
@@ -53,10 +54,12 @@ impl CutOff {
 impl Leader {
     pub(super) fn respond_to_isolation(&mut self, now: Instant) -> Response {
         let any_gateway = self.ledger.ingested_rows == 0 || now - self.gateway_heard <= YIELD_FOR;
-        if any_gateway && !self.steering.is_cut_off(now, &self.ledger) {
+        let steering = &self.default_pool().steering;
+        if any_gateway && !steering.is_cut_off(now, &self.ledger.pool(DEFAULT_POOL)) {
             return Response::CarryOn;
         }
-        self.cut_off.respond(now, Reach { any_gateway, workers: self.steering.roster.in_touch(now) })
+        let workers = steering.roster.in_touch(now);
+        self.cut_off.respond(now, Reach { any_gateway, workers })
     }
 }
 

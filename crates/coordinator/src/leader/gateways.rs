@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use freshet_protocol::control::Order;
 use freshet_protocol::gateway::{Notice, Request, Verdict};
-use freshet_protocol::{Message, Peer};
+use freshet_protocol::{Message, Name, Peer};
 use tokio::time::Instant;
 
 use super::Leader;
@@ -27,9 +27,11 @@ impl Leader {
             Request::Alter(ticket, change) => self.sealer.alter((peer.clone(), ticket), change),
             Request::Sync(ticket) => self.sealer.verdicts.push(((peer.clone(), ticket), Verdict::Applied(sealed))),
             Request::Drain(ticket, name) => {
-                let roster = &mut self.steering.roster;
-                let running = roster.get(&name).is_some_and(|known| known.peer.is_some());
-                roster.order(&name, Order::Drain);
+                let mut running = false;
+                for roster in self.pools.values_mut().map(|pool| &mut pool.steering.roster) {
+                    running |= roster.get(&name).is_some_and(|known| known.peer.is_some());
+                    roster.order(&name, Order::Drain);
+                }
                 let verdict = if running { Verdict::Applied(sealed) } else { Verdict::Unknown };
                 self.sealer.verdicts.push(((peer.clone(), ticket), verdict));
             }
@@ -47,7 +49,9 @@ impl Leader {
 
     fn welcome(&mut self, now: Instant, peer: &Peer) {
         self.notify([peer], &Notice::Sealed(self.ledger.recent.iter().copied().collect()));
-        self.announce_members(std::slice::from_ref(peer));
+        for pool in self.pools.keys().cloned().collect::<Vec<_>>() {
+            self.announce_members(&pool, std::slice::from_ref(peer));
+        }
         self.notify([peer], &Notice::Status(Arc::new(self.status(now))));
     }
 
@@ -55,16 +59,21 @@ impl Leader {
         self.notify_all(&Notice::Sealed(vec![self.ledger.sealed()]));
     }
 
-    pub(super) fn announce_members(&mut self, gateways: &[Peer]) {
-        let members = Arc::clone(&self.ledger.members);
+    pub(super) fn announce_members(&mut self, pool: &Name, gateways: &[Peer]) {
+        let members = Arc::clone(self.ledger.pool(pool).members);
         if members.workers.is_empty() {
             return;
         }
         let (names, addresses) = members.workers.iter().map(|it| (it.name.clone(), it.address.clone())).unzip();
-        self.notify(gateways, &Notice::Members { generation: members.generation, addresses });
+        self.notify(gateways, &Notice::Members { pool: pool.clone(), generation: members.generation, addresses });
         self.notify(
             gateways,
-            &Notice::Placement { epoch: members.start.next(), names, owners: members.owners.clone() },
+            &Notice::Placement {
+                pool: pool.clone(),
+                epoch: members.start.next(),
+                names,
+                owners: members.owners.clone(),
+            },
         );
     }
 

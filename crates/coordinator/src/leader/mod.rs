@@ -5,22 +5,23 @@
 
 mod cut_off;
 mod gateways;
+mod pools;
 mod status;
 mod workers;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_protocol::gateway::Verdict;
 use freshet_protocol::status::{Timings, Usage};
-use freshet_protocol::{Epoch, Extent, Message, Peer, Term, Timestamp};
+use freshet_protocol::{DEFAULT_POOL, Epoch, Extent, Message, Name, Peer, Term, Timestamp};
 use tokio::time::Instant;
 
 use crate::Config;
 use crate::log::{Entry, Ledger, Page, PageRef, Record};
-use crate::seal::{Admission, Asker, Sealer};
-use crate::steer::Steering;
+use crate::seal::{Asker, Sealer};
 use cut_off::{CutOff, Response};
+use workers::Pool;
 
 pub const TICK: Duration = Duration::from_millis(10);
 /// An entry is written at least this often, which is how a standby knows that it is not needed.
@@ -38,30 +39,30 @@ pub struct Leader {
     nonce: u64,
     ledger: Ledger,
     sealer: Sealer,
-    admission: Admission,
-    steering: Steering,
+    /// One for each pool that is open in the ledger.
+    pools: BTreeMap<Name, Pool>,
+    /// The pools that a worker has called for, and that the next entry is to open.
+    unopened: BTreeSet<Name>,
     gateways: BTreeSet<Peer>,
     /// When any of them was last heard from.
     gateway_heard: Instant,
     /// To be sent when the entry in flight is durable.
     promised: Vec<(Asker, Verdict)>,
     page: Option<PageRef>,
-    /// The entry in flight starts a generation, so the present one gets no more epochs.
-    changing_members: bool,
-    /// The entry in flight lists a finished rebalance, which the status can't show yet.
-    settling: bool,
+    leading_since: Instant,
     ticked: Instant,
     proposed: Instant,
     committed: Instant,
     bulletin: Instant,
     cut_off: CutOff,
-    late_rows: u64,
     timings: Timings,
     /// What the driver knows of this process and its store.
     pub usage: Usage,
     pub problem: Option<String>,
     pub store_trouble: Option<String>,
     outbox: Vec<(Peer, Message)>,
+    /// Connections for the driver to close.
+    pub hang_ups: Vec<Peer>,
 }
 
 fn note(longest_ms: &mut u32, took: Duration) {
@@ -71,19 +72,15 @@ fn note(longest_ms: &mut u32, took: Duration) {
 impl Leader {
     /// The ledger's last entry is this term's first.
     pub fn new(config: Config, now: Instant, ledger: Ledger, nonce: u64) -> Leader {
-        let mut admission = Admission::new(now, ledger.checkpoint.epoch, ledger.window);
-        for work in ledger.epochs_after(ledger.checkpoint.epoch) {
-            // The backlog keeps its age, or each change of leader would admit a few more seconds of input.
-            admission.sealed(now.checked_sub(ledger.sealed().time.since(work.time)).unwrap_or(now), work);
-        }
+        let names = std::iter::once(DEFAULT_POOL.into()).chain(ledger.other_pools.keys().cloned());
+        let pool = |name: Name| (name.clone(), Pool::new(name.clone(), &config, now, ledger.term, &ledger.pool(&name)));
         Leader {
             term: ledger.term,
             nonce,
             sealer: Sealer::new(&config, now),
-            admission,
-            steering: Steering::new(&config, now, ledger.term, &ledger),
+            pools: names.map(pool).collect(),
+            unopened: BTreeSet::new(),
             cut_off: CutOff::new(now, ledger.yielded),
-            late_rows: ledger.checkpoint.late_rows,
             ledger,
             config,
             gateways: BTreeSet::new(),
@@ -91,8 +88,7 @@ impl Leader {
             promised: Vec::new(),
             page: None,
             timings: Timings::default(),
-            changing_members: false,
-            settling: false,
+            leading_since: now,
             ticked: now,
             proposed: now,
             committed: now,
@@ -101,6 +97,7 @@ impl Leader {
             problem: None,
             store_trouble: None,
             outbox: Vec::new(),
+            hang_ups: Vec::new(),
         }
     }
 
@@ -129,12 +126,14 @@ impl Leader {
     }
 
     pub fn closed(&mut self, peer: &Peer) {
-        self.steering.roster.closed(peer);
+        for pool in self.pools.values_mut() {
+            pool.steering.roster.closed(peer);
+        }
         self.gateways.remove(peer);
     }
 
     pub fn take_messages(&mut self) -> Vec<(Peer, Message)> {
-        let orders = self.steering.roster.outbox.drain(..);
+        let orders = self.pools.values_mut().flat_map(|pool| pool.steering.roster.outbox.drain(..));
         self.outbox.extend(orders.map(|(peer, order)| (peer, Message::Order(self.term, order))));
         std::mem::take(&mut self.outbox)
     }
@@ -159,20 +158,24 @@ impl Leader {
     pub fn tick(&mut self, now: Instant) -> bool {
         let gap = now - std::mem::replace(&mut self.ticked, now);
         if gap > FROZEN {
-            self.steering.roster.excuse(now, gap);
+            for pool in self.pools.values_mut() {
+                pool.steering.roster.excuse(now, gap);
+            }
             self.gateway_heard = now;
         }
         self.observe(now);
-        self.dispatch();
         note(&mut self.timings.admission_ms, self.sealer.waited(now));
-        note(&mut self.timings.compute_ms, self.admission.backlog_age(now));
+        note(&mut self.timings.compute_ms, self.pools[DEFAULT_POOL].admission.backlog_age(now));
         let due = now - self.bulletin >= BULLETIN_INTERVAL;
         if due {
             self.bulletin = now;
-            self.steering.roster.forget_departed(now, &self.ledger.members);
-            self.steering.roster.tick_all(now, self.is_sure(now));
+            let sure = self.is_sure(now);
+            for pool in self.pools.values_mut() {
+                pool.steering.roster.forget_departed(now, self.ledger.pool(&pool.name).members);
+                pool.steering.roster.tick_all(now, sure);
+            }
             self.send_status(now);
-            self.timings = Timings { checkpoint_ms: self.timings.checkpoint_ms, ..Timings::default() };
+            self.timings = Timings::default();
         }
         due
     }
@@ -189,8 +192,11 @@ impl Leader {
         let page = self.page.take().filter(|page| page.last >= oldest);
         records
             .extend(page.filter(|page| !self.sealer.is_too_old(page.extent.object, &self.ledger)).map(Record::Paged));
-        records.extend(self.steering.decide(now, &self.ledger, &self.admission));
-        records.extend(self.sealer.seal(now, time, &self.ledger, &mut self.admission).map(Record::Seal));
+        let strictest = &self.pools[&self.strictest_pool(now).name].admission;
+        let seal = self.sealer.seal(now, time, &self.ledger, strictest);
+        records.extend(self.steer_pools(now, seal.as_ref().is_none_or(|seal| seal.pools.is_none())));
+        // First, so that a pool that this entry opens finds the epoch in the ledger, and is not told of it twice.
+        records.splice(0..0, seal.map(Record::Seal));
         if records.is_empty() && self.sealer.verdicts.is_empty() && now - self.proposed < ENTRY_INTERVAL_MAX {
             return None;
         }
@@ -200,38 +206,32 @@ impl Leader {
     fn entry(&mut self, now: Instant, records: Vec<Record>) -> Entry {
         self.promised = std::mem::take(&mut self.sealer.verdicts);
         self.proposed = now;
-        self.changing_members = records.iter().any(|record| matches!(record, Record::Members(_)));
-        self.settling = records.iter().any(|record| matches!(record, Record::Rebalanced(_)));
         Entry { term: self.term, leader: self.config.name.clone(), nonce: self.nonce, records }
     }
 
     pub fn committed(&mut self, now: Instant, entry: &Entry) {
-        (self.committed, self.changing_members, self.settling) = (now, false, false);
+        self.committed = now;
         note(&mut self.timings.log_ms, now - self.proposed);
         self.ledger.apply(entry);
         for record in &entry.records {
             match record {
                 Record::Seal(seal) => {
-                    self.admission.sealed(now, &seal.work);
+                    for pool in self.pools.values_mut().filter(|pool| self.ledger.is_open(&pool.name)) {
+                        pool.admission.sealed(now, &self.ledger.pool(&pool.name).work(seal.work.epoch));
+                    }
                     if seal.work.build.as_ref().is_some_and(|step| step.last) {
                         // So that whoever finds the new views ready can also learn what they cover.
                         self.send_status(now);
                     }
                     self.announce_epoch();
                 }
-                Record::Checkpoint(checkpoint) => {
-                    self.admission.saved(checkpoint.epoch);
-                    self.timings.checkpoint_ms = (now - self.steering.last_save).as_millis() as u32;
-                    self.steering.committed(&self.ledger);
-                }
-                Record::Members(_) => {
-                    self.start_generation(now);
-                    self.announce_members(&self.gateways.iter().cloned().collect::<Vec<_>>());
-                }
-                Record::Rebalanced(_) | Record::Paged(_) | Record::Yielding(_) => {}
+                Record::Pool(name, record) => self.pool_committed(now, name, record),
+                Record::Paged(_) | Record::Yielding(_) => {}
             }
         }
-        self.dispatch();
+        for pool in self.pools.values_mut() {
+            pool.dispatch(&self.ledger.pool(&pool.name));
+        }
         self.send_verdicts();
     }
 }

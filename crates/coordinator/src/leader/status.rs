@@ -3,11 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use freshet_protocol::status::{BuildStatus, ClusterState, Status, WorkerState, WorkerStatus};
-use freshet_protocol::{Name, ViewId};
+use freshet_protocol::status::{BuildStatus, ClusterState, PoolStatus, Status, Timings, WorkerState, WorkerStatus};
+use freshet_protocol::{DEFAULT_POOL, Name, ViewId};
 use tokio::time::Instant;
 
 use super::Leader;
+use super::workers::Pool;
+use crate::log::PoolLedger;
 use crate::seal::Restraint;
 use crate::steer::Known;
 
@@ -18,60 +20,107 @@ const VIEW_COSTS_MAX: usize = 200;
 
 impl Leader {
     pub(super) fn status(&self, now: Instant) -> Status {
-        let (ledger, roster) = (&self.ledger, &self.steering.roster);
-        let workers = self.worker_statuses(now);
-        let of_workers = roster.iter().filter(|known| known.peer.is_some());
+        let (ledger, default) = (&self.ledger.pool(DEFAULT_POOL), self.default_pool());
+        let (mut workers, mut pools) = (Vec::new(), Vec::new());
+        for pool in self.open_pools() {
+            let own = pool.worker_statuses(now, &self.ledger.pool(&pool.name));
+            pools.push(self.pool_status(now, pool, &own));
+            workers.extend(own);
+        }
+        let of_workers = self.connected_workers();
         let of_workers = of_workers.filter_map(|known| known.vitals.problem.clone());
         let problems: BTreeSet<_> = of_workers.chain(self.problem.clone()).chain(self.store_trouble.clone()).collect();
         Status {
-            state: self.state(now, &workers),
+            state: pools.iter().find(|pool| *pool.name == *DEFAULT_POOL).expect("there is a default pool").state,
             sealed_epoch: ledger.sealed().epoch,
-            computed_epoch: self.admission.computed(),
+            computed_epoch: default.admission.computed(),
             checkpoint_epoch: ledger.checkpoint.epoch,
-            late_rows: self.late_rows,
+            late_rows: default.late_rows,
             ingested_rows: ledger.ingested_rows,
-            backlog_rows: self.admission.backlog_rows(),
-            timings: self.timings,
+            backlog_rows: default.admission.backlog_rows(),
+            timings: Timings { checkpoint_ms: default.checkpoint_ms, ..self.timings },
             coordinator: self.config.name.clone(),
             coordinator_usage: self.usage,
             bottleneck: self.bottleneck(now, &workers),
             workers,
-            rebalances: ledger.rebalances.iter().cloned().collect(),
+            rebalances: ledger.state.rebalances.iter().cloned().collect(),
             build: ledger.build.as_ref().map(|build| BuildStatus {
                 version: build.version,
                 progress: (build.fed_rows as f32 / build.total_rows.max(1) as f32).min(1.0),
             }),
             coverage: ledger.coverage.clone(),
             problems: problems.into_iter().take(PROBLEMS_MAX).collect(),
-            stopped_views: ledger.members.stopped.iter().map(|failure| failure.view).collect(),
+            stopped_views: self.stopped_views(&pools),
+            pools,
             view_costs: self.view_costs(),
         }
     }
 
-    fn state(&self, now: Instant, workers: &[WorkerStatus]) -> ClusterState {
+    /// While an entry is being carried out, the ledger may have closed a pool that is still here.
+    fn open_pools(&self) -> impl Iterator<Item = &Pool> {
+        self.pools.values().filter(|pool| self.ledger.is_open(&pool.name))
+    }
+
+    fn connected_workers(&self) -> impl Iterator<Item = &Known> {
+        self.pools.values().flat_map(|pool| pool.steering.roster.iter()).filter(|known| known.peer.is_some())
+    }
+
+    fn pool_status(&self, now: Instant, pool: &Pool, workers: &[WorkerStatus]) -> PoolStatus {
+        let ledger = self.ledger.pool(&pool.name);
+        let is_default = *pool.name == *DEFAULT_POOL;
+        PoolStatus {
+            name: pool.name.clone(),
+            state: self.state(now, pool, workers),
+            computed_epoch: pool.admission.computed(),
+            checkpoint_epoch: ledger.checkpoint.epoch,
+            backlog_rows: pool.admission.backlog_rows(),
+            backpressure: ledger.settings_of(&pool.name).backpressure,
+            stopped_views: ledger.members.stopped.iter().map(|failure| failure.view).collect(),
+            rebalances: if is_default { Vec::new() } else { ledger.state.rebalances.iter().cloned().collect() },
+        }
+    }
+
+    /// The views that are stopped in some pool, and that no other pool still computes.
+    fn stopped_views(&self, pools: &[PoolStatus]) -> Vec<ViewId> {
+        let computes = |pool: &PoolStatus, view: ViewId| {
+            let rules = self.ledger.rules_of(&pool.name);
+            rules.is_some_and(|rules| rules.views.contains(view)) && !pool.stopped_views.contains(&view)
+        };
+        let stopped: BTreeSet<ViewId> = pools.iter().flat_map(|pool| &pool.stopped_views).copied().collect();
+        stopped.into_iter().filter(|view| !pools.iter().any(|pool| computes(pool, *view))).collect()
+    }
+
+    fn state(&self, now: Instant, pool: &Pool, workers: &[WorkerStatus]) -> ClusterState {
+        let members = self.ledger.pool(&pool.name).members;
         let owners = || workers.iter().filter(|worker| worker.vnodes > 0);
-        let failed = self.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.after_failure);
-        let halted =
-            self.steering.roster.progress(&self.ledger.members).any(|it| it.is_none_or(|it| it.fault.is_some()));
-        if self.ledger.members.workers.is_empty() || failed && self.ledger.members.generation.0 == 1 {
+        let failed = pool.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.after_failure);
+        let is_first = pool.steering.catch_up.as_ref().is_some_and(|catch_up| catch_up.is_first);
+        let halted = pool.steering.roster.progress(members).any(|it| it.is_none_or(|it| it.fault.is_some()));
+        let waited = match self.ledger.settings_of(&pool.name).backpressure {
+            true => self.sealer.waited(now),
+            false => pool.admission.backlog_age(now),
+        };
+        if members.workers.is_empty() || is_first {
             ClusterState::Starting
         } else if !self.is_sure(now) || workers.iter().all(|worker| worker.state == WorkerState::Down) {
             ClusterState::Unavailable
         } else if failed || owners().any(|worker| worker.state == WorkerState::Down) {
             ClusterState::Recovering
-        } else if self.steering.is_rebalancing() || self.settling {
+        } else if pool.steering.is_rebalancing() || pool.settling {
             ClusterState::Rebalancing
         } else if halted {
             ClusterState::Recovering
-        } else if self.sealer.waited(now) > OVERLOADED_AFTER || self.admission.short_of_memory.is_some() {
+        } else if waited > OVERLOADED_AFTER || pool.admission.short_of_memory.is_some() {
             ClusterState::Overloaded
         } else {
             ClusterState::Healthy
         }
     }
+}
 
-    fn worker_statuses(&self, now: Instant) -> Vec<WorkerStatus> {
-        let (members, roster) = (&self.ledger.members, &self.steering.roster);
+impl Pool {
+    fn worker_statuses(&self, now: Instant, ledger: &PoolLedger) -> Vec<WorkerStatus> {
+        let (members, roster) = (ledger.members, &self.steering.roster);
         let mut counts = vec![0; members.workers.len()];
         members.owners.iter().for_each(|rank| counts[rank.index()] += 1);
         let mut owners: BTreeMap<&Name, _> =
@@ -88,6 +137,7 @@ impl Leader {
             let counts = matches!(state, WorkerState::Active | WorkerState::Joining);
             WorkerStatus {
                 name: known.identity.name.clone(),
+                pool: self.name.clone(),
                 state,
                 vnodes: owner.map_or(0, |(_, count)| count),
                 weight: if counts { known.identity.threads.into() } else { 0.0 },
@@ -99,6 +149,7 @@ impl Leader {
         let mut statuses: Vec<_> = roster.iter().map(known).collect();
         statuses.extend(owners.into_values().map(|(worker, vnodes)| WorkerStatus {
             name: worker.name.clone(),
+            pool: self.name.clone(),
             state: WorkerState::Down,
             vnodes,
             weight: 0.0,
@@ -108,16 +159,20 @@ impl Leader {
         }));
         statuses
     }
+}
 
+impl Leader {
     fn bottleneck(&self, now: Instant, workers: &[WorkerStatus]) -> Option<String> {
         if !self.is_sure(now) {
             return Some("store: the log can't be written".to_owned());
         }
         let queued = self.sealer.waited(now) > OVERLOADED_AFTER / 2;
-        Some(match self.admission.restraint(now).or(queued.then_some(Restraint::Compute))? {
+        let pool = self.strictest_pool(now);
+        let workers = workers.iter().filter(|worker| worker.pool == pool.name);
+        Some(match pool.admission.restraint(now).or(queued.then_some(Restraint::Compute))? {
             Restraint::Memory(worker) => format!("memory: {worker} is near its budget; add workers or drop views"),
             Restraint::Checkpoint => "store: checkpoints are not being written fast enough".to_owned(),
-            Restraint::Compute => match workers.iter().max_by(|a, b| a.busy.total_cmp(&b.busy)) {
+            Restraint::Compute => match workers.max_by(|a, b| a.busy.total_cmp(&b.busy)) {
                 Some(WorkerStatus { name, busy, .. }) if *busy > 0.5 => {
                     format!("compute: {name} is {:.0}% busy; add workers", busy * 100.0)
                 }
@@ -129,7 +184,7 @@ impl Leader {
 
     fn view_costs(&self) -> Vec<(ViewId, f32)> {
         let mut costs: BTreeMap<ViewId, f32> = BTreeMap::new();
-        for known in self.steering.roster.iter().filter(|known| known.peer.is_some()) {
+        for known in self.connected_workers() {
             known.vitals.view_costs.iter().for_each(|(view, cost)| *costs.entry(*view).or_default() += cost);
         }
         let mut costs: Vec<_> = costs.into_iter().collect();

@@ -1,41 +1,104 @@
-//! The leader's side of its conversation with the workers.
+//! The leader's side of its conversation with the workers of one pool.
 
 use freshet_protocol::control::{Identity, Order, Report};
-use freshet_protocol::{Peer, Rank};
+use freshet_protocol::{DEFAULT_POOL, Epoch, Name, Peer, Rank, Term};
 use tokio::time::Instant;
 
-use super::Leader;
-use crate::steer::{Shares, assignment};
+use crate::Config;
+use crate::log::{PoolLedger, PoolRecord};
+use crate::seal::Admission;
+use crate::steer::{Shares, Steering, assignment};
 
-impl Leader {
-    pub(super) fn report(&mut self, now: Instant, peer: &Peer, report: Report) -> bool {
+/// A pool that may fall behind is sent at most this many epochs beyond what it has computed. Checkpoints are taken at
+/// the newest epoch sent, so this also bounds what its workers must be able to undo while they catch up.
+const DISPATCH_AHEAD_MAX: u64 = 64;
+
+/// What the leader knows of one pool, beyond what is in the log.
+pub struct Pool {
+    pub name: Name,
+    pub admission: Admission,
+    pub steering: Steering,
+    /// The entry in flight starts a generation, so the present one gets no more epochs.
+    changing_members: bool,
+    /// The entry in flight lists a finished rebalance, which the status can't show yet.
+    pub settling: bool,
+    pub late_rows: u64,
+    /// How long its last checkpoint took, from the order to the entry.
+    pub checkpoint_ms: u32,
+}
+
+impl Pool {
+    pub fn new(name: Name, config: &Config, now: Instant, term: Term, ledger: &PoolLedger) -> Pool {
+        let mut admission = Admission::new(now, ledger.checkpoint.epoch, ledger.window);
+        for work in ledger.epochs_after(ledger.checkpoint.epoch) {
+            // The backlog keeps its age, or each change of leader would admit a few more seconds of input.
+            admission.sealed(now.checked_sub(ledger.sealed().time.since(work.time)).unwrap_or(now), &work);
+        }
+        let mut pool = Pool {
+            name,
+            admission,
+            steering: Steering::new(config, now, term, ledger),
+            changing_members: false,
+            settling: false,
+            late_rows: ledger.checkpoint.late_rows,
+            checkpoint_ms: 0,
+        };
+        pool.steering.dispatched = pool.dispatchable(ledger);
+        pool
+    }
+
+    /// Whether the sender is welcome.
+    pub fn report(&mut self, now: Instant, ledger: &PoolLedger, peer: &Peer, report: Report) -> bool {
         let roster = &mut self.steering.roster;
         match report {
             Report::Hello(identity, progress) => {
-                if !roster.hello(now, peer.clone(), identity.clone(), progress) {
-                    self.problem = Some(format!("two running workers are named {}; rename one", identity.name));
-                    return false;
+                let is_welcome = roster.hello(now, peer.clone(), identity.clone(), progress);
+                if is_welcome {
+                    self.brief(ledger, &identity);
                 }
-                self.brief(&identity);
-                true
+                is_welcome
             }
             Report::Progress(progress) => roster.heard_from(now, peer).map(|known| known.advance(progress)).is_some(),
             Report::Heartbeat(vitals) => roster.heartbeat(now, peer, vitals),
         }
     }
 
+    /// Notes a record of this pool in the entry that is about to be written.
+    pub fn proposed(&mut self, record: &PoolRecord) {
+        self.changing_members |= matches!(record, PoolRecord::Members(_));
+        self.settling |= matches!(record, PoolRecord::Rebalanced(_));
+    }
+
+    /// Carries out a record of this pool that has become durable.
+    pub fn committed(&mut self, now: Instant, ledger: &PoolLedger, record: &PoolRecord) {
+        match record {
+            PoolRecord::Checkpoint(checkpoint) => {
+                self.admission.saved(checkpoint.epoch);
+                self.checkpoint_ms = (now - self.steering.last_save).as_millis() as u32;
+                self.steering.committed(ledger);
+            }
+            PoolRecord::Members(_) => {
+                self.changing_members = false;
+                self.start_generation(now, ledger);
+            }
+            PoolRecord::Rebalanced(_) => self.settling = false,
+            PoolRecord::Opened(_) | PoolRecord::Closed => unreachable!("the leader makes and drops pools itself"),
+        }
+    }
+
     /// Tells a worker that has just connected all that it may have missed.
-    fn brief(&mut self, worker: &Identity) {
-        let (ledger, roster) = (&self.ledger, &mut self.steering.roster);
+    fn brief(&mut self, ledger: &PoolLedger, worker: &Identity) {
+        let roster = &mut self.steering.roster;
+        roster.order(&worker.name, Order::Enroll(ledger.state.opened));
         let rank = ledger.members.workers.iter().position(|member| member == worker);
         if let Some(rank) = rank {
-            let start = assignment(&ledger.members, &ledger.checkpoint, Rank(rank as u16));
+            let start = assignment(ledger.members, ledger.checkpoint, Rank(rank as u16));
             roster.order_member(worker, Order::Start(Box::new(start)));
-            let done = roster.progress(&ledger.members).nth(rank).flatten().and_then(|progress| progress.done);
-            let shares = Shares::new(&ledger.members);
+            let done = roster.progress(ledger.members).nth(rank).flatten().and_then(|progress| progress.done);
+            let shares = Shares::new(ledger.members);
             let missed = ledger.epochs_after(done.unwrap_or_default().max(ledger.checkpoint.epoch));
             for work in missed.take_while(|work| work.epoch <= self.steering.dispatched) {
-                roster.order_member(worker, Order::Run(shares.split(work).swap_remove(rank)));
+                roster.order_member(worker, Order::Run(shares.split(&work).swap_remove(rank)));
             }
         } else {
             roster.order(&worker.name, Order::Rest);
@@ -43,38 +106,48 @@ impl Leader {
         self.steering.repeat_orders(&worker.name, rank.is_some(), ledger);
     }
 
-    pub(super) fn start_generation(&mut self, now: Instant) {
-        let (ledger, roster) = (&self.ledger, &mut self.steering.roster);
+    fn start_generation(&mut self, now: Instant, ledger: &PoolLedger) {
+        let roster = &mut self.steering.roster;
         for (worker, rank) in ledger.members.workers.iter().zip(0..) {
-            let start = assignment(&ledger.members, &ledger.checkpoint, Rank(rank));
+            let start = assignment(ledger.members, ledger.checkpoint, Rank(rank));
             roster.order_member(worker, Order::Start(Box::new(start)));
         }
-        for name in roster.outsiders(&ledger.members) {
+        for name in roster.outsiders(ledger.members) {
             roster.order(&name, Order::Rest);
         }
         self.steering.dispatched = ledger.checkpoint.epoch;
         self.steering.started(now, ledger);
     }
 
+    /// The newest epoch that the members may be sent.
+    fn dispatchable(&self, ledger: &PoolLedger) -> Epoch {
+        if *self.name == *DEFAULT_POOL {
+            ledger.sealed().epoch
+        } else {
+            ledger.sealed().epoch.min(Epoch(self.admission.computed().0 + DISPATCH_AHEAD_MAX))
+        }
+    }
+
     /// Sends the members the sealed epochs that they have not had, unless those are for the next generation.
-    pub(super) fn dispatch(&mut self) {
-        let (ledger, steering) = (&self.ledger, &mut self.steering);
+    pub fn dispatch(&mut self, ledger: &PoolLedger) {
+        let upto = self.dispatchable(ledger);
+        let steering = &mut self.steering;
         let held = self.changing_members || steering.is_handing_over() || ledger.members.workers.is_empty();
-        if held || steering.dispatched == ledger.sealed().epoch {
+        if held || steering.dispatched >= upto {
             return;
         }
-        let shares = Shares::new(&ledger.members);
-        for work in ledger.epochs_after(steering.dispatched) {
-            for (worker, share) in ledger.members.workers.iter().zip(shares.split(work)) {
+        let shares = Shares::new(ledger.members);
+        for work in ledger.epochs_after(steering.dispatched).take_while(|work| work.epoch <= upto) {
+            for (worker, share) in ledger.members.workers.iter().zip(shares.split(&work)) {
                 steering.roster.order_member(worker, Order::Run(share));
             }
         }
-        steering.dispatched = ledger.sealed().epoch;
+        steering.dispatched = upto;
     }
 
     /// Sums up the members' reports.
-    pub(super) fn observe(&mut self, now: Instant) {
-        let (members, roster) = (&self.ledger.members, &self.steering.roster);
+    pub fn observe(&mut self, now: Instant, ledger: &PoolLedger) {
+        let (members, roster) = (ledger.members, &self.steering.roster);
         let (mut done, mut late_rows) = (Vec::new(), members.late_rows);
         for progress in roster.progress(members) {
             done.push(progress.and_then(|progress| progress.done));
@@ -82,7 +155,7 @@ impl Leader {
         }
         // Members may be ahead of a leader that is deposed and does not know it yet.
         let computed = done.into_iter().min().flatten().unwrap_or_default();
-        let computed = computed.clamp(self.ledger.checkpoint.epoch, self.ledger.sealed().epoch);
+        let computed = computed.clamp(ledger.checkpoint.epoch, ledger.sealed().epoch);
         self.late_rows = self.late_rows.max(late_rows);
 
         let (mut busiest, mut mean_just_now, mut short_of_memory) = (0.0f32, 0.0, None);
@@ -94,6 +167,5 @@ impl Leader {
         let stalled = self.steering.catch_up.is_some() || self.steering.is_handing_over();
         self.admission.short_of_memory = short_of_memory;
         self.admission.observe(now, computed, members.workers.len(), (!stalled).then_some(busiest.max(mean_just_now)));
-        self.sealer.builder.observe(now, computed);
     }
 }

@@ -36,7 +36,7 @@ impl Collector {
         let live = self.live(ledger).await?;
         for kind in [Kind::Segment, Kind::Catalog, Kind::History, Kind::State] {
             let can_still_be_named = |key: &ObjectKey| match kind {
-                Kind::State => key.born > ledger.checkpoint.epoch,
+                Kind::State => key.born > ledger.oldest_checkpoint(),
                 _ => key.born.0 + self.orphan_epochs >= ledger.sealed().epoch.0,
             };
             let found = store.list_objects(kind).await;
@@ -52,15 +52,17 @@ impl Collector {
     }
 
     async fn live(&mut self, ledger: &Ledger) -> Result<BTreeSet<ObjectKey>, StoreError> {
-        let (store, checkpoint) = (&self.log.store, &ledger.checkpoint);
-        let parts: Vec<Extent> = checkpoint.parts.iter().map(|(_, index)| *index).collect();
+        let store = &self.log.store;
+        let parts: Vec<Extent> =
+            ledger.pools().flat_map(|pool| &pool.checkpoint.parts).map(|(_, index)| *index).collect();
         let mut live: BTreeSet<ObjectKey> = parts.iter().map(|index| index.object).collect();
         let mut indexes = stream::iter(parts).map(|index| store.read_value::<Index>(index)).buffered(READS_MAX);
         while let Some(index) = indexes.try_next().await? {
             live.extend(index.objects());
         }
 
-        let catalogs = ledger.recent.iter().map(|sealed| sealed.catalog).chain([checkpoint.catalog]);
+        let catalogs =
+            ledger.recent.iter().map(|sealed| sealed.catalog).chain(ledger.pools().map(|pool| pool.checkpoint.catalog));
         let catalogs = catalogs.chain(ledger.epochs.iter().map(|work| work.catalog));
         live.extend(catalogs.filter_map(|catalog| catalog.extent).map(|extent| extent.object));
 

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use freshet_exchange::Routing;
 use freshet_protocol::control::{Identity, Topology};
-use freshet_protocol::gateway::{Sequence, TableRules};
+use freshet_protocol::gateway::{PoolRules, Sequence, TableRules};
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::Rebalance;
 use freshet_protocol::work::Work;
@@ -28,15 +28,26 @@ pub struct Entry {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Record {
     Seal(Seal),
-    Checkpoint(Arc<Checkpoint>),
-    /// A new generation. It starts from the newest checkpoint, and governs every epoch after that, replayed or new.
-    Members(Arc<Members>),
-    /// For the status, once the cluster has caught up after them.
-    Rebalanced(Vec<Rebalance>),
+    /// A change in the pool of this name.
+    Pool(Name, PoolRecord),
     /// The inputs of old epochs have moved out of the ledger.
     Paged(PageRef),
     /// The leader can reach only this much of its cluster, and falls silent so that a standby can try.
     Yielding(Reach),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum PoolRecord {
+    /// The pool begins, or begins again, from the default pool's checkpoint, which has the keyed tables. It has no
+    /// members yet, and these of its views are stopped.
+    Opened(Vec<Failure>),
+    /// It has neither views nor workers, and no longer keeps anything from being collected.
+    Closed,
+    Checkpoint(Arc<Checkpoint>),
+    /// A new generation. It starts from the newest checkpoint, and governs every epoch after that, replayed or new.
+    Members(Arc<Members>),
+    /// For the status, once the pool has caught up after them.
+    Rebalanced(Vec<Rebalance>),
 }
 
 /// Greater is better.
@@ -56,6 +67,7 @@ pub struct Seal {
     pub newest: Vec<(TableId, Timestamp)>,
     /// If it changes the catalog.
     pub tables: Option<Vec<TableRules>>,
+    pub pools: Option<Vec<PoolRules>>,
     /// How far the build has come after it, if it has a step of one.
     pub build: Option<Build>,
     /// The rows that admission then allowed to wait. The next leader starts from it.

@@ -34,9 +34,10 @@ pub struct PageRef {
     pub rows: Vec<(TableId, u64)>,
 }
 
-/// Stores the retained inputs of the ledger's epochs up to the checkpoint, if there are at least so many epochs.
+/// Stores the retained inputs of the ledger's epochs up to the oldest checkpoint, if there are at least so many epochs.
 pub async fn write_page(store: &Store, ledger: &Ledger, epochs_min: u64) -> Option<PageRef> {
-    let past = ledger.epochs.iter().take_while(|work| work.epoch <= ledger.checkpoint.epoch);
+    let checkpoint = ledger.oldest_checkpoint();
+    let past = ledger.epochs.iter().take_while(|work| work.epoch <= checkpoint);
     let mut page: Page = past.map(|work| PastEpoch::from(&**work)).collect();
     let (last, time) = page.last().filter(|_| page.len() as u64 >= epochs_min).map(|past| (past.epoch, past.time))?;
     let mut rows = BTreeMap::new();

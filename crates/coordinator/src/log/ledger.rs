@@ -3,18 +3,16 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use freshet_protocol::gateway::{Sealed, TableRules};
-use freshet_protocol::status::{Coverage, Rebalance};
+use freshet_protocol::gateway::{PoolRules, Sealed, TableRules};
+use freshet_protocol::status::Coverage;
 use freshet_protocol::work::Work;
-use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Name, TableId, Term, Timestamp};
+use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Generation, Name, TableId, Term, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::{Build, Checkpoint, Entry, Members, PageRef, Reach, Record, Seal};
+use super::{Build, Entry, PageRef, PoolState, Reach, Record, Seal};
 
 /// Epochs whose time and catalog a gateway can still learn: longer than any subscriber can resume from.
 const RECENT_EPOCHS_MAX: usize = 2000;
-/// Listed in the status.
-const REBALANCES_MAX: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ledger {
@@ -27,14 +25,17 @@ pub struct Ledger {
     /// The last `seq` of each, and its epoch.
     pub producers: BTreeMap<Arc<str>, (u64, Epoch)>,
     pub recent: VecDeque<Sealed>,
-    /// All since the last page, and so all since the checkpoint.
+    /// All since the last page, and so all since the oldest checkpoint.
     pub epochs: VecDeque<Arc<Work>>,
     pub pages: Vec<PageRef>,
     pub build: Option<Build>,
     pub coverage: Vec<Coverage>,
-    pub checkpoint: Arc<Checkpoint>,
-    pub members: Arc<Members>,
-    pub rebalances: VecDeque<Rebalance>,
+    pub default_pool: PoolState,
+    pub other_pools: BTreeMap<Name, PoolState>,
+    /// Of the newest catalog.
+    pub pool_rules: Vec<PoolRules>,
+    /// The newest of any pool.
+    pub generation: Generation,
     pub ingested_rows: u64,
     /// See [`Seal::window`].
     pub window: u64,
@@ -66,7 +67,7 @@ impl Ledger {
         self.recent.back().copied().unwrap_or(Sealed { epoch: Epoch(0), time: Timestamp(0), catalog, ready })
     }
 
-    /// Any since the checkpoint.
+    /// Any since the oldest checkpoint.
     pub fn work(&self, epoch: Epoch) -> &Arc<Work> {
         &self.epochs[(epoch.0 - self.epochs[0].epoch.0) as usize]
     }
@@ -90,12 +91,7 @@ impl Ledger {
         for record in &entry.records {
             match record {
                 Record::Seal(seal) => self.seal(seal),
-                Record::Checkpoint(checkpoint) => self.checkpoint.clone_from(checkpoint),
-                Record::Members(members) => self.members.clone_from(members),
-                Record::Rebalanced(rebalances) => {
-                    self.rebalances.extend(rebalances.iter().cloned());
-                    self.rebalances.drain(..self.rebalances.len().saturating_sub(REBALANCES_MAX));
-                }
+                Record::Pool(name, record) => self.apply_to_pool(name, record),
                 Record::Yielding(reach) => self.yielded = Some(*reach),
                 Record::Paged(page) => {
                     self.epochs.retain(|work| work.epoch > page.last);
@@ -108,7 +104,7 @@ impl Ledger {
         }
     }
 
-    fn seal(&mut self, Seal { work, sequences, newest, tables, build, window }: &Seal) {
+    fn seal(&mut self, Seal { work, sequences, newest, tables, pools, build, window }: &Seal) {
         self.window = *window;
         assert_eq!(work.epoch, self.sealed().epoch.next(), "epochs are sealed in order");
         if let Some(tables) = tables {
@@ -118,6 +114,9 @@ impl Ledger {
             };
             self.tables = tables.iter().map(table).collect();
             self.coverage.retain(|coverage| self.tables.contains_key(&coverage.table));
+        }
+        if let Some(pools) = pools {
+            self.set_pool_rules(pools, work);
         }
         for input in &work.inputs {
             self.ingested_rows += u64::from(input.slice.rows);

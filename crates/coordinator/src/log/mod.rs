@@ -8,6 +8,7 @@ mod collect;
 mod entry;
 mod history;
 mod ledger;
+mod pool;
 
 use freshet_store::{Store, StoreError};
 use futures::{StreamExt, stream};
@@ -16,6 +17,7 @@ pub use collect::Collector;
 pub use entry::*;
 pub use history::{Page, PageRef, PastEpoch};
 pub use ledger::Ledger;
+pub use pool::{PoolLedger, PoolState};
 
 const ENTRIES: &str = "log";
 const SNAPSHOTS: &str = "snapshots";

@@ -8,7 +8,6 @@ use freshet_protocol::work::{BuildStep, Input};
 use freshet_protocol::{CatalogRef, Epoch, Extent, TableId, Timestamp, VNODES};
 use tokio::time::Instant;
 
-use super::Admission;
 use crate::log::{Build, Ledger, Page, PageRef, PastEpoch};
 
 const FIRST_STEP_ROWS: u64 = 50_000;
@@ -22,6 +21,8 @@ pub struct Builder {
     /// The last epoch that fed anything, until it has been computed.
     feeding: Option<(Epoch, Instant)>,
     page: Option<(Extent, Page)>,
+    /// Whether a worker of a pool that takes part in the build is near its memory budget.
+    pub short_of_memory: bool,
 }
 
 impl Build {
@@ -65,7 +66,7 @@ impl Builder {
         replay: &[TableId],
         scan: &[TableId],
     ) -> Build {
-        *self = Builder::default();
+        *self = Builder { short_of_memory: self.short_of_memory, ..Builder::default() };
         let rows = |tables: &[TableId]| tables.iter().filter_map(|id| ledger.tables.get(id)).map(|t| t.rows).sum();
         let scan_rows = rows(scan);
         Build {
@@ -101,9 +102,9 @@ impl Builder {
     }
 
     /// Nothing is fed until the last step has been computed, nor to a worker that is short of memory.
-    pub fn step(&mut self, now: Instant, ledger: &Ledger, build: &mut Build, admission: &Admission) -> BuildStep {
+    pub fn step(&mut self, now: Instant, ledger: &Ledger, build: &mut Build) -> BuildStep {
         let (first_vnode, mut inputs, mut last) = (build.next_vnode, Vec::new(), false);
-        if self.feeding.is_none() && admission.short_of_memory.is_none() {
+        if self.feeding.is_none() && !self.short_of_memory {
             if self.step_rows == 0 {
                 self.step_rows = FIRST_STEP_ROWS;
             }

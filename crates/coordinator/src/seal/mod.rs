@@ -62,6 +62,9 @@ pub struct Sealer {
     epoch_interval: Duration,
     orphan_epochs: u64,
     pub builder: Builder,
+    /// The newest epoch that any pool with a replicated view has computed. Epochs keep the pace of that pool, or one
+    /// frozen worker would make the results of all pools stale.
+    pub replica_computed: Epoch,
     /// Decided, and to be sent once the next entry is durable.
     pub verdicts: Vec<(Asker, Verdict)>,
 }
@@ -87,6 +90,7 @@ impl Sealer {
             epoch_interval: config.epoch_interval,
             orphan_epochs: config.orphan_epochs,
             builder: Builder::default(),
+            replica_computed: Epoch(0),
             verdicts: Vec::new(),
         }
     }
@@ -116,13 +120,13 @@ impl Sealer {
         object.born.0 + self.orphan_epochs < ledger.sealed().epoch.0
     }
 
-    /// The next epoch, if it is time for one.
-    pub fn seal(&mut self, now: Instant, time: Timestamp, ledger: &Ledger, admission: &mut Admission) -> Option<Seal> {
+    /// The next epoch, if it is time for one. `admission` is that of the pool that holds producers back the most.
+    pub fn seal(&mut self, now: Instant, time: Timestamp, ledger: &Ledger, admission: &Admission) -> Option<Seal> {
         if self.waited(now) > OFFER_WAIT_MAX {
             self.refuse_overdue(now);
         }
         let before = ledger.sealed();
-        let (epoch, open) = (before.epoch.next(), before.epoch.0 - admission.computed().0);
+        let (epoch, open) = (before.epoch.next(), before.epoch.0 - admission.computed().max(self.replica_computed).0);
         let change = self.next_change(ledger, epoch);
         let room = admission.room(now);
         let wanted = room > 0 && !self.offers.is_empty() || ledger.build.is_some() && open == 0;
@@ -151,10 +155,10 @@ impl Sealer {
                 }
             }
         }
-        let tables = change.map(|change| change.tables);
+        let (tables, pools) = change.map(|change| (change.tables, change.pools)).unzip();
         let intake = self.take_batches(now, ledger, tables.as_deref(), room);
         let built = build.as_ref().map_or(catalog.version, |build| CatalogVersion(build.version.0 - 1));
-        let step = build.as_mut().map(|build| self.builder.step(now, ledger, build, admission));
+        let step = build.as_mut().map(|build| self.builder.step(now, ledger, build));
         let work = Work {
             epoch,
             time,
@@ -172,6 +176,7 @@ impl Sealer {
             sequences: intake.sequences.into_values().collect(),
             newest: intake.newest.into_iter().collect(),
             tables,
+            pools,
         })
     }
 
@@ -186,7 +191,9 @@ impl Sealer {
                 BuildChange::Cancel => ledger.build.is_none(),
             };
             let stale = change.base != ledger.sealed().catalog.version || self.is_too_old(change.extent.object, ledger);
-            if !crosses_build && !stale {
+            let lacks_pool =
+                change.pools.iter().any(|pool| !pool.views.is_empty() && !ledger.can_take_views(&pool.name));
+            if !crosses_build && !stale && !lacks_pool {
                 self.verdicts.push((asker, Verdict::Applied(epoch)));
                 return Some(change);
             }

@@ -19,8 +19,8 @@ impl Bench {
     /// A second later, when the leader's clock reads `time`.
     fn seal(&mut self, time: Timestamp) -> Timestamp {
         self.now += Duration::from_secs(1);
-        let mut admission = Admission::new(self.now, self.ledger.sealed().epoch, 0);
-        let seal = self.sealer.seal(self.now, time, &self.ledger, &mut admission).expect("one is due");
+        let admission = Admission::new(self.now, self.ledger.sealed().epoch, 0);
+        let seal = self.sealer.seal(self.now, time, &self.ledger, &admission).expect("one is due");
         self.ledger.apply(&Entry { term: Term(1), leader: "c".into(), nonce: 0, records: vec![Record::Seal(seal)] });
         self.ledger.sealed().time
     }
@@ -28,7 +28,10 @@ impl Bench {
     fn alter(&mut self, build: BuildChange) -> Verdict {
         let extent = Extent { object: ObjectKey { kind: Kind::Catalog, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
         let base = self.ledger.sealed().catalog.version;
-        self.sealer.alter((Peer::Accepted(0), 0), CatalogChange { base, extent, tables: Vec::new(), build });
+        self.sealer.alter(
+            (Peer::Accepted(0), 0),
+            CatalogChange { base, extent, tables: Vec::new(), pools: Vec::new(), build },
+        );
         self.seal(Timestamp(0));
         self.sealer.verdicts.pop().expect("it was judged").1
     }

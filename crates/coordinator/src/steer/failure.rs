@@ -14,7 +14,7 @@ use super::storeless::{STORE_WAIT_MAX, StoreWaits, Wait};
 use super::target::machines;
 use super::warden::Warden;
 use super::{Known, Roster};
-use crate::log::{Ledger, Members};
+use crate::log::{Members, PoolLedger};
 
 /// A new leader gives the members this long to find it.
 const RECONNECT_GRACE: Duration = Duration::from_millis(1500);
@@ -94,8 +94,8 @@ impl Doctor {
         2 * members.workers.iter().filter(silent).count() > members.workers.len()
     }
 
-    pub fn examine(&mut self, now: Instant, roster: &mut Roster, ledger: &Ledger) -> Diagnosis {
-        let members = &*ledger.members;
+    pub fn examine(&mut self, now: Instant, roster: &mut Roster, ledger: &PoolLedger) -> Diagnosis {
+        let members = &**ledger.members;
         if self.case.generation != members.generation {
             self.case = Case { generation: members.generation, ..Case::default() };
         }

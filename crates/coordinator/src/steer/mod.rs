@@ -1,4 +1,4 @@
-//! Decides who the members are, and when they write a checkpoint.
+//! Decides who the members of one pool are, and when they write a checkpoint.
 //!
 //! There is one way to change placement: a new generation, from a checkpoint. After a failure that is the last one, and
 //! the survivors step back to it. For a planned move the new owners first load their vnodes as guests while the epochs
@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use freshet_protocol::control::{Order, SaveOrder};
 use freshet_protocol::status::{Cause, Rebalance};
-use freshet_protocol::{Epoch, Name, Term};
+use freshet_protocol::{Epoch, Generation, Name, Term};
 use tokio::time::Instant;
 
 pub use assign::{Shares, assignment};
@@ -29,7 +29,7 @@ pub use roster::{Known, Roster};
 pub use target::Target;
 
 use crate::Config;
-use crate::log::{Ledger, Record};
+use crate::log::{PoolLedger, PoolRecord};
 use crate::seal::Admission;
 use failure::{Diagnosis, Doctor};
 use guests::Guests;
@@ -50,6 +50,8 @@ const SUSPECT_SHARE: f32 = 0.4;
 /// A generation has begun, and has not caught up with the epochs that were sealed by then.
 pub struct CatchUp {
     pub after_failure: bool,
+    /// The pool had no members before.
+    pub is_first: bool,
     epoch: Epoch,
     began: Instant,
     rebalances: Vec<Rebalance>,
@@ -74,12 +76,12 @@ pub struct Steering {
 }
 
 impl Steering {
-    pub fn new(config: &Config, now: Instant, term: Term, ledger: &Ledger) -> Steering {
+    pub fn new(config: &Config, now: Instant, term: Term, ledger: &PoolLedger) -> Steering {
         Steering {
             config: config.clone(),
             roster: Roster::new(config.failure_timeout, now),
             doctor: Doctor::new(now),
-            traffic: Traffic::new(config, now, &ledger.members),
+            traffic: Traffic::new(config, now, ledger.members),
             moving: None,
             unbalanced: None,
             catch_up: None,
@@ -101,33 +103,39 @@ impl Steering {
     }
 
     /// Whether most members are out of reach, which may well be this coordinator's own fault.
-    pub fn is_cut_off(&self, now: Instant, ledger: &Ledger) -> bool {
-        self.doctor.is_cut_off(now, &self.roster, &ledger.members)
+    pub fn is_cut_off(&self, now: Instant, ledger: &PoolLedger) -> bool {
+        self.doctor.is_cut_off(now, &self.roster, ledger.members)
     }
 
     /// What a worker that has just connected must be told about checkpoints and guests.
-    pub fn repeat_orders(&mut self, name: &Name, member: bool, ledger: &Ledger) {
+    pub fn repeat_orders(&mut self, name: &Name, member: bool, ledger: &PoolLedger) {
         if let Some(save) = self.saving.filter(|_| member) {
             self.roster.order(name, Order::Save(save));
         }
-        self.guests.send(name, &mut self.roster, &ledger.checkpoint);
+        self.guests.send(name, &mut self.roster, ledger.checkpoint);
     }
 
-    /// The records for the next entry.
-    pub fn decide(&mut self, now: Instant, ledger: &Ledger, admission: &Admission) -> Vec<Record> {
+    /// The records for the next entry. `unused` is the number that a new generation is to have.
+    pub fn decide(
+        &mut self,
+        now: Instant,
+        ledger: &PoolLedger,
+        admission: &Admission,
+        unused: Generation,
+    ) -> Vec<PoolRecord> {
         // A backlog that a new generation is working off says nothing about who is slow.
         let backlog_age = if self.catch_up.is_some() { Duration::ZERO } else { admission.backlog_age(now) };
         slow::review(now, &mut self.roster, backlog_age);
-        self.traffic.review(now, &self.roster, &ledger.members);
+        self.traffic.review(now, &self.roster, ledger.members);
         let mut records = Vec::new();
         let checkpoint = self.saving.and_then(|save| self.roster.checkpoint(save.epoch, ledger)).map(Arc::new);
-        records.extend(checkpoint.clone().map(Record::Checkpoint));
-        let checkpoint = checkpoint.unwrap_or_else(|| Arc::clone(&ledger.checkpoint));
+        records.extend(checkpoint.clone().map(PoolRecord::Checkpoint));
+        let checkpoint = checkpoint.unwrap_or_else(|| Arc::clone(ledger.checkpoint));
 
         let (target, began, after_failure) = match self.doctor.examine(now, &mut self.roster, ledger) {
             Diagnosis::Unclear => return records,
             Diagnosis::Restart { workers, stopped, since } => {
-                (Target::new(&ledger.members, workers, stopped, |_| Cause::Crash, &self.roster), since, true)
+                (Target::new(ledger.members, workers, stopped, |_| Cause::Crash, &self.roster), since, true)
             }
             Diagnosis::Sound => match self.moving.take_if(|moving| moving.is_due(now, checkpoint.epoch, backlog_age)) {
                 Some(Move { target, began, .. }) => (target, began, false),
@@ -144,8 +152,9 @@ impl Steering {
             },
         };
         records.extend(self.finish_catch_up(now));
-        let (members, rebalances) = target.into_members(&ledger.members, &checkpoint, &self.traffic);
+        let (members, rebalances) = target.into_members(unused, ledger.members, &checkpoint, &self.traffic);
         tracing::info!(
+            pool = %members.workers[0].pool,
             generation = %members.generation,
             members = members.workers.len(),
             route = members.routing.name(),
@@ -153,12 +162,14 @@ impl Steering {
             changed = ?rebalances.iter().take(8).map(|change| (change.cause, &change.worker)).collect::<Vec<_>>(),
             "new generation"
         );
-        self.catch_up = Some(CatchUp { after_failure, epoch: ledger.sealed().epoch.next(), began, rebalances });
-        records.push(Record::Members(Arc::new(members)));
+        let is_first = ledger.members.workers.is_empty();
+        self.catch_up =
+            Some(CatchUp { after_failure, is_first, epoch: ledger.sealed().epoch.next(), began, rebalances });
+        records.push(PoolRecord::Members(Arc::new(members)));
         records
     }
 
-    fn finish_catch_up(&mut self, now: Instant) -> Option<Record> {
+    fn finish_catch_up(&mut self, now: Instant) -> Option<PoolRecord> {
         let CatchUp { began, mut rebalances, .. } = self.catch_up.take()?;
         tracing::info!(after_ms = (now - began).as_millis(), "caught up");
         let bytes = self.roster.take_loaded_bytes();
@@ -167,16 +178,16 @@ impl Steering {
             rebalance.bytes_moved = bytes * u64::from(rebalance.vnodes_moved) / vnodes.max(1);
             rebalance.duration_ms = (now - began).as_millis() as u64;
         }
-        Some(Record::Rebalanced(rebalances))
+        Some(PoolRecord::Rebalanced(rebalances))
     }
 
-    fn advance_move(&mut self, now: Instant, ledger: &Ledger) {
+    fn advance_move(&mut self, now: Instant, ledger: &PoolLedger) {
         if self.moving.take_if(|moving| !moving.target.is_possible(now, &self.roster)).is_some() {
             self.choose_guests(ledger);
         }
         match &mut self.moving {
             Some(moving @ Move { last_epoch: None, .. }) => {
-                match moving.preload(now, &self.roster, &self.guests, &ledger.members) {
+                match moving.preload(now, &self.roster, &self.guests, ledger.members) {
                     Preload::Underway => {}
                     Preload::Done => {
                         moving.preloaded.get_or_insert(now);
@@ -196,19 +207,19 @@ impl Steering {
         }
     }
 
-    fn consider_move(&mut self, now: Instant, ledger: &Ledger) {
+    fn consider_move(&mut self, now: Instant, ledger: &PoolLedger) {
         let wanted = self.roster.wanted(now);
-        self.roster.dismiss(&ledger.members, wanted.is_empty());
+        self.roster.dismiss(ledger.members, wanted.is_empty());
         let is_well_routed = ledger.members.routing == self.traffic.routing(&target::machines(&wanted));
-        let failed = warden::failed_views(&self.roster, &ledger.members);
-        if wanted.is_empty() || is_well_routed && failed.is_empty() && Target::is_met(&ledger.members, &wanted) {
+        let failed = warden::failed_views(&self.roster, ledger.members);
+        if wanted.is_empty() || is_well_routed && failed.is_empty() && Target::is_met(ledger.members, &wanted) {
             self.unbalanced = None;
             return;
         }
         let since = *self.unbalanced.get_or_insert(now);
         if self.catch_up.is_none() && (now - self.roster.changed > SETTLE || now - since > SETTLE_MAX) {
             let cause = |known: &Known| if known.progress.draining { Cause::Leave } else { Cause::Slow };
-            let target = Target::new(&ledger.members, wanted, failed, cause, &self.roster);
+            let target = Target::new(ledger.members, wanted, failed, cause, &self.roster);
             let round = self.guests.next_round();
             self.roster.take_loaded_bytes();
             self.moving = Some(Move { target, began: now, round, last_epoch: None, preloaded: None });
@@ -216,7 +227,7 @@ impl Steering {
         }
     }
 
-    fn order_save(&mut self, now: Instant, ledger: &Ledger, has_input: bool) {
+    fn order_save(&mut self, now: Instant, ledger: &PoolLedger, has_input: bool) {
         // A checkpoint is a write for each member, so a large cluster takes up to twice as long between two.
         let (uploads, usual) = (UPLOAD_SPACING * ledger.members.workers.len() as u32, self.config.checkpoint_interval);
         let interval = if has_input { (uploads * 3 / 2).clamp(usual, usual * 2) } else { IDLE_CHECKPOINT_INTERVAL };
@@ -238,16 +249,16 @@ impl Steering {
     }
 
     /// A checkpoint is in the log.
-    pub fn committed(&mut self, ledger: &Ledger) {
+    pub fn committed(&mut self, ledger: &PoolLedger) {
         self.saving = None;
         for (name, part) in &ledger.checkpoint.parts {
             self.roster.order(name, Order::Committed(*part));
         }
-        self.guests.follow(&mut self.roster, &ledger.checkpoint);
+        self.guests.follow(&mut self.roster, ledger.checkpoint);
     }
 
     /// A generation is in the log, and its members have been told.
-    pub fn started(&mut self, now: Instant, ledger: &Ledger) {
+    pub fn started(&mut self, now: Instant, ledger: &PoolLedger) {
         (self.moving, self.unbalanced, self.saving) = (None, None, None);
         self.last_save = now;
         self.suspects.clear();
@@ -255,21 +266,21 @@ impl Steering {
     }
 
     /// The new owners of a planned move, or else the heirs of those who may be about to be given up.
-    fn choose_guests(&mut self, ledger: &Ledger) {
+    fn choose_guests(&mut self, ledger: &PoolLedger) {
         let guests = match &self.moving {
-            Some(moving) => moving.target.gains(&ledger.members),
+            Some(moving) => moving.target.gains(ledger.members),
             None if self.suspects.is_empty() => BTreeMap::new(),
             None => {
                 let others = ledger.members.workers.iter().filter(|it| !self.suspects.contains(&it.name)).cloned();
-                let target = Target::new(&ledger.members, others.collect(), Vec::new(), |_| Cause::Crash, &self.roster);
-                target.gains(&ledger.members)
+                let target = Target::new(ledger.members, others.collect(), Vec::new(), |_| Cause::Crash, &self.roster);
+                target.gains(ledger.members)
             }
         };
-        self.guests.invite(guests, &mut self.roster, &ledger.checkpoint);
+        self.guests.invite(guests, &mut self.roster, ledger.checkpoint);
     }
 
     /// Loading a silent member's vnodes takes about as long as waiting to be sure of it, so the two overlap.
-    fn review_suspects(&mut self, now: Instant, ledger: &Ledger) {
+    fn review_suspects(&mut self, now: Instant, ledger: &PoolLedger) {
         let is_silent = |known| self.roster.is_fading(now, known, SUSPECT_SHARE);
         let silent = ledger.members.workers.iter().filter(|it| self.roster.process(it).is_some_and(is_silent));
         let mut suspects: BTreeSet<Name> = silent.map(|it| it.name.clone()).collect();

@@ -1,4 +1,4 @@
-//! Every worker that this leader has heard from, member or not. None of it is durable: workers say it all again.
+//! Every worker of one pool that this leader has heard from, member or not. None of it is durable: workers say it all again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -8,7 +8,7 @@ use freshet_protocol::{Epoch, Name, Peer};
 use tokio::time::Instant;
 
 use super::slow::Speed;
-use crate::log::{Checkpoint, Ledger, Members};
+use crate::log::{Checkpoint, Members, PoolLedger};
 
 /// A worker that failed again is kept out for this long, doubled each further time, so that flapping costs little.
 const BAN_MIN: Duration = Duration::from_secs(2);
@@ -128,6 +128,11 @@ impl Roster {
         self.iter().filter(|known| self.is_alive(now, known)).count()
     }
 
+    /// Whether no worker has been heard from for this long.
+    pub fn is_deserted(&self, now: Instant, long: Duration) -> bool {
+        now - self.iter().map(|known| known.heard).fold(self.made, Instant::max) > long
+    }
+
     /// Refuses a second live process of one name.
     pub fn hello(&mut self, now: Instant, peer: Peer, identity: Identity, progress: Progress) -> bool {
         let before = self.workers.get(&identity.name);
@@ -155,6 +160,11 @@ impl Roster {
         self.names.insert(peer, known.identity.name.clone());
         self.workers.insert(known.identity.name.clone(), known);
         true
+    }
+
+    /// Whether the connection is that of one of these workers.
+    pub fn knows(&self, peer: &Peer) -> bool {
+        self.names.contains_key(peer)
     }
 
     pub fn heard_from(&mut self, now: Instant, peer: &Peer) -> Option<&mut Known> {
@@ -241,8 +251,8 @@ impl Roster {
     }
 
     /// The checkpoint at this epoch, if every member has written its part.
-    pub fn checkpoint(&self, epoch: Epoch, ledger: &Ledger) -> Option<Checkpoint> {
-        let members = &ledger.members;
+    pub fn checkpoint(&self, epoch: Epoch, ledger: &PoolLedger) -> Option<Checkpoint> {
+        let members = ledger.members;
         let saved = self.progress(members).map(|progress| progress?.saved.filter(|saved| saved.epoch == epoch));
         let saved: Vec<_> = saved.collect::<Option<_>>()?;
         Some(Checkpoint {

@@ -6,7 +6,7 @@ use freshet_placement::{Candidate, place};
 use freshet_protocol::control::Identity;
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::{Cause, Rebalance};
-use freshet_protocol::{Name, Owners, Vnode};
+use freshet_protocol::{Generation, Name, Owners, Vnode};
 use tokio::time::Instant;
 
 use super::traffic::Traffic;
@@ -93,7 +93,13 @@ impl Target {
     }
 
     /// The rebalances still lack their bytes and duration.
-    pub fn into_members(self, before: &Members, start: &Checkpoint, traffic: &Traffic) -> (Members, Vec<Rebalance>) {
+    pub fn into_members(
+        self,
+        generation: Generation,
+        before: &Members,
+        start: &Checkpoint,
+        traffic: &Traffic,
+    ) -> (Members, Vec<Rebalance>) {
         let mut moved: BTreeMap<&Name, u16> = BTreeMap::new();
         for (_, from, to) in self.moves(before) {
             let names = from.map(|from| &from.name).filter(|name| **name != to.name).into_iter().chain([&to.name]);
@@ -111,7 +117,7 @@ impl Target {
         let stopped = self.newly_stopped.iter().chain(&before.stopped).map(|failure| (failure.view, failure.clone()));
         let routing = traffic.routing(&machines(&self.workers));
         let members = Members {
-            generation: before.generation.next(),
+            generation,
             routing,
             topology: routing.topology(&machines(&self.workers)),
             workers: self.workers,

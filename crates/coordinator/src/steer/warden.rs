@@ -11,7 +11,7 @@ use freshet_protocol::{Generation, ViewId};
 use tokio::time::Instant;
 
 use super::{Known, Roster};
-use crate::log::{Ledger, Members};
+use crate::log::{Members, PoolLedger};
 
 /// Batches are withheld from a worker that has used this share of its memory budget.
 const MEMORY_SHARE_MAX: f64 = 0.9;
@@ -43,10 +43,10 @@ impl Warden {
     }
 
     /// The views that this generation can't go on with.
-    pub fn review(&mut self, now: Instant, roster: &Roster, ledger: &Ledger) -> Vec<Failure> {
-        let members = &ledger.members;
+    pub fn review(&mut self, now: Instant, roster: &Roster, ledger: &PoolLedger) -> Vec<Failure> {
+        let members = ledger.members;
         // During a build the culprit is most likely a new view, with which nothing is lost.
-        let is_excused = ledger.build.is_none() && self.had(now, 2 * members.workers.len(), RESTART_WAIT_MAX);
+        let is_excused = !ledger.is_building() && self.had(now, 2 * members.workers.len(), RESTART_WAIT_MAX);
         let mut stopped = Vec::from_iter(self.hog(now, roster, members).map(Failure::out_of_memory));
         for fault in roster.progress(members).filter_map(|progress| progress?.fault.as_ref()) {
             match fault {

@@ -124,7 +124,11 @@ impl World {
     pub fn next_generation(&mut self) {
         self.generation = self.generation.next();
         let addresses = (0..WORKERS).map(|worker| worker.to_string().into()).collect();
-        self.notify(Notice::Members { generation: self.generation, addresses });
+        self.notify(Notice::Members {
+            pool: freshet_protocol::DEFAULT_POOL.into(),
+            generation: self.generation,
+            addresses,
+        });
     }
 
     /// View `v` changes in about one epoch of `v + 1`, and often back to what it was.

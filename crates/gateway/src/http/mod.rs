@@ -60,7 +60,13 @@ fn routes(gateway: Gateway, options: &Options) -> Router {
 }
 
 async fn placement(State(gateway): State<Gateway>) -> Result<Json<Value>> {
-    let placement = gateway.uplink.cluster().placement.clone().filter(|placement| !placement.names.is_empty());
+    let placement = gateway
+        .uplink
+        .cluster()
+        .placements
+        .get(freshet_protocol::DEFAULT_POOL)
+        .cloned()
+        .filter(|placement| !placement.names.is_empty());
     let placement = placement.ok_or_else(|| Error::unavailable("no vnodes have been placed yet"))?;
     let owners: Vec<&str> = placement.owners.iter().map(|rank| &*placement.names[rank.index()]).collect();
     Ok(Json(json!({"epoch": placement.epoch, "owners": owners})))

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_delivery::Version;
 use freshet_plan::Catalog;
-use freshet_protocol::gateway::{BuildChange, TableRules, Verdict};
+use freshet_protocol::gateway::{BuildChange, PoolRules, TableRules, Verdict};
 use freshet_protocol::{CatalogVersion, Epoch, ViewId};
 use freshet_sql::Statement;
 use freshet_store::Block;
@@ -59,7 +59,13 @@ impl Gateway {
                 continue;
             }
             let hint = "The change may or may not have been made. Look first, or use IF NOT EXISTS and IF EXISTS.";
-            match self.uplink.alter(base, catalog, tables, build).await.map_err(|why| Error::from(why).hint(hint))? {
+            let pools = PoolRules::default_only(Default::default(), &build);
+            match self
+                .uplink
+                .alter(base, catalog, tables, build, pools)
+                .await
+                .map_err(|why| Error::from(why).hint(hint))?
+            {
                 // A DROP may start a build too, but nothing waits for that.
                 Verdict::Applied(_) if starts && builds => return Ok(self.built(version).await),
                 Verdict::Applied(epoch) => {

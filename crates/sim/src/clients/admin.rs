@@ -78,7 +78,8 @@ async fn alter(
     let mut views = world.recorder.history().catalogs.get(&base)?.views.clone();
     let build = change(&mut views, newest);
     let catalog = Catalog { views };
-    let verdict = uplink.alter(base, Block::pack(&encode(&catalog)), TABLES.into(), build.clone()).await;
+    let pools = freshet_protocol::gateway::PoolRules::default_only(Default::default(), &build);
+    let verdict = uplink.alter(base, Block::pack(&encode(&catalog)), TABLES.into(), build.clone(), pools).await;
     tracing::debug!(%version, ?catalog, ?build, ?verdict);
     matches!(verdict, Ok(Verdict::Applied(_))).then(|| world.recorder.history().saw_catalog(version, &catalog))
 }

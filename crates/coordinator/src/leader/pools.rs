@@ -1,0 +1,148 @@
+//! Which pools there are, and what they decide together.
+//!
+//! A pool is opened when its first worker calls, and closed once it has neither workers nor views. One that falls too
+//! far behind begins again with its views stopped, so that the log need not be kept for it.
+
+use std::time::Duration;
+
+use freshet_protocol::control::Report;
+use freshet_protocol::results::Failure;
+use freshet_protocol::{DEFAULT_POOL, Name, Peer};
+use tokio::time::Instant;
+
+use super::Leader;
+use super::workers::Pool;
+use crate::log::{PoolRecord, Record};
+
+/// A pool without views is closed after its last worker has been away for this long.
+const CLOSE_AFTER: Duration = Duration::from_secs(10);
+
+impl Leader {
+    /// Whether the sender is welcome. The first worker of a pool is not: it calls again, and by then the pool is open.
+    pub(super) fn report(&mut self, now: Instant, peer: &Peer, report: Report) -> bool {
+        let Report::Hello(identity, _) = &report else {
+            let pool = self.pools.values_mut().find(|pool| pool.steering.roster.knows(peer));
+            return pool.is_some_and(|pool| pool.report(now, &self.ledger.pool(&pool.name), peer, report));
+        };
+        let (worker, own) = (identity.name.clone(), identity.pool.clone());
+        let has_namesake = self.pools.values().filter(|pool| pool.name != own).any(|pool| {
+            let roster = &pool.steering.roster;
+            roster.get(&worker).is_some_and(|known| roster.is_alive(now, known))
+        });
+        let Some(pool) = self.pools.get_mut(&own) else {
+            self.unopened.insert(own);
+            return false;
+        };
+        let is_welcome = !has_namesake && pool.report(now, &self.ledger.pool(&own), peer, report);
+        if !is_welcome {
+            self.problem = Some(format!("two running workers are named {worker}; rename one"));
+        }
+        is_welcome
+    }
+
+    pub(super) fn default_pool(&self) -> &Pool {
+        &self.pools[DEFAULT_POOL]
+    }
+
+    /// Sums up every pool's reports, and sends each the epochs that it can take.
+    pub(super) fn observe(&mut self, now: Instant) {
+        for pool in self.pools.values_mut() {
+            let ledger = self.ledger.pool(&pool.name);
+            pool.observe(now, &ledger);
+            pool.dispatch(&ledger);
+        }
+        let building = || self.pools.values().filter(|pool| self.ledger.pool(&pool.name).is_building());
+        let built = building().map(|pool| pool.admission.computed()).min();
+        self.sealer.builder.observe(now, built.unwrap_or(self.ledger.sealed().epoch));
+        self.sealer.builder.short_of_memory = building().any(|pool| pool.admission.short_of_memory.is_some());
+
+        let replicates = |pool: &&Pool| self.ledger.rules_of(&pool.name).is_some_and(|rules| rules.replicates);
+        let replicas = self.pools.values().filter(replicates);
+        self.sealer.replica_computed = replicas.map(|pool| pool.admission.computed()).max().unwrap_or_default();
+    }
+
+    /// The pool that holds producers back the most, among those that may.
+    pub(super) fn strictest_pool(&self, now: Instant) -> &Pool {
+        let holds_back =
+            |pool: &&Pool| self.ledger.has_views(&pool.name) && self.ledger.settings_of(&pool.name).backpressure;
+        let pools = std::iter::once(self.default_pool()).chain(self.pools.values().filter(holds_back));
+        pools.min_by_key(|pool| pool.admission.room(now)).expect("there is a default pool")
+    }
+
+    /// The pools' records for the next entry. `may_reopen` is false if that entry changes the catalog.
+    pub(super) fn steer_pools(&mut self, now: Instant, may_reopen: bool) -> Vec<Record> {
+        let opened = std::mem::take(&mut self.unopened).into_iter().filter(|name| !self.ledger.is_open(name));
+        let mut records: Vec<_> = opened.map(|name| Record::Pool(name, PoolRecord::Opened(Vec::new()))).collect();
+        let mut unused = self.ledger.generation.next();
+        for name in self.pools.keys().cloned().collect::<Vec<_>>() {
+            if may_reopen && let Some(record) = self.close_or_reopen(now, &name) {
+                records.push(Record::Pool(name, record));
+                continue;
+            }
+            let pool = self.pools.get_mut(&name).expect("it was just listed");
+            for record in pool.steering.decide(now, &self.ledger.pool(&name), &pool.admission, unused) {
+                if matches!(record, PoolRecord::Members(_)) {
+                    unused = unused.next();
+                }
+                pool.proposed(&record);
+                records.push(Record::Pool(name.clone(), record));
+            }
+        }
+        records
+    }
+
+    fn close_or_reopen(&self, now: Instant, name: &Name) -> Option<PoolRecord> {
+        if **name == *DEFAULT_POOL {
+            return None;
+        }
+        let (pool, ledger) = (&self.pools[name], self.ledger.pool(name));
+        // The checkpoint that the pool would begin from must not be of a time when it had views that are now gone.
+        let fork = self.ledger.default_pool.checkpoint.epoch;
+        if fork < ledger.state.emptied {
+            return None;
+        }
+        if !self.ledger.has_views(name) && pool.steering.roster.is_deserted(now, CLOSE_AFTER) {
+            return Some(PoolRecord::Closed);
+        }
+        let settings = self.ledger.settings_of(name);
+        let computed = pool.admission.computed();
+        let waiting = self.ledger.epochs_after(computed).next()?;
+        let is_lost = self.ledger.sealed().time.since(waiting.time) > settings.max_lag;
+        // A new leader must hear from the workers before it can know how far they have come.
+        let is_known = now - self.leading_since > CLOSE_AFTER;
+        if settings.backpressure && self.ledger.has_views(name) || !is_lost || !is_known || fork <= computed {
+            return None;
+        }
+        tracing::warn!(pool = %name, max_lag = ?settings.max_lag, "a pool is too far behind; stopping its views");
+        let message = format!("pool {name} fell further behind than its max_lag of {:?}", settings.max_lag);
+        let views = self.ledger.rules_of(name).into_iter().flat_map(|rules| rules.views.iter());
+        Some(PoolRecord::Opened(views.map(|view| Failure::stopped(view, "pool_too_far_behind", &message)).collect()))
+    }
+
+    /// Carries out a pool's record that has become durable.
+    pub(super) fn pool_committed(&mut self, now: Instant, name: &Name, record: &PoolRecord) {
+        let before = match record {
+            PoolRecord::Opened(_) => {
+                tracing::info!(pool = %name, "opened a pool");
+                let pool = Pool::new(name.clone(), &self.config, now, self.term, &self.ledger.pool(name));
+                self.pools.insert(name.clone(), pool)
+            }
+            PoolRecord::Closed => {
+                tracing::info!(pool = %name, "closed a pool");
+                self.pools.remove(name)
+            }
+            _ => {
+                let pool = self.pools.get_mut(name).expect("only an open pool has records");
+                pool.committed(now, &self.ledger.pool(name), record);
+                None
+            }
+        };
+        // Its workers are hung up on, and enroll again when they call back.
+        if let Some(before) = before {
+            self.hang_ups.extend(before.steering.roster.iter().filter_map(|known| known.peer.clone()));
+        }
+        if matches!(record, PoolRecord::Members(_)) {
+            self.announce_members(name, &self.gateways.iter().cloned().collect::<Vec<_>>());
+        }
+    }
+}
