@@ -4,7 +4,6 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use freshet_client::{Client, Epoch, Error, Format, Producer, Row};
-use freshet_tidewater::{Share, View};
 use futures::{StreamExt, stream};
 use indicatif::{HumanCount, ProgressBar};
 use tokio::{
@@ -14,17 +13,17 @@ use tokio::{
 };
 
 use crate::{
-    Options, Record, Shard,
+    Checks, Options, Record, Shard,
     meter::Meter,
     pace::{Pace, Rendezvous, SHARDS_TABLE},
     producers::Lane,
     record::{NEVER, Observed, Sent},
     schedule,
+    source::Source,
     subscribers::Subscribers,
-    workload::{self, Workload},
+    workload,
 };
 
-const INITIAL_BATCH_ROWS: usize = 100_000;
 const SAMPLE_PAUSE: Duration = Duration::from_secs(1);
 const SELECTS_AT_ONCE: usize = 16;
 
@@ -32,27 +31,24 @@ const SELECTS_AT_ONCE: usize = 16;
 ///
 /// With `replace`, tables of the same names are dropped first, and all that reads them.
 pub async fn set_up(client: &Client, options: &Options, replace: bool) -> Result<Duration> {
-    let workload = workload::choose(options)?;
-    let tables = workload.tables();
+    let source = Source::open(options)?;
     client.status().await?;
     if replace {
-        let create = workload.create_tables();
-        let names = create.lines().filter_map(|statement| statement.split(' ').nth(2)).chain([SHARDS_TABLE]);
+        let tables = source.table_names()?;
+        let names = tables.iter().map(String::as_str).chain([SHARDS_TABLE]);
         client.sql(&names.map(|name| format!("DROP TABLE IF EXISTS {name} CASCADE;")).collect::<String>()).await?;
     }
-    let created = client.sql(&workload.create_tables()).await;
+    let created = client.sql(&source.create_tables()).await;
     created.context("can't create the tables (--replace drops those of an earlier run)")?;
     let began = Instant::now();
-    let views: String = workload.views().iter().map(View::create).collect();
-    client.sql(&[workload.create_building_blocks(false), &views].concat()).await.context("can't create the views")?;
+    client.sql(&source.create_views()).await.context("can't create the views")?;
     let creation = began.elapsed();
 
     let mut producer = Producer::new(client.clone(), unique_name());
     let mut loaded = 0;
-    for (&table, rows) in tables.iter().enumerate().filter_map(|(n, table)| Some((table, workload.initial_rows(n)?))) {
-        for first in (0..rows.num_rows()).step_by(INITIAL_BATCH_ROWS) {
-            let rows = rows.slice(first, INITIAL_BATCH_ROWS.min(rows.num_rows() - first));
-            loaded = producer.send(&workload::encode(table, &rows, Format::Arrow)).await?.epoch;
+    for (index, table) in source.tables(client).await?.iter().enumerate() {
+        for rows in source.initial_rows(index, table)? {
+            loaded = producer.send(&workload::encode(&table.name, &rows?, Format::Arrow)).await?.epoch;
         }
     }
     wait_until_visible(client, loaded).await;
@@ -64,13 +60,15 @@ pub async fn drive(
     client: &Client,
     options: &Options,
     shard: Shard,
+    checks: &Checks,
     progress: &ProgressBar,
     started: oneshot::Sender<Instant>,
 ) -> Result<Record> {
-    let (workload, run) = (workload::choose(options)?, unique_name());
+    let (source, run) = (Source::open(options)?, unique_name());
     progress.set_message("connecting");
     let mut rendezvous = if shard.count > 1 { Some(Rendezvous::open(client, shard, &run).await?) } else { None };
-    let subscribers = Subscribers::connect(client, options, &workload.views(), shard).await?;
+    let tables = source.tables(client).await?;
+    let subscribers = Subscribers::connect(client, options, &source.shown_views(), shard).await?;
     let agreed = match &mut rendezvous {
         Some(rendezvous) => Some(rendezvous.agree_on_start().await?),
         None => None,
@@ -80,14 +78,31 @@ pub async fn drive(
     subscribers.start_clock(start);
     let _ = started.send(start);
 
-    let lanes = shard.part_of(options.producers.get()).count() * workload.tables().len();
-    let pace = Arc::new(Pace::new(lanes, options.per_minute(), shard));
+    let pace = Arc::new(Pace::new(shard.part_of(options.producers.get()).count() * tables.len(), options, shard));
+    let mut lanes = Vec::new();
+    for producer in shard.part_of(options.producers.get()) {
+        let client = Arc::new(client.preferring(producer as usize));
+        for (table_index, table) in tables.iter().enumerate() {
+            lanes.push(Lane {
+                index: lanes.len(),
+                table_index,
+                table: table.clone(),
+                producer,
+                name: format!("{run}-{producer}-{table_index}"),
+                client: client.clone(),
+                reader: source.reader(table_index, table, producer, options, shard)?,
+                options: options.clone(),
+                pace: pace.clone(),
+                start,
+            });
+        }
+    }
     let load = async {
         let others = async {
             let Some(rendezvous) = &mut rendezvous else { return Ok(0) };
             rendezvous.keep_pace(&pace).await
         };
-        let (sent, last) = tokio::try_join!(produce(client, options, &workload, shard, &pace, start, &run), others)?;
+        let (sent, last) = tokio::try_join!(produce(lanes), others)?;
         let last = sent.iter().map(|batch| batch.epoch).filter(|&epoch| epoch != NEVER).fold(last, Epoch::max);
         timeout(options.grace, wait_until_visible(client, last)).await.context("the last epoch was never computed")?;
         let elapsed_ms = start.elapsed().as_millis() as u64;
@@ -104,40 +119,14 @@ pub async fn drive(
         sleep(SAMPLE_PAUSE).await;
         meter.sample(start.elapsed().as_millis() as u64).await;
         progress.set_message("reading the answers");
-        let answers = read_answers(client, &workload.views(), last).await;
-        cluster = Some(Observed { elapsed_ms, readings: meter.readings, answers });
+        let answers = read_answers(client, source.views_to_read(options, checks), source.answer_rows_max(), last).await;
+        cluster = Some(Observed { views: source.view_count(), elapsed_ms, readings: meter.readings, answers });
     }
     Ok(Record { options: options.clone(), shard, sent, audience, cluster, marks: Vec::new() })
 }
 
-async fn produce(
-    client: &Client,
-    options: &Options,
-    workload: &Arc<dyn Workload>,
-    shard: Shard,
-    pace: &Arc<Pace>,
-    start: Instant,
-    run: &str,
-) -> Result<Vec<Sent>> {
-    let mut lanes = JoinSet::new();
-    let count = options.producers.get();
-    for producer in shard.part_of(count) {
-        let client = Arc::new(client.preferring(producer as usize));
-        for table in 0..workload.tables().len() {
-            let lane = Lane {
-                index: lanes.len(),
-                table,
-                share: Share { index: producer, count },
-                name: format!("{run}-{producer}-{table}"),
-                client: client.clone(),
-                workload: workload.clone(),
-                options: options.clone(),
-                pace: pace.clone(),
-                start,
-            };
-            lanes.spawn(lane.run());
-        }
-    }
+async fn produce(lanes: Vec<Lane>) -> Result<Vec<Sent>> {
+    let mut lanes: JoinSet<_> = lanes.into_iter().map(Lane::run).collect();
     let mut sent = Vec::new();
     while let Some(outcome) = lanes.join_next().await {
         sent.extend(outcome??);
@@ -176,17 +165,26 @@ async fn wait_until_visible(client: &Client, epoch: Epoch) {
     }
 }
 
-async fn read_answers(client: &Client, views: &[View], last: Epoch) -> BTreeMap<String, Result<Vec<Row>, String>> {
+/// Reads the views at the last epoch. Those with more than `rows_max` rows are left out.
+async fn read_answers(
+    client: &Client,
+    views: Vec<String>,
+    rows_max: Option<usize>,
+    last: Epoch,
+) -> BTreeMap<String, Result<Vec<Row>, String>> {
+    let limit = rows_max.map_or(String::new(), |rows| format!(" LIMIT {}", rows + 1));
     let read = async |name: String| {
         let mut attempts = 0..30;
         loop {
-            match client.select(&format!("SELECT * FROM {name}"), last).await {
+            match client.select(&format!("SELECT * FROM \"{name}\"{limit}"), last).await {
                 Err(Error::Unavailable { .. }) if attempts.next().is_some() => sleep(SAMPLE_PAUSE).await,
-                answer => return (name, answer.map(|reply| reply.rows).map_err(|error| error.to_string())),
+                Ok(reply) if rows_max.is_some_and(|rows| reply.rows.len() > rows) => return None,
+                answer => return Some((name, answer.map(|reply| reply.rows).map_err(|error| error.to_string()))),
             }
         }
     };
-    stream::iter(views).map(|view| read(view.name.clone())).buffer_unordered(SELECTS_AT_ONCE).collect().await
+    let answers = stream::iter(views).map(read).buffer_unordered(SELECTS_AT_ONCE);
+    answers.filter_map(std::future::ready).collect().await
 }
 
 /// A producer's name that no earlier run has used.

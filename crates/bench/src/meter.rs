@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use freshet_client::{Client, Rebalance, Status, Usage};
+use freshet_client::{Client, Epoch, Rebalance, Status, Usage};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -40,6 +40,8 @@ pub struct Sample {
     pub at_ms: u64,
     pub state: String,
     pub lag_ms: u64,
+    pub visible_epoch: Epoch,
+    pub state_bytes: u64,
     pub ingested_rows: u64,
     pub cpu_ms: u64,
     pub worker_memory_bytes: u64,
@@ -87,6 +89,8 @@ impl Meter {
             at_ms,
             state: newest.state.clone(),
             lag_ms: newest.lag_ms,
+            visible_epoch: newest.visible_epoch,
+            state_bytes: readings.state_bytes,
             ingested_rows: newest.ingested_rows.saturating_sub(self.baseline.ingested_rows),
             cpu_ms: readings.processes.values().map(|account| account.used.cpu_ms).sum(),
             worker_memory_bytes: live_workers.map(|worker| worker.usage.memory_bytes).sum(),

@@ -2,6 +2,7 @@
 
 use std::{
     num::{NonZeroU64, NonZeroUsize},
+    path::PathBuf,
     str::FromStr,
     time::Duration,
 };
@@ -10,21 +11,33 @@ use anyhow::{Context, Result, ensure};
 use freshet_client::Format;
 use serde::{Deserialize, Serialize};
 
+use crate::{folder::Folder, schedule};
+
+/// Enough for a table that changes five times a second to keep all its changes, if the events span two minutes.
+const DEFAULT_STEPS: u64 = 600;
+
 #[derive(clap::Parser, Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[command(about = None, next_help_heading = "Load")]
 pub struct Options {
     /// The views: standard, core, families-N, bounded, bi or nexmark-qN
     #[arg(long, default_value = "standard")]
     pub mix: String,
+    /// In place of a mix, a folder with schema.sql, views.sql and Parquet files under data/
+    #[arg(long, value_name = "DIR", conflicts_with_all = ["mix", "hot_share"])]
+    pub workload: Option<PathBuf>,
     /// Events a second, on a fixed schedule; or `max`, for as many as the cluster takes
     #[arg(long, default_value = "100k")]
     pub rate: Rate,
-    /// How long a fixed rate is kept up
-    #[arg(long, default_value = "1m", value_parser = humantime::parse_duration)]
-    pub duration: Duration,
-    /// How many events `--rate max` sends
-    #[arg(long, default_value = "60M", value_parser = count)]
-    pub events: u64,
+    /// How long a fixed rate is kept up [default: a minute, or to the end of a --workload]
+    #[arg(long, value_parser = humantime::parse_duration)]
+    pub duration: Option<Duration>,
+    /// How many events `--rate max` sends [default: 60M, or all of a --workload]
+    #[arg(long, value_parser = count)]
+    pub events: Option<u64>,
+    /// `--rate max` sends a --workload in steps of this many events, and changes to a keyed table that are in different
+    /// steps never share an epoch. 0 lets them [default: the folder's own setting, or a 600th of the events]
+    #[arg(long, value_name = "EVENTS", value_parser = count, requires = "workload")]
+    pub step: Option<u64>,
     /// Begin with this load, such as 5M:10m, and abandon what is still unsent at its end
     #[arg(long, value_name = "RATE:DURATION")]
     pub overload: Option<Overload>,
@@ -80,10 +93,36 @@ pub struct Shard {
 }
 
 impl Options {
+    /// Fills in what depends on the `--workload` folder, if there is one.
+    pub fn fit_to_workload(&mut self) -> Result<()> {
+        let Some(path) = &self.workload else { return Ok(()) };
+        let folder = Folder::open(path)?;
+        let available = folder.events();
+        let events = *self.events.get_or_insert(available);
+        match self.rate {
+            Rate::Max => self.step = self.step.or(folder.step()).or(Some(events.div_ceil(DEFAULT_STEPS))),
+            Rate::PerSecond(_) => self.step = None,
+        }
+        let needed = schedule::phases(self).last().map_or(0, |phase| phase.events.end);
+        ensure!(needed <= available, "the run needs {needed} events, and {} has {available}", folder.path().display());
+        Ok(())
+    }
+
+    /// How many events the run sends after any overload.
+    pub fn event_count(&self) -> u64 {
+        match (self.rate, self.duration, self.events) {
+            (Rate::PerSecond(rate), Some(duration), _) => (duration.as_secs_f64() * rate as f64) as u64,
+            (_, _, Some(events)) => events,
+            (Rate::PerSecond(rate), None, None) => rate * 60,
+            (Rate::Max, _, None) => 60_000_000,
+        }
+    }
+
+    /// How many events make a minute of event time.
     pub fn per_minute(&self) -> u64 {
         let by_rate = match self.rate {
             Rate::PerSecond(rate) => rate,
-            Rate::Max => self.events.div_ceil(60),
+            Rate::Max => self.event_count().div_ceil(60),
         };
         self.per_minute.unwrap_or(by_rate).max(1)
     }

@@ -3,6 +3,10 @@
 //! A lane's *frontier* is its first event that is not acknowledged. No lane sends further than a fixed lead beyond the
 //! least frontier. Shards learn each other's frontiers through a table in the cluster, which also gives them a common
 //! start. What they read there is old, and so errs on the safe side.
+//!
+//! At full speed an epoch would hold many changes of one key, of which the cluster computes only the last. To keep that
+//! work in the run, a workload may go in *steps*: a keyed table's lane begins a step only once the step before it is
+//! acknowledged, and so the two are in different epochs.
 
 use std::{
     sync::atomic::{AtomicU64, Ordering::SeqCst},
@@ -13,29 +17,34 @@ use anyhow::Result;
 use freshet_client::{Batch, Client, Epoch, Error, Format, Producer};
 use tokio::time::{Instant, sleep};
 
-use crate::Shard;
+use crate::{Options, Shard};
 
 pub const SHARDS_TABLE: &str = "bench_shards";
 /// The frontier of a lane that has nothing left to send.
 pub const FINISHED: u64 = i64::MAX as u64;
 /// The watermark trails by 15 minutes of event time, and events are up to ten seconds out of order.
 const LEAD_MINUTES: u64 = 14;
+/// In a run that goes in steps, how many may be under way. With one, the cluster would wait for the slowest lane.
+const LEAD_STEPS: u64 = 3;
 const EXCHANGE_PAUSE: Duration = Duration::from_millis(250);
 /// From when the last shard is ready to the start: time for all to learn of it.
 const COUNTDOWN: Duration = Duration::from_secs(3);
 
 pub struct Pace {
     lead: u64,
+    /// The events in a step, if the run goes in steps.
+    step: Option<u64>,
     /// One for each lane of this shard.
     frontiers: Vec<AtomicU64>,
     others: AtomicU64,
 }
 
 impl Pace {
-    pub fn new(lanes: usize, per_minute: u64, shard: Shard) -> Pace {
+    pub fn new(lanes: usize, options: &Options, shard: Shard) -> Pace {
         let others = if shard.count == 1 { FINISHED } else { 0 };
         let frontiers = (0..lanes).map(|_| 0.into()).collect();
-        Pace { lead: per_minute * LEAD_MINUTES, frontiers, others: others.into() }
+        let step = options.step.filter(|&events| events > 0);
+        Pace { lead: options.per_minute() * LEAD_MINUTES, step, frontiers, others: others.into() }
     }
 
     pub fn advance(&self, lane: usize, frontier: u64) {
@@ -47,9 +56,13 @@ impl Pace {
         self.frontiers.iter().map(|frontier| frontier.load(SeqCst)).min().unwrap_or(FINISHED)
     }
 
-    /// The first event that may not be sent yet.
-    pub fn limit(&self) -> u64 {
-        self.frontier().min(self.others.load(SeqCst)) + self.lead
+    /// The first event that a lane may not send yet.
+    pub fn limit(&self, lane: usize, is_keyed: bool) -> u64 {
+        let limit = self.frontier().min(self.others.load(SeqCst)) + self.lead;
+        let Some(step) = self.step else { return limit };
+        let limit = limit.next_multiple_of(step);
+        let limit = limit.min((self.frontier() / step + LEAD_STEPS) * step);
+        if is_keyed { limit.min((self.frontiers[lane].load(SeqCst) / step + 1) * step) } else { limit }
     }
 }
 
@@ -116,5 +129,22 @@ impl Rendezvous {
             [count, ready_ms, frontier] if count == self.shard.count => Some((reply.epoch, ready_ms, frontier)),
             _ => None,
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_keyed_table_begins_a_step_only_when_the_last_is_acknowledged() {
+        let pace = Pace::new(2, &Options { step: Some(100), ..Options::default() }, Shard::ONLY);
+        let limits = || [pace.limit(0, true), pace.limit(1, false)];
+        assert_eq!(limits(), [100, 300]);
+        pace.advance(0, 99);
+        pace.advance(1, 300);
+        assert_eq!(limits(), [100, 300]);
+        pace.advance(0, 100);
+        assert_eq!(limits(), [200, 400]);
     }
 }

@@ -8,33 +8,37 @@ use std::{collections::VecDeque, ops::Range, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use freshet_client::{Batch, Client, Error};
-use freshet_tidewater::Share;
 use tokio::{
     task::{JoinSet, spawn_blocking},
     time::{Instant, sleep, sleep_until},
 };
 
 use crate::{
-    Options,
+    Options, Rate,
     pace::{FINISHED, Pace},
     record::{NEVER, Sent},
     schedule::{self, Phase},
-    workload::{self, Workload},
+    source::{Reader, Table},
+    workload,
 };
 
 /// Events that one batch may cover, for each producer. It keeps an NDJSON body far below the gateway's limit.
 const BATCH_EVENTS_MAX: u64 = 100_000;
+/// How often a lane at full speed looks whether the others have caught up with it.
+const FULL_SPEED_TICK: Duration = Duration::from_millis(5);
 /// An attempt is given up after four times the lane's last wait, within these bounds.
 const PATIENCE: Range<Duration> = Duration::from_secs(2)..Duration::from_secs(30);
 
 pub struct Lane {
     pub index: usize,
-    pub table: usize,
-    pub share: Share,
+    /// The table's position in the workload.
+    pub table_index: usize,
+    pub table: Table,
+    pub producer: u64,
     /// Unique to the lane and the run.
     pub name: String,
     pub client: Arc<Client>,
-    pub workload: Arc<dyn Workload>,
+    pub reader: Reader,
     pub options: Options,
     pub pace: Arc<Pace>,
     pub start: Instant,
@@ -64,14 +68,14 @@ struct Window {
 
 impl Lane {
     pub async fn run(self) -> Result<Vec<Sent>> {
-        let ordered = self.workload.tables()[self.table].is_keyed;
+        let ordered = self.table.is_keyed;
         let size = self.options.in_flight.get();
         let free = (0..size).map(|name| Identity { name, seq: 1 }).collect();
         let mut window = Window { ordered, size, free, ..Window::default() };
         sleep_until(self.start).await;
         for phase in schedule::phases(&self.options) {
             let unsent = self.play(&phase, &mut window).await?;
-            window.sent.extend(self.abandon(&phase, unsent));
+            window.sent.extend(self.abandon(&phase, unsent).await?);
         }
         // A batch in flight may have been applied, so it can't be abandoned.
         while let Some(outcome) = window.attempts.join_next().await {
@@ -84,12 +88,13 @@ impl Lane {
 
     /// Returns the events that were not sent by the deadline.
     async fn play(&self, phase: &Phase, window: &mut Window) -> Result<Range<u64>> {
-        let mut ticks = tokio::time::interval(self.options.tick.max(Duration::from_millis(1)));
+        let tick = if phase.rate == Rate::Max { FULL_SPEED_TICK } else { self.options.tick };
+        let mut ticks = tokio::time::interval(tick.max(Duration::from_millis(1)));
         ticks.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
         let (mut next, mut due) = (phase.events.start, phase.events.start);
         while next < phase.events.end && self.start.elapsed() < phase.deadline {
             self.pace.advance(self.index, window.starts.front().copied().unwrap_or(next));
-            let end = due.min(self.pace.limit()).min(next + BATCH_EVENTS_MAX * self.share.count);
+            let end = due.min(self.pace.limit(self.index, window.ordered)).min(next + self.batch_events_max());
             if end > next && window.starts.len() + window.withheld < window.size {
                 self.send(phase, next..end, window).await?;
                 next = end;
@@ -105,12 +110,12 @@ impl Lane {
 
     async fn send(&self, phase: &Phase, events: Range<u64>, window: &mut Window) -> Result<()> {
         let mut sent = self.describe(phase, events.clone());
-        let (workload, table, share, format) = (self.workload.clone(), self.table, self.share, self.options.format);
+        let (reader, table, format) = (self.reader.clone(), self.table.name.clone(), self.options.format);
         let (rows, batch) = spawn_blocking(move || {
-            let rows = workload.rows(table, events, share);
-            (rows.num_rows(), workload::encode(workload.tables()[table], &rows, format))
+            let rows = reader.rows(events)?;
+            anyhow::Ok((rows.num_rows(), workload::encode(&table, &rows, format)))
         })
-        .await?;
+        .await??;
         if rows == 0 {
             return Ok(());
         }
@@ -137,20 +142,25 @@ impl Lane {
 
     fn describe(&self, phase: &Phase, events: Range<u64>) -> Sent {
         let due_ms = phase.due_ms(&events, self.start.elapsed());
-        Sent { table: self.table, producer: self.share.index, events, rows: 0, due_ms, epoch: NEVER, attempts: 0 }
+        Sent { table: self.table_index, producer: self.producer, events, rows: 0, due_ms, epoch: NEVER, attempts: 0 }
     }
 
     /// The batches that will never be sent. Their rows are estimated from the first, for there may be billions.
-    fn abandon(&self, phase: &Phase, events: Range<u64>) -> Vec<Sent> {
-        let step = BATCH_EVENTS_MAX * self.share.count;
+    async fn abandon(&self, phase: &Phase, events: Range<u64>) -> Result<Vec<Sent>> {
+        let step = self.batch_events_max();
         let piece = |start: u64| start..(start + step).min(events.end);
         let sample = piece(events.start);
-        let rows = self.workload.rows(self.table, sample.clone(), self.share).num_rows() as u64;
+        let (reader, sampled) = (self.reader.clone(), sample.clone());
+        let rows = spawn_blocking(move || reader.rows(sampled)).await??.num_rows() as u64;
         let batches = events.clone().step_by(step as usize).map(piece).map(|events| Sent {
             rows: rows * (events.end - events.start) / (sample.end - sample.start),
             ..self.describe(phase, events)
         });
-        batches.filter(|batch| batch.rows > 0).collect()
+        Ok(batches.filter(|batch| batch.rows > 0).collect())
+    }
+
+    fn batch_events_max(&self) -> u64 {
+        BATCH_EVENTS_MAX * self.options.producers.get()
     }
 }
 

@@ -86,10 +86,12 @@ pub struct Arrival {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Observed {
+    /// How many views the workload has.
+    pub views: usize,
     /// Until the last event was in the results.
     pub elapsed_ms: u64,
     pub readings: Readings,
-    /// Every view after the last event, or why it could not be read.
+    /// The views that were read after the last event: their rows, or why they could not be read.
     pub answers: BTreeMap<String, Result<Vec<Row>, String>>,
 }
 

@@ -5,12 +5,11 @@ use freshet_client::{Rebalance, Usage};
 use serde::Serialize;
 
 use crate::{
-    Options, Record,
+    Checks, Options, Record,
     freshness::{Freshness, Percentiles},
     meter::{Readings, Role, Sample},
     record::{Audience, NEVER, Resumptions, Sent},
     verify::{self, Input, Verdict},
-    workload,
 };
 
 /// A fault's figures cover the events due from a second before it until the next one, but no more than this.
@@ -49,6 +48,10 @@ pub struct FaultFigures {
 #[derive(Debug, Serialize)]
 pub struct Cost {
     pub events_per_cpu_second: f64,
+    /// The same for each tenth of the events. It falls if the cost grows with the history.
+    pub events_per_cpu_second_by_tenth: Vec<f64>,
+    pub state_bytes_per_event: f64,
+    pub written_bytes_per_event: f64,
     /// Sums over the processes; for memory, of their peaks.
     pub workers: Usage,
     pub gateways: Usage,
@@ -59,8 +62,8 @@ pub struct Cost {
 }
 
 impl Report {
-    /// Recomputes the answers of at most `views_max` views, or of as many as is feasible.
-    pub async fn judge(records: &[Record], views_max: Option<usize>) -> Result<Report> {
+    /// Works out the figures, and recomputes the answers as `checks` says.
+    pub async fn judge(records: &[Record], checks: &Checks) -> Result<Report> {
         let first =
             records.iter().find(|record| record.cluster.is_some()).context("the record of shard 0 is missing")?;
         let (options, cluster) = (&first.options, first.cluster.as_ref().expect("it was just found"));
@@ -77,7 +80,7 @@ impl Report {
             records.iter().flat_map(|record| &record.sent).partition(|batch| batch.epoch != NEVER);
         let audiences: Vec<&Audience> = records.iter().map(|record| &record.audience).collect();
         let input = Input::new(&acknowledged, options.producers.get());
-        let verdict = verify::judge(workload::choose(options)?, input, cluster, &audiences, views_max).await?;
+        let verdict = verify::judge(options, input, abandoned.is_empty(), cluster, &audiences, checks).await?;
 
         let arrivals = audiences.iter().flat_map(|audience| &audience.arrivals);
         let freshness = Freshness::new(records.iter().flat_map(|record| &record.sent), arrivals);
@@ -95,7 +98,7 @@ impl Report {
         audiences.iter().for_each(|audience| resumptions += audience.resumptions);
         Ok(Report {
             options: options.clone(),
-            views: cluster.answers.len(),
+            views: cluster.views,
             events,
             seconds: cluster.elapsed_ms as f64 / 1000.0,
             batches: acknowledged.len(),
@@ -108,7 +111,7 @@ impl Report {
             freshness_by_minute: by(60),
             freshness_by_second: by(1),
             faults: faults.collect(),
-            cost: Cost::new(&cluster.readings, events),
+            cost: Cost::new(&cluster.readings, &acknowledged),
             rebalances: cluster.readings.rebalances.clone(),
             samples: cluster.readings.samples.clone(),
             verdict,
@@ -117,14 +120,19 @@ impl Report {
 }
 
 impl Cost {
-    fn new(readings: &Readings, events: u64) -> Cost {
+    fn new(readings: &Readings, acknowledged: &[&Sent]) -> Cost {
+        let events: u64 = acknowledged.iter().map(|batch| batch.rows).sum();
         let of =
             |role| readings.processes.values().filter(move |account| account.role == role).map(|account| account.used);
         let [workers, gateways, coordinators] =
             [Role::Worker, Role::Gateway, Role::Coordinator].map(|role| sum(of(role)));
         let busiest = of(Role::Worker).map(|used| used.cpu_ms).max().unwrap_or(0);
+        let total = sum([workers, gateways, coordinators]);
         Cost {
-            events_per_cpu_second: events as f64 * 1000.0 / sum([workers, gateways, coordinators]).cpu_ms as f64,
+            events_per_cpu_second: events as f64 * 1000.0 / total.cpu_ms as f64,
+            events_per_cpu_second_by_tenth: by_tenth(&readings.samples, acknowledged),
+            state_bytes_per_event: readings.state_bytes as f64 / events as f64,
+            written_bytes_per_event: total.store_bytes_written as f64 / events as f64,
             workers,
             gateways,
             coordinators,
@@ -136,6 +144,29 @@ impl Cost {
     pub fn total(&self) -> Usage {
         sum([self.workers, self.gateways, self.coordinators])
     }
+}
+
+/// The events a CPU-second in each tenth of the events. Between two samples, events are taken to cost alike.
+fn by_tenth(samples: &[Sample], acknowledged: &[&Sent]) -> Vec<f64> {
+    let mut batches: Vec<_> = acknowledged.iter().map(|batch| (batch.epoch, batch.rows)).collect();
+    batches.sort_unstable();
+    let total = batches.iter().map(|&(_, rows)| rows).sum::<u64>() as f64;
+    let (mut batches, mut computed) = (batches.into_iter().peekable(), 0);
+    // How many events had been computed at each sample, and for how many milliseconds of CPU.
+    let mut points = vec![(0.0, 0.0)];
+    for sample in samples {
+        while let Some((_, rows)) = batches.next_if(|&(epoch, _)| epoch <= sample.visible_epoch) {
+            computed += rows;
+        }
+        points.push((computed as f64, sample.cpu_ms as f64));
+    }
+    let cpu_ms_at = |tenth: u32| {
+        let events = total * f64::from(tenth) / 10.0;
+        let pair = points.windows(2).find(|pair| pair[1].0 >= events && pair[1].0 > pair[0].0)?;
+        let [(events_before, cpu_before), (events_after, cpu_after)] = [pair[0], pair[1]];
+        Some(cpu_before + (cpu_after - cpu_before) * (events - events_before) / (events_after - events_before))
+    };
+    (0..10).map_while(|tenth| Some(total * 100.0 / (cpu_ms_at(tenth + 1)? - cpu_ms_at(tenth)?))).collect()
 }
 
 fn sum(usages: impl IntoIterator<Item = Usage>) -> Usage {

@@ -24,9 +24,10 @@ pub fn phases(options: &Options) -> Vec<Phase> {
         deadline: overload.duration,
     });
     let (first, start) = overload.as_ref().map_or((0, Duration::ZERO), |phase| (phase.events.end, phase.deadline));
-    let (count, deadline) = match options.rate {
-        Rate::PerSecond(rate) => (events_in(options.duration, rate), start + options.duration + options.grace),
-        Rate::Max => (options.events, Duration::MAX),
+    let count = options.event_count();
+    let deadline = match options.rate {
+        Rate::PerSecond(rate) => start + Duration::from_secs_f64(count as f64 / rate as f64) + options.grace,
+        Rate::Max => Duration::MAX,
     };
     overload.into_iter().chain([Phase { events: first..first + count, rate: options.rate, start, deadline }]).collect()
 }

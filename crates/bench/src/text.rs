@@ -26,7 +26,8 @@ impl Display for Report {
 
 impl Report {
     fn load(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let (mix, views, subscribers) = (&self.options.mix, self.views, self.options.subscribers);
+        let mix = self.options.workload.as_ref().map_or(self.options.mix.clone(), |path| path.display().to_string());
+        let (views, subscribers) = (self.views, self.options.subscribers);
         writeln!(f, "workload   {mix}: {views} views, {subscribers} subscribers, {:?} input", self.options.format)?;
         let (events, rate) = (HumanCount(self.events), HumanCount((self.events as f64 / self.seconds) as u64));
         write!(f, "load       {events} events in {:.1} s, {rate} a second; ", self.seconds)?;
@@ -72,11 +73,15 @@ impl Report {
     fn cost(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let (cost, total) = (&self.cost, self.cost.total());
         writeln!(f, "cost       {} events a CPU-second", HumanCount(cost.events_per_cpu_second as u64))?;
+        let tenths = cost.events_per_cpu_second_by_tenth.iter().map(|rate| format!(" {:.0}k", rate / 1000.0));
+        writeln!(f, "  by tenths  {}", tenths.collect::<String>())?;
         for (role, used) in [("workers", cost.workers), ("gateways", cost.gateways), ("coordinator", cost.coordinators)]
         {
             let (cpu, memory) = (used.cpu_ms as f64 / 1000.0, HumanBytes(used.memory_bytes));
             writeln!(f, "  {role:<12}{cpu:>8.1} CPU-s, {:.2} cores, {memory} at the peak", cpu / self.seconds)?;
         }
+        let (cpu, state) = (1e6 / cost.events_per_cpu_second, cost.state_bytes_per_event);
+        writeln!(f, "an event   {cpu:.2} µs, {state:.0} B of state, {:.0} B written", cost.written_bytes_per_event)?;
         let (imbalance, state) = (cost.worker_imbalance, HumanBytes(cost.state_bytes));
         writeln!(f, "workers    {state} of state; the busiest used {imbalance:.2} times the mean CPU")?;
         let (writes, reads) = (total.store_writes as f64 / self.seconds, total.store_reads as f64 / self.seconds);

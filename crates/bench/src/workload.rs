@@ -1,4 +1,4 @@
-//! What the benchmark needs to know of a workload.
+//! The workloads that are built in, whose rows are generated.
 
 use std::{ops::Range, sync::Arc};
 
@@ -47,13 +47,13 @@ pub fn choose(options: &Options) -> Result<Arc<dyn Workload>> {
     Ok(Arc::new(Tidewater { mix: options.mix.parse().map_err(|error| anyhow!("--mix: {error}"))?, fleet }))
 }
 
-pub fn encode(table: Table, rows: &RecordBatch, format: Format) -> Batch {
+pub fn encode(table: &str, rows: &RecordBatch, format: Format) -> Batch {
     let body = match format {
         Format::Arrow => to_arrow(rows),
         Format::Ndjson => to_ndjson(rows),
         Format::Csv => to_csv(rows),
     };
-    Batch::new(table.name, format, body)
+    Batch::new(table, format, body)
 }
 
 struct Tidewater {

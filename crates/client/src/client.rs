@@ -1,6 +1,7 @@
 //! Requests to a cluster's gateways. A client stays with one gateway until that fails it, and then turns to the next.
 
 use std::{
+    collections::BTreeMap,
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     time::Duration,
 };
@@ -99,6 +100,26 @@ impl Client {
     pub async fn placement(&self) -> Result<Placement, Error> {
         self.any_gateway(|| self.json(Method::GET, &["placement"], &[], |request| request.timeout(STATUS_TIMEOUT)))
             .await
+    }
+
+    /// The names of each table's key columns, by the table's name. An append-only table has none.
+    pub async fn primary_keys(&self) -> Result<BTreeMap<String, Vec<String>>, Error> {
+        #[derive(Deserialize)]
+        struct Catalog {
+            tables: Vec<Table>,
+        }
+        #[derive(Deserialize)]
+        struct Table {
+            name: String,
+            columns: Vec<Column>,
+            key: Option<Vec<usize>>,
+        }
+        let Catalog { tables } = self.any_gateway(|| self.json(Method::GET, &["catalog"], &[], |get| get)).await?;
+        let key_of = |Table { name, columns, key }| {
+            let key = key.into_iter().flatten().filter_map(|position| columns.get(position));
+            (name, key.map(|column| column.name.clone()).collect())
+        };
+        Ok(tables.into_iter().map(key_of).collect())
     }
 
     /// Asks a worker to hand over its vnodes and leave. Returns without waiting for that.

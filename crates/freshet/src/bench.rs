@@ -8,7 +8,7 @@ use std::{
 };
 
 use anyhow::{Result, bail, ensure};
-use freshet_bench::{Mark, Options, Record, Report, Shard};
+use freshet_bench::{Checks, Mark, Options, Record, Report, Shard};
 use freshet_client::Client;
 use freshet_launch::{Spawner, Step};
 use futures::future::try_join_all;
@@ -42,9 +42,6 @@ pub struct Flags {
     /// Run nothing, and report on the records of all shards of a run
     #[arg(long, num_args = 1.., value_name = "FILE", conflicts_with_all = ["shard", "spawn"])]
     merge: Vec<PathBuf>,
-    /// Recompute at most this many views with the batch engine; 0 checks none [default: as many as is feasible]
-    #[arg(long, value_name = "COUNT")]
-    verify_views: Option<usize>,
     /// Also write the report, with its series by the second, to this file
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
@@ -53,6 +50,8 @@ pub struct Flags {
     inherited: Option<Options>,
     #[command(flatten)]
     options: Options,
+    #[command(flatten)]
+    checks: Checks,
     #[command(flatten)]
     target: target::Flags,
 }
@@ -69,6 +68,7 @@ pub async fn run(mut flags: Flags) -> Result<()> {
         records.extend(read_json::<Vec<Record>>(path)?);
     }
     if flags.merge.is_empty() {
+        flags.options.fit_to_workload()?;
         records = flags.target.run(async |client, started| play(&flags, client, &progress, started).await).await?;
         let mark = |step: &Step| Mark { at_ms: step.at.as_millis() as u64, label: step.fault.to_string() };
         records[0].marks = flags.target.faults.iter().map(mark).collect();
@@ -79,7 +79,7 @@ pub async fn run(mut flags: Flags) -> Result<()> {
     }
     progress.set_message("checking the answers");
     let report = tokio::select! {
-        report = Report::judge(&records, flags.verify_views) => report?,
+        report = Report::judge(&records, &flags.checks) => report?,
         () = stop_requested()? => bail!("interrupted"),
     };
     drop(progress);
@@ -107,7 +107,7 @@ async fn play(
     let others = (1..shard.count).filter(|_| flags.shard.is_none());
     let others =
         others.map(|index| delegate(Shard { index, ..shard }, &flags.options, &client, &spawner, directory.path()));
-    let own = freshet_bench::drive(&client, &flags.options, shard, progress, started);
+    let own = freshet_bench::drive(&client, &flags.options, shard, &flags.checks, progress, started);
     let (own, others) = tokio::try_join!(own, try_join_all(others))?;
     Ok([own].into_iter().chain(others.into_iter().flatten()).collect())
 }

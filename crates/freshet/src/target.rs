@@ -16,6 +16,9 @@ pub struct Flags {
     /// Start a cluster on this machine, and end it afterwards. FRESHET_* variables reach its nodes
     #[arg(long)]
     spawn: bool,
+    /// The `freshet` binary that its nodes run, to measure another build [default: this one]
+    #[arg(long, requires = "spawn", value_name = "FILE")]
+    binary: Option<PathBuf>,
     /// Its store: a directory, or s3://bucket/prefix [default: a temporary directory]
     #[arg(long)]
     store: Option<String>,
@@ -42,7 +45,9 @@ impl Flags {
             }
             let temporary = tempfile::Builder::new().prefix("freshet-").tempdir()?;
             let directory = self.keep.as_deref().unwrap_or(temporary.path());
-            let mut cluster = Cluster::start(self.size.layout(directory, self.store.clone())?).await?;
+            let mut layout = self.size.layout(directory, self.store.clone())?;
+            layout.binary = self.binary.clone().unwrap_or(layout.binary);
+            let mut cluster = Cluster::start(layout).await?;
             tokio::select! {
                 outcome = load(cluster.client(), started) => outcome,
                 error = cluster.play(&self.faults, start) => Err(error),

@@ -34,7 +34,7 @@ impl Cell {
         }
     }
 
-    fn from_json(value: &Value, near: bool) -> Cell {
+    pub fn from_json(value: &Value, near: bool) -> Cell {
         let number = || value.as_f64().or_else(|| value.as_str()?.parse().ok());
         match (value, near.then(number).flatten()) {
             (Value::Null, _) => Cell::Null,

@@ -4,10 +4,12 @@
 mod batch;
 mod compare;
 mod fold;
+mod oracle;
 
 use std::{
     collections::{BTreeMap, HashMap},
     ops::Range,
+    path::PathBuf,
     sync::Arc,
 };
 
@@ -18,9 +20,22 @@ use freshet_tidewater::Share;
 use serde::Serialize;
 
 use crate::{
+    Options,
     record::{Audience, Observed, Sent, digest},
-    workload::Workload,
+    workload::{self, Workload},
 };
+
+/// How the answers are checked after a run.
+#[derive(clap::Args, Clone, Debug, Default)]
+#[command(next_help_heading = "Checking the answers")]
+pub struct Checks {
+    /// Recompute at most this many views, evenly spread; 0 checks none [default: as many as is feasible]
+    #[arg(long, value_name = "COUNT")]
+    pub verify_views: Option<usize>,
+    /// The program that recomputes the views of a --workload, such as workloads/oracle
+    #[arg(long, value_name = "PROGRAM")]
+    pub oracle: Option<PathBuf>,
+}
 
 /// The right rows, by the view's name.
 pub type Expected = HashMap<String, Vec<Vec<Cell>>>;
@@ -79,14 +94,24 @@ impl Input {
     }
 }
 
+/// `is_complete` says that no event was abandoned.
 pub async fn judge(
-    workload: Arc<dyn Workload>,
+    options: &Options,
     input: Input,
+    is_complete: bool,
     cluster: &Observed,
     audiences: &[&Audience],
-    views_max: Option<usize>,
+    checks: &Checks,
 ) -> Result<Verdict> {
-    let (method, expected) = expect(workload, input, views_max).await?;
+    let (method, expected) = match (&options.workload, &checks.oracle) {
+        _ if checks.verify_views == Some(0) => ("nothing", Expected::new()),
+        (None, _) => expect(workload::choose(options)?, input, checks.verify_views).await?,
+        (Some(_), None) => ("nothing (name an --oracle)", Expected::new()),
+        (Some(_), Some(_)) if !is_complete => ("nothing (an oracle needs all events to be sent)", Expected::new()),
+        (Some(folder), Some(program)) => {
+            ("the oracle", oracle::ask(program, folder, options, cluster, checks.verify_views).await?)
+        }
+    };
     let mut verdict = Verdict { method, views: expected.len(), ..Verdict::default() };
     for (name, answer) in &cluster.answers {
         let difference = match (answer, expected.get(name)) {
@@ -102,9 +127,11 @@ pub async fn judge(
         if audience.stragglers > 0 {
             verdict.failures.push(format!("{} subscribers never got the last epoch", audience.stragglers));
         }
-        verdict.holdings += audience.holdings.len();
+        // A view that was too large to read has no answer.
+        let holdings = || audience.holdings.iter().filter(|(name, _)| cluster.answers.contains_key(name));
+        verdict.holdings += holdings().count();
         let answer = |name| cluster.answers.get(name)?.as_ref().ok().map(digest);
-        let wrong = audience.holdings.iter().filter(|(name, held)| answer(name) != Some(*held));
+        let wrong = holdings().filter(|(name, held)| answer(name) != Some(*held));
         verdict
             .failures
             .extend(wrong.map(|(name, _)| format!("{name}: a subscriber holds other rows than a SELECT gives")));
@@ -118,11 +145,8 @@ pub async fn judge(
 async fn expect(
     workload: Arc<dyn Workload>,
     input: Input,
-    views_max: Option<usize>,
+    #[cfg_attr(not(feature = "batch-engine"), expect(unused_variables))] views_max: Option<usize>,
 ) -> Result<(&'static str, Expected)> {
-    if views_max == Some(0) {
-        return Ok(("nothing", Expected::new()));
-    }
     let (folding, folded) = (workload.clone(), input.clone());
     if let Some(expected) = tokio::task::spawn_blocking(move || folding.fold(&folded)).await? {
         return Ok(("a hand-written fold", expected));

@@ -7,7 +7,7 @@ use std::{cmp::Ordering, net::SocketAddr, time::Duration};
 
 use anyhow::Result;
 use console::{Alignment, Term, measure_text_width, pad_str, style};
-use freshet_bench::{Options, Rate, Shard};
+use freshet_bench::{Checks, Options, Rate, Shard};
 use freshet_client::{Client, Replica, Status, Subscription};
 use freshet_launch::{Cluster, Layout};
 use indicatif::{HumanCount, ProgressBar};
@@ -67,7 +67,7 @@ pub async fn run(flags: Flags) -> Result<()> {
         gateway_flags: vec![format!("--demo-socket={}", socket.display())],
         ..flags.size.layout(directory.path(), None)?
     };
-    let options = Options { rate: flags.rate, duration: flags.duration, subscribers: 0, ..Options::default() };
+    let options = Options { rate: flags.rate, duration: Some(flags.duration), subscribers: 0, ..Options::default() };
     tokio::select! {
         () = stop_requested()? => Ok(()),
         outcome = play(layout, options, controls) => outcome,
@@ -80,8 +80,9 @@ async fn play(layout: Layout, options: Options, controls: UnixListener) -> Resul
     let (client, progress) = (cluster.client(), ProgressBar::hidden());
     freshet_bench::set_up(&client, &options, false).await?;
     let status = watch::Sender::new(client.status().await?);
+    let checks = Checks::default();
     tokio::select! {
-        outcome = freshet_bench::drive(&client, &options, Shard::ONLY, &progress, oneshot::channel().0) => outcome.map(drop),
+        outcome = freshet_bench::drive(&client, &options, Shard::ONLY, &checks, &progress, oneshot::channel().0) => outcome.map(drop),
         outcome = show_board(&client, status.subscribe()) => outcome,
         outcome = controls::serve(controls, &mut cluster) => outcome,
         never = poll_status(&client, &status) => match never {},

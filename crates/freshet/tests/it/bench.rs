@@ -1,10 +1,10 @@
 //! The benchmark itself.
 
-use std::{fs, thread};
+use std::{fs, process::Command, thread};
 
 use freshet_launch::Layout;
 
-use crate::support::{cluster, fails, freshet, succeeds};
+use crate::support::{cluster, fails, freshet, in_repository, succeeds};
 
 #[test]
 fn text_formats_and_a_hot_key_give_right_answers() {
@@ -18,6 +18,33 @@ fn text_formats_and_a_hot_key_give_right_answers() {
 fn what_an_overload_leaves_unsent_is_counted_and_the_rest_is_right() {
     let report = succeeds(&mut freshet("bench --spawn --mix core --overload 1000M:1s --rate 10k --duration 2s"));
     assert!(report.contains("abandoned") && report.contains("right: 27 of 27 views"), "{report}");
+}
+
+/// One test, because the first use of `workloads/python` installs its packages.
+#[test]
+fn workloads_in_folders_agree_with_duckdb() {
+    let directory = tempfile::tempdir().unwrap();
+    let bench = |folder: &str, options: &str| {
+        let mut command = freshet(&format!("bench --spawn --workers 2 --workload {folder} {options}"));
+        command.current_dir(&directory).arg("--oracle").arg(in_repository("workloads/oracle"));
+        command
+    };
+    let run = |program: &str, arguments: &[&str]| {
+        succeeds(Command::new(in_repository(program)).args(arguments).current_dir(&directory));
+    };
+    run("workloads/courier/generate", &["--seed=7", "--views-seed=7", "--events=80000", "--out=courier"]);
+    let report = succeeds(&mut bench("courier", "--rate max --verify-views 300"));
+    assert!(report.contains("80,000 events") && report.contains("right: 300 of 1200 views"), "{report}");
+
+    run("workloads/python", &[in_repository("crates/freshet/tests/it/scripts/shop.py").to_str().unwrap()]);
+    for options in ["--rate max --step 1k --producers 3", "--rate 10k --duration 1s --processes 2 --format csv"] {
+        let report = succeeds(&mut bench("shop", options));
+        assert!(report.contains("right: 2 of 2 views"), "{report}");
+    }
+    assert!(fails(&mut bench("shop", "--rate 1M --duration 1s")).contains("needs 1000000 events"));
+    fs::write(directory.path().join("shop/views.sql"), "CREATE MATERIALIZED VIEW v AS SELECT sum(n / 2) FROM sales")
+        .unwrap();
+    assert!(fails(&mut bench("shop", "--rate max --step 0")).contains("wrong"), "DuckDB's / keeps the fraction");
 }
 
 #[tokio::test]

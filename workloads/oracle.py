@@ -1,0 +1,92 @@
+"""Prints what views of a workload folder must hold after its first EVENTS events, as DuckDB computes them.
+
+Each line is `["view", [row, ...]]`, which is what `freshet bench --oracle` reads. The folder's SQL must mean the same
+to DuckDB as to PostgreSQL under the collation "C". DuckDB gives averages and quotients as floats, and only floats are
+compared with a tolerance. Set ORACLE_THREADS and ORACLE_MEMORY to limit what it takes.
+"""
+import argparse
+import json
+import math
+import os
+import re
+import tempfile
+from datetime import date
+from pathlib import Path
+
+import duckdb
+import pyarrow.parquet as pq
+
+
+def files_of(directory, table):
+    """TABLE.parquet, or the files in TABLE/ in the order of their names."""
+    return sorted((directory / table).glob("*.parquet")) or sorted(directory.glob(f"{table}.parquet"))
+
+
+def count_rows(files):
+    return sum(pq.read_metadata(file).num_rows for file in files)
+
+
+def in_order(files, columns, events_per_row):
+    """A query for the rows of the files, each with its position among the events and its number in the table."""
+    queries, first = [], 0
+    for file in files:
+        names, number = pq.read_schema(file).names, f"({first} + file_row_number)"
+        position = "_seq" if "_seq" in names else f"floor({number} * {events_per_row!r}::DOUBLE)"
+        values = ", ".join(f'CAST("{name}" AS {kind}) AS "{name}"' if name in names else f'NULL::{kind} AS "{name}"' for name, kind in columns)
+        queries.append(f"SELECT {values}, {position} AS _seq, {number} AS _number FROM read_parquet('{file}', file_row_number = true)")
+        first += count_rows([file])
+    return " UNION ALL ".join(queries)
+
+
+def load(db, folder, events):
+    """Replaces each table of the schema by its rows. Those of an append-only table stay in their files."""
+    schema = re.sub(r"--.*", "", (folder / "schema.sql").read_text(encoding="utf-8"))
+    # Watermarks and a table's options are Freshet's own, and change no answer while no row is late.
+    db.execute(re.sub(r"(?is),\s*WATERMARK FOR [^,)]*|(?<=\))\s*WITH\s*\([^)]*\)(?=\s*;)", "", schema))
+    # DuckDB keeps the case of a name that is not quoted, and PostgreSQL lowers it.
+    tables = [name if f'"{name}"' in schema else name.lower() for name, in db.execute("SELECT table_name FROM duckdb_tables()").fetchall()]
+    settings = json.loads((folder / "workload.json").read_text()) if (folder / "workload.json").exists() else {}
+    all_events = settings.get("events") or sum(count_rows(files_of(folder / "data", table)) for table in tables)
+    for table in tables:
+        described = db.execute(f'DESCRIBE "{table}"').fetchall()
+        columns = [(name, kind) for name, kind, *_ in described]
+        key = ", ".join(f'"{name}"' for name, _, _, role, *_ in described if role == "PRI")
+        parts = []
+        if files := files_of(folder / "initial", table):
+            parts.append(f"SELECT * REPLACE (-1 AS _seq) FROM ({in_order(files, columns, 0)})")
+        if count_rows(files := files_of(folder / "data", table)):
+            parts.append(f"SELECT * FROM ({in_order(files, columns, all_events / count_rows(files))}) WHERE _seq < {events}")
+        if parts:
+            newest = f"QUALIFY row_number() OVER (PARTITION BY {key} ORDER BY _seq DESC, _number DESC) = 1" if key else ""
+            db.execute(f'DROP TABLE "{table}"')
+            db.execute(f"""CREATE {'TABLE' if key else 'VIEW'} "{table}" AS
+                           SELECT * EXCLUDE (_seq, _number) FROM ({' UNION ALL '.join(parts)}) {newest}""")
+
+
+def as_json(value):
+    """A value as Freshet's interface writes it."""
+    if isinstance(value, float) and not math.isfinite(value):
+        return {"nan": "NaN", "inf": "Infinity", "-inf": "-Infinity"}[str(value)]
+    if value is None or isinstance(value, (bool, float, str)):
+        return value
+    return value.isoformat() if isinstance(value, date) else format(value, "f" if hasattr(value, "as_tuple") else "")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("folder", type=Path)
+    parser.add_argument("events", type=int)
+    parser.add_argument("views", nargs="*")
+    options = parser.parse_args()
+    limits = {"threads": os.environ.get("ORACLE_THREADS", 4), "memory_limit": os.environ.get("ORACLE_MEMORY", "8GB")}
+    with tempfile.TemporaryDirectory() as spill, duckdb.connect(config=limits | {"temp_directory": spill}) as db:
+        db.execute("SET enable_progress_bar = false")
+        load(db, options.folder, options.events)
+        db.execute(re.sub(r"(?i)\bMATERIALIZED\s+VIEW\b", "VIEW", (options.folder / "views.sql").read_text(encoding="utf-8")))
+        for view in options.views:
+            rows = db.execute(f'SELECT * FROM "{view}"').fetchall()
+            print(json.dumps([view, [[as_json(value) for value in row] for row in rows]]))
+
+
+if __name__ == "__main__":
+    main()
