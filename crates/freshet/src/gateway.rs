@@ -79,7 +79,7 @@ pub async fn run(flags: Flags) -> Result<()> {
     };
     let join = async {
         let store = Store::open(&flags.node.store).await?;
-        anyhow::Ok((Network::tcp(None, store.secret().await?), store))
+        anyhow::Ok((Network::tcp(None, store.secret()), store))
     };
     let (network, store) = tokio::select! {
         () = &mut stop => return Ok(()),

@@ -55,7 +55,7 @@ impl NodeFlags {
         let has_port = address.rsplit_once(':').is_some_and(|(_, port)| port.parse::<u16>().is_ok());
         ensure!(has_port, "--advertise must be HOST:PORT, not {address}");
         let store = Store::open(&self.store).await?;
-        let network = Network::tcp(Some(listener), store.secret().await?);
+        let network = Network::tcp(Some(listener), store.secret());
         Ok((store, network, address.into()))
     }
 }

@@ -4,21 +4,24 @@
 //! itself. So whoever can read the store is a node, and nobody else can join, listen in or pose as one.
 
 use std::io;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
+use freshet_protocol::version::WIRE_VERSION;
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 use tokio::net::TcpStream;
 use tokio_rustls::rustls::pki_types::{PrivateKeyDer, PrivatePkcs8KeyDer, ServerName};
 use tokio_rustls::rustls::server::WebPkiClientVerifier;
-use tokio_rustls::rustls::{ClientConfig, RootCertStore, ServerConfig, crypto, version};
+use tokio_rustls::rustls::{self, AlertDescription, ClientConfig, RootCertStore, ServerConfig, crypto, version};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-/// Changes whenever a message's encoding does, so that nodes which would misread each other can't connect.
-const PROTOCOL: &[u8] = b"freshet/2";
 /// In every node's certificate. Nodes are told apart by what they say, not by their names.
 const NODE: &str = "node.freshet.invalid";
 /// What makes 32 bytes an Ed25519 private key in PKCS #8 (RFC 8410).
 const ED25519_PREFIX: [u8; 16] = *b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// A node that is refused calls again several times a second, and is reported this often.
+const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub struct Tls {
@@ -28,11 +31,11 @@ pub struct Tls {
 
 impl Tls {
     pub fn new(secret: &[u8; 32]) -> Tls {
-        Tls::derive(secret).expect("any 32 bytes are an Ed25519 key")
+        Tls::derive(secret, WIRE_VERSION).expect("any 32 bytes are an Ed25519 key")
     }
 
     /// The certificates are valid from 1975 to 4096, so a wrong clock does no harm.
-    fn derive(secret: &[u8; 32]) -> Result<Tls, Box<dyn std::error::Error>> {
+    fn derive(secret: &[u8; 32], version: u16) -> Result<Tls, Box<dyn std::error::Error>> {
         let seed = PrivatePkcs8KeyDer::from([&ED25519_PREFIX[..], secret].concat());
         let authority_key = KeyPair::from_pkcs8_der_and_sign_algo(&seed, &rcgen::PKCS_ED25519)?;
         let mut authority = CertificateParams::default();
@@ -57,7 +60,10 @@ impl Tls {
             .with_protocol_versions(&[&version::TLS13])?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
-        (server.alpn_protocols, client.alpn_protocols) = (vec![PROTOCOL.to_vec()], vec![PROTOCOL.to_vec()]);
+        // Nodes that would misread each other's messages fail the handshake.
+        let protocol = format!("freshet/{version}").into_bytes();
+        server.alpn_protocols = vec![protocol.clone()];
+        client.alpn_protocols = vec![protocol];
         // All nodes have one name, so a ticket would nearly always be offered to a node that did not issue it.
         server.send_tls13_tickets = 0;
         Ok(Tls { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
@@ -65,10 +71,50 @@ impl Tls {
 
     pub async fn connect(&self, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
         let name = ServerName::try_from(NODE).expect("it is a valid name");
-        Ok(self.connector.connect(name, stream).await?.into())
+        Ok(self.connector.connect(name, stream).await.inspect_err(report_mismatch)?.into())
     }
 
     pub async fn accept(&self, stream: TcpStream) -> io::Result<TlsStream<TcpStream>> {
-        Ok(self.acceptor.accept(stream).await?.into())
+        Ok(self.acceptor.accept(stream).await.inspect_err(report_mismatch)?.into())
+    }
+}
+
+/// Tells the operator of a handshake that failed because the other node is of another version or another cluster.
+fn report_mismatch(error: &io::Error) {
+    static REPORTED: Mutex<Option<Instant>> = Mutex::new(None);
+    let Some(mismatch) = mismatch(error) else { return };
+    let mut reported = REPORTED.lock().expect("logging does not panic");
+    if reported.is_none_or(|reported| reported.elapsed() > REPORT_INTERVAL) {
+        *reported = Some(Instant::now());
+        tracing::error!(wire_version = WIRE_VERSION, "refusing to talk to {mismatch}");
+    }
+}
+
+fn mismatch(error: &io::Error) -> Option<&'static str> {
+    match error.get_ref()?.downcast_ref()? {
+        rustls::Error::NoApplicationProtocol
+        | rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol) => {
+            Some("a node whose version of Freshet sends other messages than this one")
+        }
+        rustls::Error::InvalidCertificate(_) => Some("a node of another cluster"),
+        _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn nodes_of_different_versions_refuse_each_other_and_know_why() {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let (old, new) = (Tls::new(&[1; 32]), Tls::derive(&[1; 32], WIRE_VERSION + 1).unwrap());
+        let (dialed, accepted) =
+            tokio::join!(async { new.connect(TcpStream::connect(listener.local_addr()?).await?).await }, async {
+                old.accept(listener.accept().await?.0).await
+            });
+        for outcome in [dialed, accepted] {
+            assert!(mismatch(&outcome.unwrap_err()).unwrap().contains("version"));
+        }
     }
 }

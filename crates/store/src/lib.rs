@@ -7,6 +7,7 @@
 //! - A write that was given up may still land, at any later time.
 
 mod block;
+mod identity;
 mod listing;
 pub mod lz4;
 mod named;
@@ -15,7 +16,7 @@ mod open;
 mod persist;
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use freshet_protocol::status::Usage;
 use object_store::ObjectStore;
@@ -23,9 +24,10 @@ use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 pub use block::Block;
+pub use identity::{ClusterId, Identity, Place};
 pub use named::LeaderHint;
 pub use objects::Object;
-pub use open::OpenError;
+pub use open::{Found, OpenError};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum StoreError {
@@ -53,6 +55,8 @@ struct Shared {
     reads: persist::Lane,
     writes: persist::Lane,
     bytes_written: AtomicU64,
+    /// The cluster's id and secret, once the store has been opened for a node.
+    cluster: OnceLock<(ClusterId, [u8; 32])>,
 }
 
 impl Store {
@@ -69,6 +73,7 @@ impl Store {
             reads: persist::Lane::new(hedged),
             writes: persist::Lane::new(hedged),
             bytes_written: AtomicU64::new(0),
+            cluster: OnceLock::new(),
         }))
     }
 

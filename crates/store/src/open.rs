@@ -1,26 +1,39 @@
 //! Opens `--store`, and makes sure that it is Freshet's and fit for the log.
 
+use std::fs::Permissions;
+use std::os::unix::fs::PermissionsExt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_protocol::version::STORE_VERSION;
 use futures::TryStreamExt;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, RetryConfig};
+use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::listing::Pages;
-use crate::{Store, StoreError};
+use crate::{ClusterId, Identity, Place, Store, StoreError};
 
-/// The first object in every store. It holds the cluster's secret.
-const CLUSTER: &str = "cluster";
+/// The first object in every store. It holds a [`Marker`], whose encoding never changes.
+const MARKER: &str = "cluster";
+const MAGIC: [u8; 7] = *b"freshet";
+/// Holds an [`Identity`].
+const IDENTITY: &str = "identity";
 const PROBE: &str = "probe";
 /// How often a node that is waiting for its store says so.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 /// Errors that say that the store is there, and that we have asked for it wrongly.
 const REFUSALS: [&str; 5] = ["403 Forbidden", "401 Unauthorized", "NoSuchBucket", "Permission denied", "Read-only"];
+
+#[derive(Serialize, Deserialize)]
+struct Marker {
+    magic: [u8; 7],
+    version: u16,
+}
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -32,11 +45,25 @@ pub enum OpenError {
     Foreign(String),
     #[error("{0} ignores conditional creates (If-None-Match: *), on which Freshet's log depends. Use another service")]
     Unconditional(String),
+    #[error(
+        "{location} is in store format {found}, and this version of Freshet reads only format {STORE_VERSION}. \
+         Run the version that wrote it"
+    )]
+    OtherVersion { location: String, found: u16 },
+    #[error(
+        "{location} is a copy of the store at {home}, and its nodes would join that cluster. \
+         Make it a cluster of its own with `freshet restore --from {location} --store NEW_STORE`"
+    )]
+    Copy { location: String, home: Place },
+    #[error("{0} is a backup. Make a cluster of it with `freshet restore --from {0} --store NEW_STORE`")]
+    Backup(String),
+    #[error("the restore into {0} has not finished. Wait for it, or run `freshet restore` again")]
+    Restoring(String),
     #[error(transparent)]
     Damaged(#[from] StoreError),
 }
 
-fn bucket(location: &str) -> Result<Store, String> {
+fn bucket(location: &str) -> Result<(Store, Place), String> {
     let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
     let plain = ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"]
         .iter()
@@ -48,30 +75,102 @@ fn bucket(location: &str) -> Result<Store, String> {
     let builder = if plain { builder.with_allow_http(true) } else { builder };
     let bucket = builder.build().map_err(|error| error.to_string())?;
     let pages = Pages { bucket: Arc::new(bucket.clone()), root: prefix.into() };
-    Ok(Store::new(Arc::new(PrefixStore::new(bucket, prefix)), Some(pages), rand::random(), true))
+    let store = Store::new(Arc::new(PrefixStore::new(bucket, prefix)), Some(pages), rand::random(), true);
+    Ok((store, Place::of_bucket(location)))
 }
 
-fn directory(location: &str) -> Result<Store, String> {
+fn directory(location: &str) -> Result<(Store, Place), String> {
     if location.contains("://") {
         return Err("only s3:// is known".to_owned());
     }
     std::fs::create_dir_all(location).map_err(|error| error.to_string())?;
     let files = LocalFileSystem::new_with_prefix(location).map_err(|error| error.to_string())?.with_fsync(true);
+    let place = Place::of_directory(location.as_ref()).map_err(|error| error.to_string())?;
     // A disk is not hedged: a second attempt could see the first one's file before it is synced.
-    Ok(Store::new(Arc::new(files), None, rand::random(), false))
+    Ok((Store::new(Arc::new(files), None, rand::random(), false), place))
+}
+
+/// Takes all rights on a directory away from users who neither own it nor are in its group. It is to hold the cluster's
+/// secret and all its data.
+fn close_to_others(path: &str) {
+    let closed = std::fs::metadata(path).and_then(|metadata| {
+        std::fs::set_permissions(path, Permissions::from_mode(metadata.permissions().mode() & !0o007))
+    });
+    if let Err(error) = closed {
+        tracing::warn!(path, %error, "other users of this machine can read the store, and join the cluster");
+    }
+}
+
+/// A store that answers and is in this version's format, whatever it is for.
+pub struct Found {
+    pub store: Store,
+    pub place: Place,
+    /// `None` if it has no purpose yet.
+    pub identity: Option<Identity>,
+    location: String,
+}
+
+impl Found {
+    /// Writes nothing. A store that is down is waited for, so that nodes can start in an outage.
+    pub async fn at(location: &str) -> Result<Found, OpenError> {
+        let (store, place) = (location.strip_prefix("s3://").map_or_else(|| directory(location), bucket))
+            .map_err(|reason| OpenError::Unusable { location: location.to_owned(), reason })?;
+        let identity = store.complaining(location, store.identity(location)).await?;
+        Ok(Found { store, place, identity, location: location.to_owned() })
+    }
+
+    /// Gives the store this identity unless it has one, perhaps from a rival, and returns the one that it has then.
+    pub async fn claim(&self, identity: Identity) -> Result<Identity, OpenError> {
+        if let Some(identity) = &self.identity {
+            return Ok(identity.clone());
+        }
+        if let Place::Directory { path, .. } = &self.place {
+            close_to_others(path);
+        }
+        let claim = async {
+            self.store.create(MARKER, &Marker { magic: MAGIC, version: STORE_VERSION }).await;
+            self.store.check_version(&self.location).await?;
+            self.store.create(IDENTITY, &identity).await;
+            Ok(self.store.get(IDENTITY).await?.ok_or_else(|| StoreError::Missing(IDENTITY.to_owned()))?)
+        };
+        self.store.complaining(&self.location, claim).await
+    }
+
+    /// Ends a restore: from now on this is the store of a new cluster.
+    pub async fn become_new_cluster(&self) {
+        self.store.set(IDENTITY, &Identity::of_new_cluster(self.place.clone())).await;
+    }
 }
 
 impl Store {
-    /// An empty store becomes a new cluster's. One that is down is waited for, so that nodes can start in an outage.
+    /// Opens a cluster's store for one of its nodes. An empty one becomes a new cluster's.
     pub async fn open(location: &str) -> Result<Store, OpenError> {
-        let unusable = |reason| OpenError::Unusable { location: location.to_owned(), reason };
-        let store = location.strip_prefix("s3://").map_or_else(|| directory(location), bucket).map_err(unusable)?;
-        let mut claim = std::pin::pin!(store.claim(location));
-        loop {
-            if let Ok(outcome) = timeout(COMPLAINT_INTERVAL, &mut claim).await {
-                return outcome.map(|()| store.clone());
+        let found = Found::at(location).await?;
+        let location = location.to_owned();
+        match found.claim(Identity::of_new_cluster(found.place.clone())).await? {
+            Identity::Cluster { id, secret, home } if home.is_same_as(&found.place) => {
+                found.store.0.cluster.get_or_init(|| (id, secret));
+                Ok(found.store)
             }
-            let reason = store.trouble().unwrap_or_else(|| "it does not answer".to_owned());
+            Identity::Cluster { home, .. } => Err(OpenError::Copy { location, home }),
+            Identity::Backup { .. } => Err(OpenError::Backup(location)),
+            Identity::Restoring => Err(OpenError::Restoring(location)),
+        }
+    }
+
+    /// Waits for a step of opening the store, and says so now and then. Gives up if the store refuses us.
+    async fn complaining<T>(
+        &self,
+        location: &str,
+        step: impl Future<Output = Result<T, OpenError>>,
+    ) -> Result<T, OpenError> {
+        let unusable = |reason| OpenError::Unusable { location: location.to_owned(), reason };
+        let mut step = std::pin::pin!(step);
+        loop {
+            if let Ok(outcome) = timeout(COMPLAINT_INTERVAL, &mut step).await {
+                return outcome;
+            }
+            let reason = self.trouble().unwrap_or_else(|| "it does not answer".to_owned());
             if REFUSALS.iter().any(|refusal| reason.contains(refusal)) {
                 return Err(unusable(reason));
             }
@@ -79,21 +178,40 @@ impl Store {
         }
     }
 
-    async fn claim(&self, location: &str) -> Result<(), OpenError> {
-        if self.get::<[u8; 32]>(CLUSTER).await?.is_some() {
-            return Ok(());
+    async fn identity(&self, location: &str) -> Result<Option<Identity>, OpenError> {
+        if !self.check_version(location).await? {
+            let any = || async { self.0.backend.list(None).try_next().await };
+            if self.0.reads.persist(0, any).await.is_none() {
+                return Ok(None);
+            }
+            // Another node may be starting too. It writes the marker first, so look for that again after the listing.
+            if !self.check_version(location).await? {
+                return Err(OpenError::Foreign(location.to_owned()));
+            }
         }
-        let any = || async { self.0.backend.list(None).try_next().await };
-        // Another node may be starting too. It writes the marker first, so look for that again after the listing.
-        if self.0.reads.persist(0, any).await.is_none() {
-            self.create(CLUSTER, &rand::random::<[u8; 32]>()).await;
+        Ok(self.get(IDENTITY).await?)
+    }
+
+    /// Whether the store has a marker. It is an error if that is of another version.
+    async fn check_version(&self, location: &str) -> Result<bool, OpenError> {
+        let Some(Marker { magic, version }) = self.get(MARKER).await? else { return Ok(false) };
+        // Before stores had versions, the marker held the secret.
+        let found = if magic == MAGIC { version } else { 0 };
+        if found != STORE_VERSION {
+            return Err(OpenError::OtherVersion { location: location.to_owned(), found });
         }
-        self.get::<[u8; 32]>(CLUSTER).await?.map(drop).ok_or_else(|| OpenError::Foreign(location.to_owned()))
+        Ok(true)
+    }
+
+    /// Whatever a node keeps outside the store, such as cached files, must be named by this. It is zero unless the
+    /// store came from [`Store::open`].
+    pub fn cluster_id(&self) -> ClusterId {
+        self.0.cluster.get().map(|(id, _)| *id).unwrap_or_default()
     }
 
     /// Known to whoever can read the store, and so to exactly the cluster's nodes.
-    pub async fn secret(&self) -> Result<[u8; 32], StoreError> {
-        self.get(CLUSTER).await?.ok_or_else(|| StoreError::Missing(CLUSTER.to_owned()))
+    pub fn secret(&self) -> [u8; 32] {
+        self.0.cluster.get().expect("a node's store comes from `Store::open`").1
     }
 
     /// Checks that a second create of one object fails. Whoever writes the log does this first.

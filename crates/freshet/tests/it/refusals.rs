@@ -92,3 +92,18 @@ async fn a_damaged_store_is_named_and_never_computed_on() {
         }
     }
 }
+
+#[tokio::test]
+async fn no_node_starts_on_a_copy_of_a_running_cluster() {
+    let (directory, mut cluster) = cluster(|layout| layout).await;
+    let (copy, names) = (directory.path().join("copy"), cluster.kill_all());
+    crate::support::succeeds(std::process::Command::new("cp").args(["-a", &cluster.layout().store]).arg(&copy));
+    for name in names {
+        cluster.restart(&name).unwrap();
+    }
+    for role in ["coordinator", "worker", "gateway"] {
+        let mut node = freshet(&format!("{role} --name copy --listen {}", free_address().unwrap()));
+        assert!(fails(node.arg("--store").arg(&copy)).contains("freshet restore"));
+    }
+    cluster.settle().await.unwrap();
+}

@@ -46,3 +46,44 @@ async fn a_foreign_folder_is_refused_and_left_alone() {
     assert!(matches!(Store::open(folder.path().to_str().unwrap()).await, Err(OpenError::Foreign(_))));
     assert_eq!(std::fs::read_dir(folder.path()).unwrap().count(), 1);
 }
+
+fn copy_files(from: &std::path::Path, to: &std::path::Path) {
+    std::fs::create_dir(to).unwrap();
+    for entry in std::fs::read_dir(from).unwrap().map(Result::unwrap) {
+        std::fs::copy(entry.path(), to.join(entry.file_name())).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_copy_is_refused_unless_it_has_taken_the_place_of_its_original() {
+    let folder = tempfile::tempdir().unwrap();
+    let [original, copy, renamed] = ["original", "copy", "renamed"].map(|name| folder.path().join(name));
+    let open = async |path: &std::path::Path| Store::open(path.to_str().unwrap()).await.map(|store| store.cluster_id());
+    let id = open(&original).await.unwrap();
+    copy_files(&original, &copy);
+    assert!(matches!(open(&copy).await, Err(OpenError::Copy { .. })));
+
+    std::fs::rename(&original, &renamed).unwrap();
+    assert_eq!(open(&renamed).await.unwrap(), id);
+    std::fs::rename(&copy, &original).unwrap();
+    assert_eq!(open(&original).await.unwrap(), id);
+}
+
+#[tokio::test]
+async fn other_users_can_not_reach_the_secret() {
+    use std::os::unix::fs::PermissionsExt;
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::set_permissions(folder.path(), std::fs::Permissions::from_mode(0o755)).unwrap();
+    Store::open(folder.path().to_str().unwrap()).await.unwrap();
+    assert_eq!(folder.path().metadata().unwrap().permissions().mode() & 0o777, 0o750);
+}
+
+#[tokio::test]
+async fn a_store_of_another_version_is_refused() {
+    let (folder, store) = open().await;
+    let reopen = async || Store::open(folder.path().to_str().unwrap()).await.err();
+    store.set("cluster", &(*b"freshet", 999u16)).await;
+    assert!(matches!(reopen().await, Some(OpenError::OtherVersion { found: 999, .. })));
+    store.set("cluster", &[7u8; 32]).await;
+    assert!(matches!(reopen().await, Some(OpenError::OtherVersion { found: 0, .. })));
+}
