@@ -44,7 +44,9 @@ pub enum Kind {
 impl Error {
     pub fn new(kind: Kind, code: impl Into<Cow<'static, str>>, message: impl Display) -> Error {
         let (sqlstate, hint) = match kind {
-            Kind::Invalid | Kind::WrongMethod | Kind::UnknownFormat => ("22000", "Mend the request and send it again."),
+            Kind::Invalid | Kind::WrongMethod | Kind::UnknownFormat => {
+                ("22000", "Sending it again unchanged will not help. /openapi.json describes each request.")
+            }
             Kind::Unauthorized => ("28000", "Send a token, as `Authorization: Bearer TOKEN`."),
             Kind::Forbidden => ("42501", "Ask an administrator for a token with that right."),
             Kind::NotFound => ("42P01", "Check the name."),
@@ -98,7 +100,7 @@ impl From<RowError> for Error {
 
 impl From<freshet_sql::Error> for Error {
     fn from(error: freshet_sql::Error) -> Error {
-        let hint = error.hint.map_or("Mend the statement and send it again.".into(), Cow::Owned);
+        let hint = error.hint.map_or(error.condition.advice().into(), Cow::Owned);
         Error { sqlstate: error.condition.sqlstate, ..Error::new(Kind::Invalid, error.condition.code, error.message) }
             .hint(hint)
     }
@@ -106,7 +108,7 @@ impl From<freshet_sql::Error> for Error {
 
 impl From<freshet_scalar::Error> for Error {
     fn from(error: freshet_scalar::Error) -> Error {
-        Error { sqlstate: error.code.sqlstate(), ..Error::new(Kind::Invalid, error.code.name(), error) }
+        freshet_sql::Error::from(error).into()
     }
 }
 

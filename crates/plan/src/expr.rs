@@ -44,7 +44,7 @@ pub enum Function {
     Negate,
     /// Any other, by PostgreSQL's name for it (`date_trunc`, `like`, `textcat`).
     Named(String),
-    /// Its argument, or NULL where that fails. SQL has no word for it.
+    /// Its argument, or NULL where that fails. In SQL it is `TRY`.
     OrNull,
 }
 

@@ -15,9 +15,10 @@ pub mod text;
 mod typing;
 
 pub use self::stages::Stages;
+pub use builtins::function_names;
 pub use decimal::{Decimal, QUOTIENT};
 pub use error::{Code, Error, Result};
-pub use eval::{Program, RowFailure, can_fail, constant, fold, is_tame, whole_digits};
+pub use eval::{Program, RowFailure, can_fail, check_constants, constant, fold, is_tame, whole_digits};
 pub use interval::Interval;
 pub use text::{parse, print, type_name};
 pub use typing::{

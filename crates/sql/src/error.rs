@@ -84,6 +84,33 @@ impl Condition {
         Error::new(self, message)
     }
 
+    /// What to try, for an error that has no hint of its own.
+    pub fn advice(self) -> &'static str {
+        match self {
+            Self::UNSUPPORTED => "docs/sql.md lists what Freshet supports, and what it refuses.",
+            Self::SYNTAX => "Freshet reads PostgreSQL's dialect. Strings take single quotes, and names double ones.",
+            Self::UNDEFINED_TABLE => {
+                "SHOW TABLES lists the tables and views. A name without quotes is read in lower case."
+            }
+            Self::UNDEFINED_COLUMN => "Check the spelling. A name without quotes is read in lower case.",
+            Self::DUPLICATE_TABLE => "Choose another name, drop the old one first, or add IF NOT EXISTS.",
+            Self::DUPLICATE_COLUMN | Self::DUPLICATE_ALIAS | Self::AMBIGUOUS_COLUMN => {
+                "Give each a name of its own with AS."
+            }
+            Self::GROUPING => {
+                "Each selected column must be in GROUP BY or inside an aggregate, and WHERE can have no aggregate."
+            }
+            Self::DATATYPE_MISMATCH | Self::UNDEFINED_FUNCTION => {
+                "Check the types, and add a cast where one is needed."
+            }
+            Self::UNDEFINED_PARAMETER => "Send a value for each parameter. Only PostgreSQL's protocol has parameters.",
+            _ if self.sqlstate.starts_with("22") => {
+                "Correct the value. To get NULL in place of an error, use TRY or TRY_CAST."
+            }
+            _ => "Nothing was changed. docs/sql.md describes each statement.",
+        }
+    }
+
     /// Fails with this condition unless `holds`.
     pub(crate) fn unless(self, holds: bool, message: impl Display) -> Result<()> {
         if holds { Ok(()) } else { Err(self.error(message.to_string())) }

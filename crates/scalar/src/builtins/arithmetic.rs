@@ -26,6 +26,12 @@ fn divisor<T: Default + PartialEq>(value: T) -> Result<T> {
     if value == T::default() { Err(Error::division_by_zero()) } else { Ok(value) }
 }
 
+/// The count of a shift wraps at the width of the type, but a `smallint` is shifted as an `integer`.
+#[inline]
+fn shift<T>(bits: i32) -> u32 {
+    bits as u32 % (8 * size_of::<T>() as u32).max(32)
+}
+
 macro_rules! integers {
     ($($table:ident: $ty:ty, $native:ty, $out_of_range:literal;)*) => {$(
         impl Integer for $native {
@@ -44,8 +50,8 @@ macro_rules! integers {
             total "|"(a: $ty, b: $ty) -> $ty = a | b;
             total "#"(a: $ty, b: $ty) -> $ty = a ^ b;
             total "~"(a: $ty) -> $ty = !a;
-            total "<<"(a: $ty, bits: Int4) -> $ty = a.wrapping_shl(bits as u32);
-            total ">>"(a: $ty, bits: Int4) -> $ty = a.wrapping_shr(bits as u32);
+            total "<<"(a: $ty, bits: Int4) -> $ty = i64::from(a).wrapping_shl(shift::<$native>(bits)) as $native;
+            total ">>"(a: $ty, bits: Int4) -> $ty = i64::from(a).wrapping_shr(shift::<$native>(bits)) as $native;
         };
     )*};
 }

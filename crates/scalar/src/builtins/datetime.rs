@@ -43,6 +43,11 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "date_trunc"(field: Parsed<Field>, span: Interval) -> Interval = field.truncate_interval(span)?;
     partial "date_bin"(stride: Interval, at: Timestamp, origin: Timestamp) -> Timestamp = bin(stride, at, origin)?;
 
+    // The precision of a cast, as in `timestamp(3)`. `unit` is in microseconds.
+    partial "round seconds"(at: Timestamp, unit: Int4) -> Timestamp = calendar::timestamp(round(at - YEAR_2000, unit) + YEAR_2000)?;
+    total "round seconds"(time: Time, unit: Int4) -> Time = round(time, unit);
+    partial "round seconds"(span: Interval, unit: Int4) -> Interval = Span::new(span.months.into(), span.days.into(), round(span.micros, unit))?;
+
     partial "age"(later: Timestamp, earlier: Timestamp) -> Interval = Span::age(later, earlier)?;
     partial "justify_hours"(span: Interval) -> Interval = span.justify_hours()?;
     partial "justify_days"(span: Interval) -> Interval = span.justify_days()?;
@@ -60,6 +65,15 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
             (i64::from(hours) * HOUR + i64::from(minutes) * MINUTE).saturating_add(micros(seconds)),
         )?;
 };
+
+/// PostgreSQL counts from here, and so rounds the halves of earlier timestamps down.
+const YEAR_2000: i64 = Civil { year: 2000, month: 1, day: 1 }.days() * DAY;
+
+/// To a multiple of the unit, with halves away from zero.
+fn round(micros: i64, unit: i32) -> i64 {
+    let unit = i64::from(unit.max(1));
+    (micros + micros.signum() * (unit / 2)) / unit * unit
+}
 
 #[inline]
 fn bin(stride: Span, at: i64, origin: i64) -> Result<i64> {

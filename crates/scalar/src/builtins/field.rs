@@ -134,7 +134,8 @@ impl Field {
         }))
     }
 
-    fn months(self) -> Option<i64> {
+    /// Its length, if that is a number of months.
+    pub fn months(self) -> Option<i64> {
         match self {
             Self::Month => Some(1),
             Self::Quarter => Some(3),
@@ -173,7 +174,7 @@ impl Field {
         Ok(Civil { year: months / 12, month: months % 12 + 1, day: 1 }.days())
     }
 
-    pub(super) fn truncate_interval(self, interval: Interval) -> Result<Interval> {
+    pub fn truncate_interval(self, interval: Interval) -> Result<Interval> {
         let (months, days, micros) = interval.parts();
         match self {
             _ if self <= Self::Hour => Interval::new(months, days, self.truncate(micros.abs())? * micros.signum()),

@@ -10,6 +10,7 @@ macro_rules! builtins {
         &[$($crate::builtins::Builtin {
             name: $name,
             params: &[$(<$param as $crate::eval::kernel::Param>::TYPE),*],
+            checks: &[$(<$param as $crate::eval::kernel::Param>::CHECK),*],
             result: <$result as $crate::eval::kernel::Param>::TYPE,
             scale: builtins!(@scale $($scale)?),
             can_fail: builtins!(@$kind),
@@ -50,7 +51,7 @@ pub(crate) use self::arithmetic::{Integer, narrow_float};
 pub(crate) use self::field::Field;
 pub(crate) use self::zone::Zone;
 use crate::decimal::{numeric, scale_of};
-use crate::eval::kernel::Kernel;
+use crate::eval::kernel::{Check, Kernel};
 
 const TABLES: &[&[Builtin]] = &[
     arithmetic::INT2,
@@ -73,6 +74,8 @@ const TABLES: &[&[Builtin]] = &[
 pub(crate) struct Builtin {
     name: &'static str,
     pub params: &'static [Type],
+    /// For each parameter whose text stands for something, how to tell whether a constant does.
+    pub checks: &'static [Option<Check>],
     result: Type,
     scale: fn(&[Expr]) -> u8,
     pub can_fail: bool,
@@ -120,6 +123,12 @@ pub(crate) fn named(name: &str) -> impl Iterator<Item = &'static Builtin> + use<
         by_name
     });
     BY_NAME.get(name).into_iter().flatten().copied()
+}
+
+/// The names of the builtins that SQL can call, some more than once.
+pub fn function_names() -> impl Iterator<Item = &'static str> {
+    let names = TABLES.iter().copied().flatten().map(|builtin| builtin.name);
+    names.filter(|name| name.starts_with(char::is_alphabetic) && !name.contains(' '))
 }
 
 /// The overload that takes these arguments as they are.

@@ -5,30 +5,30 @@ use std::str::FromStr;
 use std::sync::OnceLock;
 
 use memchr::memmem::Finder;
-use regex::{Regex, RegexBuilder};
+use regex::{Captures, Regex, RegexBuilder};
 
 use super::Builtin;
 use super::strings::{check_growth, lower};
 use crate::error::quoted;
-use crate::eval::kernel::{Bool, Int4, Parsed, Text};
+use crate::eval::kernel::{Bool, Int4, Parsed, Text, Word};
 use crate::{Code, Error, Result};
 
 pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "like"(s: Text, pattern: Parsed<Like>) -> Bool = pattern.matches(s);
     partial "ilike"(s: Text, pattern: Parsed<LowerLike>) -> Bool = pattern.0.matches(&lower(s));
     partial "like_escape"(pattern: Text, escape: Text) -> Text = with_backslashes(pattern, escape)?;
-    partial "similar_to_escape"(pattern: Text) -> Text = similar_to_regex(pattern);
-    partial "similar_to_escape"(pattern: Text, escape: Text) -> Text = similar_to_regex(&with_backslashes(pattern, escape)?);
+    partial "similar_to_escape"(pattern: Text) -> Text = similar_to_regex(pattern)?;
+    partial "similar_to_escape"(pattern: Text, escape: Text) -> Text = similar_to_regex(&with_backslashes(pattern, escape)?)?;
 
-    partial "~"(s: Text, pattern: Parsed<Posix>) -> Bool = pattern.regex("")?.is_match(s);
-    partial "~*"(s: Text, pattern: Parsed<Posix>) -> Bool = pattern.regex("i")?.is_match(s);
-    partial "regexp_like"(s: Text, pattern: Parsed<Posix>) -> Bool = pattern.regex("")?.is_match(s);
-    partial "regexp_like"(s: Text, pattern: Parsed<Posix>, flags: Text) -> Bool = pattern.regex(flags)?.is_match(s);
-    partial "regexp_count"(s: Text, pattern: Parsed<Posix>) -> Int4 = pattern.count(s)?;
-    partial "regexp_substr"(s: Text, pattern: Parsed<Posix>) -> Text = pattern.regex("")?.find(s).map(|found| found.as_str());
-    partial "substring"(s: Text, pattern: Parsed<Posix>) -> Text = first_group(pattern.regex("")?, s);
-    partial "regexp_replace"(s: Text, pattern: Parsed<Posix>, with: Text) -> Text = pattern.replace(s, with, "")?;
-    partial "regexp_replace"(s: Text, pattern: Parsed<Posix>, with: Text, flags: Text) -> Text = pattern.replace(s, with, flags)?;
+    partial "~"(s: Text, pattern: Parsed<Posix>) -> Bool = pattern.regex().is_match(s);
+    partial "~*"(s: Text, pattern: Parsed<Posix>) -> Bool = pattern.ignoring_case()?.is_match(s);
+    partial "regexp_like"(s: Text, pattern: Parsed<Posix>) -> Bool = pattern.regex().is_match(s);
+    partial "regexp_like"(s: Text, pattern: Parsed<Posix>, flags: Word<Flags>) -> Bool = pattern.with(flags)?.is_match(s);
+    partial "regexp_count"(s: Text, pattern: Parsed<Posix>) -> Int4 = matches(pattern.regex(), s).count() as i32;
+    partial "regexp_substr"(s: Text, pattern: Parsed<Posix>) -> Text = pattern.regex().find(s).map(|found| found.as_str());
+    partial "substring"(s: Text, pattern: Parsed<Posix>) -> Text = first_group(pattern.regex(), s);
+    partial "regexp_replace"(s: Text, pattern: Parsed<Posix>, with: Text) -> Text = pattern.replace(s, with, Flags::default())?;
+    partial "regexp_replace"(s: Text, pattern: Parsed<Posix>, with: Text, flags: Word<Flags>) -> Text = pattern.replace(s, with, flags)?;
 };
 
 /// The size of one compiled regular expression. A larger one is refused.
@@ -123,13 +123,22 @@ fn with_backslashes(pattern: &str, escape: &str) -> Result<String> {
     Ok(rewritten)
 }
 
-fn similar_to_regex(pattern: &str) -> String {
-    let (mut regex, mut chars, mut in_class) = (String::from("^(?:"), pattern.chars(), false);
+fn similar_to_regex(pattern: &str) -> Result<String> {
+    let (mut regex, mut chars, mut in_class, mut markers) = (String::from("^(?:"), pattern.chars(), false, 0);
     while let Some(c) = chars.next() {
         match c {
-            '\\' => regex.extend([c].into_iter().chain(chars.next())),
+            '\\' => match chars.next() {
+                // An escaped quote marks the part that `substring` is to yield, and matches nothing itself.
+                Some('"') if !in_class => {
+                    markers += 1;
+                    regex.push_str(")(?:");
+                }
+                Some(escaped) => regex.extend([c, escaped]),
+                None => {}
+            },
             '%' if !in_class => regex.push_str(".*"),
             '_' if !in_class => regex.push('.'),
+            '(' if !in_class => regex.push_str("(?:"),
             '.' | '^' | '$' if !in_class => regex.extend(['\\', c]),
             _ => {
                 in_class = c == '[' || in_class && c != ']';
@@ -137,57 +146,125 @@ fn similar_to_regex(pattern: &str) -> String {
             }
         }
     }
-    regex + ")$"
+    Code::InvalidEscape.unless(markers <= 2, "a pattern may not have more than two escaped double quotes")?;
+    Ok(regex + ")$")
 }
 
-/// Compiled on first use, since the flags are another argument.
+/// The flags of a function that takes a regular expression.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Flags {
+    ignores_case: bool,
+    pub is_global: bool,
+}
+
+impl FromStr for Flags {
+    type Err = Error;
+
+    fn from_str(flags: &str) -> Result<Self> {
+        let known = flags.bytes().all(|flag| b"cgis".contains(&flag));
+        Code::NotSupported.unless(known, "the flags of a regular expression are c, g, i and s")?;
+        Ok(Self { ignores_case: flags.rfind('i') > flags.rfind('c'), is_global: flags.contains('g') })
+    }
+}
+
+/// A regular expression in PostgreSQL's syntax.
 #[derive(Clone)]
 pub(super) struct Posix {
-    source: String,
-    by_ignore_case: [OnceLock<Result<Regex>>; 2],
+    regex: Regex,
+    /// Compiled on first use, since the flags are another argument.
+    ignoring_case: OnceLock<Result<Regex>>,
 }
 
 impl FromStr for Posix {
     type Err = Error;
 
     fn from_str(pattern: &str) -> Result<Self> {
-        let (mut source, mut chars) = (String::new(), pattern.chars());
-        while let Some(c) = chars.next() {
-            source.push(c);
-            // PostgreSQL has its own letters for the boundaries of words and of the text.
-            match (c == '\\').then(|| chars.next()).flatten() {
-                Some('y') => source.push('b'),
-                Some('Y') => source.push('B'),
-                Some('m') => source.push('<'),
-                Some('M') => source.push('>'),
-                Some('Z') => source.push('z'),
-                escaped => source.extend(escaped),
-            }
-        }
-        Ok(Self { source, by_ignore_case: Default::default() })
+        Ok(Self { regex: compile(&respell(pattern)?, false)?, ignoring_case: OnceLock::new() })
     }
+}
+
+/// Rewrites what the `regex` crate would accept with another meaning than PostgreSQL gives it.
+fn respell(pattern: &str) -> Result<String> {
+    let has_other_options =
+        pattern.starts_with("(?") && !["(?:", "(?i)"].iter().any(|start| pattern.starts_with(start));
+    let is_plain =
+        !has_other_options && !["[[:<:]]", "[[:>:]]", "[[.", "[[="].iter().any(|rare| pattern.contains(rare));
+    Code::NotSupported.unless(
+        is_plain,
+        "look-around, options but (?i) and collating elements are not supported in a regular expression",
+    )?;
+    let (mut source, mut chars) = (String::new(), pattern.chars());
+    // Where in `source` the members of the open bracket expression begin.
+    let mut class: Option<usize> = None;
+    while let Some(c) = chars.next() {
+        match (c, class) {
+            ('\\', _) => match chars.next() {
+                Some('y') => source.push_str(r"\b"),
+                Some('Y') => source.push_str(r"\B"),
+                Some('m') => source.push_str(r"\<"),
+                Some('M') => source.push_str(r"\>"),
+                Some('Z') => source.push_str(r"\z"),
+                Some('b') => source.push_str(r"\x08"),
+                Some('B') => source.push_str(r"\\"),
+                Some(escaped) if !escaped.is_ascii_alphanumeric() => {
+                    source.push_str(&regex::escape(&escaped.to_string()))
+                }
+                escaped => source.extend([c].into_iter().chain(escaped)),
+            },
+            ('[', None) => {
+                source.push(c);
+                class = Some(source.len() + usize::from(chars.as_str().starts_with('^')));
+            }
+            ('[', Some(_)) if chars.as_str().starts_with(':') => {
+                source.push(c);
+                source.extend(chars.by_ref().take_while(|c| *c != ']').chain([']']));
+            }
+            (']', Some(start)) if source.len() > start => {
+                source.push(c);
+                class = None;
+            }
+            ('[' | ']' | '&' | '~', Some(_)) => source.extend(['\\', c]),
+            ('{', None) if !chars.as_str().starts_with(|c: char| c.is_ascii_digit()) => source.push_str(r"\{"),
+            _ => source.push(c),
+        }
+    }
+    Ok(source)
+}
+
+/// All matches, from left to right. Unlike the crate's own iterator, it finds an empty match right after another match.
+pub(super) fn matches<'a>(regex: &Regex, s: &'a str) -> impl Iterator<Item = Captures<'a>> {
+    let mut start = Some(0);
+    std::iter::from_fn(move || {
+        // Each search may read all the rest of the text, so many matches can take very long.
+        freshet_limits::interruption_point();
+        let groups = regex.captures_at(s, start?)?;
+        let found = groups.get_match();
+        let step = if found.is_empty() { s[found.end()..].chars().next().map(char::len_utf8) } else { Some(0) };
+        start = step.map(|step| found.end() + step);
+        Some(groups)
+    })
 }
 
 impl Posix {
     #[inline]
-    pub fn regex(&self, flags: &str) -> Result<&Regex> {
-        let known = flags.bytes().all(|flag| b"cgi".contains(&flag));
-        Code::InvalidParameter.unless(known, "the flags of a regular expression are c, g and i")?;
-        let ignore_case = flags.rfind('i') > flags.rfind('c');
-        let regex = self.by_ignore_case[usize::from(ignore_case)].get_or_init(|| compile(&self.source, ignore_case));
-        regex.as_ref().map_err(Error::clone)
+    pub fn regex(&self) -> &Regex {
+        &self.regex
     }
 
-    /// Each search may read all the rest of the text, so many matches can take very long.
-    fn count(&self, s: &str) -> Result<i32> {
-        Ok(self.regex("")?.find_iter(s).inspect(|_| freshet_limits::interruption_point()).count() as i32)
+    #[inline]
+    fn ignoring_case(&self) -> Result<&Regex> {
+        self.ignoring_case.get_or_init(|| compile(self.regex.as_str(), true)).as_ref().map_err(Error::clone)
+    }
+
+    #[inline]
+    pub fn with(&self, flags: Flags) -> Result<&Regex> {
+        if flags.ignores_case { self.ignoring_case() } else { Ok(&self.regex) }
     }
 
     /// In `with`, `\1` to `\9` stand for the groups and `\&` for the whole match.
-    fn replace<'a>(&self, s: &'a str, with: &str, flags: &str) -> Result<Cow<'a, str>> {
+    fn replace<'a>(&self, s: &'a str, with: &str, flags: Flags) -> Result<Cow<'a, str>> {
         let (mut replaced, mut copied) = (String::new(), 0);
-        for groups in self.regex(flags)?.captures_iter(s).take(if flags.contains('g') { usize::MAX } else { 1 }) {
-            freshet_limits::interruption_point();
+        for groups in matches(self.with(flags)?, s).take(if flags.is_global { usize::MAX } else { 1 }) {
             let group = |index| groups.get(index).map_or("", |group| group.as_str());
             replaced.push_str(&s[copied..groups.get_match().start()]);
             copied = groups.get_match().end();

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde_json::value::RawValue;
 
 use super::Builtin;
-use super::patterns::Posix;
+use super::patterns::{Posix, matches};
 use crate::eval::kernel::{Bool, Int4, Parsed, Text};
 use crate::{Code, Result};
 
@@ -37,7 +37,7 @@ fn split<'a>(s: &'a str, separator: &str) -> impl Iterator<Item = &'a str> {
 /// An empty match splits nothing off at either end, nor right after another match.
 fn split_at_matches<'a>(s: &'a str, pattern: &Posix) -> Result<Vec<&'a str>> {
     let (mut pieces, mut start) = (Vec::new(), 0);
-    for found in pattern.regex("")?.find_iter(s) {
+    for found in matches(pattern.regex(), s).map(|groups| groups.get_match()) {
         if found.start() < s.len() && found.end() > start {
             pieces.push(&s[start..found.start()]);
             start = found.end();
@@ -49,7 +49,7 @@ fn split_at_matches<'a>(s: &'a str, pattern: &Posix) -> Result<Vec<&'a str>> {
 
 /// What the parenthesised groups matched, or the whole match if the pattern has none.
 fn groups<'a>(s: &'a str, pattern: &Posix) -> Result<Option<Vec<Option<&'a str>>>> {
-    let regex = pattern.regex("")?;
+    let regex = pattern.regex();
     let skipped = usize::from(regex.captures_len() > 1);
     Ok(regex.captures(s).map(|all| all.iter().skip(skipped).map(|group| Some(group?.as_str())).collect()))
 }

@@ -1,11 +1,15 @@
 //! Functions of text. Positions count characters from 1.
 
+use std::str::FromStr;
+
+use base64::prelude::{BASE64_STANDARD, Engine};
 use md5::{Digest, Md5};
 
 use super::Builtin;
-use crate::eval::kernel::{Bool, Bytea, Int4, Int8, Text};
+use crate::error::quoted;
+use crate::eval::kernel::{Bool, Bytea, Int4, Int8, Text, Word};
 use crate::text::{bytea, hex};
-use crate::{Code, Result};
+use crate::{Code, Error, Result};
 
 pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     total "textcat"(a: Text, b: Text) -> Text = [a, b].concat();
@@ -51,8 +55,8 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
 
     total "md5"(s: Text) -> Text = hex(&Md5::digest(s));
     total "md5"(bytes: Bytea) -> Text = hex(&Md5::digest(bytes));
-    partial "encode"(bytes: Bytea, format: Text) -> Text = only_hex(format).map(|()| hex(bytes))?;
-    partial "decode"(s: Text, format: Text) -> Bytea = only_hex(format).and_then(|()| bytea(&format!("\\x{s}")))?;
+    partial "encode"(bytes: Bytea, encoding: Word<Encoding>) -> Text = encoding.encode(bytes);
+    partial "decode"(s: Text, encoding: Word<Encoding>) -> Bytea = encoding.decode(s)?;
     total "to_hex"(value: Int4) -> Text = format!("{value:x}");
     total "to_hex"(value: Int8) -> Text = format!("{value:x}");
 };
@@ -72,8 +76,44 @@ fn is_among(c: char, chars: &str) -> bool {
     chars.contains(c)
 }
 
-fn only_hex(format: &str) -> Result<()> {
-    Code::NotSupported.unless(format.eq_ignore_ascii_case("hex"), "the only encoding is hex")
+/// How bytes are written as text.
+#[derive(Clone, Copy)]
+enum Encoding {
+    Hex,
+    Base64,
+}
+
+impl FromStr for Encoding {
+    type Err = Error;
+
+    fn from_str(name: &str) -> Result<Self> {
+        match &*name.to_ascii_lowercase() {
+            "hex" => Ok(Self::Hex),
+            "base64" => Ok(Self::Base64),
+            _ => Err(Code::NotSupported.error("the encodings are hex and base64")),
+        }
+    }
+}
+
+impl Encoding {
+    fn encode(self, bytes: &[u8]) -> String {
+        /// A line of base64 ends after 76 characters.
+        const LINE_BYTES: usize = 57;
+        let line = |bytes: &[u8]| BASE64_STANDARD.encode(bytes) + if bytes.len() == LINE_BYTES { "\n" } else { "" };
+        match self {
+            Self::Hex => hex(bytes),
+            Self::Base64 => bytes.chunks(LINE_BYTES).map(line).collect(),
+        }
+    }
+
+    fn decode(self, text: &str) -> Result<Vec<u8>> {
+        let text: String = text.split_ascii_whitespace().collect();
+        let bytes = match self {
+            Self::Hex => bytea(&format!("\\x{text}")).ok(),
+            Self::Base64 => BASE64_STANDARD.decode(&text).ok(),
+        };
+        bytes.ok_or_else(|| Code::InvalidParameter.error(format!("cannot decode {}", quoted(&text))))
+    }
 }
 
 fn length(s: &str) -> i64 {

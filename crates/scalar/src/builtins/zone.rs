@@ -7,13 +7,13 @@ use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 use super::{Builtin, Field};
 use crate::calendar::{self, DAY, SECOND};
 use crate::error::quoted;
-use crate::eval::kernel::{Parsed, Text, Timestamp};
+use crate::eval::kernel::{Parsed, Timestamp, Word};
 use crate::{Code, Error, Result};
 
 pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "utc_to_local"(zone: Parsed<Zone>, at: Timestamp) -> Timestamp = calendar::timestamp(at + zone.offset_at(at)?)?;
     partial "local_to_utc"(zone: Parsed<Zone>, local: Timestamp) -> Timestamp = zone.to_utc(local)?;
-    partial "date_trunc"(field: Text, at: Timestamp, zone: Parsed<Zone>) -> Timestamp = zone.truncate(field.parse()?, at)?;
+    partial "date_trunc"(field: Word<Field>, at: Timestamp, zone: Parsed<Zone>) -> Timestamp = zone.truncate(field, at)?;
 };
 
 /// In hours east. PostgreSQL reads these as fixed offsets, even those that also name a zone with summer time.
@@ -22,6 +22,7 @@ const ABBREVIATIONS: &[(&str, i8)] = &[
     ("BST", 1),
     ("WET", 0),
     ("CET", 1),
+    ("MET", 1),
     ("CEST", 2),
     ("EET", 2),
     ("EEST", 3),
@@ -58,6 +59,11 @@ impl Zone {
     /// East of Greenwich, in microseconds.
     fn offset_at(&self, at: i64) -> Result<i64> {
         Ok(i64::from(self.0.to_offset(instant(at)?).seconds()) * SECOND)
+    }
+
+    /// Its offset and its abbreviation at an instant.
+    pub(super) fn describe(&self, at: i64) -> Result<(i64, String)> {
+        Ok((self.offset_at(at)?, self.0.to_offset_info(instant(at)?).abbreviation().to_owned()))
     }
 
     /// A time that the clocks skipped or showed twice is taken as the later of the two that it could be.

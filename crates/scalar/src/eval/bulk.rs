@@ -2,13 +2,16 @@
 //!
 //! A batch that makes too much is evaluated in halves, so whether a row fails on the way depends on that row alone. Only
 //! the results must fit one column together: the one limit whose failure depends on a row's neighbours.
+//!
+//! A batch computes every branch of a `CASE` for all rows. A row that makes too much text in that way is evaluated once
+//! more by itself, lazily, so that it fails only for the text that it needs.
 
 use arrow::array::{Array, ArrayRef, AsArray, new_null_array};
 use arrow::compute::concat;
-use freshet_plan::Type;
+use freshet_plan::{Expr, ExprKind, Function, Type};
 use freshet_rows::data_type;
 
-use super::{Node, Operand, RowFailure};
+use super::{Node, Operand, RowFailure, Step};
 use crate::{Code, Error};
 
 /// What all steps of one evaluation may make. It is twice what a client can send at once.
@@ -21,7 +24,46 @@ pub(super) fn too_much_text() -> Error {
 }
 
 /// The bytes that an evaluation may still make.
+#[derive(Clone)]
 pub(super) struct Room(usize);
+
+/// How a call can spare a row the errors of some of its arguments.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Guard {
+    /// It can't: the first argument that fails, fails the call.
+    None,
+    Case,
+    Coalesce,
+    /// Any argument's error may be excused, as in `AND`, `OR` and `TRY`.
+    Any,
+}
+
+impl Guard {
+    pub fn of(expr: &Expr) -> Self {
+        match expr.kind {
+            ExprKind::Call(Function::Case, _) => Self::Case,
+            ExprKind::Call(Function::Coalesce, _) => Self::Coalesce,
+            ExprKind::Call(Function::And | Function::Or | Function::OrNull, _) => Self::Any,
+            _ => Self::None,
+        }
+    }
+
+    /// Whether one row needs the argument that comes after these.
+    fn needs_next(self, earlier: &[Operand]) -> bool {
+        let is_present = |arg: &Operand| arg.array.is_valid(0);
+        let holds = |condition: &Operand| is_present(condition) && condition.array.as_boolean().value(0);
+        match self {
+            Self::Any => true,
+            _ if earlier.iter().any(|arg| !arg.failures.is_empty()) => false,
+            Self::None => true,
+            Self::Coalesce => !earlier.iter().any(is_present),
+            Self::Case => match earlier.as_chunks::<2>() {
+                (_, [condition]) => holds(condition),
+                (branches, _) => !branches.iter().any(|[condition, _]| holds(condition)),
+            },
+        }
+    }
+}
 
 impl Room {
     /// Whether a step's result fits. A constant counts for each row, since the next step may copy it to all.
@@ -63,6 +105,27 @@ impl Node {
         self.evaluate(columns, len, &mut Room(TEXT_BYTES_MAX)).unwrap_or_else(|| self.piece_by_piece(columns, len))
     }
 
+    /// Evaluates one row, and only the arguments that it needs. Too much text is the error of the step that makes it.
+    fn evaluate_lazily(&self, columns: &[ArrayRef], room: &mut Room) -> Operand {
+        let mut args = Vec::with_capacity(self.args.len());
+        for arg in &self.args {
+            args.push(if !self.guard.needs_next(&args) {
+                Operand::new(new_null_array(&data_type(arg.ty), 1), arg.ty)
+            } else if self.guard == Guard::Any {
+                // What one operand makes must not fail another, since their order means nothing.
+                arg.evaluate_lazily(columns, &mut room.clone())
+            } else {
+                arg.evaluate_lazily(columns, room)
+            });
+        }
+        let result = self.apply(args, columns, 1);
+        if matches!(self.step, Step::Column(_)) || room.take(&result, 1) {
+            result
+        } else {
+            Operand::overflowed(self.ty, 1)
+        }
+    }
+
     /// Pieces halve until one fits, and stay that small.
     fn piece_by_piece(&self, columns: &[ArrayRef], len: usize) -> Operand {
         let (mut arrays, mut failures, mut bytes) = (Vec::new(), Vec::new(), 0);
@@ -72,7 +135,9 @@ impl Node {
             let slices: Vec<_> = columns.iter().map(|column| column.slice(start, rows)).collect();
             let piece = match self.evaluate(&slices, rows, &mut Room(TEXT_BYTES_MAX)) {
                 Some(piece) => Operand { array: piece.expanded(rows), is_constant: false, ..piece },
-                None if rows == 1 => Operand::overflowed(self.ty, 1),
+                None if rows == 1 => {
+                    Operand { is_constant: false, ..self.evaluate_lazily(&slices, &mut Room(TEXT_BYTES_MAX)) }
+                }
                 None => {
                     rows = rows.div_ceil(2);
                     continue;

@@ -2,6 +2,7 @@
 
 use freshet_plan::{Expr, ExprKind, Function, Type, Value};
 
+use super::check::sample;
 use super::{cast, constant, magnitude};
 use crate::builtins;
 
@@ -110,7 +111,6 @@ pub fn is_tame(expr: &Expr) -> bool {
 
 /// For the functions that fail only by their pattern or field: whether this one, being constant, makes them.
 fn fails_by_constant(name: &str, first: &Expr, second: &Expr) -> Option<bool> {
-    let sample = |ty| Expr::literal(if ty == Type::Text { Value::Text(String::new()) } else { Value::Int(0) }, ty);
     let (args, ty) = match name {
         "like" | "ilike" | "~" | "~*" if is_literal(second) => (vec![sample(first.ty), second.clone()], Type::Bool),
         "date_trunc" | "extract" if is_literal(first) && second.ty != Type::Interval => {

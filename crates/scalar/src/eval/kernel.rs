@@ -78,8 +78,12 @@ fn null_at(rows: &[usize], len: usize) -> Option<NullBuffer> {
     })
 }
 
+/// Fails if a text is not valid for a parameter.
+pub(crate) type Check = fn(&str) -> Result<()>;
+
 pub(crate) trait Param {
     const TYPE: Type;
+    const CHECK: Option<Check> = None;
     type Item<'a>;
 
     fn reader<'a>(arg: &'a Operand, memo: &'a Memo) -> impl Fn(usize) -> Result<Self::Item<'a>>;
@@ -152,6 +156,7 @@ pub(crate) struct Parsed<T>(PhantomData<T>);
 
 impl<T: FromStr<Err = Error> + Clone + Send + Sync + 'static> Param for Parsed<T> {
     const TYPE: Type = Type::Text;
+    const CHECK: Option<Check> = Some(|text| text.parse::<T>().map(drop));
     type Item<'a> = Cow<'a, T>;
 
     #[inline]
@@ -165,5 +170,20 @@ impl<T: FromStr<Err = Error> + Clone + Send + Sync + 'static> Param for Parsed<T
             Some(parsed) => parsed.as_ref().map(Cow::Borrowed).map_err(Error::clone),
             None => texts.value(row).parse().map(Cow::Owned),
         }
+    }
+}
+
+/// Text that is one of a few words, such as flags. Unlike a [`Parsed`], it is cheap enough to be read for each row.
+pub(crate) struct Word<T>(PhantomData<T>);
+
+impl<T: FromStr<Err = Error>> Param for Word<T> {
+    const TYPE: Type = Type::Text;
+    const CHECK: Option<Check> = Some(|text| text.parse::<T>().map(drop));
+    type Item<'a> = T;
+
+    #[inline]
+    fn reader<'a>(arg: &'a Operand, memo: &'a Memo) -> impl Fn(usize) -> Result<T> {
+        let read = Text::reader(arg, memo);
+        move |row| read(row)?.parse()
     }
 }

@@ -6,6 +6,7 @@
 
 mod bulk;
 mod cast;
+mod check;
 mod choice;
 mod compare;
 mod fold;
@@ -20,7 +21,8 @@ use arrow::compute::{nullif, take};
 use freshet_plan::{Expr, ExprKind, Function, Type, Value};
 use freshet_rows::{array_of, value_at};
 
-use self::bulk::Room;
+use self::bulk::{Guard, Room};
+pub use self::check::check_constants;
 use self::compare::Constants;
 pub use self::fold::{can_fail, fold, is_tame};
 use self::kernel::{Call, Kernel, Memo};
@@ -60,6 +62,7 @@ struct Node {
     step: Step,
     args: Vec<Node>,
     ty: Type,
+    guard: Guard,
 }
 
 enum Step {
@@ -82,15 +85,21 @@ impl Node {
             }
             ExprKind::Call(function, args) => (Step::call(function, args), &args[..]),
         };
-        Self { step, args: args.iter().map(Self::new).collect(), ty: expr.ty }
+        Self { step, args: args.iter().map(Self::new).collect(), ty: expr.ty, guard: Guard::of(expr) }
     }
 
     /// `None` if it makes more text than there is room for.
     fn evaluate(&self, columns: &[ArrayRef], len: usize, room: &mut Room) -> Option<Operand> {
         let args: Vec<_> = self.args.iter().map(|arg| arg.evaluate(columns, len, room)).collect::<Option<_>>()?;
+        let result = self.apply(args, columns, len);
+        (matches!(self.step, Step::Column(_)) || room.take(&result, len)).then_some(result)
+    }
+
+    /// Takes its own step, given the values of its arguments.
+    fn apply(&self, args: Vec<Operand>, columns: &[ArrayRef], len: usize) -> Operand {
         freshet_limits::interruption_point();
-        let result = match &self.step {
-            Step::Column(index) => return Some(Operand::new(columns[*index].clone(), self.ty)),
+        match &self.step {
+            Step::Column(index) => Operand::new(columns[*index].clone(), self.ty),
             Step::Literal(array) => Operand { is_constant: true, ..Operand::new(array.clone(), self.ty) },
             Step::Strict(kernel, memo) => kernel(&Call { args: &args, ty: self.ty, len, memo }).inherit(args),
             Step::InConstants(constants) => Operand::boolean(constants.contain(&args[0].expanded(len))).inherit(args),
@@ -98,8 +107,7 @@ impl Node {
                 Operand::boolean(compare::compare(*comparison, &args[0], &args[1], len)).inherit(args)
             }
             Step::Special(evaluate) => evaluate(args, len),
-        };
-        room.take(&result, len).then_some(result)
+        }
     }
 }
 

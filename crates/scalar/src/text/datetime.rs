@@ -159,8 +159,12 @@ impl Cursor<'_> {
 
     #[inline]
     fn clock(&mut self) -> Option<Clock> {
-        let hour = self.number(1, 2)?;
+        let hour = self.number(1, 4)?;
         let minute = self.eat(b':').then(|| self.number(1, 2))??;
+        if self.eat(b'.') {
+            // Two fields and a fraction are minutes and seconds.
+            return Some(Clock { hour: 0, minute: hour, second: minute, fraction: self.fraction()? });
+        }
         let second = if self.eat(b':') { self.number(1, 2)? } else { 0 };
         let fraction = if self.eat(b'.') { self.fraction()? } else { 0 };
         Some(Clock { hour, minute, second, fraction })

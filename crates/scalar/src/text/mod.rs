@@ -8,7 +8,7 @@ use std::fmt::Write;
 
 pub use datetime::{date, time, timestamp, timestamptz, write_date, write_time, write_timestamp};
 use freshet_plan::{Type, Value};
-pub use interval::interval;
+pub use interval::{interval, interval_of_fields};
 pub use number::{decimal, float4, float8, integer};
 
 use crate::decimal::{DIGITS_MAX, QUOTIENT, scale_of};

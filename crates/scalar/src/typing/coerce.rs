@@ -117,6 +117,12 @@ fn convert(expr: Expr, ty: Type, allowed: Context) -> Option<Result<Expr>> {
     if !unknown && context(expr.ty, ty)? > allowed {
         return None;
     }
+    if let (ExprKind::Call(Function::Named(name), args), Type::Time) = (&expr.kind, ty)
+        && name == "to_timestamp"
+        && args.len() == 2
+    {
+        return Some(Ok(Expr::call(Function::Named("to_time".to_owned()), args.clone(), ty)));
+    }
     let cast = Expr::call(Function::Cast, vec![expr], ty);
     Some(match literal.then(|| constant(&cast)) {
         Some(Ok(value)) => Ok(Expr::literal(value, ty)),

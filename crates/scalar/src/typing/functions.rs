@@ -34,6 +34,9 @@ pub fn resolve(name: &str, mut args: Vec<Expr>) -> Result<Expr> {
         ("num_nonnulls", 1..) => binary("-", integer(args.len() as i64), count_nulls(args)?),
         ("date", 1) => cast(args.remove(0), Type::Date),
         ("to_timestamp", _) => Ok(Expr { ty: Type::TimestampTz, ..overload::call(named(name), args)? }),
+        ("to_char", 2) if matches!(args[0].ty, Type::Date | Type::TimestampTz) => {
+            overload::call(named("to_char in zone"), [args, vec![text("UTC")]].concat())
+        }
         ("make_interval", ..7) => resolve(name, [args, vec![integer(0)]].concat()),
         ("mod", 2) => overload::call(Function::Modulo, args),
         ("round" | "trunc", 2) => {

@@ -119,6 +119,25 @@ fn a_result_that_a_batch_can_not_hold_is_an_error() {
 }
 
 #[test]
+fn too_much_text_fails_only_a_row_that_needs_it() {
+    let long = Expr::column(1, Type::Text);
+    let huge = (0..5).fold(long.clone(), |all, _| binary("||", all, long.clone()).unwrap());
+    let length = resolve("octet_length", vec![huge]).unwrap();
+    let columns = [
+        array_of(Type::Int4, &[Value::Int(0), Value::Int(1)]),
+        array_of(Type::Text, &vec![Value::Text("y".repeat(30_000_000)); 2]),
+    ];
+    let failing_rows = |expr: Result<Expr>| -> Vec<usize> {
+        Program::compile(&expr.unwrap()).evaluate(&columns, 2).1.iter().map(|failure| failure.row).collect()
+    };
+    assert_eq!(failing_rows(case(vec![(op(x(), "=", "1"), length.clone())], None)), [1]);
+    assert_eq!(failing_rows(case(vec![(op(x(), "=", "1"), x())], Some(length.clone()))), [0]);
+    assert_eq!(failing_rows(resolve("coalesce", vec![x(), length.clone()])), [0; 0]);
+    assert_eq!(failing_rows(binary("and", op(length.clone(), ">", "0"), op(x(), "=", "1"))), [1]);
+    assert_eq!(failing_rows(Ok(Expr::call(freshet_plan::Function::OrNull, vec![length], Type::Int4))), [0; 0]);
+}
+
+#[test]
 fn a_short_expression_does_not_fold_into_a_huge_one() {
     let long = resolve("repeat", vec![text("ab"), number("100000").unwrap()]).unwrap();
     assert!(format!("{:?}", fold(long)).len() < 1000);

@@ -9,8 +9,8 @@ use super::function::Call;
 use super::query::sort_key;
 use super::{Binder, Clause, bits, regression};
 use crate::error::refuse;
-use crate::rel::Var;
 use crate::rel::exprs::{self, coalesce, compare, count_rows, if_else, is_not_null, null, text};
+use crate::rel::{Ids, Var};
 use crate::{Condition, Error, Result};
 
 const OF_ONE: &[&str] = &[
@@ -48,8 +48,13 @@ const OF_PAIRS: &[&str] = &[
 ];
 const WITHIN_GROUP: &[&str] = &["mode", "percentile_cont", "percentile_disc"];
 
+/// The names of all aggregate functions.
+pub fn aggregate_names() -> impl Iterator<Item = &'static str> {
+    [OF_ONE, OF_PAIRS, WITHIN_GROUP, &["string_agg"]].into_iter().flatten().copied()
+}
+
 pub fn is_aggregate(name: &str) -> bool {
-    [OF_ONE, OF_PAIRS, WITHIN_GROUP, &["string_agg"]].iter().any(|names| names.contains(&name))
+    aggregate_names().any(|known| known == name)
 }
 
 /// The variable of an equal item, or else `fresh`, with which the item is added.
@@ -133,7 +138,20 @@ impl Binder<'_> {
         let args: Vec<&Expr> = formula.calls.iter().flat_map(AggregateCall::exprs).collect();
         let innermost = self.levels.len() - 1;
         let level_of = |id| self.levels.iter().rposition(|level| level.scope.has(id)).unwrap_or(innermost);
-        let level = args.iter().flat_map(|arg| arg.columns()).map(level_of).max().unwrap_or(innermost);
+        // What a subquery among the arguments reads counts as read by the aggregate.
+        let mut read: Ids = args.iter().flat_map(|arg| arg.columns()).collect();
+        let mut has_subquery = false;
+        for attachment in self.levels[innermost].attachments.iter().rev() {
+            if !attachment.ids().is_disjoint(&read) {
+                read = &(&read - &attachment.ids()) | &attachment.free();
+                has_subquery = true;
+            }
+        }
+        let level = read.into_iter().map(level_of).max().unwrap_or(innermost);
+        refuse(
+            has_subquery && level < innermost,
+            "an aggregate of an outer query's columns with a subquery or now() in it",
+        )?;
         let is_allowed = self.levels[level].clause != Clause::Other;
         Condition::GROUPING
             .unless(is_allowed, "aggregate functions are allowed only in the select list, HAVING and ORDER BY")?;

@@ -1,6 +1,6 @@
 //! Expressions. Their syntax is taken apart here; which operator a symbol means for which types is `freshet_scalar`'s.
 
-use freshet_plan::{Comparison, Expr, Function, Type};
+use freshet_plan::{Comparison, Expr, Function, Type, Value};
 use freshet_scalar::{self as scalar, binary};
 use sqlparser::ast::{self, BinaryOperator, FunctionArguments, UnaryOperator};
 
@@ -49,8 +49,10 @@ impl Binder<'_> {
                 None => literal(written)?,
             },
             E::Cast { kind: ast::CastKind::Cast | ast::CastKind::DoubleColon, expr, data_type, format: None } => {
-                let near = super::data_type(data_type)?.unwrap_or(scalar::QUOTIENT);
-                cast(self.expr_near(expr, near)?, data_type)?
+                self.cast(expr, data_type)?
+            }
+            E::Cast { kind: ast::CastKind::TryCast, expr, data_type, format: None } => {
+                self.or_null(|binder| binder.cast(expr, data_type))?
             }
             E::Collate { expr, collation } => {
                 let is_bytewise = ["C", "POSIX", "default", "ucs_basic"].contains(&builtin_name(collation).as_str());
@@ -113,15 +115,37 @@ impl Binder<'_> {
         })
     }
 
-    /// A minus sign belongs to its number, and binds more tightly than `^`, which the parser does not know.
+    fn cast(&mut self, operand: &ast::Expr, written: &ast::DataType) -> Result<Expr> {
+        let ty = super::data_type(written)?.unwrap_or(scalar::QUOTIENT);
+        let operand = self.expr_near(operand, ty)?;
+        if self.is_trying
+            && let Some(Value::Text(constant)) = exprs::as_literal(&operand)
+            && scalar::parse(constant, ty).is_err()
+        {
+            // The error must wait until the cast is evaluated, where `TRY` can catch it.
+            return Ok(Expr::call(Function::Cast, vec![operand], ty));
+        }
+        cast(operand, written)
+    }
+
+    /// `TRY(..)` and `TRY_CAST(..)`. An argument that is not supported is still refused.
+    pub(super) fn or_null(&mut self, bind: impl FnOnce(&mut Self) -> Result<Expr>) -> Result<Expr> {
+        let was_trying = std::mem::replace(&mut self.is_trying, true);
+        let expr = bind(self);
+        self.is_trying = was_trying;
+        let expr = expr?;
+        scalar::check_constants(&scalar::fold(expr.clone()))?;
+        let ty = expr.ty;
+        Ok(Expr::call(Function::OrNull, vec![expr], ty))
+    }
+
+    /// A minus sign belongs to its number, so that the least integer of a type can be written.
     fn negative(&mut self, operand: &ast::Expr) -> Result<Expr> {
         Ok(match operand {
             ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) => {
                 scalar::number(&format!("-{digits}"))?
             }
-            ast::Expr::BinaryOp { left, op: BinaryOperator::PGExp, right } => {
-                binary("^", self.nested(|binder| binder.negative(left))?, self.expr(right)?)?
-            }
+
             _ => scalar::unary("-", self.expr(operand)?)?,
         })
     }

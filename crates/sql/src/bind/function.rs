@@ -7,7 +7,7 @@ use sqlparser::ast::{
     FunctionArgumentClause, FunctionArguments, Subscript, TimezoneInfo,
 };
 
-use super::aggregate::is_aggregate;
+use super::aggregate::{aggregate_names, is_aggregate};
 use super::expr::row_fields;
 use super::literal::{cast, named_type};
 use super::names::trim_function;
@@ -65,6 +65,10 @@ impl<'a> Call<'a> {
             ("count", [FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table))]) => {
                 (Vec::new(), Some(relation_name(table)?))
             }
+            (_, [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]) => {
+                let error = Condition::UNDEFINED_FUNCTION.error(format!("function {name}(*) does not exist"));
+                return Err(error.hint(did_you_mean(&name).unwrap_or("Only count takes * as its argument.".to_owned())));
+            }
             (_, args) => (positional(args)?, None),
         };
         let distinct = list.duplicate_treatment == Some(DuplicateTreatment::Distinct);
@@ -118,6 +122,7 @@ impl Binder<'_> {
                 let ty = DataType::Timestamp(self.row_count(Some(places), "a precision")?, zone);
                 cast(self.now()?, &ty)
             }
+            ("try", [arg]) => self.or_null(|binder| binder.expr(arg)),
             ("array_position", [array, wanted]) => self.array_position(array, wanted),
             ("localtimestamp", []) => Ok(scalar::cast(self.now()?, Type::Timestamp)?),
             ("current_date", []) => Ok(scalar::cast(self.now()?, Type::Date)?),
@@ -158,7 +163,10 @@ impl Binder<'_> {
                 .hint(
                     "A result must follow from the data alone. Send the value as a column, or use now() for the time.",
                 )),
-            (_, args) => self.call(name, args),
+            (_, args) => self.call(name, args).map_err(|error| match did_you_mean(name) {
+                Some(hint) if error.message.starts_with(&format!("function {name}(")) => error.hint(hint),
+                _ => error,
+            }),
         }
     }
 
@@ -290,6 +298,14 @@ impl Binder<'_> {
             _ => Err(Error::unsupported(written)),
         }
     }
+}
+
+/// A hint with the known function whose name is nearest to an unknown one.
+fn did_you_mean(name: &str) -> Option<String> {
+    let known =
+        scalar::function_names().chain(aggregate_names()).chain(["coalesce", "greatest", "least", "nullif", "concat"]);
+    let (distance, nearest) = known.map(|known| (strsim::osa_distance(name, known), known)).min()?;
+    (1..=name.len().div_ceil(4)).contains(&distance).then(|| format!("Did you mean {nearest}?"))
 }
 
 fn present<'a>(args: impl IntoIterator<Item = Option<&'a Box<ast::Expr>>>) -> Vec<&'a ast::Expr> {

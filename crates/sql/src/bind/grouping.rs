@@ -6,6 +6,7 @@ use sqlparser::ast::{self, FunctionArguments, GroupByExpr};
 use super::Binder;
 use super::expr::row_fields;
 use super::function::positional;
+use super::select::output_position;
 use crate::limits::{GROUPING_SETS_MAX, too_complex};
 use crate::rel::exprs::{integer, intern, null, reads_any, replace};
 use crate::rel::{Context, Ids, Rel, Var, op_exprs_mut};
@@ -15,6 +16,43 @@ use crate::{Condition, Error, Result};
 type Sets = Vec<Vec<Expr>>;
 
 impl Binder<'_> {
+    /// Gives a column of its own to each output that a grouping set names and that could not be told apart by its
+    /// expression: a constant, or a copy of an earlier output. It must be NULL exactly where a set leaves it out.
+    pub(super) fn separate_keys(
+        &mut self,
+        rel: &mut Rel,
+        written: &GroupByExpr,
+        names: &[String],
+        outputs: &mut [Expr],
+    ) -> Result<()> {
+        let GroupByExpr::Expressions(items, _) = written else { return Ok(()) };
+        if !items.iter().any(|item| lists_of(item).is_some()) {
+            return Ok(());
+        }
+        let mut positions = Vec::new();
+        for key in items.iter().flat_map(keys_of) {
+            positions.push(if self.is_input_column(&key)? { None } else { output_position(&key, names, outputs)? });
+        }
+        let original = outputs.to_vec();
+        for at in (0..outputs.len()).filter(|at| positions.contains(&Some(*at))) {
+            let expr = &original[at];
+            let is_copy = original[..at].contains(expr) && positions.iter().any(|other| *other != Some(at));
+            if (expr.columns().is_empty() || is_copy) && !self.reads_result(expr, self.levels.len() - 1) {
+                let var = self.context.var(expr.ty);
+                self.attach(rel, [expr])?;
+                rel.update(|rel| rel.map(vec![(var, expr.clone())]));
+                outputs[at] = var.expr();
+            }
+        }
+        Ok(())
+    }
+
+    /// Unlike in `ORDER BY`, an input column hides an output of the same name.
+    fn is_input_column(&mut self, item: &ast::Expr) -> Result<bool> {
+        let ast::Expr::Identifier(name) = item else { return Ok(false) };
+        Ok(self.level().scope.find(None, &identifier(name))?.is_some())
+    }
+
     /// `None` without a `GROUP BY`.
     pub(super) fn grouping_sets(
         &mut self,
@@ -33,6 +71,13 @@ impl Binder<'_> {
             product =
                 product.iter().flat_map(|earlier| sets.iter().map(move |set| [&earlier[..], set].concat())).collect();
             self.context.budget.spend(product.iter().flatten().map(crate::rel::exprs::size).sum())?;
+        }
+        let is_selected_constant = |key: &Expr| key.columns().is_empty() && outputs.contains(key);
+        if product.len() > 1 && product.iter().flatten().any(is_selected_constant) {
+            return Err(Error::unsupported(
+                "a constant that is written out both in a grouping set and in the select list",
+            )
+            .hint("In the grouping set, name it by its position or its alias."));
         }
         Ok((!items.is_empty()).then_some(product))
     }
@@ -73,14 +118,9 @@ impl Binder<'_> {
         })
     }
 
-    /// Unlike in `ORDER BY`, an input column hides an output of the same name.
     fn group_item(&mut self, item: &ast::Expr, names: &[String], outputs: &[Expr]) -> Result<Expr> {
-        let expr = match item {
-            ast::Expr::Identifier(name) if self.level().scope.find(None, &identifier(name))?.is_some() => {
-                self.expr(item)?
-            }
-            _ => self.output_or_expr(item, names, outputs)?,
-        };
+        let expr =
+            if self.is_input_column(item)? { self.expr(item)? } else { self.output_or_expr(item, names, outputs)? };
         let message = "aggregate, window and set-returning functions are not allowed in GROUP BY";
         Condition::GROUPING.unless(!self.reads_result(&expr, self.levels.len() - 1), message)?;
         Ok(expr)
@@ -173,6 +213,23 @@ impl Binder<'_> {
             .chain(calls.iter().map(|it| it.0))
             .chain(groupings.iter().map(|it| it.0));
         Ok(Rel { op: freshet_plan::Op::Union, inputs, defines: defines.collect() })
+    }
+}
+
+/// The lists of a `ROLLUP`, a `CUBE` or `GROUPING SETS`.
+fn lists_of(item: &ast::Expr) -> Option<&[Vec<ast::Expr>]> {
+    match item {
+        ast::Expr::GroupingSets(lists) | ast::Expr::Rollup(lists) | ast::Expr::Cube(lists) => Some(lists),
+        _ => None,
+    }
+}
+
+/// All keys that an item of `GROUP BY` names.
+fn keys_of(item: &ast::Expr) -> Vec<ast::Expr> {
+    let of_list = |list: &Vec<ast::Expr>| nested_sets(list).map_or_else(|| list.clone(), |sets| keys_of(&sets));
+    match lists_of(item) {
+        Some(lists) => lists.iter().flat_map(of_list).collect(),
+        None => row_fields(item).into_iter().cloned().collect(),
     }
 }
 

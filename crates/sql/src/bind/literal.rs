@@ -4,7 +4,6 @@ use freshet_plan::{Expr, Type, Value};
 use freshet_scalar as scalar;
 use sqlparser::ast::{self, CharacterLength, DataType, DateTimeField, ExactNumberInfo, TimezoneInfo};
 
-use crate::error::refuse;
 use crate::rel::exprs::{as_literal, boolean, integer, null, text};
 use crate::syntax::builtin_name;
 use crate::{Condition, Error, Result};
@@ -90,14 +89,17 @@ pub fn cast(expr: Expr, written: &DataType) -> Result<Expr> {
             Some(CharacterLength::IntegerLength { length, .. }) => first(expr, length)?,
             _ => expr,
         },
-        D::Timestamp(Some(places @ ..6), _) => {
-            let unit = 10_i64.pow(6 - places as u32);
-            let micros = |micros| Expr::literal(Value::Interval { months: 0, days: 0, micros }, Type::Interval);
-            let shifted = scalar::binary("+", expr, micros(unit / 2))?;
-            scalar::resolve("date_bin", vec![micros(unit), shifted, Expr::literal(Value::Int(0), ty)])?
-        }
+        D::Timestamp(Some(places), _) | D::Time(Some(places), _) => round_seconds(expr, places)?,
         _ => expr,
     })
+}
+
+/// Keeps so many places of the seconds of a time, a timestamp or an interval.
+fn round_seconds(expr: Expr, places: u64) -> Result<Expr> {
+    if places >= 6 {
+        return Ok(expr);
+    }
+    Ok(scalar::resolve("round seconds", vec![expr, integer(10_i32.pow(6 - places as u32))])?)
 }
 
 pub fn literal(written: &ast::Expr) -> Result<Expr> {
@@ -127,18 +129,32 @@ fn value(written: &ast::Value) -> Result<Expr> {
     }
 }
 
-/// In `INTERVAL '15' MINUTE` the last field is the unit of a bare number, and only seconds have fractions.
+/// `INTERVAL 'text' [field [TO field]]`, whose fields say how to read the text and how much of it to keep.
 fn interval(written: &ast::Interval) -> Result<Expr> {
-    refuse(written.leading_precision.or(written.fractional_seconds_precision).is_some(), "an interval's precision")?;
-    let mut amount = scalar::cast(literal(&written.value)?, Type::Text)?;
-    if let (Some(unit), Some(Value::Text(number))) =
-        (written.last_field.as_ref().or(written.leading_field.as_ref()), as_literal(&amount))
-        && let Ok(parsed) = number.trim().parse::<f64>()
-    {
-        amount = match unit {
-            DateTimeField::Second => text(format!("{number} {unit}")),
-            _ => text(format!("{} {unit}", parsed.trunc())),
-        };
-    }
-    Ok(scalar::cast(amount, Type::Interval)?)
+    use DateTimeField::{Day, Hour, Minute, Month, Second, Year};
+    let amount = scalar::cast(literal(&written.value)?, Type::Text)?;
+    let (first, last) = match (&written.leading_field, &written.last_field) {
+        (None, _) => return Ok(scalar::cast(amount, Type::Interval)?),
+        (Some(only @ (Year | Month | Day | Hour | Minute | Second)), None) => (None, only),
+        (Some(first @ Year), Some(last @ Month))
+        | (Some(first @ Day), Some(last @ (Hour | Minute | Second)))
+        | (Some(first @ Hour), Some(last @ (Minute | Second)))
+        | (Some(first @ Minute), Some(last @ Second)) => (Some(first.to_string()), last),
+        // PostgreSQL would take the word for the column's name, and the number for seconds.
+        _ => {
+            return Err(Condition::SYNTAX
+                .error(format!("syntax error: {written} has a field that an interval can't have"))
+                .hint("Put the unit inside the quotes, as in INTERVAL '2 weeks'."));
+        }
+    };
+    let places = match (written.leading_precision, written.fractional_seconds_precision) {
+        (None, places) => places,
+        (places, None) if first.is_none() && *last == Second => places,
+        _ => return Err(Error::unsupported("a precision on another field than the seconds")),
+    };
+    let Some(Value::Text(amount)) = as_literal(&amount) else { return Ok(null(Type::Interval)) };
+    let scalar::Interval { months, days, micros } =
+        scalar::text::interval_of_fields(amount, first.as_deref(), &last.to_string())?;
+    round_seconds(Expr::literal(Value::Interval { months, days, micros }, Type::Interval), places.unwrap_or(6))
+        .map(scalar::fold)
 }

@@ -60,6 +60,8 @@ pub struct Binder<'a> {
     ctes: Vec<Cte>,
     reads: BTreeSet<Relation>,
     depth: usize,
+    /// Whether the current position is inside a `TRY`.
+    is_trying: bool,
 }
 
 pub enum Parameters<'a> {
@@ -104,6 +106,8 @@ struct Level {
     attachments: Vec<Rel>,
     /// What the subqueries were written as, so that `GROUP BY` can repeat one.
     subqueries: Vec<(ast::Expr, Expr)>,
+    /// The name of each scalar subquery's column.
+    subquery_names: Vec<(ast::Query, String)>,
     now: Option<Var>,
     aggregates: Vec<(Var, AggregateCall)>,
     /// The calls of `grouping()`, with their arguments.
@@ -126,7 +130,16 @@ enum Clause {
 
 impl<'a> Binder<'a> {
     pub fn new(context: &'a Context<'a>, find: &'a Find<'a>, parameters: Parameters<'a>) -> Self {
-        Self { context, find, parameters, levels: Vec::new(), ctes: Vec::new(), reads: BTreeSet::new(), depth: 0 }
+        Self {
+            context,
+            find,
+            parameters,
+            levels: Vec::new(),
+            ctes: Vec::new(),
+            reads: BTreeSet::new(),
+            depth: 0,
+            is_trying: false,
+        }
     }
 
     /// The tables and views that the SQL named.

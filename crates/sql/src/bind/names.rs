@@ -1,17 +1,19 @@
 //! The name that PostgreSQL gives a column without `AS`.
 
 use freshet_plan::Type;
-use sqlparser::ast::{DataType, Expr, SelectItem, SetExpr, TrimWhereField};
+use sqlparser::ast::{DataType, Expr, Query, TrimWhereField};
 
 use super::data_type;
 use crate::syntax::{identifier, name_parts};
 
-pub fn column_name(expr: &Expr) -> String {
-    own_name(expr).unwrap_or_else(|| fallback(expr).to_owned())
+/// `subqueries` has the names of the columns of the scalar subqueries in it.
+pub fn column_name(expr: &Expr, subqueries: &[(Query, String)]) -> String {
+    own_name(expr, subqueries).unwrap_or_else(|| fallback(expr).to_owned())
 }
 
 /// A name that survives a cast.
-fn own_name(expr: &Expr) -> Option<String> {
+fn own_name(expr: &Expr, subqueries: &[(Query, String)]) -> Option<String> {
+    let own_name = |inner| own_name(inner, subqueries);
     let name = match expr {
         Expr::Identifier(name) => return Some(identifier(name)),
         Expr::CompoundIdentifier(parts) => return parts.last().map(identifier),
@@ -21,7 +23,9 @@ fn own_name(expr: &Expr) -> Option<String> {
         }
         Expr::CompoundFieldAccess { root, .. } => return own_name(root),
         Expr::Case { else_result, .. } => return own_name(else_result.as_ref()?),
-        Expr::Subquery(query) => return first_column(&query.body),
+        Expr::Subquery(query) => {
+            return subqueries.iter().find(|(other, _)| *other == **query).map(|(_, name)| name.clone());
+        }
         Expr::Exists { negated: false, .. } => "exists",
         Expr::AtTimeZone { .. } => "timezone",
         Expr::Extract { .. } => "extract",
@@ -42,19 +46,6 @@ pub fn trim_function(side: Option<&TrimWhereField>) -> &'static str {
         Some(TrimWhereField::Leading) => "ltrim",
         Some(TrimWhereField::Trailing) => "rtrim",
         Some(TrimWhereField::Both) | None => "btrim",
-    }
-}
-
-fn first_column(body: &SetExpr) -> Option<String> {
-    match body {
-        SetExpr::Select(select) => match select.projection.first()? {
-            SelectItem::UnnamedExpr(expr) => Some(column_name(expr)),
-            SelectItem::ExprWithAlias { alias, .. } => Some(identifier(alias)),
-            _ => None,
-        },
-        SetExpr::Query(query) => first_column(&query.body),
-        SetExpr::SetOperation { left, .. } => first_column(left),
-        _ => None,
     }
 }
 

@@ -42,6 +42,7 @@ impl Binder<'_> {
         self.name_windows(&select.named_window)?;
         self.level().clause = Clause::Output;
         let (names, mut outputs) = self.select_list(&select.projection)?;
+        self.separate_keys(&mut rel, &select.group_by, &names, &mut outputs)?;
         let mut order = Vec::new();
         for key in order_by {
             for field in row_fields(&key.expr) {
@@ -71,6 +72,12 @@ impl Binder<'_> {
         rel = self.apply_conjuncts(rel, having)?;
         rel = self.apply_windows(rel)?;
         if let Some((var, series)) = self.level().series.take() {
+            // PostgreSQL yields such rows before or after `DISTINCT ON`, depending on its plan.
+            let is_key = distinct_on.iter().any(|key| key.columns().contains(&var.id));
+            refuse(
+                !distinct_on.is_empty() && !is_key,
+                "DISTINCT ON with a function that yields rows in the select list",
+            )?;
             self.attach(&mut rel, op_exprs(&series))?;
             rel = rel.then(series, vec![var]);
         }
@@ -88,7 +95,10 @@ impl Binder<'_> {
         let mut columns = Vec::new();
         for item in items {
             match item {
-                SelectItem::UnnamedExpr(expr) => columns.push((column_name(expr), self.expr(expr)?)),
+                SelectItem::UnnamedExpr(expr) => {
+                    let value = self.expr(expr)?;
+                    columns.push((column_name(expr, &self.level().subquery_names), value));
+                }
                 SelectItem::ExprWithAlias { expr, alias } => columns.push((identifier(alias), self.expr(expr)?)),
                 SelectItem::Wildcard(_) => columns.extend(self.wildcard(None)?),
                 SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(table), _) => {
@@ -106,26 +116,8 @@ impl Binder<'_> {
 
     /// An item of `ORDER BY` or `DISTINCT ON`: an output's position or name, or else an expression.
     pub(super) fn output_or_expr(&mut self, written: &ast::Expr, names: &[String], outputs: &[Expr]) -> Result<Expr> {
-        let output = match written {
-            ast::Expr::Nested(inner) => return self.output_or_expr(inner, names, outputs),
-            ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(position, _), .. }) => {
-                let found = position.parse().ok().and_then(|position: usize| outputs.get(position.checked_sub(1)?));
-                let missing = || format!("position {position} is not in the select list");
-                Some(found.ok_or_else(|| Condition::INVALID_COLUMN_REFERENCE.error(missing()))?)
-            }
-            ast::Expr::Identifier(name) => {
-                let name = identifier(name);
-                let mut found =
-                    names.iter().zip(outputs).filter(|(other, _)| **other == name).map(|(_, output)| output);
-                let first = found.next();
-                let is_clear = found.all(|other| Some(other) == first);
-                Condition::AMBIGUOUS_COLUMN.unless(is_clear, format_args!("\"{name}\" is ambiguous"))?;
-                first
-            }
-            _ => None,
-        };
-        match output {
-            Some(output) => self.charge(output.clone()),
+        match output_position(written, names, outputs)? {
+            Some(at) => self.charge(outputs[at].clone()),
             None => self.expr(written),
         }
     }
@@ -141,6 +133,26 @@ impl Binder<'_> {
         }
         refuse(group.is_empty(), "DISTINCT without columns")?;
         Ok(Query { rel: query.rel.aggregate(group, Vec::new()), ..query })
+    }
+}
+
+/// The output that an item names by its position or its name, if it does.
+pub fn output_position(written: &ast::Expr, names: &[String], outputs: &[Expr]) -> Result<Option<usize>> {
+    match written {
+        ast::Expr::Nested(inner) => output_position(inner, names, outputs),
+        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(position, _), .. }) => {
+            let found = position.parse::<usize>().ok().filter(|position| (1..=outputs.len()).contains(position));
+            let missing = || format!("position {position} is not in the select list");
+            Ok(Some(found.ok_or_else(|| Condition::INVALID_COLUMN_REFERENCE.error(missing()))? - 1))
+        }
+        ast::Expr::Identifier(name) => {
+            let name = identifier(name);
+            let found: Vec<usize> = (0..names.len()).filter(|at| names[*at] == name).collect();
+            let is_clear = found.iter().all(|at| outputs[*at] == outputs[found[0]]);
+            Condition::AMBIGUOUS_COLUMN.unless(is_clear, format_args!("\"{name}\" is ambiguous"))?;
+            Ok(found.first().copied())
+        }
+        _ => Ok(None),
     }
 }
 

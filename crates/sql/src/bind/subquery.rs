@@ -214,7 +214,10 @@ impl Binder<'_> {
 
     /// The columns of a query that must not have more than one row.
     pub(super) fn only_row(&mut self, query: &ast::Query) -> Result<Vec<Expr>> {
-        let Query { mut rel, outputs, .. } = self.query(query)?;
+        let Query { mut rel, outputs, names, .. } = self.query(query)?;
+        if self.level().clause == super::Clause::Output {
+            self.level().subquery_names.extend(names.into_iter().next().map(|name| (query.clone(), name)));
+        }
         if rel.has_at_most_one_row(self.context) {
             let vars = self.context.name(&mut rel, outputs);
             self.add_attachment(rel)?;

@@ -1,4 +1,4 @@
-//! `a.k = 7 AND a.k = b.k` implies `b.k = 7`. Where `b` is an aggregate, that spares all its other groups.
+//! `a.k = 7 AND a.k = b.k` implies `b.k = 7`. Where `b` is an aggregate or a product, that spares all its other rows.
 //!
 //! Tables are left alone: views that join the same ones share the join, and filter after it.
 
@@ -22,12 +22,21 @@ pub fn spread_constants(rel: Rel) -> Rel {
             let key = as_key(conjunct, &known.ids(), &other.ids()).filter(|key| !can_fail(key.right))?;
             Some(compare(key.right.clone(), Comparison::Eq, constant(known, key.left)?))
         };
-        if other.is_computed() {
+        if other.is_computed() || has_product(other) {
             let filter = rel.conjuncts().iter().filter_map(implied).collect();
             rel.inputs[to].update(|other| other.filter(filter));
         }
     }
     rel
+}
+
+/// Whether it has a join without a key, whose size is the product of its sides'.
+fn has_product(rel: &Rel) -> bool {
+    let is_key = |conjunct: &Expr| as_key(conjunct, &rel.inputs[0].ids(), &rel.inputs[1].ids()).is_some();
+    let is_product = rel.join_kind() == Some(JoinKind::Inner)
+        && !rel.inputs.iter().any(Rel::has_exactly_one_row)
+        && !rel.conjuncts().iter().any(is_key);
+    is_product || rel.inputs.iter().any(has_product)
 }
 
 /// What an expression equals in all rows. It is never NULL.

@@ -75,6 +75,9 @@ fn check_size(rel: &Rel) -> Result<()> {
 
 fn check_plan(plan: &Plan, depth: usize) -> Result<()> {
     check_depth(depth)?;
-    op_exprs(&plan.op).into_iter().try_for_each(|expr| check_depth(exprs::depth(expr)))?;
+    for expr in op_exprs(&plan.op) {
+        check_depth(exprs::depth(expr))?;
+        freshet_scalar::check_constants(expr)?;
+    }
     plan.inputs.iter().try_for_each(|input| check_plan(input, depth + 1))
 }

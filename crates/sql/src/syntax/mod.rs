@@ -2,11 +2,12 @@
 //! are read here, since they have clauses of their own.
 
 mod ddl;
+mod dialect;
 mod directive;
 mod tokens;
 
 use sqlparser::ast::{self, Ident, ObjectName};
-use sqlparser::dialect::PostgreSqlDialect;
+
 use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
@@ -94,7 +95,7 @@ fn parse_all<T>(tokens: &[TokenWithSpan], rule: impl FnOnce(&mut Parser) -> Resu
     tokens::check_size(tokens)?;
     let tokens = tokens::adapt(tokens)?;
     let mut parser =
-        Parser::new(&PostgreSqlDialect {}).with_recursion_limit(SYNTAX_DEPTH_MAX).with_tokens_with_locations(tokens);
+        Parser::new(&dialect::Postgres).with_recursion_limit(SYNTAX_DEPTH_MAX).with_tokens_with_locations(tokens);
     let parsed = rule(&mut parser)?;
     match parser.peek_token_ref().token {
         Token::EOF => Ok(parsed),

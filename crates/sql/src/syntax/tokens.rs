@@ -7,8 +7,8 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::ParserError;
 use sqlparser::tokenizer::{Location, Token, TokenWithSpan, Tokenizer};
 
-use crate::Result;
 use crate::limits::{CHAIN_TOKENS_MAX, SCRIPT_BYTES_MAX, STATEMENT_TOKENS_MAX, SYNTAX_DEPTH_MAX, too_complex};
+use crate::{Condition, Result};
 
 /// Keywords of other dialects, which the parser would not take for the ordinary names that they are here.
 const FOREIGN: &[Keyword] = {
@@ -78,10 +78,41 @@ fn with_sign_apart(token: &Token) -> Option<String> {
     (is_usual && operator != symbol).then(|| format!("{operator} {}", &symbol[operator.len()..]))
 }
 
+/// Joins string constants that only line breaks separate, of which the parser would take the second for an alias. Moves
+/// the precision of `INTERVAL(p) 'text'`, which the parser would drop, to where it reads one.
+fn join_constants(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
+    let mut joined: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
+    for token in tokens {
+        let Token::SingleQuotedString(text) = &token.token else {
+            joined.push(token.clone());
+            continue;
+        };
+        match &mut joined[..] {
+            [.., TokenWithSpan { token: Token::SingleQuotedString(earlier), span }] => {
+                Condition::SYNTAX
+                    .unless(span.end.line < token.span.start.line, "syntax error: two strings in a row")?;
+                earlier.push_str(text);
+                span.end = token.span.end;
+            }
+            [.., word, open, _, close]
+                if is_word(Some(word), &["interval"])
+                    && open.token == Token::LParen
+                    && close.token == Token::RParen =>
+            {
+                let second = TokenWithSpan::new(Token::make_keyword("SECOND"), token.span);
+                let at = joined.len() - 3;
+                joined.splice(at..at, [token.clone(), second]);
+            }
+            _ => joined.push(token.clone()),
+        }
+    }
+    Ok(joined)
+}
+
 /// Respells what the parser does not know.
 pub fn adapt(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
     let mut adapted: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
-    let mut rest = tokens.iter().cloned().peekable();
+    let mut rest = join_constants(tokens)?.into_iter().peekable();
     while let Some(mut token) = rest.next() {
         let back = |steps: usize| adapted.len().checked_sub(steps).map(|at| &adapted[at]);
         let after_parenthesis = back(1).is_some_and(|token| token.token == Token::LParen);

@@ -32,3 +32,4 @@ EXPLAIN SELECT at > now() - INTERVAL '1' HOUR, count(*) FROM events GROUP BY 1;
 EXPLAIN SELECT email, n FROM users JOIN (SELECT who, count(*) AS n FROM events GROUP BY who) e ON who = id WHERE id = 7;
 EXPLAIN SELECT window_start, who, count(*) FROM HOP(events, at, INTERVAL '1' MINUTE, INTERVAL '1' HOUR) GROUP BY 1, 2;
 EXPLAIN SELECT v.* FROM users, LATERAL (VALUES ('email', email), ('phone', phone)) v (kind, contact);
+EXPLAIN SELECT * FROM users l LEFT JOIN (SELECT a.id AS x, b.id AS y FROM users a, users b) r ON x = l.id WHERE l.id = 1;
