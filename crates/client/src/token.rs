@@ -12,6 +12,10 @@ pub struct Token {
     pub admin: bool,
     pub ingest: Vec<String>,
     pub subscribe: Vec<String>,
+    /// Its streams, PostgreSQL connections and requests under way, on one gateway. `None` for the default.
+    pub max_connections: Option<u32>,
+    /// Its running statements, on one gateway. `None` for the default.
+    pub max_queries: Option<u32>,
 }
 
 impl Client {

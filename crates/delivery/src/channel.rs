@@ -3,6 +3,7 @@
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
+use freshet_limits::{Budget, Claim};
 use freshet_plan::{Column, Type, View};
 use freshet_protocol::results::Failure;
 use freshet_protocol::{CatalogVersion, Epoch, ViewId};
@@ -19,6 +20,24 @@ use crate::{Delta, compute, lock};
 const MERGES_MAX: usize = 32;
 /// Changes up to this size are merged on the spot, which takes a few microseconds and is cheaper than keeping a [`Merge`].
 const SMALL_BYTES_MAX: usize = 4096;
+
+/// A delta and its JSON take about this many times the size of its changes.
+pub(crate) const DELTA_FACTOR: usize = 3;
+
+/// What delivery may hold.
+pub(crate) struct Memory {
+    pub main: Budget,
+    /// For the deltas of readers who are behind. Each wants one of its own, and they must not crowd out the others.
+    pub catching_up: Budget,
+}
+
+/// Why a delta can't be made now.
+pub(crate) enum Shortage {
+    /// One that ends at this epoch is smaller, and may fit.
+    TooLarge(Epoch),
+    /// Stalled readers have been asked to make room.
+    Full,
+}
 
 /// From one epoch to a later one.
 type Span = (Epoch, Epoch);
@@ -45,6 +64,10 @@ pub(crate) struct Channel {
 
 pub(crate) struct State {
     pub ring: Ring,
+    /// Covers the ring.
+    pub ring_memory: Claim,
+    /// A reader who holds an earlier epoch than this is behind.
+    pub recent: Epoch,
     /// The view's contents at a recent epoch, or why there are none, and when that was learned.
     pub base: Option<(Result<Arc<Base>, Failure>, Instant)>,
     pub base_wanted: bool,
@@ -63,6 +86,7 @@ struct Merge {
     changed: Span,
     columns: Arc<[usize]>,
     deltas: Arc<OnceCell<Deltas>>,
+    memory: Arc<Mutex<Claim>>,
 }
 
 struct Usual {
@@ -81,16 +105,19 @@ pub(crate) enum Found {
 pub(crate) struct Unmerged {
     deltas: Arc<OnceCell<Deltas>>,
     changes: Vec<Bytes>,
+    memory: Arc<Mutex<Claim>>,
 }
 
 impl Channel {
-    pub fn new(id: ViewId, view: &View, visible: Epoch) -> Channel {
+    pub fn new(id: ViewId, view: &View, visible: Epoch, memory: &Memory) -> Channel {
         let types: Vec<Type> = view.columns.iter().map(|column| column.ty).collect();
         let key = view.materialized.as_ref().and_then(|materialized| materialized.key.clone());
         let shape =
             Shape { name: view.name.clone(), columns: view.columns.clone(), key, codec: Codec::rows(&types), types };
         let state = State {
             ring: Ring::new(visible),
+            ring_memory: memory.main.claim(),
+            recent: Epoch(0),
             base: None,
             base_wanted: false,
             changes_wanted: None,
@@ -113,6 +140,50 @@ impl Channel {
 }
 
 impl State {
+    /// Claims the memory for the delta of `after + 1 ..= upto` in advance, unless [`State::take`] needs none for it.
+    pub fn make_room(&mut self, memory: &Memory, after: Epoch, upto: Epoch, filter: &Filter) -> Result<(), Shortage> {
+        if self.usual.as_ref().is_some_and(|usual| usual.asked == (after, upto) && filter.columns.is_empty()) {
+            return Ok(());
+        }
+        let changes = self.ring.between(after, upto);
+        let (Some(first), Some(last)) = (changes.clone().next(), changes.clone().next_back()) else { return Ok(()) };
+        let (changed, bytes) = ((first.0, last.0), changes.clone().map(|(_, rows)| rows.len()).sum::<usize>());
+        if bytes <= SMALL_BYTES_MAX || self.find_merge(changed, filter).is_some() {
+            return Ok(());
+        }
+        let is_behind = after < self.recent;
+        let budget = if is_behind { &memory.catching_up } else { &memory.main };
+        let (mut claim, needed) = (budget.claim(), bytes * DELTA_FACTOR);
+        let is_one_epoch = changes.len() == 1;
+        let is_fair_share = is_one_epoch || needed <= budget.capacity() / 4;
+        if !is_fair_share || claim.resize(needed).is_err() {
+            if !is_one_epoch {
+                return Err(Shortage::TooLarge(changes.clone().nth(changes.len() / 2 - 1).expect("it has two").0));
+            }
+            // An epoch can't be divided. All who are up to date share its delta, and the others go one at a time.
+            if is_behind && budget.claimed() > 0 {
+                memory.main.report_shortage();
+                return Err(Shortage::Full);
+            }
+            claim.force(needed);
+        }
+        self.add_merge(changed, filter, claim);
+        Ok(())
+    }
+
+    fn find_merge(&self, changed: Span, filter: &Filter) -> Option<usize> {
+        self.merges.iter().rposition(|merge| merge.changed == changed && merge.columns.iter().eq(&*filter.columns))
+    }
+
+    fn add_merge(&mut self, changed: Span, filter: &Filter, claim: Claim) -> usize {
+        if self.merges.len() == MERGES_MAX {
+            self.merges.remove(0);
+        }
+        let (columns, memory) = (filter.columns.clone(), Arc::new(claim.into()));
+        self.merges.push(Merge { changed, columns, deltas: Arc::default(), memory });
+        self.merges.len() - 1
+    }
+
     /// The changes of `after + 1 ..= upto`, which the ring must hold, or `None` if there are none.
     pub fn take(&mut self, shape: &Arc<Shape>, after: Epoch, upto: Epoch, filter: &Filter) -> Option<Found> {
         let usual = self.usual.as_mut().filter(|_| filter.columns.is_empty());
@@ -127,25 +198,20 @@ impl State {
         }
         let changes = changes.map(|(_, rows)| rows);
         if filter.columns.is_empty() && changes.clone().map(Bytes::len).sum::<usize>() <= SMALL_BYTES_MAX {
-            let delta = Deltas::new(shape, changes, &[]).get(filter);
+            let delta = Deltas::new(shape, changes, &[], None).get(filter);
             self.usual = Some(Usual { asked: (after, upto), changed, delta: delta.clone() });
             return delta.map(Found::Ready);
         }
-        let same = |merge: &&Merge| merge.changed == changed && merge.columns.iter().eq(&*filter.columns);
-        let deltas = match self.merges.iter().rev().find(same) {
-            Some(merge) => merge.deltas.clone(),
-            None => {
-                if self.merges.len() == MERGES_MAX {
-                    self.merges.remove(0);
-                }
-                let merge = Merge { changed, columns: filter.columns.clone(), deltas: Arc::default() };
-                self.merges.push_mut(merge).deltas.clone()
-            }
-        };
-        match deltas.get() {
-            Some(deltas) => deltas.get(filter).map(Found::Ready),
-            None => Some(Found::Unmerged(Unmerged { deltas, changes: changes.cloned().collect() }.into())),
+        let merge = self.find_merge(changed, filter).unwrap_or_else(|| {
+            let claim = self.ring_memory.budget().claim();
+            self.add_merge(changed, filter, claim)
+        });
+        let Merge { deltas, memory, .. } = &self.merges[merge];
+        if let Some(deltas) = deltas.get() {
+            return deltas.get(filter).map(Found::Ready);
         }
+        let changes = self.ring.between(after, upto).map(|(_, rows)| rows.clone()).collect();
+        Some(Found::Unmerged(Unmerged { deltas: deltas.clone(), changes, memory: memory.clone() }.into()))
     }
 
     /// Subscribers always go to the newest epoch shown, so nobody will want a merge that a later change has outdated.
@@ -169,10 +235,10 @@ impl Found {
 
 impl Unmerged {
     async fn net(self, channel: &Channel, filter: &Filter) -> Option<Arc<Delta>> {
-        let Unmerged { deltas, changes } = self;
+        let Unmerged { deltas, changes, memory } = self;
         let (shape, columns) = (channel.shape.clone(), filter.columns.clone());
         let bytes = changes.iter().map(|rows| rows.len()).sum();
-        let merge = || compute(bytes, move || Deltas::new(&shape, changes.iter(), &columns));
+        let merge = || compute(bytes, move || Deltas::new(&shape, changes.iter(), &columns, Some(memory)));
         deltas.get_or_init(merge).await.get(filter)
     }
 }

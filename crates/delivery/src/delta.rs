@@ -3,15 +3,18 @@
 //! Merging epochs is summing counts. A filter divides the rows by some columns before anything looks at keys, so a row
 //! that moves from one value to another is a delete for one subscriber and a put for the other.
 
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec};
+use freshet_limits::Claim;
+use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec, varint};
 use tokio::sync::OnceCell;
 
+use crate::channel::DELTA_FACTOR;
 use crate::encoded::Encoded;
-use crate::{Shape, compute};
+use crate::snapshot::CHUNK_BYTES_MAX;
+use crate::{Shape, compute, lock};
 
 /// Passes the rows that have these values in these columns. Without columns it passes all.
 #[derive(Debug, Default)]
@@ -30,6 +33,43 @@ pub struct Delta {
     pub changes: Changes,
     json: OnceCell<Encoded>,
     removals: OnceLock<HashMap<Box<[u8]>, i64>>,
+    /// Shared by all parts of one net change. A small one has none.
+    _memory: Option<Arc<Mutex<Claim>>>,
+}
+
+/// One client's way through a delta's rows: first those that it removes, and then those that it adds.
+pub struct DeltaRows {
+    delta: Arc<Delta>,
+    /// Of the counts of the rows that are being given.
+    sign: i64,
+    offset: usize,
+}
+
+impl DeltaRows {
+    /// Starts at the first row.
+    pub fn new(delta: Arc<Delta>) -> DeltaRows {
+        DeltaRows { delta, sign: -1, offset: 0 }
+    }
+
+    /// The next few rows, or `None` after the last.
+    pub fn next_batch(&mut self) -> Option<Batch> {
+        let (all, mut rows, mut bytes) = (self.delta.changes.as_bytes(), Vec::new(), 0);
+        while bytes < CHUNK_BYTES_MAX {
+            let mut rest = &all[self.offset..];
+            match varint::take_bytes(&mut rest).zip(varint::take_signed(&mut rest)) {
+                Some((row, count)) => {
+                    self.offset = all.len() - rest.len();
+                    if count.signum() == self.sign {
+                        rows.push((row, count));
+                        bytes += row.len() + 1;
+                    }
+                }
+                None if self.sign < 0 => (self.sign, self.offset) = (1, 0),
+                None => break,
+            }
+        }
+        (!rows.is_empty()).then(|| self.delta.shape.codec.batch(rows))
+    }
 }
 
 /// A net change, by the values of a filter's columns.
@@ -39,10 +79,24 @@ pub(crate) enum Deltas {
 }
 
 impl Deltas {
-    pub fn new<'a>(shape: &Arc<Shape>, changes: impl Iterator<Item = &'a Bytes>, columns: &[usize]) -> Deltas {
+    pub fn new<'a>(
+        shape: &Arc<Shape>,
+        changes: impl Iterator<Item = &'a Bytes>,
+        columns: &[usize],
+        memory: Option<Arc<Mutex<Claim>>>,
+    ) -> Deltas {
         let net = Changes::net(changes.flat_map(|rows| Changes::read(rows)));
+        if let Some(memory) = &memory {
+            lock(memory).force(net.as_bytes().len() * DELTA_FACTOR);
+        }
         let delta = |changes| {
-            Arc::new(Delta { shape: shape.clone(), changes, json: OnceCell::new(), removals: OnceLock::new() })
+            Arc::new(Delta {
+                shape: shape.clone(),
+                changes,
+                json: OnceCell::new(),
+                removals: OnceLock::new(),
+                _memory: memory.clone(),
+            })
         };
         if columns.is_empty() {
             return Deltas::Whole((!net.is_empty()).then(|| delta(net)));

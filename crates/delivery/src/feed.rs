@@ -25,7 +25,7 @@ const ROUND_EPOCHS_MAX: u64 = 32;
 const RING_AGE_MAX: Duration = Duration::from_secs(15);
 /// What a ring keeps whatever its size, so that a prompt reader never misses.
 const RING_AGE_MIN: Duration = Duration::from_secs(2);
-/// For all rings, in equal shares. One that is over its share keeps less than [`RING_AGE_MAX`].
+/// For all rings, in equal shares, or a quarter of the budget if that is less. One that is over its share keeps less than [`RING_AGE_MAX`].
 const RINGS_BYTES_MAX: usize = 512 * 1024 * 1024;
 const RING_BYTES_MAX: usize = 32 * 1024 * 1024;
 /// A base is given out for this long after it was read, which is less than a ring's reach.
@@ -47,8 +47,9 @@ impl Shared {
     /// The view is watched from the next round on. It misses the one under way, which is recalled if anybody needs it.
     pub fn watch(&self, id: ViewId, view: &View) -> Arc<Channel> {
         let (mut channels, now) = (lock(&self.channels.0), Instant::now());
-        let (channel, used) =
-            channels.entry(id).or_insert_with(|| (Channel::new(id, view, self.visible().epoch).into(), now));
+        let (channel, used) = channels
+            .entry(id)
+            .or_insert_with(|| (Channel::new(id, view, self.visible().epoch, &self.memory).into(), now));
         *used = now;
         channel.clone()
     }
@@ -127,7 +128,9 @@ fn publish(shared: &Shared, sealed: Sealed, asked: &ViewSet, mut runs: BTreeMap<
     let (now, shown) = (Instant::now(), shared.visible().epoch);
     let (old, recent) = history.push(sealed.epoch, now);
     let mut channels = lock(&shared.channels.0);
-    let bytes_max = RING_BYTES_MAX.min(RINGS_BYTES_MAX / channels.len().max(1));
+    let memory = &shared.memory.main;
+    let bytes_max = RING_BYTES_MAX.min(RINGS_BYTES_MAX.min(memory.capacity() / 4) / channels.len().max(1));
+    let is_overdrawn = memory.claimed() > memory.capacity();
     channels.retain(|id, (channel, used)| {
         if Arc::strong_count(channel) > 1 {
             *used = now;
@@ -137,9 +140,12 @@ fn publish(shared: &Shared, sealed: Sealed, asked: &ViewSet, mut runs: BTreeMap<
             true => state.ring.append(runs.remove(id).unwrap_or_default(), sealed.epoch),
             false => state.ring.skip_to(sealed.epoch),
         }
-        if now >= state.spared_until {
+        if now >= state.spared_until || is_overdrawn {
             state.ring.trim(old, recent, bytes_max);
         }
+        let bytes = state.ring.bytes();
+        state.ring_memory.force(bytes);
+        state.recent = recent;
         state.base.take_if(|(_, read)| now > *read + BASE_AGE_MAX);
         state.forget_merges(shown);
         now < *used + LINGER

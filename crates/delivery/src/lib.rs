@@ -9,6 +9,8 @@
 //! - The workers are asked for each watched view once, however many subscribe to it, and each delta is encoded once.
 //! - A subscription is a cursor with no queue. One that is not polled costs nothing and holds up nobody; when it is
 //!   polled again it gets one merged delta, from the workers if the ring has moved on.
+//! - Memory is bounded in bytes. When it is short, a reader who is behind catches up in several smaller deltas, and one
+//!   who has stalled in the middle of a message is cut off.
 //!
 //! [`start`] gives one future, which does all the asking, and a [`Delivery`] handle to share.
 
@@ -30,6 +32,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
+use freshet_limits::Budget;
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::{Epoch, Timestamp};
 use freshet_uplink::Uplink;
@@ -37,7 +40,7 @@ use tokio::sync::watch;
 
 pub use catalogs::{Catalogs, NoCatalog, Version};
 pub use channel::Shape;
-pub use delta::Delta;
+pub use delta::{Delta, DeltaRows};
 pub use message::{Body, Json, Message, Reason};
 pub use snapshot::Snapshot;
 pub use subscribe::{Interest, Refusal};
@@ -55,12 +58,14 @@ struct Shared {
     visible: watch::Sender<Sealed>,
     pacer: pacer::Pacer,
     subscribers: AtomicUsize,
+    memory: channel::Memory,
 }
 
 /// Nothing is published unless the future runs. It never ends.
 ///
 /// Subscribers who would need more than `message_rate` messages a second between them get several epochs in each.
-pub fn start(uplink: Uplink, message_rate: NonZeroU32) -> (Delivery, impl Future<Output = ()> + Send) {
+/// `memory` covers rings, bases and deltas. The deltas of readers who are behind may take a quarter as much again.
+pub fn start(uplink: Uplink, message_rate: NonZeroU32, memory: Budget) -> (Delivery, impl Future<Output = ()> + Send) {
     let nothing =
         Sealed { epoch: Epoch(0), time: uplink.now(), catalog: Default::default(), ready: Default::default() };
     let (recall, wants) = recall::Recall::new();
@@ -72,6 +77,7 @@ pub fn start(uplink: Uplink, message_rate: NonZeroU32) -> (Delivery, impl Future
         visible: watch::Sender::new(nothing),
         pacer: pacer::Pacer::default(),
         subscribers: AtomicUsize::new(0),
+        memory: channel::Memory { catching_up: Budget::new(memory.capacity() / 4), main: memory },
     });
     let delivery = Delivery(shared.clone());
     (delivery, async move {

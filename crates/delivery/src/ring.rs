@@ -54,6 +54,10 @@ impl Ring {
         self.floor
     }
 
+    pub fn bytes(&self) -> usize {
+        self.bytes
+    }
+
     pub fn end(&self) -> Option<&End> {
         self.end.as_ref()
     }

@@ -9,15 +9,18 @@ use std::sync::{Arc, Mutex};
 use bytes::Bytes;
 use foldhash::HashMap;
 use freshet_formats::JsonRows;
+use freshet_limits::Claim;
 use freshet_protocol::Epoch;
 use freshet_rows::{Batch, Changes, varint};
-use tokio::sync::{OnceCell, OwnedSemaphorePermit};
+use tokio::sync::OnceCell;
 
 use crate::delta::Filter;
 use crate::{Delta, Shape, compute, lock};
 
 /// Rows encoded at a time: some tens of kilobytes, which is all that a stalled reader holds of its own.
 const CHUNK_ROWS_MAX: i64 = 1024;
+/// Of wide rows, fewer.
+pub(crate) const CHUNK_BYTES_MAX: usize = 32 * 1024;
 /// Each is a copy of the rows. A filter on yet other columns pushes out the oldest.
 const INDEXES_MAX: usize = 4;
 
@@ -25,6 +28,7 @@ const INDEXES_MAX: usize = 4;
 struct Index {
     columns: Arc<[usize]>,
     groups: OnceCell<HashMap<Box<[u8]>, Bytes>>,
+    _memory: Claim,
 }
 
 pub(crate) struct Base {
@@ -34,12 +38,12 @@ pub(crate) struct Base {
     indexes: Mutex<Vec<Arc<Index>>>,
     /// The unfiltered rows at some epoch, if they are only one chunk, as most are.
     json: Mutex<Option<(Epoch, Bytes)>>,
-    _memory: Vec<OwnedSemaphorePermit>,
+    memory: Claim,
 }
 
 impl Base {
-    pub fn new(epoch: Epoch, pages: Vec<Bytes>, memory: Vec<OwnedSemaphorePermit>) -> Base {
-        Base { epoch, pages: pages.into(), indexes: Mutex::default(), json: Mutex::default(), _memory: memory }
+    pub fn new(epoch: Epoch, pages: Vec<Bytes>, memory: Claim) -> Base {
+        Base { epoch, pages: pages.into(), indexes: Mutex::default(), json: Mutex::default(), memory }
     }
 
     async fn pages(&self, shape: &Arc<Shape>, filter: &Filter) -> Arc<[Bytes]> {
@@ -63,7 +67,12 @@ impl Base {
         if indexes.len() == INDEXES_MAX {
             indexes.remove(0);
         }
-        indexes.push_mut(Arc::new(Index { columns: columns.clone(), groups: OnceCell::new() })).clone()
+        let mut _memory = self.memory.budget().claim();
+        if _memory.resize(self.memory.bytes()).is_err() {
+            indexes.clear();
+            _memory.force(self.memory.bytes());
+        }
+        indexes.push_mut(Arc::new(Index { columns: columns.clone(), groups: OnceCell::new(), _memory })).clone()
     }
 }
 
@@ -97,8 +106,8 @@ impl Snapshot {
 
     /// The next rows, in no particular order and with positive counts, or `None` after the last.
     pub fn next_batch(&mut self) -> Option<Batch> {
-        let (mut rows, mut room) = (Vec::new(), CHUNK_ROWS_MAX);
-        while room > 0 && !self.is_finished() {
+        let (mut rows, mut room, mut taken_bytes) = (Vec::new(), CHUNK_ROWS_MAX, 0);
+        while room > 0 && taken_bytes < CHUNK_BYTES_MAX && !self.is_finished() {
             let page = self.pages.get(self.page);
             let bytes = page.map(|page| &page[..]).or(self.since.as_ref().map(|since| since.changes.as_bytes()));
             let (bytes, removals) = (bytes.unwrap_or_default(), self.since.as_ref().filter(|_| page.is_some()));
@@ -108,8 +117,12 @@ impl Snapshot {
                 continue;
             };
             let left = count - removals.map_or(0, |since| since.removes(row)) - self.given;
+            if left > 1 {
+                room = room.min((CHUNK_BYTES_MAX / row.len().max(1)).max(1) as i64);
+            }
             if left > 0 {
                 rows.push((row, left.min(room)));
+                taken_bytes += row.len() * left.min(room) as usize;
             }
             if left > room {
                 self.given += room;

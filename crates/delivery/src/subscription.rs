@@ -7,15 +7,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use freshet_limits::Budget;
 use freshet_protocol::Epoch;
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::Failure;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
-use crate::channel::{Channel, Found, State};
+use crate::channel::{Channel, Found, Shortage, State};
 use crate::delta::Filter;
 use crate::pacer::{TURN_GAP_MAX, Ticket};
+use crate::recall::SPARING;
 use crate::ring::{Coverage, End};
 use crate::{Body, Message, Reason, Shared, Snapshot};
 
@@ -88,6 +90,11 @@ impl Subscription {
     /// Of its views, in the order named. None if it only has to tell of a drop.
     pub fn shapes(&self) -> impl Iterator<Item = &crate::Shape> {
         self.followed.iter().map(|followed| &*followed.channel.shape)
+    }
+
+    /// The budget that holds its messages. A reader who stalls on one must heed [`Budget::eviction`].
+    pub fn memory(&self) -> &Budget {
+        &self.shared.memory.main
     }
 
     /// The next message of a stream, or `None` after its `end`.
@@ -193,7 +200,16 @@ impl Subscription {
         while after < upto
             && let Some(followed) = rest.next()
         {
-            match self.take(followed, &mut followed.channel.state(), after, upto) {
+            let mut state = followed.channel.state();
+            match self.make_room(followed, &mut state, after, upto) {
+                Ok(()) => {}
+                Err(Shortage::Full) => return Step::Idle,
+                Err(Shortage::TooLarge(nearer)) => {
+                    (upto, found, lacking, rest) = (nearer, Vec::new(), None, self.followed.iter());
+                    continue;
+                }
+            }
+            match self.take(followed, &mut state, after, upto) {
                 Taken::Changes(changes) => found.extend(changes.map(|changes| (followed, changes))),
                 Taken::Lacking(recalled) => lacking = Some(recalled),
                 Taken::Ended(end) if end.last <= after => return ending(end.failure, after),
@@ -258,6 +274,18 @@ impl Subscription {
             snapshots.push(Snapshot::new(&channel.shape, visible.epoch, base, since, filter).await);
         }
         Step::Say(visible.epoch, Body::Snapshot(snapshots))
+    }
+
+    fn make_room(&self, followed: &Followed, state: &mut State, after: Epoch, upto: Epoch) -> Result<(), Shortage> {
+        if state.ring.coverage(after) != Coverage::Held || state.ring.end().is_some() {
+            return Ok(());
+        }
+        let room = state.make_room(&self.shared.memory, after, upto, &followed.filter);
+        if room.is_err() {
+            // It will be back for the rest.
+            state.spared_until = Instant::now() + SPARING;
+        }
+        room
     }
 
     fn take(&self, followed: &Followed, state: &mut State, after: Epoch, upto: Epoch) -> Taken {

@@ -1,7 +1,8 @@
 //! Rows as clients write and read them: NDJSON, CSV and Arrow streams in, JSON out.
 //!
 //! A batch is decoded whole or not at all. Its bytes are hostile: whatever they are, decoding returns, and allocates
-//! no more than a small multiple of [`DECODED_BYTES_MAX`]. Fields that name no column are ignored.
+//! no more than a small multiple of [`DECODED_BYTES_MAX`]. Fields that name no column are ignored, unless
+//! a row has no others.
 
 mod builder;
 mod csv;
@@ -54,12 +55,27 @@ pub fn decode(
     table: &Table,
     operation: Operation,
 ) -> Result<Vec<Vec<ArrayRef>>, RowError> {
-    let mut target = Target::new(table, operation)?;
+    let mut pieces = Vec::new();
+    decode_each(format, body, table, operation, &mut |piece| pieces.push(piece))?;
+    Ok(pieces)
+}
+
+/// As [`decode`], but hands over each piece as soon as it is complete, so that the batch is never held whole as columns.
+/// After an error, the pieces so far must be thrown away.
+pub fn decode_each(
+    format: Format,
+    body: &[u8],
+    table: &Table,
+    operation: Operation,
+    take: &mut dyn FnMut(Vec<ArrayRef>),
+) -> Result<(), RowError> {
+    let mut target = Target::new(table, operation, take)?;
     let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(body);
     match format {
         Format::Ndjson => ndjson::read(text, &mut target)?,
         Format::Csv => csv::read(text, &mut target)?,
         Format::Arrow => ipc::read(body, &mut target)?,
     }
-    Ok(target.finish())
+    target.finish();
+    Ok(())
 }

@@ -42,6 +42,7 @@ pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
 }
 
 fn read_row<'a>(mut scanner: Scanner<'a>, leads: &mut Vec<Lead<'a>>, target: &mut Target) -> Result<(), RowError> {
+    let (mut fields, mut names_a_column) = (0, false);
     for position in 0.. {
         let column = if let Some(lead) = leads.get(position)
             && let Some(rest) = scanner.rest.strip_prefix(lead.text)
@@ -59,6 +60,8 @@ fn read_row<'a>(mut scanner: Scanner<'a>, leads: &mut Vec<Lead<'a>>, target: &mu
             }
             column
         };
+        fields += 1;
+        names_a_column |= column.is_some();
         if let Some(column) = column
             && let Some((value, length)) = short_integer(scanner.rest.as_bytes())
             && target.set_integer(column, value)
@@ -70,6 +73,10 @@ fn read_row<'a>(mut scanner: Scanner<'a>, leads: &mut Vec<Lead<'a>>, target: &mu
         if let (Some(column), Some(text)) = (column, value) {
             target.set(column, &text)?;
         }
+    }
+    if fields > 0 && !names_a_column {
+        let first = leads[0].text.trim_matches(['{', ':', ' ', '\t']);
+        return Err(target.unknown_fields(first.trim_matches('"')));
     }
     Ok(())
 }

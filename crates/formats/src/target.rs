@@ -12,6 +12,9 @@ use freshet_rows::data_type;
 use crate::builder::Builder;
 use crate::{DECODED_BYTES_MAX, PIECE_ROWS_MAX, RowError};
 
+/// A piece of wide rows ends at about this size, however few they are.
+const PIECE_TEXT_BYTES_MAX: usize = 8 << 20;
+
 const NULL_REFUSED: &str = "a value is required, but it is NULL or missing";
 
 /// A batch comes either value by value, or in runs of whole columns.
@@ -25,7 +28,9 @@ pub(crate) struct Target<'a> {
     bytes: usize,
     /// Complete ones, in all.
     rows: usize,
-    pieces: Vec<Vec<ArrayRef>>,
+    take: &'a mut dyn FnMut(Vec<ArrayRef>),
+    /// Of the values in `slots`, as text.
+    open_text_bytes: usize,
     /// The rows that are not in a piece yet. They are in `slots` or else in `runs`.
     open_rows: usize,
     slots: Vec<Slot>,
@@ -39,7 +44,11 @@ struct Slot {
 }
 
 impl<'a> Target<'a> {
-    pub fn new(table: &'a Table, operation: Operation) -> Result<Self, RowError> {
+    pub fn new(
+        table: &'a Table,
+        operation: Operation,
+        take: &'a mut dyn FnMut(Vec<ArrayRef>),
+    ) -> Result<Self, RowError> {
         let all: Vec<_> = (0..table.columns.len()).collect();
         let (read, required) = match (operation, &table.key) {
             (Operation::Insert, _) => (&all, &table.required),
@@ -58,7 +67,8 @@ impl<'a> Target<'a> {
             row_bytes: table.columns.iter().map(|column| data_type(column.ty).primitive_width().unwrap_or(16)).sum(),
             bytes: 0,
             rows: 0,
-            pieces: Vec::new(),
+            take,
+            open_text_bytes: 0,
             open_rows: 0,
             slots: table.columns.iter().map(|column| Slot { builder: Builder::new(column.ty), filled: 0 }).collect(),
             runs: Vec::new(),
@@ -90,6 +100,15 @@ impl<'a> Target<'a> {
         RowError { row: Some(self.rows + ahead + 1), column, reason: reason.to_string() }
     }
 
+    /// For a row that has fields, of which this is the first, and none of them is a column.
+    #[cold]
+    pub fn unknown_fields(&self, first: &str) -> RowError {
+        let first: String = first.chars().take(64).collect();
+        let nearest = self.by_name.keys().min_by_key(|name| (strsim::damerau_levenshtein(name, &first), **name));
+        let nearest = nearest.copied().unwrap_or_default();
+        self.error(0, None, format!("none of its fields is a column; the nearest to \"{first}\" is \"{nearest}\""))
+    }
+
     /// Accounts for memory before it is allocated.
     #[inline]
     pub fn reserve(&mut self, bytes: usize) -> Result<(), RowError> {
@@ -97,6 +116,9 @@ impl<'a> Target<'a> {
         if self.bytes > DECODED_BYTES_MAX {
             let limit = DECODED_BYTES_MAX >> 20;
             return Err(RowError::batch(format!("the batch takes over {limit} MiB once decoded; send smaller ones")));
+        }
+        if bytes > PIECE_TEXT_BYTES_MAX {
+            freshet_limits::before_allocating(bytes);
         }
         Ok(())
     }
@@ -113,6 +135,7 @@ impl<'a> Target<'a> {
         if std::mem::replace(&mut slot.filled, self.rows + 1) > self.rows {
             return Err(self.error(0, Some(column), "it is given twice"));
         }
+        self.open_text_bytes += text.len();
         slot.builder.push(text).map_err(|error| self.error(0, Some(column), error))
     }
 
@@ -160,7 +183,7 @@ impl<'a> Target<'a> {
     fn advance(&mut self, rows: usize) {
         self.rows += rows;
         self.open_rows += rows;
-        if self.open_rows == PIECE_ROWS_MAX {
+        if self.open_rows == PIECE_ROWS_MAX || self.open_text_bytes >= PIECE_TEXT_BYTES_MAX {
             self.close_piece();
         }
     }
@@ -171,14 +194,15 @@ impl<'a> Target<'a> {
             let parts: Vec<_> = runs.iter().map(|run| run[column].as_ref()).collect();
             if parts.is_empty() { slot.builder.finish() } else { concat(&parts).expect("a batch fits an array") }
         });
-        self.pieces.push(piece.collect());
+        (self.take)(piece.collect());
+        self.open_text_bytes = 0;
+        freshet_limits::interruption_point();
         self.open_rows = 0;
     }
 
-    pub fn finish(mut self) -> Vec<Vec<ArrayRef>> {
+    pub fn finish(mut self) {
         if self.open_rows > 0 {
             self.close_piece();
         }
-        self.pieces
     }
 }

@@ -3,9 +3,11 @@
 use std::net::{SocketAddr, ToSocketAddrs};
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
+use std::time::Duration;
 
 use anyhow::{Context, Result};
-use freshet_gateway::Options;
+use bytesize::ByteSize;
+use freshet_gateway::{MEMORY_BYTES_MIN, Options};
 use freshet_net::Network;
 use freshet_store::Store;
 use rustix::process::{Resource, getrlimit};
@@ -44,6 +46,12 @@ pub struct Flags {
     /// The most clients at once [default: as many as the limit on open files allows]
     #[arg(long)]
     max_connections: Option<NonZeroUsize>,
+    /// The most memory for batches, results and statements, at least 256MiB [default: half of the machine's memory]
+    #[arg(long, value_name = "SIZE")]
+    memory: Option<ByteSize>,
+    /// How long one statement may compute. Waiting for the cluster or for the client does not count
+    #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = humantime::parse_duration)]
+    statement_timeout: Duration,
     /// Threads that write to subscribers. One serves about 15,000
     #[arg(long, default_value = "2")]
     threads: NonZeroUsize,
@@ -59,6 +67,13 @@ pub struct Flags {
 pub async fn run(flags: Flags) -> Result<()> {
     let mut stop = Box::pin(stop_requested()?);
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::from(u32::MAX));
+    let machine = freshet_net::machine_memory() as usize / 2;
+    let mut memory_bytes = flags.memory.map_or(machine, |size| size.as_u64() as usize);
+    // FRESHET_MEMORY also reaches the workers of `freshet up`, which can do with less, so this is no error.
+    if memory_bytes < MEMORY_BYTES_MIN {
+        tracing::warn!("a gateway needs {} of memory, and takes that", ByteSize(MEMORY_BYTES_MIN as u64));
+        memory_bytes = MEMORY_BYTES_MIN;
+    }
     let options = Options {
         name: flags.node.name.into(),
         listen: address("--listen", &flags.node.listen)?,
@@ -73,6 +88,8 @@ pub async fn run(flags: Flags) -> Result<()> {
         allowed_origins: flags.allow_origin,
         secrets: flags.secrets,
         connections_max: flags.max_connections.map_or((files - FILES_RESERVED.min(files / 2)) as usize, Into::into),
+        memory_bytes,
+        statement_timeout: flags.statement_timeout,
         delivery_threads: flags.threads,
         message_rate: flags.message_rate,
         demo: flags.demo_socket,

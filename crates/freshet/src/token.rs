@@ -25,6 +25,12 @@ enum Action {
         /// The views that it may follow, and what it may select from. A name that ends in * is a prefix
         #[arg(long, value_delimiter = ',', value_name = "VIEWS")]
         subscribe: Vec<String>,
+        /// Its streams, PostgreSQL connections and requests under way, on one gateway [default: 65536]
+        #[arg(long, value_name = "COUNT", conflicts_with = "admin")]
+        max_connections: Option<u32>,
+        /// Its running statements, on one gateway [default: 64]
+        #[arg(long, value_name = "COUNT", conflicts_with = "admin")]
+        max_queries: Option<u32>,
         #[command(flatten)]
         gateways: gateways::Flags,
     },
@@ -43,9 +49,12 @@ enum Action {
 
 pub async fn run(flags: Flags) -> Result<()> {
     match flags.action {
-        Action::Create { name, admin, ingest, subscribe, gateways } => {
-            print(gateways.client()?.create_token(&Token { name, admin, ingest, subscribe }).await?)
-        }
+        Action::Create { name, admin, ingest, subscribe, max_connections, max_queries, gateways } => print(
+            gateways
+                .client()?
+                .create_token(&Token { name, admin, ingest, subscribe, max_connections, max_queries })
+                .await?,
+        ),
         Action::List { gateways } => {
             let row = |token: Token| {
                 vec![token.name, token.admin.to_string(), token.ingest.join(","), token.subscribe.join(",")]

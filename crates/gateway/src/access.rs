@@ -5,15 +5,17 @@
 //! is needed. Secrets are compared by their digests, so the time that it takes tells nothing about them.
 
 use std::collections::HashMap;
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
 use freshet_delivery::{Interest, Subscription, Version};
 use freshet_plan::{Rights, Token};
 use freshet_protocol::{CatalogVersion, Epoch};
 use sha2::{Digest as _, Sha256};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
+use crate::sql::Planner;
 use crate::{Destination, Error, Gateway, Kind, Result};
 
 /// Lets a secret that has strayed into a log or a repository be recognized.
@@ -23,6 +25,10 @@ const NAME_BYTES_MAX: usize = 64;
 const TOKENS_MAX: usize = 10_000;
 /// Between attempts to read a catalog that may revoke a token.
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+
+/// A token's limits on one gateway, unless it was made with others.
+const CONNECTIONS_DEFAULT: u32 = 65_536;
+const QUERIES_DEFAULT: u32 = 64;
 
 type Digest = [u8; 32];
 
@@ -36,11 +42,71 @@ struct Bearer {
     name: String,
     rights: Rights,
     revoked: CancellationToken,
+    /// By subject: who it is that uses the token. The empty one is whoever shows the token itself.
+    quotas: Mutex<HashMap<String, Weak<Quota>>>,
 }
 
-/// What one client may do. Without a bearer that is everything, for good.
-#[derive(Clone)]
-pub struct Grant(Option<Arc<Bearer>>);
+/// What is left of one subject's limits on this gateway.
+struct Quota {
+    connections: Arc<Semaphore>,
+    queries: Arc<Semaphore>,
+}
+
+/// One of a subject's connections.
+struct Seat {
+    quota: Arc<Quota>,
+    _connection: OwnedSemaphorePermit,
+}
+
+/// One of a subject's running statements. An administrator's holds nothing.
+pub(crate) type QuerySlot = Option<OwnedSemaphorePermit>;
+
+/// What one client may do. It counts as one of its token's connections until its last clone is dropped.
+#[derive(Clone, Default)]
+pub struct Grant {
+    /// Without one it may do everything, for good.
+    bearer: Option<Arc<Bearer>>,
+    /// Administrators need none.
+    seat: Option<Arc<Seat>>,
+}
+
+impl Bearer {
+    /// Lets one more connection of a subject in.
+    fn admit(self: Arc<Self>, subject: &str) -> Result<Grant> {
+        if self.rights.admin {
+            return Ok(Grant { bearer: Some(self), seat: None });
+        }
+        let quota = self.quota(subject);
+        let _connection = quota.connections.clone().try_acquire_owned().map_err(|_| self.over_limit("connections"))?;
+        Ok(Grant { bearer: Some(self), seat: Some(Seat { quota, _connection }.into()) })
+    }
+
+    fn quota(&self, subject: &str) -> Arc<Quota> {
+        let mut quotas = self.quotas.lock().expect("its holders do not panic");
+        if let Some(quota) = quotas.get(subject).and_then(Weak::upgrade) {
+            return quota;
+        }
+        // Subjects that have left are swept whenever the map is about to grow.
+        if quotas.len() == quotas.capacity() {
+            quotas.retain(|_, quota| quota.strong_count() > 0);
+            let remaining = quotas.len();
+            quotas.reserve(remaining);
+        }
+        let permits = |limit: Option<u32>, default| Semaphore::new(limit.unwrap_or(default) as usize).into();
+        let quota = Arc::new(Quota {
+            connections: permits(self.rights.max_connections, CONNECTIONS_DEFAULT),
+            queries: permits(self.rights.max_queries, QUERIES_DEFAULT),
+        });
+        quotas.insert(subject.to_owned(), Arc::downgrade(&quota));
+        quota
+    }
+
+    fn over_limit(&self, what: &str) -> Error {
+        let message = format!("the token \"{}\" has all the {what} that it may have on this gateway", self.name);
+        Error { sqlstate: "53300", ..Error::new(Kind::Overloaded, "token_limit_exceeded", message) }
+            .hint("Wait until some have ended, or ask an administrator for a token with a higher limit.")
+    }
+}
 
 impl Access {
     pub fn new(root: Option<&str>) -> Access {
@@ -53,7 +119,15 @@ impl Access {
         if version.catalog.version > *known {
             let mut old = std::mem::take(bearers);
             for (name, Token { digest, rights }) in &version.catalog.tokens {
-                let new = || Bearer { name: name.clone(), rights: rights.clone(), revoked: Default::default() }.into();
+                let new = || {
+                    Bearer {
+                        name: name.clone(),
+                        rights: rights.clone(),
+                        revoked: Default::default(),
+                        quotas: Mutex::default(),
+                    }
+                    .into()
+                };
                 bearers.insert(*digest, old.remove(digest).unwrap_or_else(new));
             }
             old.values().for_each(|bearer| bearer.revoked.cancel());
@@ -67,7 +141,7 @@ impl Gateway {
     pub async fn authenticate(&self, secret: Option<&str>) -> Result<Grant> {
         let given = secret.map(digest);
         if given == self.access.root {
-            return Ok(Grant(None));
+            return Ok(Grant::default());
         }
         let given =
             given.ok_or_else(|| Error::new(Kind::Unauthorized, "unauthorized", "this gateway needs a token"))?;
@@ -79,7 +153,7 @@ impl Gateway {
             }
         }
         let wrong = || Error::new(Kind::Unauthorized, "unauthorized", "the token is wrong, or has been revoked");
-        Ok(Grant(Some(bearer.ok_or_else(wrong)?)))
+        bearer.ok_or_else(wrong)?.admit("")
     }
 
     /// The caller ends it when the grant is revoked.
@@ -106,7 +180,7 @@ impl Gateway {
                 |_| Error::new(Kind::Invalid, "duplicate_object", format!("there is a token \"{name}\" already"));
             catalog.tokens.insert(name.clone(), token.clone()).map(taken).map_or(Ok(true), Err)
         };
-        self.change_catalog(false, create).await?;
+        self.change_catalog(Planner::Own, create).await?;
         Ok(secret)
     }
 
@@ -115,7 +189,7 @@ impl Gateway {
             let missing = || Error::new(Kind::NotFound, "undefined_object", format!("there is no token \"{name}\""));
             catalog.tokens.remove(&name).map(|_| true).ok_or_else(missing)
         };
-        self.change_catalog(false, revoke).await
+        self.change_catalog(Planner::Own, revoke).await
     }
 
     /// Follows the catalog, so that streams end when their token is revoked although no request comes.
@@ -158,7 +232,7 @@ impl Grant {
 
     /// Resolves when the token is revoked, which may be never.
     pub async fn revoked(&self) {
-        match &self.0 {
+        match &self.bearer {
             Some(bearer) => bearer.revoked.cancelled().await,
             None => std::future::pending().await,
         }
@@ -169,12 +243,17 @@ impl Grant {
         self.check(|_| true, format_args!(""))
     }
 
+    pub(crate) fn take_query_slot(&self) -> Result<QuerySlot> {
+        let (Some(bearer), Some(seat)) = (&self.bearer, &self.seat) else { return Ok(None) };
+        seat.quota.queries.clone().try_acquire_owned().map(Some).map_err(|_| bearer.over_limit("running statements"))
+    }
+
     fn limited(&self) -> Option<&Bearer> {
-        self.0.as_deref().filter(|bearer| !bearer.rights.admin)
+        self.bearer.as_deref().filter(|bearer| !bearer.rights.admin)
     }
 
     fn check(&self, allows: impl FnOnce(&Rights) -> bool, what: std::fmt::Arguments) -> Result<()> {
-        if self.0.as_ref().is_some_and(|bearer| bearer.revoked.is_cancelled()) {
+        if self.bearer.as_ref().is_some_and(|bearer| bearer.revoked.is_cancelled()) {
             return Err(Error::new(Kind::Unauthorized, "unauthorized", "the token has been revoked"));
         }
         let Some(bearer) = self.limited().filter(|bearer| !allows(&bearer.rights)) else { return Ok(()) };

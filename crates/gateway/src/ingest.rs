@@ -3,6 +3,8 @@
 //! It is admitted before it is read, so the uplink's buffer bounds all batches in the gateway. It is validated whole
 //! before any of it is stored, and acknowledged only on the coordinator's verdict.
 
+use std::cell::RefCell;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +13,7 @@ use arrow::datatypes::{DataType, Date32Type, TimestampMicrosecondType};
 use bytes::Bytes;
 use freshet_delivery::Version;
 use freshet_formats::Format;
+use freshet_limits::supervise;
 use freshet_plan::{Relation, Table};
 use freshet_protocol::gateway::{Sequence, Verdict, Write};
 use freshet_protocol::work::Operation;
@@ -23,6 +26,8 @@ use crate::{Error, Gateway, Kind, Result};
 
 /// An event time further ahead than this is taken for a mistake, which must not make all other rows late.
 const FUTURE_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
+/// While a batch is decoded it may allocate this many times its room, beside its body.
+pub(crate) const WORKING_FACTOR: usize = 2;
 const DAY_MICROS: i64 = 24 * 3600 * 1_000_000;
 
 /// Where a batch goes, and as what.
@@ -94,31 +99,45 @@ impl Admission {
     /// Decodes a batch and ingests it.
     pub async fn ingest(self, format: Format, body: Bytes) -> Result<Acknowledgement> {
         let operation = self.destination.operation;
-        self.ingest_with(move |table| Ok(freshet_formats::decode(format, &body, table, operation)?)).await
+        self.ingest_each(move |table, take| Ok(freshet_formats::decode_each(format, &body, table, operation, take)?))
+            .await
     }
 
     /// Ingests the slices that `decode` makes, each with all of the table's columns. It runs off the I/O threads.
     pub async fn ingest_with(
-        mut self,
+        self,
         decode: impl FnOnce(&Table) -> Result<Vec<Vec<ArrayRef>>> + Send + 'static,
+    ) -> Result<Acknowledgement> {
+        self.ingest_each(move |table, take| decode(table).map(|slices| slices.into_iter().for_each(take))).await
+    }
+
+    /// As [`Admission::ingest_with`], but each slice is encoded as soon as `decode` hands it over.
+    pub async fn ingest_each(
+        self,
+        decode: impl FnOnce(&Table, &mut dyn FnMut(Vec<ArrayRef>)) -> Result<()> + Send + 'static,
     ) -> Result<Acknowledgement> {
         let (version, destination, id) = (self.version.clone(), self.destination.clone(), self.table);
         let horizon = self.gateway.uplink.now() + FUTURE_MAX;
         let prepare = move || {
             let table = &version.catalog.tables[&id];
-            Ok(Upload::of(destination.sequence, pack(id, table, destination.operation, decode(table)?, horizon)))
+            let mut write = pack(id, table, destination.operation, Vec::new(), horizon);
+            decode(table, &mut |columns| {
+                let more = pack(id, table, destination.operation, vec![columns], horizon);
+                write.newest = write.newest.max(more.newest);
+                write.slices.extend(more.slices);
+            })?;
+            Ok(Upload::of(destination.sequence, write))
         };
-        let upload = match self.gateway.cores.run(prepare).await {
-            Ok(upload) => upload,
+        let (upload, room) = match self.gateway.cores.run(move || within_room(self.room, prepare)).await {
+            Ok(prepared) => prepared,
             Err(error) => return Err(self.gateway.unless_replaced(&self.destination, id, error).await),
         };
         let rows = upload.rows();
-        self.room.grow_to(upload.bytes())?;
 
         if let Some(turn) = &self.turn {
             turn.come().await;
         }
-        let verdict = self.gateway.uplink.ingest(upload, self.room);
+        let verdict = self.gateway.uplink.ingest(upload, room);
         drop(self.turn);
         match verdict
             .await
@@ -155,6 +174,26 @@ impl Gateway {
             _ => error,
         }
     }
+}
+
+/// Prepares a batch, and has its room grow with what that allocates. A small body can stand for a huge batch.
+fn within_room(room: Room, prepare: impl FnOnce() -> Result<Upload>) -> Result<(Upload, Room)> {
+    let room = Rc::new(RefCell::new(room));
+    let supervised = room.clone();
+    let upload = supervise(move |held| grow(&mut supervised.borrow_mut(), held / WORKING_FACTOR), prepare)??;
+    let mut room = Rc::into_inner(room).expect("the supervisor is gone").into_inner();
+    grow(&mut room, upload.bytes())?;
+    Ok((upload, room))
+}
+
+fn grow(room: &mut Room, bytes: usize) -> Result<()> {
+    room.grow_to(bytes).map_err(|full| {
+        if bytes <= room.bytes_max() {
+            return full.into();
+        }
+        Error::new(Kind::TooLarge, "too_large", "the batch is too large for this gateway's memory once it is decoded")
+            .hint("Nothing was applied. Send it in smaller parts.")
+    })
 }
 
 /// Encodes slices for the store. Event times beyond `horizon` do not move the watermark.

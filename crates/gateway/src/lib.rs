@@ -36,6 +36,7 @@ use tokio::sync::{Semaphore, watch};
 pub use access::Grant;
 pub use error::{Error, Kind, Result};
 pub use ingest::{Acknowledgement, Admission, Destination};
+pub use limits::MEMORY_BYTES_MIN;
 use listener::Listener;
 pub use sql::{Outcome, Rows, Session};
 pub use status::Status;
@@ -61,6 +62,10 @@ pub struct Options {
     pub secrets: Option<PathBuf>,
     /// Clients of all kinds. Each is an open file.
     pub connections_max: usize,
+    /// Covers all that grows with the data or the requests. At least [`MEMORY_BYTES_MIN`].
+    pub memory_bytes: usize,
+    /// How long one statement may compute. Waiting for the cluster, for a core or for its client does not count.
+    pub statement_timeout: Duration,
     /// The threads that write to subscribers. They are apart from all others, so a crowd can't slow ingestion.
     pub delivery_threads: NonZeroUsize,
     /// Messages a second to all subscribers. Beyond it, each holds more epochs.
@@ -114,7 +119,8 @@ pub struct Parts {
     pub uplink: Uplink,
     pub delivery: Delivery,
     access: access::Access,
-    /// For decoding batches and planning statements. Queries, which have no bound on their time, have their own.
+    memory: limits::Memory,
+    /// For decoding batches, and nothing else.
     cores: limits::Cores,
     turns: Arc<turns::Turns>,
     sql: sql::Limits,
@@ -141,16 +147,20 @@ impl Gateway {
     ) -> (Gateway, impl Future<Output = ()> + Send + use<>) {
         let (name, access) = (options.name.clone(), access::Access::new(options.token.as_deref()));
         let (uplink, linking) = freshet_uplink::connect(name.clone(), store, network, Clock::System);
-        let (delivery, delivering) = freshet_delivery::start(uplink.clone(), options.message_rate);
-        let cores = limits::Cores::share(1);
+        let memory = limits::Memory::divide(options.memory_bytes);
+        uplink.limit_buffers(memory.ingest_buffer_bytes);
+        let (delivery, delivering) =
+            freshet_delivery::start(uplink.clone(), options.message_rate, memory.delivery.clone());
+        let cores = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
         let parts = Parts {
             name,
             uplink,
             delivery,
             access,
-            cores,
+            cores: limits::Cores::new(cores.max(2)),
             turns: Arc::default(),
-            sql: sql::Limits::default(),
+            sql: sql::Limits::new((cores / 2).max(1), options.statement_timeout, &memory),
+            memory,
             kafka: Default::default(),
             complaint: Default::default(),
             lags: Default::default(),

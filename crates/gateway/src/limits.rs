@@ -2,22 +2,68 @@
 
 use std::sync::Arc;
 
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use freshet_limits::{Budget, Claim, Exhausted};
+use tokio::sync::Semaphore;
 
-use crate::{Error, Result};
+use crate::{Error, Kind, Result};
 
-/// What a request may hold of a [`Budget`] for free. So however full that is, a `DROP` or a small query gets through.
-const FREE_KIB: usize = 16;
+/// The least `--memory` with which the largest batch still fits.
+pub const MEMORY_BYTES_MIN: usize = 256 << 20;
 
-/// A number of threads for work that may take long, away from those that serve sockets.
+/// The text that a request may hold for free. So however full the budget is, a `DROP` or a small query gets through.
+const FREE_TEXT_BYTES: usize = 16 * 1024;
+
+/// How `--memory` is divided. The shares are fixed, so that readers can't take what ingestion needs.
+#[derive(Clone)]
+pub(crate) struct Memory {
+    /// Of each of the uplink's two buffers. A batch takes up to [`crate::ingest::WORKING_FACTOR`] times its room.
+    pub ingest_buffer_bytes: usize,
+    /// Recent changes, snapshots, deltas and live queries. Readers who are behind get a quarter as much again.
+    pub delivery: Budget,
+    /// What planning and running statements allocates, and results that have yet to be read.
+    pub statements: Budget,
+    /// SQL that waits to be run, and prepared statements.
+    pub text: Budget,
+}
+
+impl Memory {
+    pub fn divide(bytes: usize) -> Memory {
+        Memory {
+            ingest_buffer_bytes: bytes / 16,
+            delivery: Budget::new(bytes / 8 * 3),
+            statements: Budget::new(bytes / 4),
+            text: Budget::new(bytes / 16),
+        }
+    }
+}
+
+/// Makes a claim on [`Memory::text`] cover so many bytes. It does not wait.
+pub(crate) fn hold_text(claim: &mut Claim, bytes: usize) -> Result<()> {
+    let refused = |_| Error::overloaded("this gateway holds too much SQL that waits to be run");
+    claim.resize(bytes.saturating_sub(FREE_TEXT_BYTES)).map_err(refused)
+}
+
+/// For a claim on [`Memory::statements`].
+impl From<Exhausted> for Error {
+    fn from(why: Exhausted) -> Error {
+        match why {
+            Exhausted::ForNow => Error::overloaded("other statements hold this gateway's memory"),
+            Exhausted::ForGood => {
+                let message = "the statement needs more memory than this gateway has for statements";
+                Error { sqlstate: "54000", ..Error::new(Kind::Invalid, "program_limit_exceeded", message) }
+                    .hint("Ask for less, make it a materialized view, or give the gateway more --memory.")
+            }
+        }
+    }
+}
+
+/// A number of threads, away from those that serve sockets, for work whose cost is bounded by the size of its input.
+/// Statements, whose cost is not, have [`crate::sql::StatementThreads`].
 pub(crate) struct Cores(Arc<Semaphore>);
 
 impl Cores {
-    /// One in so many of the machine's, and at least two.
-    pub fn share(one_in: usize) -> Cores {
-        Cores(
-            Semaphore::new(std::thread::available_parallelism().map_or(1, |cores| cores.get() / one_in).max(2)).into(),
-        )
+    pub fn new(threads: usize) -> Cores {
+        Cores(Semaphore::new(threads).into())
     }
 
     /// A panic fails only its request.
@@ -25,52 +71,5 @@ impl Cores {
         let core = self.0.clone().acquire_owned().await;
         let outcome = tokio::task::spawn_blocking(move || (work(), core).0).await;
         outcome.unwrap_or_else(|error| Err(Error::internal(error)))
-    }
-}
-
-/// Bytes that all requests of a kind may hold together. Nobody waits for them, since two who did could deadlock.
-pub(crate) struct Budget {
-    kib: Arc<Semaphore>,
-    of: &'static str,
-}
-
-/// Given back when it is dropped.
-pub(crate) struct Claim<'a> {
-    budget: &'a Budget,
-    held: OwnedSemaphorePermit,
-}
-
-impl Budget {
-    pub fn new(bytes: usize, of: &'static str) -> Budget {
-        Budget { kib: Semaphore::new(bytes / 1024).into(), of }
-    }
-
-    pub fn claim(&self) -> Claim<'_> {
-        Claim { budget: self, held: self.kib.clone().try_acquire_many_owned(0).expect("the semaphore is never closed") }
-    }
-}
-
-impl Claim<'_> {
-    pub fn grow_to(&mut self, bytes: usize) -> Result<()> {
-        let more = (bytes / 1024).saturating_sub(FREE_KIB + self.held.num_permits());
-        let more = self.budget.kib.clone().try_acquire_many_owned(more.try_into().unwrap_or(u32::MAX));
-        self.held
-            .merge(more.map_err(|_| Error::overloaded(format!("this gateway holds too much {}", self.budget.of)))?);
-        Ok(())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_full_budget_refuses_all_but_small_claims_until_one_is_dropped() {
-        let budget = Budget::new(1 << 20, "test");
-        let (mut first, mut second) = (budget.claim(), budget.claim());
-        assert!(first.grow_to(1 << 19).is_ok() && first.grow_to((1 << 20) + FREE_KIB * 1024).is_ok());
-        assert!(second.grow_to(FREE_KIB * 1024).is_ok() && second.grow_to(1 << 19).is_err());
-        drop(first);
-        assert!(second.grow_to(1 << 19).is_ok());
     }
 }

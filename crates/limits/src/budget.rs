@@ -77,6 +77,11 @@ impl Budget {
 }
 
 impl Claim {
+    /// What it is a part of.
+    pub fn budget(&self) -> &Budget {
+        &self.budget
+    }
+
     /// Its size.
     pub fn bytes(&self) -> usize {
         self.bytes

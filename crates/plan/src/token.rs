@@ -19,4 +19,8 @@ pub struct Rights {
     pub ingest: Vec<String>,
     /// The views that it may follow, and the views and tables that it may select from.
     pub subscribe: Vec<String>,
+    /// Its streams, PostgreSQL connections and requests under way, on one gateway. `None` for the default.
+    pub max_connections: Option<u32>,
+    /// Its running statements, on one gateway. `None` for the default.
+    pub max_queries: Option<u32>,
 }

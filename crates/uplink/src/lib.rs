@@ -119,6 +119,11 @@ impl Uplink {
         self.buffers.admit(producer, bytes).await
     }
 
+    /// Makes each of the two ingest buffers this large, as far as the largest batch of its kind still fits.
+    pub fn limit_buffers(&self, bytes: usize) {
+        self.buffers.limit(bytes);
+    }
+
     /// Bytes of batches that have been admitted and have no verdict yet.
     pub fn buffered_bytes(&self) -> usize {
         self.buffers.held()

@@ -16,7 +16,9 @@ use crate::Unanswered;
 
 /// Of each of the two: three of the largest batches, or two seconds of 2M events a second as Arrow.
 const BUFFER_BYTES_MAX: usize = 192 * 1024 * 1024;
-/// A batch that is said to be larger goes to the second buffer.
+/// The buffer of large batches always has room for the largest, and for what encoding may add to it.
+const LARGE_BUFFER_BYTES_MIN: usize = 80 * 1024 * 1024;
+/// A batch that is larger goes to the second buffer.
 const SMALL_BATCH_BYTES_MAX: usize = 8 * 1024 * 1024;
 /// What even an empty batch costs, which bounds how many there can be.
 const BATCH_BYTES_MIN: usize = 8 * 1024;
@@ -33,6 +35,8 @@ struct Buffer(Mutex<Ledger>);
 
 #[derive(Default)]
 struct Ledger {
+    /// [`BUFFER_BYTES_MAX`] unless it is set.
+    limit: Option<usize>,
     total: usize,
     held: BTreeMap<Name, usize>,
     /// Oldest first.
@@ -42,19 +46,27 @@ struct Ledger {
 struct Waiter {
     producer: Name,
     bytes: usize,
+    large: Arc<Buffer>,
     grant: oneshot::Sender<Room>,
 }
 
 /// One batch's share of the buffer, given back when it is dropped.
 pub struct Room {
     buffer: Arc<Buffer>,
+    /// The buffer of large batches, which it moves to if it outgrows the other.
+    large: Arc<Buffer>,
     producer: Name,
     bytes: usize,
 }
 
 impl Buffers {
     pub async fn admit(&self, producer: Name, bytes: usize) -> Result<Room, Unanswered> {
-        self.0[usize::from(bytes > SMALL_BATCH_BYTES_MAX)].admit(producer, bytes).await
+        self.0[usize::from(bytes > SMALL_BATCH_BYTES_MAX)].admit(producer, bytes, self.0[1].clone()).await
+    }
+
+    pub fn limit(&self, bytes: usize) {
+        self.0[0].ledger().limit = Some(bytes.clamp(SMALL_BATCH_BYTES_MAX, BUFFER_BYTES_MAX));
+        self.0[1].ledger().limit = Some(bytes.clamp(LARGE_BUFFER_BYTES_MIN, BUFFER_BYTES_MAX));
     }
 
     pub fn held(&self) -> usize {
@@ -67,7 +79,7 @@ impl Buffers {
 }
 
 impl Buffer {
-    async fn admit(self: &Arc<Self>, producer: Name, bytes: usize) -> Result<Room, Unanswered> {
+    async fn admit(self: &Arc<Self>, producer: Name, bytes: usize, large: Arc<Buffer>) -> Result<Room, Unanswered> {
         let (grant, room) = oneshot::channel();
         {
             let mut ledger = self.ledger();
@@ -77,7 +89,8 @@ impl Buffer {
             if ledger.waiters.len() >= WAITERS_MAX {
                 return Err(Unanswered::Full);
             }
-            ledger.waiters.push(Waiter { producer, bytes: bytes.clamp(BATCH_BYTES_MIN, BUFFER_BYTES_MAX), grant });
+            let bytes = bytes.clamp(BATCH_BYTES_MIN, ledger.capacity());
+            ledger.waiters.push(Waiter { producer, bytes, large, grant });
         }
         self.grant();
         timeout(ADMISSION_WAIT_MAX, room).await.ok().and_then(Result::ok).ok_or(Unanswered::Full)
@@ -86,8 +99,8 @@ impl Buffer {
     fn grant(self: &Arc<Self>) {
         // The lock is let go before each send, since a room that nobody takes is dropped, which takes the lock.
         let next = || self.ledger().admit_neediest();
-        while let Some(Waiter { producer, bytes, grant }) = next() {
-            grant.send(Room { buffer: self.clone(), producer, bytes }).ok();
+        while let Some(Waiter { producer, bytes, large, grant }) = next() {
+            grant.send(Room { buffer: self.clone(), large, producer, bytes }).ok();
         }
     }
 
@@ -97,12 +110,16 @@ impl Buffer {
 }
 
 impl Ledger {
+    fn capacity(&self) -> usize {
+        self.limit.unwrap_or(BUFFER_BYTES_MAX)
+    }
+
     /// Nobody overtakes the neediest, or small batches would starve a large one.
     fn admit_neediest(&mut self) -> Option<Waiter> {
         self.waiters.retain(|waiter| !waiter.grant.is_closed());
         let held = |waiter: &Waiter| self.held.get(&waiter.producer).copied().unwrap_or(0);
         let (index, waiter) = self.waiters.iter().enumerate().min_by_key(|(_, waiter)| held(waiter))?;
-        if self.total + waiter.bytes > BUFFER_BYTES_MAX {
+        if self.total + waiter.bytes > self.capacity() {
             return None;
         }
         let waiter = self.waiters.remove(index);
@@ -123,15 +140,29 @@ impl Ledger {
 impl Room {
     /// For a batch whose size was not known in advance. It does not wait, since two that did could deadlock.
     pub fn grow_to(&mut self, bytes: usize) -> Result<(), Unanswered> {
-        if bytes > self.bytes {
-            let mut ledger = self.buffer.ledger();
-            if ledger.total - self.bytes + bytes > BUFFER_BYTES_MAX {
-                return Err(Unanswered::Full);
-            }
-            ledger.adjust(&self.producer, self.bytes, bytes);
-            self.bytes = bytes;
+        if bytes <= self.bytes {
+            return Ok(());
         }
+        let moves = bytes > SMALL_BATCH_BYTES_MAX && !Arc::ptr_eq(&self.buffer, &self.large);
+        let (buffer, held) = if moves { (&self.large, 0) } else { (&self.buffer, self.bytes) };
+        let mut ledger = buffer.ledger();
+        if ledger.total - held + bytes > ledger.capacity() {
+            return Err(Unanswered::Full);
+        }
+        ledger.adjust(&self.producer, held, bytes);
+        drop(ledger);
+        if moves {
+            let small = std::mem::replace(&mut self.buffer, self.large.clone());
+            small.ledger().adjust(&self.producer, self.bytes, 0);
+            small.grant();
+        }
+        self.bytes = bytes;
         Ok(())
+    }
+
+    /// The most that it could grow to if no other batch had any room.
+    pub fn bytes_max(&self) -> usize {
+        self.large.ledger().capacity()
     }
 }
 

@@ -7,11 +7,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use freshet_limits::Claim;
 use freshet_protocol::results::{Failure, Question, Reply, Source};
 use freshet_protocol::{Epoch, ViewId};
 use freshet_uplink::Unread;
 use futures::{FutureExt, StreamExt, stream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::sync::mpsc;
 use tokio::time::Instant;
 
 use super::{Queue, rounds};
@@ -24,19 +25,16 @@ const VIEWS_A_QUESTION_MAX: usize = 256;
 const QUESTIONS_IN_FLIGHT_MAX: usize = 4;
 /// Each holds a page from every worker.
 const PAGED_READS_MAX: usize = 16;
-/// For all bases together, including those that only slow readers still hold. Beyond it a snapshot is refused.
-const BASES_KIB_MAX: usize = 4 * 1024 * 1024;
 
 struct Reader<'a> {
     shared: &'a Shared,
-    memory: Arc<Semaphore>,
     /// Holds a watched view at most once.
     left_out: mpsc::UnboundedSender<Arc<Channel>>,
 }
 
 pub(super) async fn serve(shared: &Shared, queue: Queue) {
     let (left_out, mut large) = mpsc::unbounded_channel();
-    let reader = Reader { shared, memory: Semaphore::new(BASES_KIB_MAX).into(), left_out };
+    let reader = Reader { shared, left_out };
     let cut =
         |channels: Vec<Arc<Channel>>| channels.chunks(VIEWS_A_QUESTION_MAX).map(<[_]>::to_vec).collect::<Vec<_>>();
     let groups = rounds(queue).flat_map(move |channels| stream::iter(cut(channels))).boxed();
@@ -63,8 +61,10 @@ impl Reader<'_> {
                 self.left_out.send(channel).ok();
             } else {
                 let pages = pages.remove(&channel.id).unwrap_or_default();
-                let room = self.make_room(&channel, epoch, &pages);
-                deliver(&channel, room.map(|room| Base::new(epoch, pages, vec![room])));
+                // It is small, and it is here already.
+                let mut memory = self.shared.memory.main.claim();
+                memory.force(pages.iter().map(Bytes::len).sum());
+                deliver(&channel, Ok(Base::new(epoch, pages, memory)));
             }
         }
     }
@@ -83,25 +83,25 @@ impl Reader<'_> {
 
     async fn read_pages(&self, channel: &Channel, epoch: Epoch) -> Result<Base, Unread> {
         let mut contents = self.shared.uplink.contents(Source::View(channel.id), epoch);
-        let (mut pages, mut rooms) = (Vec::new(), Vec::new());
+        let (mut pages, mut memory) = (Vec::new(), self.shared.memory.main.claim());
         while let Some(more) = contents.next().await? {
-            rooms.push(self.make_room(channel, epoch, &more).map_err(Unread::Failed)?);
+            make_room(&mut memory, channel, epoch, &more).await.map_err(Unread::Failed)?;
             pages.extend(more);
         }
-        Ok(Base::new(epoch, pages, rooms))
+        Ok(Base::new(epoch, pages, memory))
     }
 
     async fn visible_after(&self, tried: Epoch) -> Epoch {
         self.shared.until_visible(|visible| visible.epoch > tried).await.epoch
     }
+}
 
-    fn make_room(&self, channel: &Channel, epoch: Epoch, pages: &[Bytes]) -> Result<OwnedSemaphorePermit, Failure> {
-        let kib = pages.iter().map(Bytes::len).sum::<usize>() / 1024;
-        self.memory.clone().try_acquire_many_owned(kib.try_into().unwrap_or(u32::MAX)).map_err(|_| {
-            let message = format!("this gateway has no room for a snapshot of \"{}\"", channel.shape.name);
-            Failure { view: channel.id, epoch, code: "out_of_memory".into(), message }
-        })
-    }
+async fn make_room(memory: &mut Claim, channel: &Channel, epoch: Epoch, pages: &[Bytes]) -> Result<(), Failure> {
+    let bytes = memory.bytes() + pages.iter().map(Bytes::len).sum::<usize>();
+    memory.resize_patiently(bytes).await.map_err(|_| {
+        let message = format!("this gateway has no room for a snapshot of \"{}\"", channel.shape.name);
+        Failure { view: channel.id, epoch, code: "out_of_memory".into(), message }
+    })
 }
 
 type Pages = BTreeMap<ViewId, Vec<Bytes>>;

@@ -15,7 +15,11 @@ use crate::channel::Channel;
 /// Each goes to every worker, and shares their time with the epochs.
 const QUESTIONS_IN_FLIGHT_MAX: usize = 8;
 /// How long recalled changes are kept for those who wanted them.
-const SPARING: Duration = Duration::from_secs(3);
+pub(crate) const SPARING: Duration = Duration::from_secs(3);
+/// Bounds the size of an answer. A reader who is further behind needs several recalls, the newest epochs first.
+const RECALL_EPOCHS_MAX: u64 = 64;
+/// So much is taken however full the budget is. It is about what a newly watched view has missed.
+const SMALL_RECALL_BYTES: usize = 64 * 1024;
 /// How long the workers keep changes, unless a view is over its budget.
 const RETENTION: Duration = Duration::from_secs(60);
 
@@ -41,6 +45,9 @@ async fn recall(shared: &Shared, after: Epoch, channels: Vec<Arc<Channel>>) {
     let mut groups = vec![&channels[..]];
     while let Some(group) = groups.pop() {
         let upto = group.iter().map(|channel| channel.state().ring.floor()).fold(after.next(), Epoch::max);
+        // What is past retention is asked for whole, only to be told that it is gone.
+        let reach = if shared.age(after) < RETENTION { upto.0.saturating_sub(RECALL_EPOCHS_MAX) } else { 0 };
+        let after = after.max(Epoch(reach));
         let views = group.iter().map(|channel| channel.id).collect();
         let (mut runs, _) = shared.ask_changes(views, after, upto).await;
         // One view over its budget spoils the answer for all, so find it by halves.
@@ -48,12 +55,22 @@ async fn recall(shared: &Shared, after: Epoch, channels: Vec<Arc<Channel>>) {
             groups.extend(group.chunks(group.len().div_ceil(2)));
             continue;
         }
+        let recalled =
+            runs.iter().flat_map(|runs| runs.values()).flat_map(|run| &run.changes).map(|(_, rows)| rows.len());
+        let (bytes, mut memory) = (recalled.sum::<usize>(), shared.memory.main.claim());
+        if memory.resize_patiently(bytes.saturating_sub(SMALL_RECALL_BYTES)).await.is_err() {
+            // Those who wanted these changes get a snapshot, which they can share.
+            runs = None;
+        }
+        drop(memory);
         for channel in group {
             let mut state = channel.state();
             match &mut runs {
                 Some(runs) => {
                     state.ring.prepend(runs.remove(&channel.id).unwrap_or_default(), after, upto);
                     state.spared_until = Instant::now() + SPARING;
+                    let bytes = state.ring.bytes();
+                    state.ring_memory.force(bytes);
                 }
                 None => state.ring.lose(after),
             }

@@ -15,6 +15,8 @@ use futures::{Stream, stream};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 
+pub(crate) use changes::SPARING;
+
 use crate::Shared;
 use crate::channel::{Channel, State};
 

@@ -86,7 +86,8 @@ pub async fn start(seed: u64) -> (Handle, Delivery) {
     })));
     let (uplink, linking) =
         freshet_uplink::connect("g".into(), store, Network::over(Wire(handle.clone(), inbox)), clock);
-    let (delivery, delivering) = freshet_delivery::start(uplink, MESSAGE_RATE.try_into().unwrap());
+    let (delivery, delivering) =
+        freshet_delivery::start(uplink, MESSAGE_RATE.try_into().unwrap(), freshet_limits::Budget::new(1 << 30));
     let sealer = handle.clone();
     tokio::spawn(linking);
     tokio::spawn(delivering);

@@ -50,19 +50,29 @@ impl Upload {
 
     /// `grow_to` is told the size so far, and may refuse it.
     pub async fn read(mut self, gateway: &Gateway, mut grow_to: impl FnMut(usize) -> Result<()>) -> Result<Bytes> {
-        let (mut frames, bytes_max) = (Vec::new(), self.bytes_max);
+        let (mut body, length, bytes_max) = (Vec::new(), self.length, self.bytes_max);
         self.each_frame(|frame, total| {
-            frames.push(frame);
-            grow_to(total)
+            grow_to(total)?;
+            body.reserve(length.saturating_sub(body.len()));
+            body.extend_from_slice(&frame);
+            Ok(())
         })
         .await?;
-        let body = if frames.len() == 1 { frames.remove(0) } else { frames.concat().into() };
+        let body = Bytes::from(body);
         if !self.gzipped {
             return Ok(body);
         }
-        let body = gateway.cores.run(move || gunzip(&body, bytes_max)).await?;
-        grow_to(body.len())?;
-        Ok(body)
+        // The room comes first. The last four bytes give the size, unless the body has several members or lies.
+        let declared = body.last_chunk().map_or(0, |size| u32::from_le_bytes(*size) as usize);
+        for limit in [declared.min(bytes_max), bytes_max] {
+            grow_to(limit)?;
+            let body = body.clone();
+            let plain = gateway.cores.run(move || gunzip(&body, limit)).await?;
+            if plain.len() <= limit {
+                return Ok(plain);
+            }
+        }
+        Err(too_large(bytes_max))
     }
 
     /// Reads the body for nothing. That keeps the connection usable, and lets a client that is still sending get on to
@@ -89,18 +99,19 @@ impl Upload {
     }
 }
 
+/// Stops one byte beyond the limit.
 fn gunzip(body: &[u8], bytes_max: usize) -> Result<Bytes> {
-    let mut plain = Vec::new();
+    let mut plain = Vec::with_capacity(bytes_max + 1);
     let read = flate2::read::MultiGzDecoder::new(body).take(bytes_max as u64 + 1).read_to_end(&mut plain);
     read.map_err(|error| Error::new(Kind::Invalid, "bad_body", format!("the body is not gzip: {error}")))?;
-    within(plain.len(), bytes_max)?;
     Ok(plain.into())
 }
 
 fn within(bytes: usize, bytes_max: usize) -> Result<()> {
-    if bytes <= bytes_max {
-        return Ok(());
-    }
-    let error = Error::new(Kind::TooLarge, "too_large", format!("the body is over {} MiB", bytes_max >> 20));
-    Err(error.hint("Nothing was applied. Send it in smaller parts."))
+    if bytes <= bytes_max { Ok(()) } else { Err(too_large(bytes_max)) }
+}
+
+fn too_large(bytes_max: usize) -> Error {
+    Error::new(Kind::TooLarge, "too_large", format!("the body is over {} MiB", bytes_max >> 20))
+        .hint("Nothing was applied. Send it in smaller parts.")
 }

@@ -1,4 +1,4 @@
-//! The HTTP interface: its routes, and how errors and query strings look.
+//! The HTTP interface: its routes, and how errors look.
 
 mod body;
 mod catalog;
@@ -6,18 +6,17 @@ mod connection;
 mod console;
 mod operations;
 mod origins;
+mod parameters;
+mod reply;
 mod rows;
 mod sql;
 mod stream;
 mod subscribe;
 mod tokens;
 
-use std::str::FromStr;
-
 use axum::extract::rejection::PathRejection;
-use axum::extract::{FromRequestParts, Path, State};
+use axum::extract::{Path, State};
 use axum::http::header::{RETRY_AFTER, WWW_AUTHENTICATE};
-use axum::http::request::Parts;
 use axum::http::{HeaderValue, StatusCode};
 use axum::middleware::{from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
@@ -27,6 +26,7 @@ use freshet_protocol::gateway::Verdict;
 use serde_json::{Value, json};
 
 pub(crate) use connection::Server;
+use parameters::{Parameters, number};
 
 use crate::{Error, Gateway, Kind, Options, Result};
 
@@ -47,6 +47,7 @@ fn routes(gateway: Gateway, options: &Options) -> Router {
         .route("/v1/placement", get(placement))
         .route("/metrics", get(operations::metrics))
         .merge(administration)
+        .route_layer(from_fn(parameters::refuse_unknown))
         .fallback(async || Error::new(Kind::NotFound, "not_found", "there is nothing at this path"))
         .method_not_allowed_fallback(async || {
             Error::new(Kind::WrongMethod, "method_not_allowed", "this path takes another method")
@@ -110,33 +111,6 @@ impl From<PathRejection> for Error {
     fn from(rejection: PathRejection) -> Error {
         Error::new(Kind::Invalid, "invalid_parameter", rejection.body_text())
     }
-}
-
-/// A request's query string.
-struct Parameters(Vec<(String, String)>);
-
-impl<S: Sync> FromRequestParts<S> for Parameters {
-    type Rejection = std::convert::Infallible;
-
-    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Parameters, Self::Rejection> {
-        Ok(Parameters(form_urlencoded::parse(parts.uri.query().unwrap_or_default().as_bytes()).into_owned().collect()))
-    }
-}
-
-impl Parameters {
-    fn text(&self, name: &str) -> Option<&str> {
-        self.0.iter().find(|(key, _)| key == name).map(|(_, value)| value.as_str())
-    }
-
-    fn number(&self, name: &str) -> Result<Option<u64>> {
-        self.text(name).map(|text| number(name, text)).transpose()
-    }
-}
-
-/// Numbers stay within what a signed one holds, so that any client can read them back and none overflows here.
-fn number(name: &str, text: &str) -> Result<u64> {
-    let number = i64::from_str(text).ok().and_then(|number| u64::try_from(number).ok());
-    number.ok_or_else(|| invalid(format!("`{name}` needs a whole number, not \"{text}\"")))
 }
 
 fn invalid(message: impl std::fmt::Display) -> Error {

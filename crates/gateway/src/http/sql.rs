@@ -10,11 +10,13 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use freshet_formats::JsonRows;
 use freshet_protocol::Epoch;
-use futures::{StreamExt, stream};
+use futures::stream;
 use serde_json::json;
 
 use super::Parameters;
 use super::body::Upload;
+use super::reply::in_pieces;
+use crate::limits::hold_text;
 use crate::{Error, Gateway, Grant, Kind, Outcome, Result, Rows};
 
 /// Room for tens of thousands of views.
@@ -30,28 +32,27 @@ pub(super) async fn run(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Response> {
-    let mut claim = gateway.sql.text.claim();
-    let sql = Upload::new(&headers, body, SQL_BYTES_MAX)?.read(&gateway, |bytes| claim.grow_to(bytes)).await?;
+    let mut claim = gateway.memory.text.claim();
+    let sql = Upload::new(&headers, body, SQL_BYTES_MAX)?.read(&gateway, |bytes| hold_text(&mut claim, bytes)).await?;
     let not_text = |_| Error::new(Kind::Invalid, "character_not_in_repertoire", "the SQL is not UTF-8");
-    let statements = gateway.parse(String::from_utf8(sql.into()).map_err(not_text)?).await?;
+    let mut session = gateway.session(client.to_string(), Epoch(parameters.number("min_epoch")?.unwrap_or(0)), grant);
+    let statements = session.parse(String::from_utf8(sql.into()).map_err(not_text)?).await?;
     if statements.is_empty() {
         return Err(Error::new(Kind::Invalid, "syntax_error", "the body holds no statement"));
     }
-    let mut session = gateway.session(client.to_string(), Epoch(parameters.number("min_epoch")?.unwrap_or(0)), grant);
     let rows = match session.run_script(statements).await? {
         Outcome::Rows(rows) => rows,
         Outcome::Done { epoch, rows } => {
             return Ok(Json(json!({"epoch": epoch, "columns": [], "rows": [], "written": rows})).into_response());
         }
     };
-    // An error after the first piece can only cut the connection, which leaves JSON that no client takes for whole.
     let body = match (Reply { rows, begun: false, any: false }).piece().await? {
         (whole, None) => Body::from(whole),
         (first, rest) => {
             let next = |rest: Option<Reply>| async move {
                 futures::future::OptionFuture::from(rest.map(Reply::piece)).await.transpose()
             };
-            Body::from_stream(stream::iter([Ok(first)]).chain(stream::try_unfold(rest, next)))
+            in_pieces(first, stream::try_unfold(rest, next), gateway.memory.statements.clone())
         }
     };
     Ok(([(CONTENT_TYPE, "application/json")], body).into_response())
@@ -83,7 +84,6 @@ impl Reply {
                 json.write_row(row, &mut out);
             }
         }
-        tokio::task::yield_now().await;
         Ok((out, Some(self)))
     }
 }

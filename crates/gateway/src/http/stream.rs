@@ -10,6 +10,7 @@ use std::sync::{Arc, Mutex};
 
 use axum::http::response::Parts;
 use freshet_delivery::{Json, Message, Reason, Subscription};
+use freshet_limits::Budget;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tungstenite::protocol::frame::FrameHeader;
 use tungstenite::protocol::frame::coding::{Control, Data, OpCode};
@@ -76,9 +77,9 @@ impl Stream {
         loop {
             tokio::select! {
                 biased;
-                () = &mut revoked => break self.framing.send(socket, self.subscription.end(Reason::Unauthorized)).await?,
+                () = &mut revoked => break self.framing.send(socket, self.subscription.end(Reason::Unauthorized), self.subscription.memory()).await?,
                 message = self.subscription.next() => match message {
-                    Some(message) => self.framing.send(socket, message).await?,
+                    Some(message) => self.framing.send(socket, message, self.subscription.memory()).await?,
                     None => break,
                 },
                 read = socket.read(&mut inbound[filled..]) => match (read?, self.framing) {
@@ -101,7 +102,7 @@ impl Stream {
 }
 
 impl Framing {
-    async fn send(self, socket: &mut (impl AsyncWrite + Unpin), message: Message) -> io::Result<()> {
+    async fn send(self, socket: &mut (impl AsyncWrite + Unpin), message: Message, memory: &Budget) -> io::Result<()> {
         let mut out = SPARE.take();
         out.resize(PREFIX_BYTES, 0);
         if let Framing::Http { events: true, .. } = self {
@@ -111,10 +112,18 @@ impl Framing {
         loop {
             let last = json.fill(&mut out).await;
             let start = self.frame(&mut out, first, last);
-            write(socket, &out[start..]).await?;
             if last {
+                // So a reader that stalls on this piece holds nothing else.
+                drop(json);
+                write(socket, &out[start..]).await?;
                 SPARE.set(out);
                 return Ok(());
+            }
+            // A reader that is cut off resumes after the last message that it got whole.
+            tokio::select! {
+                biased;
+                written = write(socket, &out[start..]) => written?,
+                () = Box::pin(memory.eviction()) => return Err(io::ErrorKind::TimedOut.into()),
             }
             out.truncate(PREFIX_BYTES);
             first = false;

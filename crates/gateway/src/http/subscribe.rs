@@ -12,6 +12,7 @@ use freshet_delivery::{Interest, Json, Reason};
 use freshet_protocol::Epoch;
 use futures::stream;
 
+use super::reply::in_pieces;
 use super::stream::{Framing, Takeover};
 use super::{Parameters, invalid, number};
 use crate::{Gateway, Grant, Result};
@@ -75,15 +76,14 @@ pub(super) async fn fetch(
     let mut first = format!(r#"{{"epoch":{epoch},"messages":["#).into_bytes();
     let body = match piece(message.map(Json::from), &mut first).await {
         None => Body::from(first),
-        rest => Body::from_stream(stream::unfold((Some(first), rest), |(first, mut rest)| async move {
-            let mut out = Vec::new();
-            match first {
-                Some(first) => out = first,
-                None => rest = piece(Some(rest?), &mut out).await,
-            }
-            tokio::task::yield_now().await;
-            Some((Result::<_>::Ok(out), (None, rest)))
-        })),
+        rest => {
+            let rest = stream::unfold(rest, |rest| async move {
+                let mut out = Vec::new();
+                let rest = piece(Some(rest?), &mut out).await;
+                Some((Ok(out), rest))
+            });
+            in_pieces(first, rest, gateway.memory.delivery.clone())
+        }
     };
     Ok(([(CONTENT_TYPE, "application/json"), (CACHE_CONTROL, "no-store")], body).into_response())
 }
@@ -106,11 +106,10 @@ fn interest(parameters: &Parameters) -> Result<Interest> {
     if views.is_empty() {
         return Err(invalid("`views` needs the names of one or more materialized views, separated by commas"));
     }
-    let filter = |(key, value): &(String, String)| Some((key.strip_prefix("filter.")?.to_owned(), value.clone()));
     Ok(Interest {
         views,
         after: parameters.number("after")?.map(Epoch),
         every: Duration::from_millis(parameters.number("every_ms")?.unwrap_or(0)).min(EVERY_MAX),
-        filters: parameters.0.iter().filter_map(filter).collect(),
+        filters: parameters.with_prefix("filter."),
     })
 }

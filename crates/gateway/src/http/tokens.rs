@@ -9,9 +9,10 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use freshet_plan::Rights;
-use serde_json::{Value, json};
+use serde_json::{Map, Value, json};
 
 use super::body::Upload;
+use super::parameters::unknown;
 use super::{Parameters, invalid};
 use crate::{Gateway, Grant, Result};
 
@@ -54,10 +55,19 @@ pub(super) async fn create(State(gateway): State<Gateway>, headers: HeaderMap, b
     let body = Upload::new(&headers, body, DESCRIPTION_BYTES_MAX)?.read(&gateway, |_| Ok(())).await?;
     let example = r#"Send JSON such as {"name": "board", "subscribe": ["late_*"], "ingest": [], "admin": false}."#;
     let description: Description = serde_json::from_slice(&body).map_err(|error| invalid(error).hint(example))?;
-    if description.rights == Rights::default() {
+    let mut reply = json!(description);
+    let given: Map<String, Value> = serde_json::from_slice(&body).map_err(invalid)?;
+    let known = reply.as_object().expect("a description is an object");
+    if let Some(field) = given.keys().find(|field| !known.contains_key(*field)) {
+        return Err(unknown("field", field, known.keys().map(String::as_str)).hint(example));
+    }
+    let Rights { admin, ingest, subscribe, max_connections, max_queries, .. } = &description.rights;
+    if !admin && ingest.is_empty() && subscribe.is_empty() {
         return Err(invalid("the token would have no rights").hint(example));
     }
-    let mut reply = json!(description);
+    if *admin && max_connections.or(*max_queries).is_some() {
+        return Err(invalid("an administrator's token has no limits"));
+    }
     reply["token"] = gateway.create_token(description.name, description.rights).await?.into();
     Ok(([(CACHE_CONTROL, "no-store")], Json(reply)).into_response())
 }

@@ -7,8 +7,10 @@ use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_limits::Claim;
 use freshet_protocol::Epoch;
 use freshet_sql::Statement;
+use futures::future::select;
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use tokio::sync::Notify;
@@ -19,10 +21,14 @@ use super::extended::Prepared;
 use super::startup::Greeted;
 use super::wire::{Fault, Result, Wire, violation};
 use super::{Front, psql, refusal};
+use crate::limits::{Memory, hold_text};
 use crate::{Error, Grant, Session};
 
 /// A half-read query holds one of the gateway's few turns. If it is not read for so long, it is closed.
 const IDLE_QUERY_MAX: Duration = Duration::from_secs(60);
+
+/// What a connection may keep of statements without a claim: enough for a driver's cache of them.
+const FREE_STATEMENT_BYTES: usize = 256 * 1024;
 
 pub struct Connection {
     pub front: Arc<Front>,
@@ -37,6 +43,7 @@ pub struct Connection {
     pub portals: HashMap<String, Portal>,
     /// Since `BEGIN`, whether anything has been changed.
     pub transaction: Option<bool>,
+    text_memory: Claim,
 }
 
 impl Connection {
@@ -44,7 +51,20 @@ impl Connection {
         let (Greeted { wire, grant, is_psql }, client) = (greeted, client.to_string());
         let session = front.gateway.session(client.clone(), Epoch(0), grant.clone());
         let (prepared, portals) = Default::default();
-        Connection { front, wire, client, grant, is_psql, session, cancel, prepared, portals, transaction: None }
+        let text_memory = front.gateway.memory.text.claim();
+        Connection {
+            text_memory,
+            front,
+            wire,
+            client,
+            grant,
+            is_psql,
+            session,
+            cancel,
+            prepared,
+            portals,
+            transaction: None,
+        }
     }
 
     pub async fn run(mut self) {
@@ -76,6 +96,8 @@ impl Connection {
                 Request::CopyData(_) | Request::CopyDone(_) | Request::CopyFail(_) => Ok(()),
                 _ => Err(violation("this message is out of place")),
             };
+            self.wire.holding = None;
+            let outcome = outcome.and_then(|()| self.account_for_statements());
             failed = match outcome {
                 Err(Fault::Refused(error)) => self.wire.send_error("ERROR", &error).await.map(|()| !ends_exchange)?,
                 outcome => outcome.map(|()| false)?,
@@ -90,13 +112,29 @@ impl Connection {
         loop {
             self.portals
                 .retain(|_, it| !matches!(&it.state, State::Open(cursor) if cursor.is_idle_for(IDLE_QUERY_MAX)));
+            let Memory { statements, delivery, .. } = &self.front.gateway.memory;
+            let holds = |portal: &Portal| matches!(&portal.state, State::Open(cursor) if cursor.holds_rows());
+            let any_holds = self.portals.values().any(holds);
             tokio::select! {
                 biased;
                 () = self.front.stopping.cancelled() => return Err(stopping()),
-                request = self.wire.receive(&self.front.gateway.sql.text) => return request,
+                request = self.wire.receive(&self.front.gateway.memory.text) => return request,
+                _ = select(Box::pin(statements.eviction()), Box::pin(delivery.eviction())), if any_holds => {
+                    self.portals.retain(|_, portal| !holds(portal));
+                }
                 () = sleep(IDLE_QUERY_MAX / 4), if !self.portals.is_empty() => {}
             }
         }
+    }
+
+    /// Has the gateway's budget cover the text of the prepared statements and portals. If it can't, the connection ends.
+    fn account_for_statements(&mut self) -> Result<()> {
+        let portals = self.portals.values().map(|portal| portal.bytes);
+        let bytes: usize = self.prepared.values().map(Prepared::size).chain(portals).sum();
+        if let Err(error) = hold_text(&mut self.text_memory, bytes.saturating_sub(FREE_STATEMENT_BYTES)) {
+            return Err(Fault::Fatal(error));
+        }
+        Ok(())
     }
 
     async fn ready(&mut self) -> Result<()> {
@@ -110,18 +148,19 @@ impl Connection {
     async fn simple_query(&mut self, sql: String) -> Result<()> {
         self.grant.is_valid()?;
         let gateway = self.front.gateway.clone();
-        let mut claim = gateway.sql.text.claim();
-        claim.grow_to(sql.len())?;
+        let mut claim = gateway.memory.text.claim();
+        hold_text(&mut claim, sql.len())?;
         if self.is_psql && psql::is_about_catalog(&sql) {
             let version = gateway.delivery.catalogs().certain().await?;
             let grant = self.grant.clone();
             let visible = move |name: &str| grant.may_read(name).or_else(|_| grant.may_ingest(name)).is_ok();
-            let answer = gateway.cores.run(move || Ok(psql::answer(&version.catalog, &sql, visible)));
+            let running = self.session.start()?;
+            let answer = running.compute(move || Ok(psql::answer(&version.catalog, &sql, visible)));
             let mut portal = Portal::open("SELECT", answer.await?);
             self.describe_portal(&mut portal).await?;
             return self.run_portal(&mut portal, None).await;
         }
-        let statements = gateway.parse(sql).await?;
+        let statements = unless_cancelled(&self.cancel, &mut self.wire, self.session.parse(sql)).await?;
         if statements.is_empty() {
             return self.wire.send(EmptyQueryResponse::new()).await;
         }
@@ -131,7 +170,7 @@ impl Connection {
                 // DDL that comes together is one change of the catalog, and one build.
                 ddl => {
                     self.note_change();
-                    unless_cancelled(&self.cancel, self.session.run_script(ddl.to_vec())).await?;
+                    unless_cancelled(&self.cancel, &mut self.wire, self.session.run_script(ddl.to_vec())).await?;
                     for statement in ddl {
                         self.wire.send(CommandComplete::new(statement.tag().into())).await?;
                     }
@@ -158,11 +197,17 @@ pub fn stopping() -> Fault {
     Fault::Fatal(Error { sqlstate: "57P01", ..Error::unavailable("this gateway is shutting down") })
 }
 
-pub async fn unless_cancelled<T>(cancel: &Notify, work: impl Future<Output = crate::Result<T>>) -> Result<T> {
+/// Drops the work, which interrupts it, if the client asks for that or hangs up.
+pub async fn unless_cancelled<T>(
+    cancel: &Notify,
+    wire: &mut Wire,
+    work: impl Future<Output = crate::Result<T>>,
+) -> Result<T> {
     tokio::select! {
         biased;
         () = cancel.notified() => Err(cancelled()),
         outcome = work => Ok(outcome?),
+        () = wire.hung_up() => Err(Fault::Gone),
     }
 }
 

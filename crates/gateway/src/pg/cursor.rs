@@ -6,9 +6,10 @@
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use freshet_delivery::{Body, Message, Reason, Snapshot, Subscription};
+use freshet_delivery::{Body, DeltaRows, Message, Reason, Snapshot, Subscription};
 use freshet_plan::{Column, Type, Value};
 use freshet_protocol::Epoch;
+use freshet_rows::Batch;
 
 use crate::{Result, Rows};
 
@@ -30,8 +31,22 @@ enum Source {
 
 struct Feed {
     subscription: Subscription,
-    /// A snapshot that is being given.
-    snapshot: Option<(Epoch, Snapshot)>,
+    /// The rest of the message that is being given.
+    message: Option<(Epoch, MessageRows)>,
+}
+
+enum MessageRows {
+    Snapshot(Snapshot),
+    Delta(DeltaRows),
+}
+
+impl MessageRows {
+    fn next_batch(&mut self) -> Option<Batch> {
+        match self {
+            MessageRows::Snapshot(snapshot) => snapshot.next_batch(),
+            MessageRows::Delta(delta) => delta.next_batch(),
+        }
+    }
 }
 
 /// The columns of a subscription to a view that has these.
@@ -47,7 +62,7 @@ impl Cursor {
 
     pub fn of_subscription(subscription: Subscription) -> Cursor {
         let columns = feed_columns(subscription.shapes().next().map_or(&[], |shape| &shape.columns));
-        Cursor { columns, ready: VecDeque::new(), source: Source::Feed(Feed { subscription, snapshot: None }.into()) }
+        Cursor { columns, ready: VecDeque::new(), source: Source::Feed(Feed { subscription, message: None }.into()) }
     }
 
     pub fn of_rows(columns: Vec<Column>, rows: Vec<Row>) -> Cursor {
@@ -61,7 +76,16 @@ impl Cursor {
 
     /// Whether all that has happened so far has been taken, and more will happen.
     pub fn is_caught_up(&self) -> bool {
-        self.ready.is_empty() && matches!(&self.source, Source::Feed(feed) if feed.snapshot.is_none())
+        self.ready.is_empty() && matches!(&self.source, Source::Feed(feed) if feed.message.is_none())
+    }
+
+    pub fn is_subscription(&self) -> bool {
+        matches!(self.source, Source::Feed(_))
+    }
+
+    /// Whether it keeps a result, a snapshot or a delta in memory until the client has taken the rest.
+    pub fn holds_rows(&self) -> bool {
+        self.has_source() && !self.is_caught_up()
     }
 
     /// The next row, if there is one without waiting.
@@ -82,11 +106,11 @@ impl Cursor {
                 Some(batch) => self.ready.extend(batch.to_values()),
                 None => self.source = Source::Exhausted,
             },
-            Source::Feed(feed) => match &mut feed.snapshot {
-                Some((epoch, snapshot)) => match (*epoch, snapshot.next_batch()) {
+            Source::Feed(feed) => match &mut feed.message {
+                Some((epoch, rows)) => match (*epoch, rows.next_batch()) {
                     (epoch, Some(batch)) => self.changes(epoch, batch.to_values()),
                     (epoch, None) => {
-                        feed.snapshot = None;
+                        feed.message = None;
                         self.mark(epoch, "progress", None);
                     }
                 },
@@ -116,16 +140,14 @@ impl Cursor {
         match body {
             Body::Snapshot(mut snapshots) => {
                 if let Source::Feed(feed) = &mut self.source {
-                    feed.snapshot = snapshots.pop().map(|snapshot| (epoch, snapshot));
+                    feed.message = snapshots.pop().map(|snapshot| (epoch, MessageRows::Snapshot(snapshot)));
                 }
                 self.mark(epoch, "snapshot", None);
             }
-            Body::Delta { deltas, .. } => {
-                let batches = deltas.iter().flat_map(|delta| delta.changes.batches(&delta.shape.codec));
-                let mut rows: Vec<_> = batches.flat_map(|batch| batch.to_values()).collect();
-                rows.sort_by_key(|(_, count)| *count > 0);
-                self.changes(epoch, rows);
-                self.mark(epoch, "progress", None);
+            Body::Delta { mut deltas, .. } => {
+                if let Source::Feed(feed) = &mut self.source {
+                    feed.message = deltas.pop().map(|delta| (epoch, MessageRows::Delta(DeltaRows::new(delta))));
+                }
             }
             Body::Progress => self.mark(epoch, "progress", None),
             Body::End(reason) => {

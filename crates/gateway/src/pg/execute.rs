@@ -86,7 +86,7 @@ impl Portal {
 
 impl Connection {
     pub fn take_portal(&mut self, name: &str) -> Result<Portal> {
-        let hint = "A cursor ends with its transaction, at an error, and when its query is not read for a minute.";
+        let hint = "A cursor ends with its transaction, at an error, when its query is not read for a minute, and when it is half read while the gateway is short of memory.";
         Ok(self
             .portals
             .remove(name)
@@ -144,7 +144,8 @@ impl Connection {
 
     async fn open(&mut self, statement: &Statement, parameters: &[Parameter]) -> Result<Cursor> {
         let Some(Directive::Subscribe(subscribe)) = statement.directive() else {
-            return match unless_cancelled(&self.cancel, self.session.run(statement, parameters)).await? {
+            return match unless_cancelled(&self.cancel, &mut self.wire, self.session.run(statement, parameters)).await?
+            {
                 Outcome::Rows(rows) => Ok(Cursor::of_query(rows)),
                 Outcome::Done { .. } => unreachable!("{} gives rows", statement.tag()),
             };
@@ -212,7 +213,7 @@ impl Connection {
             _ => {
                 self.note_change();
                 if let Outcome::Done { rows, .. } =
-                    unless_cancelled(&self.cancel, self.session.run(statement, parameters)).await?
+                    unless_cancelled(&self.cancel, &mut self.wire, self.session.run(statement, parameters)).await?
                 {
                     return Ok(rows);
                 }

@@ -15,6 +15,7 @@ use super::execute::{Portal, State, is_binary};
 use super::wire::Result;
 use super::{refusal, values};
 use crate::Error;
+use crate::limits::hold_text;
 
 /// The text of one connection's prepared statements, with a kilobyte for each. Drivers keep a hundred or so.
 const PREPARED_BYTES_MAX: usize = 10 * 1024 * 1024;
@@ -29,7 +30,7 @@ pub struct Prepared {
 }
 
 impl Prepared {
-    fn size(&self) -> usize {
+    pub fn size(&self) -> usize {
         1024 + self.statement.as_ref().map_or(0, |statement| statement.sql().len()) + 4 * self.oids.len()
     }
 }
@@ -46,9 +47,9 @@ impl Connection {
         } else if self.prepared.contains_key(&name) {
             return Err(refusal("42P05", format!("prepared statement \"{name}\" already exists")).into());
         }
-        let mut claim = self.front.gateway.sql.text.claim();
-        claim.grow_to(parse.query.len())?;
-        let mut statements = self.front.gateway.parse(parse.query).await?;
+        let mut claim = self.front.gateway.memory.text.claim();
+        hold_text(&mut claim, parse.query.len())?;
+        let mut statements = self.session.parse(parse.query).await?;
         if statements.len() > 1 {
             return Err(refusal("42601", "cannot insert multiple commands into a prepared statement").into());
         }
@@ -98,7 +99,7 @@ impl Connection {
             None => self.session.describe(source.clone(), declared).await?,
             Some(Directive::Subscribe(subscribe)) => {
                 let all = format!("TABLE \"{}\"", subscribe.view.replace('"', "\"\""));
-                let all = self.front.gateway.parse(all).await?.remove(0);
+                let all = self.session.parse(all).await?.remove(0);
                 of_columns(feed_columns(&self.session.describe(all, Vec::new()).await?.columns))
             }
             Some(Directive::Fetch { cursor, .. }) => {

@@ -1,6 +1,7 @@
 //! From a connection's first byte until it is ready for a query. The password is a token; the user and the database are
 //! ignored.
 
+use freshet_limits::Budget;
 use pgwire::messages::startup::{
     Authentication, BackendKeyData, NegotiateProtocolVersion, ParameterStatus, SecretKey, Startup,
 };
@@ -10,7 +11,6 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::wire::{Fault, Result, Wire, violation};
 use super::{Front, refusal};
-use crate::limits::Budget;
 use crate::sql::SETTINGS;
 use crate::{Error, Grant, Kind};
 
@@ -25,7 +25,7 @@ pub async fn greet(front: &Front, socket: TcpStream, cancel_key: u64) -> Option<
     let mut wire = Wire::new(socket);
     let greeting = async {
         // A stranger's messages are small, and take nothing from the budget of those who were let in.
-        let budget = Budget::new(0, "of a greeting");
+        let budget = Budget::new(0);
         let startup = startup(front, &mut wire, &budget).await?;
         let grant = authenticate(front, &mut wire, &startup, &budget).await?;
         let seat = front.seats.clone().try_acquire_owned().map_err(|_| {

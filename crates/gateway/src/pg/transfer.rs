@@ -45,6 +45,8 @@ impl Connection {
     pub async fn send_rows(&mut self, cursor: &mut Cursor, encoding: Encoding<'_>, limit: Limit) -> Result<u64> {
         let (front, cancel, grant) = (self.front.clone(), self.cancel.clone(), self.grant.clone());
         let (mut cancel, mut sent) = (pin!(cancel.notified().fuse()), 0);
+        let memory = &front.gateway.memory;
+        self.wire.holding = Some(if cursor.is_subscription() { &memory.delivery } else { &memory.statements }.clone());
         while limit.rows != Some(sent) {
             if let Some(row) = cursor.take() {
                 self.send_row(&row, &cursor.columns, encoding).await?;
@@ -64,6 +66,7 @@ impl Connection {
                 () = front.stopping.cancelled(), if is_caught_up => return Err(stopping()),
                 () = grant.revoked(), if cursor.has_source() => if !cursor.end(Reason::Unauthorized) { grant.is_valid()? },
                 more = cursor.fill() => if !more? { break },
+                () = self.wire.hung_up() => return Err(Fault::Gone),
             }
         }
         Ok(sent)
@@ -110,7 +113,7 @@ impl Connection {
         let mut body = Vec::new();
         let read = async {
             loop {
-                match self.wire.receive(&gateway.sql.text).await? {
+                match self.wire.receive(&gateway.memory.text).await? {
                     Request::CopyData(piece) if body.len() + piece.data.len() > COPY_BYTES_MAX => {
                         let error = Error::new(Kind::TooLarge, "too_large", "one COPY can have at most 64 MiB");
                         return Err(Fault::from(error.hint("No row was stored. Split the data.")));
@@ -134,9 +137,9 @@ impl Connection {
 
         self.grant.is_valid()?;
         self.note_change();
-        let written = admission.ingest_with(move |table| {
-            let csv = copy::to_csv(&format, &columns, &body)?;
-            freshet_formats::decode(Format::Csv, &csv, table, Operation::Insert)
+        let written = admission.ingest_each(move |table, take| {
+            let csv = copy::to_csv(&format, &columns, &{ body })?;
+            freshet_formats::decode_each(Format::Csv, &csv, table, Operation::Insert, take)
                 .map_err(|error| refusal("22P04", error))
         });
         let written = written.await.map_err(|error| match error.kind {

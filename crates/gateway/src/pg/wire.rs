@@ -3,18 +3,23 @@
 use std::io;
 
 use bytes::BytesMut;
+use freshet_limits::Budget;
+use futures::future::OptionFuture;
 use pgwire::messages::response::ErrorResponse;
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage as Request};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio_rustls::TlsAcceptor;
 
 use crate::Error;
-use crate::limits::Budget;
+use crate::limits::hold_text;
 
 /// A statement with its parameters, or a piece of a `COPY`.
 const MESSAGE_BYTES_MAX: usize = 8 * 1024 * 1024;
 /// What is read at a time, and what is written once so much has gathered.
 const PIECE_BYTES: usize = 16 * 1024;
+
+/// A client may close its side once it has sent everything, and still read the replies that take no longer than this.
+const HALF_CLOSE_GRACE: std::time::Duration = std::time::Duration::from_secs(2);
 
 pub trait Socket: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
 
@@ -51,6 +56,8 @@ pub struct Wire {
     pub stage: DecodeContext,
     inbound: BytesMut,
     outbound: BytesMut,
+    /// The budget that holds the rows which are being sent. If the client stalls while that is short, it is cut off.
+    pub holding: Option<Budget>,
 }
 
 impl Wire {
@@ -60,6 +67,7 @@ impl Wire {
             stage: DecodeContext::default(),
             inbound: BytesMut::new(),
             outbound: BytesMut::new(),
+            holding: None,
         }
     }
 
@@ -91,7 +99,7 @@ impl Wire {
             if self.inbound.len() > MESSAGE_BYTES_MAX {
                 return Err(violation("a message can have at most 8 MiB"));
             }
-            claim.grow_to(self.inbound.len()).map_err(Fault::Fatal)?;
+            hold_text(&mut claim, self.inbound.len()).map_err(Fault::Fatal)?;
             self.flush().await?;
             self.inbound.reserve(PIECE_BYTES);
             if self.socket.read_buf(&mut self.inbound).await.map_err(gone)? == 0 {
@@ -111,8 +119,26 @@ impl Wire {
     }
 
     pub async fn flush(&mut self) -> Result<()> {
-        self.socket.write_all_buf(&mut self.outbound).await.map_err(gone)?;
-        self.socket.flush().await.map_err(gone)
+        let write = async {
+            self.socket.write_all_buf(&mut self.outbound).await?;
+            self.socket.flush().await
+        };
+        tokio::select! {
+            biased;
+            written = write => written.map_err(gone),
+            Some(()) = OptionFuture::from(self.holding.as_ref().map(Budget::eviction)) => Err(Fault::Gone),
+        }
+    }
+
+    /// Resolves if the client hangs up. What it sends meanwhile is kept for [`Wire::receive`], up to a piece.
+    pub async fn hung_up(&mut self) {
+        tokio::time::sleep(HALF_CLOSE_GRACE).await;
+        while self.inbound.len() < PIECE_BYTES {
+            if !matches!(self.socket.read_buf(&mut self.inbound).await, Ok(1..)) {
+                return;
+            }
+        }
+        std::future::pending().await
     }
 
     pub async fn send_error(&mut self, severity: &str, error: &Error) -> Result<()> {

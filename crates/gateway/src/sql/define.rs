@@ -10,6 +10,7 @@ use freshet_protocol::{CatalogVersion, Epoch, ViewId};
 use freshet_sql::Statement;
 use freshet_store::Block;
 
+use super::Running;
 use crate::{Error, Gateway, Result};
 
 /// Each conflict means that somebody else's change went through, so only a storm of DDL uses these up.
@@ -21,6 +22,14 @@ pub(crate) trait Change: Fn(&mut Catalog) -> Result<bool> + Send + 'static {}
 
 impl<F: Fn(&mut Catalog) -> Result<bool> + Send + 'static> Change for F {}
 
+/// Where a change of the catalog is worked out.
+pub(crate) enum Planner<'a> {
+    /// On a thread that no statement can hold up. It is for changes without SQL in them, such as revoking a token.
+    Own,
+    /// As part of a statement. `builds` is whether it may make materialized views.
+    Statement { running: &'a Running, builds: bool },
+}
+
 struct Draft {
     version: CatalogVersion,
     catalog: Block,
@@ -30,14 +39,17 @@ struct Draft {
 
 impl Gateway {
     /// Applies all of the statements or none. Returns the first epoch at which what they made can be used.
-    pub(super) async fn define(&self, statements: Arc<[Statement]>) -> Result<Epoch> {
+    pub(super) async fn define(&self, running: &Running, statements: Arc<[Statement]>) -> Result<Epoch> {
         let builds = statements.iter().any(|statement| statement.tag() == "CREATE MATERIALIZED VIEW");
-        self.change_catalog(builds, move |catalog| Ok(freshet_sql::define(catalog, &statements)?)).await
+        self.change_catalog(Planner::Statement { running, builds }, move |catalog| {
+            Ok(freshet_sql::define(catalog, &statements)?)
+        })
+        .await
     }
 
-    /// `change` tells whether it changed anything, and is run again if another change comes first. `builds` is whether it
-    /// may make materialized views.
-    pub(crate) async fn change_catalog(&self, builds: bool, change: impl Change + Clone) -> Result<Epoch> {
+    /// `change` tells whether it changed anything, and is run again if another change comes first.
+    pub(crate) async fn change_catalog(&self, planner: Planner<'_>, change: impl Change + Clone) -> Result<Epoch> {
+        let builds = matches!(planner, Planner::Statement { builds: true, .. });
         let _turn = if builds { Some(self.sql.building.lock().await) } else { None };
         for _ in 0..CONFLICTS_MAX {
             let old = self.delivery.catalogs().certain().await?;
@@ -48,7 +60,11 @@ impl Gateway {
             };
             let running = old.catalog.build.as_ref().map(|build| build.version).filter(|build| *build > sealed.ready);
             let (base, change) = (old.catalog.version, change.clone());
-            let draft = self.cores.run(move || draft(&old, change, running.is_some(), &stopped)).await?;
+            let work = move || draft(&old, change, running.is_some(), &stopped);
+            let draft = match planner {
+                Planner::Own => self.sql.administration.run(work).await?,
+                Planner::Statement { running, .. } => running.compute(work).await?,
+            };
             let Some(Draft { version, catalog, tables, build }) = draft else {
                 // `IF NOT EXISTS` found its view, which may be one that is still being built.
                 return Ok(if builds { self.built(base).await } else { sealed.epoch });

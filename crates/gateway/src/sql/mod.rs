@@ -6,9 +6,11 @@ mod rights;
 mod rows;
 mod scan;
 mod select;
+mod threads;
 mod write;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_delivery::Version;
 use freshet_plan::{Type, Value};
@@ -16,35 +18,32 @@ use freshet_protocol::Epoch;
 use freshet_sql::{Command, Description, Explain, Parameter, Statement};
 use tokio::sync::{Mutex, Semaphore};
 
+pub(crate) use define::Planner;
 use rights::permit;
 pub use rows::Rows;
+pub(crate) use threads::{Running, StatementThreads};
 
-use crate::limits::{Budget, Cores};
+use crate::limits::{Cores, Memory};
 use crate::{Error, Gateway, Grant, Kind, Result};
 
 /// Queries that read from the workers at once. Each may hold a page from every worker.
 const QUERIES_MAX: usize = 64;
-/// Of all requests' statements. One takes about a hundred times its length to parse.
-const TEXT_BYTES_MAX: usize = 32 * 1024 * 1024;
-/// Of the encoded rows that the queries which can't be streamed have read. They take several times as much to run.
-const INPUTS_BYTES_MAX: usize = 512 * 1024 * 1024;
 
 pub(crate) struct Limits {
-    pub text: Budget,
     queries: Arc<Semaphore>,
-    cores: Cores,
-    inputs: Budget,
+    threads: StatementThreads,
+    /// For the changes of the catalog that are no statements.
+    administration: Cores,
     /// The cluster builds for one request at a time, so this gateway's others wait here and not in a race.
     building: Mutex<()>,
 }
 
-impl Default for Limits {
-    fn default() -> Limits {
+impl Limits {
+    pub fn new(cores: usize, time_limit: Duration, memory: &Memory) -> Limits {
         Limits {
-            text: Budget::new(TEXT_BYTES_MAX, "SQL that waits to be run"),
             queries: Semaphore::new(QUERIES_MAX).into(),
-            cores: Cores::share(2),
-            inputs: Budget::new(INPUTS_BYTES_MAX, "input of other queries"),
+            threads: StatementThreads::new(cores, time_limit, memory.statements.clone()),
+            administration: Cores::new(1),
             building: Mutex::default(),
         }
     }
@@ -72,13 +71,19 @@ impl Gateway {
     pub fn session(&self, client: String, min_epoch: Epoch, grant: Grant) -> Session {
         Session { gateway: self.clone(), client, min_epoch, grant }
     }
-
-    pub async fn parse(&self, sql: String) -> Result<Vec<Statement>> {
-        self.cores.run(move || Ok(freshet_sql::parse(&sql)?)).await
-    }
 }
 
 impl Session {
+    /// Splits a script into its statements.
+    pub async fn parse(&self, sql: String) -> Result<Vec<Statement>> {
+        self.start()?.compute(move || Ok(freshet_sql::parse(&sql)?)).await
+    }
+
+    /// Begins a statement, whose work can then be given to the statements' threads.
+    pub(crate) fn start(&self) -> Result<Running> {
+        self.gateway.start_statement(&self.grant)
+    }
+
     /// Runs a request's statements, and gives the last one's outcome.
     ///
     /// Its DDL is one change of the catalog, made where the first such statement stands. Only a `DROP` can't be moved
@@ -97,6 +102,7 @@ impl Session {
             if let Outcome::Rows(rows) = &mut outcome {
                 while rows.next().await?.is_some() {}
             }
+            drop(outcome);
             outcome = if !statement.is_ddl() {
                 self.run(statement, &[]).await?
             } else if index < defined {
@@ -114,13 +120,14 @@ impl Session {
         if statement.is_ddl() {
             return self.define([statement.clone()].into()).await;
         }
+        let running = self.start()?;
         let mut version = match statement.touches_rows() {
             true => self.gateway.catalog_since(self.min_epoch).await?,
             false => self.gateway.delivery.catalogs().newest().await?,
         };
         loop {
             // What looks wrong, or gone, may be so only in a catalog that is no longer the newest.
-            let error = match self.attempt(&version, statement, parameters).await {
+            let error = match self.attempt(&running, &version, statement, parameters).await {
                 Err(error) if error.kind == Kind::Invalid || error.kind == Kind::NotFound => error,
                 outcome => return outcome,
             };
@@ -133,9 +140,10 @@ impl Session {
 
     /// What a statement takes and gives. Only those who may run it are told.
     pub async fn describe(&self, statement: Statement, declared: Vec<Option<Type>>) -> Result<Description> {
+        let running = self.start()?;
         let attempt = |version: Arc<Version>| {
             let (statement, declared, grant) = (statement.clone(), declared.clone(), self.grant.clone());
-            self.gateway.cores.run(move || {
+            running.compute(move || {
                 let description = freshet_sql::describe(&version.catalog, &statement, &declared)?;
                 let nulls: Vec<_> =
                     description.parameters.iter().map(|ty| Parameter::Typed(Value::Null, *ty)).collect();
@@ -156,13 +164,14 @@ impl Session {
 
     async fn define(&mut self, statements: Arc<[Statement]>) -> Result<Outcome> {
         self.grant.may_administer()?;
-        let epoch = self.gateway.define(statements).await?;
+        let epoch = self.gateway.define(&self.start()?, statements).await?;
         self.min_epoch = self.min_epoch.max(epoch);
         Ok(Outcome::Done { epoch, rows: 0 })
     }
 
     async fn attempt(
         &mut self,
+        running: &Running,
         version: &Arc<Version>,
         statement: &Statement,
         parameters: &[Parameter],
@@ -170,12 +179,12 @@ impl Session {
         let (gateway, epoch) = (&self.gateway, self.gateway.delivery.visible().epoch);
         let (catalog, statement, parameters) = (version.clone(), statement.clone(), parameters.to_vec());
         let command =
-            gateway.cores.run(move || Ok(freshet_sql::bind(&catalog.catalog, &statement, &parameters)?)).await?;
+            running.compute(move || Ok(freshet_sql::bind(&catalog.catalog, &statement, &parameters)?)).await?;
         permit(&self.grant, &version.catalog, &command)?;
         let rows = match command {
-            Command::Select(select) => gateway.select(version, select, self.min_epoch).await?,
+            Command::Select(select) => running.select(version, select, self.min_epoch).await?,
             Command::Write(write) => {
-                let written = gateway.write(version, write, self.min_epoch, &self.client).await?;
+                let written = gateway.write(running, version, write, self.min_epoch, &self.client).await?;
                 self.min_epoch = self.min_epoch.max(written.epoch);
                 return Ok(Outcome::Done { epoch: written.epoch, rows: written.rows });
             }
@@ -208,7 +217,7 @@ impl Session {
             }
             Ok(())
         };
-        self.gateway.cores.run(rehearsal).await
+        self.start()?.compute(rehearsal).await
     }
 }
 

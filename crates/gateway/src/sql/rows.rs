@@ -2,6 +2,8 @@
 
 use std::collections::VecDeque;
 
+use arrow::array::AsArray;
+use freshet_limits::Claim;
 use freshet_plan::{Column, Type, Value};
 use freshet_protocol::Epoch;
 use freshet_rows::{BATCH_ROWS_MAX, Batch};
@@ -14,18 +16,40 @@ use crate::{Error, Result};
 /// A streamed query finds this many rows before it gives the first. Up to there it can still start over at a later
 /// epoch, and an error comes in place of the rows and not after some.
 const LOOKAHEAD_ROWS: usize = 16 * 1024;
+/// It stops looking ahead at this size, however few rows it has.
+const LOOKAHEAD_BYTES: usize = 2 << 20;
+/// Rows are handed out about this much text at a time, since whoever takes them makes a copy to send.
+const PIECE_BYTES: usize = 128 * 1024;
 
 pub struct Rows {
     pub epoch: Epoch,
     pub columns: Vec<Column>,
     ready: VecDeque<Batch>,
+    /// Covers `ready`, unless that is only a few lines of text.
+    memory: Option<Claim>,
     /// With its turn among the queries that read from the workers.
     rest: Option<(Scan, OwnedSemaphorePermit)>,
 }
 
 impl Rows {
     pub(super) fn new(epoch: Epoch, columns: Vec<Column>, batches: Vec<Batch>) -> Rows {
-        Rows { epoch, columns, ready: batches.into(), rest: None }
+        Rows { epoch, columns, ready: batches.into(), memory: None, rest: None }
+    }
+
+    /// Has a claim cover the rows for as long as they wait to be taken.
+    pub(super) fn claiming(mut self, claim: Claim) -> Rows {
+        self.memory = Some(claim);
+        self.account();
+        self
+    }
+
+    /// Gives the bytes that are held.
+    fn account(&mut self) -> usize {
+        let bytes = self.ready.iter().flat_map(|batch| &batch.columns).map(|it| it.get_buffer_memory_size()).sum();
+        if let Some(memory) = &mut self.memory {
+            memory.force(bytes);
+        }
+        bytes
     }
 
     /// One column of text, a row for each line.
@@ -44,8 +68,8 @@ impl Rows {
         mut scan: Scan,
         turn: OwnedSemaphorePermit,
     ) -> Result<Rows, Stop> {
-        let (mut rows, mut found) = (Rows::new(epoch, columns, Vec::new()), 0);
-        while found < LOOKAHEAD_ROWS {
+        let (mut rows, mut found) = (Rows::new(epoch, columns, Vec::new()).claiming(scan.claim()), 0);
+        while rows.account() < LOOKAHEAD_BYTES && found < LOOKAHEAD_ROWS {
             let Some(batches) = scan.next().await? else { return Ok(rows) };
             found += batches.iter().map(Batch::len).sum::<usize>();
             rows.ready.extend(batches.into_iter().filter(|batch| !batch.is_empty()));
@@ -64,21 +88,39 @@ impl Rows {
                 Err(Stop::Error(error)) => return Err(error),
                 Err(Stop::TooOld) => return Err(Error::unavailable("the rows moved, or were read too slowly")),
             }
+            self.account();
+        }
+        if self.ready.is_empty() {
+            self.account();
         }
         Ok(self.ready.pop_front().map(|batch| self.spell_out(batch)))
     }
 
-    /// Repeats rows by their counts, and puts back what does not fit into one batch.
+    /// Repeats rows by their counts, and puts back what does not fit into one piece.
     fn spell_out(&mut self, batch: Batch) -> Batch {
-        if batch.len() <= BATCH_ROWS_MAX && batch.counts.iter().all(|count| *count == 1) {
-            return batch;
+        let offsets: Vec<&[i32]> = (batch.columns.iter())
+            .filter_map(|column| match column.as_string_opt::<i32>() {
+                Some(texts) => Some(texts.value_offsets()),
+                None => column.as_binary_opt::<i32>().map(|bytes| bytes.value_offsets()),
+            })
+            .collect();
+        let row_bytes = |row: usize| offsets.iter().map(|it| (it[row + 1] - it[row]) as usize).sum::<usize>();
+        let (mut taken, mut bytes, mut row, mut copies) = (Vec::new(), 0, 0, 0);
+        while row < batch.len() && taken.len() < BATCH_ROWS_MAX && bytes < PIECE_BYTES {
+            if copies < batch.counts[row] {
+                taken.push(row as u32);
+                bytes += row_bytes(row) + size_of::<u64>() * batch.columns.len();
+                copies += 1;
+            }
+            if copies >= batch.counts[row] {
+                row += 1;
+                copies = 0;
+            }
         }
-        let copies = batch.counts.iter().zip(0..).flat_map(|(count, row)| std::iter::repeat_n(row, *count as usize));
-        let taken: Vec<u32> = copies.take(BATCH_ROWS_MAX).collect();
-        if let Some(&last) = taken.last().filter(|_| taken.len() == BATCH_ROWS_MAX) {
-            let (start, mut counts) = (last as usize, batch.counts[last as usize..].to_vec());
-            counts[0] -= taken.iter().rev().take_while(|row| **row == last).count() as i64;
-            let columns = batch.columns.iter().map(|column| column.slice(start, counts.len())).collect();
+        if row < batch.len() {
+            let mut counts = batch.counts[row..].to_vec();
+            counts[0] -= copies;
+            let columns = batch.columns.iter().map(|column| column.slice(row, counts.len())).collect();
             self.ready.push_front(Batch::new(columns, counts));
         }
         let len = taken.len();

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
 use bytes::Bytes;
+use freshet_limits::Claim;
 use freshet_plan::Op;
 use freshet_protocol::Epoch;
 use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec};
@@ -12,16 +13,18 @@ use freshet_scalar::Program;
 use freshet_sql::Select;
 use freshet_uplink::Contents;
 
+use super::Running;
 use super::select::{Stop, next_pages, source};
-use crate::{Gateway, Result};
+use crate::{Error, Result};
 
 /// Small pages are run together up to this size, since each run is a trip to another thread.
 const RUN_BYTES: usize = 128 * 1024;
 
 pub(super) struct Scan {
-    gateway: Gateway,
+    running: Running,
     contents: Contents,
     pages: Vec<Bytes>,
+    pages_memory: Claim,
     pipeline: Arc<Pipeline>,
 }
 
@@ -37,7 +40,7 @@ enum Step {
 
 impl Scan {
     /// `None` if the query is of another kind.
-    pub fn of(gateway: &Gateway, select: &Select, epoch: Epoch) -> Option<Scan> {
+    pub fn of(running: &Running, select: &Select, epoch: Epoch) -> Option<Scan> {
         let (mut plan, mut steps) = (select.order.is_empty().then_some(&select.plan)?, Vec::new());
         while source(plan).is_none() {
             steps.insert(
@@ -52,24 +55,32 @@ impl Scan {
         }
         let pipeline = Pipeline { codec: Codec::rows(&plan.types), steps }.into();
         Some(Scan {
-            gateway: gateway.clone(),
-            contents: gateway.uplink.contents(source(plan)?, epoch),
+            running: running.clone(),
+            pages_memory: running.gateway().memory.statements.claim(),
+            contents: running.gateway().uplink.contents(source(plan)?, epoch),
             pages: Vec::new(),
             pipeline,
         })
+    }
+
+    /// An empty claim on the budget that its rows belong to.
+    pub fn claim(&self) -> Claim {
+        self.running.gateway().memory.statements.claim()
     }
 
     pub async fn next(&mut self) -> Result<Option<Vec<Batch>>, Stop> {
         while self.pages.is_empty() {
             let Some(pages) = next_pages(&mut self.contents).await? else { return Ok(None) };
             self.pages = pages;
+            let bytes = self.pages.iter().map(Bytes::len).sum::<usize>().saturating_sub(RUN_BYTES);
+            self.pages_memory.resize_patiently(bytes).await.map_err(Error::from)?;
         }
         let (pipeline, mut pages, mut bytes) = (self.pipeline.clone(), Vec::new(), 0);
         while let Some(page) = self.pages.pop_if(|_| bytes < RUN_BYTES) {
             bytes += page.len();
             pages.push(page);
         }
-        Ok(Some(self.gateway.sql.cores.run(move || pipeline.run(&pages)).await?))
+        Ok(Some(self.running.compute(move || pipeline.run(&pages)).await?))
     }
 }
 

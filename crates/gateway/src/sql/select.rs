@@ -1,6 +1,7 @@
 //! A query that runs once, here, over what the workers hold at one published epoch.
 //!
-//! One that only filters and projects is a [`Scan`], and is streamed. Any other needs all its input first, up to a bound.
+//! One that only filters and projects is a [`Scan`], and is streamed. Any other needs all its input first, as far as memory
+//! allows.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -20,7 +21,7 @@ use tokio::time::timeout;
 
 use super::order::sort;
 use super::scan::Scan;
-use super::{INPUTS_BYTES_MAX, Rows};
+use super::{Rows, Running};
 use crate::{Error, Gateway, Kind, Result};
 
 /// For a turn, for the epoch, and for each round of pages.
@@ -48,8 +49,11 @@ impl Gateway {
         }
         Ok(self.delivery.catalogs().confirmed().await?)
     }
+}
 
+impl Running {
     pub(super) async fn select(&self, version: &Version, select: Select, min_epoch: Epoch) -> Result<Rows> {
+        let gateway = self.gateway();
         let (sources, select) = (sources(&select.plan), Arc::new(select));
         let view = |(source, _): &(Source, _)| {
             if let Source::View(id) = source { version.catalog.views.get(id) } else { None }
@@ -57,10 +61,10 @@ impl Gateway {
         let built = sources.iter().filter_map(view).map(|view| view.created).max().unwrap_or_default();
         let mut least = if sources.is_empty() { min_epoch } else { min_epoch.max(version.since) };
         loop {
-            let visible = self.delivery.until_visible(|visible| visible.epoch >= least && visible.ready >= built);
+            let visible = gateway.delivery.until_visible(|visible| visible.epoch >= least && visible.ready >= built);
             patiently(format!("epoch {least}"), visible).await?;
-            let turn = patiently("a turn", self.sql.queries.clone().acquire_owned()).await?;
-            let (turn, at) = (turn.expect("the semaphore is never closed"), self.delivery.visible());
+            let turn = patiently("a turn", gateway.sql.queries.clone().acquire_owned()).await?;
+            let (turn, at) = (turn.expect("the semaphore is never closed"), gateway.delivery.visible());
             let started = match Scan::of(self, &select, at.epoch) {
                 Some(scan) => Rows::streamed(at.epoch, select.columns.clone(), scan, turn).await,
                 None => self.run_whole(select.clone(), &sources, at).await,
@@ -70,7 +74,7 @@ impl Gateway {
                 Err(Stop::Error(error)) => return Err(error),
                 Err(Stop::TooOld) => least = at.epoch.next(),
             }
-            let newest = self.delivery.catalogs().newest().await?;
+            let newest = gateway.delivery.catalogs().newest().await?;
             if sources.iter().any(|(source, _)| is_gone(*source, &newest)) {
                 return Err(dropped());
             }
@@ -83,20 +87,12 @@ impl Gateway {
         sources: &BTreeSet<(Source, Vec<Type>)>,
         at: Sealed,
     ) -> Result<Rows, Stop> {
-        let (mut inputs, mut bytes, mut claim) = (Vec::new(), 0, self.sql.inputs.claim());
+        let (mut inputs, mut bytes, mut claim) = (Vec::new(), 0, self.gateway().memory.statements.claim());
         for (source, types) in sources {
-            let (mut contents, mut all) = (self.uplink.contents(*source, at.epoch), Vec::new());
+            let (mut contents, mut all) = (self.gateway().uplink.contents(*source, at.epoch), Vec::new());
             while let Some(pages) = next_pages(&mut contents).await? {
                 bytes += pages.iter().map(Bytes::len).sum::<usize>();
-                if bytes > INPUTS_BYTES_MAX {
-                    let error = Error::new(
-                        Kind::Invalid,
-                        "program_limit_exceeded",
-                        "the query reads too many rows to run once",
-                    );
-                    return Err(error.hint("Make it a materialized view, which all workers compute.").into());
-                }
-                claim.grow_to(bytes)?;
+                claim.resize_patiently(bytes).await.map_err(Error::from)?;
                 all.extend(pages);
             }
             inputs.push((*source, Codec::rows(types), all));
@@ -113,7 +109,7 @@ impl Gateway {
             batches.iter_mut().for_each(|batch| batch.columns.truncate(select.columns.len()));
             Ok(Rows::new(at.epoch, select.columns.clone(), batches))
         };
-        Ok(self.sql.cores.run(run).await?)
+        Ok(self.compute(run).await?.claiming(claim))
     }
 }
 

@@ -10,6 +10,7 @@ use freshet_protocol::work::Operation;
 use freshet_rows::Batch;
 use freshet_sql::{Select, Write};
 
+use super::Running;
 use crate::{Acknowledgement, Destination, Error, Gateway, Kind, Result};
 
 /// As for a batch that is sent as such.
@@ -18,6 +19,7 @@ const WRITE_BYTES_MAX: usize = 64 * 1024 * 1024;
 impl Gateway {
     pub(super) async fn write(
         &self,
+        running: &Running,
         version: &Version,
         write: Write,
         min_epoch: Epoch,
@@ -25,14 +27,14 @@ impl Gateway {
     ) -> Result<Acknowledgement> {
         let Write { table: id, operation, plan } = write;
         let table = &version.catalog.tables[&id];
-        let (mut batches, mut bytes) = (Vec::new(), 0);
+        let (mut batches, mut bytes, mut memory) = (Vec::new(), 0, self.memory.statements.claim());
         // Of two rows with one key the later wins, so rows that are written out keep their order.
         if let Op::Values(rows) = plan.op {
             let rows: Vec<_> = rows.into_iter().map(|row| (row, 1)).collect();
             batches.extend(Batch::from_values(&plan.types, &rows).chunks());
         } else {
             let select = Select { plan, columns: table.columns.clone(), order: Vec::new() };
-            let mut rows = self.select(version, select, min_epoch).await?;
+            let mut rows = running.select(version, select, min_epoch).await?;
             while let Some(batch) = rows.next().await? {
                 bytes += batch
                     .columns
@@ -42,6 +44,7 @@ impl Gateway {
                 if bytes > WRITE_BYTES_MAX {
                     return Err(Error::new(Kind::TooLarge, "too_large", "one statement can write at most 64 MiB"));
                 }
+                memory.resize_patiently(bytes).await?;
                 batches.push(batch);
             }
         }

@@ -54,7 +54,11 @@ async fn token(cluster: &Cluster, name: &str) -> String {
     let names = |wanted, names: &str| if name == wanted { vec![names.into()] } else { Vec::new() };
     let (admin, ingest, subscribe) =
         (["admin", "revoked"].contains(&name), names("writer", "t"), names("reader", "board_*"));
-    cluster.client(0).create_token(&Token { name: name.into(), admin, ingest, subscribe }).await.unwrap()
+    cluster
+        .client(0)
+        .create_token(&Token { name: name.into(), admin, ingest, subscribe, ..Token::default() })
+        .await
+        .unwrap()
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -119,6 +119,8 @@ pub fn options(listen: SocketAddr) -> Options {
         secrets: None,
         message_rate: 40_000.try_into().unwrap(),
         connections_max: 500,
+        memory_bytes: 4 << 30,
+        statement_timeout: Duration::from_secs(60),
         delivery_threads,
         demo: None,
     }

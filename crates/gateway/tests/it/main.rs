@@ -4,6 +4,7 @@ mod access;
 mod cluster;
 mod connections;
 mod ingest;
+mod limits;
 mod postgres;
 mod sql;
 mod subscribe;

@@ -78,7 +78,13 @@ async fn the_password_is_a_token_with_its_rights_until_it_is_revoked() {
                   CREATE MATERIALIZED VIEW mine AS TABLE t; CREATE MATERIALIZED VIEW theirs AS TABLE u";
     let mut cluster = Cluster::start(schema).await;
     let address = listen(&mut cluster, |options| options.token = Some(ROOT.into())).await;
-    let token = Token { name: "narrow".into(), admin: false, ingest: vec!["t".into()], subscribe: vec!["mine".into()] };
+    let token = Token {
+        name: "narrow".into(),
+        admin: false,
+        ingest: vec!["t".into()],
+        subscribe: vec!["mine".into()],
+        ..Token::default()
+    };
     let secret = cluster.client(0).create_token(&token).await.unwrap();
     let with = |password: &str| conninfo(address, &format!("password='{password}'"));
 

@@ -1,0 +1,171 @@
+//! What one client can cost a gateway, and the mistakes in a request that must not pass in silence.
+
+use std::time::Duration;
+
+use freshet_client::{Client, Message, Replica, Subscription, Token};
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+
+use crate::cluster::{Cluster, answer};
+
+#[global_allocator]
+static ALLOCATOR: freshet_limits::CountingAllocator<std::alloc::System> =
+    freshet_limits::CountingAllocator(std::alloc::System);
+
+/// Each would take hours: while it is planned, within one row, and over many rows.
+const ENDLESS: [&str; 3] = [
+    "SELECT 1 LIMIT length(translate(repeat('a', 1000000), repeat('b', 1000000), ''))",
+    "SELECT ltrim(repeat('a', 1000000), repeat('b', 999999) || 'a' || i) FROM generate_series(1, 9999) AS s(i)",
+    "SELECT max(md5(repeat('a', 1000) || i * j)) < '' FROM generate_series(1, 9000) a(i), generate_series(1::bigint, 20000) b(j)",
+];
+
+/// Sends a request, and reads no more of the reply than its status.
+async fn unread(cluster: &Cluster, gateway: usize, line: &str, token: &str, body: &str) -> TcpStream {
+    let mut socket = TcpStream::connect(cluster.gateways[gateway]).await.unwrap();
+    let authorization = if token.is_empty() { String::new() } else { format!("authorization: Bearer {token}\r\n") };
+    let request = format!("{line} HTTP/1.1\r\n{authorization}content-length: {}\r\n\r\n{body}", body.len());
+    socket.write_all(request.as_bytes()).await.unwrap();
+    socket
+}
+
+async fn status(socket: &mut TcpStream) -> u16 {
+    let mut line = [0; 12];
+    socket.read_exact(&mut line).await.unwrap();
+    str::from_utf8(&line[9..]).unwrap().parse().unwrap()
+}
+
+async fn until_status(wanted: u16, request: impl Fn() -> reqwest::RequestBuilder) {
+    let attempts = async {
+        while request().send().await.unwrap().status() != wanted {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(30), attempts).await.expect("the status never came");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_statement_ends_at_its_time_limit_wherever_it_spends_the_time() {
+    let mut cluster = Cluster::start("CREATE TABLE t (n INT)").await;
+    let gateway = cluster.add_gateway(|options| options.statement_timeout = Duration::from_millis(200)).await;
+    for query in ENDLESS {
+        let (status, error) = cluster.post(gateway, "/v1/sql", "text/plain", query).await;
+        assert_eq!((status, &error["error"]["code"]), (400, &json!("query_canceled")), "{query}: {error}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn endless_statements_hold_up_nobody_and_end_with_their_client_or_their_token() {
+    let cluster = Cluster::start("CREATE TABLE t (n INT)").await;
+    let queries = 2 + std::thread::available_parallelism().unwrap().get().min(40);
+    let subscribe = vec!["nothing".into()];
+    let weak = Token { name: "weak".into(), subscribe, max_queries: Some(queries as u32), ..Token::default() };
+    let token = &cluster.client(0).create_token(&weak).await.unwrap();
+    let small = || cluster.http.post(cluster.url(0, "/v1/sql")).bearer_auth(token).body("SELECT 1");
+
+    let mut sockets = Vec::new();
+    while sockets.len() < queries || small().send().await.unwrap().status() != 429 {
+        sockets.push(unread(&cluster, 0, "POST /v1/sql", token, ENDLESS[0]).await);
+        assert!(sockets.len() < 10 * queries, "the token's limit is never reached");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    cluster.sql("INSERT INTO t VALUES (1); CREATE TABLE other (n INT)").await;
+    drop(sockets);
+    until_status(200, small).await;
+
+    let mut socket = unread(&cluster, 0, "POST /v1/sql", token, ENDLESS[0]).await;
+    cluster.client(0).revoke_token("weak").await.unwrap();
+    assert!([401, 429].contains(&status(&mut socket).await));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_token_has_a_limit_on_connections() {
+    let cluster = Cluster::start("CREATE MATERIALIZED VIEW v AS SELECT 1 AS n").await;
+    let two = Token { name: "two".into(), subscribe: vec!["v".into()], max_connections: Some(2), ..Token::default() };
+    let token = cluster.client(0).create_token(&two).await.unwrap();
+    let mut streams = Vec::new();
+    for wanted in [200, 200, 429] {
+        let stream = streams.push_mut(unread(&cluster, 0, "GET /v1/subscribe?views=v", &token, "").await);
+        assert_eq!(status(stream).await, wanted);
+    }
+    streams.remove(0);
+    until_status(200, || cluster.http.get(cluster.url(0, "/v1/fetch?views=v")).bearer_auth(&token)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unread_replies_keep_to_the_budget_and_make_way_for_those_who_read() {
+    let mut cluster = Cluster::start("CREATE TABLE t (n INT)").await;
+    let gateway = cluster.add_gateway(|options| options.memory_bytes = 256 << 20).await;
+    let wide = |rows: usize| format!("SELECT repeat('x', 60000) || i FROM generate_series(1, {rows}) AS s(i)");
+    let (code, error) = cluster.post(gateway, "/v1/sql", "text/plain", wide(4096)).await;
+    assert_eq!((code, &error["error"]["code"]), (400, &json!("program_limit_exceeded")));
+
+    // Together they hold more than the budget, so the first must have been cut off for the last to be answered.
+    let mut sockets = Vec::new();
+    for _ in 0..9 {
+        assert_eq!(
+            status(sockets.push_mut(unread(&cluster, gateway, "POST /v1/sql", "", &wide(120)).await)).await,
+            200
+        );
+    }
+    assert_eq!(cluster.client(gateway).sql(&wide(120)).await.unwrap().rows.len(), 120);
+    let mut rest = Vec::new();
+    sockets[0].read_to_end(&mut rest).await.ok();
+    assert!(!rest.ends_with(b"0\r\n\r\n"), "a reply that is cut short must not look whole");
+
+    // Copies of one row are held once.
+    let copies = "SELECT repeat('x', 60000) FROM generate_series(1, 2) AS s(i) UNION ALL SELECT ''";
+    assert_eq!(cluster.client(gateway).sql(copies).await.unwrap().rows.len(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_resumer_catches_up_in_steps_beside_others_who_never_read() {
+    let ddl = "CREATE TABLE t (id INT PRIMARY KEY, body TEXT); CREATE MATERIALIZED VIEW v AS SELECT * FROM t";
+    let mut cluster = Cluster::start(ddl).await;
+    let gateway = cluster.add_gateway(|options| options.memory_bytes = 256 << 20).await;
+    let client: Client = cluster.client(gateway);
+    let (mut replica, mut epochs) = (Replica::default(), Vec::new());
+    replica.apply(&Subscription::new(client.clone(), &["v"]).next().await.unwrap()).unwrap();
+    for batch in 0..20 {
+        let insert =
+            format!("INSERT INTO t SELECT {batch} * 100 + i, repeat('x', 10000) FROM generate_series(1, 100) s(i)");
+        epochs.push(cluster.sql(&insert).await);
+    }
+    let mut stalled = Vec::new();
+    for epoch in &epochs {
+        stalled.push(unread(&cluster, gateway, &format!("GET /v1/subscribe?views=v&after={epoch}"), "", "").await);
+    }
+    let (mut subscription, mut deltas) = (Subscription::new(client, &["v"]).after(replica.epoch()), 0);
+    while replica.epoch() < epochs.last().copied() {
+        let message = subscription.next().await.unwrap();
+        assert!(!matches!(message, Message::Snapshot { .. }));
+        deltas += usize::from(matches!(message, Message::Delta { .. }));
+        replica.apply(&message).unwrap();
+    }
+    assert!(deltas > 1, "20 MB in one delta is more than one reader's share");
+    assert_eq!(replica.views().values().map(|view| view.rows().count()).sum::<usize>(), 2000);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_unknown_name_is_refused_with_the_nearest_known_one() {
+    let cluster = Cluster::start("CREATE TABLE t (port INT); CREATE MATERIALIZED VIEW v AS SELECT port FROM t").await;
+    let get = |path| cluster.http.get(cluster.url(0, path));
+    let post = |path, body| {
+        cluster.http.post(cluster.url(0, path)).header("content-type", "application/x-ndjson").body::<&str>(body)
+    };
+    for (request, words) in [
+        (get("/v1/fetch?views=v&fitler.port=7"), ["fitler.port", "filter.port"]),
+        (get("/v1/subscribe?views=v&afte=7"), ["`afte`", "`after`"]),
+        (get("/v1/fetch?views=v&after=1&after=2"), ["after", "twice"]),
+        (get("/v1/status?verbose=1"), ["verbose", "nearest"]),
+        (post("/v1/sql?minepoch=3", "SELECT 1"), ["minepoch", "min_epoch"]),
+        (post("/v1/tables/t/rows?producr=p", r#"{"port": 1}"#), ["producr", "producer"]),
+        (post("/v1/tables/t/rows", "{\"port\": 1}\n{\"prot\": 7}"), ["\"prot\"", "\"port\""]),
+        (post("/v1/tokens", r#"{"name": "a", "admin": true, "subscibe": []}"#), ["subscibe", "subscribe"]),
+    ] {
+        let (status, error) = answer(request).await;
+        let message = error["error"]["message"].as_str().unwrap_or_default();
+        assert!(status == 400 && words.iter().all(|word| message.contains(word)), "{words:?}: {error}");
+    }
+    assert_eq!(answer(post("/v1/tables/t/rows", r#"{"extra": 1, "port": 1}"#)).await.0, 200);
+}
