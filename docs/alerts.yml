@@ -59,6 +59,12 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "A view has failed or outgrown the workers' memory. Drop it." }
 
+      - alert: FreshetViewInError
+        expr: max by (view, code) (freshet_view_error) > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "The view {{ $labels.view }} fails on its data, with {{ $labels.code }}." }
+
       - alert: FreshetLateRows
         expr: max(increase(freshet_late_rows_total[10m])) > 0
         labels: { severity: warning }

@@ -144,15 +144,24 @@ class Live:
 
     def __init__(self):
         self.epoch, self.lag_ms = 0, 0
+        # The views whose query fails at this epoch, each with its `code` and `message`. They heal by themselves.
+        self.errors: dict[str, dict] = {}
         self._views = {}
 
     def rows(self, view: str) -> list[dict]:
+        """Raises `Error` while the view is in `errors`."""
+        if error := self.errors.get(view):
+            raise Error(error["code"], error["message"])
         columns, _, held = self._views[view]
         return _named(columns, itertools.chain.from_iterable(held.values()))
 
     def apply(self, message: dict) -> None:
         for name, change in message.get("views", {}).items():
+            if "error" in change:
+                self.errors[name] = change["error"]
+                continue
             if message["type"] == "snapshot":
+                self.errors.pop(name, None)
                 self._views[name] = (change["columns"], change["key"], {})
             # By identity, the copies of a row. Only a bag, which has no key, has more than one.
             _, key, held = self._views[name]

@@ -13,12 +13,15 @@ export type Column = { name: string; type: string };
 /** The batch is durable, and in every result from `epoch` on. */
 export type Ack = { epoch: number; rows: number; duplicate: boolean };
 
+/** A view's query fails on the present data. It sends no rows until it heals, and then a snapshot comes. */
+export type ViewError = { code: string; message: string; expression: string | null };
+
 type Snapshot = { columns: Column[]; key: number[] | null; rows: unknown[][] };
 type Delta = { put?: unknown[][]; delete?: unknown[][] };
 type End = { type: "end"; reason: string; error?: { message: string } };
 export type Message = { epoch: number; lag_ms: number } & (
-  | { type: "snapshot"; views: Record<string, Snapshot> }
-  | { type: "delta"; after: number; views: Record<string, Delta> }
+  | { type: "snapshot"; views: Record<string, Snapshot | { error: ViewError }> }
+  | { type: "delta"; after: number; views: Record<string, Delta | { error: ViewError }> }
   | { type: "progress" }
 );
 
@@ -150,22 +153,35 @@ export class Producer {
 export class Live {
   epoch = 0;
   lagMs = 0;
+  /** The views whose query fails at this epoch. They heal by themselves. */
+  readonly errors = new Map<string, ViewError>();
   /** `held` has, by identity, the copies of a row. Only a bag, which has no key, has more than one. */
   readonly #views = new Map<string, Omit<Snapshot, "rows"> & { held: Map<string, unknown[][]> }>();
 
+  /** Throws while the view is in `errors`. */
   rows(view: string): Row[] {
+    const error = this.errors.get(view);
+    if (error) throw new FreshetError(error.code, error.message);
     const { columns, held } = this.#views.get(view)!;
     return named(columns, [...held.values()].flat());
   }
 
   apply(message: Message): void {
     if (message.type === "snapshot") {
-      for (const [name, { columns, key, rows }] of Object.entries(message.views)) {
-        this.#views.set(name, { columns, key, held: new Map() });
-        this.#change(name, { put: rows });
+      this.errors.clear();
+      for (const [name, view] of Object.entries(message.views)) {
+        if ("error" in view) {
+          this.errors.set(name, view.error);
+        } else {
+          this.#views.set(name, { columns: view.columns, key: view.key, held: new Map() });
+          this.#change(name, { put: view.rows });
+        }
       }
     } else if (message.type === "delta") {
-      for (const [name, delta] of Object.entries(message.views)) this.#change(name, delta);
+      for (const [name, delta] of Object.entries(message.views)) {
+        if ("error" in delta) this.errors.set(name, delta.error);
+        else this.#change(name, delta);
+      }
     }
     [this.epoch, this.lagMs] = [Math.max(this.epoch, message.epoch), message.lag_ms];
   }

@@ -16,11 +16,11 @@ mod token;
 
 pub use client::{Client, Rows};
 pub use error::{Error, Refusal};
-pub use message::{Column, Delta, Heading, Kind, Message, Row, Snapshot};
+pub use message::{Column, Delta, Heading, Kind, Message, Row, Snapshot, ViewError};
 pub use producer::{Ack, Batch, Format, Producer};
 pub use replica::{Breach, Replica, View};
 pub use reqwest::Url;
-pub use status::{Placement, Rebalance, Status, Usage, WorkerStatus};
+pub use status::{FailingView, Placement, Rebalance, Status, Usage, WorkerStatus};
 pub use subscription::Subscription;
 pub use token::Token;
 

@@ -73,12 +73,27 @@ pub struct Column {
     pub type_name: String,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// Why a view's query fails on the present data. The view heals when the cause is gone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[error("{message}")]
+pub struct ViewError {
+    /// PostgreSQL's name for the condition, such as `division_by_zero`.
+    pub code: String,
+    pub message: String,
+    /// The call that failed, if it is known.
+    pub expression: Option<String>,
+}
+
+/// A view's rows, or else its error and nothing more.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Snapshot {
     pub columns: Vec<Column>,
     /// The columns that identify a row. Without any the view is a bag.
     pub key: Option<Vec<usize>>,
     pub rows: Vec<Row>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<ViewError>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -87,4 +102,7 @@ pub struct Delta {
     pub put: Vec<Row>,
     /// Keys, or whole rows of a bag.
     pub delete: Vec<Row>,
+    /// The view is in this error, and has no rows to show until the next snapshot.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub error: Option<ViewError>,
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, btree_map::Entry};
 
-use crate::{Column, Delta, Epoch, Message, Row, Snapshot};
+use crate::{Column, Delta, Epoch, Message, Row, Snapshot, ViewError};
 
 /// A message that the interface rules out.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -18,6 +18,8 @@ pub struct Replica {
 #[derive(Clone, Debug)]
 pub struct View {
     pub columns: Vec<Column>,
+    /// While there is one, the view has no rows.
+    pub error: Option<ViewError>,
     key: Option<Vec<usize>>,
     /// Each row and its number of copies, by its key as JSON.
     rows: BTreeMap<String, (Row, usize)>,
@@ -74,7 +76,12 @@ impl View {
     }
 
     fn new(snapshot: &Snapshot) -> Result<View, String> {
-        let mut view = View { columns: snapshot.columns.clone(), key: snapshot.key.clone(), rows: BTreeMap::new() };
+        let mut view = View {
+            columns: snapshot.columns.clone(),
+            error: snapshot.error.clone(),
+            key: snapshot.key.clone(),
+            rows: BTreeMap::new(),
+        };
         snapshot.rows.iter().try_for_each(|row| view.put(row))?;
         if view.rows().count() != snapshot.rows.len() {
             return Err("two rows of the snapshot have the same key".into());
@@ -83,7 +90,16 @@ impl View {
     }
 
     fn apply(&mut self, delta: &Delta) -> Result<(), String> {
-        if delta.put.is_empty() && delta.delete.is_empty() {
+        let has_rows = !delta.put.is_empty() || !delta.delete.is_empty();
+        if has_rows && (delta.error.is_some() || self.error.is_some()) {
+            return Err("it has rows although it is in error".into());
+        }
+        if let Some(error) = &delta.error {
+            self.rows.clear();
+            self.error = Some(error.clone());
+            return Ok(());
+        }
+        if !has_rows {
             return Err("its delta is empty".into());
         }
         let deleted: Vec<Row> = delta.delete.iter().map(|key| self.delete(key)).collect::<Result<_, _>>()?;

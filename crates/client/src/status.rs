@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::Epoch;
+use crate::{Epoch, ViewError};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
@@ -23,6 +23,7 @@ pub struct Status {
     pub rebalances: Vec<Rebalance>,
     pub bottleneck: Option<String>,
     pub problems: Vec<String>,
+    pub failing_views: Vec<FailingView>,
     /// The fields that this client has no name for.
     #[serde(flatten)]
     pub others: serde_json::Map<String, serde_json::Value>,
@@ -38,6 +39,13 @@ pub struct WorkerStatus {
     pub busy: f64,
     pub state_bytes: u64,
     pub usage: Usage,
+}
+
+/// A view whose query fails on the present data.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FailingView {
+    pub name: String,
+    pub error: ViewError,
 }
 
 /// What one process has used since it started.

@@ -213,7 +213,7 @@ impl Bench {
         let views = self.catalog.views.iter().filter(|(_, view)| view.materialized.is_some()).map(|(id, _)| *id);
         let question = Question::Changes { views: views.collect(), after: Epoch(epoch.0 - 1), upto: epoch };
         for (me, engine) in self.engines.iter_mut().enumerate() {
-            let Reply::Changes { changes, failures } = self.answers.time(me, || engine.answer(&question)) else {
+            let Reply::Changes { changes, failures, .. } = self.answers.time(me, || engine.answer(&question)) else {
                 panic!()
             };
             assert_eq!(failures, []);

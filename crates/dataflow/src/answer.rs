@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use freshet_protocol::results::{Failure, Reply, Source};
+use freshet_protocol::results::{ErrorChange, Failure, Reply, Source};
 use freshet_protocol::{Epoch, ViewId, ViewSet, Vnode};
 use freshet_rows::Changes;
 use freshet_state::State;
@@ -18,7 +18,6 @@ const PAGE_BYTES: usize = 512 << 10;
 
 /// It costs by what this worker has to say and not by the number of views, since in a large cluster it has little.
 pub fn changes(lanes: &mut [Lane], views: &ViewSet, after: Epoch, upto: Epoch) -> Reply {
-    let mut failures = failures(&mut lanes[0], upto, |view| views.contains(view));
     let stopped = lanes[0].stopped.keys().copied().filter(|view| views.contains(*view));
     let absent = views.difference(&lanes[0].views).chain(stopped).filter_map(|view| absence(&lanes[0], view));
     let absent: BTreeMap<_, _> = absent.map(|failure| (failure.view, failure)).collect();
@@ -27,26 +26,27 @@ pub fn changes(lanes: &mut [Lane], views: &ViewSet, after: Epoch, upto: Epoch) -
     } else {
         views.iter().filter(|view| !absent.contains_key(view)).collect()
     };
-    for (view, failure) in absent {
-        failures.entry(view).or_insert(failure);
-    }
+    let Some(errors) = error_changes(&mut lanes[0], &running, after, upto) else { return Reply::TooOld };
     let mut changes = Vec::new();
     for lane in lanes.iter_mut().filter(|_| !running.is_empty()) {
         let Some(more) = lane.history.changes(&running, after, upto) else { return Reply::TooOld };
         changes.extend(more);
     }
-    Reply::Changes { changes, failures: failures.into_values().collect() }
+    Reply::Changes { changes, failures: absent.into_values().collect(), errors }
 }
 
 pub fn contents(lanes: &mut [Lane], source: Source, epoch: Epoch, from: Vnode) -> Reply {
     let exists = match source {
         Source::View(view) => {
-            let failure = absence(&lanes[0], view)
-                .or_else(|| failures(&mut lanes[0], epoch, |other| other == view).remove(&view));
-            if failure.is_some() {
-                return Reply::Contents { rows: Default::default(), next: None, failure };
+            if let Some(failure) = absence(&lanes[0], view) {
+                return Reply::Contents { rows: Default::default(), next: None, failure: Some(failure) };
             }
-            Ledger::open(&mut lanes[0].state, epoch).birth(view).is_some_and(|birth| birth <= epoch)
+            let ledger = Ledger::open(&mut lanes[0].state, epoch);
+            let Some(mut entries) = ledger.timelines.between(view, epoch, epoch) else { return Reply::TooOld };
+            if let Some(cause) = entries.pop().and_then(|entry| entry.cause) {
+                return Reply::InError(cause.into());
+            }
+            ledger.birth(view).is_some_and(|birth| birth <= epoch)
         }
         Source::Table(table) | Source::Late(table) => lanes[0].catalog.tables.contains_key(&table),
     };
@@ -81,11 +81,19 @@ fn page_end(state: &mut State, source: Source, from: Vnode, page_bytes: usize) -
     })
 }
 
-/// A worker keeps them in its first lane, if at all.
-pub fn failures(lane: &mut Lane, upto: Epoch, wanted: impl Fn(ViewId) -> bool) -> BTreeMap<ViewId, Failure> {
-    let ledger = Ledger::open(&mut lane.state, upto);
-    let failures = ledger.failures().filter(|failure| failure.epoch <= upto && wanted(failure.view));
-    failures.map(|failure| (failure.view, failure)).collect()
+/// The errors in force at `after`, and their changes up to `upto`. `None` if some of that has been forgotten.
+fn error_changes(first_lane: &mut Lane, views: &ViewSet, after: Epoch, upto: Epoch) -> Option<Vec<ErrorChange>> {
+    let (timelines, mut changes) = (Ledger::open(&mut first_lane.state, upto).timelines, Vec::new());
+    for view in timelines.views().into_iter().filter(|view| views.contains(*view)) {
+        let entries = timelines.between(view, after, upto)?.into_iter();
+        let entries = entries.filter(|entry| entry.epoch > after || entry.cause.is_some());
+        changes.extend(entries.map(|entry| ErrorChange {
+            epoch: entry.epoch,
+            view,
+            error: entry.cause.map(Into::into),
+        }));
+    }
+    Some(changes)
 }
 
 /// Why nothing at all can be said of a view. That must never look like "no change".

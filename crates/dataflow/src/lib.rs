@@ -2,7 +2,7 @@
 //!
 //! A row's way: `source` reads it from a slice; `run` pushes it through the `circuit` until it meets the sending half
 //! of an operator; the worker exchanges the payloads; the next level receives them; and in the end a `bag` keeps the
-//! view's rows, `history` its recent changes, and the `ledger` its failure. `answer` reads those three.
+//! view's rows, `history` its recent changes, and the `ledger` its `errors`. `answer` reads those three.
 //!
 //! [`Dataflow`] is the engine of a worker, [`OneShot`] runs a single query, and [`local`] is a cluster for tests.
 
@@ -10,6 +10,7 @@ mod answer;
 mod bag;
 mod circuit;
 mod engine;
+mod errors;
 mod gate;
 mod history;
 mod keyed;

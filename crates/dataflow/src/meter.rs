@@ -4,18 +4,16 @@ use std::cell::Cell;
 use std::cmp::Reverse;
 use std::time::Duration;
 
-use freshet_protocol::ViewId;
 use freshet_protocol::engine::Meter;
-use freshet_protocol::results::Failure;
+use freshet_protocol::status::FailingView;
+use freshet_protocol::{Epoch, ViewId};
 
-use crate::answer;
 use crate::circuit::Vertex;
 use crate::lane::Lane;
+use crate::ledger::Ledger;
 
 /// How many views a meter names. Every worker reports one a few times a second.
 const COSTLIEST_MAX: usize = 16;
-/// Of a stopped view's failure, which the log keeps, and which may quote a value.
-const MESSAGE_BYTES_MAX: usize = 256;
 
 /// All that a reading needs of a circuit, kept dense: walking the vertices themselves is a cache miss for each.
 #[derive(Default)]
@@ -55,7 +53,7 @@ impl Costs {
 }
 
 pub fn read(lanes: &mut [Lane]) -> Meter {
-    let failed = failed_long_ago(&mut lanes[0]);
+    let failing = failing_views(&mut lanes[0]);
     // All lanes run the same circuit.
     let vertices = lanes[0].circuit.vertices.len();
     let (mut bytes, mut nanos, mut total) = (vec![0; vertices], vec![0; vertices], 0);
@@ -76,12 +74,14 @@ pub fn read(lanes: &mut [Lane]) -> Meter {
     costliest.sort_unstable_by_key(|(view, micros)| (Reverse(*micros), *view));
     costliest.truncate(COSTLIEST_MAX);
     let largest = costs.by_view(bytes).max_by_key(|(_, bytes)| *bytes);
-    Meter { bytes: total, resident_bytes: total, largest, costliest, failed, ..Meter::default() }
+    Meter { bytes: total, resident_bytes: total, largest, costliest, failing, ..Meter::default() }
 }
 
-fn failed_long_ago(lane: &mut Lane) -> Vec<Failure> {
-    let brief = |Failure { view, code, message, .. }| {
-        Failure::stopped(view, &code, &message[..message.floor_char_boundary(MESSAGE_BYTES_MAX)])
+fn failing_views(first_lane: &mut Lane) -> Vec<FailingView> {
+    let timelines = Ledger::open(&mut first_lane.state, Epoch(0)).timelines;
+    let failing = |id| {
+        let name = first_lane.catalog.views.get(&id)?.name.clone();
+        Some(FailingView { id, name, error: timelines.newest(id)?.into() })
     };
-    answer::failures(lane, lane.history.floor(), |_| true).into_values().map(brief).collect()
+    timelines.views().into_iter().filter_map(failing).collect()
 }

@@ -14,7 +14,9 @@ use freshet_scalar::{Code, Error};
 
 use crate::answer;
 use crate::circuit::{Port, TOO_MANY_ROWS};
+use crate::errors::Cause;
 use crate::lane::Lane;
+use crate::ledger::Ledger;
 
 /// For the records of one query. Its state takes about as much again.
 const BUDGET_BYTES: u64 = 1 << 30;
@@ -74,8 +76,9 @@ impl OneShot {
             }
             Halt::Malformed(reason) => unreachable!("it reads only its own records: {reason}"),
         })?;
-        if let Some(failure) = answer::failures(&mut self.lane, EPOCH, |_| true).remove(&RESULT) {
-            return Err(Code::named(&failure.code).expect("an evaluation error").error(failure.message));
+        if let Some(Cause { kind, example }) = Ledger::open(&mut self.lane.state, EPOCH).timelines.newest(RESULT) {
+            let message = example.map_or_else(|| kind.code.replace('_', " "), |example| example.message);
+            return Err(Code::named(&kind.code).expect("an evaluation error").error(message));
         }
         let mut rows = Changes::default();
         answer::scan(&mut self.lane.state, Source::View(RESULT), EPOCH, Vnode(0)..Vnode::SHARED, &mut rows);

@@ -11,7 +11,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_plan::View;
 use freshet_protocol::gateway::Sealed;
-use freshet_protocol::results::{Question, Reply};
+use freshet_protocol::results::{ErrorChange, Question, Reply};
 use freshet_protocol::{Epoch, ViewId, ViewSet};
 use tokio::time::Instant;
 
@@ -71,13 +71,13 @@ impl Shared {
 fn gather(replies: impl Iterator<Item = Reply>) -> Option<BTreeMap<ViewId, Run>> {
     let (mut parts, mut runs) = (Vec::new(), BTreeMap::<ViewId, Run>::new());
     for reply in replies {
-        let Reply::Changes { changes, failures } = reply else { return None };
+        let Reply::Changes { changes, failures, errors } = reply else { return None };
         parts.extend(changes.into_iter().filter(|change| !change.rows.is_empty()));
         for failure in failures {
-            let first = &mut runs.entry(failure.view).or_default().failure;
-            if first.as_ref().is_none_or(|first| (failure.epoch, &failure.message) < (first.epoch, &first.message)) {
-                *first = Some(failure);
-            }
+            runs.entry(failure.view).or_default().failure.get_or_insert(failure);
+        }
+        for ErrorChange { epoch, view, error } in errors {
+            runs.entry(view).or_default().errors.insert(epoch, error.map(Arc::new));
         }
     }
     parts.sort_unstable_by_key(|part| (part.view, part.epoch));

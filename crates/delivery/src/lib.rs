@@ -41,7 +41,7 @@ use tokio::sync::watch;
 pub use catalogs::{Catalogs, NoCatalog, Version};
 pub use channel::Shape;
 pub use delta::{Delta, DeltaRows};
-pub use message::{Body, Json, Message, Reason};
+pub use message::{Body, InError, Json, Message, Reason};
 pub use snapshot::Snapshot;
 pub use subscribe::{Interest, Refusal};
 pub use subscription::Subscription;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::{Buf, Bytes};
 use freshet_protocol::Epoch;
-use freshet_protocol::results::Failure;
+use freshet_protocol::results::{Failure, ViewError};
 use serde_json::json;
 
 use crate::{Delta, Shape, Snapshot};
@@ -22,15 +22,25 @@ pub struct Message {
 }
 
 pub enum Body {
-    /// Of every view, in the order named.
-    Snapshot(Vec<Snapshot>),
-    /// Of the views that changed.
+    /// Every view is in one of the two lists, in the order named.
+    Snapshot {
+        snapshots: Vec<Snapshot>,
+        errors: Vec<InError>,
+    },
+    /// Of the views that changed, and of those whose error is new. A view that is in error has no delta.
     Delta {
         after: Epoch,
         deltas: Vec<Arc<Delta>>,
+        errors: Vec<InError>,
     },
     Progress,
     End(Reason),
+}
+
+/// A view that has no rows to show, because its query fails at the message's epoch.
+pub struct InError {
+    pub shape: Arc<Shape>,
+    pub error: Arc<ViewError>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -89,7 +99,7 @@ impl Json {
 
     /// Writes the next bit of the body, or leaves it to be copied. False once the message is closed.
     async fn advance(&mut self, out: &mut Vec<u8>, limit: usize) -> bool {
-        let comma: &[u8] = if self.views > 0 { b"," } else { b"" };
+        let comma: &[u8] = if self.views > 0 || !self.message.body.errors().is_empty() { b"," } else { b"" };
         match (&mut self.message.body, &mut self.rows) {
             (Body::Progress | Body::End(_), _) => return false,
             (Body::Delta { deltas, .. }, _) if self.views < deltas.len() => {
@@ -101,14 +111,14 @@ impl Json {
                 }
                 self.views += 1;
             }
-            (Body::Snapshot(snapshots), Some(any)) => match snapshots[self.views - 1].next_json() {
+            (Body::Snapshot { snapshots, .. }, Some(any)) => match snapshots[self.views - 1].next_json() {
                 Some(rows) => self.rest = if std::mem::replace(any, true) { rows } else { rows.slice(1..) },
                 None => {
                     out.extend_from_slice(b"]}");
                     self.rows = None;
                 }
             },
-            (Body::Snapshot(snapshots), None) if self.views < snapshots.len() => {
+            (Body::Snapshot { snapshots, .. }, None) if self.views < snapshots.len() => {
                 out.extend_from_slice(comma);
                 snapshots[self.views].shape.write_head(out);
                 (self.views, self.rows) = (self.views + 1, Some(false));
@@ -123,11 +133,11 @@ impl Json {
 }
 
 impl Message {
-    /// All of it but the views.
+    /// All of it but the views that have rows.
     fn write_head(&self, out: &mut Vec<u8>) {
         let (epoch, lag) = (self.epoch.0, self.lag.as_millis() as u64);
         let written = match &self.body {
-            Body::Snapshot(_) => write!(out, r#"{{"type":"snapshot","epoch":{epoch},"lag_ms":{lag},"views":{{"#),
+            Body::Snapshot { .. } => write!(out, r#"{{"type":"snapshot","epoch":{epoch},"lag_ms":{lag},"views":{{"#),
             Body::Delta { after, .. } => {
                 write!(out, r#"{{"type":"delta","after":{after},"epoch":{epoch},"lag_ms":{lag},"views":{{"#)
             }
@@ -135,6 +145,21 @@ impl Message {
             Body::End(reason) => write!(out, r#"{{"type":"end","epoch":{epoch},"reason":{}}}"#, reason.json()),
         };
         written.expect("a vector takes any write");
+        for (index, InError { shape, error }) in self.body.errors().iter().enumerate() {
+            let comma = if index > 0 { "," } else { "" };
+            write!(out, r#"{comma}{}:{{"error":{}}}"#, json!(shape.name), json!(**error))
+                .expect("a vector takes any write");
+        }
+    }
+}
+
+impl Body {
+    /// The views that it says are in error.
+    pub fn errors(&self) -> &[InError] {
+        match self {
+            Body::Snapshot { errors, .. } | Body::Delta { errors, .. } => errors,
+            Body::Progress | Body::End(_) => &[],
+        }
     }
 }
 

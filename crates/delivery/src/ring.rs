@@ -3,19 +3,26 @@
 //! A ring holds every change of the epochs in `floor + 1 ..= head`. It grows at the head as epochs are published, and
 //! at the floor when older changes are recalled from the workers; it never has a gap.
 
-use std::collections::{VecDeque, vec_deque};
+use std::collections::{BTreeMap, VecDeque, vec_deque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_protocol::Epoch;
-use freshet_protocol::results::Failure;
+use freshet_protocol::results::{Failure, ViewError};
 
 /// What the workers said of one view, for a range of epochs.
 #[derive(Debug, Default)]
 pub(crate) struct Run {
     /// By epoch, leaving out those without a change.
     pub changes: Vec<(Epoch, Bytes)>,
+    /// The error in force when the range begins, and each change of it, by the epoch from which it holds.
+    pub errors: Errors,
+    /// The view is stopped or dropped, so that the workers' silence about it does not mean that nothing changed.
     pub failure: Option<Failure>,
 }
+
+/// From each of these epochs on, a view is in this error, or in none.
+type Errors = BTreeMap<Epoch, Option<Arc<ViewError>>>;
 
 /// Whether a reader can be brought forward from some epoch.
 #[derive(Debug, PartialEq)]
@@ -40,6 +47,7 @@ pub(crate) struct Ring {
     head: Epoch,
     changes: VecDeque<(Epoch, Bytes)>,
     bytes: usize,
+    errors: Errors,
     /// No reader can start from an epoch before this one.
     oldest: Epoch,
     end: Option<End>,
@@ -47,7 +55,15 @@ pub(crate) struct Ring {
 
 impl Ring {
     pub fn new(head: Epoch) -> Ring {
-        Ring { floor: head, head, changes: VecDeque::new(), bytes: 0, oldest: Epoch(0), end: None }
+        Ring {
+            floor: head,
+            head,
+            changes: VecDeque::new(),
+            bytes: 0,
+            errors: Errors::new(),
+            oldest: Epoch(0),
+            end: None,
+        }
     }
 
     pub fn floor(&self) -> Epoch {
@@ -78,6 +94,11 @@ impl Ring {
         self.changes.range(index(after)..index(upto))
     }
 
+    /// The error that the view is in at an epoch from the floor to the head. A ring that holds no epoch does not know.
+    pub fn error_at(&self, epoch: Epoch) -> Option<&Arc<ViewError>> {
+        self.errors.range(..=epoch).next_back().and_then(|(_, error)| error.as_ref())
+    }
+
     /// The newest epoch with a change, up to this one.
     pub fn latest_change(&self, upto: Epoch) -> Option<Epoch> {
         self.changes.iter().rev().map(|(epoch, _)| *epoch).find(|epoch| *epoch <= upto)
@@ -88,6 +109,7 @@ impl Ring {
         if self.note_failure(run.failure) {
             self.bytes += run.changes.iter().map(|(_, rows)| rows.len()).sum::<usize>();
             self.changes.extend(run.changes);
+            self.errors.extend(run.errors);
             self.head = upto;
         }
     }
@@ -106,6 +128,7 @@ impl Ring {
                 self.bytes += rows.len();
                 self.changes.push_front((epoch, rows));
             }
+            self.errors.extend(run.errors);
             self.floor = after;
         }
     }
@@ -124,18 +147,17 @@ impl Ring {
             self.bytes -= rows.len();
             self.floor = self.floor.max(epoch);
         }
+        while self.errors.keys().nth(1).is_some_and(|second| *second <= self.floor) {
+            self.errors.pop_first();
+        }
     }
 
-    /// Whether the changes that came with it count. A failure of epoch 0 says that the workers have let go of the
-    /// view, so that their silence about it does not mean that nothing changed.
+    /// Ends the ring at its head if the view has failed. Returns whether the changes that came with this count.
     fn note_failure(&mut self, failure: Option<Failure>) -> bool {
         let Some(failure) = failure else { return true };
-        let last = failure.epoch.0.checked_sub(1).map(Epoch);
-        if last.is_none() {
-            self.oldest = Epoch(u64::MAX);
-        }
-        self.end.get_or_insert(End { last: last.unwrap_or(self.head), failure });
-        last.is_some()
+        self.oldest = Epoch(u64::MAX);
+        self.end.get_or_insert(End { last: self.head, failure });
+        false
     }
 }
 
@@ -145,10 +167,9 @@ mod tests {
 
     use super::*;
 
-    fn run(epochs: &[u64], failed: Option<u64>) -> Run {
-        let failure = |epoch| Failure { view: ViewId(1), epoch: Epoch(epoch), code: "x".into(), message: "x".into() };
+    fn run(epochs: &[u64], failure: Option<Failure>) -> Run {
         let changes = epochs.iter().map(|epoch| (Epoch(*epoch), Bytes::from_static(b"rows"))).collect();
-        Run { changes, failure: failed.map(failure) }
+        Run { changes, failure, ..Run::default() }
     }
 
     fn held(ring: &Ring) -> Vec<u64> {
@@ -178,12 +199,22 @@ mod tests {
     }
 
     #[test]
-    fn a_failed_view_is_good_until_its_failure_and_a_dropped_one_only_as_far_as_it_was_heard() {
-        let (mut failed, mut dropped) = (Ring::new(Epoch(10)), Ring::new(Epoch(10)));
-        failed.append(run(&[11], Some(13)), Epoch(14));
-        dropped.append(run(&[11], Some(0)), Epoch(14));
-        assert_eq!((failed.end().unwrap().last, held(&failed)), (Epoch(12), vec![11]));
+    fn a_dropped_view_is_good_only_as_far_as_it_was_heard() {
+        let mut dropped = Ring::new(Epoch(10));
+        dropped.append(run(&[11], Some(Failure::stopped(ViewId(1), "view_dropped", ""))), Epoch(14));
         assert_eq!((dropped.end().unwrap().last, held(&dropped)), (Epoch(10), vec![]));
-        assert_eq!((failed.coverage(Epoch(9)), dropped.coverage(Epoch(9))), (Coverage::Missing, Coverage::Lost));
+        assert_eq!(dropped.coverage(Epoch(9)), Coverage::Lost);
+    }
+
+    #[test]
+    fn a_trimmed_ring_still_knows_the_error_at_its_floor() {
+        let error = Arc::new(ViewError { code: "x".into(), message: "x".into(), expression: None });
+        let errors = [(2, true), (4, false), (5, true), (8, false)];
+        let errors = errors.map(|(epoch, fails)| (Epoch(epoch), fails.then(|| error.clone()))).into();
+        let mut ring = Ring::new(Epoch(3));
+        ring.append(Run { errors, ..Run::default() }, Epoch(9));
+        ring.trim(Epoch(6), Epoch(6), 0);
+        assert_eq!([6, 7, 8, 9].map(|epoch| ring.error_at(Epoch(epoch)).is_some()), [true, true, false, false]);
+        assert_eq!(ring.errors.len(), 2);
     }
 }

@@ -11,6 +11,7 @@ use foldhash::HashMap;
 use freshet_formats::JsonRows;
 use freshet_limits::Claim;
 use freshet_protocol::Epoch;
+use freshet_protocol::results::ViewError;
 use freshet_rows::{Batch, Changes, varint};
 use tokio::sync::OnceCell;
 
@@ -33,6 +34,8 @@ struct Index {
 
 pub(crate) struct Base {
     pub epoch: Epoch,
+    /// The view was in this error at that epoch, and then there are no pages.
+    pub error: Option<Arc<ViewError>>,
     /// Each row is in one page, once.
     pages: Arc<[Bytes]>,
     indexes: Mutex<Vec<Arc<Index>>>,
@@ -43,7 +46,12 @@ pub(crate) struct Base {
 
 impl Base {
     pub fn new(epoch: Epoch, pages: Vec<Bytes>, memory: Claim) -> Base {
-        Base { epoch, pages: pages.into(), indexes: Mutex::default(), json: Mutex::default(), memory }
+        Base { epoch, error: None, pages: pages.into(), indexes: Mutex::default(), json: Mutex::default(), memory }
+    }
+
+    /// Of a view that is in error.
+    pub fn in_error(epoch: Epoch, error: ViewError, memory: Claim) -> Base {
+        Base { error: Some(error.into()), ..Base::new(epoch, Vec::new(), memory) }
     }
 
     async fn pages(&self, shape: &Arc<Shape>, filter: &Filter) -> Arc<[Bytes]> {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use freshet_limits::Budget;
 use freshet_protocol::Epoch;
 use freshet_protocol::gateway::Sealed;
-use freshet_protocol::results::Failure;
+use freshet_protocol::results::{Failure, ViewError};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -19,7 +19,7 @@ use crate::delta::Filter;
 use crate::pacer::{TURN_GAP_MAX, Ticket};
 use crate::recall::SPARING;
 use crate::ring::{Coverage, End};
-use crate::{Body, Message, Reason, Shared, Snapshot};
+use crate::{Body, InError, Message, Reason, Shared, Snapshot};
 
 /// After this long without news, the next turn brings a `progress`: so within a second of the last message.
 const QUIET_MAX: Duration = Duration::from_millis(950).saturating_sub(TURN_GAP_MAX);
@@ -29,6 +29,12 @@ const RECALL_WAIT_MAX: Duration = Duration::from_secs(5);
 pub(crate) struct Followed {
     pub channel: Arc<Channel>,
     pub filter: Filter,
+}
+
+impl Followed {
+    fn in_error(&self, error: &Arc<ViewError>) -> InError {
+        InError { shape: self.channel.shape.clone(), error: error.clone() }
+    }
 }
 
 pub struct Subscription {
@@ -49,6 +55,8 @@ enum Position {
     Resuming(Epoch),
     /// The client needs a snapshot, of this epoch or a later one.
     Empty(Epoch),
+    /// The client came back with this epoch, and has not been taken further yet.
+    Resumed(Epoch),
     Holding(Epoch),
     /// It came back to a view whose last epoch this was.
     Dropped(Epoch),
@@ -83,7 +91,10 @@ impl Subscription {
     pub fn epoch(&self) -> Option<Epoch> {
         match self.position {
             Position::Empty(_) | Position::Dropped(_) => None,
-            Position::Resuming(epoch) | Position::Holding(epoch) | Position::Ended(epoch) => Some(epoch),
+            Position::Resuming(epoch)
+            | Position::Resumed(epoch)
+            | Position::Holding(epoch)
+            | Position::Ended(epoch) => Some(epoch),
         }
     }
 
@@ -171,6 +182,7 @@ impl Subscription {
         self.position = match (&body, self.position) {
             (Body::End(_), _) => Position::Ended(epoch),
             (_, resuming @ Position::Resuming(_)) => resuming,
+            (_, resumed @ Position::Resumed(held)) if held == epoch => resumed,
             _ => Position::Holding(epoch),
         };
         (self.spoke, self.resting) = (Instant::now(), !matches!(body, Body::End(_)));
@@ -180,14 +192,14 @@ impl Subscription {
 
     async fn step(&mut self, shown: Sealed) -> Option<Step> {
         Some(match self.position {
-            Position::Holding(epoch) => self.advance(epoch, shown.epoch).await,
+            Position::Resumed(epoch) | Position::Holding(epoch) => self.advance(epoch, shown.epoch).await,
             Position::Empty(least) => Box::pin(self.snapshot(least)).await,
             Position::Resuming(epoch) if epoch > shown.epoch => Step::Idle,
             Position::Resuming(epoch) => {
                 // A view's first rows come in no delta, so it can't be followed from before it was built.
                 let ready = self.shared.uplink.cluster().at_or_before(epoch).map(|sealed| sealed.ready);
                 let built = self.followed.iter().all(|followed| ready >= Some(followed.channel.created));
-                self.position = if built { Position::Holding(epoch) } else { Position::Empty(epoch) };
+                self.position = if built { Position::Resumed(epoch) } else { Position::Empty(epoch) };
                 Step::Again
             }
             Position::Dropped(last) => Step::Say(last, Body::End(Reason::ViewDropped)),
@@ -197,6 +209,7 @@ impl Subscription {
 
     async fn advance(&mut self, after: Epoch, mut upto: Epoch) -> Step {
         let (mut found, mut lacking, mut rest) = (Vec::new(), None, self.followed.iter());
+        let mut errors = Vec::new();
         while after < upto
             && let Some(followed) = rest.next()
         {
@@ -205,16 +218,30 @@ impl Subscription {
                 Ok(()) => {}
                 Err(Shortage::Full) => return Step::Idle,
                 Err(Shortage::TooLarge(nearer)) => {
-                    (upto, found, lacking, rest) = (nearer, Vec::new(), None, self.followed.iter());
+                    (upto, found, errors, lacking, rest) = (nearer, Vec::new(), Vec::new(), None, self.followed.iter());
                     continue;
                 }
             }
             match self.take(followed, &mut state, after, upto) {
-                Taken::Changes(changes) => found.extend(changes.map(|changes| (followed, changes))),
+                Taken::Changes(changes) => match (state.ring.error_at(after), state.ring.error_at(upto)) {
+                    (None, None) => found.extend(changes.map(|changes| (followed, changes))),
+                    // She has missed the view's rows while it was in error.
+                    (Some(_), now) if now.is_none() || matches!(self.position, Position::Resumed(_)) => {
+                        self.position = Position::Empty(upto);
+                        return Step::Again;
+                    }
+                    (before, now) => errors.extend(now.filter(|_| now != before).map(|error| followed.in_error(error))),
+                },
                 Taken::Lacking(recalled) => lacking = Some(recalled),
                 Taken::Ended(end) if end.last <= after => return ending(end.failure, after),
                 // Go as far as all the views are good, and end with the next message.
-                Taken::Ended(end) => (upto, found, lacking, rest) = (end.last, Vec::new(), None, self.followed.iter()),
+                Taken::Ended(end) => {
+                    upto = end.last;
+                    found.clear();
+                    errors.clear();
+                    lacking = None;
+                    rest = self.followed.iter();
+                }
                 Taken::Lost => {
                     self.position = Position::Empty(after);
                     return Step::Again;
@@ -228,7 +255,10 @@ impl Subscription {
         for (Followed { channel, filter }, changes) in found {
             deltas.extend(changes.net(channel, filter).await);
         }
-        Step::Say(upto, if deltas.is_empty() { Body::Progress } else { Body::Delta { after, deltas } })
+        Step::Say(
+            upto,
+            if deltas.is_empty() && errors.is_empty() { Body::Progress } else { Body::Delta { after, deltas, errors } },
+        )
     }
 
     async fn snapshot(&self, least: Epoch) -> Step {
@@ -239,7 +269,7 @@ impl Subscription {
         if visible.epoch < least || self.followed.iter().any(|followed| visible.ready < followed.channel.created) {
             return Step::Idle;
         }
-        let (mut parts, mut lacking) = (Vec::new(), None);
+        let (mut parts, mut errors, mut lacking) = (Vec::new(), Vec::new(), None);
         for followed in &self.followed {
             let mut state = followed.channel.state();
             let base = match state.base.as_ref().map(|(base, _)| base.clone()) {
@@ -253,7 +283,22 @@ impl Subscription {
                 }
             };
             match self.take(followed, &mut state, base.epoch, visible.epoch) {
-                Taken::Changes(since) => parts.push((followed, base, since)),
+                Taken::Changes(since) => {
+                    let error = if base.epoch == visible.epoch {
+                        base.error.as_ref()
+                    } else {
+                        state.ring.error_at(visible.epoch)
+                    };
+                    match error {
+                        Some(error) => errors.push(followed.in_error(error)),
+                        None if base.error.is_none() => parts.push((followed, base, since)),
+                        // The view has healed, and its rows must be read after all.
+                        None => {
+                            state.base = None;
+                            return Step::Again;
+                        }
+                    }
+                }
                 Taken::Lacking(recalled) => lacking = Some(recalled),
                 Taken::Ended(end) => return ending(end.failure, least),
                 Taken::Lost => {
@@ -273,7 +318,7 @@ impl Subscription {
             };
             snapshots.push(Snapshot::new(&channel.shape, visible.epoch, base, since, filter).await);
         }
-        Step::Say(visible.epoch, Body::Snapshot(snapshots))
+        Step::Say(visible.epoch, Body::Snapshot { snapshots, errors })
     }
 
     fn make_room(&self, followed: &Followed, state: &mut State, after: Epoch, upto: Epoch) -> Result<(), Shortage> {
@@ -312,9 +357,9 @@ enum Taken {
     Ended(Box<End>),
 }
 
-/// A drop has no epoch of its own here, so its `end` names the one held, which is certain to be before it.
+/// A drop or a stop has no epoch of its own here, so its `end` names the one held, which is certain to be before it.
 fn ending(failure: Failure, held: Epoch) -> Step {
-    Step::Say(failure.epoch.max(held), Body::End(failure.into()))
+    Step::Say(held, Body::End(failure.into()))
 }
 
 impl Drop for Subscription {

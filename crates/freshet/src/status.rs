@@ -28,6 +28,9 @@ pub async fn run(flags: Flags) -> Result<()> {
     print(format_args!("rows: {} ingested, {} late", status.ingested_rows, status.late_rows))?;
     status.bottleneck.iter().try_for_each(|bottleneck| print(format_args!("bottleneck: {bottleneck}")))?;
     status.problems.iter().try_for_each(|problem| print(format_args!("problem: {problem}")))?;
+    for view in &status.failing_views {
+        print(format_args!("view in error: {}: {}", view.name, view.error))?;
+    }
 
     let workers = status.workers.iter().map(|worker| {
         vec![

@@ -71,6 +71,9 @@ pub fn panel(
     rows_max: usize,
     order: impl Fn(&[serde_json::Value], &[serde_json::Value]) -> std::cmp::Ordering,
 ) -> String {
+    if let Some(error) = &view.error {
+        return format!("{}\n{}", style(name).bold(), style(error).red());
+    }
     let mut rows: Vec<_> = view.rows().collect();
     rows.sort_by(|left, right| order(left, right));
     let count = if rows.len() > rows_max { format!(" ({rows_max} of {} rows)", rows.len()) } else { String::new() };

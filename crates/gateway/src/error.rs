@@ -5,7 +5,7 @@ use std::fmt::Display;
 
 use freshet_delivery::{NoCatalog, Refusal};
 use freshet_formats::RowError;
-use freshet_protocol::results::Failure;
+use freshet_protocol::results::{Failure, ViewError};
 use freshet_uplink::Unanswered;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -116,6 +116,15 @@ impl From<Failure> for Error {
     fn from(failure: Failure) -> Error {
         Error::new(Kind::Invalid, "view_failed", format!("the view has failed ({}): {}", failure.code, failure.message))
             .hint("Mend the query or the data, then drop the view and create it again.")
+    }
+}
+
+impl From<ViewError> for Error {
+    fn from(ViewError { code, message, .. }: ViewError) -> Error {
+        let sqlstate = freshet_scalar::Code::named(&code).map_or("22000", freshet_scalar::Code::sqlstate);
+        Error { sqlstate, ..Error::new(Kind::Invalid, code, message) }.hint(
+            "The view heals when the rows that cause this are deleted or updated. TRY(..) and TRY_CAST give NULL in place of an error.",
+        )
     }
 }
 

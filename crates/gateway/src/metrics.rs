@@ -122,7 +122,11 @@ impl Page {
         let standing = catalog.views.values().filter(|view| view.materialized.is_some());
         self.one("materialized_views", "Standing queries.", standing.count() as f64);
         let stopped = status.cluster.stopped_views.iter().filter(|id| catalog.views.contains_key(id));
-        self.one("stopped_views", "Views stopped for an error or for lack of memory.", stopped.count() as f64);
+        self.one("stopped_views", "Views that the cluster has stopped.", stopped.count() as f64);
+        let failing = &status.cluster.failing_views;
+        self.one("failing_views", "Views whose query fails on the present data.", failing.len() as f64);
+        let errors = failing.iter().map(|view| ([&view.name, &view.error.code], 1.0));
+        self.family("view_error", "One for each view that is in error.", ["view", "code"], errors);
         let costs = status.cluster.view_costs.iter();
         let costs = costs.filter_map(|(id, cores)| Some(([&catalog.views.get(id)?.name], f64::from(*cores))));
         self.family("view_cost_cores", "What the costliest views lately used, over all workers.", ["view"], costs);

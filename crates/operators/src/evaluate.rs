@@ -50,6 +50,11 @@ impl Predicate {
         Self(Program::compile(condition))
     }
 
+    /// As [`Program::compile_remapped`].
+    pub fn remapped(condition: &Expr, position: &impl Fn(usize) -> usize) -> Self {
+        Self(Program::compile_remapped(condition, position))
+    }
+
     /// NULL for a row that fails.
     pub fn test(&self, batch: &Batch, output: Option<u32>, errors: &mut dyn Errors) -> BooleanArray {
         let (truth, failures) = self.0.evaluate(&batch.columns, batch.len());

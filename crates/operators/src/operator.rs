@@ -21,8 +21,8 @@ pub struct OverBudget;
 pub trait Errors {
     /// Counts an evaluation error against the views that read `output`, or any output if that is `None`.
     ///
-    /// An error is a row: retracting its cause must report an equal error with the opposite count. A view fails at the
-    /// first epoch in which they do not cancel. The node's state must stay right, since a new view may come to share it.
+    /// An error is a row: retracting its cause must report an equal error with the opposite count. A view is in error
+    /// for as long as they do not cancel. The node's state must stay right, so that the view can heal.
     fn error(&mut self, output: Option<u32>, error: &Error, count: i64);
 }
 

@@ -8,6 +8,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::results::Failure;
+use crate::status::FailingView;
 use crate::status::Usage;
 use crate::work::Work;
 use crate::{Address, CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name, Owners, Rank, ViewId, Vnode};
@@ -112,8 +113,8 @@ pub struct Vitals {
     /// In blocks of sorted runs read a second.
     pub view_misses: Vec<(ViewId, f32)>,
     pub largest_view: Option<(ViewId, u64)>,
-    /// As [`crate::engine::Meter::failed`].
-    pub failed_views: Vec<Failure>,
+    /// As [`crate::engine::Meter::failing`].
+    pub failing_views: Vec<FailingView>,
     /// In cores.
     pub view_costs: Vec<(ViewId, f32)>,
     /// How long the store has kept it waiting.

@@ -12,6 +12,7 @@ use bytes::Bytes;
 
 use crate::results::{Failure, Question, Reply};
 use crate::runs::{Capture, RunChange, RunJob};
+use crate::status::FailingView;
 use crate::work::Work;
 use crate::{CatalogVersion, Epoch, Level, Owners, Rank, ViewId, Vnode};
 
@@ -132,6 +133,6 @@ pub struct Meter {
     pub largest: Option<(ViewId, u64)>,
     /// The views that took the most time since the last call, in microseconds.
     pub costliest: Vec<(ViewId, u32)>,
-    /// Views that failed so long ago that nobody can ask about the epochs before. They may be stopped with these failures.
-    pub failed: Vec<Failure>,
+    /// The views that are in error at the newest finished epoch. Only one worker knows them.
+    pub failing: Vec<FailingView>,
 }

@@ -57,11 +57,14 @@ pub struct Answer {
 /// `rows` are everywhere whole rows with signed counts (`freshet_rows::Changes`), and may be concatenated.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Reply {
-    /// A view may have several changes for an epoch, which have no row in common. `failures` holds those of the views
-    /// asked for that have failed by `upto` and whose failure this worker keeps.
-    Changes { changes: Vec<Change>, failures: Vec<Failure> },
-    /// `next` is where the following page starts. `failure` is set by the worker that keeps the view's failure.
+    /// A view may have several changes for an epoch, which have no row in common. `failures` names the views that
+    /// are stopped or dropped. One worker gives the `errors`: those in force at `after`, and every change up to `upto`.
+    Changes { changes: Vec<Change>, failures: Vec<Failure>, errors: Vec<ErrorChange> },
+    /// `next` is where the following page starts. `failure` is set if the view is stopped or dropped.
     Contents { rows: Bytes, next: Option<Vnode>, failure: Option<Failure> },
+    /// One worker gives this in place of [`Reply::Contents`] if the view is in error at that epoch. The others' rows are
+    /// then no answer to the query.
+    InError(ViewError),
     /// Of a view in neither list this worker has no rows. For one that is left out, ask for its contents.
     SmallViews { rows: Vec<(ViewId, Bytes)>, left_out: Vec<ViewId> },
     /// That is no longer retained. Ask about a later epoch.
@@ -76,11 +79,10 @@ const SMALL_VIEWS_BYTES_MAX: usize = 1 << 20;
 impl Reply {
     /// Whether it has all that was asked for. If not, another pool that computes the same views may do better.
     pub fn is_whole(&self) -> bool {
-        let is_stopped = |failure: &Failure| failure.epoch == Epoch(0);
         match self {
-            Reply::Changes { failures, .. } => !failures.iter().any(is_stopped),
-            Reply::Contents { failure, .. } => !failure.as_ref().is_some_and(is_stopped),
-            Reply::SmallViews { .. } => true,
+            Reply::Changes { failures, .. } => failures.is_empty(),
+            Reply::Contents { failure, .. } => failure.is_none(),
+            Reply::InError(_) | Reply::SmallViews { .. } => true,
             Reply::TooOld | Reply::Superseded => false,
         }
     }
@@ -113,20 +115,51 @@ pub struct Change {
     pub rows: Bytes,
 }
 
-/// A view has no answer from `epoch` on.
+/// From this epoch on, a view is in this error, or in none. Its changes go on meanwhile, without the rows that fail.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ErrorChange {
+    pub epoch: Epoch,
+    pub view: ViewId,
+    pub error: Option<ViewError>,
+}
+
+/// Why a view's query fails on the data of some epoch. It lasts only as long as its cause.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewError {
+    /// PostgreSQL's name for the condition, such as `division_by_zero`.
+    pub code: String,
+    /// What went wrong, in which expression, and on which value. It is the only field that may show data.
+    pub message: String,
+    /// The call that failed, such as `100 / sum(n)`, if it is known.
+    pub expression: Option<String>,
+}
+
+impl ViewError {
+    /// The same error for somebody who may not see the data: its message has only the code and the expression.
+    #[must_use]
+    pub fn without_value(&self) -> ViewError {
+        let condition = self.code.replace('_', " ");
+        let message = match &self.expression {
+            Some(expression) => format!("{condition}, in {expression}"),
+            None => condition,
+        };
+        ViewError { message, ..self.clone() }
+    }
+}
+
+/// A view is not computed at all, because it was stopped or dropped. Nothing can be said of it at any epoch.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Failure {
     pub view: ViewId,
-    pub epoch: Epoch,
-    /// The interface's error code, such as `division_by_zero`.
+    /// The interface's error code, such as `out_of_memory`.
     pub code: String,
     pub message: String,
 }
 
 impl Failure {
-    /// Of a view that is not computed at all, so that nothing can be said of it at any epoch.
+    /// A view's failure with this code and message.
     pub fn stopped(view: ViewId, code: &str, message: &str) -> Failure {
-        Failure { view, epoch: Epoch(0), code: code.into(), message: message.into() }
+        Failure { view, code: code.into(), message: message.into() }
     }
 
     pub fn out_of_memory(view: ViewId) -> Failure {

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::results::ViewError;
 use crate::{CatalogVersion, Epoch, Name, TableId, ViewId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -34,6 +35,8 @@ pub struct Status {
     pub problems: Vec<String>,
     /// The views that are no longer computed, because they outgrew the workers' memory or failed.
     pub stopped_views: Vec<ViewId>,
+    /// The views that are in error. They are still computed, and heal when the cause is gone.
+    pub failing_views: Vec<FailingView>,
     /// The costliest views lately, in cores.
     pub view_costs: Vec<(ViewId, f32)>,
 }
@@ -54,6 +57,14 @@ pub struct PoolStatus {
     pub stopped_views: Vec<ViewId>,
     /// The latest, oldest first. Those of the default pool are in [`Status::rebalances`] instead.
     pub rebalances: Vec<Rebalance>,
+}
+
+/// A view whose query fails on the present data.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FailingView {
+    pub id: ViewId,
+    pub name: String,
+    pub error: ViewError,
 }
 
 /// Where the time goes between a batch's offer and its results: the longest of each stage since the last status.

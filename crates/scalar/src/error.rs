@@ -2,6 +2,8 @@
 
 use std::borrow::Cow;
 
+use crate::Site;
+
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
 /// The message depends only on the expression and the row. The common ones allocate nothing, because a `CASE` that
@@ -11,6 +13,8 @@ pub type Result<T, E = Error> = std::result::Result<T, E>;
 pub struct Error {
     pub code: Code,
     pub message: Cow<'static, str>,
+    /// Which call failed, and on what. Errors that differ only in this are equal.
+    pub site: Site,
 }
 
 macro_rules! codes {
@@ -70,7 +74,7 @@ codes! {
 
 impl Code {
     pub fn error(self, message: impl Into<Cow<'static, str>>) -> Error {
-        Error { code: self, message: message.into() }
+        Error { code: self, message: message.into(), site: Site::UNKNOWN }
     }
 
     /// Fails with this code unless `holds`.
@@ -82,8 +86,11 @@ impl Code {
 
 impl Error {
     /// The one error that is no row's own. The same rows may succeed in smaller batches, so it does not cancel.
-    pub const OF_BATCH: Self =
-        Self { code: Code::LimitExceeded, message: Cow::Borrowed("an expression makes too much text for one batch") };
+    pub const OF_BATCH: Self = Self {
+        code: Code::LimitExceeded,
+        message: Cow::Borrowed("an expression makes too much text for one batch"),
+        site: Site::UNKNOWN,
+    };
 
     pub fn division_by_zero() -> Self {
         Code::DivisionByZero.error("division by zero")

@@ -10,6 +10,7 @@ mod decimal;
 mod error;
 mod eval;
 mod interval;
+mod site;
 mod stages;
 pub mod text;
 mod typing;
@@ -20,6 +21,7 @@ pub use decimal::{Decimal, QUOTIENT};
 pub use error::{Code, Error, Result};
 pub use eval::{Program, RowFailure, can_fail, check_constants, constant, fold, is_tame, whole_digits};
 pub use interval::Interval;
+pub use site::Site;
 pub use text::{parse, print, type_name};
 pub use typing::{
     assign, binary, case, cast, cast_to_numeric, coerce, common_type, comparable, in_list, number, resolve, unary,

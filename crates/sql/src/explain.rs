@@ -2,10 +2,9 @@
 //! columns first.
 
 use freshet_plan::{
-    AggregateCall, AggregateFunction, Bound, Catalog, Comparison, Counting, Expr, ExprKind, Frame, Function, Op, Plan,
-    SortKey, Type, Value, WindowCall,
+    AggregateCall, AggregateFunction, Bound, Catalog, Counting, Expr, Frame, Op, Plan, SortKey, WindowCall,
 };
-use freshet_scalar::{print, type_name};
+use freshet_scalar::text;
 
 pub fn explain(catalog: &Catalog, plan: &Plan) -> String {
     let mut text = String::new();
@@ -118,55 +117,10 @@ fn window_call(window_call: &WindowCall) -> String {
     }
 }
 
-pub fn symbol(comparison: Comparison) -> &'static str {
-    match comparison {
-        Comparison::Eq => "=",
-        Comparison::NotEq => "<>",
-        Comparison::Lt => "<",
-        Comparison::LtEq => "<=",
-        Comparison::Gt => ">",
-        Comparison::GtEq => ">=",
-    }
-}
-
-fn infix(function: &Function) -> Option<&'static str> {
-    Some(match function {
-        Function::And => "AND",
-        Function::Or => "OR",
-        Function::Compare(comparison) => symbol(*comparison),
-        Function::IsNotDistinctFrom => "IS NOT DISTINCT FROM",
-        Function::Add => "+",
-        Function::Subtract => "-",
-        Function::Multiply => "*",
-        Function::Divide => "/",
-        Function::Modulo => "%",
-        _ => return None,
-    })
-}
-
 fn operand(inner: &Expr) -> String {
-    match &inner.kind {
-        ExprKind::Call(function, _) if infix(function).is_some() => format!("({})", expr(inner)),
-        _ => expr(inner),
-    }
+    text::operand(inner, &|at| format!("#{at}"))
 }
 
 fn expr(shown: &Expr) -> String {
-    match &shown.kind {
-        ExprKind::Column(at) => format!("#{at}"),
-        ExprKind::Literal(Value::Null) => "NULL".to_owned(),
-        ExprKind::Literal(Value::Bool(value)) => value.to_string(),
-        ExprKind::Literal(value) => match shown.ty {
-            Type::Int2 | Type::Int4 | Type::Int8 | Type::Float4 | Type::Float8 | Type::Numeric { .. } => {
-                print(value, shown.ty)
-            }
-            _ => format!("'{}'", print(value, shown.ty)),
-        },
-        ExprKind::Call(Function::Cast, args) => format!("{}::{}", operand(&args[0]), type_name(shown.ty)),
-        ExprKind::Call(Function::Named(name), args) => format!("{name}({})", list(args, expr)),
-        ExprKind::Call(function, args) => match infix(function) {
-            Some(symbol) => args.iter().map(operand).collect::<Vec<_>>().join(&format!(" {symbol} ")),
-            None => format!("{}({})", format!("{function:?}").to_lowercase(), list(args, expr)),
-        },
-    }
+    text::expression(shown, &|at| format!("#{at}"))
 }

@@ -1,7 +1,7 @@
 //! Reads a view or table page by page. At most one page from each worker is held at a time.
 
 use bytes::Bytes;
-use freshet_protocol::results::{Answer, Failure, Question, Reply, Source};
+use freshet_protocol::results::{Answer, Failure, Question, Reply, Source, ViewError};
 use freshet_protocol::{Epoch, Generation, Rank, Vnode};
 use futures::future::join_all;
 
@@ -12,7 +12,10 @@ use crate::Uplink;
 pub enum Unread {
     /// The workers no longer hold that epoch, or vnodes moved meanwhile. Start over at a later one.
     TooOld,
+    /// The view is stopped or dropped.
     Failed(Failure),
+    /// The view's query fails at that epoch.
+    InError(ViewError),
 }
 
 pub struct Contents {
@@ -52,6 +55,7 @@ impl Contents {
         for (rank, answer) in answers {
             match answer.reply {
                 Reply::Contents { failure: Some(failure), .. } => return Err(Unread::Failed(failure)),
+                Reply::InError(error) => return Err(Unread::InError(error)),
                 Reply::Contents { rows, next, .. } => {
                     pages.extend((!rows.is_empty()).then_some(rows));
                     self.unfinished.extend(next.map(|from| (rank, from)));

@@ -206,7 +206,7 @@ impl Worker {
         let per_second = |(view, reads): (ViewId, u32)| (view, reads as f32 * 1e6 / micros);
         self.vitals.view_misses = meter.misses.into_iter().map(per_second).collect();
         self.vitals.largest_view = meter.largest;
-        self.vitals.failed_views = meter.failed;
+        self.vitals.failing_views = meter.failing;
         self.vitals.view_costs = meter.costliest.into_iter().map(|(view, cost)| (view, cost as f32 / micros)).collect();
     }
 

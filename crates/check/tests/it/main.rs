@@ -26,9 +26,9 @@ fn message(epoch: u64, old: &Model, new: &Model) -> Message {
     let (mut snapshots, mut deltas) = (BTreeMap::new(), BTreeMap::new());
     for (((name, _), width), (old, new)) in views {
         let columns = vec![Column { name: "c".into(), type_name: "bigint".into() }; width];
-        snapshots.insert(name.to_string(), Snapshot { columns, key: None, rows: json(&new) });
+        snapshots.insert(name.to_string(), Snapshot { columns, key: None, rows: json(&new), error: None });
         if old != new {
-            deltas.insert(name.to_string(), Delta { put: except(&new, &old), delete: except(&old, &new) });
+            deltas.insert(name.to_string(), Delta { put: except(&new, &old), delete: except(&old, &new), error: None });
         }
     }
     match epoch {

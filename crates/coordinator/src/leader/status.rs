@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use freshet_protocol::status::{BuildStatus, ClusterState, PoolStatus, Status, Timings, WorkerState, WorkerStatus};
+use freshet_protocol::status::{
+    BuildStatus, ClusterState, FailingView, PoolStatus, Status, Timings, WorkerState, WorkerStatus,
+};
 use freshet_protocol::{DEFAULT_POOL, Name, ViewId};
 use tokio::time::Instant;
 
@@ -52,6 +54,7 @@ impl Leader {
             problems: problems.into_iter().take(PROBLEMS_MAX).collect(),
             stopped_views: self.stopped_views(&pools),
             pools,
+            failing_views: self.failing_views(),
             view_costs: self.view_costs(),
         }
     }
@@ -180,6 +183,16 @@ impl Leader {
                 None => "compute: there are no workers".to_owned(),
             },
         })
+    }
+
+    /// In each pool, the owner of the first vnode keeps the errors of all views.
+    fn failing_views(&self) -> Vec<FailingView> {
+        let keepers = self.open_pools().filter_map(|pool| {
+            let members = self.ledger.pool(&pool.name).members;
+            pool.steering.roster.process(&members.workers[members.owners.first()?.index()])
+        });
+        let failing = keepers.flat_map(|known| &known.vitals.failing_views);
+        failing.map(|view| (view.id, view)).collect::<BTreeMap<_, _>>().into_values().cloned().collect()
     }
 
     fn view_costs(&self) -> Vec<(ViewId, f32)> {

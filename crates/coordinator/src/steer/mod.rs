@@ -211,15 +211,14 @@ impl Steering {
         let wanted = self.roster.wanted(now);
         self.roster.dismiss(ledger.members, wanted.is_empty());
         let is_well_routed = ledger.members.routing == self.traffic.routing(&target::machines(&wanted));
-        let failed = warden::failed_views(&self.roster, ledger.members);
-        if wanted.is_empty() || is_well_routed && failed.is_empty() && Target::is_met(ledger.members, &wanted) {
+        if wanted.is_empty() || is_well_routed && Target::is_met(ledger.members, &wanted) {
             self.unbalanced = None;
             return;
         }
         let since = *self.unbalanced.get_or_insert(now);
         if self.catch_up.is_none() && (now - self.roster.changed > SETTLE || now - since > SETTLE_MAX) {
             let cause = |known: &Known| if known.progress.draining { Cause::Leave } else { Cause::Slow };
-            let target = Target::new(ledger.members, wanted, failed, cause, &self.roster);
+            let target = Target::new(ledger.members, wanted, Vec::new(), cause, &self.roster);
             let round = self.guests.next_round();
             self.roster.take_loaded_bytes();
             self.moving = Some(Move { target, began: now, round, last_epoch: None, preloaded: None });

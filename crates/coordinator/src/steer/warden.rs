@@ -80,10 +80,3 @@ impl Warden {
         short.into_iter().filter_map(hog).map(|(view, _)| view).find(|view| !members.has_stopped(*view))
     }
 }
-
-/// The views that failed on their data a while ago, and are still being computed for nobody.
-pub fn failed_views(roster: &Roster, members: &Members) -> Vec<Failure> {
-    let reports = members.workers.iter().filter_map(|worker| roster.process(worker));
-    let failures = reports.flat_map(|known| &known.vitals.failed_views);
-    failures.filter(|failure| !members.has_stopped(failure.view)).cloned().collect()
-}

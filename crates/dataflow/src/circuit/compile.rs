@@ -34,6 +34,7 @@ impl Circuit {
         let left_out = &graph.nodes.keys().copied().collect::<BTreeSet<_>>() - &nodes.iter().copied().collect();
         let circuit = Circuit {
             left_out,
+            order: nodes.clone(),
             catalog: catalog.clone(),
             built,
             stopped: stopped.clone(),
@@ -112,6 +113,9 @@ impl Compiler<'_> {
                 };
                 let vertex = self.add(id, role, level, inputs, &node.outputs);
                 self.circuit.vertices[vertex].append_only = append_only;
+                // Its errors need a deeper level to be added up in, even while it is being built and no sink reads it.
+                let levels = &mut self.circuit.levels;
+                levels.resize(levels.len().max(level + 2), Operators::default());
             }
         }
     }

@@ -7,13 +7,13 @@
 mod compile;
 mod select;
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use freshet_operators::{Operator, Transform, Wake};
-use freshet_plan::{Catalog, NodeId, Type};
+use freshet_plan::{Catalog, Graph, NodeId, Stream, Type};
 use freshet_protocol::engine::Halt;
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::{CatalogVersion, Epoch, TableId, ViewId};
@@ -47,6 +47,10 @@ pub struct Circuit {
     pub entrances: BTreeMap<TableId, Entrance>,
     pub gates: Vec<usize>,
     pub sinks: BTreeMap<ViewId, usize>,
+    /// The graph's nodes that run, each after its inputs.
+    pub order: Vec<NodeId>,
+    /// Worked out when the first error needs them.
+    readers: OnceCell<BTreeMap<Stream, Vec<NodeId>>>,
     /// The graph's nodes that only stopped views read.
     pub left_out: BTreeSet<NodeId>,
     /// The views whose build has not ended.
@@ -125,6 +129,33 @@ pub fn node_of(source: Source) -> NodeId {
 impl Circuit {
     pub fn find(&self, node: NodeId) -> Option<usize> {
         self.by_node.get(&node).copied()
+    }
+
+    /// The graph that it was compiled from.
+    pub fn graph(&self) -> &Graph {
+        self.catalog
+            .build
+            .as_ref()
+            .filter(|build| build.version > self.built)
+            .map_or(&self.catalog.graph, |build| &build.graph)
+    }
+
+    /// Whether the graph has this node, and it is not left out.
+    pub fn runs(&self, node: NodeId) -> bool {
+        self.graph().nodes.contains_key(&node) && !self.left_out.contains(&node)
+    }
+
+    /// The running nodes that read each stream of the graph, each once for every input by which it does.
+    pub fn readers(&self) -> &BTreeMap<Stream, Vec<NodeId>> {
+        self.readers.get_or_init(|| {
+            let mut readers = BTreeMap::<_, Vec<_>>::new();
+            for id in &self.order {
+                for input in &self.graph().nodes[id].inputs {
+                    readers.entry(*input).or_default().push(*id);
+                }
+            }
+            readers
+        })
     }
 
     /// The last level.

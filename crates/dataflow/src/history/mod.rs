@@ -74,11 +74,6 @@ impl Log {
 }
 
 impl History {
-    /// No changes up to this epoch can be asked for any more, and it is in a checkpoint.
-    pub fn floor(&self) -> Epoch {
-        self.floor
-    }
-
     pub fn note_time(&mut self, epoch: Epoch, time: Timestamp) {
         self.merge();
         self.times.push_back((epoch, time));

@@ -17,7 +17,7 @@ use std::time::Duration;
 use arrow::array::ArrayRef;
 use freshet_plan::{Catalog, Value};
 use freshet_protocol::engine::Engine;
-use freshet_protocol::results::{Failure, Question, Reply, Source};
+use freshet_protocol::results::{Failure, Question, Reply, Source, ViewError};
 use freshet_protocol::work::Operation;
 use freshet_protocol::{Epoch, TableId, Timestamp, ViewId, Vnode};
 use freshet_rows::{Changes, Codec, array_of};
@@ -41,6 +41,7 @@ pub struct Local {
 /// Why rows can't be had.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Unread {
+    /// The view is stopped, dropped or in error. Only the last of these can pass.
     Failed(Failure),
     TooOld,
 }
@@ -142,16 +143,6 @@ impl Local {
         self.cluster.stopped.iter().map(|failure| failure.view).collect()
     }
 
-    /// Stops the views that the engines say have failed, as the coordinator would, and returns how many those were.
-    pub fn stop_failed_views(&mut self) -> usize {
-        let failed: Vec<_> = self.engines().flat_map(|engine| engine.meter().failed).collect();
-        let count = failed.len();
-        if count > 0 {
-            self.cluster.stop(&self.log, failed);
-        }
-        count
-    }
-
     /// The members' engines, once they have run all sealed epochs.
     pub fn engines(&mut self) -> impl Iterator<Item = &mut impl Engine> {
         self.cluster.run(&self.log);
@@ -194,6 +185,10 @@ impl Local {
             while let Some(from) = page.take() {
                 match engine.answer(&Question::Contents { source, epoch, from }) {
                     Reply::Contents { failure: Some(failure), .. } => return Err(Unread::Failed(failure)),
+                    Reply::InError(ViewError { code, message, .. }) => {
+                        let Source::View(view) = source else { panic!("{source:?} can't be in error") };
+                        return Err(Unread::Failed(Failure { view, code, message }));
+                    }
                     Reply::Contents { rows, next, .. } => {
                         all.extend(Changes::read(&rows));
                         page = next;
@@ -211,7 +206,9 @@ impl Local {
         let mut epochs = BTreeMap::<Epoch, Changes>::new();
         for engine in self.engines() {
             let question = Question::Changes { views: [view].into_iter().collect(), after, upto };
-            let Reply::Changes { changes, mut failures } = engine.answer(&question) else { return Err(Unread::TooOld) };
+            let Reply::Changes { changes, mut failures, .. } = engine.answer(&question) else {
+                return Err(Unread::TooOld);
+            };
             if let Some(failure) = failures.pop() {
                 return Err(Unread::Failed(failure));
             }

@@ -10,13 +10,13 @@ use freshet_protocol::engine::Layout;
 use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, TableId, Timestamp, ViewId};
 
-use crate::ledger::Raised;
+use crate::errors::Raised;
 
 /// An open epoch.
 #[derive(Default)]
 pub struct Flight {
     pub epoch: Epoch,
-    pub(super) time: Timestamp,
+    pub time: Timestamp,
     pub previous_time: Option<Timestamp>,
     pub(super) watermarks: Vec<(TableId, Timestamp)>,
     pub watermarks_moved: bool,
@@ -66,11 +66,18 @@ impl Flight {
         payloads.map_or_else(|| vec![Bytes::new(); members], Payloads::finish)
     }
 
-    /// Lets `write` add records for a level, and returns how many bytes it did.
-    pub(super) fn send(&mut self, layout: &Layout, node: NodeId, level: usize, write: impl FnOnce(&mut Outbox)) -> u64 {
+    /// Lets `write` add records for a level, and returns how many bytes it did. `input` is the one that the node is reading.
+    pub(super) fn send(
+        &mut self,
+        layout: &Layout,
+        node: NodeId,
+        input: Option<usize>,
+        level: usize,
+        write: impl FnOnce(&mut Outbox),
+    ) -> u64 {
         let Waiting { payloads, expected_bytes, .. } = &mut self.waiting[level];
         let payloads = payloads.get_or_insert_with(|| Payloads::new(layout.members, *expected_bytes));
-        let mut errors = self.raised.by(node);
+        let mut errors = self.raised.by(node, input);
         let mut outbox = Outbox::new(node, &layout.owners, payloads, &mut errors);
         write(&mut outbox);
         outbox.sent() as u64

@@ -31,7 +31,7 @@ impl Run<'_> {
 
     /// Stops the views that have lost rows with a whole batch. Their state is wrong, and a replay might not fail.
     pub(super) fn check_batches(&self) -> Result<(), Stop> {
-        let Error { code, message } = Error::OF_BATCH;
+        let Error { code, message, .. } = Error::OF_BATCH;
         let views = self.flight.raised.of_batches().flat_map(|(node, output)| {
             let vertex = self.circuit.find(node).expect("a vertex raised it");
             let output = output.map(|output| output as usize);

@@ -80,13 +80,13 @@ impl<'a> Run<'a> {
         }
 
         if level == circuit.depth() {
-            // No view reads what ran in this level, so its errors concern nobody.
+            // Only sinks and tables run in this level, and they raise no errors.
             return Ledger::open(state, epoch).close_epoch(circuit, self.flight, &errors);
         }
         self.check_batches()?;
         let raised = std::mem::take(&mut self.flight.raised);
         if !raised.is_empty() {
-            self.flight.send(self.layout, ledger::NODE, circuit.depth(), |outbox| raised.send(outbox));
+            self.flight.send(self.layout, ledger::NODE, None, circuit.depth(), |outbox| raised.send(circuit, outbox));
         }
         Ok(())
     }
@@ -139,8 +139,8 @@ impl<'a> Run<'a> {
         self.flight.unflushed.insert(vertex);
         self.timed(vertex, |run| match &mut *run.circuit.vertices[vertex].role.borrow_mut() {
             Role::Stateless(transform) => transform.push(index, batch, &mut Emitter::new(run, vertex)),
-            Role::Stateful(operator) => run.send(vertex, |outbox| operator.push(index, batch, outbox)),
-            Role::Bag(bag) => run.send(vertex, |outbox| bag.push(batch, outbox)),
+            Role::Stateful(operator) => run.send(vertex, Some(index), |outbox| operator.push(index, batch, outbox)),
+            Role::Bag(bag) => run.send(vertex, None, |outbox| bag.push(batch, outbox)),
             Role::Gate(gate) => run.emit(Port { vertex, index: 0 }, &gate.admit(batch, run.flight.feeding.end)),
             Role::Source(_) => unreachable!("a source has no input"),
         })
@@ -149,14 +149,14 @@ impl<'a> Run<'a> {
     fn flush(&mut self, vertex: usize) -> Result<(), OverBudget> {
         match &mut *self.circuit.vertices[vertex].role.borrow_mut() {
             Role::Stateless(transform) => transform.flush(&mut Emitter::new(self, vertex)),
-            Role::Stateful(operator) => self.send(vertex, |outbox| operator.flush(outbox)),
+            Role::Stateful(operator) => self.send(vertex, None, |outbox| operator.flush(outbox)),
             Role::Source(_) | Role::Gate(_) | Role::Bag(_) => Ok(()),
         }
     }
 
-    fn send(&mut self, vertex: usize, write: impl FnOnce(&mut Outbox)) -> Result<(), OverBudget> {
+    fn send(&mut self, vertex: usize, input: Option<usize>, write: impl FnOnce(&mut Outbox)) -> Result<(), OverBudget> {
         let this = &self.circuit.vertices[vertex];
-        let sent = self.flight.send(self.layout, this.node, this.level, write);
+        let sent = self.flight.send(self.layout, this.node, input, this.level, write);
         // What goes to a table is bounded by the epoch's input, and no view's fault.
         if sent > 0 && !this.inputs.is_empty() {
             self.flight.charge(vertex, this.level, sent);
@@ -194,7 +194,7 @@ impl<'r, 'a> Emitter<'r, 'a> {
 
 impl Errors for Emitter<'_, '_> {
     fn error(&mut self, output: Option<u32>, error: &Error, count: i64) {
-        self.run.flight.raised.by(self.run.circuit.vertices[self.vertex].node).error(output, error, count);
+        self.run.flight.raised.by(self.run.circuit.vertices[self.vertex].node, None).error(output, error, count);
     }
 }
 

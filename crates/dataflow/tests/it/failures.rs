@@ -1,76 +1,9 @@
-use std::time::Duration;
-
 use freshet_dataflow::local::Local;
 use freshet_plan::Value;
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
 
 use crate::Sql;
-
-fn with_ratio(seed: u64) -> Local {
-    let mut local = Local::new(3, seed);
-    local.define(
-        "CREATE TABLE t (k INT PRIMARY KEY, v INT);
-         CREATE MATERIALIZED VIEW ratio AS SELECT k, 12 / v AS r FROM t;
-         CREATE MATERIALIZED VIEW reader AS SELECT count(*) FROM ratio;
-         CREATE MATERIALIZED VIEW guarded AS SELECT k, 12 / v FROM t WHERE v <> 0",
-    );
-    local.settle();
-    local
-}
-
-#[test]
-fn an_error_ends_its_view_and_the_readers_for_good_and_nothing_else() {
-    let mut local = with_ratio(0);
-    local.insert("t", &[[1, 0], [2, 4]]);
-    let epoch = local.seal();
-    local.insert("t", &[[1, 6]]);
-    local.seal();
-    local.define("CREATE MATERIALIZED VIEW later AS SELECT r FROM ratio");
-    local.settle();
-    local.checkpoint();
-    local.crash(2);
-    for view in ["ratio", "reader"] {
-        let failure = local.select(view).unwrap_err();
-        assert_eq!((failure.epoch, &*failure.code), (epoch, "division_by_zero"));
-    }
-    assert_eq!(local.select("later").unwrap_err().code, "division_by_zero");
-    assert_eq!(local.select("guarded").unwrap(), [[1, 2], [2, 3]]);
-}
-
-#[test]
-fn a_failed_view_is_stopped_once_nobody_can_resume_it_and_keeps_its_error() {
-    let mut local = with_ratio(0);
-    local.insert("t", &[[1, 0], [2, 4]]);
-    local.seal();
-    for (seconds, stopped) in [(60, 0), (10, 2), (100, 0)] {
-        local.pass_time(Duration::from_secs(seconds));
-        local.seal();
-        local.checkpoint();
-        assert_eq!(local.stop_failed_views(), stopped);
-    }
-    local.define("CREATE MATERIALIZED VIEW later AS SELECT r FROM ratio");
-    local.settle();
-    for view in ["ratio", "reader", "later"] {
-        assert_eq!(local.select(view).unwrap_err().code, "division_by_zero");
-    }
-    assert_eq!(local.select("guarded").unwrap(), [[2, 3]]);
-}
-
-#[test]
-fn an_error_that_is_gone_when_the_build_ends_fails_nothing() {
-    for seed in 0..20 {
-        let mut local = with_ratio(seed);
-        local.insert("t", &[[1, 5]]);
-        local.seal();
-        local.define("CREATE MATERIALIZED VIEW late AS SELECT 12 / (v - 5) FROM t");
-        local.seal();
-        let was_complete = !local.is_building();
-        local.insert("t", &[[1, 8]]);
-        local.settle();
-        assert_eq!(local.select("late").ok(), (!was_complete).then(|| vec![vec![4]]));
-    }
-}
 
 #[test]
 fn an_exploding_join_is_stopped_by_name() {

@@ -1,7 +1,7 @@
 //! Random histories of writes, DDL and faults. Every view's rows and every epoch's changes must be those of its query,
 //! run from scratch over a model of the tables. `FRESHET_SEEDS=from..to` runs other seeds.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_dataflow::OneShot;
@@ -57,9 +57,9 @@ struct Model {
     items: BTreeMap<Value, Vec<Value>>,
     newest: Option<i64>,
     watermark: Option<i64>,
-    /// The rows of each complete view at each epoch, until it fails.
+    /// The rows of each complete view at each epoch at which it is not in error.
     views: BTreeMap<ViewId, BTreeMap<Epoch, Changes>>,
-    failed: BTreeMap<ViewId, Epoch>,
+    in_error: BTreeSet<(ViewId, Epoch)>,
 }
 
 struct History {
@@ -132,15 +132,16 @@ impl History {
             let (epochs, codec) = (model.views.entry(*id).or_default(), Codec::rows(&materialized.plan.types));
             let mut query = OneShot::new(&materialized.plan, now);
             sources.iter().for_each(|(source, rows)| query.feed(*source, rows.clone()));
-            let has_failed = |read: &Relation| matches!(read, Relation::View(read) if model.failed.contains_key(read));
+            let has_failed =
+                |read: &Relation| matches!(read, Relation::View(read) if model.in_error.contains(&(*read, epoch)));
             match query.finish() {
-                Ok(batches) if !view.reads.iter().any(has_failed) && !model.failed.contains_key(id) => {
+                Ok(batches) if !view.reads.iter().any(has_failed) => {
                     let mut rows = Changes::default();
                     batches.iter().for_each(|batch| rows.append(&Changes::from_batch(&codec, batch)));
                     sources.push((Source::View(*id), rows.to_batch(&codec)));
                     epochs.insert(epoch, rows.consolidate());
                 }
-                _ => drop(model.failed.entry(*id).or_insert(epoch)),
+                _ => _ = model.in_error.insert((*id, epoch)),
             }
         }
         epoch
@@ -150,8 +151,11 @@ impl History {
         for (view, epochs) in &self.model.views {
             let name = self.local.catalog().views[view].name.clone();
             let rows = self.local.contents(Source::View(*view), epoch);
-            if let Some(failed) = self.model.failed.get(view) {
-                assert!(matches!(&rows, Err(Unread::Failed(failure)) if failure.epoch == *failed), "{name}: {rows:?}");
+            if self.model.in_error.contains(&(*view, epoch)) {
+                assert!(
+                    matches!(&rows, Err(Unread::Failed(failure)) if failure.code == "division_by_zero"),
+                    "{name}: {rows:?}"
+                );
             } else {
                 assert_eq!(rows.as_ref(), Ok(&epochs[&epoch]), "{name} at {epoch}");
             }
@@ -160,7 +164,15 @@ impl History {
                 (*epoch, Changes::net(before.iter().map(|(row, count)| (row, -count)).chain(after.iter())))
             });
             let expected = differences.filter(|(_, changes)| !changes.is_empty()).collect();
-            assert_eq!(self.local.changes(*view, *first, *last), Ok(expected), "the changes of {name}");
+            // The changes of the epochs in error must add up with the next good epoch's.
+            let mut changes = BTreeMap::<Epoch, Changes>::new();
+            for (epoch, rows) in self.local.changes(*view, *first, *last).unwrap() {
+                let next_good = epochs.range(epoch..).next().expect("the last is good").0;
+                let sum = changes.entry(*next_good).or_default();
+                *sum = Changes::net(sum.iter().chain(rows.iter()));
+            }
+            changes.retain(|_, changes| !changes.is_empty());
+            assert_eq!(changes, expected, "the changes of {name}");
         }
     }
 }

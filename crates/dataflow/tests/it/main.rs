@@ -1,3 +1,4 @@
+mod errors;
 mod failures;
 mod histories;
 mod hot_keys;

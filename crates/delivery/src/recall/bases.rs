@@ -76,6 +76,9 @@ impl Reader<'_> {
             match self.read_pages(&channel, epoch).await {
                 Ok(base) => return deliver(&channel, Ok(base)),
                 Err(Unread::Failed(failure)) => return deliver(&channel, Err(failure)),
+                Err(Unread::InError(error)) => {
+                    return deliver(&channel, Ok(Base::in_error(epoch, error, self.shared.memory.main.claim())));
+                }
                 Err(Unread::TooOld) => {}
             }
         }
@@ -85,7 +88,7 @@ impl Reader<'_> {
         let mut contents = self.shared.uplink.contents(Source::View(channel.id), epoch);
         let (mut pages, mut memory) = (Vec::new(), self.shared.memory.main.claim());
         while let Some(more) = contents.next().await? {
-            make_room(&mut memory, channel, epoch, &more).await.map_err(Unread::Failed)?;
+            make_room(&mut memory, channel, &more).await.map_err(Unread::Failed)?;
             pages.extend(more);
         }
         Ok(Base::new(epoch, pages, memory))
@@ -96,11 +99,11 @@ impl Reader<'_> {
     }
 }
 
-async fn make_room(memory: &mut Claim, channel: &Channel, epoch: Epoch, pages: &[Bytes]) -> Result<(), Failure> {
+async fn make_room(memory: &mut Claim, channel: &Channel, pages: &[Bytes]) -> Result<(), Failure> {
     let bytes = memory.bytes() + pages.iter().map(Bytes::len).sum::<usize>();
     memory.resize_patiently(bytes).await.map_err(|_| {
         let message = format!("this gateway has no room for a snapshot of \"{}\"", channel.shape.name);
-        Failure { view: channel.id, epoch, code: "out_of_memory".into(), message }
+        Failure { view: channel.id, code: "out_of_memory".into(), message }
     })
 }
 

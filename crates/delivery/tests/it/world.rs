@@ -195,7 +195,11 @@ impl World {
                     view,
                     rows: net(rows(view, epoch - 1, -1).chain(rows(view, epoch, 1)).collect()),
                 };
-                Reply::Changes { changes: asked.filter(changed).map(change).collect(), failures: Vec::new() }
+                Reply::Changes {
+                    changes: asked.filter(changed).map(change).collect(),
+                    failures: Vec::new(),
+                    errors: Vec::new(),
+                }
             }
             Question::Contents { source: Source::View(view), epoch, from } if epoch.0 + READABLE >= self.done.0 => {
                 let cut = if view.0 % 3 == 0 { KEYS / 2 } else { KEYS };

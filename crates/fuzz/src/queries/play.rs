@@ -69,7 +69,7 @@ struct Player<'a> {
 #[derive(Default)]
 struct Watch {
     is_built: bool,
-    /// Why it has failed, for good.
+    /// Why it is in error at the last sealed epoch.
     failure: Option<Refusal>,
     /// The epochs since the last comparison.
     pending: Vec<(Epoch, Expected)>,
@@ -172,20 +172,15 @@ impl Player<'_> {
                 continue;
             }
             let watch = self.watches.get_mut(&id).expect("it was listed");
-            watch.failure = watch.failure.take().or(inherited);
             watch.is_built |= !self.local.is_building();
             if !watch.is_built {
                 continue;
             }
-            match watch
-                .failure
-                .clone()
-                .map_or_else(|| self.oracle.read(&view.name), |known| Ok(Expected::Failure(known)))
-            {
+            match inherited.map_or_else(|| self.oracle.read(&view.name), |known| Ok(Expected::Failure(known))) {
                 Ok(expected) => {
-                    if let Expected::Failure(failure) = &expected {
-                        watch.failure = Some(failure.clone());
-                    }
+                    let failure = if let Expected::Failure(failure) = &expected { Some(failure.clone()) } else { None };
+                    self.tally.add("views that healed", u64::from(watch.failure.is_some() && failure.is_none()));
+                    watch.failure = failure;
                     watch.pending.push((epoch, expected));
                 }
                 Err(refusal) => {

@@ -22,7 +22,12 @@ fn views_equal_postgres_at_every_epoch() -> anyhow::Result<()> {
     let report = queries::run(&seeds(40), &Server::start()?)?;
     assert_clean(
         &report,
-        &[("queries", 500), ("answers compared: with rows", 2000), ("answers compared: failures", 10)],
+        &[
+            ("queries", 500),
+            ("answers compared: with rows", 2000),
+            ("answers compared: failures", 10),
+            ("views that healed", 1),
+        ],
     );
     Ok(())
 }

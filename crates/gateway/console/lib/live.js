@@ -18,6 +18,8 @@ const TOO_LARGE = { message: "This view is too large for a browser. Query it, wi
 export class LiveViews {
   /** By name, `{ columns, key, entries }`. An entry is a row and the number of its copies. */
   views = new Map();
+  /** By name, the error of each view whose query fails. Such a view is not in `views` until it heals. */
+  errors = new Map();
   epoch = null;
   lag = 0;
   connected = false;
@@ -30,6 +32,12 @@ export class LiveViews {
 
   rows(name) {
     return [...this.views.get(name).entries.values()].flatMap(({ row, copies }) => Array(copies).fill(row));
+  }
+
+  /** What to show in place of a view's rows while it is in error. */
+  failure(name) {
+    const error = this.errors.get(name);
+    return error && h("p.bad.toned", `In error: ${error.message}. It heals when the cause is gone.`);
   }
 
   /** Whether what it holds can be taken for the present. */
@@ -61,7 +69,14 @@ export class LiveViews {
   #apply({ type, epoch, lag_ms, views = {}, reason, error }) {
     if (type === "end") return void (this.ended = error?.message ?? reason.replace("_", " "));
     if (type === "progress" && !this.connected) return;
-    for (const [name, { columns, key, rows, put = rows ?? [], delete: gone = [] }] of Object.entries(views)) {
+    if (type === "snapshot") this.errors.clear();
+    for (const [name, view] of Object.entries(views)) {
+      if (view.error) {
+        this.errors.set(name, view.error);
+        this.views.delete(name);
+        continue;
+      }
+      const { columns, key, rows, put = rows ?? [], delete: gone = [] } = view;
       if (type === "snapshot") this.views.set(name, { columns, key, entries: new Map() });
       change(this.views.get(name), gone, put);
     }

@@ -22,7 +22,7 @@ export function boardPage({ signal }) {
     const held = live?.views.get(view);
     const order = held && { column: is_league ? held.columns.length - 1 : 0, descending: is_league };
     const body = held && table({ ...held, rows: live.rows(view) }, { limit: PANEL_ROWS, order, bars: true });
-    return card(title, h("a.faint", { href: viewLink(view) }, "SQL"), body);
+    return card(title, h("a.faint", { href: viewLink(view) }, "SQL"), live?.failure(view) ?? body);
   }
 
   function drawPanels() {

@@ -33,12 +33,13 @@ function delays(status, names) {
   const stage = ({ field, name }) =>
     line(name, bar(timings[field] / longest, duration(timings[field]), timings[field] > LAG_MS_MAX / 2 ? "bad" : ""));
   const stopped = stopped_views.filter((id) => names.has(id)).map((id) => `${names.get(id)} has been stopped. Select from it to see why.`);
+  const failing = status.failing_views.map(({ name, error }) => `${name} is in error: ${error.message}.`);
   const diagnosis = diagnose(status);
   return card(
     "Where the time goes",
     h("span.faint", "the longest, lately"),
     diagnosis ? h("p.warn.toned", diagnosis) : h("p.good.toned", "Nothing holds the results back."),
-    [...problems, ...stopped].map((problem) => h("p.bad.toned", problem)),
+    [...problems, ...stopped, ...failing].map((problem) => h("p.bad.toned", problem)),
     h(
       "table",
       STAGES.map(stage),

@@ -63,6 +63,10 @@ function liveView(name, signal) {
   let [order, points] = [null, []];
 
   function changed() {
+    if (live.errors.has(name)) {
+      patch(rows, live.failure(name));
+      patch(count, "");
+    }
     if (!live.views.has(name)) return;
     const held = { ...live.views.get(name), rows: live.rows(name) };
     const measure = measureOf(held);

@@ -43,7 +43,7 @@ fn routes(gateway: Gateway, options: &Options) -> Router {
         .route("/v1/tables/{table}/rows", post(rows::ingest))
         .route("/v1/subscribe", get(subscribe::subscribe))
         .route("/v1/fetch", get(subscribe::fetch))
-        .route("/v1/status", get(async |State(gateway): State<Gateway>| Json(gateway.status())))
+        .route("/v1/status", get(operations::status))
         .route("/v1/placement", get(placement))
         .route("/metrics", get(operations::metrics))
         .merge(administration)

@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use axum::Router;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
+use axum::{Extension, Json, Router};
 use freshet_protocol::status::ClusterState;
 use tokio::time::timeout;
 
-use crate::{Error, Gateway, Result};
+use crate::{Error, Gateway, Grant, Result, Status};
 
 /// A gateway that is this far behind a healthy cluster is cut off from part of it, and others will serve better.
 const READY_LAG_MS_MAX: u64 = 10_000;
@@ -33,6 +33,17 @@ async fn ready(State(gateway): State<Gateway>) -> Result<&'static str> {
         }
         _ => Ok("ready\n"),
     }
+}
+
+/// Any token may read the status, so an error shows its value only to those who may read the view.
+pub(super) async fn status(State(gateway): State<Gateway>, Extension(grant): Extension<Grant>) -> Json<Status> {
+    let mut status = gateway.status();
+    for failing in &mut status.cluster.failing_views {
+        if grant.may_read(&failing.name).is_err() {
+            failing.error = failing.error.without_value();
+        }
+    }
+    Json(status)
 }
 
 pub(super) async fn metrics(State(gateway): State<Gateway>) -> impl IntoResponse {

@@ -2,11 +2,12 @@
 //!
 //! A subscription's rows begin with an epoch and a kind. Each message of the view becomes its `delete`s, its `insert`s and
 //! then one `progress`, which says that the epoch is complete. A `snapshot` row before them says to start from nothing.
+//! An `error` row says that the view has no rows to show until the next `snapshot`.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
-use freshet_delivery::{Body, DeltaRows, Message, Reason, Snapshot, Subscription};
+use freshet_delivery::{Body, DeltaRows, InError, Message, Reason, Snapshot, Subscription};
 use freshet_plan::{Column, Type, Value};
 use freshet_protocol::Epoch;
 use freshet_rows::Batch;
@@ -137,8 +138,15 @@ impl Cursor {
     }
 
     fn accept(&mut self, Message { epoch, body, .. }: Message) {
+        if let Some(InError { error, .. }) = body.errors().first() {
+            if matches!(body, Body::Snapshot { .. }) {
+                self.mark(epoch, "snapshot", None);
+            }
+            self.mark(epoch, "error", Some(format!("{}: {}", error.code, error.message)));
+            return self.mark(epoch, "progress", None);
+        }
         match body {
-            Body::Snapshot(mut snapshots) => {
+            Body::Snapshot { mut snapshots, .. } => {
                 if let Source::Feed(feed) = &mut self.source {
                     feed.message = snapshots.pop().map(|snapshot| (epoch, MessageRows::Snapshot(snapshot)));
                 }

@@ -118,6 +118,7 @@ pub(super) async fn next_pages(contents: &mut Contents) -> Result<Option<Vec<Byt
         Unread::TooOld => Stop::TooOld,
         Unread::Failed(failure) if failure.code == "view_dropped" => dropped().into(),
         Unread::Failed(failure) => Stop::Error(failure.into()),
+        Unread::InError(error) => Stop::Error(error.into()),
     })
 }
 

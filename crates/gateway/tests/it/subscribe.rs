@@ -116,17 +116,55 @@ async fn a_drop_ends_the_stream_also_for_one_who_comes_back_to_the_name() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_failed_view_is_delivered_up_to_its_failure() {
-    let cluster =
-        Cluster::start("CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS SELECT 6 / n AS q FROM t").await;
-    let before = cluster.sql("INSERT INTO t VALUES (1)").await;
-    let failed = cluster.sql("INSERT INTO t VALUES (2); INSERT INTO t VALUES (0)").await;
-    let mut resumed = Subscription::new(cluster.client(1), &["v"]).after(Some(before));
-    assert_eq!(news(&mut resumed).await["views"]["v"]["put"], json!([[3]]));
-    for end in [news(&mut resumed).await, news(&mut Subscription::new(cluster.client(1), &["v"])).await] {
-        assert_eq!((&end["epoch"], &end["error"]["code"]), (&json!(failed), &json!("division_by_zero")));
+async fn a_view_in_error_sends_its_error_and_then_a_snapshot_and_the_others_go_on() {
+    let mut cluster = Cluster::start(
+        "CREATE TABLE t (n INT);
+         CREATE MATERIALIZED VIEW v AS SELECT 100 / sum(n) AS q FROM t;
+         CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM t",
+    )
+    .await;
+    let subscribe = |cluster: &Cluster, gateway| Subscription::new(cluster.client(gateway), &["v", "other"]);
+    let before = cluster.sql("INSERT INTO t VALUES (5)").await;
+    let mut live = subscribe(&cluster, 1).after(Some(before));
+    let message = "division by zero, in 100 / sum(n), for 0";
+    let error = json!({"code": "division_by_zero", "message": message, "expression": "100 / sum(n)"});
+
+    let failed = cluster.sql("INSERT INTO t VALUES (-5)").await;
+    let delta = news(&mut live).await;
+    assert_eq!([&delta["views"]["v"]["error"], &delta["views"]["other"]["put"]], [&error, &json!([[2]])]);
+    cluster.sql("INSERT INTO t VALUES (0)").await;
+    assert_eq!(news(&mut live).await["views"], json!({"other": {"put": [[3]], "delete": []}}));
+    let (_, fetched) = cluster.get(0, "/v1/fetch?views=other,v").await;
+    assert_eq!(fetched["messages"][0]["views"]["v"], json!({"error": error}));
+    let resumed = news(&mut subscribe(&cluster, 0).after(Some(failed))).await;
+    assert_eq!([&resumed["type"], &resumed["views"]["v"]["error"]], [&json!("snapshot"), &error]);
+    let (status, selected) = cluster.post(1, "/v1/sql", "text/plain", "SELECT * FROM v").await;
+    assert_eq!(
+        (status, &selected["error"]["code"], &selected["error"]["message"]),
+        (400, &error["code"], &error["message"])
+    );
+    while cluster.client(0).status().await.unwrap().failing_views.is_empty() {
+        tokio::time::sleep(Duration::from_millis(20)).await;
     }
-    assert_eq!(cluster.post(1, "/v1/sql", "text/plain", "SELECT * FROM v").await.1["error"]["code"], "view_failed");
+    let (_, status) = cluster.get(0, "/v1/status").await;
+    assert_eq!([&status["failing_views"][0]["name"], &status["failing_views"][0]["error"]], [&json!("v"), &error]);
+
+    let healed = cluster.sql("INSERT INTO t VALUES (4)").await;
+    let fresh = cluster.add_gateway(|_| {}).await;
+    for snapshot in [news(&mut live).await, news(&mut subscribe(&cluster, fresh).after(Some(failed))).await] {
+        assert_eq!(
+            [&snapshot["views"]["v"]["rows"], &snapshot["views"]["other"]["rows"]],
+            [&json!([[25]]), &json!([[4]])]
+        );
+    }
+    // The error came and went while she was away.
+    assert_eq!(news(&mut subscribe(&cluster, fresh).after(Some(before))).await["views"]["v"]["put"], json!([[25]]));
+    assert_eq!(cluster.select("SELECT * FROM v", healed).await, json!([[25]]));
+    cluster.sql("INSERT INTO t VALUES (1)").await;
+    assert_eq!(news(&mut live).await["views"]["v"]["put"], json!([[20]]));
+    while !cluster.client(0).status().await.unwrap().failing_views.is_empty() {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -63,7 +63,7 @@ impl Shape {
                 Side::new(&inputs[RIGHT], &keys.1, right_gate, right_order, kept.clone(), alone[RIGHT]),
             ],
             counts_matches: rest.is_some() && (!inputs[RIGHT].is_clock || join.kind == JoinKind::Full),
-            condition: rest.map(|rest| Predicate::new(&rest.remap(&in_pair))),
+            condition: rest.map(|rest| Predicate::remapped(&rest, &in_pair)),
             yields_pairs,
             mover: crossing.map(|crossing| Mover::new(&crossing, place)),
             lows,

@@ -33,7 +33,7 @@ impl Terms {
         let compile = |expr: &Expr| {
             let columns = expr.columns();
             let inputs = columns.iter().filter_map(|column| read.get_index_of(column)).collect();
-            Compiled { program: Program::compile(&expr.remap(&|column| columns.range(..column).count())), inputs }
+            Compiled { program: Program::compile_remapped(expr, &|column| columns.range(..column).count()), inputs }
         };
         let compiled = self.0.iter().map(compile).collect();
         (read.into_iter().collect(), compiled)

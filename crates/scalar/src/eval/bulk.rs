@@ -101,24 +101,25 @@ impl Operand {
 }
 
 impl Node {
-    pub(super) fn evaluate_in_pieces(&self, columns: &[ArrayRef], len: usize) -> Operand {
-        self.evaluate(columns, len, &mut Room(TEXT_BYTES_MAX)).unwrap_or_else(|| self.piece_by_piece(columns, len))
+    pub(super) fn evaluate_in_pieces(&self, expr: &Expr, columns: &[ArrayRef], len: usize) -> Operand {
+        self.evaluate(expr, columns, len, &mut Room(TEXT_BYTES_MAX))
+            .unwrap_or_else(|| self.piece_by_piece(expr, columns, len))
     }
 
     /// Evaluates one row, and only the arguments that it needs. Too much text is the error of the step that makes it.
-    fn evaluate_lazily(&self, columns: &[ArrayRef], room: &mut Room) -> Operand {
+    fn evaluate_lazily(&self, expr: &Expr, columns: &[ArrayRef], room: &mut Room) -> Operand {
         let mut args = Vec::with_capacity(self.args.len());
-        for arg in &self.args {
+        for (arg, source) in self.arguments(expr) {
             args.push(if !self.guard.needs_next(&args) {
                 Operand::new(new_null_array(&data_type(arg.ty), 1), arg.ty)
             } else if self.guard == Guard::Any {
                 // What one operand makes must not fail another, since their order means nothing.
-                arg.evaluate_lazily(columns, &mut room.clone())
+                arg.evaluate_lazily(source, columns, &mut room.clone())
             } else {
-                arg.evaluate_lazily(columns, room)
+                arg.evaluate_lazily(source, columns, room)
             });
         }
-        let result = self.apply(args, columns, 1);
+        let result = self.apply(expr, args, columns, 1);
         if matches!(self.step, Step::Column(_)) || room.take(&result, 1) {
             result
         } else {
@@ -127,16 +128,16 @@ impl Node {
     }
 
     /// Pieces halve until one fits, and stay that small.
-    fn piece_by_piece(&self, columns: &[ArrayRef], len: usize) -> Operand {
+    fn piece_by_piece(&self, expr: &Expr, columns: &[ArrayRef], len: usize) -> Operand {
         let (mut arrays, mut failures, mut bytes) = (Vec::new(), Vec::new(), 0);
         let (mut start, mut rows) = (0, len.div_ceil(2));
         while start < len {
             rows = rows.min(len - start);
             let slices: Vec<_> = columns.iter().map(|column| column.slice(start, rows)).collect();
-            let piece = match self.evaluate(&slices, rows, &mut Room(TEXT_BYTES_MAX)) {
+            let piece = match self.evaluate(expr, &slices, rows, &mut Room(TEXT_BYTES_MAX)) {
                 Some(piece) => Operand { array: piece.expanded(rows), is_constant: false, ..piece },
                 None if rows == 1 => {
-                    Operand { is_constant: false, ..self.evaluate_lazily(&slices, &mut Room(TEXT_BYTES_MAX)) }
+                    Operand { is_constant: false, ..self.evaluate_lazily(expr, &slices, &mut Room(TEXT_BYTES_MAX)) }
                 }
                 None => {
                     rows = rows.div_ceil(2);

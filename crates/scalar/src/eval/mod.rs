@@ -14,7 +14,7 @@ pub(crate) mod kernel;
 mod magnitude;
 pub(crate) mod output;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::{Array, ArrayRef, BooleanArray, Datum, UInt32Array};
 use arrow::compute::{nullif, take};
@@ -27,7 +27,8 @@ use self::compare::Constants;
 pub use self::fold::{can_fail, fold, is_tame};
 use self::kernel::{Call, Kernel, Memo};
 pub use self::magnitude::whole_digits;
-use crate::{Error, Result, builtins};
+use crate::site::FailedCall;
+use crate::{Error, Result, Site, builtins};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RowFailure {
@@ -37,24 +38,31 @@ pub struct RowFailure {
 
 /// An expression that is ready to be evaluated, by any number of threads.
 #[derive(Clone)]
-pub struct Program(Arc<Node>);
+pub struct Program(Arc<(Node, Expr)>);
 
 impl Program {
     /// The expression must be well typed.
     pub fn compile(expr: &Expr) -> Self {
-        Self(Arc::new(Node::new(&fold(expr.clone()))))
+        Self::compile_remapped(expr, &|column| column)
+    }
+
+    /// For batches that have the expression's columns at other positions. Errors still name the expression as it is given.
+    pub fn compile_remapped(expr: &Expr, position: &impl Fn(usize) -> usize) -> Self {
+        let expr = fold(expr.clone());
+        Self(Arc::new((Node::new(&expr.remap(position)), expr)))
     }
 
     /// The value of each of the `len` rows, and the rows that failed, in order. Those are NULL among the values.
     pub fn evaluate(&self, columns: &[ArrayRef], len: usize) -> (ArrayRef, Vec<RowFailure>) {
-        let result = self.0.evaluate_in_pieces(columns, len);
+        let (node, expr) = &*self.0;
+        let result = node.evaluate_in_pieces(expr, columns, len);
         (result.expanded(len), result.failures)
     }
 }
 
 /// The value of an expression that reads no column.
 pub fn constant(expr: &Expr) -> Result<Value> {
-    let mut result = Node::new(expr).evaluate_in_pieces(&[], 1);
+    let mut result = Node::new(expr).evaluate_in_pieces(expr, &[], 1);
     result.failures.pop().map_or_else(|| Ok(value_at(&result.array, 0)), |failure| Err(failure.error))
 }
 
@@ -63,6 +71,8 @@ struct Node {
     args: Vec<Node>,
     ty: Type,
     guard: Guard,
+    /// What it was compiled from. It is copied only once a row has failed here.
+    source: OnceLock<Arc<Expr>>,
 }
 
 enum Step {
@@ -85,28 +95,57 @@ impl Node {
             }
             ExprKind::Call(function, args) => (Step::call(function, args), &args[..]),
         };
-        Self { step, args: args.iter().map(Self::new).collect(), ty: expr.ty, guard: Guard::of(expr) }
+        Self {
+            step,
+            args: args.iter().map(Self::new).collect(),
+            ty: expr.ty,
+            guard: Guard::of(expr),
+            source: OnceLock::new(),
+        }
     }
 
-    /// `None` if it makes more text than there is room for.
-    fn evaluate(&self, columns: &[ArrayRef], len: usize, room: &mut Room) -> Option<Operand> {
-        let args: Vec<_> = self.args.iter().map(|arg| arg.evaluate(columns, len, room)).collect::<Option<_>>()?;
-        let result = self.apply(args, columns, len);
+    /// `None` if it makes more text than there is room for. `expr` is what the node was compiled from.
+    fn evaluate(&self, expr: &Expr, columns: &[ArrayRef], len: usize, room: &mut Room) -> Option<Operand> {
+        let args = self.arguments(expr).map(|(arg, source)| arg.evaluate(source, columns, len, room));
+        let args: Vec<_> = args.collect::<Option<_>>()?;
+        let result = self.apply(expr, args, columns, len);
         (matches!(self.step, Step::Column(_)) || room.take(&result, len)).then_some(result)
     }
 
+    /// Each argument's node, with what it was compiled from.
+    fn arguments<'a>(&'a self, expr: &'a Expr) -> impl Iterator<Item = (&'a Node, &'a Expr)> {
+        self.args.iter().zip(if let ExprKind::Call(_, sources) = &expr.kind { &sources[..] } else { &[] })
+    }
+
     /// Takes its own step, given the values of its arguments.
-    fn apply(&self, args: Vec<Operand>, columns: &[ArrayRef], len: usize) -> Operand {
+    fn apply(&self, expr: &Expr, args: Vec<Operand>, columns: &[ArrayRef], len: usize) -> Operand {
         freshet_limits::interruption_point();
         match &self.step {
             Step::Column(index) => Operand::new(columns[*index].clone(), self.ty),
             Step::Literal(array) => Operand { is_constant: true, ..Operand::new(array.clone(), self.ty) },
-            Step::Strict(kernel, memo) => kernel(&Call { args: &args, ty: self.ty, len, memo }).inherit(args),
+            Step::Strict(kernel, memo) => {
+                let mut result = kernel(&Call { args: &args, ty: self.ty, len, memo });
+                if !result.failures.is_empty() {
+                    self.set_sites(expr, &args, &mut result.failures);
+                }
+                result.inherit(args)
+            }
             Step::InConstants(constants) => Operand::boolean(constants.contain(&args[0].expanded(len))).inherit(args),
             Step::Compare(comparison) => {
                 Operand::boolean(compare::compare(*comparison, &args[0], &args[1], len)).inherit(args)
             }
             Step::Special(evaluate) => evaluate(args, len),
+        }
+    }
+
+    /// Notes in this call's own failures that they happened here.
+    #[cold]
+    fn set_sites(&self, expr: &Expr, args: &[Operand], failures: &mut [RowFailure]) {
+        let expression = self.source.get_or_init(|| Arc::new(expr.clone())).clone();
+        let arguments = args.iter().filter(|arg| !arg.is_constant).map(|arg| (arg.array.clone(), arg.ty)).collect();
+        let call = Arc::new(FailedCall { expression, arguments });
+        for failure in failures {
+            failure.error.site = Site::new(call.clone(), failure.row);
         }
     }
 }

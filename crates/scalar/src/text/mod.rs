@@ -1,6 +1,7 @@
 //! Values as text, the way PostgreSQL reads and prints them with ISO dates and the time zone UTC.
 
 mod datetime;
+mod expression;
 mod interval;
 mod number;
 
@@ -11,6 +12,7 @@ use freshet_plan::{Type, Value};
 pub use interval::{interval, interval_of_fields};
 pub use number::{decimal, float4, float8, integer};
 
+pub use self::expression::{expression, literal, operand, symbol};
 use crate::decimal::{DIGITS_MAX, QUOTIENT, scale_of};
 use crate::error::quoted;
 use crate::{Code, Decimal, Error, Interval, Result};

@@ -1,6 +1,6 @@
 //! Sharing never changes an answer: each view, among many that come and go, equals its query run by itself.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use freshet_dataflow::OneShot;
 use freshet_plan::{Op, Plan, Value};
@@ -14,7 +14,7 @@ use rand::seq::IndexedRandom;
 use crate::harness::Cluster;
 use crate::queries::{TABLES, Writer};
 
-/// `None` for a view that has failed.
+/// `None` for a view that is in error.
 type Answer = Option<Vec<(Vec<Value>, i64)>>;
 
 /// `SEEDS=0..1000` runs more.
@@ -24,8 +24,7 @@ fn shared_answers_equal_unshared_ones() {
     let (first, end) = seeds.split_once("..").unwrap();
     for seed in first.parse().unwrap()..end.parse().unwrap() {
         let cluster = Cluster::new(seed, &Writer::tables());
-        let mut run =
-            Run { seed, cluster, writer: Writer::new(seed), tables: BTreeMap::new(), failed: BTreeSet::new() };
+        let mut run = Run { seed, cluster, writer: Writer::new(seed), tables: BTreeMap::new() };
         (0..25).for_each(|_| run.epoch());
     }
 }
@@ -35,7 +34,6 @@ struct Run {
     cluster: Cluster,
     writer: Writer,
     tables: BTreeMap<TableId, Vec<Vec<Value>>>,
-    failed: BTreeSet<ViewId>,
 }
 
 impl Run {
@@ -53,8 +51,7 @@ impl Run {
 
     fn create(&mut self) {
         let catalog = self.cluster.catalog();
-        let readable =
-            catalog.views.iter().filter(|(id, view)| view.name.starts_with("rows") && !self.failed.contains(id));
+        let readable = catalog.views.iter().filter(|(_, view)| view.name.starts_with("rows"));
         let (mut readable, mut sql): (Vec<_>, _) =
             (readable.map(|(_, view)| view.name.clone()).collect(), String::new());
         for number in catalog.next_id..catalog.next_id + [1, 2, 4, 30].choose(&mut self.writer.rng).unwrap() {
@@ -106,12 +103,11 @@ impl Run {
         let mut answers = BTreeMap::new();
         for (id, view) in catalog.views.iter().filter(|(_, view)| Some(view.created) != building) {
             let plan = &view.materialized.as_ref().unwrap().plan;
-            let alone = if self.failed.contains(id) { None } else { self.alone(plan, &answers) };
+            let alone = self.alone(plan, &answers);
             let mut shared = self.cluster.0.rows(Source::View(*id)).ok();
             shared.iter_mut().for_each(|rows| rows.sort());
             let explained = || freshet_sharing::explain(&catalog, *id, freshet_sql::describe_operator);
             assert_eq!(shared, alone, "seed {}: {}\n{}", self.seed, view.sql, explained());
-            self.failed.extend(alone.is_none().then_some(id));
             answers.insert(*id, alone);
         }
     }

@@ -58,7 +58,9 @@ impl Reader {
         let question = Question::Changes { views: self.views.iter().copied().collect(), after, upto };
         let mut deltas: BTreeMap<(ViewId, Epoch), Map> = BTreeMap::new();
         for answer in self.uplink.ask(question).await.answers {
-            let Reply::Changes { changes, failures } = answer.reply else { panic!("changes were answered {answer:?}") };
+            let Reply::Changes { changes, failures, .. } = answer.reply else {
+                panic!("changes were answered {answer:?}")
+            };
             changes
                 .iter()
                 .for_each(|change| merge(deltas.entry((change.view, change.epoch)).or_default(), &change.rows));
@@ -83,6 +85,7 @@ impl Reader {
                     return true;
                 }
                 Err(Unread::TooOld) => return false,
+                Err(Unread::InError(error)) => panic!("the model raises no errors, but gave {error:?}"),
                 Err(Unread::Failed(failure)) => {
                     self.fail(failure);
                     return false;

@@ -136,7 +136,7 @@ impl Model {
         }
         let changes = maps.iter().map(|(&(epoch, view), map)| results::Change { epoch, view, rows: encode(map) });
         let failures = views.iter().filter_map(|view| self.sink(view).err());
-        Reply::Changes { changes: changes.collect(), failures: failures.collect() }
+        Reply::Changes { changes: changes.collect(), failures: failures.collect(), errors: Vec::new() }
     }
 
     fn page(&self, relation: Relation, epoch: Epoch, from: Vnode) -> Reply {

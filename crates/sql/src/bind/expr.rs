@@ -315,7 +315,7 @@ pub fn comparison(op: &BinaryOperator) -> Option<Comparison> {
 /// Rows are ordered by their first fields that differ.
 pub fn compare_rows(left: Vec<Expr>, comparison: Comparison, right: Vec<Expr>) -> Result<Expr> {
     check_depth(2 * left.len())?;
-    let symbol = crate::explain::symbol(comparison);
+    let symbol = freshet_scalar::text::symbol(comparison);
     let fields = left.into_iter().zip(right).map(|(left, right)| binary(symbol, left, right));
     let mut fields = fields.collect::<scalar::Result<Vec<_>>>()?;
     let strict = match comparison {

@@ -34,6 +34,22 @@ for await (const message of client.subscribe(["total", "newest", "parities"])) {
 }
 assert.deepEqual([count, snapshots], [acks.length, 1]);
 
+await client.sql("CREATE TABLE t (k INT PRIMARY KEY, n INT); CREATE MATERIALIZED VIEW ratio AS SELECT 6 / n AS q FROM t");
+const states = client.live(["ratio", "total"]);
+async function stateAt(epoch) {
+  for (;;) {
+    const { value } = await states.next();
+    if (value.epoch >= epoch) return value;
+  }
+}
+for (const n of [2, 0, 3]) {
+  const state = await stateAt((await producer.send("t", [{ k: 1, n }])).epoch);
+  if (n === 0) assert.throws(() => state.rows("ratio"), { code: "division_by_zero" });
+  else assert.deepEqual(state.rows("ratio"), [{ q: 6 / n }]);
+  assert.deepEqual(state.rows("total"), [{ n: count }]);
+}
+await states.return();
+
 const ended = client.live(["parities"]);
 await ended.next();
 await client.sql("DROP MATERIALIZED VIEW parities");

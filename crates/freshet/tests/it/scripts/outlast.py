@@ -39,6 +39,14 @@ for message in client.subscribe(["total", "newest", "parities"]):
         break
 assert (count, snapshots) == (len(acks), 1), (count, len(acks), snapshots)
 
+client.sql("CREATE TABLE t (k INT PRIMARY KEY, n INT); CREATE MATERIALIZED VIEW ratio AS SELECT 6 / n AS q FROM t")
+states = client.live(["ratio", "total"])
+for n, expected in [(2, [{"q": 3}]), (0, "division_by_zero"), (3, [{"q": 2}])]:
+    epoch = producer.send("t", [{"k": 1, "n": n}])["epoch"]
+    live = next(live for live in states if live.epoch >= epoch)
+    assert (live.errors["ratio"]["code"] if live.errors else live.rows("ratio")) == expected
+    assert live.rows("total") == [{"n": count}]
+
 ended = client.live(["parities"])
 next(ended)
 client.sql("DROP MATERIALIZED VIEW parities")

@@ -1,0 +1,188 @@
+//! A view is in error at exactly the epochs at which its query would fail.
+
+use std::time::Duration;
+
+use freshet_dataflow::local::Local;
+use freshet_plan::Value;
+use freshet_protocol::engine::Engine;
+use freshet_protocol::results::Source;
+use freshet_protocol::work::Operation;
+
+use crate::Sql;
+
+fn with_ratio(seed: u64) -> Local {
+    let mut local = Local::new(3, seed);
+    local.define(
+        "CREATE TABLE t (k INT PRIMARY KEY, v INT);
+         CREATE MATERIALIZED VIEW ratio AS SELECT k, 12 / v AS r FROM t;
+         CREATE MATERIALIZED VIEW reader AS SELECT count(*) FROM ratio;
+         CREATE MATERIALIZED VIEW guarded AS SELECT k, 12 / v FROM t WHERE v <> 0",
+    );
+    local.settle();
+    local
+}
+
+#[test]
+fn an_error_lasts_as_long_as_its_cause_and_reaches_only_the_readers() {
+    for seed in 0..10 {
+        let mut local = with_ratio(seed);
+        local.insert("t", &[[1, 0], [2, 4]]);
+        local.seal();
+        local.define("CREATE MATERIALIZED VIEW later AS SELECT r FROM ratio");
+        local.define("CREATE MATERIALIZED VIEW twin AS SELECT k, 12 / v AS r FROM t");
+        local.settle();
+        local.pass_time(Duration::from_secs(600));
+        local.seal();
+        local.checkpoint();
+        local.crash(2);
+        for view in ["ratio", "reader", "later", "twin"] {
+            assert_eq!(local.select(view).unwrap_err().message, "division by zero, in 12 / v, for 0");
+        }
+        assert_eq!(local.select("guarded").unwrap(), [[2, 3]]);
+        assert_eq!(local.engines().flat_map(|engine| engine.meter().failing).count(), 4);
+
+        local.insert("t", &[[3, 2]]);
+        let last_in_error = local.seal();
+        local.insert("t", &[[1, 6]]);
+        local.seal();
+        for view in ["ratio", "twin"] {
+            assert_eq!(local.select(view).unwrap(), [[1, 2], [2, 3], [3, 6]]);
+        }
+        assert_eq!([local.select("reader").unwrap(), local.select("later").unwrap()], [vec![[3]], vec![[2], [3], [6]]]);
+        assert!(local.contents(Source::View(local.view("ratio")), last_in_error).is_err());
+        assert_eq!(local.engines().flat_map(|engine| engine.meter().failing).count(), 0);
+    }
+}
+
+#[test]
+fn an_error_that_is_gone_when_the_build_ends_fails_nothing() {
+    for seed in 0..20 {
+        let mut local = with_ratio(seed);
+        local.insert("t", &[[1, 5]]);
+        local.seal();
+        local.define("CREATE MATERIALIZED VIEW late AS SELECT 12 / (v - 5) FROM t");
+        local.seal();
+        local.insert("t", &[[1, 8]]);
+        local.settle();
+        assert_eq!(local.select("late").unwrap(), [[4]]);
+    }
+}
+
+#[test]
+fn the_message_names_the_expression_by_the_columns_of_its_tables() {
+    let queries = [
+        ("SELECT 100 / sum(a - 7) FROM t", "division by zero, in 100 / sum((a - 7)), for 0"),
+        ("SELECT sum(a / b) FROM t GROUP BY k", "division by zero, in a / b, for 7 and 0"),
+        (
+            "SELECT ('n/a' || a)::int FROM t",
+            r#"invalid input syntax for type integer: "n/a7", in textcat('n/a', a::text)::integer"#,
+        ),
+        ("SELECT t.k FROM t JOIN u ON t.a = 1 / u.z", "division by zero, in 1 / z, for 0"),
+        ("SELECT u.z FROM t LEFT JOIN u ON t.k = u.id AND t.a / u.z > 1", "division by zero, in a / z, for 7 and 0"),
+        (
+            "SELECT a FROM t ORDER BY ln(b::float8) LIMIT 1",
+            "cannot take logarithm of zero, in ln(b::double precision), for 0",
+        ),
+        ("SELECT k, 1 / sum(b) FROM t GROUP BY k ORDER BY max(a) LIMIT 3", "division by zero, in 1 / sum(b), for 0"),
+        ("SELECT n FROM t, generate_series(1, a, b) AS s(n)", "step size cannot equal zero, in generate_series(1, a)"),
+    ];
+    let mut local = Local::new(2, 0);
+    local.define("CREATE TABLE t (k INT PRIMARY KEY, a INT, b INT); CREATE TABLE u (id INT PRIMARY KEY, z INT)");
+    for (n, (query, _)) in queries.iter().enumerate() {
+        local.define(&format!("CREATE MATERIALIZED VIEW v{n} AS {query}"));
+    }
+    local.insert("t", &[[1, 7, 0]]);
+    local.insert("u", &[[1, 0]]);
+    local.settle();
+    let messages: Vec<_> = (0..queries.len())
+        .map(|n| local.select(&format!("v{n}")).map_or_else(|error| error.message, |rows| format!("{rows:?}")))
+        .collect();
+    assert_eq!(messages, queries.map(|(_, message)| message));
+}
+
+#[test]
+fn many_different_bad_values_take_little_state_and_one_that_is_left_is_shown() {
+    let mut local = Local::new(2, 0);
+    local
+        .define("CREATE TABLE t (k INT PRIMARY KEY); CREATE MATERIALIZED VIEW v AS SELECT sum(('x' || k)::int) FROM t");
+    local.settle();
+    let home_bytes =
+        |local: &mut Local| local.engines().map(|engine| engine.size(freshet_protocol::Vnode(0))).sum::<u64>();
+    let rows: Vec<_> = (0..100_000).map(|k| [k]).collect();
+    local.insert("t", &rows);
+    local.seal();
+    assert!(local.select("v").unwrap_err().message.contains("\"x"));
+    assert!(home_bytes(&mut local) < 40_000, "{} bytes", home_bytes(&mut local));
+    local.send("t", Operation::Delete, &rows[..99_999]);
+    local.seal();
+    assert!(local.select("v").unwrap_err().message.contains("\"x99999\""));
+}
+
+#[test]
+fn a_view_heals_when_the_bad_row_leaves_its_window() {
+    let recent = "at > now() - INTERVAL '1 hour'";
+    let queries = [
+        format!("SELECT 12 / v FROM t WHERE {recent}"),
+        format!("SELECT sum(12 / v)::int FROM t WHERE {recent}"),
+        format!("SELECT max(12 / v) FROM t WHERE {recent} GROUP BY k"),
+        format!("SELECT count(*) FROM t WHERE {recent} AND 12 / v > 0"),
+        format!("SELECT count(*) FROM t WHERE {recent} GROUP BY 12 / v"),
+        format!("SELECT count(*) FILTER (WHERE 12 / v > 0) FROM t WHERE {recent}"),
+        format!("SELECT k FROM t WHERE {recent} ORDER BY 12 / v LIMIT 3"),
+        format!("SELECT t.k FROM t JOIN u ON u.id = 12 / t.v WHERE {recent}"),
+        format!("SELECT t.k FROM t JOIN u ON u.id = t.k WHERE {recent} AND 12 / t.v > 0"),
+        format!("SELECT t.k FROM t JOIN u ON u.id = t.k WHERE {recent} AND u.id / t.v >= 0"),
+        "SELECT sum(12 / v)::int FROM t WHERE at >= date_trunc('hour', now())".to_owned(),
+        "SELECT count(*) FROM t WHERE at >= date_trunc('hour', now()) AND 12 / v > 0".to_owned(),
+        "SELECT count(*) FROM t WHERE at > (SELECT max(at) FROM t) - INTERVAL '1 hour' AND 12 / v > 0".to_owned(),
+    ];
+    let mut wrong = Vec::new();
+    for (query, watermark) in queries.iter().flat_map(|query| [(query, ""), (query, ", WATERMARK FOR at AS at")]) {
+        let mut local = Local::new(2, 0);
+        local.define(&format!(
+            "CREATE TABLE t (k INT, v INT, at TIMESTAMPTZ{watermark}); CREATE TABLE u (id INT PRIMARY KEY);
+             CREATE MATERIALIZED VIEW v AS {query}"
+        ));
+        local.insert("u", &[[1], [12]]);
+        local.insert("t", &[[1, 0, local.time().0]]);
+        local.settle();
+        assert!(local.select("v").is_err(), "{query}");
+        for _ in 0..3 {
+            local.pass_time(Duration::from_secs(3600));
+            local.insert("t", &[[1, 1, local.time().0]]);
+            local.seal();
+        }
+        let rows = local.rows(Source::View(local.view("v")));
+        if !matches!(rows.as_deref(), Ok([(row, 1)]) if matches!(row[..], [Value::Int(1 | 12)])) {
+            wrong.push(format!("{query}{watermark}: {rows:?}"));
+        }
+    }
+    assert!(wrong.is_empty(), "{wrong:#?}");
+}
+
+/// The second view makes both share a wider join, and its drop narrows that again.
+#[test]
+fn a_replan_neither_loses_an_error_nor_keeps_one() {
+    for seed in 0..10 {
+        let mut local = Local::new(2, seed);
+        local.define(
+            "CREATE TABLE f (k INT PRIMARY KEY, d INT, v INT, w INT); CREATE TABLE d (d INT PRIMARY KEY, x INT, y INT);
+             CREATE MATERIALIZED VIEW v AS SELECT x, sum(12 / v)::int FROM f JOIN d USING (d) WHERE 6 / w > 0 AND y = 1 GROUP BY x",
+        );
+        local.insert("d", &[[1, 5, 1], [2, 6, 2]]);
+        local.insert("f", &[[1, 1, 0, 1], [2, 1, 1, 0], [3, 2, 0, 0], [4, 9, 0, 0]]);
+        local.settle();
+        let wide = "CREATE MATERIALIZED VIEW wide AS SELECT y, max(k), min(v + w) FROM f JOIN d USING (d) GROUP BY y";
+        for (statement, mended) in [(wide, [1, 1, 3, 1]), ("DROP MATERIALIZED VIEW wide", [2, 1, 4, 1])] {
+            local.define(statement);
+            for _ in 0..8 {
+                local.seal();
+                local.shake();
+                assert!(local.select("v").is_err(), "seed {seed}");
+            }
+            local.insert("f", &[mended]);
+        }
+        local.seal();
+        assert_eq!(local.select("v").unwrap(), [[5, 7]]);
+    }
+}
