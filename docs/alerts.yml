@@ -60,10 +60,10 @@ groups:
         annotations: { summary: "A view has failed or outgrown the workers' memory. Drop it." }
 
       - alert: FreshetViewInError
-        expr: max by (view, code) (freshet_view_error) > 0
+        expr: max(freshet_failing_views) > 0
         for: 5m
         labels: { severity: warning }
-        annotations: { summary: "The view {{ $labels.view }} fails on its data, with {{ $labels.code }}." }
+        annotations: { summary: "A view's query fails on its data. The status says which, and why." }
 
       - alert: FreshetLateRows
         expr: max(increase(freshet_late_rows_total[10m])) > 0
