@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use freshet_client::{Client, Epoch, Rebalance, Status, Usage};
+use freshet_client::{Client, Epoch, Rebalance, SlowEpoch, Status, Usage};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -23,6 +23,8 @@ pub struct Readings {
     pub late_rows: u64,
     pub state_bytes: u64,
     pub rebalances: Vec<Rebalance>,
+    /// Every slow epoch of the run that a status has listed.
+    pub slow_epochs: BTreeMap<Epoch, SlowEpoch>,
 }
 
 /// One name's use during the run, over all its restarts.
@@ -84,6 +86,8 @@ impl Meter {
             readings.rebalances.retain(|known| (known.epoch, &known.worker) != (rebalance.epoch, &rebalance.worker));
             readings.rebalances.push(rebalance.clone());
         }
+        let slow_epochs = newest.slow_epochs.iter().filter(|slow| slow.epoch > self.baseline.sealed_epoch);
+        readings.slow_epochs.extend(slow_epochs.map(|slow| (slow.epoch, slow.clone())));
         let live_workers = newest.workers.iter().filter(|worker| worker.state != "down");
         readings.samples.push(Sample {
             at_ms,

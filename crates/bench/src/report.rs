@@ -1,7 +1,7 @@
 //! The figures and the verdict of a run, from the records of all its shards.
 
 use anyhow::{Context, Result, ensure};
-use freshet_client::{Rebalance, Usage};
+use freshet_client::{Rebalance, SlowEpoch, Usage};
 use serde::Serialize;
 
 use crate::{
@@ -34,6 +34,8 @@ pub struct Report {
     pub faults: Vec<FaultFigures>,
     pub cost: Cost,
     pub rebalances: Vec<Rebalance>,
+    /// The slowest first.
+    pub slow_epochs: Vec<SlowEpoch>,
     pub samples: Vec<Sample>,
     pub verdict: Verdict,
 }
@@ -96,7 +98,10 @@ impl Report {
         let events = acknowledged.iter().map(|batch| batch.rows).sum();
         let mut resumptions = Resumptions::default();
         audiences.iter().for_each(|audience| resumptions += audience.resumptions);
+        let mut slow_epochs = Vec::from_iter(cluster.readings.slow_epochs.values().cloned());
+        slow_epochs.sort_by_key(|slow| std::cmp::Reverse(slow.duration_ms));
         Ok(Report {
+            slow_epochs,
             options: options.clone(),
             views: cluster.views,
             events,

@@ -7,6 +7,7 @@ use indicatif::{HumanBytes, HumanCount};
 use crate::{Report, freshness::Percentiles, record::Resumptions};
 
 const FAILURES_SHOWN: usize = 10;
+const SLOW_EPOCHS_SHOWN: usize = 3;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -19,6 +20,19 @@ impl Display for Report {
             let (cause, worker, vnodes) = (&moved.cause, &moved.worker, moved.vnodes_moved);
             let (bytes, took) = (HumanBytes(moved.bytes_moved), moved.duration_ms);
             writeln!(f, "rebalance  {cause} of {worker}: {vnodes} vnodes, {bytes}, {took} ms")?;
+        }
+        for slow in self.slow_epochs.iter().take(SLOW_EPOCHS_SHOWN) {
+            writeln!(
+                f,
+                "slow epoch {} took {} ms, with {} rows: {}",
+                slow.epoch,
+                slow.duration_ms,
+                HumanCount(slow.rows),
+                slow.causes()
+            )?;
+            for step in slow.critical_path.iter().filter(|step| step.duration_ms >= slow.duration_ms / 10) {
+                writeln!(f, "{:>10} ms  {}", step.duration_ms, step.description)?;
+            }
         }
         self.verdict(f)
     }

@@ -1,5 +1,7 @@
 //! `GET /v1/status` and `GET /v1/placement`. States and causes stay text, so that a newer cluster can add some.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, ViewError};
@@ -24,6 +26,7 @@ pub struct Status {
     pub bottleneck: Option<String>,
     pub problems: Vec<String>,
     pub failing_views: Vec<FailingView>,
+    pub slow_epochs: Vec<SlowEpoch>,
     /// The fields that this client has no name for.
     #[serde(flatten)]
     pub others: serde_json::Map<String, serde_json::Value>,
@@ -68,6 +71,43 @@ pub struct Rebalance {
     pub vnodes_moved: u16,
     pub bytes_moved: u64,
     pub duration_ms: u64,
+}
+
+/// An epoch that took long, and what it waited for.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct SlowEpoch {
+    pub pool: String,
+    pub epoch: Epoch,
+    /// In microseconds since 1970.
+    pub sealed_at: u64,
+    pub rows: u64,
+    pub duration_ms: u64,
+    pub ms_by_cause: BTreeMap<String, u64>,
+    /// Its longest steps, in the order in which they happened.
+    pub critical_path: Vec<PathStep>,
+}
+
+impl SlowEpoch {
+    /// Such as "compute 410 ms, read 90 ms": the greatest first.
+    pub fn causes(&self) -> String {
+        let mut causes = Vec::from_iter(&self.ms_by_cause);
+        causes.sort_by_key(|(_, ms)| std::cmp::Reverse(**ms));
+        let describe = |(cause, ms): (&String, _)| format!("{} {ms} ms", cause.replace('_', " "));
+        causes.into_iter().map(describe).collect::<Vec<_>>().join(", ")
+    }
+}
+
+/// Something that an epoch waited for.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct PathStep {
+    pub duration_ms: u64,
+    pub cause: String,
+    pub stage: Option<u8>,
+    pub worker: Option<String>,
+    pub hotspot: serde_json::Value,
+    pub description: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -15,6 +15,7 @@ mod node;
 mod seal;
 mod standby;
 mod steer;
+mod trace;
 
 pub use config::Config;
 pub use freshet_exchange::Routing;

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use freshet_plan::Catalog;
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step};
 use freshet_protocol::results::{Question, Reply};
+use freshet_protocol::trace::{Hotspot, VnodeLoad};
 use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, Level, Vnode};
 use rayon::{ThreadPool, ThreadPoolBuilder};
@@ -140,6 +141,14 @@ impl Engine for Dataflow {
 
     fn size(&self, vnode: Vnode) -> u64 {
         self.lanes[self.lane_of(vnode)].size(vnode)
+    }
+
+    fn take_hotspot(&mut self) -> Option<Hotspot> {
+        self.lanes.iter().filter_map(|lane| lane.circuit.take_hotspot()).max_by_key(|hotspot| hotspot.micros)
+    }
+
+    fn take_loads(&mut self) -> Vec<VnodeLoad> {
+        self.lanes.iter().flat_map(Lane::take_loads).collect()
     }
 
     fn meter(&mut self) -> Meter {

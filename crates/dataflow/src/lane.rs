@@ -13,6 +13,7 @@ use freshet_operators::counts::CountOverflow;
 use freshet_plan::Catalog;
 use freshet_protocol::engine::{Halt, Layout, Step};
 use freshet_protocol::results::Failure;
+use freshet_protocol::trace::VnodeLoad;
 use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp, ViewId, ViewSet, Vnode};
 use freshet_state::State;
@@ -211,6 +212,16 @@ impl Lane {
 
     pub fn size(&self, vnode: Vnode) -> u64 {
         self.state.size(vnode) + self.history.size(vnode)
+    }
+
+    /// What each owned vnode has cost since the last call.
+    pub fn take_loads(&self) -> Vec<VnodeLoad> {
+        let nanos = self.circuit.costs.attribution.take_vnode_nanos();
+        let load = |vnode: Vnode| {
+            let micros = nanos.get(vnode.index()).map_or(0, |nanos| u32::try_from(nanos / 1000).unwrap_or(u32::MAX));
+            VnodeLoad { vnode, micros, state_bytes: self.size(vnode) }
+        };
+        Vnode::all().zip(&self.owned).filter(|(_, owned)| **owned).map(|(vnode, _)| load(vnode)).collect()
     }
 
     fn measure(&mut self) {

@@ -7,6 +7,7 @@
 //! [`Dataflow`] is the engine of a worker, [`OneShot`] runs a single query, and [`local`] is a cluster for tests.
 
 mod answer;
+mod attribution;
 mod bag;
 mod circuit;
 mod engine;

@@ -8,6 +8,7 @@ use freshet_protocol::engine::Meter;
 use freshet_protocol::status::FailingView;
 use freshet_protocol::{Epoch, ViewId};
 
+use crate::attribution::Attribution;
 use crate::circuit::Vertex;
 use crate::lane::Lane;
 use crate::ledger::Ledger;
@@ -25,11 +26,13 @@ pub struct Costs {
     /// A vertex and one of its readers, in order.
     edges: Vec<(u32, u32)>,
     sinks: Vec<(ViewId, usize)>,
+    pub attribution: Attribution,
 }
 
 impl Costs {
     pub fn new(vertices: &[Vertex]) -> Self {
         let mut costs = Self { nanos: vec![Cell::new(0); vertices.len()], ..Self::default() };
+        costs.attribution = Attribution::new(vertices.len());
         for (index, vertex) in vertices.iter().enumerate() {
             let readers = vertex.outputs.iter().flat_map(|output| &output.readers);
             costs.edges.extend(readers.map(|reader| (index as u32, reader.vertex as u32)));
@@ -40,6 +43,7 @@ impl Costs {
     }
 
     pub fn charge(&self, vertex: usize, time: Duration) {
+        self.attribution.charge(vertex, time);
         self.nanos[vertex].update(|nanos| nanos + time.as_nanos() as u64);
     }
 

@@ -11,6 +11,7 @@ mod gateways;
 mod ingest;
 mod node;
 mod process;
+mod slow_epochs;
 mod sql;
 mod status;
 mod table;
@@ -56,6 +57,8 @@ enum Command {
     Watch(watch::Flags),
     /// Show the cluster's state, its workers and the latest rebalances
     Status(status::Flags),
+    /// Show the slowest recent epochs, and what each of them waited for
+    SlowEpochs(slow_epochs::Flags),
     /// Have a worker hand over its vnodes and leave
     Drain(drain::Flags),
     /// Make, list and revoke clients' tokens
@@ -81,6 +84,7 @@ impl Command {
             Command::Ingest(flags) => ingest::run(flags).await,
             Command::Watch(flags) => watch::run(flags).await,
             Command::Status(flags) => status::run(flags).await,
+            Command::SlowEpochs(flags) => slow_epochs::run(flags).await,
             Command::Drain(flags) => drain::run(flags).await,
             Command::Token(flags) => token::run(flags).await,
             Command::Bench(flags) => bench::run(*flags).await,

@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::results::Failure;
 use crate::status::FailingView;
 use crate::status::Usage;
+use crate::trace::{Span, VnodeLoad};
 use crate::work::Work;
 use crate::{Address, CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name, Owners, Rank, ViewId, Vnode};
 
@@ -21,6 +22,10 @@ pub enum Report {
     Progress(Progress),
     /// A few times a second.
     Heartbeat(Vitals),
+    /// The answer to [`Order::Trace`].
+    Timeline(Epoch, Vec<Span>),
+    /// Of each vnode that it owns in this generation, every few seconds.
+    Loads(Generation, Vec<VnodeLoad>),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -156,6 +161,8 @@ pub enum Order {
     /// The log has named this part of yours in a checkpoint.
     Committed(Extent),
     Host(Hosting),
+    /// Say what you did since this epoch was sealed, which was so long ago.
+    Trace(Epoch, Duration),
     /// Behave as on SIGTERM.
     Drain,
     /// You hold nothing that anybody needs.

@@ -13,6 +13,7 @@ use bytes::Bytes;
 use crate::results::{Failure, Question, Reply};
 use crate::runs::{Capture, RunChange, RunJob};
 use crate::status::FailingView;
+use crate::trace::{Hotspot, VnodeLoad};
 use crate::work::Work;
 use crate::{CatalogVersion, Epoch, Level, Owners, Rank, ViewId, Vnode};
 
@@ -72,6 +73,16 @@ pub trait Engine: Send {
 
     /// Called a few times a second.
     fn meter(&mut self) -> Meter;
+
+    /// The operator that has taken the most time since the last call, if any took long. It is called after every job.
+    fn take_hotspot(&mut self) -> Option<Hotspot> {
+        None
+    }
+
+    /// What each owned vnode has cost since the last call.
+    fn take_loads(&mut self) -> Vec<VnodeLoad> {
+        Vec::new()
+    }
 }
 
 /// Who holds what, in one generation.

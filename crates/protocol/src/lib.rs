@@ -14,6 +14,7 @@ pub mod results;
 pub mod runs;
 pub mod status;
 mod time;
+pub mod trace;
 pub mod version;
 mod view_set;
 pub mod work;

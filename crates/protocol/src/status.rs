@@ -3,6 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::results::ViewError;
+use crate::trace::SlowEpoch;
 use crate::{CatalogVersion, Epoch, Name, TableId, ViewId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -39,6 +40,8 @@ pub struct Status {
     pub failing_views: Vec<FailingView>,
     /// The costliest views lately, in cores.
     pub view_costs: Vec<(ViewId, f32)>,
+    /// Each pool's slowest epochs of the last quarter of an hour under this leader, the slowest first.
+    pub slow_epochs: Vec<SlowEpoch>,
 }
 
 /// How far one pool has come.

@@ -4,9 +4,10 @@
 //! which a move or a later recovery waits for; epochs; and only then snapshots and guests, which get a turn at least
 //! once an epoch so that a saturated worker still serves them.
 
-use freshet_protocol::control::Fault;
+use freshet_protocol::control::{Fault, Report};
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step};
 use freshet_protocol::results::{Answer, Query, Reply};
+use freshet_protocol::trace::{Activity, Hotspot, VnodeLoad};
 use freshet_protocol::{Epoch, Generation, Level, Message, Peer, ViewId, Vnode};
 use futures::FutureExt;
 use tokio::sync::oneshot;
@@ -26,6 +27,7 @@ pub(crate) enum Chore {
     Restart(Layout, Vec<Vnode>),
     Dismiss(Vec<Vnode>),
     Meter,
+    Loads,
     /// An epoch has finished, so background work gets a turn.
     Background,
 }
@@ -33,9 +35,16 @@ pub(crate) enum Chore {
 pub(crate) enum Outcome {
     Done(Result<(), Halt>),
     Metered(Meter),
+    Loads(Vec<VnodeLoad>),
     Ran(Epoch, Level, Result<Step, Halt>),
     Captured(Captured),
     Answered(Vec<(Peer, Epoch, Answer)>),
+}
+
+/// What the engine gives back for a job.
+pub(crate) struct Finished {
+    outcome: Outcome,
+    hotspot: Option<Hotspot>,
 }
 
 type Task = Box<dyn FnOnce(&mut dyn Engine) -> Outcome + Send>;
@@ -54,7 +63,23 @@ impl Worker {
         let Some(task) = task else { return };
         let (sender, outcome) = oneshot::channel();
         self.job = Some((self.generation, outcome));
-        self.compute.submit(Box::new(move |engine| _ = sender.send(task(engine))));
+        self.job_began = Instant::now();
+        self.compute.submit(Box::new(move |engine| {
+            let outcome = task(engine);
+            _ = sender.send(Finished { outcome, hotspot: engine.take_hotspot() });
+        }));
+    }
+
+    pub(crate) fn finished(&mut self, generation: Generation, Finished { outcome, hotspot }: Finished) {
+        let activity = match &outcome {
+            Outcome::Ran(epoch, level, _) => Activity::Stage(*epoch, *level, hotspot),
+            Outcome::Captured(_) => Activity::Checkpoint,
+            Outcome::Answered(_) => Activity::Answer,
+            Outcome::Done(_) => Activity::Load,
+            Outcome::Metered(_) | Outcome::Loads(_) => Activity::Housekeeping,
+        };
+        self.timeline.note(activity, self.job_began);
+        self.computed(generation, outcome);
     }
 
     fn chore(&mut self) -> Option<Task> {
@@ -74,6 +99,7 @@ impl Worker {
                     Outcome::Metered(engine.meter())
                 })
             }
+            Some(Chore::Loads) => task(|engine| Outcome::Loads(engine.take_loads())),
             Some(Chore::Background) => self.background().or_else(|| self.chore()),
             None => {
                 let member = self.member.as_mut()?;
@@ -131,19 +157,22 @@ impl Worker {
             chains: self.holdings.owned_chains(),
             changed_bytes: self.holdings.changed_bytes,
         };
-        task(|engine| Outcome::Captured(save.capture(engine)))
+        let span = tracing::info_span!("checkpoint", epoch = %save.upto);
+        task(move |engine| span.in_scope(|| Outcome::Captured(save.capture(engine))))
     }
 
     fn compute_level(&mut self) -> Option<Task> {
         let Member { pipeline, exchange, .. } = self.sound_member().filter(|member| member.fault.is_none())?;
         match pipeline.next(|epoch, level| exchange.take(epoch, level))? {
             Runnable::Begin(work, fetched) => task(move |engine| {
+                let _span = tracing::info_span!("stage", epoch = %work.epoch, stage = 0).entered();
                 let ready = fetched.catalog.map_or(Ok(()), |catalog| engine.set_catalog(catalog));
                 Outcome::Ran(work.epoch, Level(0), ready.and_then(|()| engine.begin(&work, fetched.slices)))
             }),
-            Runnable::Resume(epoch, level, payloads) => {
-                task(move |engine| Outcome::Ran(epoch, level, engine.resume(epoch, level, payloads)))
-            }
+            Runnable::Resume(epoch, level, payloads) => task(move |engine| {
+                let _span = tracing::info_span!("stage", %epoch, stage = level.0).entered();
+                Outcome::Ran(epoch, level, engine.resume(epoch, level, payloads))
+            }),
         }
     }
 
@@ -161,7 +190,7 @@ impl Worker {
         task(|engine| Outcome::Done(parcel.deliver(engine)))
     }
 
-    pub(crate) fn computed(&mut self, generation: Generation, outcome: Outcome) {
+    fn computed(&mut self, generation: Generation, outcome: Outcome) {
         let current = self.member.as_mut().filter(|_| generation == self.generation);
         match (outcome, current) {
             (Outcome::Answered(answers), _) => {
@@ -173,6 +202,7 @@ impl Worker {
                 }
             }
             (Outcome::Metered(meter), _) => self.note(meter),
+            (Outcome::Loads(loads), _) => self.reports.push(Report::Loads(generation, loads)),
             (Outcome::Done(Err(Halt::Malformed(what))) | Outcome::Ran(.., Err(Halt::Malformed(what))), _) => {
                 self.discard_state(what);
             }

@@ -20,6 +20,7 @@ mod peers;
 mod pipeline;
 mod questions;
 mod thread;
+mod timeline;
 mod vitals;
 
 use freshet_protocol::{Address, DEFAULT_POOL, Name};

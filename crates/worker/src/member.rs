@@ -14,6 +14,7 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, try_join};
 use futures::stream::FuturesUnordered;
 use tokio::time::Instant;
+use tracing::Instrument;
 
 use crate::checkpoint::Part;
 use crate::peers::Peers;
@@ -104,7 +105,7 @@ impl Member {
 
     pub fn fetch(&mut self, store: &Store, fetch: Fetch, delay: Duration) {
         self.reading.insert(fetch.epoch, Instant::now() + delay);
-        let store = store.clone();
+        let (store, span) = (store.clone(), tracing::info_span!("read", epoch = %fetch.epoch));
         let read = async move {
             if !delay.is_zero() {
                 tokio::time::sleep(delay).await;
@@ -114,7 +115,7 @@ impl Member {
                 Err(error) => Io::Unreadable(fetch, error),
             }
         };
-        self.io.push(read.boxed());
+        self.io.push(read.instrument(span).boxed());
     }
 
     /// Since when one request has been waiting, whatever became of others. An upload may be large, so its allowance
@@ -125,13 +126,15 @@ impl Member {
         self.reading.values().copied().chain(uploading).min().filter(|_| !self.io.is_empty())
     }
 
-    pub fn fetched(&mut self, epoch: Epoch, fetched: Fetched) {
-        self.reading.remove(&epoch);
+    /// Returns when the read began.
+    pub fn fetched(&mut self, epoch: Epoch, fetched: Fetched) -> Instant {
+        let began = self.reading.remove(&epoch).expect("every read is listed");
         if epoch == self.assignment.checkpoint.epoch {
             self.phase = Phase::Catalog(fetched.catalog.expect("it was asked for"));
         } else {
             self.pipeline.fetched(epoch, fetched);
         }
+        began
     }
 
     pub fn receive(&mut self, Envelope { from, body, .. }: Envelope) {

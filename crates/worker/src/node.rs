@@ -10,6 +10,7 @@ use freshet_net::{Event, LeaderLink, LinkEvent, Network};
 use freshet_protocol::control::{Echo, Hosting, Identity, Progress, Report, Round, Vitals};
 use freshet_protocol::peer::Envelope;
 use freshet_protocol::results::{Answer, Reply};
+use freshet_protocol::trace::Activity;
 use freshet_protocol::{Epoch, Generation, Message, Peer};
 use freshet_store::{Store, StoreError};
 use futures::future::FusedFuture;
@@ -19,14 +20,17 @@ use tokio::time::{Instant, MissedTickBehavior, interval};
 
 use crate::courier::Courier;
 use crate::holdings::Holdings;
-use crate::jobs::{Chore, Outcome};
+use crate::jobs::{Chore, Finished};
 use crate::loader::Loader;
 use crate::member::{DAMAGE_RETRY, Io, Member};
 use crate::questions::Questions;
+use crate::timeline::Timeline;
 use crate::vitals::{Pulse, TICK};
 use crate::{Compute, Config};
 
 const HEARTBEAT: Duration = Duration::from_millis(200);
+/// How often the leader is told what each vnode costs.
+const LOADS_INTERVAL: Duration = Duration::from_secs(2);
 /// A worker that is asked to leave, and finds nobody to hand over to for this long, just goes: the store has it all.
 const LEADERLESS_EXIT: Duration = Duration::from_secs(5);
 /// Messages of a generation that we have not heard of yet. Peers send only their first credit's worth, and pings.
@@ -39,7 +43,13 @@ pub(crate) struct Worker {
     pub network: Network,
     pub compute: Box<dyn Compute>,
     /// The job that the engine has, and the generation for which it was started.
-    pub job: Option<(Generation, oneshot::Receiver<Outcome>)>,
+    pub job: Option<(Generation, oneshot::Receiver<Finished>)>,
+    pub job_began: Instant,
+    pub timeline: Timeline,
+    /// For the leader, beside the progress and the heartbeats.
+    pub reports: Vec<Report>,
+    /// When the engine was last asked what its vnodes cost.
+    pub loads_taken: Instant,
     pub chores: VecDeque<Chore>,
     /// The newest that we were a member of, or were told to sit out.
     pub generation: Generation,
@@ -67,7 +77,7 @@ pub(crate) struct Worker {
 }
 
 enum Wake {
-    Computed(Generation, Outcome),
+    Computed(Generation, Finished),
     Io(Io),
     Loaded(Result<(), StoreError>),
 }
@@ -127,6 +137,9 @@ pub async fn run(
             wake = poll_fn(|cx| poll_store(cx, member, loader, holdings)) => worker.wake(wake),
         }
         worker.advance();
+        for report in worker.reports.drain(..) {
+            leader.send(&mut worker.network, Message::Report(report));
+        }
         if worker.progress != reported {
             reported = worker.progress.clone();
             leader.send(&mut worker.network, Message::Report(Report::Progress(reported.clone())));
@@ -134,7 +147,7 @@ pub async fn run(
     }
 }
 
-fn poll_job(cx: &mut Context<'_>, job: &mut Option<(Generation, oneshot::Receiver<Outcome>)>) -> Poll<Wake> {
+fn poll_job(cx: &mut Context<'_>, job: &mut Option<(Generation, oneshot::Receiver<Finished>)>) -> Poll<Wake> {
     let Some((generation, outcome)) = job else { return Poll::Pending };
     let outcome = std::task::ready!(outcome.poll_unpin(cx)).expect("the engine panicked");
     let wake = Wake::Computed(*generation, outcome);
@@ -165,6 +178,10 @@ impl Worker {
             network,
             compute,
             job: None,
+            job_began: now,
+            timeline: Timeline::default(),
+            reports: Vec::new(),
+            loads_taken: now,
             chores: [Chore::empty_engine()].into(),
             generation: Generation(0),
             pool_opened: None,
@@ -223,7 +240,7 @@ impl Worker {
     fn wake(&mut self, wake: Wake) {
         let is_input = matches!(wake, Wake::Io(Io::Fetched(..)));
         match wake {
-            Wake::Computed(generation, outcome) => return self.computed(generation, outcome),
+            Wake::Computed(generation, finished) => return self.finished(generation, finished),
             Wake::Loaded(Ok(())) => {}
             Wake::Loaded(Err(error)) => {
                 self.complain(&error);
@@ -233,7 +250,9 @@ impl Worker {
             Wake::Io(io) => {
                 let member = self.member.as_mut().expect("the work was the member's");
                 match io {
-                    Io::Fetched(epoch, fetched) => member.fetched(epoch, fetched),
+                    Io::Fetched(epoch, fetched) => {
+                        self.timeline.note(Activity::Read(epoch), member.fetched(epoch, fetched))
+                    }
                     Io::Uploaded(part) if part.saved.epoch == member.save_ordered => {
                         member.uploading = None;
                         self.holdings.uploaded(part);
@@ -263,6 +282,9 @@ impl Worker {
 
     fn tick(&mut self, now: Instant, frozen: Duration) {
         self.store_served += frozen;
+        if frozen > TICK {
+            self.timeline.note(Activity::Paused, now - frozen);
+        }
         let loading = self.loader.as_ref().is_some_and(Loader::is_waiting_for_store);
         let answered = self.loader.as_ref().is_some_and(Loader::take_answered);
         if answered || !loading && self.member.as_ref().is_none_or(|member| member.io.is_empty()) {
@@ -286,6 +308,10 @@ impl Worker {
     fn take_vitals(&mut self, now: Instant, frozen: f32) -> Vitals {
         if !self.chores.iter().any(|chore| matches!(chore, Chore::Meter)) {
             self.chores.push_back(Chore::Meter);
+        }
+        if now - self.loads_taken >= LOADS_INTERVAL && !self.chores.iter().any(|chore| matches!(chore, Chore::Loads)) {
+            self.loads_taken = now;
+            self.chores.push_back(Chore::Loads);
         }
         let stuck = self.member.as_ref().and_then(|member| member.stuck_since(&self.store));
         let waiting = stuck.map_or(self.store_served, |stuck| stuck.min(self.store_served));

@@ -1,6 +1,6 @@
 //! What the coordinator's orders do to a worker.
 
-use freshet_protocol::control::{Assignment, Order};
+use freshet_protocol::control::{Assignment, Order, Report};
 use freshet_protocol::engine::Layout;
 use freshet_protocol::{CatalogVersion, Epoch, Extent, Peer, Rank, VNODES};
 use tokio::time::Instant;
@@ -29,6 +29,9 @@ impl Worker {
             }
             (Order::Committed(part), _) => self.commit(part),
             (Order::Host(hosting), _) => self.to_host = Some(hosting),
+            (Order::Trace(epoch, age), _) => {
+                self.reports.push(Report::Timeline(epoch, self.timeline.report(epoch, age)))
+            }
             (Order::Drain, _) => self.progress.draining = true,
             (Order::Exit, _) => self.exit = true,
             (Order::Tick { stamp, .. }, _) => self.leader_tick = Some((stamp, Instant::now())),

@@ -10,7 +10,6 @@ use bytes::Bytes;
 use freshet_protocol::engine::BEGUN_EPOCHS_MAX;
 use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Level};
-use tokio::time::Instant;
 
 /// Epochs whose input is read or being read. A few more than may begin, so that the store's latency is hidden too.
 const FETCHED_EPOCHS_MAX: usize = 12;
@@ -60,19 +59,11 @@ struct Open {
     new_catalog: bool,
     alone: bool,
     stage: Stage,
-    /// When it was received, and when it entered each later stage.
-    marks: Vec<Instant>,
 }
 
 impl Open {
     fn enter(&mut self, stage: Stage) -> Stage {
-        self.marks.push(Instant::now());
         std::mem::replace(&mut self.stage, stage)
-    }
-
-    /// Until the read began, reading, and then for each level waiting and running.
-    fn stage_millis(&self) -> Vec<u128> {
-        self.marks.windows(2).map(|pair| (pair[1] - pair[0]).as_millis()).collect()
     }
 }
 
@@ -117,7 +108,7 @@ impl Pipeline {
         }
         let before = std::mem::replace(&mut self.dataflow, (work.catalog.version, work.built));
         let (new_catalog, alone) = (before.0 != self.dataflow.0, before != self.dataflow || work.build.is_some());
-        self.open.push_back(Open { work, new_catalog, alone, stage: Stage::Unfetched, marks: vec![Instant::now()] });
+        self.open.push_back(Open { work, new_catalog, alone, stage: Stage::Unfetched });
     }
 
     pub fn next_fetch(&mut self) -> Option<Fetch> {
@@ -165,9 +156,8 @@ impl Pipeline {
     }
 
     pub fn finish(&mut self, epoch: Epoch, late_rows: u64) {
-        let open = self.epoch(epoch);
-        open.enter(Stage::Finished { late_rows });
-        tracing::debug!(%epoch, stage_millis = ?open.stage_millis(), "finished");
+        self.epoch(epoch).enter(Stage::Finished { late_rows });
+        tracing::debug!(%epoch, "finished");
         while let Some(&Open { stage: Stage::Finished { late_rows }, .. }) = self.open.front() {
             self.open.pop_front();
             self.done = self.done.next();

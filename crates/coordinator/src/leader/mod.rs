@@ -216,8 +216,12 @@ impl Leader {
         for record in &entry.records {
             match record {
                 Record::Seal(seal) => {
+                    let _span = tracing::info_span!("seal", epoch = %seal.work.epoch).entered();
+                    tracing::debug!(inputs = seal.work.inputs.len(), "sealed");
                     for pool in self.pools.values_mut().filter(|pool| self.ledger.is_open(&pool.name)) {
-                        pool.admission.sealed(now, &self.ledger.pool(&pool.name).work(seal.work.epoch));
+                        let work = self.ledger.pool(&pool.name).work(seal.work.epoch);
+                        pool.admission.sealed(now, &work);
+                        pool.tracer.sealed(now, self.proposed, &work);
                     }
                     if seal.work.build.as_ref().is_some_and(|step| step.last) {
                         // So that whoever finds the new views ready can also learn what they cover.

@@ -56,6 +56,7 @@ impl Leader {
             pools,
             failing_views: self.failing_views(),
             view_costs: self.view_costs(),
+            slow_epochs: self.open_pools().flat_map(|pool| pool.tracer.slowest()).cloned().collect(),
         }
     }
 

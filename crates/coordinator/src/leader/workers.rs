@@ -8,6 +8,7 @@ use crate::Config;
 use crate::log::{PoolLedger, PoolRecord};
 use crate::seal::Admission;
 use crate::steer::{Shares, Steering, assignment};
+use crate::trace::Tracer;
 
 /// A pool that may fall behind is sent at most this many epochs beyond what it has computed. Checkpoints are taken at
 /// the newest epoch sent, so this also bounds what its workers must be able to undo while they catch up.
@@ -18,6 +19,7 @@ pub struct Pool {
     pub name: Name,
     pub admission: Admission,
     pub steering: Steering,
+    pub tracer: Tracer,
     /// The entry in flight starts a generation, so the present one gets no more epochs.
     changing_members: bool,
     /// The entry in flight lists a finished rebalance, which the status can't show yet.
@@ -35,6 +37,7 @@ impl Pool {
             admission.sealed(now.checked_sub(ledger.sealed().time.since(work.time)).unwrap_or(now), &work);
         }
         let mut pool = Pool {
+            tracer: Tracer::new(name.clone(), now),
             name,
             admission,
             steering: Steering::new(config, now, term, ledger),
@@ -60,6 +63,12 @@ impl Pool {
             }
             Report::Progress(progress) => roster.heard_from(now, peer).map(|known| known.advance(progress)).is_some(),
             Report::Heartbeat(vitals) => roster.heartbeat(now, peer, vitals),
+            Report::Timeline(epoch, spans) => {
+                let Some(known) = roster.heard_from(now, peer) else { return false };
+                self.tracer.timeline(now, &known.identity.name, epoch, spans);
+                true
+            }
+            Report::Loads(..) => true,
         }
     }
 
@@ -79,6 +88,8 @@ impl Pool {
             }
             PoolRecord::Members(_) => {
                 self.changing_members = false;
+                let changes = self.steering.catch_up.as_ref().map_or(&[][..], |catch_up| &catch_up.rebalances);
+                self.tracer.generation_began(now, changes);
                 self.start_generation(now, ledger);
             }
             PoolRecord::Rebalanced(_) => self.settling = false,
@@ -167,5 +178,10 @@ impl Pool {
         let stalled = self.steering.catch_up.is_some() || self.steering.is_handing_over();
         self.admission.short_of_memory = short_of_memory;
         self.admission.observe(now, computed, members.workers.len(), (!stalled).then_some(busiest.max(mean_just_now)));
+        if let Some((epoch, age)) = self.tracer.observe(now, computed, members.workers.len()) {
+            for worker in &members.workers {
+                self.steering.roster.order_member(worker, Order::Trace(epoch, age));
+            }
+        }
     }
 }

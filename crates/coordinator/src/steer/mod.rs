@@ -54,7 +54,7 @@ pub struct CatchUp {
     pub is_first: bool,
     epoch: Epoch,
     began: Instant,
-    rebalances: Vec<Rebalance>,
+    pub rebalances: Vec<Rebalance>,
 }
 
 pub struct Steering {

@@ -73,7 +73,9 @@ impl<'a> Run<'a> {
             let vertex = runs[0].0;
             records.clear();
             runs.iter().filter_map(|(_, run)| *run).try_for_each(|run| self.read_records(run, &mut records))?;
+            let began = Instant::now();
             self.timed(vertex, |run| run.receive(vertex, &mut records, state, history, &mut watermarks))?;
+            circuit.costs.attribution.charge_records(&records, began.elapsed());
         }
         while let Some(vertex) = self.flight.unflushed.pop_first() {
             self.timed(vertex, |run| run.flush(vertex))?;

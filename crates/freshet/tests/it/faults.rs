@@ -2,7 +2,7 @@
 
 use freshet_launch::Layout;
 
-use crate::support::{cluster, freshet, succeeds};
+use crate::support::{cluster, eventually, freshet, succeeds};
 
 fn check(workers: usize, faults: &str) -> std::process::Command {
     freshet(&format!(
@@ -38,6 +38,18 @@ fn a_worker_turns_slow_and_recovers() {
 #[test]
 fn relays_die_like_any_worker() {
     succeeds(check(9, "2s:kill:w5,6s:join,9s:pause:w1,13s:resume:w1").env("FRESHET_ROUTE", "grid2"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stall_names_the_worker_that_stood_still() {
+    let (_directory, mut cluster) = cluster(|layout| Layout { workers: 3, ..layout }).await;
+    let client = cluster.client();
+    client.sql("CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM t").await.unwrap();
+    cluster.pause("w2").unwrap();
+    client.sql("INSERT INTO t VALUES (1)").await.unwrap();
+    let mut command = freshet(&format!("slow-epochs --gateway {}", client.gateways()[0]));
+    let names_it = |report: String| report.contains("after the crash of w2").then_some(());
+    eventually("the pause is explained", || names_it(succeeds(&mut command)));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -10,19 +10,21 @@ import { workers } from "../parts/workers.js";
 import { viewLink } from "./views.js";
 
 const LIST_ROWS = 8;
+const SLOW_EPOCHS_SHOWN = 3;
 
 export function clusterPage() {
-  const [glance, map, causes, moves] = [history(), vnodeMap(), h("div.columns"), h("div")];
+  const [glance, map, causes, moves, stalls] = [history(), vnodeMap(), h("div.columns"), h("div"), h("div")];
   const crew = workers({ point: map.point });
 
   function draw() {
     [glance, map, crew].forEach((part) => part.draw());
     const names = new Map(cluster.catalog.views.map(({ id, name }) => [id, name]));
     patch(causes, delays(cluster.status, names), costs(names));
+    patch(stalls, slowEpochs(cluster.status));
     patch(moves, rebalances(cluster.status));
   }
 
-  const [left, right] = [h("div.stack", glance.element, causes, crew.element), h("div.stack", map.element, moves)];
+  const [left, right] = [h("div.stack", glance.element, causes, stalls, crew.element), h("div.stack", map.element, moves)];
   return { element: h("div.split", left, right), draw };
 }
 
@@ -50,6 +52,24 @@ function delays(status, names) {
       build && line("Building new views", bar(build.progress, percent(build.progress))),
     ),
   );
+}
+
+function slowEpochs({ slow_epochs }) {
+  const rows = ({ epoch, pool, rows, sealed_at, duration_ms, critical_path }) => [
+    h(
+      "tr",
+      h("td", h("b", `Epoch ${grouped(epoch)}`), ` in ${pool}, ${grouped(rows)} rows, at ${new Date(sealed_at / 1000).toLocaleTimeString()}`),
+      h("td.number", h("b", duration(duration_ms))),
+    ),
+    ...critical_path
+      .filter((step) => step.duration_ms >= duration_ms / 20)
+      .map((step) =>
+        h("tr", h("td", step.description), h("td.number.barred", bar(step.duration_ms / duration_ms, duration(step.duration_ms)))),
+      ),
+  ];
+  const slowest = slow_epochs.toSorted((a, b) => b.duration_ms - a.duration_ms).slice(0, SLOW_EPOCHS_SHOWN);
+  const body = slowest.length > 0 ? h("table", slowest.flatMap(rows)) : h("p.faint", "No epoch has been slow lately.");
+  return card("Slowest epochs", h("span.faint", "what each waited for, in the last 15 minutes"), body);
 }
 
 function costs(names) {
