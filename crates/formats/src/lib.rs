@@ -79,3 +79,25 @@ pub fn decode_each(
     target.finish();
     Ok(())
 }
+
+/// As [`decode`], for rows that have been split into values already. Each row has the text of every column, or `None`
+/// for NULL.
+pub fn decode_values<'v>(
+    rows: impl IntoIterator<Item = impl IntoIterator<Item = Option<&'v str>>>,
+    table: &Table,
+    operation: Operation,
+) -> Result<Vec<Vec<ArrayRef>>, RowError> {
+    let mut pieces = Vec::new();
+    let mut take = |piece| pieces.push(piece);
+    let mut target = Target::new(table, operation, &mut take)?;
+    for row in rows {
+        for (column, value) in row.into_iter().enumerate() {
+            if let Some(text) = value {
+                target.set(column, text)?;
+            }
+        }
+        target.end_row()?;
+    }
+    target.finish();
+    Ok(pieces)
+}

@@ -25,7 +25,7 @@ use crate::turns::Turn;
 use crate::{Error, Gateway, Kind, Result};
 
 /// An event time further ahead than this is taken for a mistake, which must not make all other rows late.
-const FUTURE_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
+pub(crate) const FUTURE_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
 /// While a batch is decoded it may allocate this many times its room, beside its body.
 pub(crate) const WORKING_FACTOR: usize = 2;
 const DAY_MICROS: i64 = 24 * 3600 * 1_000_000;
@@ -81,6 +81,10 @@ impl Destination {
         if self.operation == Operation::Delete && version.catalog.tables[&id].key.is_none() {
             let message = format!("\"{name}\" is append-only, so rows can't be deleted from it");
             return Err(Error::new(Kind::Invalid, "wrong_object_type", message).hint("Give the table a PRIMARY KEY."));
+        }
+        if version.catalog.followed(id).is_some() {
+            let message = format!("\"{name}\" follows a table of PostgreSQL, so it takes no other writes");
+            return Err(Error::new(Kind::Invalid, "wrong_object_type", message).hint("Write to the table there."));
         }
         Ok(id)
     }

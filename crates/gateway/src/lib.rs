@@ -7,11 +7,11 @@ mod access;
 mod error;
 mod http;
 mod ingest;
-mod kafka;
 mod limits;
 mod listener;
 mod metrics;
 mod pg;
+mod source;
 mod sql;
 mod status;
 mod tls;
@@ -124,7 +124,7 @@ pub struct Parts {
     cores: limits::Cores,
     turns: Arc<turns::Turns>,
     sql: sql::Limits,
-    kafka: kafka::Problems,
+    source_problems: source::Problems,
     /// Why there is no leader, if the store says.
     complaint: watch::Sender<Option<String>>,
     lags: metrics::Lags,
@@ -161,7 +161,7 @@ impl Gateway {
             turns: Arc::default(),
             sql: sql::Limits::new((cores / 2).max(1), options.statement_timeout, &memory),
             memory,
-            kafka: Default::default(),
+            source_problems: Default::default(),
             complaint: Default::default(),
             lags: Default::default(),
         };
@@ -175,7 +175,7 @@ impl Gateway {
             tasks.spawn(gateway.clone().watch_revocations());
             tasks.spawn(gateway.clone().sample_lag());
             tasks.spawn(gateway.clone().watch_complaints());
-            tasks.spawn(kafka::run(gateway, secrets));
+            tasks.spawn(source::run(gateway, secrets));
             tasks.join_all().await;
         })
     }

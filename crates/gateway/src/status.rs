@@ -55,7 +55,7 @@ impl Gateway {
             cluster.bottleneck =
                 Some(format!("gateway {}: batches come faster than it can read and store them", self.name));
         }
-        cluster.problems.extend(self.kafka.list());
+        cluster.problems.extend(self.source_problems.list());
         let trouble = self.uplink.store().trouble();
         cluster.problems.extend(trouble.map(|error| format!("gateway {} can't use the store: {error}", self.name)));
         Status {

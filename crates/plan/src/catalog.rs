@@ -7,14 +7,16 @@ use freshet_protocol::version::STORE_VERSION;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, Graph, KafkaSource, Plan, Token};
+use crate::{Column, Graph, Plan, PostgresDatabase, PostgresSource, TableSource, Token};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
     pub version: CatalogVersion,
     pub tables: BTreeMap<TableId, Table>,
     /// Of the tables that gateways feed by themselves.
-    pub sources: BTreeMap<TableId, KafkaSource>,
+    pub sources: BTreeMap<TableId, TableSource>,
+    /// Databases that no table follows any more. Each stays here until a gateway has dropped its replication slot.
+    pub unused_slots: Vec<PostgresDatabase>,
     pub views: BTreeMap<ViewId, View>,
     /// Materialized views that are gone, so that a subscriber who comes back is told. Only the latest are kept.
     pub dropped: Vec<Dropped>,
@@ -97,6 +99,14 @@ impl Catalog {
         let table = || self.tables.iter().find(|(_, table)| table.name == name).map(|(id, _)| Relation::Table(*id));
         let view = || self.views.iter().find(|(_, view)| view.name == name).map(|(id, _)| Relation::View(*id));
         table().or_else(view)
+    }
+
+    /// The table of PostgreSQL that a table follows. Such a table takes no other writes.
+    pub fn followed(&self, table: TableId) -> Option<&PostgresSource> {
+        match self.sources.get(&table)? {
+            TableSource::Postgres(source) => Some(source),
+            TableSource::Kafka(_) => None,
+        }
     }
 
     /// These views, and all that read them, directly or not.

@@ -1,16 +1,13 @@
 //! Tables that are fed from Kafka topics.
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use freshet_launch::{Cluster, Layout};
-use serde_json::{Value, json};
+use serde_json::json;
 use tokio::time::sleep;
 
 use crate::broker::{Broker, Mock, Producer, guard};
-use crate::support::cluster;
-
-/// It only keeps a failure from hanging.
-const WAIT_MAX: Duration = Duration::from_secs(90);
+use crate::support::{cluster, until_problem, until_rows};
 
 fn source(brokers: impl ToString) -> String {
     format!("kafka_brokers = '{}', kafka_topic = 'events'", brokers.to_string())
@@ -18,34 +15,6 @@ fn source(brokers: impl ToString) -> String {
 
 fn event(partition: i32, id: i64) -> (i32, String, Option<String>) {
     (partition, id.to_string(), Some(json!({ "id": id }).to_string()))
-}
-
-async fn until_rows(cluster: &Cluster, query: &str, expected: Value) {
-    let began = Instant::now();
-    loop {
-        let rows = cluster.client().sql(query).await.map(|answer| json!(answer.rows));
-        if rows.as_ref().is_ok_and(|rows| *rows == expected) {
-            return;
-        }
-        assert!(
-            began.elapsed() < WAIT_MAX,
-            "{query} gives {rows:?}, not {expected}: {:?}",
-            cluster.client().status().await.map(|status| status.problems)
-        );
-        sleep(Duration::from_millis(50)).await;
-    }
-}
-
-async fn until_problem(cluster: &Cluster, words: &[&str]) -> String {
-    let began = Instant::now();
-    loop {
-        let problems = cluster.client().status().await.map(|status| status.problems).unwrap_or_default();
-        if let Some(problem) = problems.iter().find(|problem| words.iter().all(|word| problem.contains(word))) {
-            return problem.clone();
-        }
-        assert!(began.elapsed() < WAIT_MAX, "no problem mentions {words:?}: {problems:?}");
-        sleep(Duration::from_millis(50)).await;
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

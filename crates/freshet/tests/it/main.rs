@@ -1,5 +1,6 @@
 //! The `freshet` binary from outside: real processes, real sockets and real stores.
 
+mod avro;
 mod bench;
 mod broker;
 mod clients;
@@ -11,5 +12,6 @@ mod kafka;
 mod operations;
 mod readme;
 mod refusals;
+mod replication;
 mod s3;
 mod support;

@@ -10,7 +10,12 @@ use std::{
 };
 
 use freshet_launch::{Cluster, Layout, Process, Spawner, free_address};
+use serde_json::{Value, json};
 use tempfile::TempDir;
+use tokio::time::sleep;
+
+/// It only keeps a failure from hanging.
+const WAIT_MAX: Duration = Duration::from_secs(90);
 
 pub const BINARY: &str = env!("CARGO_BIN_EXE_freshet");
 
@@ -83,7 +88,7 @@ pub fn eventually<T>(what: &str, mut probe: impl FnMut() -> Option<T>) -> T {
         if let Some(found) = probe() {
             return found;
         }
-        assert!(began.elapsed() < Duration::from_secs(90), "gave up waiting until {what}");
+        assert!(began.elapsed() < WAIT_MAX, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(50));
     }
 }
@@ -93,4 +98,34 @@ pub async fn cluster(adjust: impl FnOnce(Layout) -> Layout) -> (TempDir, Cluster
     let directory = tempfile::tempdir().unwrap();
     let cluster = Cluster::start(adjust(Layout::new(BINARY, directory.path()))).await.unwrap();
     (directory, cluster)
+}
+
+/// Waits until a query gives exactly these rows.
+pub async fn until_rows(cluster: &Cluster, query: &str, expected: Value) {
+    let began = Instant::now();
+    loop {
+        let rows = cluster.client().sql(query).await.map(|answer| json!(answer.rows));
+        if rows.as_ref().is_ok_and(|rows| *rows == expected) {
+            return;
+        }
+        assert!(
+            began.elapsed() < WAIT_MAX,
+            "{query} gives {rows:?}, not {expected}: {:?}",
+            cluster.client().status().await.map(|status| status.problems)
+        );
+        sleep(Duration::from_millis(50)).await;
+    }
+}
+
+/// Waits for a problem in the status that has all of these words, and returns it.
+pub async fn until_problem(cluster: &Cluster, words: &[&str]) -> String {
+    let began = Instant::now();
+    loop {
+        let problems = cluster.client().status().await.map(|status| status.problems).unwrap_or_default();
+        if let Some(problem) = problems.iter().find(|problem| words.iter().all(|word| problem.contains(word))) {
+            return problem.clone();
+        }
+        assert!(began.elapsed() < WAIT_MAX, "no problem mentions {words:?}: {problems:?}");
+        sleep(Duration::from_millis(50)).await;
+    }
 }

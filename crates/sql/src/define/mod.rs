@@ -1,11 +1,11 @@
 //! Applies DDL to a catalog. A view's `reads` always exist, so nothing is dropped from under its readers.
 
-mod kafka;
+mod source;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use freshet_plan::{Catalog, Column, Dropped, KafkaSource, Materialized, Relation, Table, View};
+use freshet_plan::{Catalog, Column, Dropped, KafkaSource, Materialized, Relation, Table, TableSource, View};
 use freshet_protocol::{TableId, ViewId};
 
 use crate::bind::{Binder, LATE_SUFFIX, Parameters, find_late_rows};
@@ -74,10 +74,13 @@ impl<'a> Definer<'a> {
             self.claim(&format!("{}{LATE_SUFFIX}", table.name))?;
         }
         let id = TableId(self.next_id());
-        if let Some(source) = kafka::source(&create.options, || TableId(self.next_id()))? {
-            let errors = KafkaSource::errors_table(&table.name);
-            self.claim(&errors.name)?;
-            self.add_table(source.errors, errors);
+        if let Some(source) = source::source(&create.options, &table, self.catalog, self.catalog.next_id)? {
+            self.next_id();
+            if let TableSource::Kafka(kafka) = &source {
+                let errors = KafkaSource::errors_table(&table.name);
+                self.claim(&errors.name)?;
+                self.add_table(kafka.errors, errors);
+            }
             self.catalog.sources.insert(id, source);
         }
         self.add_table(id, table);
@@ -142,6 +145,7 @@ impl<'a> Definer<'a> {
             }
         }
         for (&table, source) in &self.catalog.sources {
+            let TableSource::Kafka(source) = source else { continue };
             if doomed.contains(&Relation::Table(table)) {
                 doomed.insert(Relation::Table(source.errors));
             } else if doomed.contains(&Relation::Table(source.errors)) {
@@ -173,7 +177,12 @@ impl<'a> Definer<'a> {
         match relation {
             Relation::Table(id) => {
                 self.catalog.tables.remove(&id);
-                self.catalog.sources.remove(&id);
+                if let Some(TableSource::Postgres(source)) = self.catalog.sources.remove(&id) {
+                    let mut others = self.catalog.sources.keys().filter_map(|other| self.catalog.followed(*other));
+                    if others.all(|other| other.database.slot != source.database.slot) {
+                        self.catalog.unused_slots.push(source.database);
+                    }
+                }
             }
             Relation::View(id) => {
                 let View { created, materialized, .. } = self.catalog.views.remove(&id).expect("it has a name");

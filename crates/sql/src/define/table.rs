@@ -7,7 +7,7 @@ use freshet_scalar::{self as scalar, QUOTIENT};
 use sqlparser::ast::{self, BinaryOperator, ColumnOption, SqlOption, TableConstraint};
 
 use super::check_columns;
-use super::kafka::is_kafka_option;
+use super::source::is_source_option;
 use crate::bind::{data_type, literal};
 use crate::limits::{COLUMNS_MAX, too_complex};
 use crate::syntax::{CreateTable, identifier};
@@ -55,7 +55,7 @@ pub fn table(create: &CreateTable) -> Result<Table> {
     let retention = create
         .options
         .iter()
-        .filter(|option| !is_kafka_option(option))
+        .filter(|option| !is_source_option(option))
         .map(retention)
         .collect::<Result<Vec<_>>>()?
         .pop();
@@ -99,7 +99,9 @@ fn retention(option: &SqlOption) -> Result<Duration> {
         // Only its name is repeated, since its value might be a password.
         _ => Err(Condition::INVALID_PARAMETER
             .error(format!("unrecognized option {}", option.to_string().split(' ').next().unwrap_or_default()))
-            .hint("A table can have a retention, as in WITH (retention = '1 day'), or kafka_brokers and kafka_topic.")),
+            .hint(
+                "A table can have a retention, as in WITH (retention = '1 day'), a kafka_topic or a postgres_table.",
+            )),
     }
 }
 

@@ -5,36 +5,32 @@
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
-use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrow::array::{Array, ArrayRef};
-use freshet_delivery::Version;
-use freshet_plan::{KafkaSource, Value};
-use freshet_protocol::TableId;
 use freshet_protocol::gateway::Sequence;
 use freshet_protocol::work::Operation;
 use freshet_rows::Batch;
+use freshet_uplink::Upload;
 use futures::future::join_all;
-use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
+use super::Topic;
+use super::avro::unframe;
 use super::broker::{Broker, Stretch};
 use super::identity::TopicId;
-use super::records::{Run, runs};
-use super::{PRODUCER_PREFIX, secrets};
-use crate::{Destination, Error, Gateway, Kind, Result};
+use super::records::runs;
+use super::registry::Registry;
+use crate::Result;
+use crate::source::{Context, PRODUCER_PREFIX};
 
 /// How often the partitions that this gateway does not read are looked at. One whose position has not moved from one
 /// survey to the next is taken over.
-const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
+pub(super) const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long a finished survey may wait for a read that has nothing to read.
 const READ_WAIT_MAX: Duration = Duration::from_millis(100);
-/// The batches of one partition that await their verdicts. There is more than one only if it has deletes.
-const BATCHES_IN_FLIGHT_MAX: usize = 256;
 /// Beside the partitions' producers there is one of this name, whose position is the topic's id.
 const TOPIC: &str = "topic";
 
@@ -56,38 +52,30 @@ enum Advice {
 type Survey = Result<Vec<(i32, Result<Advice, String>)>, String>;
 
 pub(super) struct Feed {
-    gateway: Gateway,
-    /// Any that has the table will do, since a table never changes.
-    version: Arc<Version>,
-    table: TableId,
+    context: Context,
+    topic: Topic,
     broker: Broker,
+    registry: Option<Registry>,
     /// The id that the log holds.
     topic_id: OnceCell<u64>,
 }
 
 impl Feed {
-    /// Returns only if the client has to be made anew.
-    pub async fn run(gateway: Gateway, version: Arc<Version>, table: TableId, secrets: Option<PathBuf>) {
-        let (name, source) = (&version.catalog.tables[&table].name, &version.catalog.sources[&table]);
-        let report = |problems: Vec<String>| {
-            let describe = |problem| format!("table \"{name}\" can't read topic \"{}\": {problem}", source.topic);
-            gateway.kafka.set(table, problems.into_iter().map(describe).collect());
+    pub async fn new(context: Context, topic: Topic) -> Result<Feed, String> {
+        let mut settings: Vec<_> = topic.source.settings.clone().into_iter().collect();
+        for (setting, name) in &topic.source.secrets {
+            settings.push((setting.clone(), context.secret(name).await?));
+        }
+        let registry = match &topic.source.registry {
+            Some(registry) => Some(Registry::new(&context, registry).await?),
+            None => None,
         };
-        let settings = secrets::settings(source, secrets.as_deref()).await;
-        let problem = match settings.and_then(|settings| Broker::new(&source.topic, settings)) {
-            Ok(broker) => {
-                let (gateway, version) = (gateway.clone(), version.clone());
-                let feed = Arc::new(Feed { gateway, version, table, broker, topic_id: OnceCell::new() });
-                let Err(problem) = feed.follow(report).await;
-                problem
-            }
-            Err(problem) => problem,
-        };
-        report(vec![problem]);
-        sleep(SURVEY_INTERVAL).await;
+        let broker = Broker::new(&topic.source.topic, settings)?;
+        Ok(Feed { context, topic, broker, registry, topic_id: OnceCell::new() })
     }
 
-    async fn follow(self: Arc<Self>, report: impl Fn(Vec<String>)) -> Result<std::convert::Infallible, String> {
+    /// Returns only if the client has to be made anew.
+    pub async fn follow(self: Arc<Self>) -> Result<std::convert::Infallible, String> {
         let mut partitions = BTreeMap::<i32, Partition>::new();
         let start_survey = |partitions: &BTreeMap<_, _>, delay| {
             AbortOnDropHandle::new(tokio::spawn(self.clone().survey(partitions.clone(), delay)))
@@ -96,10 +84,15 @@ impl Feed {
         loop {
             if survey.is_finished() {
                 let advice = survey.await.map_err(|error| error.to_string())??;
-                report(self.heed(advice, &mut partitions)?);
+                let problems = self.heed(advice, &mut partitions)?;
+                self.context.report(problems.iter().map(|problem| self.topic.problem(problem)).collect());
                 survey = start_survey(&partitions, SURVEY_INTERVAL);
             }
             let read = self.broker.read(Instant::now() + READ_WAIT_MAX).await?;
+            if let Some(registry) = &self.registry {
+                let records = read.values().flat_map(|stretch| &stretch.records);
+                registry.load(records.filter_map(|record| Some(unframe(record.bytes()?)?.0)).collect()).await?;
+            }
             let deliveries = read.into_iter().filter_map(|(partition, stretch)| {
                 let &Partition::Ours(position) = partitions.get(&partition)? else { return None };
                 let delivered = (stretch.end > position).then(|| self.deliver(partition, position, stretch))?;
@@ -111,7 +104,7 @@ impl Feed {
             }
             for (partition, delivered) in join_all(deliveries).await {
                 let state = delivered.unwrap_or_else(|error| {
-                    tracing::info!(table = self.table.0, partition, %error, "reading again from the log's position");
+                    tracing::info!(table = self.topic.id.0, partition, %error, "reading again from the log's position");
                     Partition::Free
                 });
                 if !matches!(state, Partition::Ours(_)) {
@@ -163,10 +156,8 @@ impl Feed {
 
     /// Puts the id in the log unless one is there, and returns the one that is.
     async fn pin(&self, id: TopicId) -> Result<u64> {
-        match self.ingest(self.table, Operation::Insert, Some(self.sequence(TOPIC, 1, id.get())), Vec::new()).await {
-            Ok(_) | Err(Error { kind: Kind::OutOfSequence { .. }, .. }) => self.position(TOPIC).await,
-            Err(error) => Err(error),
-        }
+        self.context.seal(self.batch(TOPIC, 1, id.get())).await?;
+        self.position(TOPIC).await
     }
 
     async fn advise(&self, partition: i32, state: Partition) -> Result<Advice, String> {
@@ -185,64 +176,42 @@ impl Feed {
         }
     }
 
-    /// No batch starts at 0, so the refusal of one tells where the next must.
     async fn position(&self, partition: impl Display) -> Result<u64> {
-        match self.ingest(self.table, Operation::Insert, Some(self.sequence(partition, 0, 0)), Vec::new()).await {
-            Err(Error { kind: Kind::OutOfSequence { expected }, .. }) => Ok(expected - 1),
-            other => Err(other.expect_err("the batch was out of sequence")),
-        }
+        self.context.position(&self.producer(partition)).await
     }
 
-    fn sequence(&self, partition: impl Display, first: u64, last: u64) -> Sequence {
-        Sequence { producer: format!("{PRODUCER_PREFIX}{}:{partition}", self.table.0).into(), first, last }
+    fn producer(&self, partition: impl Display) -> Arc<str> {
+        format!("{PRODUCER_PREFIX}kafka:{}:{partition}", self.topic.id.0).into()
     }
 
-    /// Returns what the partition is afterwards.
-    async fn deliver(&self, partition: i32, mut position: u64, Stretch { records, end }: Stretch) -> Result<Partition> {
-        let (version, table) = (self.version.clone(), self.table);
-        let decode = move || Ok(runs(&version.catalog.tables[&table], partition, &records));
-        let (mut runs, errors) = self.gateway.cores.run(decode).await?;
+    /// One without writes.
+    fn batch(&self, partition: impl Display, first: u64, last: u64) -> Upload {
+        let mut upload = Upload::default();
+        upload.batch.sequence = Some(Sequence { producer: self.producer(partition), first, last });
+        upload
+    }
+
+    /// Seals the stretch's rows and its bad records in one batch. Returns what the partition is afterwards.
+    async fn deliver(self: &Arc<Self>, partition: i32, position: u64, stretch: Stretch) -> Result<Partition> {
         // Markers count as read, or they would look like lost records once the broker has dropped them.
-        let last = runs.pop().unwrap_or(Run { operation: Operation::Insert, slices: Vec::new(), end });
-        runs.push(Run { end, ..last });
-        // First, so that no crash can pass over a bad record without a trace.
-        self.keep_errors(errors).await?;
-        let batches = runs.into_iter().map(|Run { operation, slices, end }| {
-            let sequence = self.sequence(partition, std::mem::replace(&mut position, end) + 1, end);
-            self.ingest(table, operation, Some(sequence), slices)
-        });
-        let verdicts = stream::iter(batches.collect::<Vec<_>>()).buffered(BATCHES_IN_FLIGHT_MAX);
-        match verdicts.try_all(std::future::ready).await {
-            Ok(true) => Ok(Partition::Ours(position)),
-            Ok(false) | Err(Error { kind: Kind::OutOfSequence { .. }, .. }) => Ok(Partition::Theirs(None)),
-            Err(error) => Err(error),
-        }
-    }
-
-    async fn keep_errors(&self, rows: Vec<Vec<Value>>) -> Result<()> {
-        if rows.is_empty() {
-            return Ok(());
-        }
-        let KafkaSource { errors, .. } = self.version.catalog.sources[&self.table];
-        let types: Vec<_> = self.version.catalog.tables[&errors].columns.iter().map(|column| column.ty).collect();
-        let batch = Batch::from_values(&types, &rows.into_iter().map(|row| (row, 1)).collect::<Vec<_>>());
-        self.ingest(errors, Operation::Insert, None, vec![batch.columns]).await.map(drop)
-    }
-
-    /// Returns whether the batch was applied, and not found to have been already.
-    async fn ingest(
-        &self,
-        table: TableId,
-        operation: Operation,
-        sequence: Option<Sequence>,
-        slices: Vec<Vec<ArrayRef>>,
-    ) -> Result<bool> {
-        let destination = Destination { table: self.version.catalog.tables[&table].name.clone(), operation, sequence };
-        let bytes = slices.iter().flatten().filter_map(|column| column.to_data().get_slice_memory_size().ok()).sum();
-        let admission = self.gateway.admit(destination, PRODUCER_PREFIX, bytes).await?;
-        if admission.table().0 != table {
-            return Err(Error::unavailable("the table has been replaced"));
-        }
-        Ok(!admission.ingest_with(|_| Ok(slices)).await?.duplicate)
+        let (feed, Stretch { records, end }) = (self.clone(), stretch);
+        let schemas = self.registry.as_ref().map(|registry| registry.schemas.clone()).unwrap_or_default();
+        let schemas = schemas.read_owned().await;
+        let pack = move || {
+            let (context, Topic { source, id, table, errors }) = (&feed.context, &feed.topic);
+            let (runs, refused) = runs((table, source), &schemas, partition, &records);
+            let mut upload = feed.batch(partition, position + 1, end);
+            for (operation, columns) in runs {
+                upload.writes.push(context.pack(*id, table, operation, vec![columns]));
+            }
+            if !refused.is_empty() {
+                let types: Vec<_> = errors.columns.iter().map(|column| column.ty).collect();
+                let rows = Batch::from_values(&types, &refused.into_iter().map(|row| (row, 1)).collect::<Vec<_>>());
+                upload.writes.push(context.pack(source.errors, errors, Operation::Insert, vec![rows.columns]));
+            }
+            Ok(upload)
+        };
+        let is_sealed = self.context.seal(self.context.gateway.cores.run(pack).await?).await?;
+        Ok(if is_sealed { Partition::Ours(end) } else { Partition::Theirs(None) })
     }
 }

@@ -1,0 +1,110 @@
+//! Topics of Avro, written by Confluent's own client, and of Debezium's events.
+
+use std::process::Command;
+use std::time::Duration;
+
+use freshet_launch::{Cluster, Layout, Process, free_address};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::time::sleep;
+
+use crate::broker::{Broker, Producer};
+use crate::support::{cluster, eventually, in_repository, spawn, until_rows};
+
+/// A cluster whose table `events` has been fed from `avro_producer.py`, while a gateway and then all nodes were killed.
+struct Fed {
+    cluster: Cluster,
+    /// What the script says that a keyed table must hold.
+    expected: Value,
+    _parts: (Broker, Process, TempDir),
+}
+
+async fn feed_through_crashes(mode: &str, ddl: &str) -> Fed {
+    let (broker, registry) = (Broker::start(None), free_address().unwrap());
+    broker.create_topic(4);
+    let (directory, mut cluster) = cluster(|layout| Layout { gateways: 2, ..layout }).await;
+    let source = format!("kafka_brokers = '{}', kafka_topic = 'events'", broker.address);
+    let options = format!("{source}, format = 'avro', schema_registry = 'http://{registry}'");
+    cluster.client().sql(&ddl.replace("OPTIONS", &options)).await.unwrap();
+
+    let (mut script, file) = (Command::new("python3"), directory.path().join("expected"));
+    script.arg(in_repository("crates/freshet/tests/it/scripts/avro_producer.py"));
+    script.args([&broker.address.to_string(), &registry.port().to_string(), mode]).arg(&file);
+    let mut script = spawn(script);
+    until_rows(&cluster, "SELECT count(*) FROM events_errors", json!([[4]])).await;
+    cluster.kill("g1").unwrap();
+    sleep(Duration::from_secs(1)).await;
+    for name in cluster.kill_all().into_iter().chain(["g1".to_owned()]) {
+        cluster.restart(&name).unwrap();
+    }
+    let expected = eventually("all records are written", || {
+        assert_eq!(script.exit_status(), None);
+        std::fs::read_to_string(&file).ok()
+    });
+    Fed { cluster, expected: expected.parse().unwrap(), _parts: (broker, script, directory) }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn avro_arrives_once_through_crashes_and_a_change_of_schema() {
+    let ddl = "CREATE TABLE events (id BIGINT, price NUMERIC(9, 2), at TIMESTAMPTZ, day DATE, kind TEXT, note TEXT) WITH (OPTIONS);
+        CREATE MATERIALIZED VIEW total AS SELECT count(*) AS n, count(DISTINCT id) AS ids, count(note) AS notes FROM events
+        WHERE price = -0.05 AND at = '2024-02-03 04:05:06.007Z' AND day = '1969-12-31' AND kind = 'out'";
+    let Fed { cluster, .. } = &feed_through_crashes("rows", ddl).await;
+    until_rows(cluster, "SELECT * FROM total", json!([[12_000, 12_000, 6_000]])).await;
+    let errors = json!([
+        ["it does not start with a schema's id"],
+        ["the registry has no schema 99"],
+        ["it is not valid Avro"],
+        ["it is not valid Avro"]
+    ]);
+    until_rows(cluster, r#"SELECT split_part(error, ':', 1) FROM events_errors ORDER BY "offset""#, errors).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn debezium_in_avro_arrives_once_through_crashes() {
+    let ddl = "CREATE TABLE events (id BIGINT PRIMARY KEY, n INT, body TEXT NOT NULL, at TIMESTAMP)
+        WITH (OPTIONS, envelope = 'debezium')";
+    let Fed { cluster, expected, .. } = &feed_through_crashes("debezium", ddl).await;
+    let query = "SELECT id, n, body FROM events WHERE at = '1970-01-01 00:00:00.0015' ORDER BY id";
+    until_rows(cluster, query, expected.clone()).await;
+    until_rows(cluster, "SELECT count(*) FROM events_errors", json!([[4]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn debezium_in_json_is_read_with_and_without_its_schema() {
+    let broker = Broker::start(None);
+    broker.create_topic(1);
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    let table = "CREATE TABLE events (id INT PRIMARY KEY, price NUMERIC(9, 2), day DATE, at TIMESTAMP, bytes BYTEA)";
+    let options = format!("kafka_brokers = '{}', kafka_topic = 'events', envelope = 'debezium'", broker.address);
+    cluster.client().sql(&format!("{table} WITH ({options})")).await.unwrap();
+
+    let schema = json!({"type": "struct", "fields": [{"field": "after", "type": "struct", "fields": [
+        {"field": "price", "type": "bytes", "name": "org.apache.kafka.connect.data.Decimal", "parameters": {"scale": "2"}},
+        {"field": "at", "type": "int64", "name": "io.debezium.time.Timestamp"},
+    ]}]});
+    let row =
+        |id: i32, price: Value, at: i64| json!({"id": id, "price": price, "day": 19_756, "at": at, "bytes": "AP8="});
+    let events = [
+        (1, Some(json!({"schema": schema, "payload": {"op": "r", "after": row(1, json!("+y4="), 1_706_933_106_007)}}))),
+        (2, Some(json!({"op": "c", "after": row(2, json!("-12.34"), 1_706_933_106_007_000)}))),
+        (3, Some(json!({"op": "c", "after": row(3, json!({"scale": 2, "value": "+y4="}), 1_706_933_106_007)}))),
+        (4, Some(json!({"op": "c", "after": {"id": 4}}))),
+        (4, Some(json!({"op": "d", "before": {"id": 4, "price": "no matter"}, "after": null}))),
+        (5, Some(json!({"op": "c", "after": {"id": 5}}))),
+        (5, None),
+        (6, Some(json!({"id": 6}))),
+        (7, Some(json!({"op": "t"}))),
+    ];
+    let record =
+        |(id, event): (i32, Option<Value>)| (0, json!({ "id": id }).to_string(), event.map(|event| event.to_string()));
+    Producer::new(broker.address, &[]).send(events.map(record)).await;
+    until_rows(&cluster, r#"SELECT "offset" FROM events_errors ORDER BY 1"#, json!([[7], [8]])).await;
+    let same = "price = -12.34 AND day = '2024-02-03' AND at = '2024-02-03 04:05:06.007' AND bytes = '\\x00ff'";
+    until_rows(
+        &cluster,
+        &format!("SELECT id, {same} FROM events ORDER BY id"),
+        json!([[1, true], [2, true], [3, true]]),
+    )
+    .await;
+}

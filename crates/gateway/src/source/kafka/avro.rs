@@ -1,0 +1,183 @@
+//! Avro in Confluent's framing: a zero, a schema's id in four bytes, and a datum.
+//!
+//! A datum is read with the schema that wrote it, and written out as JSON with every value in the form that Freshet
+//! reads. So fields meet columns by name, and schemas may evolve freely.
+
+use std::collections::BTreeMap;
+use std::io::Write as _;
+
+use apache_avro::Schema;
+use apache_avro::reader::datum::GenericDatumReader;
+use apache_avro::schema::{NamesRef, ResolvedSchema};
+use apache_avro::types::Value as Avro;
+use freshet_formats::write_value;
+use freshet_plan::{Type, Value};
+use num_bigint::BigInt;
+
+use super::debezium::Hints;
+
+/// No string or list of one record is larger. The library allocates what a record declares, before it reads it.
+const ALLOCATION_BYTES_MAX: usize = 64 * 1024 * 1024;
+/// PostgreSQL's limit. A greater one would only be a way to make a number take memory.
+const SCALE_MAX: usize = 16_383;
+
+/// The id of a record's schema, and its datum.
+pub(super) fn unframe(bytes: &[u8]) -> Option<(u32, &[u8])> {
+    let (id, datum) = bytes.strip_prefix(&[0])?.split_first_chunk()?;
+    Some((u32::from_be_bytes(*id), datum))
+}
+
+/// A schema from the registry.
+pub(super) struct WriterSchema {
+    /// Those that it refers to, each after those that it refers to in turn, and last itself.
+    parts: Vec<Schema>,
+    hints: Hints,
+}
+
+/// By id, or why records with that id can't be read.
+pub(super) type Schemas = BTreeMap<u32, Result<WriterSchema, String>>;
+
+impl WriterSchema {
+    pub fn parse(text: &str, references: &[String]) -> Result<WriterSchema, String> {
+        apache_avro::util::max_allocation_bytes(ALLOCATION_BYTES_MAX);
+        let (root, mut parts) = Schema::parse_str_with_list(text, references).map_err(|error| error.to_string())?;
+        parts.push(root);
+        Ok(WriterSchema { parts, hints: Hints::of_avro(text) })
+    }
+}
+
+/// Reads the datums of one schema.
+pub(super) struct Reader<'a> {
+    root: &'a Schema,
+    resolved: ResolvedSchema<'a>,
+    datums: GenericDatumReader<'a>,
+    pub hints: &'a Hints,
+}
+
+impl<'a> Reader<'a> {
+    pub fn new(schema: &'a WriterSchema) -> Result<Reader<'a>, String> {
+        let root = schema.parts.last().expect("a schema is its own last part");
+        let resolve =
+            || ResolvedSchema::new_with_schemata(schema.parts.iter().collect()).map_err(|why| why.to_string());
+        let datums = GenericDatumReader::builder(root).resolved_writer_schemata(resolve()?).build();
+        Ok(Reader { root, resolved: resolve()?, datums: datums.map_err(|why| why.to_string())?, hints: &schema.hints })
+    }
+
+    pub fn to_json(&self, mut datum: &[u8]) -> Result<Vec<u8>, String> {
+        let value = self.datums.read_value(&mut datum).map_err(|error| format!("it is not valid Avro: {error}"))?;
+        if !datum.is_empty() {
+            return Err("it is not valid Avro: there are bytes after its end".to_owned());
+        }
+        let mut writer = Writer { names: self.resolved.get_names(), out: Vec::new() };
+        writer.value(value, self.root)?;
+        Ok(writer.out)
+    }
+}
+
+struct Writer<'a> {
+    names: &'a NamesRef<'a>,
+    out: Vec<u8>,
+}
+
+impl<'a> Writer<'a> {
+    /// The schema is walked beside the value, because only it has a decimal's scale.
+    fn value(&mut self, value: Avro, schema: &'a Schema) -> Result<(), String> {
+        match (value, schema) {
+            (value, Schema::Ref { name }) => {
+                self.value(value, self.names.get(name).ok_or_else(|| format!("the type {name} is not defined"))?)?;
+            }
+            (Avro::Union(branch, value), Schema::Union(union)) => {
+                self.value(*value, &union.variants()[branch as usize])?
+            }
+            (Avro::Record(values), Schema::Record(record)) => {
+                self.object(values.into_iter().zip(record.fields.iter().map(|field| &field.schema)))?;
+            }
+            (Avro::Map(values), Schema::Map(map)) => {
+                self.object(BTreeMap::from_iter(values).into_iter().map(|entry| (entry, &*map.types)))?;
+            }
+            (Avro::Array(values), Schema::Array(array)) => {
+                self.out.push(b'[');
+                for (index, value) in values.into_iter().enumerate() {
+                    self.out.extend((index > 0).then_some(b','));
+                    self.value(value, &array.items)?;
+                }
+                self.out.push(b']');
+            }
+            (Avro::Decimal(units), Schema::Decimal(decimal)) => {
+                let units = Vec::try_from(units).map_err(|error| error.to_string())?;
+                self.out.extend(decimal_text(&units, decimal.scale)?.bytes());
+            }
+            (Avro::BigDecimal(number), _) => write!(self.out, "{number}").expect("a vector can grow"),
+            (value, _) => {
+                let (value, ty) = scalar(value)?;
+                write_value(&value, ty, &mut self.out);
+            }
+        }
+        Ok(())
+    }
+
+    fn object(&mut self, fields: impl Iterator<Item = ((String, Avro), &'a Schema)>) -> Result<(), String> {
+        self.out.push(b'{');
+        for (index, ((name, value), schema)) in fields.enumerate() {
+            self.out.extend((index > 0).then_some(b','));
+            serde_json::to_writer(&mut self.out, &name).expect("a vector can grow");
+            self.out.push(b':');
+            self.value(value, schema)?;
+        }
+        self.out.push(b'}');
+        Ok(())
+    }
+}
+
+fn scalar(value: Avro) -> Result<(Value, Type), String> {
+    Ok(match value {
+        Avro::Null => (Value::Null, Type::Text),
+        Avro::Boolean(value) => (Value::Bool(value), Type::Bool),
+        Avro::Int(value) => (Value::Int(value.into()), Type::Int8),
+        Avro::Long(value) => (Value::Int(value), Type::Int8),
+        Avro::Float(value) => (Value::Float(f64::from(value).to_bits()), Type::Float4),
+        Avro::Double(value) => (Value::Float(value.to_bits()), Type::Float8),
+        Avro::Bytes(bytes) | Avro::Fixed(_, bytes) => (Value::Bytes(bytes), Type::Bytea),
+        Avro::String(text) | Avro::Enum(_, text) => (Value::Text(text), Type::Text),
+        Avro::Uuid(id) => (Value::Bytes(id.as_bytes().to_vec()), Type::Uuid),
+        Avro::Date(days) => temporal(days.into(), Type::Date)?,
+        Avro::TimeMillis(millis) => temporal(i64::from(millis) * 1000, Type::Time)?,
+        Avro::TimeMicros(micros) => temporal(micros, Type::Time)?,
+        Avro::TimestampMillis(millis) => temporal(millis.saturating_mul(1000), Type::TimestampTz)?,
+        Avro::TimestampMicros(micros) => temporal(micros, Type::TimestampTz)?,
+        Avro::TimestampNanos(nanos) => temporal(nanos.div_euclid(1000), Type::TimestampTz)?,
+        Avro::LocalTimestampMillis(millis) => temporal(millis.saturating_mul(1000), Type::Timestamp)?,
+        Avro::LocalTimestampMicros(micros) => temporal(micros, Type::Timestamp)?,
+        Avro::LocalTimestampNanos(nanos) => temporal(nanos.div_euclid(1000), Type::Timestamp)?,
+        Avro::Duration(span) => {
+            let (months, days, millis) = (u32::from(span.months()), u32::from(span.days()), u32::from(span.millis()));
+            (Value::Text(format!("{months} months {days} days {millis} milliseconds")), Type::Text)
+        }
+        _ => return Err("a value does not match its schema".to_owned()),
+    })
+}
+
+/// A date by its days, or a time or timestamp by its microseconds, if the type has such a value.
+pub(super) fn temporal(count: i64, ty: Type) -> Result<(Value, Type), String> {
+    use freshet_scalar::calendar;
+    let is_in_range = match ty {
+        Type::Date => calendar::date(count).is_ok(),
+        Type::Time => (0..=calendar::DAY).contains(&count),
+        _ => calendar::timestamp(count).is_ok(),
+    };
+    if is_in_range { Ok((Value::Int(count), ty)) } else { Err("a date or time is out of range".to_owned()) }
+}
+
+/// A big-endian integer in two's complement, with the point `scale` digits from the right.
+pub(super) fn decimal_text(units: &[u8], scale: usize) -> Result<String, String> {
+    let units = BigInt::from_signed_bytes_be(units);
+    // Ten bits hold three digits.
+    if scale > SCALE_MAX || units.bits() > SCALE_MAX as u64 * 10 / 3 {
+        return Err("a decimal has too many digits".to_owned());
+    }
+    let mut digits = format!("{:0>width$}", units.magnitude().to_string(), width = scale + 1);
+    if scale > 0 {
+        digits.insert(digits.len() - scale, '.');
+    }
+    Ok(if units < BigInt::ZERO { format!("-{digits}") } else { digits })
+}

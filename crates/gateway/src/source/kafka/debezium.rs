@@ -1,0 +1,204 @@
+//! Debezium's change events: `{"op": "u", "before": {..}, "after": {..}}`, bare or inside Kafka Connect's
+//! `{"schema": .., "payload": ..}`.
+//!
+//! Debezium writes dates, times, decimals and bytes in forms of its own. They are told by the column's type, and their
+//! units by the schema if there is one.
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use freshet_formats::write_value;
+use freshet_plan::{Table, Type, Value};
+use freshet_protocol::work::Operation;
+use serde::Deserialize;
+use serde_json::Value as Json;
+use serde_json::value::RawValue;
+
+use super::avro::{decimal_text, temporal};
+
+/// Stands for a large value that an update did not change.
+const UNAVAILABLE: &str = "__debezium_unavailable_value";
+/// Without a schema, a timestamp below this is taken for milliseconds (up to the year 5138) and any other for
+/// microseconds (from March 1973).
+const MILLISECONDS_MAX: u64 = 100_000_000_000_000;
+
+type Fields<'a> = BTreeMap<Cow<'a, str>, &'a RawValue>;
+
+/// What a schema says of the fields of a row, by their names.
+#[derive(Default)]
+pub(super) struct Hints(BTreeMap<String, Hint>);
+
+#[derive(Default)]
+struct Hint {
+    /// Kafka Connect's name for the type, such as `io.debezium.time.MicroTimestamp`.
+    name: String,
+    /// Of a decimal that is written as bytes.
+    scale: Option<usize>,
+}
+
+impl Hints {
+    /// From the Avro schema of an event or a key. The library drops what is needed, so this reads its text.
+    pub fn of_avro(text: &str) -> Hints {
+        /// The type itself, or the branch of a union that has more than a name.
+        fn described(ty: &Json) -> &Json {
+            ty.as_array().and_then(|branches| branches.iter().find(|branch| branch.is_object())).unwrap_or(ty)
+        }
+        let schema: Json = serde_json::from_str(text).unwrap_or_default();
+        let rows = fields_of(&schema).filter(|field| field["name"] == "before" || field["name"] == "after");
+        let row = rows.map(|field| described(&field["type"])).find(|ty| ty.is_object()).unwrap_or(&schema);
+        let hint = |field: &Json| {
+            let name = described(&field["type"])["connect.name"].as_str()?.to_owned();
+            Some((field["name"].as_str()?.to_owned(), Hint { name, scale: None }))
+        };
+        Hints(fields_of(row).filter_map(hint).collect())
+    }
+
+    /// From Kafka Connect's schema of an event or a key.
+    fn of_connect(schema: &Json) -> Hints {
+        let row = fields_of(schema).find(|field| field["field"] == "after").unwrap_or(schema);
+        let hint = |field: &Json| {
+            let scale = field["parameters"]["scale"].as_str().and_then(|scale| scale.parse().ok());
+            Some((field["field"].as_str()?.to_owned(), Hint { name: field["name"].as_str()?.to_owned(), scale }))
+        };
+        Hints(fields_of(row).filter_map(hint).collect())
+    }
+}
+
+fn fields_of(schema: &Json) -> impl Iterator<Item = &Json> {
+    schema["fields"].as_array().into_iter().flatten()
+}
+
+/// Reads the events or keys of one partition.
+#[derive(Default)]
+pub(super) struct Reader {
+    /// The last of Kafka Connect's schemas. Every record repeats it.
+    connect: (String, Hints),
+}
+
+impl Reader {
+    /// What an event does, and its row as a JSON object that Freshet reads. `hints` are those of an Avro schema.
+    pub fn event(&mut self, json: &[u8], hints: Option<&Hints>, table: &Table) -> Result<(Operation, Vec<u8>), String> {
+        let none = Hints::default();
+        let (event, connect) = self.payload(json)?;
+        let hints = hints.or(connect).unwrap_or(&none);
+        let part = |name: &str| {
+            let fields = event.get(name).and_then(|part| serde_json::from_str::<Fields>(part.get()).ok());
+            fields.ok_or_else(|| format!("the event has no row in \"{name}\""))
+        };
+        match event.get("op").map(|op| op.get()) {
+            Some(r#""d""#) => Ok((Operation::Delete, row(&part("before")?, hints, table, true)?.0)),
+            Some(op @ (r#""c""# | r#""r""# | r#""u""#)) => match row(&part("after")?, hints, table, false)? {
+                (row, 0) => Ok((Operation::Insert, row)),
+                (row, kept) if op == r#""u""# => Ok((Operation::Update { kept }, row)),
+                _ => Err("a new row lacks a large value; set the table's REPLICA IDENTITY to FULL".to_owned()),
+            },
+            Some(other) => Err(format!("an event whose op is {other} can't be applied")),
+            None => Err("it is not one of Debezium's events, since it has no \"op\"".to_owned()),
+        }
+    }
+
+    /// The key of a record without a value, as a JSON object that Freshet reads.
+    pub fn key(&mut self, json: &[u8], hints: Option<&Hints>, table: &Table) -> Result<Vec<u8>, String> {
+        let (key, connect) = self.payload(json)?;
+        Ok(row(&key, hints.or(connect).unwrap_or(&Hints::default()), table, true)?.0)
+    }
+
+    fn payload<'a>(&mut self, json: &'a [u8]) -> Result<(Fields<'a>, Option<&Hints>), String> {
+        let object = |json| serde_json::from_slice::<Fields>(json).map_err(|_| "it is not a JSON object".to_owned());
+        let outer = object(json)?;
+        let (2, Some(schema), Some(payload)) = (outer.len(), outer.get("schema"), outer.get("payload")) else {
+            return Ok((outer, None));
+        };
+        if self.connect.0 != schema.get() {
+            let parsed = serde_json::from_str(schema.get()).unwrap_or_default();
+            self.connect = (schema.get().to_owned(), Hints::of_connect(&parsed));
+        }
+        Ok((object(payload.get().as_bytes())?, Some(&self.connect.1)))
+    }
+}
+
+/// Also returns the bits of the columns whose values are unavailable, which it leaves out.
+fn row(fields: &Fields, hints: &Hints, table: &Table, only_key: bool) -> Result<(Vec<u8>, u64), String> {
+    let (mut out, mut kept) = (vec![b'{'], 0);
+    for (index, column) in table.columns.iter().enumerate() {
+        let is_key = table.key.as_ref().is_some_and(|key| key.contains(&index));
+        let Some(json) = fields.get(&*column.name).map(|value| value.get()).filter(|_| is_key || !only_key) else {
+            continue;
+        };
+        let in_column = |why| format!("column \"{}\": {why}", column.name);
+        let converted =
+            convert(json, column.ty, hints.0.get(&column.name).unwrap_or(&Hint::default())).map_err(in_column)?;
+        let is_unavailable = match &converted {
+            Some((Value::Bytes(bytes), _)) => bytes == UNAVAILABLE.as_bytes(),
+            _ => json.trim_matches(['"', '[', ']']) == UNAVAILABLE,
+        };
+        if is_unavailable {
+            if is_key || index >= 64 {
+                return Err(in_column("its value is unavailable; set the table's REPLICA IDENTITY to FULL".to_owned()));
+            }
+            kept |= 1 << index;
+            continue;
+        }
+        out.extend((out.len() > 1).then_some(b','));
+        serde_json::to_writer(&mut out, &column.name).expect("a vector can grow");
+        out.push(b':');
+        match converted {
+            Some((value, ty)) => write_value(&value, ty, &mut out),
+            None => out.extend(json.bytes()),
+        }
+    }
+    out.push(b'}');
+    Ok((out, kept))
+}
+
+/// `None` if Freshet reads the JSON as it is.
+fn convert(json: &str, ty: Type, hint: &Hint) -> Result<Option<(Value, Type)>, String> {
+    #[derive(Deserialize)]
+    struct VariableScale {
+        scale: usize,
+        value: String,
+    }
+    let decimal = |text: &str, scale| {
+        let text = decimal_text(&bytes(text)?, scale)?;
+        Ok(Some((Value::Text(text), Type::Text)))
+    };
+    let string = || serde_json::from_str::<String>(json).ok();
+    if let (Some(scale), Some(text)) = (hint.scale, hint.scale.and_then(|_| string())) {
+        return decimal(&text, scale);
+    }
+    match (ty, json.parse::<i64>()) {
+        (Type::Date, Ok(days)) => temporal(days, ty).map(Some),
+        (Type::Time | Type::Timestamp | Type::TimestampTz, Ok(count)) => {
+            temporal(micros(count, ty, hint), ty).map(Some)
+        }
+        (Type::Interval, Ok(micros)) => Ok(Some((Value::Interval { months: 0, days: 0, micros }, ty))),
+        (Type::Bytea, _) => string().map(|text| Ok((Value::Bytes(bytes(&text)?), ty))).transpose(),
+        (Type::Numeric { .. } | Type::Float4 | Type::Float8, _) if json.starts_with('{') => {
+            let VariableScale { scale, value } = serde_json::from_str(json).map_err(|_| "it is not a number")?;
+            decimal(&value, scale)
+        }
+        _ => Ok(None),
+    }
+}
+
+fn micros(count: i64, ty: Type, hint: &Hint) -> i64 {
+    match hint.name.rsplit('.').next().unwrap_or_default() {
+        "Date" => count.saturating_mul(freshet_scalar::calendar::DAY),
+        "Time" | "Timestamp" => count.saturating_mul(1000),
+        "MicroTime" | "MicroTimestamp" => count,
+        "NanoTime" | "NanoTimestamp" => count.div_euclid(1000),
+        _ if ty != Type::Time && count.unsigned_abs() < MILLISECONDS_MAX => count * 1000,
+        _ => count,
+    }
+}
+
+/// Kafka Connect's JSON has them in base 64. From Avro they come in hexadecimal.
+fn bytes(text: &str) -> Result<Vec<u8>, String> {
+    if text.starts_with("\\x") {
+        freshet_scalar::text::bytea(text).map_err(|error| error.to_string())
+    } else {
+        BASE64_STANDARD.decode(text).map_err(|_| "it is not base 64".to_owned())
+    }
+}

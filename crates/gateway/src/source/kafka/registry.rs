@@ -1,0 +1,120 @@
+//! Fetches schemas from a Confluent schema registry. An id never changes its meaning, so each is fetched once.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_plan::SchemaRegistry;
+use reqwest::StatusCode;
+use serde::Deserialize;
+use tokio::sync::RwLock;
+
+use super::avro::{Schemas, WriterSchema};
+use crate::source::Context;
+
+const ANSWER_WAIT_MAX: Duration = Duration::from_secs(10);
+/// The registry's own code for an id that it does not have.
+const SCHEMA_NOT_FOUND: u32 = 40_403;
+/// The schemas that one may refer to, directly or not.
+const REFERENCES_MAX: usize = 256;
+
+pub(super) struct Registry {
+    url: String,
+    login: Option<(String, String)>,
+    client: reqwest::Client,
+    pub schemas: Arc<RwLock<Schemas>>,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "camelCase")]
+struct Answer {
+    schema: String,
+    /// Absent for Avro.
+    schema_type: Option<String>,
+    references: Option<Vec<Reference>>,
+    #[serde(rename = "error_code")]
+    error_code: u32,
+}
+
+#[derive(Clone, Deserialize, PartialEq, Eq, PartialOrd, Ord)]
+struct Reference {
+    subject: String,
+    version: i64,
+}
+
+impl Registry {
+    pub async fn new(context: &Context, registry: &SchemaRegistry) -> Result<Registry, String> {
+        let login = match &registry.login {
+            Some((user, secret)) => Some((user.clone(), context.secret(secret).await?)),
+            None => None,
+        };
+        let client = reqwest::Client::builder().timeout(ANSWER_WAIT_MAX).build().map_err(|error| error.to_string())?;
+        Ok(Registry { url: registry.url.clone(), login, client, schemas: Arc::default() })
+    }
+
+    /// Makes sure that `schemas` has these ids. It fails if the registry does not answer, which must not cost a record.
+    pub async fn load(&self, ids: BTreeSet<u32>) -> Result<(), String> {
+        let mut schemas = self.schemas.write().await;
+        // Bad records may have any number of ids, so those are not remembered.
+        schemas.retain(|_, schema| schema.is_ok());
+        for id in ids {
+            if !schemas.contains_key(&id) {
+                let schema = self.schema(id, schemas.values().any(Result::is_ok)).await;
+                schemas.insert(id, schema.map_err(|why| format!("the schema registry at {} fails: {why}", self.url))?);
+            }
+        }
+        Ok(())
+    }
+
+    /// A wrong URL gives a 404 too. So that counts only with the registry's own code, or once it `has_answered`.
+    async fn schema(&self, id: u32, has_answered: bool) -> Result<Result<WriterSchema, String>, String> {
+        let answer = match self.get(&["schemas", "ids", &id.to_string()]).await? {
+            (StatusCode::OK, answer) if !answer.schema.is_empty() => answer,
+            (StatusCode::NOT_FOUND, answer) if has_answered || answer.error_code == SCHEMA_NOT_FOUND => {
+                return Ok(Err(format!("the registry has no schema {id}")));
+            }
+            (status, _) => return Err(format!("it answers {status}, without schema {id}")),
+        };
+        if let Some(other) = answer.schema_type.filter(|kind| kind != "AVRO") {
+            return Ok(Err(format!("schema {id} is {other}, not Avro")));
+        }
+        let mut texts = Vec::new();
+        self.gather(answer.references.unwrap_or_default(), &mut BTreeSet::new(), &mut texts).await?;
+        Ok(WriterSchema::parse(&answer.schema, &texts).map_err(|why| format!("schema {id} is not valid: {why}")))
+    }
+
+    /// Adds the texts of referenced schemas, each after those that it refers to.
+    async fn gather(
+        &self,
+        references: Vec<Reference>,
+        seen: &mut BTreeSet<Reference>,
+        texts: &mut Vec<String>,
+    ) -> Result<(), String> {
+        for reference in references {
+            if seen.len() >= REFERENCES_MAX || !seen.insert(reference.clone()) {
+                continue;
+            }
+            let Reference { subject, version } = reference;
+            let (status, answer) = self.get(&["subjects", &subject, "versions", &version.to_string()]).await?;
+            if status != StatusCode::OK {
+                return Err(format!("it answers {status} for version {version} of {subject}"));
+            }
+            Box::pin(self.gather(answer.references.unwrap_or_default(), seen, texts)).await?;
+            texts.push(answer.schema);
+        }
+        Ok(())
+    }
+
+    async fn get(&self, path: &[&str]) -> Result<(StatusCode, Answer), String> {
+        let mut url = reqwest::Url::parse(&self.url).map_err(|error| error.to_string())?;
+        url.path_segments_mut().map_err(|()| "its URL has no path")?.pop_if_empty().extend(path);
+        let mut request = self.client.get(url);
+        if let Some((user, password)) = &self.login {
+            request = request.basic_auth(user, Some(password));
+        }
+        let response = request.send().await.map_err(|error| error.without_url().to_string())?;
+        let status = response.status();
+        let body = response.bytes().await.map_err(|error| error.without_url().to_string())?;
+        Ok((status, serde_json::from_slice(&body).unwrap_or_default()))
+    }
+}

@@ -1,0 +1,147 @@
+//! Sources: other systems that the gateways read by themselves, to feed tables.
+//!
+//! A source is a producer whose sequence numbers are positions in the other system's log. Freshet's log seals a position
+//! together with the rows up to it, and applies a batch only if it starts where the last one ended. So each change counts
+//! exactly once, whoever crashes, and it is safe for every gateway to run every source. How they avoid doing the same
+//! work is each source's own matter.
+
+mod kafka;
+mod postgres;
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+use arrow::array::ArrayRef;
+use freshet_plan::{Catalog, Table};
+use freshet_protocol::TableId;
+use freshet_protocol::gateway::{Batch, Sequence, Verdict};
+use freshet_protocol::work::Operation;
+use freshet_uplink::{UnstoredWrite, Upload};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::ingest::{FUTURE_MAX, pack};
+use crate::{Error, Gateway, Result};
+
+/// Starts the names of the producers that stand for sources. No client may use it.
+pub(crate) const PRODUCER_PREFIX: &str = "source:";
+
+/// How soon a new table is fed, and a dropped one let go.
+const CATALOG_INTERVAL: Duration = Duration::from_millis(100);
+
+/// One task of every gateway, such as the reading of a topic. The value holds all that the task needs of the catalog.
+trait Source: Clone + PartialEq + Send + 'static {
+    /// The tasks that a catalog asks for, each under a number that stays the same in later versions.
+    fn in_catalog(catalog: &Catalog) -> BTreeMap<u32, Self>;
+
+    /// Runs until the future is dropped. That happens, at any moment, when the catalog asks for another value or none.
+    fn run(self, context: Context) -> impl Future<Output = ()> + Send;
+}
+
+/// Runs the sources that the catalog names, for as long as it is polled. `secrets` is the folder of `--secrets`.
+pub(crate) async fn run(gateway: Gateway, secrets: Option<PathBuf>) {
+    tokio::join!(
+        supervise::<kafka::Topic>(&gateway, &secrets),
+        supervise::<postgres::Database>(&gateway, &secrets),
+        supervise::<postgres::UnusedSlot>(&gateway, &secrets),
+    );
+}
+
+async fn supervise<S: Source>(gateway: &Gateway, secrets: &Option<PathBuf>) {
+    let mut running = BTreeMap::<u32, (S, AbortOnDropHandle<()>)>::new();
+    let (mut wanted, mut seen) = (BTreeMap::new(), None);
+    loop {
+        if let Ok(version) = gateway.delivery.catalogs().newest().await
+            && seen.replace(version.catalog.version) != Some(version.catalog.version)
+        {
+            wanted = S::in_catalog(&version.catalog);
+        }
+        running.retain(|number, (source, task)| wanted.get(number) == Some(source) && !task.is_finished());
+        for (number, source) in &wanted {
+            running.entry(*number).or_insert_with(|| {
+                let problems = gateway.source_problems.add();
+                let context = Context { gateway: gateway.clone(), secrets: secrets.clone(), problems };
+                (source.clone(), AbortOnDropHandle::new(tokio::spawn(source.clone().run(context))))
+            });
+        }
+        tokio::time::sleep(CATALOG_INTERVAL).await;
+    }
+}
+
+/// What keeps each running source from feeding its tables, for the status.
+#[derive(Default)]
+pub(crate) struct Problems(Mutex<Vec<Weak<Mutex<Vec<String>>>>>);
+
+impl Problems {
+    pub fn list(&self) -> Vec<String> {
+        let sources = self.0.lock().unwrap();
+        sources.iter().filter_map(Weak::upgrade).flat_map(|problems| problems.lock().unwrap().clone()).collect()
+    }
+
+    /// A list for one source, which counts for as long as it is held.
+    fn add(&self) -> Arc<Mutex<Vec<String>>> {
+        let (problems, mut sources) = (Arc::default(), self.0.lock().unwrap());
+        sources.retain(|source| source.strong_count() > 0);
+        sources.push(Arc::downgrade(&problems));
+        problems
+    }
+}
+
+/// What a gateway gives a source.
+#[derive(Clone)]
+struct Context {
+    gateway: Gateway,
+    secrets: Option<PathBuf>,
+    problems: Arc<Mutex<Vec<String>>>,
+}
+
+impl Context {
+    /// Replaces the source's problems in the status, and logs those that are new.
+    fn report(&self, problems: Vec<String>) {
+        let mut known = self.problems.lock().unwrap();
+        for problem in problems.iter().filter(|problem| !known.contains(problem)) {
+            tracing::warn!("{problem}");
+        }
+        *known = problems;
+    }
+
+    /// A password or key. It is read anew each time, so a changed one needs no restart.
+    async fn secret(&self, name: &str) -> Result<String, String> {
+        let missing = |why: &dyn std::fmt::Display| format!("this gateway has no secret \"{name}\": {why}");
+        let folder = self.secrets.as_ref().ok_or_else(|| missing(&"start it with --secrets"))?;
+        let secret = tokio::fs::read_to_string(folder.join(name)).await.map_err(|error| missing(&error))?;
+        Ok(secret.trim_end_matches(['\r', '\n']).to_owned())
+    }
+
+    /// Encodes slices for the store. It takes time, so it belongs on the gateway's `cores`.
+    fn pack(&self, id: TableId, table: &Table, operation: Operation, slices: Vec<Vec<ArrayRef>>) -> UnstoredWrite {
+        pack(id, table, operation, slices, self.gateway.uplink.now() + FUTURE_MAX)
+    }
+
+    /// The sealed position of a producer: the `last` of its newest batch, its mark, or 0.
+    async fn position(&self, producer: &Arc<str>) -> Result<u64> {
+        // No batch starts at 0, so the refusal of one tells where the next must.
+        let sequence = Some(Sequence { producer: producer.clone(), first: 0, last: 0 });
+        match self.offer(Upload { batch: Batch { sequence, ..Batch::default() }, writes: Vec::new() }).await? {
+            Verdict::Gap { expected } => Ok(expected - 1),
+            other => Err(Error::unavailable(format!("the coordinator did not tell a position: {other:?}"))),
+        }
+    }
+
+    /// Seals a batch. Returns `false`, having changed nothing, if another gateway has moved its producer's position.
+    async fn seal(&self, upload: Upload) -> Result<bool> {
+        match self.offer(upload).await? {
+            Verdict::Applied(_) => Ok(true),
+            Verdict::Duplicate(_) | Verdict::Gap { .. } => Ok(false),
+            Verdict::Unknown => Err(Error::unavailable("a table has been dropped")),
+            Verdict::Overloaded | Verdict::Conflict => Err(Error::overloaded("the cluster is too far behind")),
+        }
+    }
+
+    async fn offer(&self, upload: Upload) -> Result<Verdict> {
+        let sequence = upload.batch.sequence.as_ref().expect("a source's batch has a sequence");
+        let room = self.gateway.uplink.admit(sequence.producer.clone(), upload.bytes()).await?;
+        Ok(self.gateway.uplink.ingest(upload, room).await?)
+    }
+}

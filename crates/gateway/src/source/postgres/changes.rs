@@ -1,0 +1,217 @@
+//! Gathers the changes of some transactions into the writes of one batch, keeping only the outcome for each key.
+
+use std::collections::BTreeMap;
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+
+use foldhash::HashMap;
+use freshet_formats::{RowError, decode_values};
+use freshet_protocol::TableId;
+use freshet_protocol::gateway::Write;
+use freshet_protocol::work::Operation;
+use freshet_uplink::{UnstoredWrite, Upload};
+use pg_walstream::{ColumnInfo, TupleData};
+
+use super::{Followed, Stop};
+use crate::source::Context;
+
+/// Changes beyond this many bytes of messages go to the store before their batch is complete. So a transaction of any
+/// size takes little of the gateway's memory.
+pub(super) const HELD_BYTES_MAX: usize = 8 * 1024 * 1024;
+
+/// The text of each of a table's columns here.
+type Row = Vec<Option<String>>;
+
+/// How to read the stream's rows of one table.
+pub(super) struct Layout {
+    pub followed: Arc<Followed>,
+    /// Where each column is in them, or why they can't be used.
+    positions: Result<Vec<usize>, String>,
+}
+
+/// One row of the stream, before and after. An insert has no `old`, and a delete no `new`. An update has `old` only if
+/// its key changed, or the table's replica identity is `FULL`.
+#[derive(Clone, Copy)]
+pub(super) struct RowChange<'a> {
+    pub old: Option<&'a TupleData>,
+    pub new: Option<&'a TupleData>,
+}
+
+impl Layout {
+    pub fn new(followed: Arc<Followed>, columns: &[ColumnInfo]) -> Layout {
+        let position = |name: &str| columns.iter().position(|column| *column.name == *name);
+        let positions = followed.table.columns.iter().enumerate().map(|(index, column)| match position(&column.name) {
+            None => Err(format!("a change has no column \"{}\"", column.name)),
+            Some(at) if followed.key().contains(&index) && !columns[at].is_key() => {
+                Err(format!("column \"{}\" has left the replica identity", column.name))
+            }
+            Some(at) => Ok(at),
+        });
+        Layout { positions: positions.collect(), followed }
+    }
+
+    /// `None` for a large value that has not changed, which PostgreSQL leaves out ("unchanged TOAST").
+    fn value(&self, tuple: &TupleData, column: usize) -> Result<Option<Option<String>>, String> {
+        let value = tuple.get_column(self.positions.as_ref()?[column]).ok_or("a change has too few columns")?;
+        if value.is_unchanged() || value.is_null() {
+            return Ok(value.is_null().then_some(None));
+        }
+        Ok(Some(Some(str::from_utf8(value.as_bytes()).map_err(|_| "a value is not UTF-8")?.to_owned())))
+    }
+
+    /// A row with only the key's columns.
+    fn old_row(&self, old: &TupleData) -> Result<Row, String> {
+        let mut row = vec![None; self.followed.table.columns.len()];
+        for &column in self.followed.key() {
+            row[column] = self.value(old, column)?.flatten();
+        }
+        Ok(row)
+    }
+
+    /// Also returns the bits of the columns that keep their values.
+    fn new_row(&self, new: &TupleData, old: Option<&TupleData>) -> Result<(Row, u64), String> {
+        let (mut row, mut kept) = (Vec::with_capacity(self.followed.table.columns.len()), 0);
+        for column in 0..self.followed.table.columns.len() {
+            if let Some(value) = self.value(new, column)? {
+                row.push(value);
+                continue;
+            }
+            // A large value is never NULL, so NULL in the old row means that it does not have the column either.
+            let earlier = old.map(|old| self.value(old, column)).transpose()?.flatten().flatten();
+            if earlier.is_none() {
+                if column >= 64 || self.followed.key().contains(&column) {
+                    return Err("an update leaves out a large value that can't be kept".to_owned());
+                }
+                kept |= 1 << column;
+            }
+            row.push(earlier);
+        }
+        Ok((row, kept))
+    }
+
+    fn key(&self, row: &Row) -> String {
+        // No text of PostgreSQL's has a NUL in it.
+        self.followed.key().iter().flat_map(|column| [row[*column].as_deref().unwrap_or_default(), "\0"]).collect()
+    }
+}
+
+/// The writes of a batch in the making.
+#[derive(Default)]
+pub(super) struct Changes {
+    /// The earlier ones, which are in the store.
+    pub staged: Vec<Write>,
+    tables: BTreeMap<TableId, TableChanges>,
+    /// Of the messages behind `tables`.
+    bytes: usize,
+}
+
+struct TableChanges {
+    followed: Arc<Followed>,
+    /// The table was emptied before `rows`.
+    is_cleared: bool,
+    rows: HashMap<String, (Operation, Row)>,
+}
+
+impl Changes {
+    pub fn is_empty(&self) -> bool {
+        self.staged.is_empty() && self.tables.is_empty()
+    }
+
+    /// Whether it is time to [`Changes::stage`] them.
+    pub fn is_full(&self) -> bool {
+        self.bytes >= HELD_BYTES_MAX
+    }
+
+    fn of(&mut self, followed: &Arc<Followed>) -> &mut TableChanges {
+        let empty = || TableChanges { followed: followed.clone(), is_cleared: false, rows: HashMap::default() };
+        self.tables.entry(followed.id).or_insert_with(empty)
+    }
+
+    pub fn clear(&mut self, followed: &Arc<Followed>) {
+        let table = self.of(followed);
+        table.is_cleared = true;
+        table.rows.clear();
+    }
+
+    /// `bytes` is the size of the change's message. Fails if the stream does not say what the row now is.
+    pub fn add(&mut self, layout: &Layout, change: RowChange, bytes: usize) -> Result<(), String> {
+        self.bytes += bytes;
+        let rows = &mut self.of(&layout.followed).rows;
+        let new = change.new.map(|new| layout.new_row(new, change.old)).transpose()?;
+        let new = new.map(|(row, kept)| (layout.key(&row), row, kept));
+        if let Some(old) = change.old {
+            let old = layout.old_row(old)?;
+            match (&new, layout.key(&old)) {
+                (Some((new_key, ..)), key) if *new_key == key => {}
+                (Some((.., 1..)), _) => return Err("an update changes a key and leaves out a large value".to_owned()),
+                (_, key) => _ = rows.insert(key, (Operation::Delete, old)),
+            }
+        }
+        let Some((key, mut row, mut kept)) = new else { return Ok(()) };
+        let entry = rows.entry(key);
+        if let Entry::Occupied(earlier) = &entry {
+            let (operation, values) = earlier.get();
+            for column in (0..row.len().min(64)).filter(|column| kept >> column & 1 == 1) {
+                row[column].clone_from(&values[column]);
+            }
+            kept &= if let Operation::Update { kept } = operation { *kept } else { 0 };
+        }
+        entry.insert_entry((if kept == 0 { Operation::Insert } else { Operation::Update { kept } }, row));
+        Ok(())
+    }
+
+    /// Moves what is held in memory to the store.
+    pub async fn stage(&mut self, context: &Context) -> Result<(), Stop> {
+        let writes = self.pack(context).await?;
+        self.staged.extend(context.gateway.uplink.stage(writes).await);
+        Ok(())
+    }
+
+    /// Takes all of the writes.
+    pub async fn take(&mut self, context: &Context) -> Result<Upload, Stop> {
+        let mut upload = Upload { writes: self.pack(context).await?, ..Upload::default() };
+        upload.batch.writes = std::mem::take(&mut self.staged);
+        Ok(upload)
+    }
+
+    async fn pack(&mut self, context: &Context) -> Result<Vec<UnstoredWrite>, Stop> {
+        self.bytes = 0;
+        let (tables, shared) = (std::mem::take(&mut self.tables), context.clone());
+        let pack = move || {
+            let mut writes = Vec::new();
+            for (id, table) in tables {
+                writes.extend(table.pack(&shared).map_err(|error| Stop::Unusable(id, describe(error)))?);
+            }
+            Ok(writes)
+        };
+        context.gateway.cores.run(move || Ok(pack())).await?
+    }
+}
+
+impl TableChanges {
+    fn pack(&self, context: &Context) -> Result<Vec<UnstoredWrite>, RowError> {
+        // Deletes go first, because two texts may be one key, as `1.0` and `1.00` are.
+        let mut groups = vec![(Operation::Delete, Vec::new())];
+        let nulls = vec![None; self.followed.table.columns.len()];
+        if self.is_cleared {
+            groups.insert(0, (Operation::Clear, vec![&nulls]));
+        }
+        for (operation, row) in self.rows.values() {
+            match groups.iter_mut().find(|(other, _)| other == operation) {
+                Some((_, rows)) => rows.push(row),
+                None => groups.push((*operation, vec![row])),
+            }
+        }
+        let Followed { id, table, .. } = &*self.followed;
+        let write = |(operation, rows): (Operation, Vec<&Row>)| {
+            let rows = rows.into_iter().map(|row| row.iter().map(Option::as_deref));
+            Ok(context.pack(*id, table, operation, decode_values(rows, table, operation)?))
+        };
+        groups.into_iter().filter(|(_, rows)| !rows.is_empty()).map(write).collect()
+    }
+}
+
+/// A row's number would mean nothing to anybody.
+pub(super) fn describe(error: RowError) -> String {
+    RowError { row: None, ..error }.to_string()
+}

@@ -1,0 +1,217 @@
+//! A connection to PostgreSQL that takes both SQL and the commands of replication.
+//!
+//! The usual client, `tokio-postgres`, has no replication, so this drives that client's own message library.
+
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use freshet_plan::PostgresDatabase;
+use postgres_protocol::authentication::md5_hash;
+use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
+use postgres_protocol::message::frontend;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::timeout;
+
+use super::stream::SENDER_TIMEOUT;
+use super::tls::{Failure, Socket, secure};
+use crate::source::Context;
+
+const CONNECT_WAIT_MAX: Duration = Duration::from_secs(10);
+/// So that a server which has vanished is noticed within a minute, even during a long query.
+const KEEPALIVE: Duration = Duration::from_secs(5);
+const READ_BYTES: usize = 256 * 1024;
+/// PostgreSQL's own limit.
+const MESSAGE_BYTES_MAX: usize = 1 << 30;
+
+/// Values come as text, in the forms that Freshet reads, whatever the user's own defaults are. A copy that row-level
+/// security would filter fails instead, since the stream is never filtered.
+const SESSION_SETTINGS: &str = "SET DateStyle = 'ISO'; SET IntervalStyle = 'postgres'; SET TimeZone = 'UTC'; \
+    SET extra_float_digits = 3; SET bytea_output = 'hex'; SET standard_conforming_strings = on; \
+    SET row_security = off; SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; \
+    SET search_path = pg_catalog";
+
+pub(super) struct Connection {
+    socket: Box<dyn Socket>,
+    input: BytesMut,
+    output: BytesMut,
+}
+
+/// One row of a result, as it came.
+pub(super) struct Row(Bytes);
+
+impl Row {
+    /// Its size as a message.
+    pub fn bytes(&self) -> usize {
+        self.0.len()
+    }
+
+    /// The text of each value, or `None` for NULL. It ends early if the row is malformed.
+    pub fn values(&self) -> impl Iterator<Item = Option<&str>> {
+        let mut rest = self.0.get(2..).unwrap_or_default();
+        std::iter::from_fn(move || match usize::try_from(rest.try_get_i32().ok()?) {
+            Ok(length) => Some(Some(str::from_utf8(rest.split_off(..length)?).ok()?)),
+            Err(_) => Some(None),
+        })
+    }
+}
+
+impl Connection {
+    pub async fn open(context: &Context, database: &PostgresDatabase) -> Result<Connection, String> {
+        let password = match &database.password_secret {
+            Some(secret) => Some(context.secret(secret).await?),
+            None => None,
+        };
+        let connect = async {
+            let socket = TcpStream::connect((&*database.host, database.port)).await?;
+            socket.set_nodelay(true)?;
+            SockRef::from(&socket)
+                .set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE))?;
+            let socket = secure(socket, database).await?;
+            let mut connection = Connection { socket, input: BytesMut::new(), output: BytesMut::new() };
+            connection.log_in(database, password.as_deref()).await?;
+            connection
+                .run(&format!("{SESSION_SETTINGS}; SET wal_sender_timeout = {}", SENDER_TIMEOUT.as_millis()))
+                .await?;
+            Ok::<_, Failure>(connection)
+        };
+        timeout(CONNECT_WAIT_MAX, connect).await.map_err(|_| "it does not answer")?.map_err(|why| why.to_string())
+    }
+
+    async fn log_in(&mut self, database: &PostgresDatabase, password: Option<&str>) -> Result<(), Failure> {
+        let user = &*database.settings["user"];
+        let own = [("replication", "database"), ("application_name", "freshet"), ("client_encoding", "UTF8")];
+        frontend::startup_message(
+            [("user", user), ("database", &database.name)].into_iter().chain(own),
+            &mut self.output,
+        )?;
+        let password =
+            password.map(str::as_bytes).ok_or("it asks for a password; name one with postgres_password_secret");
+        let mut scram = None;
+        loop {
+            self.flush().await?;
+            let mut request = match self.receive().await? {
+                (b'R', request) => request,
+                (b'Z', _) if scram.is_none() => return Ok(()),
+                (b'Z', _) => return Err("it did not prove that it knows the password".into()),
+                _ => continue,
+            };
+            match (request.try_get_i32()?, &mut scram) {
+                (0, _) => {}
+                (3, _) => frontend::password_message(password?, &mut self.output)?,
+                (5, _) => {
+                    let hash = md5_hash(user.as_bytes(), password?, request.try_get_u32()?.to_be_bytes());
+                    frontend::password_message(hash.as_bytes(), &mut self.output)?;
+                }
+                (10, _) => {
+                    let scram = scram.insert(ScramSha256::new(password?, ChannelBinding::unsupported()));
+                    frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), &mut self.output)?;
+                }
+                (11, Some(scram)) => {
+                    scram.update(&request)?;
+                    frontend::sasl_response(scram.message(), &mut self.output)?;
+                }
+                (12, Some(exchange)) => {
+                    exchange.finish(&request)?;
+                    scram = None;
+                }
+                _ => return Err("it asks for a way of logging in that is not a password".into()),
+            }
+        }
+    }
+
+    async fn flush(&mut self) -> Result<(), String> {
+        self.socket.write_all_buf(&mut self.output).await.map_err(|error| error.to_string())?;
+        self.socket.flush().await.map_err(|error| error.to_string())
+    }
+
+    /// The next message's tag and body. The server's error is returned as one, with its SQLSTATE. Safe to cancel.
+    pub async fn receive(&mut self) -> Result<(u8, Bytes), String> {
+        loop {
+            if let Some(&[tag, a, b, c, d]) = self.input.first_chunk() {
+                let length = u32::from_be_bytes([a, b, c, d]) as usize;
+                if !(4..=MESSAGE_BYTES_MAX).contains(&length) {
+                    return Err("it does not speak PostgreSQL's protocol".to_owned());
+                }
+                if self.input.len() > length {
+                    let body = self.input.split_to(1 + length).freeze().split_off(5);
+                    return if tag == b'E' { Err(describe_error(&body)) } else { Ok((tag, body)) };
+                }
+            }
+            if self.input.capacity() - self.input.len() < READ_BYTES / 4 {
+                self.input.reserve(READ_BYTES);
+            }
+            if self.socket.read_buf(&mut self.input).await.map_err(|error| error.to_string())? == 0 {
+                return Err("it has closed the connection".to_owned());
+            }
+        }
+    }
+
+    /// Sends one message of a replication stream.
+    pub async fn send_copy_data(&mut self, data: &[u8]) -> Result<(), String> {
+        frontend::CopyData::new(data).map_err(|error| error.to_string())?.write(&mut self.output);
+        self.flush().await
+    }
+
+    /// Sends statements. [`Connection::next_row`] must then be called until it gives no row.
+    pub async fn start(&mut self, sql: &str) -> Result<(), String> {
+        frontend::query(sql, &mut self.output).map_err(|error| error.to_string())?;
+        self.flush().await
+    }
+
+    /// `None` once the statements are done, or have started a replication stream.
+    pub async fn next_row(&mut self) -> Result<Option<Row>, String> {
+        loop {
+            match self.receive().await {
+                Ok((b'D', row)) => return Ok(Some(Row(row))),
+                Ok((b'Z' | b'W', _)) => return Ok(None),
+                Ok(_) => {}
+                Err(error) => {
+                    // After the server's error, the connection can be used again once it says so.
+                    while self.receive().await.is_ok_and(|(tag, _)| tag != b'Z') {}
+                    return Err(error);
+                }
+            }
+        }
+    }
+
+    pub async fn run(&mut self, sql: &str) -> Result<(), String> {
+        self.rows::<0>(sql).await.map(drop)
+    }
+
+    /// The first `N` columns of a query's rows. NULL is the empty string.
+    pub async fn rows<const N: usize>(&mut self, sql: &str) -> Result<Vec<[String; N]>, String> {
+        self.start(sql).await?;
+        let mut rows = Vec::new();
+        while let Some(row) = self.next_row().await? {
+            let mut values = row.values();
+            rows.push(std::array::from_fn(|_| values.next().flatten().unwrap_or_default().to_owned()));
+        }
+        Ok(rows)
+    }
+}
+
+/// An error's fields are each a letter and a text that ends in NUL.
+fn describe_error(body: &[u8]) -> String {
+    let field = |letter| {
+        let found = body.split(|byte| *byte == 0).find_map(|field| field.strip_prefix(&[letter]));
+        String::from_utf8_lossy(found.unwrap_or_default())
+    };
+    format!("{} [{}]", field(b'M'), field(b'C'))
+}
+
+/// Quotes an identifier.
+pub(super) fn name(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
+
+/// Quotes a string.
+pub(super) fn literal(text: &str) -> String {
+    format!("'{}'", text.replace('\'', "''"))
+}
+
+/// Reads a position such as `16/B374D848`.
+pub(super) fn lsn(text: &str) -> Result<u64, String> {
+    pg_walstream::parse_lsn(text).map_err(|error| error.to_string())
+}

@@ -1,0 +1,113 @@
+//! Reads whole tables as they were at one known position of PostgreSQL's log.
+
+use std::sync::Arc;
+
+use freshet_formats::decode_values;
+use freshet_plan::PostgresDatabase;
+use freshet_protocol::gateway::Write;
+use freshet_protocol::work::Operation;
+use tokio_util::task::AbortOnDropHandle;
+
+use super::changes::{Changes, HELD_BYTES_MAX, describe};
+use super::connection::{Connection, Row, lsn, name};
+use super::inspect::Upstream;
+use super::slot::Slot;
+use super::{Followed, Stop};
+use crate::source::Context;
+
+/// A transaction there that sees exactly the transactions whose commits lie before `position`.
+pub(super) struct Snapshot {
+    connection: Connection,
+    pub position: u64,
+}
+
+impl Snapshot {
+    /// Only the making of a slot pairs a snapshot with a position, so this makes a temporary one. That waits for the
+    /// transactions which are writing to end, so none of them can have missed the publication.
+    pub async fn take(context: &Context, database: &PostgresDatabase, slot: &Slot) -> Result<Snapshot, String> {
+        let mut connection = Connection::open(context, database).await?;
+        connection.run("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ").await?;
+        let name = format!("{}_copy_{:08x}", slot.name, rand::random::<u32>());
+        let create = format!("CREATE_REPLICATION_SLOT {name} TEMPORARY LOGICAL pgoutput USE_SNAPSHOT");
+        let [_, position] = connection.rows(&create).await?.pop().ok_or("the new slot has no position")?;
+        Ok(Snapshot { connection, position: lsn(&position)? })
+    }
+
+    /// Stages the writes that replace all rows of these tables.
+    pub async fn copy(mut self, context: Context, tables: Vec<(Arc<Followed>, Upstream)>) -> Result<Vec<Write>, Stop> {
+        let mut clears = Changes::default();
+        for (followed, upstream) in &tables {
+            self.lock(followed, upstream).await?;
+            clears.clear(followed);
+        }
+        clears.stage(&context).await?;
+        let mut writes = clears.staged;
+        for (followed, upstream) in &tables {
+            writes.extend(self.read(&context, followed, upstream).await?);
+        }
+        Ok(writes)
+    }
+
+    /// A table that has been rewritten since the snapshot would look empty in it, so that must be ruled out.
+    async fn lock(&mut self, followed: &Followed, upstream: &Upstream) -> Result<(), Stop> {
+        let Upstream { oid, .. } = upstream;
+        let lock = format!("LOCK {} IN ACCESS SHARE MODE", relation(followed, upstream));
+        self.connection.run(&lock).await.map_err(|why| Stop::CopyFailed(followed.id, why))?;
+        let rewritten = format!(
+            "SELECT oid FROM pg_class WHERE (oid = {oid} OR oid IN (SELECT relid FROM pg_partition_tree({oid})))
+             AND relfilenode <> pg_relation_filenode(oid)"
+        );
+        if self.connection.rows::<1>(&rewritten).await?.is_empty() { Ok(()) } else { Err(Stop::Restart) }
+    }
+
+    async fn read(
+        &mut self,
+        context: &Context,
+        followed: &Arc<Followed>,
+        upstream: &Upstream,
+    ) -> Result<Vec<Write>, Stop> {
+        let columns: Vec<_> = followed.table.columns.iter().map(|column| name(&column.name)).collect();
+        let query = format!("SELECT {} FROM {}", columns.join(", "), relation(followed, upstream));
+        self.connection.start(&query).await?;
+        let (mut writes, mut staging) = (Vec::new(), None);
+        loop {
+            let (mut rows, mut bytes) = (Vec::new(), 0);
+            while bytes < HELD_BYTES_MAX
+                && let Some(row) = self.connection.next_row().await.map_err(|why| Stop::CopyFailed(followed.id, why))?
+            {
+                bytes += size_of::<Row>() + row.bytes();
+                rows.push(row);
+            }
+            // One part is decoded and stored while the next is read.
+            let next = AbortOnDropHandle::new(tokio::spawn(stage(context.clone(), followed.clone(), rows)));
+            let is_last = bytes < HELD_BYTES_MAX;
+            for part in [staging.replace(next), staging.take_if(|_| is_last)].into_iter().flatten() {
+                writes.extend(part.await.map_err(crate::Error::internal)??);
+            }
+            if is_last {
+                return Ok(writes);
+            }
+        }
+    }
+}
+
+/// The stream leaves out the rows of tables that inherit from one, so the copy must too. Partitions are in both.
+fn relation(followed: &Followed, upstream: &Upstream) -> String {
+    format!("{}{}", if upstream.is_partitioned { "" } else { "ONLY " }, followed.name_there)
+}
+
+async fn stage(context: Context, followed: Arc<Followed>, rows: Vec<Row>) -> Result<Vec<Write>, Stop> {
+    let shared = context.clone();
+    let pack = move || {
+        let Followed { id, table, .. } = &*followed;
+        if rows.iter().any(|row| row.values().count() != table.columns.len()) {
+            return Ok(Err(Stop::CopyFailed(*id, "the server sent a malformed row".to_owned())));
+        }
+        Ok(match decode_values(rows.iter().map(Row::values), table, Operation::Insert) {
+            Ok(slices) => Ok(shared.pack(*id, table, Operation::Insert, slices)),
+            Err(error) => Err(Stop::CopyFailed(*id, describe(error))),
+        })
+    };
+    let write = context.gateway.cores.run(pack).await??;
+    Ok(context.gateway.uplink.stage(vec![write]).await)
+}

@@ -1,0 +1,82 @@
+//! Looks at a table's definition in PostgreSQL: whether it can be followed, and whether an earlier copy still holds.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use freshet_protocol::TableId;
+use sha2::{Digest, Sha256};
+
+use super::connection::{Connection, literal};
+use super::slot::Slot;
+use super::{Database, Followed};
+
+/// A table there that can be followed.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) struct Upstream {
+    pub oid: u32,
+    pub is_partitioned: bool,
+    /// Never 0. It changes whenever rows may have changed without the stream saying so: when the table or one of the
+    /// followed columns is another, a partition has come, gone or been emptied, or the table has left the publication.
+    pub fingerprint: u64,
+}
+
+/// Each table as it is there, or why it can't be followed.
+pub(super) type Inspection = BTreeMap<TableId, Result<Upstream, String>>;
+
+/// Fails only if the connection does.
+pub(super) async fn inspect(
+    connection: &mut Connection,
+    database: &Database,
+    slot: &Slot,
+) -> Result<Inspection, String> {
+    let mut inspection = Inspection::new();
+    for (id, followed) in &database.tables {
+        let (name, publication) = (literal(&followed.name_there), &slot.name);
+        let query = format!(
+            "SELECT c.oid, c.relkind, c.relpersistence = 'p' AND c.relkind IN ('r', 'p'), pg_has_role(c.relowner, 'USAGE'),
+                concat((SELECT r.oid FROM pg_publication_rel r JOIN pg_publication p ON r.prpubid = p.oid
+                        WHERE r.prrelid = c.oid AND p.pubname = '{publication}'), ':',
+                       (SELECT string_agg(pg_relation_filenode(relid)::text, ',' ORDER BY relid)
+                        FROM pg_partition_tree(CASE c.relkind WHEN 'p' THEN c.oid END))),
+                a.attname, concat_ws(':', a.attnum, a.atttypid, a.atttypmod), a.attgenerated <> '',
+                EXISTS (SELECT FROM pg_index i WHERE i.indrelid = c.oid AND i.indimmediate
+                        AND a.attnum = ANY ((i.indkey::int2[])[0:i.indnkeyatts - 1])
+                        AND CASE c.relreplident WHEN 'i' THEN i.indisreplident WHEN 'n' THEN false ELSE i.indisprimary END)
+             FROM pg_class c JOIN pg_attribute a ON a.attrelid = c.oid AND a.attnum > 0 AND NOT a.attisdropped
+             WHERE c.oid = to_regclass({name})"
+        );
+        inspection.insert(*id, judge(followed, &connection.rows(&query).await?));
+    }
+    Ok(inspection)
+}
+
+/// `rows` has a row of the query above for each column there.
+fn judge(followed: &Followed, rows: &[[String; 9]]) -> Result<Upstream, String> {
+    let Some([oid, kind, is_logged, is_owned, membership, ..]) = rows.first() else {
+        return Err("there is no such table".to_owned());
+    };
+    if is_logged != "t" {
+        return Err("only tables that are logged can be replicated, and no views".to_owned());
+    }
+    if is_owned != "t" {
+        return Err("the user must be its owner or a member of that role, to publish it".to_owned());
+    }
+    let mut digest = Sha256::new_with_prefix(format!("{oid} {membership}"));
+    for column in &followed.table.columns {
+        match rows.iter().find(|[.., name, _, _, _]| *name == column.name) {
+            None => return Err(format!("it has no column \"{}\"", column.name)),
+            Some([.., is_generated, _]) if is_generated == "t" => {
+                return Err(format!("its column \"{}\" is generated, and those are not replicated", column.name));
+            }
+            Some([.., shape, _, _]) => digest.update(format!(" {} {shape}", column.name)),
+        }
+    }
+    // This also keeps a table without a replica identity out of the publication, where it would refuse all updates.
+    let identity: BTreeSet<_> =
+        rows.iter().filter(|[.., is_key]| is_key == "t").map(|[.., name, _, _, _]| name).collect();
+    if identity != followed.key().iter().map(|column| &followed.table.columns[*column].name).collect() {
+        return Err(format!("its primary key or replica identity there, {identity:?}, is not the primary key here"));
+    }
+    let digest = u64::from_be_bytes(*digest.finalize().first_chunk().expect("a digest has 32 bytes"));
+    let oid = oid.parse().map_err(|_| format!("{oid} is not an OID"))?;
+    Ok(Upstream { oid, is_partitioned: kind == "p", fingerprint: digest >> 1 | 1 })
+}

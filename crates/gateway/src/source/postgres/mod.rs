@@ -1,0 +1,144 @@
+//! Follows tables of PostgreSQL by logical replication (journal 0270).
+//!
+//! All tables that follow one database share a publication and a replication slot, which is one producer whose sequence
+//! numbers are positions in PostgreSQL's write-ahead log (LSNs). A batch holds whole transactions, over all tables.
+//!
+//! - The tables that have been copied always hold what the database held at the sealed position.
+//! - Only a sealed position is confirmed to the slot, so PostgreSQL keeps all that a successor needs.
+//! - Whatever the stream can't express is mended by copying the table again: a new column, a rewritten table, a value
+//!   that does not fit. A copy replaces the table's rows in one epoch.
+//! - PostgreSQL gives a slot to one connection at a time, which elects the gateway that does the work.
+
+mod changes;
+mod connection;
+mod copy;
+mod follower;
+mod inspect;
+mod session;
+mod slot;
+mod stream;
+mod tls;
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_plan::{Catalog, PostgresDatabase, Table};
+use freshet_protocol::TableId;
+use tokio::time::{Instant, sleep};
+
+use self::connection::Connection;
+use self::slot::Slot;
+use super::{Context, Source};
+use crate::sql::Planner;
+
+/// Between attempts, and between looks at a slot that another gateway holds.
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+/// How long to try to drop a slot from which nothing was ever read. Most likely its address was wrong.
+const UNREAD_SLOT_PATIENCE: Duration = Duration::from_secs(60);
+
+/// A database and the tables that follow it.
+#[derive(Clone, PartialEq)]
+pub(super) struct Database {
+    /// As the oldest of the tables gives it.
+    address: PostgresDatabase,
+    tables: BTreeMap<TableId, Arc<Followed>>,
+}
+
+/// A table here, and its name there.
+#[derive(PartialEq)]
+struct Followed {
+    id: TableId,
+    table: Table,
+    /// With its schema, and quoted.
+    name_there: String,
+}
+
+impl Followed {
+    fn key(&self) -> &[usize] {
+        self.table.key.as_deref().expect("a table that follows PostgreSQL has a key")
+    }
+
+    fn problem(&self, why: &str) -> String {
+        format!("table \"{}\" can't follow {} of PostgreSQL: {why}", self.table.name, self.name_there)
+    }
+}
+
+/// Why following has been interrupted.
+#[derive(Debug)]
+enum Stop {
+    /// Nothing is wrong, but what was read is out of date. Start again from the sealed position.
+    Restart,
+    /// The stream has a change of this table that can't be applied, so the table must be copied again.
+    Unusable(TableId, String),
+    /// This table can't be copied as it is.
+    CopyFailed(TableId, String),
+    /// The database can't be followed, for this reason.
+    Problem(String),
+}
+
+impl From<String> for Stop {
+    fn from(problem: String) -> Stop {
+        Stop::Problem(problem)
+    }
+}
+
+/// Trouble in Freshet's own cluster is in the status already.
+impl From<crate::Error> for Stop {
+    fn from(error: crate::Error) -> Stop {
+        tracing::info!(%error, "following PostgreSQL again from the sealed position");
+        Stop::Restart
+    }
+}
+
+impl Source for Database {
+    fn in_catalog(catalog: &Catalog) -> BTreeMap<u32, Database> {
+        let mut databases = BTreeMap::new();
+        for &id in catalog.sources.keys() {
+            let Some(source) = catalog.followed(id) else { continue };
+            let name_there = format!("{}.{}", connection::name(&source.schema), connection::name(&source.table));
+            let database = databases
+                .entry(source.database.slot)
+                .or_insert_with(|| Database { address: source.database.clone(), tables: BTreeMap::new() });
+            database.tables.insert(id, Followed { id, table: catalog.tables[&id].clone(), name_there }.into());
+        }
+        databases
+    }
+
+    async fn run(self, context: Context) {
+        let slot = Slot::of(&context, &self.address);
+        follower::Follower::new(context, self, slot).run().await;
+    }
+}
+
+/// The slot and the publication of a database that no table follows any more. They are to be dropped.
+#[derive(Clone, PartialEq)]
+pub(super) struct UnusedSlot(PostgresDatabase);
+
+impl Source for UnusedSlot {
+    fn in_catalog(catalog: &Catalog) -> BTreeMap<u32, UnusedSlot> {
+        catalog.unused_slots.iter().map(|database| (database.slot, UnusedSlot(database.clone()))).collect()
+    }
+
+    async fn run(self, context: Context) {
+        let (slot, began) = (Slot::of(&context, &self.0), Instant::now());
+        while let Err(why) = async { slot.remove(&mut Connection::open(&context, &self.0).await?).await }.await {
+            match context.position(&slot.producer).await {
+                Ok(0) if began.elapsed() > UNREAD_SLOT_PATIENCE => break,
+                Ok(1..) if began.elapsed() > stream::SENDER_TIMEOUT => context.report(vec![format!(
+                    "the unused replication slot {} can't be dropped, and keeps PostgreSQL's log from shrinking: {why}",
+                    slot.name
+                )]),
+                _ => {}
+            }
+            sleep(RETRY_INTERVAL).await;
+        }
+        let number = self.0.slot;
+        let forget = move |catalog: &mut Catalog| {
+            Ok(catalog.unused_slots.extract_if(.., |database| database.slot == number).count() > 0)
+        };
+        if let Err(error) = context.gateway.change_catalog(Planner::Own, forget).await {
+            tracing::info!(%error, slot = slot.name, "the dropped slot is still in the catalog");
+        }
+    }
+}

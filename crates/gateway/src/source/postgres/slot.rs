@@ -1,0 +1,99 @@
+//! Freshet's replication slot in one database, and the publication of the same name.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use freshet_plan::PostgresDatabase;
+use freshet_protocol::TableId;
+
+use super::connection::{Connection, lsn};
+use crate::source::{Context, PRODUCER_PREFIX};
+
+#[derive(Clone)]
+pub(super) struct Slot {
+    /// It has the cluster's identity in it, so a restored cluster makes a slot of its own and starts from no position.
+    pub name: String,
+    /// Its position is how far the slot's stream has been sealed.
+    pub producer: Arc<str>,
+}
+
+/// What PostgreSQL says of a slot.
+pub(super) struct State {
+    /// Somebody streams from it.
+    pub is_active: bool,
+    /// It will send no transaction that ended before this.
+    pub confirmed: u64,
+}
+
+impl Slot {
+    pub fn of(context: &Context, database: &PostgresDatabase) -> Slot {
+        let name = format!("freshet_{}_{}", context.gateway.uplink.store().cluster_id(), database.slot);
+        Slot { producer: format!("{PRODUCER_PREFIX}{name}").into(), name }
+    }
+
+    /// The producer whose position is the fingerprint of a table as it was last copied, or 0 if it never was.
+    pub fn copy_mark(&self, table: TableId) -> Arc<str> {
+        format!("{}:{}", self.producer, table.0).into()
+    }
+
+    /// `None` if there is no such slot.
+    pub async fn state(&self, connection: &mut Connection) -> Result<Option<State>, String> {
+        let name = &self.name;
+        let query = format!(
+            "SELECT active, wal_status, confirmed_flush_lsn FROM pg_replication_slots WHERE slot_name = '{name}'"
+        );
+        let Some([active, status, confirmed]) = connection.rows(&query).await?.pop() else { return Ok(None) };
+        if status == "lost" {
+            return Err(
+                self.lost(&format!("PostgreSQL has discarded its log. Run SELECT pg_drop_replication_slot('{name}')"))
+            );
+        }
+        // It has no position while it is being made.
+        let confirmed = if confirmed.is_empty() { 0 } else { lsn(&confirmed)? };
+        Ok(Some(State { is_active: active == "t", confirmed }))
+    }
+
+    /// The problem of a slot that can no longer give the changes after the sealed position.
+    pub fn lost(&self, why: &str) -> String {
+        let name = &self.name;
+        format!(
+            "the replication slot {name} is lost, and changes with it: {why}. To have all tables copied again, \
+             run SELECT pg_create_logical_replication_slot('{name}', 'pgoutput') there"
+        )
+    }
+
+    /// The publication comes first, since the stream fails at any change that was made while it did not exist.
+    pub async fn create(&self, connection: &mut Connection) -> Result<(), String> {
+        self.publish(connection, &BTreeSet::new()).await?;
+        let create = format!("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput NOEXPORT_SNAPSHOT", self.name);
+        connection.run(&create).await
+    }
+
+    /// Makes the publication if there is none. Unless `tables` is empty, they become its only members. Each is an OID.
+    pub async fn publish(&self, connection: &mut Connection, tables: &BTreeSet<u32>) -> Result<(), String> {
+        let name = &self.name;
+        let query = format!(
+            "SELECT prrelid FROM pg_publication p LEFT JOIN pg_publication_rel ON prpubid = p.oid WHERE pubname = '{name}'"
+        );
+        let members = connection.rows::<1>(&query).await?;
+        if members.is_empty() {
+            connection.run(&format!("CREATE PUBLICATION {name} WITH (publish_via_partition_root = true)")).await?;
+        }
+        if tables.is_empty() || *tables == members.iter().filter_map(|[oid]| oid.parse().ok()).collect() {
+            return Ok(());
+        }
+        let oids: Vec<_> = tables.iter().map(u32::to_string).collect();
+        let query = format!("SELECT 'ONLY ' || oid::regclass FROM pg_class WHERE oid IN ({})", oids.join(", "));
+        let names = connection.rows::<1>(&query).await?.into_flattened();
+        connection.run(&format!("ALTER PUBLICATION {name} SET TABLE {}", names.join(", "))).await
+    }
+
+    /// Drops the slot and the publication, if they are there. It fails while somebody streams from the slot.
+    pub async fn remove(&self, connection: &mut Connection) -> Result<(), String> {
+        let name = &self.name;
+        let slot =
+            format!("SELECT pg_drop_replication_slot(slot_name) FROM pg_replication_slots WHERE slot_name = '{name}'");
+        connection.run(&slot).await?;
+        connection.run(&format!("DROP PUBLICATION IF EXISTS {name}")).await
+    }
+}

@@ -1,0 +1,199 @@
+//! The options of a table that is fed from Kafka or PostgreSQL. No message here repeats a value, which might be a password.
+
+use std::collections::BTreeMap;
+
+use freshet_plan::{Catalog, KafkaSource, PostgresDatabase, PostgresSource, SchemaRegistry, Table, TableSource, Value};
+use freshet_protocol::TableId;
+use percent_encoding::percent_decode_str;
+use sqlparser::ast::SqlOption;
+use sqlparser::dialect::PostgreSqlDialect;
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::Token;
+use url::Url;
+
+use crate::bind::literal;
+use crate::rel::exprs::as_literal;
+use crate::syntax::identifier;
+use crate::{Condition, Result};
+
+const INVALID: Condition = Condition::INVALID_PARAMETER;
+
+/// Each option, the setting of Kafka's client that it stands for if any, and its values unless any will do. The list is
+/// closed, because other settings would have a gateway read files and load libraries.
+const OPTIONS: &[(&str, &str, &[&str])] = &[
+    ("kafka_topic", "", &[]),
+    ("kafka_brokers", "bootstrap.servers", &[]),
+    ("kafka_security_protocol", "security.protocol", &["PLAINTEXT", "SSL", "SASL_PLAINTEXT", "SASL_SSL"]),
+    ("kafka_sasl_mechanism", "sasl.mechanism", &["PLAIN", "SCRAM-SHA-256", "SCRAM-SHA-512"]),
+    ("kafka_sasl_username", "sasl.username", &[]),
+    ("kafka_sasl_password_secret", "sasl.password", &[]),
+    ("kafka_ssl_ca_pem", "ssl.ca.pem", &[]),
+    ("kafka_ssl_certificate_pem", "ssl.certificate.pem", &[]),
+    ("kafka_ssl_key_secret", "ssl.key.pem", &[]),
+    ("format", "", &["json", "avro"]),
+    ("envelope", "", &["none", "debezium"]),
+    ("schema_registry", "", &[]),
+    ("schema_registry_username", "", &[]),
+    ("schema_registry_password_secret", "", &[]),
+    ("postgres_url", "", &[]),
+    ("postgres_table", "", &[]),
+    ("postgres_password_secret", "", &[]),
+];
+/// The settings whose values must not lie in the catalog. Their options name a secret that the gateways hold.
+const SECRETS: &[&str] = &["sasl.password", "ssl.key.pem"];
+/// What the query of a `postgres_url` may set.
+const URL_SETTINGS: &[&str] = &["user", "sslmode", "sslrootcert"];
+const SSL_MODES: &[&str] = &["disable", "prefer", "require", "verify-full"];
+
+type Options = BTreeMap<&'static str, String>;
+
+/// Whether the option is for [`source`] to judge.
+pub fn is_source_option(option: &SqlOption) -> bool {
+    let prefixes = ["kafka_", "postgres_", "schema_registry", "format", "envelope"];
+    let SqlOption::KeyValue { key, .. } = option else { return false };
+    prefixes.iter().any(|prefix| identifier(key).starts_with(prefix))
+}
+
+/// `None` if no option names a source. `number` is one that nothing else has, which a source takes for its table of
+/// errors or for its replication slot.
+pub fn source(options: &[SqlOption], table: &Table, catalog: &Catalog, number: u32) -> Result<Option<TableSource>> {
+    let options = read_options(options)?;
+    if options.is_empty() {
+        Ok(None)
+    } else if options.keys().any(|name| name.starts_with("postgres_")) {
+        Ok(Some(TableSource::Postgres(postgres(options, table, catalog, number)?)))
+    } else {
+        Ok(Some(TableSource::Kafka(kafka(options, table, TableId(number))?)))
+    }
+}
+
+fn read_options(options: &[SqlOption]) -> Result<Options> {
+    let mut read = Options::new();
+    for option in options.iter().filter(|option| is_source_option(option)) {
+        let SqlOption::KeyValue { key, value } = option else { continue };
+        let name = identifier(key);
+        let Some(&(name, _, choices)) = OPTIONS.iter().find(|(known, ..)| *known == name) else {
+            let known: Vec<_> = OPTIONS.iter().map(|(known, ..)| *known).collect();
+            return Err(INVALID
+                .error(format!("unrecognized option {name}"))
+                .hint(format!("There are {}.", known.join(", "))));
+        };
+        let mut text = match literal(value).ok().as_ref().and_then(as_literal) {
+            Some(Value::Text(text)) if !text.is_empty() && !text.contains('\0') => text.clone(),
+            _ => return Err(INVALID.error(format!("{name} must be a string in single quotes"))),
+        };
+        if !choices.is_empty() {
+            let Some(choice) = choices.iter().find(|choice| choice.eq_ignore_ascii_case(&text)) else {
+                return Err(INVALID.error(format!("{name} must be one of {}", choices.join(", "))));
+            };
+            text = (*choice).to_owned();
+        }
+        let is_name = text.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"_-".contains(&byte));
+        let complaint = "a secret's name has only letters, digits, dashes and underscores";
+        INVALID.unless(is_name || !name.ends_with("_secret"), complaint)?;
+        INVALID.unless(read.insert(name, text).is_none(), format_args!("{name} is given twice"))?;
+    }
+    Ok(read)
+}
+
+fn kafka(mut options: Options, table: &Table, errors: TableId) -> Result<KafkaSource> {
+    let of_client = OPTIONS.iter().filter(|(_, setting, _)| !setting.is_empty());
+    let mut settings: BTreeMap<_, _> =
+        of_client.filter_map(|(name, setting, _)| Some(((*setting).to_owned(), options.remove(name)?))).collect();
+    let uses_sasl = settings.get("security.protocol").is_some_and(|protocol| protocol.starts_with("SASL"));
+    let uses_tls = settings.get("security.protocol").is_some_and(|protocol| protocol.ends_with("SSL"));
+    let count = |prefix| settings.keys().filter(|setting| setting.starts_with(prefix)).count();
+    let sasl = "a kafka_security_protocol with SASL goes together with a mechanism, a username and a password";
+    INVALID.unless(count("sasl.") == if uses_sasl { 3 } else { 0 }, sasl)?;
+    INVALID.unless(uses_tls || count("ssl.") == 0, "the kafka_ssl options need a kafka_security_protocol with SSL")?;
+    let secrets = SECRETS.iter().filter_map(|setting| settings.remove_entry(*setting)).collect();
+    let Some(topic) = options.remove("kafka_topic").filter(|_| settings.contains_key("bootstrap.servers")) else {
+        return Err(INVALID.error("a table that is fed from Kafka needs both kafka_brokers and kafka_topic"));
+    };
+
+    let registry = registry(&mut options)?;
+    let is_avro = options.get("format").is_some_and(|format| format == "avro");
+    INVALID.unless(is_avro == registry.is_some(), "format = 'avro' and schema_registry go together")?;
+    let debezium = options.get("envelope").is_some_and(|envelope| envelope == "debezium");
+    INVALID.unless(!debezium || table.key.is_some(), "a table of Debezium's changes needs a PRIMARY KEY")?;
+    Ok(KafkaSource { topic, settings, secrets, registry, debezium, errors })
+}
+
+fn registry(options: &mut Options) -> Result<Option<SchemaRegistry>> {
+    let [url, user, secret] = ["schema_registry", "schema_registry_username", "schema_registry_password_secret"]
+        .map(|name| options.remove(name));
+    let (url, login) = match (url, user, secret) {
+        (None, None, None) => return Ok(None),
+        (Some(url), None, None) => (url, None),
+        (Some(url), Some(user), Some(secret)) => (url, Some((user, secret))),
+        _ => return Err(INVALID.error("a schema_registry's username and password_secret go together, and with it")),
+    };
+    parse_url("schema_registry", &url, ["http", "https"], "schema_registry_password_secret")?;
+    Ok(Some(SchemaRegistry { url: url.trim_end_matches('/').to_owned(), login }))
+}
+
+fn parse_url(option: &str, text: &str, schemes: [&str; 2], secret_option: &str) -> Result<Url> {
+    let url = Url::parse(text).ok().filter(|url| schemes.contains(&url.scheme()) && url.has_host());
+    let url = url.ok_or_else(|| INVALID.error(format!("{option} must be a URL such as {}://host/..", schemes[0])))?;
+    if url.password().is_some() {
+        return Err(INVALID
+            .error(format!("{option} must not have a password in it, since it would lie in the store"))
+            .hint(format!("Put it in a file in the gateways' --secrets folder, and name that in {secret_option}.")));
+    }
+    Ok(url)
+}
+
+fn postgres(mut options: Options, table: &Table, catalog: &Catalog, number: u32) -> Result<PostgresSource> {
+    let (Some(url), Some(name)) = (options.remove("postgres_url"), options.remove("postgres_table")) else {
+        return Err(INVALID.error("a table that follows PostgreSQL needs both postgres_url and postgres_table"));
+    };
+    let password_secret = options.remove("postgres_password_secret");
+    if let Some(other) = options.keys().next() {
+        return Err(INVALID.error(format!("{other} is not an option of a table that follows PostgreSQL")));
+    }
+    if table.key.is_none() {
+        return Err(INVALID
+            .error("a table that follows PostgreSQL needs a PRIMARY KEY")
+            .hint("Give it the primary key that it has there."));
+    }
+
+    let url = parse_url("postgres_url", &url, ["postgresql", "postgres"], "postgres_password_secret")?;
+    let decoded = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
+    let mut settings: BTreeMap<String, String> = url.query_pairs().into_owned().collect();
+    let are_known = settings.keys().all(|setting| URL_SETTINGS.contains(&setting.as_str()));
+    INVALID.unless(are_known, format_args!("a postgres_url may set only {}", URL_SETTINGS.join(", ")))?;
+    let is_mode = settings.get("sslmode").is_none_or(|mode| SSL_MODES.contains(&mode.as_str()));
+    INVALID.unless(is_mode, format_args!("sslmode must be one of {}", SSL_MODES.join(", ")))?;
+    let user = settings.entry("user".to_owned()).or_insert_with(|| decoded(url.username())).clone();
+    INVALID.unless(!user.is_empty(), "a postgres_url needs a user, as in postgresql://user@host/database")?;
+    let mut database = PostgresDatabase {
+        slot: number,
+        host: url.host_str().unwrap_or_default().trim_matches(['[', ']']).to_ascii_lowercase(),
+        port: url.port().unwrap_or(5432),
+        name: Some(decoded(url.path().trim_start_matches('/'))).filter(|name| !name.is_empty()).unwrap_or(user),
+        settings,
+        password_secret,
+    };
+    let mut others = catalog.sources.keys().filter_map(|id| Some(&catalog.followed(*id)?.database));
+    let is_same = |other: &&PostgresDatabase| {
+        other.host == database.host && other.port == database.port && other.name == database.name
+    };
+    if let Some(other) = others.find(is_same) {
+        database.slot = other.slot;
+    }
+    let (schema, table) = qualified_name(&name)
+        .ok_or_else(|| INVALID.error("postgres_table must be a table's name, as in 'public.ports'"))?;
+    Ok(PostgresSource { database, schema, table })
+}
+
+/// Reads `table` or `schema.table` as SQL does: in lower case, unless it is in double quotes.
+fn qualified_name(text: &str) -> Option<(String, String)> {
+    let mut parser = Parser::new(&PostgreSqlDialect {}).try_with_sql(text).ok()?;
+    let first = identifier(&parser.parse_identifier().ok()?);
+    let name = if parser.consume_token(&Token::Period) {
+        (first, identifier(&parser.parse_identifier().ok()?))
+    } else {
+        ("public".to_owned(), first)
+    };
+    parser.consume_token(&Token::EOF).then_some(name)
+}
