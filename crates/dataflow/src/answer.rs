@@ -35,23 +35,28 @@ pub fn changes(lanes: &mut [Lane], views: &ViewSet, after: Epoch, upto: Epoch) -
     Reply::Changes { changes, failures: absent.into_values().collect(), errors }
 }
 
-pub fn contents(lanes: &mut [Lane], source: Source, epoch: Epoch, from: Vnode) -> Reply {
+/// The reply to any question for a relation's rows at an epoch, if they can't be read.
+pub fn refusal(lanes: &mut [Lane], source: Source, epoch: Epoch) -> Option<Reply> {
     let exists = match source {
         Source::View(view) => {
             if let Some(failure) = absence(&lanes[0], view) {
-                return Reply::Contents { rows: Default::default(), next: None, failure: Some(failure) };
+                return Some(Reply::Contents { rows: Default::default(), next: None, failure: Some(failure) });
             }
             let ledger = Ledger::open(&mut lanes[0].state, epoch);
-            let Some(mut entries) = ledger.timelines.between(view, epoch, epoch) else { return Reply::TooOld };
+            let Some(mut entries) = ledger.timelines.between(view, epoch, epoch) else { return Some(Reply::TooOld) };
             if let Some(cause) = entries.pop().and_then(|entry| entry.cause) {
-                return Reply::InError(cause.into());
+                return Some(Reply::InError(cause.into()));
             }
             ledger.birth(view).is_some_and(|birth| birth <= epoch)
         }
         Source::Table(table) | Source::Late(table) => lanes[0].catalog.tables.contains_key(&table),
     };
-    if !exists || epoch < lanes[0].oldest {
-        return Reply::TooOld;
+    (!exists || epoch < lanes[0].oldest).then_some(Reply::TooOld)
+}
+
+pub fn contents(lanes: &mut [Lane], source: Source, epoch: Epoch, from: Vnode) -> Reply {
+    if let Some(refusal) = refusal(lanes, source, epoch) {
+        return refusal;
     }
     let page_bytes = PAGE_BYTES / lanes.len();
     let next = lanes.iter_mut().filter_map(|lane| page_end(&mut lane.state, source, from, page_bytes)).min();
@@ -68,15 +73,20 @@ pub fn scan(state: &mut State, source: Source, epoch: Epoch, vnodes: Range<Vnode
         Source::Table(_) => rows.push(value, 1),
         Source::View(_) | Source::Late(_) => rows.push(key, count_of(value)),
     };
-    state.tables(node_of(source), epoch).map(0).scan_at(epoch, |vnode| vnodes.contains(&vnode), visit);
+    let (tables, wanted) = (state.tables(node_of(source), epoch), |vnode| vnodes.contains(&vnode));
+    tables.map(0).scan_at(epoch, wanted, visit);
+    // A view with a key has its rows here instead. An index is never scanned, so each entry is just a row.
+    tables.index(0).scan_at(epoch, wanted, |_, _, row, count| rows.push(row, count));
 }
 
 /// Judged by the present rows, which are about those of any epoch that can still be read.
 fn page_end(state: &mut State, source: Source, from: Vnode, page_bytes: usize) -> Option<Vnode> {
-    let (rows, mut bytes) = (state.tables(node_of(source), Epoch(0)).map(0), 0);
-    rows.vnodes().into_iter().filter(|vnode| *vnode >= from).find(|vnode| {
+    let tables = state.tables(node_of(source), Epoch(0));
+    let (rows, by_key, mut bytes) = (tables.map(0), tables.index(0), 0);
+    rows.vnodes().into_iter().chain(by_key.vnodes()).filter(|vnode| *vnode >= from).find(|vnode| {
         let full = bytes >= page_bytes;
         bytes += rows.scan(*vnode).map(|(key, value)| key.len() + value.len()).sum::<usize>();
+        bytes += by_key.scan(*vnode).map(|(_, rows)| rows.size()).sum::<usize>();
         full
     })
 }

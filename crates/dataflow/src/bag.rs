@@ -1,8 +1,12 @@
-//! The rows of a view, or the late rows of a table: a map from each row to how often it occurs.
+//! The rows of a view, or the late rows of a table.
+//!
+//! Rows that can be looked up are filed under their keys, as [`IndexLayout`] says. All others are a map from each row to
+//! how often it occurs.
 
 use freshet_operators::{Outbox, Record, counts};
 use freshet_plan::Type;
 use freshet_protocol::{Epoch, Vnode};
+use freshet_rows::lookup::IndexLayout;
 use freshet_rows::{Batch, Codec, Rows, varint, vnode_of};
 use freshet_state::{Key, PREFETCH_KEYS, Tables, Update};
 
@@ -31,6 +35,7 @@ impl Placer {
 pub struct Bag {
     placer: Placer,
     codec: Codec,
+    layout: Option<IndexLayout>,
     /// The changes up to this epoch only build the view, and nobody is told of them.
     pub silent_until: Epoch,
 }
@@ -39,8 +44,9 @@ pub struct Bag {
 pub type Change<'a> = (Vnode, &'a [u8], i64);
 
 impl Bag {
-    pub fn new(types: &[Type], key: Option<&[usize]>) -> Self {
-        Self { placer: Placer::new(types, key), codec: Codec::rows(types), silent_until: Epoch(0) }
+    pub fn new(types: &[Type], key: Option<&[usize]>, layout: Option<IndexLayout>) -> Self {
+        let placer = Placer::new(types, layout.as_ref().map(|layout| &layout.key[..]).or(key));
+        Self { placer, codec: Codec::rows(types), layout, silent_until: Epoch(0) }
     }
 
     /// A record is a count and a row.
@@ -54,7 +60,7 @@ impl Bag {
     }
 
     /// Returns the epoch's net changes, in order.
-    pub fn receive<'a>(tables: Tables, records: &[Record<'a>]) -> Vec<Change<'a>> {
+    pub fn receive<'a>(&self, tables: Tables, records: &[Record<'a>]) -> Vec<Change<'a>> {
         let read = |&Record { vnode, mut bytes }: &Record<'a>| {
             let count = varint::take_signed(&mut bytes).expect("a record starts with its count");
             (vnode, bytes, count)
@@ -70,6 +76,10 @@ impl Bag {
         });
         changes.retain(|(_, _, count)| *count != 0);
 
+        if let Some(layout) = &self.layout {
+            file_by_key(layout, tables, &changes);
+            return changes;
+        }
         let mut rows = tables.map(0);
         for changes in changes.chunks(PREFETCH_KEYS) {
             let keys: Vec<_> = changes.iter().map(|(vnode, row, _)| Key::new(*vnode, row)).collect();
@@ -83,6 +93,28 @@ impl Bag {
             }
         }
         changes
+    }
+}
+
+fn file_by_key(layout: &IndexLayout, tables: Tables, changes: &[Change]) {
+    let (mut index, mut key_bytes, mut ends, mut entry) = (tables.index(0), Vec::new(), Vec::new(), Vec::new());
+    for changes in changes.chunks(PREFETCH_KEYS) {
+        key_bytes.clear();
+        ends.clear();
+        ends.push(0);
+        for (_, row, _) in changes {
+            layout.rows.write_key(row, &layout.key, &mut key_bytes);
+            ends.push(key_bytes.len());
+        }
+        let key = |((vnode, ..), ends): (&Change, &[usize])| Key::new(*vnode, &key_bytes[ends[0]..ends[1]]);
+        let keys: Vec<_> = changes.iter().zip(ends.windows(2)).map(key).collect();
+        index.prefetch(&keys);
+        for (key, (_, row, change)) in keys.into_iter().zip(changes) {
+            entry.clear();
+            layout.write_entry(row, &mut entry);
+            // The index's counts wrap around, so this adds again to find out whether that one did.
+            counts::add(index.add(key, &entry, *change).wrapping_sub(*change), *change);
+        }
     }
 }
 

@@ -17,7 +17,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::lane::Lane;
 use crate::source::Reading;
-use crate::{answer, meter};
+use crate::{answer, lookup, meter};
 
 /// Expressions and chains of stateless nodes are evaluated by recursion.
 const STACK_BYTES: usize = 64 << 20;
@@ -135,6 +135,7 @@ impl Engine for Dataflow {
         match question {
             Question::Changes { views, after, upto } => answer::changes(&mut self.lanes, views, *after, *upto),
             Question::Contents { source, epoch, from } => answer::contents(&mut self.lanes, *source, *epoch, *from),
+            Question::Lookups { source, epoch, lookups } => lookup::answer(&mut self.lanes, *source, *epoch, lookups),
             Question::SmallViews { views, epoch } => Reply::small_views(views, *epoch, |page| self.answer(page)),
         }
     }

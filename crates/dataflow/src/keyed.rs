@@ -9,14 +9,15 @@ use arrow::array::{ArrayRef, AsArray, Int64Array};
 use arrow::datatypes::Int64Type;
 use freshet_operators::{Context, Emit, Operator, Outbox, OverBudget, Record};
 use freshet_plan::Type;
-use freshet_protocol::Vnode;
 use freshet_protocol::work::{Input, Operation};
+use freshet_protocol::{Epoch, ViewId, Vnode};
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Changes, Codec, key_hash, varint, vnode_of_hash};
-use freshet_state::{Key, PREFETCH_KEYS, Update};
+use freshet_state::{Key, PREFETCH_KEYS, Tables, Update};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
 use crate::bag::Placer;
+use crate::history::History;
 
 /// How many of a batch's keys the sender remembers. It only has to catch the hot ones.
 const RECENT_KEYS: usize = 1024;
@@ -230,4 +231,14 @@ impl Operator for KeyedTable {
         }
         Ok(())
     }
+}
+
+/// Copies the changes of the epoch that the table has just received from its journal, for live queries to follow.
+pub fn record_changes(tables: Tables, name: ViewId, epoch: Epoch, history: &mut History) {
+    let (rows, mut changes) = (tables.map(0), Vec::new());
+    rows.changes_after(Epoch(epoch.0 - 1), |vnode, _, old, new| {
+        changes.extend(old.map(|row| (vnode, row, -1)));
+        changes.extend(new.map(|row| (vnode, row, 1)));
+    });
+    history.record(name, epoch, &changes);
 }

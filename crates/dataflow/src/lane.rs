@@ -12,7 +12,7 @@ use freshet_operators::OverBudget;
 use freshet_operators::counts::CountOverflow;
 use freshet_plan::Catalog;
 use freshet_protocol::engine::{Halt, Layout, Step};
-use freshet_protocol::results::Failure;
+use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::trace::VnodeLoad;
 use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp, ViewId, ViewSet, Vnode};
@@ -35,7 +35,7 @@ pub struct Lane {
     pub state: State,
     pub history: History,
     pub catalog: Arc<Catalog>,
-    /// The catalog's, where they are quicker to find.
+    /// The names under which the changes of the catalog's views and tables can be asked for.
     pub views: ViewSet,
     pub circuit: Circuit,
     /// The layout's stopped views, and those that read them.
@@ -83,7 +83,8 @@ impl Lane {
         self.stopped = spread(&catalog, self.layout.as_ref().map_or(&[], |layout| &layout.stopped));
         // Members may differ in how often they are given one catalog, but must agree on when the circuit changes.
         self.compiled.take_if(|_| catalog.version != self.catalog.version);
-        self.views = catalog.views.keys().copied().collect();
+        let tables = catalog.tables.keys().filter_map(|table| Source::Table(*table).changes_id());
+        self.views = catalog.views.keys().copied().chain(tables).collect();
         self.catalog = catalog;
     }
 

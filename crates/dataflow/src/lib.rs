@@ -18,6 +18,7 @@ mod keyed;
 mod lane;
 mod ledger;
 pub mod local;
+mod lookup;
 mod meter;
 mod one_shot;
 mod run;

@@ -114,7 +114,7 @@ fn catalog_of(plan: &Plan) -> (Catalog, BTreeMap<Source, TableId>) {
     let node = Node { task: Task::Sink(RESULT), inputs: vec![result], outputs: Vec::new() };
     catalog.graph.nodes.insert(sink.expect("a query has a node"), node);
     let (name, sql, columns, reads, created) = Default::default();
-    catalog.views.insert(RESULT, View { name, sql, columns, reads, created, materialized: None });
+    catalog.views.insert(RESULT, View { name, sql, columns, reads, created, materialized: None, index: None });
     (catalog, tables)
 }
 

@@ -71,7 +71,9 @@ impl Delivery {
 
 fn find<'a>(version: &'a Version, name: &str) -> Result<(ViewId, &'a View), Refusal> {
     match version.find(name) {
-        Some(Relation::View(id)) if version.catalog.views[&id].materialized.is_some() => {
+        Some(Relation::View(id))
+            if version.catalog.views[&id].materialized.is_some() && version.catalog.views[&id].index.is_none() =>
+        {
             Ok((id, &version.catalog.views[&id]))
         }
         Some(_) => Err(Refusal::NotMaterialized(name.into())),

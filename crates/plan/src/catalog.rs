@@ -61,6 +61,9 @@ pub struct View {
     pub created: CatalogVersion,
     /// `None` for a view that only names a query.
     pub materialized: Option<Materialized>,
+    /// An index is a materialized copy of the one relation that it `reads`, filed by the columns of these names. So it
+    /// is built, moved and stopped as any view is. No statement can read it by its name.
+    pub index: Option<Vec<String>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -107,6 +110,14 @@ impl Catalog {
             TableSource::Postgres(source) => Some(source),
             TableSource::Kafka(_) => None,
         }
+    }
+
+    /// The indexes of a view or table.
+    pub fn indexes(&self, on: Relation) -> impl Iterator<Item = (ViewId, &View)> {
+        self.views
+            .iter()
+            .filter(move |(_, view)| view.index.is_some() && view.reads == [on])
+            .map(|(id, view)| (*id, view))
     }
 
     /// These views, and all that read them, directly or not.

@@ -25,6 +25,9 @@ pub enum Question {
     Contents { source: Source, epoch: Epoch, from: Vnode },
     /// All rows at `epoch` of those of these views that are small. It saves a question for each.
     SmallViews { views: Vec<ViewId>, epoch: Epoch },
+    /// Some rows at `epoch` of a keyed view, an index or a keyed table. Each is a `freshet_rows::lookup::Lookup` that
+    /// names the keys to look under.
+    Lookups { source: Source, epoch: Epoch, lookups: Vec<Bytes> },
 }
 
 impl Question {
@@ -32,7 +35,9 @@ impl Question {
     pub fn epoch(&self) -> Epoch {
         match *self {
             Question::Changes { upto, .. } => upto,
-            Question::Contents { epoch, .. } | Question::SmallViews { epoch, .. } => epoch,
+            Question::Contents { epoch, .. } | Question::SmallViews { epoch, .. } | Question::Lookups { epoch, .. } => {
+                epoch
+            }
         }
     }
 }
@@ -44,6 +49,18 @@ pub enum Source {
     Table(TableId),
     /// The late rows of an append-only table.
     Late(TableId),
+}
+
+impl Source {
+    /// The name under which [`Question::Changes`] asks for it. Tables and views are numbered together, so a keyed table
+    /// goes by its own number. No changes are kept of late rows.
+    pub fn changes_id(self) -> Option<ViewId> {
+        match self {
+            Source::View(view) => Some(view),
+            Source::Table(table) => Some(ViewId(table.0)),
+            Source::Late(_) => None,
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -67,10 +84,23 @@ pub enum Reply {
     InError(ViewError),
     /// Of a view in neither list this worker has no rows. For one that is left out, ask for its contents.
     SmallViews { rows: Vec<(ViewId, Bytes)>, left_out: Vec<ViewId> },
+    /// By the lookup's position in the question. Of one that is not listed this worker has no rows. If the relation has
+    /// failed or is in error, the reply is the one to [`Question::Contents`].
+    Lookups(Vec<(u32, Found)>),
     /// That is no longer retained. Ask about a later epoch.
     TooOld,
     /// This worker has left that generation. Ask the members of the next.
     Superseded,
+}
+
+/// One worker's part of the answer to one lookup.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Found {
+    Rows(Bytes),
+    /// The earlier lookups took all the time that one question may. Ask again.
+    Postponed,
+    /// It alone would take more than that. Read the relation in pages.
+    TooMany,
 }
 
 /// Once a worker has read this much for [`Question::SmallViews`], it leaves out the remaining views.
@@ -82,7 +112,7 @@ impl Reply {
         match self {
             Reply::Changes { failures, .. } => failures.is_empty(),
             Reply::Contents { failure, .. } => failure.is_none(),
-            Reply::InError(_) | Reply::SmallViews { .. } => true,
+            Reply::InError(_) | Reply::Lookups(_) | Reply::SmallViews { .. } => true,
             Reply::TooOld | Reply::Superseded => false,
         }
     }

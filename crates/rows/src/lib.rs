@@ -2,6 +2,7 @@
 //!
 //! - [`Batch`] is the columnar form, and [`Codec`] turns its columns into bytes and back.
 //! - [`Changes`] is a run of encoded rows with their counts, which is how results travel.
+//! - [`lookup`] finds rows by their bytes.
 //! - [`vnode_of`] places an encoded key.
 //! - [`encode_slice`] is how input lies in the store.
 
@@ -11,6 +12,7 @@ mod codec;
 mod distinct;
 mod field;
 mod hash;
+pub mod lookup;
 mod slice;
 mod values;
 pub mod varint;

@@ -21,7 +21,9 @@ pub fn plan(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<C
         Ok(Command::Explain(Explain::Text(explain(catalog, &optimize(context, query.rel, query.outputs)?.plan))))
     };
     match syntax {
-        Syntax::CreateTable(_) | Syntax::CreateView(_) | Syntax::Drop(_) => Ok(Command::Define),
+        Syntax::CreateTable(_) | Syntax::CreateView(_) | Syntax::CreateIndex(_) | Syntax::Drop(_) => {
+            Ok(Command::Define)
+        }
         Syntax::Query(query) => select(context, binder.query(query)?).map(Command::Select),
         Syntax::Insert(insert) => write(binder.insert(insert)?, Operation::Insert),
         Syntax::Update(update) => write(binder.update(update)?, Operation::Insert),

@@ -69,6 +69,15 @@ impl Index<'_> {
         shard.into_iter().flat_map(|shard| shard.entries.iter().map(|(key, value)| (key, shard.rows(key, value))))
     }
 
+    /// Visits each change that was made after an epoch, oldest first: the key, the row, and what was added to its count.
+    pub fn changes_after<'s>(&'s self, epoch: Epoch, mut visit: impl FnMut(Vnode, &'s [u8], &'s [u8], i64)) {
+        for change in self.table.journal.after(epoch) {
+            if let Record::Add { key, row, count } = change.inverse {
+                visit(change.vnode, key, row, count.wrapping_neg());
+            }
+        }
+    }
+
     /// Visits the keys, rows and counts that the `wanted` vnodes had at the end of an epoch, in no particular order.
     /// It reads the later epochs' journal once, so ask for many vnodes at a time.
     pub fn scan_at(

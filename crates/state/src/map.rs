@@ -77,6 +77,21 @@ impl Map<'_> {
         shard.into_iter().flat_map(|shard| shard.entries.iter())
     }
 
+    /// Visits each change that was made after an epoch, oldest first: the key, its value before, and its value after.
+    pub fn changes_after<'s>(
+        &'s self,
+        epoch: Epoch,
+        mut visit: impl FnMut(Vnode, &'s [u8], Option<&'s [u8]>, Option<&'s [u8]>),
+    ) {
+        for change in self.table.journal.after(epoch) {
+            if let (Record::Set { key, value: old }, Some(Record::Set { value: new, .. })) =
+                (change.inverse, Record::read(&mut crate::record::Reader(change.forward)))
+            {
+                visit(change.vnode, key, old, new);
+            }
+        }
+    }
+
     /// Visits the keys and values that the `wanted` vnodes had at the end of an epoch, in no particular order.
     /// It reads the later epochs' journal once, so ask for many vnodes at a time.
     pub fn scan_at(&self, epoch: Epoch, wanted: impl Fn(Vnode) -> bool, mut visit: impl FnMut(Vnode, &[u8], &[u8])) {

@@ -10,6 +10,7 @@ use freshet_plan::{Catalog, Graph, Node, NodeId, Op, Stream, Table, Task, Type};
 use freshet_protocol::engine::Halt;
 use freshet_protocol::results::Source;
 use freshet_protocol::{CatalogVersion, TableId, ViewId};
+use freshet_rows::lookup::IndexLayout;
 
 use super::{BUG, Circuit, Entrance, Operators, Output, Port, Role, TOO_DEEP, Vertex, broken, node_of, select};
 use crate::bag::{Bag, Placer};
@@ -70,10 +71,11 @@ impl Compiler<'_> {
         let vertex = self.add(node_of(Source::Table(id)), role, keyed.into(), Vec::new(), outputs);
         let late = column.map(|column| {
             let source = self.add(NAMELESS, Role::Source(None), 0, Vec::new(), outputs);
-            let bag = Role::Bag(Bag::new(&types, None));
+            let bag = Role::Bag(Bag::new(&types, None, None));
             self.add(node_of(Source::Late(id)), bag, 1, vec![Port { vertex: source, index: 0 }], &[]);
             (column, source)
         });
+        self.circuit.vertices[vertex].history = Source::Table(id).changes_id().filter(|_| keyed);
         self.circuit.entrances.insert(id, Entrance { types, vertex, keyed, late, gates: Vec::new() });
     }
 
@@ -87,9 +89,11 @@ impl Compiler<'_> {
             Task::Op(Op::Late(table)) => self.alias(id, Source::Late(table)),
             Task::Op(Op::View(view)) => self.alias(id, Source::View(view)),
             Task::Sink(view) => {
-                let bag = Bag::new(self.types(inputs[0]), self.key(Source::View(view)));
+                let layout = IndexLayout::of(self.catalog, Source::View(view));
+                let bag = Bag::new(self.types(inputs[0]), self.key(Source::View(view)), layout);
                 let sink = self.add(node_of(Source::View(view)), Role::Bag(bag), deeper, inputs, &[]);
                 self.circuit.vertices[sink].view = Some(view);
+                self.circuit.vertices[sink].history = self.catalog.views[&view].index.is_none().then_some(view);
                 self.circuit.sinks.insert(view, sink);
                 self.alias(id, Source::View(view));
             }
@@ -160,6 +164,7 @@ impl Compiler<'_> {
             gated: inputs.iter().any(|input| vertices[input.vertex].gated),
             inputs,
             view: None,
+            history: None,
             role: role.into(),
         });
         vertex

@@ -77,6 +77,8 @@ pub struct Vertex {
     /// It is a gate, or reads one.
     pub gated: bool,
     pub view: Option<ViewId>,
+    /// The name under which its changes are kept for subscribers. Only views and keyed tables have one, and no index.
+    pub history: Option<ViewId>,
     /// A vertex calls only later ones, so this is never borrowed twice.
     pub role: RefCell<Role>,
 }

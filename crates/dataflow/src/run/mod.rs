@@ -17,7 +17,6 @@ use freshet_state::State;
 
 pub use self::flight::Flight;
 pub use self::limits::Room;
-use crate::bag::Bag;
 use crate::circuit::{Circuit, Port, Role};
 use crate::history::History;
 use crate::lane::Stop;
@@ -118,11 +117,14 @@ impl<'a> Run<'a> {
                     // There is memory left, so unless a reader made too many rows, this operator did.
                     self.runaway.get_or_insert(vertex);
                 }
+                if let Some(table) = this.history {
+                    crate::keyed::record_changes(tables, table, epoch, history);
+                }
                 outcome
             }
             Role::Bag(bag) => {
-                let changes = Bag::receive(tables, records);
-                if let Some(view) = this.view.filter(|_| epoch > bag.silent_until) {
+                let changes = bag.receive(tables, records);
+                if let Some(view) = this.history.filter(|_| epoch > bag.silent_until) {
                     history.record(view, epoch, &changes);
                 }
                 Ok(())

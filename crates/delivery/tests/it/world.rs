@@ -109,6 +109,7 @@ fn catalog() -> Catalog {
         columns: ["key", "value"].map(|name| Column { name: name.into(), ty: Type::Int8 }).into(),
         reads: Vec::new(),
         created: CatalogVersion(1),
+        index: None,
         materialized: Some(Materialized {
             plan: Plan { op: Op::Values(Vec::new()), inputs: Vec::new(), types: TYPES.into() },
             key: (id % 2 == 0).then(|| vec![0]),
@@ -213,7 +214,7 @@ impl World {
             Question::SmallViews { views, epoch } if epoch.0 + READABLE >= self.done.0 => {
                 Reply::small_views(views, *epoch, |page| self.reply(peer, &Query { question: page.clone(), ..*query }))
             }
-            Question::Contents { .. } | Question::SmallViews { .. } => Reply::TooOld,
+            Question::Contents { .. } | Question::SmallViews { .. } | Question::Lookups { .. } => Reply::TooOld,
         }
     }
 }

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use freshet_plan::Column;
+use freshet_plan::{Column, Relation};
 use serde_json::{Value, json};
 
 use crate::{Gateway, Result};
@@ -14,7 +14,7 @@ pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> 
     let tables: Value =
         tables.map(|table| json!({"name": table.name, "columns": columns(&table.columns), "key": table.key})).collect();
     let status = gateway.uplink.cluster().status().cloned().unwrap_or_default();
-    let views = catalog.views.iter().map(|(id, view)| {
+    let views = catalog.views.iter().filter(|(_, view)| view.index.is_none()).map(|(id, view)| {
         let coverage = status.coverage.iter().filter(|coverage| coverage.version == view.created);
         let covers = coverage.filter_map(|it| Some((catalog.tables.get(&it.table)?.name.clone(), it.since.0)));
         json!({
@@ -26,7 +26,17 @@ pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> 
             "covers": covers.collect::<Value>(),
         })
     });
-    Ok(Json(json!({"version": catalog.version, "tables": tables, "views": views.collect::<Value>()})))
+    let indexes = catalog.views.iter().filter_map(|(id, index)| {
+        let on = match index.reads.first()? {
+            Relation::Table(table) => &catalog.tables[table].name,
+            Relation::View(view) => &catalog.views[view].name,
+        };
+        Some(json!({"id": id, "name": index.name, "on": on, "columns": index.index.as_ref()?}))
+    });
+    let indexes: Value = indexes.collect();
+    Ok(Json(
+        json!({"version": catalog.version, "tables": tables, "views": views.collect::<Value>(), "indexes": indexes}),
+    ))
 }
 
 pub(super) fn columns(columns: &[Column]) -> Value {

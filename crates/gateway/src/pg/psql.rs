@@ -96,7 +96,7 @@ fn relations(catalog: &Catalog) -> Vec<Relation<'_>> {
         key: table.key.as_deref().unwrap_or_default(),
         sql: "",
     });
-    let views = catalog.views.iter().map(|(id, view)| Relation {
+    let views = catalog.views.iter().filter(|(_, view)| view.index.is_none()).map(|(id, view)| Relation {
         oid: id.0,
         name: &view.name,
         kind: if view.materialized.is_some() { ("m", "materialized view") } else { ("v", "view") },

@@ -40,7 +40,8 @@ struct Draft {
 impl Gateway {
     /// Applies all of the statements or none. Returns the first epoch at which what they made can be used.
     pub(super) async fn define(&self, running: &Running, statements: Arc<[Statement]>) -> Result<Epoch> {
-        let builds = statements.iter().any(|statement| statement.tag() == "CREATE MATERIALIZED VIEW");
+        let builds =
+            statements.iter().any(|statement| matches!(statement.tag(), "CREATE MATERIALIZED VIEW" | "CREATE INDEX"));
         self.change_catalog(Planner::Statement { running, builds }, move |catalog| {
             Ok(freshet_sql::define(catalog, &statements)?)
         })

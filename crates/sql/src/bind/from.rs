@@ -89,6 +89,9 @@ impl Binder<'_> {
             Relation::Table(id) => {
                 self.source(if is_late { Op::Late(id) } else { Op::Table(id) }, &catalog.tables[&id].columns)
             }
+            Relation::View(id) if catalog.views[&id].index.is_some() => {
+                Err(Condition::WRONG_OBJECT_TYPE.error(format!("\"{name}\" is an index")))
+            }
             Relation::View(id) if catalog.views[&id].materialized.is_some() => {
                 self.source(Op::View(id), &catalog.views[&id].columns)
             }

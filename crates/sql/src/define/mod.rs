@@ -1,5 +1,6 @@
 //! Applies DDL to a catalog. A view's `reads` always exist, so nothing is dropped from under its readers.
 
+mod index;
 mod source;
 mod table;
 
@@ -45,6 +46,7 @@ impl<'a> Definer<'a> {
                 message: format!("{} (in view \"{}\")", error.message, create.name),
                 ..error
             }),
+            Syntax::CreateIndex(create) => self.create_index(&create),
             Syntax::Drop(drop) => self.drop(&drop),
             _ => Ok(false),
         }
@@ -117,6 +119,7 @@ impl<'a> Definer<'a> {
             columns,
             reads,
             created: self.catalog.version,
+            index: None,
             materialized: materialized.map(|optimized| Materialized { plan: optimized.plan, key: optimized.key }),
         };
 
@@ -158,7 +161,7 @@ impl<'a> Definer<'a> {
         while let Some(relation) = unvisited.pop() {
             for reader in self.readers.remove(&relation).into_iter().flatten() {
                 if self.catalog.views.contains_key(&reader) && doomed.insert(Relation::View(reader)) {
-                    if !drop.cascade {
+                    if !drop.cascade && self.catalog.views[&reader].index.is_none() {
                         return Err(self.still_read(relation, reader));
                     }
                     unvisited.push(Relation::View(reader));
@@ -197,6 +200,9 @@ impl<'a> Definer<'a> {
     fn describe(&self, relation: Relation) -> (String, RelationKind) {
         match relation {
             Relation::Table(id) => (self.catalog.tables[&id].name.clone(), RelationKind::Table),
+            Relation::View(id) if self.catalog.views[&id].index.is_some() => {
+                (self.catalog.views[&id].name.clone(), RelationKind::Index)
+            }
             Relation::View(id) => {
                 let view = &self.catalog.views[&id];
                 (

@@ -37,6 +37,14 @@ impl CreateView {
     }
 }
 
+pub struct CreateIndex {
+    /// Without one it is named after its relation and columns.
+    pub name: Option<String>,
+    pub if_not_exists: bool,
+    pub relation: String,
+    pub columns: Vec<String>,
+}
+
 pub struct DropRelations {
     pub kind: RelationKind,
     pub if_exists: bool,
@@ -49,6 +57,7 @@ pub enum RelationKind {
     Table,
     View,
     MaterializedView,
+    Index,
 }
 
 impl RelationKind {
@@ -56,6 +65,7 @@ impl RelationKind {
         match self {
             Self::Table => "table",
             Self::View => "view",
+            Self::Index => "index",
             Self::MaterializedView => "materialized view",
         }
     }
@@ -68,10 +78,14 @@ fn relation_kind(parser: &mut Parser) -> Result<RelationKind> {
         Ok(RelationKind::View)
     } else if parser.parse_keywords(&[Keyword::MATERIALIZED, Keyword::VIEW]) {
         Ok(RelationKind::MaterializedView)
-    } else if parser.peek_keyword(Keyword::INDEX) || parser.peek_keyword(Keyword::UNIQUE) {
-        Err(Error::unsupported("an index").hint("Leave it out: a materialized view keeps the indexes that it needs."))
+    } else if parser.parse_keyword(Keyword::INDEX) {
+        // An index is always built beside the queries.
+        _ = parser.parse_keyword(Keyword::CONCURRENTLY);
+        Ok(RelationKind::Index)
+    } else if parser.peek_keyword(Keyword::UNIQUE) {
+        Err(Error::unsupported("a unique index").hint("Leave out UNIQUE. Only a PRIMARY KEY keeps rows distinct."))
     } else {
-        expected(parser, "TABLE, VIEW or MATERIALIZED VIEW")
+        expected(parser, "TABLE, VIEW, MATERIALIZED VIEW or INDEX")
     }
 }
 
@@ -83,6 +97,9 @@ pub fn create(parser: &mut Parser) -> Result<Syntax> {
             .hint("Send DROP and CREATE in one request: they apply together."));
     }
     let if_not_exists = parser.parse_keywords(&[Keyword::IF, Keyword::NOT, Keyword::EXISTS]);
+    if kind == RelationKind::Index {
+        return create_index(parser, if_not_exists).map(Syntax::CreateIndex);
+    }
     let name = relation_name(&parser.parse_object_name(false)?)?;
     if kind == RelationKind::Table {
         return Ok(Syntax::CreateTable(Box::new(create_table(parser, name, if_not_exists)?)));
@@ -104,6 +121,27 @@ pub fn create(parser: &mut Parser) -> Result<Syntax> {
         query,
         query_span,
     }))
+}
+
+/// `[name] ON relation [USING btree] (column [ASC | DESC] [NULLS {FIRST | LAST}], ..)`. An index is read in either
+/// direction, so the directions make no difference.
+fn create_index(parser: &mut Parser, if_not_exists: bool) -> Result<CreateIndex> {
+    let name = if parser.peek_keyword(Keyword::ON) { None } else { Some(identifier(&parser.parse_identifier()?)) };
+    parser.expect_keyword_is(Keyword::ON)?;
+    let relation = relation_name(&parser.parse_object_name(false)?)?;
+    if parser.parse_keyword(Keyword::USING) && parser.parse_one_of_keywords(&[Keyword::BTREE, Keyword::HASH]).is_none()
+    {
+        return Err(Error::unsupported(format_args!("the index method {}", parser.peek_token_ref())));
+    }
+    parser.expect_token(&Token::LParen)?;
+    let column = |key: ast::OrderByExpr| match key.expr {
+        ast::Expr::Identifier(name) => Ok(identifier(&name)),
+        _ => Err(Error::unsupported("an index on an expression").hint("Make it a column of a materialized view.")),
+    };
+    let columns =
+        parser.parse_comma_separated(Parser::parse_order_by_expr)?.into_iter().map(column).collect::<Result<_>>()?;
+    parser.expect_token(&Token::RParen)?;
+    Ok(CreateIndex { name, if_not_exists, relation, columns })
 }
 
 fn create_table(parser: &mut Parser, name: String, if_not_exists: bool) -> Result<CreateTable> {

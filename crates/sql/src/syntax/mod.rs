@@ -12,7 +12,7 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
-pub use ddl::{CreateTable, CreateView, DropRelations, RelationKind};
+pub use ddl::{CreateIndex, CreateTable, CreateView, DropRelations, RelationKind};
 pub use directive::{CopyFormat, Directive, Subscribe};
 use tokens::{Offsets, tokenize};
 
@@ -22,6 +22,7 @@ use crate::{Condition, Error, Result, Statement};
 pub enum Syntax {
     CreateTable(Box<CreateTable>),
     CreateView(CreateView),
+    CreateIndex(CreateIndex),
     Drop(DropRelations),
     Query(Box<ast::Query>),
     Insert(Box<ast::Insert>),
@@ -53,7 +54,9 @@ impl Syntax {
             Self::CreateTable(_) => "CREATE TABLE",
             Self::CreateView(view) if view.materialized => "CREATE MATERIALIZED VIEW",
             Self::CreateView(_) => "CREATE VIEW",
+            Self::CreateIndex(_) => "CREATE INDEX",
             Self::Drop(drop) => match drop.kind {
+                RelationKind::Index => "DROP INDEX",
                 RelationKind::Table => "DROP TABLE",
                 RelationKind::View => "DROP VIEW",
                 RelationKind::MaterializedView => "DROP MATERIALIZED VIEW",

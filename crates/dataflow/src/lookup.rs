@@ -1,0 +1,173 @@
+//! Answers lookups by key: in a keyed table, in a view that has a key, or in an index.
+//!
+//! The state may be some epochs ahead of the one asked about. So the journal is read once for all lookups of a question,
+//! and what it says of their keys is taken back.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included, Unbounded};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use freshet_protocol::results::{Found, Reply, Source};
+use freshet_protocol::{Epoch, Vnode};
+use freshet_rows::lookup::{Collector, IndexLayout, Lookup};
+use freshet_rows::vnode_of;
+use freshet_state::{Index, Key, Map, Tables};
+
+use crate::answer::refusal;
+use crate::circuit::node_of;
+use crate::lane::Lane;
+
+/// The entries that one lookup may read, which takes some milliseconds from the epochs. Once all lookups of a question
+/// have read as many together, the rest are postponed.
+const READ_BYTES_MAX: usize = 4 << 20;
+
+/// For each key that is looked up, what to add to the counts of its entries to get those of the epoch asked about.
+type Corrections<'a> = HashMap<&'a [u8], BTreeMap<&'a [u8], i64>>;
+
+/// One lane's rows.
+enum Store<'a> {
+    Table(Map<'a>),
+    View(Index<'a>),
+}
+
+pub fn answer(lanes: &mut [Lane], source: Source, epoch: Epoch, lookups: &[Bytes]) -> Reply {
+    if let Some(refusal) = refusal(lanes, source, epoch) {
+        return refusal;
+    }
+    let Some(layout) = IndexLayout::of(&lanes[0].catalog, source) else { return Reply::TooOld };
+    let tables: Vec<Tables> = lanes.iter_mut().map(|lane| lane.state.tables(node_of(source), epoch)).collect();
+    let lane_of = |vnode: Vnode| tables.iter().position(|tables| tables.owns(vnode));
+
+    let mut wanted = Vec::new();
+    for (position, bytes) in (0..).zip(lookups) {
+        let Some(lookup) = Lookup::decode(bytes, &layout.rows) else { return Reply::TooOld };
+        let Some(mut keys) = layout.keys(&lookup) else { return Reply::TooOld };
+        keys.retain(|key| lane_of(vnode_of(key)).is_some());
+        if !keys.is_empty() {
+            wanted.push((position, lookup, keys));
+        }
+    }
+    if wanted.is_empty() {
+        return Reply::Lookups(Vec::new());
+    }
+
+    let stores: Vec<Store> = tables.iter().map(|tables| Store::open(*tables, source)).collect();
+    let keys = wanted.iter().flat_map(|(_, _, keys)| keys);
+    let mut corrections: Corrections = keys.map(|key| (&key[..], BTreeMap::new())).collect();
+    for store in &stores {
+        store.take_back(epoch, &mut corrections);
+    }
+
+    let (mut answers, mut read_in_all) = (Vec::new(), 0);
+    for (position, lookup, keys) in &wanted {
+        if read_in_all > READ_BYTES_MAX {
+            answers.push((*position, Found::Postponed));
+            continue;
+        }
+        let mut reader =
+            Reader { layout: &layout, collector: Collector::new(lookup.clone(), layout.rows.clone()), bytes: 0 };
+        for key in keys {
+            let vnode = vnode_of(key);
+            let store = &stores[lane_of(vnode).expect("only owned keys were kept")];
+            reader.read(store, Key::new(vnode, key), &corrections[&key[..]]);
+        }
+        read_in_all += reader.bytes;
+        if reader.bytes > READ_BYTES_MAX {
+            answers.push((*position, Found::TooMany));
+        } else if reader.collector.bytes() > 0 {
+            answers.push((*position, Found::Rows(reader.collector.finish().rows.into_bytes())));
+        }
+    }
+    Reply::Lookups(answers)
+}
+
+impl<'a> Store<'a> {
+    fn open(tables: Tables<'a>, source: Source) -> Store<'a> {
+        if matches!(source, Source::Table(_)) { Store::Table(tables.map(0)) } else { Store::View(tables.index(0)) }
+    }
+
+    fn take_back<'s>(&'s self, epoch: Epoch, corrections: &mut Corrections<'s>) {
+        let mut take_back = |key: &[u8], entry: &'s [u8], added: i64| {
+            if let Some(entries) = corrections.get_mut(key) {
+                let correction = entries.entry(entry).or_default();
+                *correction = correction.wrapping_sub(added);
+            }
+        };
+        match self {
+            Store::View(index) => index.changes_after(epoch, |_, key, entry, added| take_back(key, entry, added)),
+            Store::Table(map) => map.changes_after(epoch, |_, key, old, new| {
+                for (row, added) in [(old, -1), (new, 1)] {
+                    if let Some(row) = row {
+                        take_back(key, row, added);
+                    }
+                }
+            }),
+        }
+    }
+}
+
+/// Reads the keys of one lookup.
+struct Reader<'a> {
+    layout: &'a IndexLayout,
+    collector: Collector,
+    /// Of the entries so far. Reading stops once that is over [`READ_BYTES_MAX`].
+    bytes: usize,
+}
+
+impl Reader<'_> {
+    fn read(&mut self, store: &Store, key: Key, corrections: &BTreeMap<&[u8], i64>) {
+        match store {
+            Store::Table(map) => {
+                let present = map.get(key);
+                self.read_in_order(present.map(|row| (row, 1)).into_iter(), corrections, None);
+                self.read_removed(corrections, |entry| present == Some(entry));
+            }
+            Store::View(index) => {
+                let (present, range) = (index.rows(key), self.layout.range(self.collector.lookup()));
+                let entries = present.range(Included(&range.from), range.below.as_deref().map_or(Unbounded, Excluded));
+                if range.backwards {
+                    self.read_in_order(entries.rev(), corrections, range.ordered_by);
+                } else {
+                    self.read_in_order(entries, corrections, range.ordered_by);
+                }
+                self.read_removed(corrections, |entry| present.count(entry) != 0);
+            }
+        }
+    }
+
+    fn read_in_order<'e>(
+        &mut self,
+        entries: impl Iterator<Item = (&'e [u8], i64)>,
+        corrections: &BTreeMap<&[u8], i64>,
+        ordered_by: Option<usize>,
+    ) {
+        let mut missing = self.collector.lookup().limit.unwrap_or(u64::MAX);
+        // Once the limit is reached, only rows with this value in the ordered column can still be wanted.
+        let mut last_value = None;
+        for (entry, count) in entries {
+            self.bytes += entry.len();
+            let row = self.layout.row(entry);
+            let value = || ordered_by.map(|column| self.layout.rows.key(row, column));
+            if self.bytes > READ_BYTES_MAX || last_value.is_some() && last_value != value() {
+                return;
+            }
+            let count = count.wrapping_add(corrections.get(entry).copied().unwrap_or(0));
+            if self.collector.add(row, count) {
+                missing = missing.saturating_sub(count as u64);
+                if missing == 0 {
+                    last_value = value();
+                }
+            }
+        }
+    }
+
+    /// Adds the entries that were there at the epoch, and have been removed since.
+    fn read_removed(&mut self, corrections: &BTreeMap<&[u8], i64>, is_present: impl Fn(&[u8]) -> bool) {
+        for (entry, count) in corrections {
+            if *count > 0 && !is_present(entry) {
+                self.collector.add(self.layout.row(entry), *count);
+            }
+        }
+    }
+}

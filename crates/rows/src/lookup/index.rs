@@ -1,0 +1,107 @@
+//! How workers file the rows of a view, an index or a keyed table, and where in them a lookup has to look.
+
+use freshet_plan::{Catalog, Type};
+use freshet_protocol::results::Source;
+
+use super::{Lookup, RowLayout, is_comparable, successor};
+
+/// A lookup that names more keys than this is cheaper as a scan.
+const KEYS_MAX: usize = 4096;
+
+/// Rows are placed and found by the values of their `key` columns. Those of one key are sorted by the `sorted` columns.
+#[derive(Clone, Debug)]
+pub struct IndexLayout {
+    pub rows: RowLayout,
+    pub key: Vec<usize>,
+    pub sorted: Vec<usize>,
+}
+
+/// The part of one key's entries that a lookup reads, and in which direction.
+#[derive(Debug, Default, PartialEq)]
+pub struct IndexRange {
+    pub from: Vec<u8>,
+    pub below: Option<Vec<u8>>,
+    pub backwards: bool,
+    /// The entries come in the lookup's order as far as this column, the first that varies, is concerned. So once the
+    /// limit is reached, reading can stop at its next value.
+    pub ordered_by: Option<usize>,
+    /// How many of the index's `sorted` columns narrow the range or give the order.
+    pub columns_used: usize,
+}
+
+impl IndexLayout {
+    /// `None` if the relation's rows can only be scanned.
+    ///
+    /// An index is keyed by its first column alone, so that a lookup which gives only that column has one place to go.
+    pub fn of(catalog: &Catalog, source: Source) -> Option<IndexLayout> {
+        let (columns, key, sorted) = match source {
+            Source::Table(table) => {
+                let table = catalog.tables.get(&table)?;
+                (&table.columns, table.key.clone()?, Vec::new())
+            }
+            Source::View(view) => {
+                let view = catalog.views.get(&view)?;
+                match &view.index {
+                    Some(names) => {
+                        let position = |name: &String| view.columns.iter().position(|column| column.name == *name);
+                        let mut key: Vec<usize> = names.iter().map(position).collect::<Option<_>>()?;
+                        let sorted = key.split_off(1);
+                        (&view.columns, key, sorted)
+                    }
+                    None => (&view.columns, view.materialized.as_ref()?.key.clone()?, Vec::new()),
+                }
+            }
+            Source::Late(_) => return None,
+        };
+        let types: Vec<Type> = columns.iter().map(|column| column.ty).collect();
+        let is_usable = !key.is_empty() && key.iter().chain(&sorted).all(|column| is_comparable(types[*column]));
+        is_usable.then(|| IndexLayout { rows: RowLayout::new(&types), key, sorted })
+    }
+
+    /// Appends what is stored for a row under its key: the `sorted` columns, and then the whole row.
+    pub fn write_entry(&self, row: &[u8], out: &mut Vec<u8>) {
+        self.rows.write_key(row, &self.sorted, out);
+        out.extend_from_slice(row);
+    }
+
+    /// The row in an entry.
+    pub fn row<'a>(&self, entry: &'a [u8]) -> &'a [u8] {
+        self.sorted.iter().fold(entry, |rest, column| &rest[self.rows.0[*column].len(rest)..])
+    }
+
+    /// The keys under which all of a lookup's rows are, if its conditions tell.
+    pub fn keys(&self, lookup: &Lookup) -> Option<Vec<Vec<u8>>> {
+        self.key.iter().try_fold(vec![Vec::new()], |keys, column| {
+            let values = lookup.values(*column).filter(|values| keys.len() * values.len() <= KEYS_MAX)?;
+            Some(keys.iter().flat_map(|key| values.iter().map(|value| [&key[..], value].concat())).collect())
+        })
+    }
+
+    /// The entries of each key that may have a lookup's rows.
+    pub fn range(&self, lookup: &Lookup) -> IndexRange {
+        let (mut prefix, mut fixed) = (Vec::new(), 0);
+        while let Some([value]) = self.sorted.get(fixed).and_then(|column| lookup.values(*column)) {
+            prefix.extend_from_slice(value);
+            fixed += 1;
+        }
+        let mut range = IndexRange { from: prefix.clone(), columns_used: fixed, ..IndexRange::default() };
+        range.below = prefix.iter().any(|byte| *byte < 0xff).then(|| successor(&prefix));
+        let Some(&next) = self.sorted.get(fixed) else { return range };
+        let bounds = lookup.range(next);
+        if let Some((from, below)) = bounds {
+            range.from.extend_from_slice(from);
+            range.below = Some([&prefix[..], below].concat());
+        }
+        let varies = |column: usize| lookup.values(column).is_none_or(|values| values.len() != 1);
+        let first = lookup.order.iter().find(|sort| varies(sort.column));
+        // Entries have NULL last, and a range leaves it out.
+        if let Some(sort) =
+            first.filter(|it| it.column == next && (it.descending == it.nulls_first || bounds.is_some()))
+        {
+            range.backwards = sort.descending;
+            range.ordered_by = Some(next);
+        }
+        range.columns_used += usize::from(bounds.is_some() || range.ordered_by.is_some());
+        range
+    }
+}

@@ -1,0 +1,202 @@
+//! Finds rows by their encoded bytes, without decoding them or evaluating an expression.
+//!
+//! A [`Lookup`] is the part of a query that workers run on a reader's behalf: columns compared with constants, and the
+//! first rows in the order of some columns. It has none of the reader's expressions, so it can't fail, and its cost is
+//! in proportion to the rows that it looks at. A gateway runs the same lookup on each epoch's changes.
+
+mod collector;
+mod index;
+
+use freshet_plan::Type;
+use serde::{Deserialize, Serialize};
+
+pub use collector::{Collected, Collector};
+pub use index::{IndexLayout, IndexRange};
+
+use crate::Field;
+
+/// How NULL is encoded in a row. It sorts above every value.
+pub const NULL: &[u8] = &[0xff];
+const NEGATIVE_ZERO: &[u8] = &[0x01, 0x7f, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff];
+const ZERO: &[u8] = &[0x01, 0x80, 0, 0, 0, 0, 0, 0, 0];
+
+/// Which rows of one view or table are wanted. All columns in it are [`is_comparable`].
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Lookup {
+    /// A row must pass all of them.
+    pub conditions: Vec<Condition>,
+    pub order: Vec<SortColumn>,
+    /// Only so many rows are wanted, the first in `order`, together with all that tie with the last of them.
+    pub limit: Option<u64>,
+}
+
+/// A test of one column.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Condition {
+    pub column: usize,
+    pub test: Test,
+}
+
+/// Values are encoded as [`Field::key`].
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Test {
+    /// The values are sorted and distinct.
+    OneOf(Vec<Vec<u8>>),
+    /// From these bytes on, and below those.
+    Between { from: Vec<u8>, below: Vec<u8> },
+}
+
+/// One column of an order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SortColumn {
+    pub column: usize,
+    pub descending: bool,
+    pub nulls_first: bool,
+}
+
+/// Whether a row's own bytes tell how values of this type compare.
+pub fn is_comparable(ty: Type) -> bool {
+    ty.has_one_form() || matches!(ty, Type::Float4 | Type::Float8)
+}
+
+/// The least bytes above all that begin with these. If there are none, some that are above every value and NULL.
+pub fn successor(prefix: &[u8]) -> Vec<u8> {
+    match prefix.iter().rposition(|byte| *byte < 0xff) {
+        Some(last) => [&prefix[..last], &[prefix[last] + 1]].concat(),
+        None => [prefix, &[0xff; 16]].concat(),
+    }
+}
+
+/// The columns of encoded rows, by which a row can be taken apart.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RowLayout(Vec<Field>);
+
+impl RowLayout {
+    /// For rows of [`crate::Codec::rows`].
+    pub fn new(types: &[Type]) -> RowLayout {
+        RowLayout(types.iter().copied().map(Field::row).collect())
+    }
+
+    /// One column's bytes, as they are in the row.
+    #[inline]
+    pub fn field<'a>(&self, row: &'a [u8], column: usize) -> &'a [u8] {
+        let start = self.0[..column].iter().fold(0, |at, field| at + field.len(&row[at..]));
+        &row[start..start + self.0[column].len(&row[start..])]
+    }
+
+    /// One column's bytes as [`Field::key`] would encode them.
+    #[inline]
+    pub fn key<'a>(&self, row: &'a [u8], column: usize) -> &'a [u8] {
+        let bytes = self.field(row, column);
+        if matches!(self.0[column].ty, Type::Float4 | Type::Float8) && bytes == NEGATIVE_ZERO { ZERO } else { bytes }
+    }
+
+    /// Appends some columns as [`Field::key`] would encode them.
+    #[inline]
+    pub fn write_key(&self, row: &[u8], columns: &[usize], out: &mut Vec<u8>) {
+        for column in columns {
+            out.extend_from_slice(self.key(row, *column));
+        }
+    }
+
+    /// Appends some columns as [`Field::sort`] would encode them.
+    #[inline]
+    pub fn write_sort_key(&self, row: &[u8], order: &[SortColumn], out: &mut Vec<u8>) {
+        for sort in order {
+            sort.write(self.key(row, sort.column), out);
+        }
+    }
+
+    /// The fields of a sort key.
+    pub fn sort_fields(&self, order: &[SortColumn]) -> impl Iterator<Item = Field> {
+        order.iter().map(|sort| Field::sort(self.0[sort.column].ty, sort.descending, sort.nulls_first))
+    }
+}
+
+impl SortColumn {
+    /// The order of [`Field::key`].
+    pub fn ascending(column: usize) -> SortColumn {
+        SortColumn { column, descending: false, nulls_first: false }
+    }
+
+    #[inline]
+    fn write(self, key: &[u8], out: &mut Vec<u8>) {
+        if key == NULL {
+            out.push(if self.nulls_first { 0x00 } else { 0xff });
+        } else if self.descending {
+            out.extend(key.iter().map(|byte| !byte));
+        } else {
+            out.extend_from_slice(key);
+        }
+    }
+}
+
+impl Lookup {
+    /// Whether a row passes the conditions.
+    #[inline]
+    pub fn matches(&self, layout: &RowLayout, row: &[u8]) -> bool {
+        self.conditions.iter().all(|Condition { column, test }| {
+            let key = layout.key(row, *column);
+            match test {
+                Test::OneOf(values) => values.binary_search_by(|value| value[..].cmp(key)).is_ok(),
+                Test::Between { from, below } => &from[..] <= key && key < &below[..],
+            }
+        })
+    }
+
+    /// The values that a column must have one of, if a condition lists them.
+    pub fn values(&self, column: usize) -> Option<&[Vec<u8>]> {
+        self.tests(column).find_map(|test| if let Test::OneOf(values) = test { Some(&values[..]) } else { None })
+    }
+
+    /// The narrowest range that the conditions give for a column, as in [`Test::Between`].
+    pub fn range(&self, column: usize) -> Option<(&[u8], &[u8])> {
+        let ranges = self.tests(column).filter_map(|test| match test {
+            Test::Between { from, below } => Some((&from[..], &below[..])),
+            Test::OneOf(_) => None,
+        });
+        ranges.reduce(|a, b| (a.0.max(b.0), a.1.min(b.1)))
+    }
+
+    fn tests(&self, column: usize) -> impl Iterator<Item = &Test> {
+        self.conditions.iter().filter(move |condition| condition.column == column).map(|condition| &condition.test)
+    }
+
+    /// As it travels to the workers.
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("a lookup is plain data")
+    }
+
+    /// `None` unless the bytes are a lookup of rows with these columns.
+    pub fn decode(bytes: &[u8], layout: &RowLayout) -> Option<Lookup> {
+        let lookup: Lookup = postcard::from_bytes(bytes).ok()?;
+        let columns = lookup.conditions.iter().map(|it| it.column).chain(lookup.order.iter().map(|it| it.column));
+        columns.into_iter().all(|column| column < layout.0.len()).then_some(lookup)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_plan::Value;
+
+    use super::*;
+    use crate::Codec;
+
+    #[test]
+    fn a_sort_key_taken_from_a_row_is_the_one_that_its_values_give() {
+        let types = [Type::Text, Type::Float8, Type::Int8];
+        let (layout, float) = (RowLayout::new(&types), |value: f64| Value::Float(value.to_bits()));
+        for values in [
+            [Value::Text("ab".into()), float(-0.0), Value::Int(-70_000)],
+            [Value::Null, float(2.5), Value::Null],
+            [Value::Text(String::new()), Value::Null, Value::Int(i64::MAX)],
+        ] {
+            for (descending, nulls_first) in [(false, false), (false, true), (true, false), (true, true)] {
+                let (order, mut key) =
+                    ([0, 1, 2].map(|column| SortColumn { column, descending, nulls_first }), Vec::new());
+                layout.write_sort_key(&Codec::rows(&types).encode_values(&values), &order, &mut key);
+                assert_eq!(key, Codec::new(layout.sort_fields(&order)).encode_values(&values));
+            }
+        }
+    }
+}

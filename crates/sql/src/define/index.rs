@@ -1,0 +1,64 @@
+//! `CREATE INDEX`. An index is a materialized view with all rows and columns of one relation; see [`View::index`].
+
+use freshet_plan::{Materialized, Op, Plan, Relation, View};
+use freshet_protocol::ViewId;
+use freshet_rows::lookup::is_comparable;
+
+use super::Definer;
+use crate::syntax::CreateIndex;
+use crate::{Condition, Error, Result};
+
+impl Definer<'_> {
+    pub(super) fn create_index(&mut self, create: &CreateIndex) -> Result<bool> {
+        let name = create.name.clone().unwrap_or_else(|| self.unused_index_name(create));
+        if create.if_not_exists && self.is_taken(&name) {
+            return Ok(false);
+        }
+        self.claim(&name)?;
+        let missing = || Condition::UNDEFINED_TABLE.error(format!("relation \"{}\" does not exist", create.relation));
+        let relation = *self.names.get(&create.relation).ok_or_else(missing)?;
+        let (op, columns) = match relation {
+            Relation::Table(id) if self.catalog.tables[&id].key.is_some() => {
+                (Op::Table(id), self.catalog.tables[&id].columns.clone())
+            }
+            Relation::View(id)
+                if let View { materialized: Some(_), index: None, columns, .. } = &self.catalog.views[&id] =>
+            {
+                (Op::View(id), columns.clone())
+            }
+            _ => {
+                let message = format!("\"{}\" is neither a materialized view nor a keyed table", create.relation);
+                return Err(Condition::WRONG_OBJECT_TYPE.error(message).hint("Index a materialized view of it."));
+            }
+        };
+        for name in &create.columns {
+            let missing = || Condition::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist"));
+            let ty = columns.iter().find(|column| column.name == *name).ok_or_else(missing)?.ty;
+            if !is_comparable(ty) {
+                return Err(Error::unsupported(format_args!("an index on {}", freshet_scalar::type_name(ty))));
+            }
+        }
+        let plan = Plan { op, inputs: Vec::new(), types: columns.iter().map(|column| column.ty).collect() };
+        let view = View {
+            name: name.clone(),
+            sql: format!("SELECT * FROM \"{}\"", create.relation.replace('"', "\"\"")),
+            columns,
+            reads: vec![relation],
+            created: self.catalog.version,
+            materialized: Some(Materialized { plan, key: None }),
+            index: Some(create.columns.clone()),
+        };
+        let id = ViewId(self.next_id());
+        self.readers.entry(relation).or_default().push(id);
+        self.names.insert(name, Relation::View(id));
+        self.catalog.views.insert(id, view);
+        Ok(true)
+    }
+
+    /// As PostgreSQL names it: `late_desk_idx`, then `late_desk_idx1` and so on.
+    fn unused_index_name(&self, create: &CreateIndex) -> String {
+        let stem = format!("{}_{}_idx", create.relation, create.columns.join("_"));
+        let mut names = std::iter::once(stem.clone()).chain((1..).map(|number| format!("{stem}{number}")));
+        names.find(|name| !self.is_taken(name)).expect("there are more numbers than names")
+    }
+}
