@@ -50,6 +50,7 @@ pub fn choose(options: &Options) -> Result<Arc<dyn Workload>> {
 pub fn encode(table: &str, rows: &RecordBatch, format: Format) -> Batch {
     let body = match format {
         Format::Arrow => to_arrow(rows),
+        Format::Parquet => to_parquet(rows),
         Format::Ndjson => to_ndjson(rows),
         Format::Csv => to_csv(rows),
     };
@@ -89,4 +90,10 @@ impl Workload for Tidewater {
     fn fold(&self, input: &Input) -> Option<Expected> {
         (self.mix != Mix::Bi).then(|| verify::fold(&self.fleet, self.mix, input))
     }
+}
+
+fn to_parquet(rows: &RecordBatch) -> Vec<u8> {
+    let mut writer =
+        parquet::arrow::ArrowWriter::try_new(Vec::new(), rows.schema(), None).expect("Parquet has its types");
+    writer.write(rows).and_then(|()| writer.into_inner()).expect("a vector can grow")
 }

@@ -18,6 +18,7 @@ pub enum Format {
     Ndjson,
     Csv,
     Arrow,
+    Parquet,
 }
 
 impl Format {
@@ -26,6 +27,7 @@ impl Format {
             Format::Ndjson => "application/x-ndjson",
             Format::Csv => "text/csv",
             Format::Arrow => "application/vnd.apache.arrow.stream",
+            Format::Parquet => "application/vnd.apache.parquet",
         }
     }
 }
@@ -38,7 +40,8 @@ impl std::str::FromStr for Format {
             "ndjson" | "jsonl" | "json" => Ok(Format::Ndjson),
             "csv" => Ok(Format::Csv),
             "arrow" | "arrows" => Ok(Format::Arrow),
-            _ => Err(format!("{name:?} is not one of ndjson, csv and arrow")),
+            "parquet" => Ok(Format::Parquet),
+            _ => Err(format!("{name:?} is not one of ndjson, csv, arrow and parquet")),
         }
     }
 }

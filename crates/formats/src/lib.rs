@@ -1,4 +1,4 @@
-//! Rows as clients write and read them: NDJSON, CSV and Arrow streams in, JSON out.
+//! Rows as clients write and read them: NDJSON, CSV, Arrow streams and Parquet in, JSON out.
 //!
 //! A batch is decoded whole or not at all. Its bytes are hostile: whatever they are, decoding returns, and allocates
 //! no more than a small multiple of [`DECODED_BYTES_MAX`]. Fields that name no column are ignored, unless
@@ -10,6 +10,7 @@ mod error;
 mod ipc;
 mod json;
 mod ndjson;
+mod parquet;
 mod target;
 
 use arrow::array::ArrayRef;
@@ -33,6 +34,7 @@ pub enum Format {
     Ndjson,
     Csv,
     Arrow,
+    Parquet,
 }
 
 impl Format {
@@ -42,6 +44,7 @@ impl Format {
             "application/x-ndjson" | "application/ndjson" | "application/jsonl" => Some(Self::Ndjson),
             "text/csv" => Some(Self::Csv),
             "application/vnd.apache.arrow.stream" => Some(Self::Arrow),
+            "application/vnd.apache.parquet" => Some(Self::Parquet),
             _ => None,
         }
     }
@@ -74,6 +77,7 @@ pub fn decode_each(
     match format {
         Format::Ndjson => ndjson::read(text, &mut target)?,
         Format::Csv => csv::read(text, &mut target)?,
+        Format::Parquet => parquet::read(body, &mut target)?,
         Format::Arrow => ipc::read(body, &mut target)?,
     }
     target.finish();

@@ -27,6 +27,7 @@ pub use block::Block;
 pub use identity::{ClusterId, Identity, Place};
 pub use named::LeaderHint;
 pub use objects::Object;
+pub use open::bucket_from_environment;
 pub use open::{Found, OpenError};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]

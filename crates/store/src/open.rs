@@ -65,18 +65,21 @@ pub enum OpenError {
 
 fn bucket(location: &str) -> Result<(Store, Place), String> {
     let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
-    let plain = ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"]
-        .iter()
-        .any(|name| std::env::var(name).is_ok_and(|endpoint| endpoint.starts_with("http://")));
-    let builder = AmazonS3Builder::from_env()
-        .with_bucket_name(bucket)
-        // Retries are ours, so that they are counted and hedged.
-        .with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
-    let builder = if plain { builder.with_allow_http(true) } else { builder };
+    // Retries are ours, so that they are counted and hedged.
+    let builder = bucket_from_environment(bucket).with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
     let bucket = builder.build().map_err(|error| error.to_string())?;
     let pages = Pages { bucket: Arc::new(bucket.clone()), root: prefix.into() };
     let store = Store::new(Arc::new(PrefixStore::new(bucket, prefix)), Some(pages), rand::random(), true);
     Ok((store, Place::of_bucket(location)))
+}
+
+/// A bucket, as the `AWS_*` variables say to reach it. An endpoint that starts with `http://` needs no further leave.
+pub fn bucket_from_environment(name: &str) -> AmazonS3Builder {
+    let plain = ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"]
+        .iter()
+        .any(|name| std::env::var(name).is_ok_and(|endpoint| endpoint.starts_with("http://")));
+    let builder = AmazonS3Builder::from_env().with_bucket_name(name);
+    if plain { builder.with_allow_http(true) } else { builder }
 }
 
 fn directory(location: &str) -> Result<(Store, Place), String> {

@@ -9,9 +9,9 @@ use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, new_null_array};
+use arrow::array::{ArrayRef, RecordBatch, new_null_array};
 use arrow::buffer::Buffer;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Schema, SchemaRef};
 use arrow::ipc::reader::{read_dictionary, read_record_batch};
 use arrow::ipc::{self, Message};
 use freshet_rows::data_type;
@@ -62,20 +62,19 @@ fn next_message<'a>(rest: &mut &'a [u8]) -> Result<Option<(Message<'a>, &'a [u8]
     Ok(Some((message, take(message.bodyLength() as usize)?)))
 }
 
-struct Stream {
-    schema: SchemaRef,
-    /// The fields that name a column, and those columns.
-    fields: Vec<usize>,
+/// Which of a schema's fields go to which of a table's columns.
+pub(crate) struct Fields {
+    /// Of the fields that name a column, in order.
+    pub positions: Vec<usize>,
     columns: Vec<usize>,
-    dictionaries: HashMap<i64, ArrayRef>,
 }
 
-impl Stream {
-    fn new(schema: SchemaRef, target: &Target) -> Result<Self, RowError> {
+impl Fields {
+    pub fn new(schema: &Schema, target: &Target) -> Result<Self, RowError> {
         let columns = target.columns(schema.fields().iter().map(|field| field.name().as_str()))?;
-        let (fields, columns): (Vec<_>, Vec<_>) =
+        let (positions, columns): (Vec<_>, Vec<_>) =
             columns.into_iter().enumerate().filter_map(|(field, column)| Some((field, column?))).unzip();
-        for (&field, &column) in fields.iter().zip(&columns) {
+        for (&field, &column) in positions.iter().zip(&columns) {
             let ty = schema.field(field).data_type();
             if !convert::is_readable(ty) {
                 return Err(RowError {
@@ -84,26 +83,11 @@ impl Stream {
                 });
             }
         }
-        Ok(Self { schema, fields, columns, dictionaries: HashMap::new() })
+        Ok(Self { positions, columns })
     }
 
-    fn read(&mut self, message: Message, body: &[u8], target: &mut Target) -> Result<(), RowError> {
-        let version = message.version();
-        if let Some(dictionary) = message.header_as_dictionary_batch() {
-            reserve(dictionary.data().ok_or_else(|| malformed("a dictionary has no values"))?, body, target)?;
-            // An addition copies all that came before it.
-            let earlier = self.dictionaries.get(&dictionary.id()).filter(|_| dictionary.isDelta());
-            target.reserve(earlier.map_or(0, |earlier| earlier.get_buffer_memory_size()))?;
-            return read_dictionary(&Buffer::from(body), dictionary, &self.schema, &mut self.dictionaries, &version)
-                .map_err(malformed);
-        }
-        let batch = message.header_as_record_batch().ok_or_else(|| malformed("a message is not a batch of rows"))?;
-        reserve(batch, body, target)?;
-        target.reserve_rows(batch.length() as usize)?;
-        let (schema, projection) = (self.schema.clone(), Some(&self.fields[..]));
-        let batch = read_record_batch(&Buffer::from(body), batch, schema, &self.dictionaries, projection, &version)
-            .map_err(malformed)?;
-
+    /// Adds rows that have just these fields, and that have been reserved.
+    pub fn append(&self, batch: &RecordBatch, target: &mut Target) -> Result<(), RowError> {
         let mut start = 0;
         while start < batch.num_rows() {
             let rows = target.room().min(batch.num_rows() - start);
@@ -121,6 +105,37 @@ impl Stream {
             start += rows;
         }
         Ok(())
+    }
+}
+
+struct Stream {
+    schema: SchemaRef,
+    fields: Fields,
+    dictionaries: HashMap<i64, ArrayRef>,
+}
+
+impl Stream {
+    fn new(schema: SchemaRef, target: &Target) -> Result<Self, RowError> {
+        Ok(Self { fields: Fields::new(&schema, target)?, schema, dictionaries: HashMap::new() })
+    }
+
+    fn read(&mut self, message: Message, body: &[u8], target: &mut Target) -> Result<(), RowError> {
+        let version = message.version();
+        if let Some(dictionary) = message.header_as_dictionary_batch() {
+            reserve(dictionary.data().ok_or_else(|| malformed("a dictionary has no values"))?, body, target)?;
+            // An addition copies all that came before it.
+            let earlier = self.dictionaries.get(&dictionary.id()).filter(|_| dictionary.isDelta());
+            target.reserve(earlier.map_or(0, |earlier| earlier.get_buffer_memory_size()))?;
+            return read_dictionary(&Buffer::from(body), dictionary, &self.schema, &mut self.dictionaries, &version)
+                .map_err(malformed);
+        }
+        let batch = message.header_as_record_batch().ok_or_else(|| malformed("a message is not a batch of rows"))?;
+        reserve(batch, body, target)?;
+        target.reserve_rows(batch.length() as usize)?;
+        let (schema, projection) = (self.schema.clone(), Some(&self.fields.positions[..]));
+        let batch = read_record_batch(&Buffer::from(body), batch, schema, &self.dictionaries, projection, &version)
+            .map_err(malformed)?;
+        self.fields.append(&batch, target)
     }
 }
 

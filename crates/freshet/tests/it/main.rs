@@ -10,6 +10,7 @@ mod durability;
 mod faults;
 mod kafka;
 mod operations;
+mod parquet;
 mod readme;
 mod refusals;
 mod replication;

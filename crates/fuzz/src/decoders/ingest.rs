@@ -144,6 +144,11 @@ pub(super) fn arrow(rng: &mut SmallRng) -> bool {
         sample.arrays().into_iter().enumerate().map(|(at, array)| (format!("c{at}"), recast(array))).collect();
     columns.insert(0, ("other".to_owned(), recast(sample.arrays().remove(0))));
     let batch = RecordBatch::try_from_iter(columns).expect("they have one length");
+    if rng.random_bool(0.3)
+        && let Ok(file) = to_parquet(&batch)
+    {
+        return sample.decodes_damaged(Format::Parquet, file, rng);
+    }
     let compression = *[None, None, Some(CompressionType::LZ4_FRAME), Some(CompressionType::ZSTD)].choose(rng).unwrap();
     let write = || {
         let options = IpcWriteOptions::default().try_with_compression(compression)?;
@@ -153,4 +158,11 @@ pub(super) fn arrow(rng: &mut SmallRng) -> bool {
         writer.into_inner()
     };
     sample.decodes_damaged(Format::Arrow, write().expect("the batch is valid"), rng)
+}
+
+/// It fails for the few types that Parquet lacks.
+fn to_parquet(batch: &RecordBatch) -> parquet::errors::Result<Vec<u8>> {
+    let mut writer = parquet::arrow::ArrowWriter::try_new(Vec::new(), batch.schema(), None)?;
+    writer.write(batch)?;
+    writer.into_inner()
 }

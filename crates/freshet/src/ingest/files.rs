@@ -1,0 +1,86 @@
+//! Finds and opens the files that a path stands for: a file, a folder, or an object or a prefix in S3.
+
+use std::{path::Path, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use futures::TryStreamExt;
+use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, buffered::BufReader};
+use tokio::io::{AsyncRead, AsyncSeek};
+
+/// Of one request to S3.
+const READ_BYTES: usize = 8 * 1024 * 1024;
+
+pub trait Contents: AsyncRead + AsyncSeek + Send + Unpin {}
+
+impl<T: AsyncRead + AsyncSeek + Send + Unpin> Contents for T {}
+
+pub struct File {
+    /// A path, or an `s3://` URL.
+    pub name: String,
+    pub bytes: u64,
+    object: Option<(Arc<dyn ObjectStore>, ObjectMeta)>,
+}
+
+impl File {
+    pub async fn open(&self) -> Result<Box<dyn Contents>> {
+        Ok(match &self.object {
+            Some((bucket, object)) => Box::new(BufReader::with_capacity(bucket.clone(), object, READ_BYTES)),
+            None => Box::new(tokio::fs::File::open(&self.name).await?),
+        })
+    }
+}
+
+/// A folder's files come in the order of their names, so that a load can resume.
+pub async fn find(path: &str) -> Result<Vec<File>> {
+    let mut files = Vec::new();
+    match path.strip_prefix("s3://") {
+        Some(location) => find_objects(location, &mut files).await,
+        None => find_files(Path::new(path), &mut files),
+    }
+    .with_context(|| format!("can't read {path}"))?;
+    ensure!(!files.is_empty(), "there are no files in {path}");
+    files.sort_by(|a, b| a.name.cmp(&b.name));
+    Ok(files)
+}
+
+/// Such as `_SUCCESS` and `.part-0.crc`, which Spark leaves beside its data.
+fn is_hidden(name: &str) -> bool {
+    name.starts_with(['.', '_'])
+}
+
+fn find_files(path: &Path, files: &mut Vec<File>) -> Result<()> {
+    let metadata = path.metadata()?;
+    if !metadata.is_dir() {
+        let name = path.to_str().context("a file's name is not UTF-8")?.to_owned();
+        files.push(File { name, bytes: metadata.len(), object: None });
+        return Ok(());
+    }
+    for entry in path.read_dir()? {
+        let entry = entry?;
+        if !is_hidden(&entry.file_name().to_string_lossy()) {
+            find_files(&entry.path(), files)?;
+        }
+    }
+    Ok(())
+}
+
+async fn find_objects(location: &str, files: &mut Vec<File>) -> Result<()> {
+    let (bucket_name, key) = location.split_once('/').unwrap_or((location, ""));
+    let bucket: Arc<dyn ObjectStore> = Arc::new(freshet_store::bucket_from_environment(bucket_name).build()?);
+    let key = object_store::path::Path::parse(key)?;
+    let mut objects: Vec<ObjectMeta> = bucket.list(Some(&key)).try_collect().await?;
+    if objects.is_empty() {
+        objects.push(bucket.head(&key).await?);
+    } else {
+        // An empty object marks a folder.
+        let is_data = |object: &ObjectMeta| {
+            object.size > 0 && object.location.parts().skip(key.parts().count()).all(|part| !is_hidden(part.as_ref()))
+        };
+        objects.retain(is_data);
+    }
+    for object in objects {
+        let name = format!("s3://{bucket_name}/{}", object.location);
+        files.push(File { name, bytes: object.size, object: Some((bucket.clone(), object)) });
+    }
+    Ok(())
+}

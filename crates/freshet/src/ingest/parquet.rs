@@ -1,0 +1,69 @@
+//! Cuts a Parquet file of any size into batches, each of which is an Arrow stream.
+
+use std::sync::Arc;
+
+use ::parquet::arrow::async_reader::{ParquetRecordBatchStream, ParquetRecordBatchStreamBuilder};
+use anyhow::Result;
+use arrow::{
+    array::{ArrayRef, RecordBatch, StringArray},
+    ipc::writer::StreamWriter,
+};
+use futures::TryStreamExt;
+use percent_encoding::percent_decode_str;
+
+use super::{BATCH_BYTES, files::Contents};
+
+/// Few enough that a batch stays under a gateway's limit even if each row takes 40 KB.
+const STEP_ROWS: usize = 1024;
+/// How Hive and Spark write NULL in a folder's name.
+const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
+
+pub struct Cutter {
+    rows: ParquetRecordBatchStream<Box<dyn Contents>>,
+    /// Columns that are not in the file but in its folders' names, as in `day=2027-01-04/part-0.parquet`.
+    partitions: Vec<(String, Option<String>)>,
+    total_rows: u64,
+    sent_rows: u64,
+}
+
+impl Cutter {
+    pub async fn new(contents: Box<dyn Contents>, path: &str) -> Result<Cutter> {
+        let builder = ParquetRecordBatchStreamBuilder::new(contents).await?;
+        let decoded = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
+        let folders = path.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
+        let partitions = folders
+            .map(|(name, value)| (decoded(name), (value != NULL_PARTITION).then(|| decoded(value))))
+            .filter(|(name, _)| builder.schema().column_with_name(name).is_none())
+            .collect();
+        let total_rows = builder.metadata().file_metadata().num_rows() as u64;
+        Ok(Cutter { rows: builder.with_batch_size(STEP_ROWS).build()?, partitions, total_rows, sent_rows: 0 })
+    }
+
+    /// The share of the file that is in the batches so far.
+    pub fn progress(&self) -> f64 {
+        self.sent_rows as f64 / self.total_rows.max(1) as f64
+    }
+
+    pub async fn next_batch(&mut self) -> Result<Option<Vec<u8>>> {
+        let Some(first) = self.next_rows().await? else { return Ok(None) };
+        let mut writer = StreamWriter::try_new(Vec::new(), &first.schema())?;
+        writer.write(&first)?;
+        while writer.get_ref().len() < BATCH_BYTES
+            && let Some(rows) = self.next_rows().await?
+        {
+            writer.write(&rows)?;
+        }
+        Ok(Some(writer.into_inner()?))
+    }
+
+    async fn next_rows(&mut self) -> Result<Option<RecordBatch>> {
+        let Some(rows) = self.rows.try_next().await? else { return Ok(None) };
+        self.sent_rows += rows.num_rows() as u64;
+        let own = rows.schema_ref().fields().iter().map(|field| field.name()).zip(rows.columns().iter().cloned());
+        let partitions = self.partitions.iter().map(|(name, value)| {
+            (name, Arc::new(StringArray::from(vec![value.as_deref(); rows.num_rows()])) as ArrayRef)
+        });
+        let columns = own.chain(partitions).map(|(name, values)| (name, values, true));
+        Ok(Some(RecordBatch::try_from_iter_with_nullable(columns)?))
+    }
+}

@@ -1,0 +1,80 @@
+//! Parquet, sent whole to a gateway and loaded by `freshet ingest` from files, folders and S3.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray, TimestampMillisecondArray};
+use freshet_client::{Batch, Format, Producer};
+use object_store::{ObjectStoreExt, aws::AmazonS3Builder};
+use parquet::{arrow::ArrowWriter, basic::Compression, file::properties::WriterProperties};
+use serde_json::json;
+
+use crate::s3::S3;
+use crate::support::{cluster, fails, freshet, succeeds, until_rows};
+
+fn file(ids: std::ops::Range<i64>, note: &str) -> Vec<u8> {
+    let rows = ids.clone().count();
+    let columns: [(_, ArrayRef); 4] = [
+        ("extra", Arc::new(Int64Array::from_value(0, rows))),
+        ("note", Arc::new(StringArray::new_repeated(note, rows))),
+        ("at", Arc::new(TimestampMillisecondArray::from_value(1500, rows).with_timezone("UTC"))),
+        ("id", Arc::new(Int64Array::from_iter_values(ids))),
+    ];
+    let batch = RecordBatch::try_from_iter(columns).unwrap();
+    let properties = WriterProperties::builder().set_compression(Compression::ZSTD(Default::default())).build();
+    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties)).unwrap();
+    writer.write(&batch).unwrap();
+    writer.into_inner().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn parquet_is_loaded_from_a_request_a_folder_and_s3() {
+    let s3 = S3::start();
+    let (directory, cluster) = cluster(|layout| layout).await;
+    let ddl = "CREATE TABLE t (id INT, note TEXT, at TIMESTAMPTZ, port TEXT);
+        CREATE MATERIALIZED VIEW v AS SELECT left(note, 6) AS note, port, count(*) AS n, count(DISTINCT id) AS ids FROM t
+        WHERE at = '1970-01-01 00:00:01.5Z' GROUP BY 1, 2";
+    cluster.client().sql(ddl).await.unwrap();
+    let mut producer = Producer::new(cluster.client(), "whole");
+    let mut send = async |body: Vec<u8>| producer.send(&Batch::new("t", Format::Parquet, body)).await;
+    assert_eq!(send(file(0..50_000, "whole")).await.unwrap().rows, 50_000);
+    let refusal = send(file(i64::from(i32::MAX) - 4..i64::from(i32::MAX) + 4, "")).await.unwrap_err().to_string();
+    assert!(refusal.contains("row 6, column \"id\""), "{refusal}");
+    assert!(send(b"PAR1".to_vec()).await.unwrap_err().to_string().contains("Parquet"));
+
+    // The first file is larger than a batch may be.
+    let folder = directory.path().join("data");
+    for (name, bytes) in [
+        ("port=New%20York/0.parquet", file(0..80_000, &"folder".repeat(170))),
+        ("port=__HIVE_DEFAULT_PARTITION__/1.parquet", file(0..2, "folder")),
+        ("_SUCCESS", b"no rows".to_vec()),
+    ] {
+        std::fs::create_dir_all(folder.join(name).parent().unwrap()).unwrap();
+        std::fs::write(folder.join(name), bytes).unwrap();
+    }
+    let ingest = |arguments: String| {
+        let mut command = freshet(&format!("ingest t {arguments} --gateway {}", cluster.client().gateways()[0]));
+        command.envs(s3.environment());
+        command
+    };
+    for _ in 0..2 {
+        assert!(succeeds(&mut ingest(format!("{} --producer once", folder.display()))).starts_with("80002 rows"));
+    }
+
+    let configure = |builder: AmazonS3Builder, (name, value): (&str, String)| {
+        builder.with_config(name.to_lowercase().parse().unwrap(), value)
+    };
+    let bucket = s3.environment().fold(AmazonS3Builder::new(), configure).with_bucket_name("freshet").build().unwrap();
+    for (key, ids) in [("lake/a.parquet", 0..3), ("lake/b.parquet", 3..7), ("lake-b.parquet", 7..8)] {
+        bucket.put(&key.into(), file(ids, "s3").into()).await.unwrap();
+    }
+    assert!(succeeds(&mut ingest("s3://freshet/lake/ s3://freshet/lake-b.parquet".into())).starts_with("8 rows"));
+    assert!(fails(&mut ingest("s3://freshet/nothing".into())).contains("s3://freshet/nothing"));
+
+    let counts = json!([
+        ["folder", "New York", 80_000, 80_000],
+        ["folder", null, 2, 2],
+        ["s3", null, 8, 8],
+        ["whole", null, 50_000, 50_000]
+    ]);
+    until_rows(&cluster, "SELECT * FROM v ORDER BY note, port", counts).await;
+}
