@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use freshet_plan::Catalog;
 use freshet_protocol::results::{ErrorChange, Failure, Reply, Source};
 use freshet_protocol::{Epoch, ViewId, ViewSet, Vnode};
 use freshet_rows::Changes;
@@ -59,29 +60,36 @@ pub fn contents(lanes: &mut [Lane], source: Source, epoch: Epoch, from: Vnode) -
         return refusal;
     }
     let page_bytes = PAGE_BYTES / lanes.len();
-    let next = lanes.iter_mut().filter_map(|lane| page_end(&mut lane.state, source, from, page_bytes)).min();
+    let next = lanes.iter_mut().filter_map(|lane| page_end(lane, source, from, page_bytes)).min();
     let mut rows = Changes::default();
     for lane in lanes {
-        scan(&mut lane.state, source, epoch, from..next.unwrap_or(Vnode::SHARED), &mut rows);
+        scan(&mut lane.state, &lane.catalog, source, epoch, from..next.unwrap_or(Vnode::SHARED), &mut rows);
     }
     Reply::Contents { rows: rows.into_bytes(), next, failure: None }
 }
 
 /// Adds the rows that some vnodes had at an epoch.
-pub fn scan(state: &mut State, source: Source, epoch: Epoch, vnodes: Range<Vnode>, rows: &mut Changes) {
+pub fn scan(
+    state: &mut State,
+    catalog: &Catalog,
+    source: Source,
+    epoch: Epoch,
+    vnodes: Range<Vnode>,
+    rows: &mut Changes,
+) {
     let visit = |_, key: &[u8], value: &[u8]| match source {
         Source::Table(_) => rows.push(value, 1),
         Source::View(_) | Source::Late(_) => rows.push(key, count_of(value)),
     };
-    let (tables, wanted) = (state.tables(node_of(source), epoch), |vnode| vnodes.contains(&vnode));
+    let (tables, wanted) = (state.tables(node_of(catalog, source), epoch), |vnode| vnodes.contains(&vnode));
     tables.map(0).scan_at(epoch, wanted, visit);
     // A view with a key has its rows here instead. An index is never scanned, so each entry is just a row.
     tables.index(0).scan_at(epoch, wanted, |_, _, row, count| rows.push(row, count));
 }
 
 /// Judged by the present rows, which are about those of any epoch that can still be read.
-fn page_end(state: &mut State, source: Source, from: Vnode, page_bytes: usize) -> Option<Vnode> {
-    let tables = state.tables(node_of(source), Epoch(0));
+fn page_end(lane: &mut Lane, source: Source, from: Vnode, page_bytes: usize) -> Option<Vnode> {
+    let tables = lane.state.tables(node_of(&lane.catalog, source), Epoch(0));
     let (rows, by_key, mut bytes) = (tables.map(0), tables.index(0), 0);
     rows.vnodes().into_iter().chain(by_key.vnodes()).filter(|vnode| *vnode >= from).find(|vnode| {
         let full = bytes >= page_bytes;
@@ -108,6 +116,9 @@ fn error_changes(first_lane: &mut Lane, views: &ViewSet, after: Epoch, upto: Epo
 
 /// Why nothing at all can be said of a view. That must never look like "no change".
 fn absence(lane: &Lane, view: ViewId) -> Option<Failure> {
+    if lane.catalog.pools.elsewhere.contains(&view) {
+        return Some(Failure::stopped(view, Failure::ELSEWHERE, "the view is in another pool"));
+    }
     // A gateway may know of a view before this worker has come to its first epoch.
     if view.0 < lane.catalog.next_id && !lane.views.contains(view) {
         return Some(Failure::stopped(view, "view_dropped", "the view was dropped"));

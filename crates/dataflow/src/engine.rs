@@ -12,7 +12,7 @@ use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step};
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::trace::{Hotspot, VnodeLoad};
 use freshet_protocol::work::Work;
-use freshet_protocol::{Epoch, Level, Vnode};
+use freshet_protocol::{DEFAULT_POOL, Epoch, Level, Name, Vnode};
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::lane::Lane;
@@ -23,6 +23,8 @@ use crate::{answer, lookup, meter};
 const STACK_BYTES: usize = 64 << 20;
 
 pub struct Dataflow {
+    /// The pool of workers whose part of the catalog it computes.
+    worker_pool: Name,
     lanes: Vec<Lane>,
     /// A thread for each lane but the first.
     pool: Option<ThreadPool>,
@@ -37,10 +39,17 @@ impl Dataflow {
         let pool = ThreadPoolBuilder::new().num_threads(threads - 1).stack_size(STACK_BYTES);
         let pool = (threads > 1).then(|| pool.thread_name(|_| "lane".into()).build().expect("threads can be started"));
         Self {
+            worker_pool: DEFAULT_POOL.into(),
             lanes: (0..threads).map(|_| Lane::new(memory_budget / threads as u64)).collect(),
             pool,
             meter: Meter::default(),
         }
+    }
+
+    /// Has it compute this pool's views in place of the default pool's.
+    #[must_use]
+    pub fn in_pool(self, worker_pool: Name) -> Self {
+        Self { worker_pool, ..self }
     }
 
     fn lane_of(&self, vnode: Vnode) -> usize {
@@ -92,7 +101,7 @@ impl Engine for Dataflow {
 
     fn set_catalog(&mut self, catalog: Bytes) -> Result<(), Halt> {
         let catalog = Catalog::decode(&catalog).map_err(|error| Halt::Malformed(format!("the catalog: {error}")))?;
-        let catalog = Arc::new(catalog);
+        let catalog = Arc::new(catalog.into_pool(&self.worker_pool));
         self.lanes.iter_mut().for_each(|lane| lane.set_catalog(catalog.clone()));
         Ok(())
     }

@@ -41,7 +41,7 @@ impl Run<'_> {
             let this = &self.circuit.vertices[vertex];
             let Role::Gate(Gate::Stored { source, .. }) = *this.role.borrow() else { continue };
             let mut contents = Changes::default();
-            scan(state, source, before, Vnode(feeding.start)..Vnode(feeding.end), &mut contents);
+            scan(state, &self.circuit.catalog, source, before, Vnode(feeding.start)..Vnode(feeding.end), &mut contents);
             for rows in contents.batches(&Codec::rows(&this.outputs[0].types)) {
                 self.emit(Port { vertex, index: 0 }, &rows)?;
             }

@@ -81,7 +81,14 @@ impl OneShot {
             return Err(Code::named(&kind.code).expect("an evaluation error").error(message));
         }
         let mut rows = Changes::default();
-        answer::scan(&mut self.lane.state, Source::View(RESULT), EPOCH, Vnode(0)..Vnode::SHARED, &mut rows);
+        answer::scan(
+            &mut self.lane.state,
+            &self.lane.catalog,
+            Source::View(RESULT),
+            EPOCH,
+            Vnode(0)..Vnode::SHARED,
+            &mut rows,
+        );
         Ok(rows.batches(&self.codec).collect())
     }
 

@@ -4,10 +4,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_protocol::version::STORE_VERSION;
-use freshet_protocol::{CatalogVersion, Epoch, TableId, ViewId};
+use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, Graph, Plan, PostgresDatabase, PostgresSource, TableSource, Token};
+use crate::{Column, Graph, Plan, Pools, PostgresDatabase, PostgresSource, TableSource, Token};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
@@ -26,9 +26,10 @@ pub struct Catalog {
     pub next_id: u32,
     /// By name.
     pub tokens: BTreeMap<String, Token>,
-    /// The dataflow once the newest build has ended.
+    pub pools: Pools,
+    /// The default pool's dataflow once the newest build has ended.
     pub graph: Graph,
-    /// The newest build.
+    /// The default pool's newest build.
     pub build: Option<Build>,
 }
 
@@ -71,6 +72,8 @@ pub struct Materialized {
     pub plan: Plan,
     /// The columns that identify a row: none if there is at most one, `None` if the view is a bag.
     pub key: Option<Vec<usize>>,
+    /// The pools that it names, sorted. If there are none, it is in the default pool.
+    pub pools: Vec<Name>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

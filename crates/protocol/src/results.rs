@@ -187,6 +187,9 @@ pub struct Failure {
 }
 
 impl Failure {
+    /// The code with which a pool answers for a view that exists, and that it does not compute. No client sees it.
+    pub const ELSEWHERE: &str = "view_in_other_pool";
+
     /// A view's failure with this code and message.
     pub fn stopped(view: ViewId, code: &str, message: &str) -> Failure {
         Failure { view, code: code.into(), message: message.into() }

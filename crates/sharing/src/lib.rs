@@ -19,6 +19,7 @@ mod draft;
 mod explain;
 mod leagues;
 mod normalize;
+mod pools;
 mod predicates;
 mod scaffolding;
 mod sources;
@@ -27,6 +28,7 @@ mod update;
 use freshet_plan::{Catalog, Graph, NodeId, Plan, Stream};
 
 pub use explain::{Describe, explain};
+pub use pools::{WouldLoseRows, update_pools};
 pub use update::update;
 
 /// The graph of one query by itself, and the stream of its result. Tables and views stay leaves, for the caller to feed.

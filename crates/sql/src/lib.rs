@@ -55,7 +55,7 @@ impl Statement {
     }
 
     pub fn is_ddl(&self) -> bool {
-        self.tag.starts_with("CREATE") || self.tag.starts_with("DROP")
+        ["CREATE", "ALTER", "DROP"].iter().any(|verb| self.tag.starts_with(verb))
     }
 }
 

@@ -68,11 +68,11 @@ impl Compiler<'_> {
             None => Role::Source(column.map(|column| (id, column))),
         };
         let keyed = table.key.is_some();
-        let vertex = self.add(node_of(Source::Table(id)), role, keyed.into(), Vec::new(), outputs);
+        let vertex = self.add(node_of(self.catalog, Source::Table(id)), role, keyed.into(), Vec::new(), outputs);
         let late = column.map(|column| {
             let source = self.add(NAMELESS, Role::Source(None), 0, Vec::new(), outputs);
             let bag = Role::Bag(Bag::new(&types, None, None));
-            self.add(node_of(Source::Late(id)), bag, 1, vec![Port { vertex: source, index: 0 }], &[]);
+            self.add(node_of(self.catalog, Source::Late(id)), bag, 1, vec![Port { vertex: source, index: 0 }], &[]);
             (column, source)
         });
         self.circuit.vertices[vertex].history = Source::Table(id).changes_id().filter(|_| keyed);
@@ -91,7 +91,7 @@ impl Compiler<'_> {
             Task::Sink(view) => {
                 let layout = IndexLayout::of(self.catalog, Source::View(view));
                 let bag = Bag::new(self.types(inputs[0]), self.key(Source::View(view)), layout);
-                let sink = self.add(node_of(Source::View(view)), Role::Bag(bag), deeper, inputs, &[]);
+                let sink = self.add(node_of(self.catalog, Source::View(view)), Role::Bag(bag), deeper, inputs, &[]);
                 self.circuit.vertices[sink].view = Some(view);
                 self.circuit.vertices[sink].history = self.catalog.views[&view].index.is_none().then_some(view);
                 self.circuit.sinks.insert(view, sink);
@@ -171,7 +171,7 @@ impl Compiler<'_> {
     }
 
     fn alias(&mut self, id: NodeId, source: Source) {
-        let vertex = self.circuit.by_node[&node_of(source)];
+        let vertex = self.circuit.by_node[&node_of(self.catalog, source)];
         let port = match source {
             Source::Table(_) => Port { vertex, index: 0 },
             Source::Late(_) | Source::View(_) => self.circuit.vertices[vertex].inputs[0],

@@ -119,9 +119,9 @@ pub struct Entrance {
 }
 
 /// The name of a relation's state. The graph's own nodes stay below these.
-pub fn node_of(source: Source) -> NodeId {
+pub fn node_of(catalog: &Catalog, source: Source) -> NodeId {
     let (kind, number) = match source {
-        Source::View(view) => (1, view.0),
+        Source::View(view) => (1, catalog.stored_as(view).0),
         Source::Table(table) => (2, table.0),
         Source::Late(table) => (3, table.0),
     };

@@ -111,6 +111,7 @@ fn catalog() -> Catalog {
         created: CatalogVersion(1),
         index: None,
         materialized: Some(Materialized {
+            pools: Vec::new(),
             plan: Plan { op: Op::Values(Vec::new()), inputs: Vec::new(), types: TYPES.into() },
             key: (id % 2 == 0).then(|| vec![0]),
         }),

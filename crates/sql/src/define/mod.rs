@@ -1,6 +1,7 @@
 //! Applies DDL to a catalog. A view's `reads` always exist, so nothing is dropped from under its readers.
 
 mod index;
+mod pools;
 mod source;
 mod table;
 
@@ -48,6 +49,8 @@ impl<'a> Definer<'a> {
             }),
             Syntax::CreateIndex(create) => self.create_index(&create),
             Syntax::Drop(drop) => self.drop(&drop),
+            Syntax::SetViewOptions(set) => self.set_view_options(&set),
+            Syntax::AlterPool(set) => self.alter_pool(&set),
             _ => Ok(false),
         }
     }
@@ -104,6 +107,7 @@ impl<'a> Definer<'a> {
         }
         self.claim(&create.name)?;
 
+        let pools = pools::of_new_view(create)?;
         let context = Context::new(self.catalog);
         let find = |name: &str| self.names.get(name).copied();
         let mut binder = Binder::new(&context, &find, Parameters::Given(&[]));
@@ -120,7 +124,11 @@ impl<'a> Definer<'a> {
             reads,
             created: self.catalog.version,
             index: None,
-            materialized: materialized.map(|optimized| Materialized { plan: optimized.plan, key: optimized.key }),
+            materialized: materialized.map(|optimized| Materialized {
+                plan: optimized.plan,
+                key: optimized.key,
+                pools,
+            }),
         };
 
         let id = ViewId(self.next_id());

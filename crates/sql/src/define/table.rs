@@ -106,7 +106,7 @@ fn retention(option: &SqlOption) -> Result<Duration> {
 }
 
 /// A month counts as 30 days, as it does when PostgreSQL compares intervals.
-fn duration(expr: &ast::Expr) -> Result<Duration> {
+pub(super) fn duration(expr: &ast::Expr) -> Result<Duration> {
     const DAY_MICROS: i128 = 86_400_000_000;
     /// Keeps sums with timestamps far from overflow.
     const MICROS_MAX: i128 = 1_000 * 366 * DAY_MICROS;

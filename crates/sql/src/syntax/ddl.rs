@@ -25,6 +25,7 @@ pub struct CreateView {
     pub or_replace: bool,
     pub if_not_exists: bool,
     pub column_names: Vec<String>,
+    pub options: Vec<ast::SqlOption>,
     pub query: Box<ast::Query>,
     query_span: Span,
 }
@@ -106,6 +107,7 @@ pub fn create(parser: &mut Parser) -> Result<Syntax> {
     }
     let column_names =
         parser.parse_parenthesized_column_list(IsOptional::Optional, false)?.iter().map(identifier).collect();
+    let options = parser.parse_options(Keyword::WITH)?;
     parser.expect_keyword_is(Keyword::AS)?;
     let start = parser.peek_token_ref().span.start;
     let query = parser.parse_query()?;
@@ -118,6 +120,7 @@ pub fn create(parser: &mut Parser) -> Result<Syntax> {
         or_replace,
         if_not_exists,
         column_names,
+        options,
         query,
         query_span,
     }))

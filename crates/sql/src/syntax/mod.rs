@@ -4,6 +4,7 @@
 mod ddl;
 mod dialect;
 mod directive;
+mod pools;
 mod tokens;
 
 use sqlparser::ast::{self, Ident, ObjectName};
@@ -14,6 +15,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 pub use ddl::{CreateIndex, CreateTable, CreateView, DropRelations, RelationKind};
 pub use directive::{CopyFormat, Directive, Subscribe};
+pub use pools::SetOptions;
 use tokens::{Offsets, tokenize};
 
 use crate::limits::SYNTAX_DEPTH_MAX;
@@ -24,6 +26,8 @@ pub enum Syntax {
     CreateView(CreateView),
     CreateIndex(CreateIndex),
     Drop(DropRelations),
+    SetViewOptions(SetOptions),
+    AlterPool(SetOptions),
     Query(Box<ast::Query>),
     Insert(Box<ast::Insert>),
     Update(Box<ast::Update>),
@@ -61,6 +65,8 @@ impl Syntax {
                 RelationKind::View => "DROP VIEW",
                 RelationKind::MaterializedView => "DROP MATERIALIZED VIEW",
             },
+            Self::SetViewOptions(_) => "ALTER MATERIALIZED VIEW",
+            Self::AlterPool(_) => "ALTER POOL",
             Self::Query(_) => "SELECT",
             Self::Insert(_) => "INSERT",
             Self::Update(_) => "UPDATE",
@@ -114,6 +120,9 @@ fn statement(parser: &mut Parser) -> Result<Syntax> {
     if let Some((_, tag)) = NOTHING.iter().find(|(keyword, _)| parser.parse_keyword(*keyword)) {
         rest(parser);
         return Ok(Syntax::Nothing(tag));
+    }
+    if let Some(alter) = pools::alter(parser)? {
+        return Ok(alter);
     }
     match parser.parse_one_of_keywords(&[Keyword::CREATE, Keyword::DROP, Keyword::EXPLAIN, Keyword::SHOW]) {
         Some(Keyword::CREATE) => ddl::create(parser),

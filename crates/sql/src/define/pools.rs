@@ -1,0 +1,101 @@
+//! What the options that concern pools mean. Whether a pool has workers is for the gateway to check.
+
+use std::collections::BTreeSet;
+
+use freshet_plan::{Relation, Type, Value, is_pool_name};
+use freshet_protocol::gateway::PoolSettings;
+use freshet_protocol::{DEFAULT_POOL, Name};
+use freshet_scalar as scalar;
+use sqlparser::ast::{Expr, SqlOption};
+
+use super::Definer;
+use super::table::duration;
+use crate::bind::literal;
+use crate::syntax::{CreateView, SetOptions, identifier};
+use crate::{Condition, Error, Result};
+
+const INVALID: Condition = Condition::INVALID_PARAMETER;
+
+fn constant(value: &Expr, ty: Type) -> Result<Value> {
+    Ok(scalar::constant(&scalar::coerce(literal(value)?, ty)?)?)
+}
+
+fn unrecognized(option: &SqlOption, hint: &str) -> Error {
+    INVALID
+        .error(format!("unrecognized option {}", option.to_string().split(' ').next().unwrap_or_default()))
+        .hint(hint)
+}
+
+/// As [`freshet_plan::Materialized::pools`].
+pub fn of_new_view(create: &CreateView) -> Result<Vec<Name>> {
+    INVALID.unless(create.materialized || create.options.is_empty(), "only a materialized view can have options")?;
+    named_pools(&create.options)
+}
+
+fn named_pools(options: &[SqlOption]) -> Result<Vec<Name>> {
+    let mut pools = BTreeSet::new();
+    for option in options {
+        let list = match option {
+            SqlOption::KeyValue { key, value } if identifier(key) == "pool" => constant(value, Type::Text)?,
+            _ => return Err(unrecognized(option, "A materialized view can have a pool, as in (pool = 'adhoc').")),
+        };
+        INVALID.unless(pools.is_empty(), "the option pool is given twice; name several pools as in 'east,west'")?;
+        let Value::Text(list) = list else { return Err(INVALID.error("the option pool can't be NULL")) };
+        for name in list.split(',').map(str::trim) {
+            INVALID.unless(is_pool_name(name), format_args!("\"{name}\" can't be the name of a pool"))?;
+            pools.insert(Name::from(name));
+        }
+    }
+    if pools.iter().all(|pool| **pool == *DEFAULT_POOL) {
+        pools.clear();
+    }
+    Ok(pools.into_iter().collect())
+}
+
+impl Definer<'_> {
+    pub(super) fn set_view_options(&mut self, SetOptions { name, options }: &SetOptions) -> Result<bool> {
+        let view = match self.names.get(name) {
+            Some(Relation::View(id)) => self.catalog.views.get_mut(id).and_then(|view| view.materialized.as_mut()),
+            Some(Relation::Table(_)) => None,
+            None => {
+                return Err(Condition::UNDEFINED_TABLE.error(format!("materialized view \"{name}\" does not exist")));
+            }
+        };
+        let view =
+            view.ok_or_else(|| Condition::WRONG_OBJECT_TYPE.error(format!("\"{name}\" is not a materialized view")))?;
+        INVALID.unless(!options.is_empty(), "SET needs an option, as in SET (pool = 'adhoc')")?;
+        let pools = named_pools(options)?;
+        Ok(std::mem::replace(&mut view.pools, pools) != view.pools)
+    }
+
+    pub(super) fn alter_pool(&mut self, SetOptions { name, options }: &SetOptions) -> Result<bool> {
+        INVALID.unless(is_pool_name(name), format_args!("\"{name}\" can't be the name of a pool"))?;
+        if name == DEFAULT_POOL {
+            return Err(INVALID
+                .error("the default pool has no settings")
+                .hint("It always holds producers back, and so it never falls far behind."));
+        }
+        let all = &mut self.catalog.pools.settings;
+        let before = all.remove(&**name).unwrap_or_default();
+        let mut settings = before;
+        for option in options {
+            match option {
+                SqlOption::KeyValue { key, value } if identifier(key) == "backpressure" => {
+                    let Value::Bool(backpressure) = constant(value, Type::Bool)? else {
+                        return Err(INVALID.error("backpressure must be true or false"));
+                    };
+                    settings.backpressure = backpressure;
+                }
+                SqlOption::KeyValue { key, value } if identifier(key) == "max_lag" => {
+                    settings.max_lag = duration(value)?;
+                    INVALID.unless(!settings.max_lag.is_zero(), "max_lag must be more than zero")?;
+                }
+                _ => return Err(unrecognized(option, "A pool has the options backpressure and max_lag.")),
+            }
+        }
+        if settings != PoolSettings::default() {
+            all.insert(name.as_str().into(), settings);
+        }
+        Ok(settings != before)
+    }
+}
