@@ -1,5 +1,6 @@
 //! The `freshet` binary: one module a subcommand, each with its `Flags` and a `run`.
 
+mod backup;
 mod bench;
 mod check;
 mod coordinator;
@@ -61,6 +62,10 @@ enum Command {
     SlowEpochs(slow_epochs::Flags),
     /// Have a worker hand over its vnodes and leave
     Drain(drain::Flags),
+    /// Copy a cluster's store, also while the cluster runs
+    Backup(backup::BackupFlags),
+    /// Make the store of a new cluster from a backup
+    Restore(backup::RestoreFlags),
     /// Make, list and revoke clients' tokens
     Token(token::Flags),
     /// Load a cluster, measure its freshness and cost, and check its answers
@@ -86,6 +91,8 @@ impl Command {
             Command::Status(flags) => status::run(flags).await,
             Command::SlowEpochs(flags) => slow_epochs::run(flags).await,
             Command::Drain(flags) => drain::run(flags).await,
+            Command::Backup(flags) => backup::back_up(flags).await,
+            Command::Restore(flags) => backup::restore(flags).await,
             Command::Token(flags) => token::run(flags).await,
             Command::Bench(flags) => bench::run(*flags).await,
             Command::Check(flags) => check::run(flags).await,

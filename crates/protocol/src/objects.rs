@@ -19,6 +19,8 @@ pub enum Kind {
 }
 
 impl Kind {
+    pub const ALL: [Kind; 4] = [Kind::Segment, Kind::Catalog, Kind::History, Kind::State];
+
     pub fn folder(self) -> &'static str {
         match self {
             Kind::Segment => "segments",

@@ -164,6 +164,22 @@ impl Store {
         bytes.ok_or_else(|| StoreError::Missing(name.to_owned()))
     }
 
+    /// Writes the object to another store, under the same key, and gives its size.
+    pub async fn copy_object(&self, key: ObjectKey, to: &Store) -> Result<u64, StoreError> {
+        let (name, path) = (key.to_string(), Path::from(key.to_string()));
+        let size = || async {
+            match self.0.backend.head(&path).await {
+                Ok(meta) => Ok(Some(meta.size)),
+                Err(object_store::Error::NotFound { .. }) => Ok(None),
+                Err(error) => Err(error),
+            }
+        };
+        let size = self.0.reads.persist(0, size).await.ok_or_else(|| StoreError::Missing(name.clone()))?;
+        let bytes = self.read_range(&name, 0..size).await?;
+        to.write(&name, bytes.into(), CHECKPOINT_PATIENCE).await;
+        Ok(size)
+    }
+
     pub async fn list_objects(&self, kind: Kind) -> Vec<ObjectKey> {
         let parse = |name: &String| {
             let (born, nonce) = name.split_once('-')?;

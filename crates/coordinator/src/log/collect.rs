@@ -32,9 +32,9 @@ impl Collector {
     /// The first half of a round. It only deletes, so it frees space also in a store that is full.
     pub async fn collect(&mut self, ledger: &Ledger) -> Result<(), StoreError> {
         let store = self.log.store.clone();
-        store.delete(self.garbage.drain(..).map(|key| key.to_string()).collect()).await;
+        self.delete_garbage().await;
         let live = self.live(ledger).await?;
-        for kind in [Kind::Segment, Kind::Catalog, Kind::History, Kind::State] {
+        for kind in Kind::ALL {
             let can_still_be_named = |key: &ObjectKey| match kind {
                 Kind::State => key.born > ledger.oldest_checkpoint(),
                 _ => key.born.0 + self.orphan_epochs >= ledger.sealed().epoch.0,
@@ -45,13 +45,19 @@ impl Collector {
         Ok(())
     }
 
+    /// Deletes what the last call of [`Collector::collect`] found.
+    pub async fn delete_garbage(&mut self) {
+        self.log.store.delete(self.garbage.drain(..).map(|key| key.to_string()).collect()).await;
+    }
+
     /// The second half: shortens the log, and gives a page of history for it to name.
     pub async fn compact(&self, ledger: &Ledger) -> Option<PageRef> {
         self.log.compact(ledger).await;
         history::write_page(&self.log.store, ledger, self.log.block_entries / 2).await
     }
 
-    async fn live(&mut self, ledger: &Ledger) -> Result<BTreeSet<ObjectKey>, StoreError> {
+    /// Every object that the ledger refers to, directly or not. A backup copies exactly these.
+    pub async fn live(&mut self, ledger: &Ledger) -> Result<BTreeSet<ObjectKey>, StoreError> {
         let store = &self.log.store;
         let parts: Vec<Extent> =
             ledger.pools().flat_map(|pool| &pool.checkpoint.parts).map(|(_, index)| *index).collect();

@@ -14,6 +14,8 @@ use super::{Build, Entry, PageRef, PoolState, Reach, Record, Seal};
 /// Epochs whose time and catalog a gateway can still learn: longer than any subscriber can resume from.
 const RECENT_EPOCHS_MAX: usize = 2000;
 
+/// A restore renumbers its epochs. An epoch here that is compared with those of `epochs` must be renumbered with them,
+/// in `begin_new_cluster`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ledger {
     pub next_entry: u64,

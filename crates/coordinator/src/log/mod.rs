@@ -4,6 +4,7 @@
 //! is never deleted *retires* it, and nobody trusts an entry, read or written, until it has seen that its block was
 //! not retired afterwards. No clock is involved.
 
+mod backup;
 mod collect;
 mod entry;
 mod history;
@@ -13,6 +14,7 @@ mod pool;
 use freshet_store::{Store, StoreError};
 use futures::{StreamExt, stream};
 
+pub use backup::{BackupError, Copied, back_up, restore};
 pub use collect::Collector;
 pub use entry::*;
 pub use history::{Page, PageRef, PastEpoch};

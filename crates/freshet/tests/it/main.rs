@@ -1,6 +1,7 @@
 //! The `freshet` binary from outside: real processes, real sockets and real stores.
 
 mod avro;
+mod backup;
 mod bench;
 mod broker;
 mod clients;

@@ -1,0 +1,38 @@
+//! `freshet backup` and `freshet restore`. Both work on stores alone, and talk to no node.
+
+use anyhow::Result;
+use freshet_coordinator::Copied;
+use freshet_net::Clock;
+use indicatif::HumanBytes;
+
+use crate::process::print;
+
+#[derive(clap::Args)]
+pub struct BackupFlags {
+    /// The cluster's directory, or s3://bucket/prefix. The cluster may be running
+    #[arg(long)]
+    store: String,
+    /// An empty directory or prefix, or an earlier backup of this cluster, to which only what is new is copied
+    #[arg(long, value_name = "STORE")]
+    to: String,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreFlags {
+    /// A backup, or a store that was copied by hand
+    #[arg(long, value_name = "STORE")]
+    from: String,
+    /// An empty directory or prefix, which becomes the store of a new cluster
+    #[arg(long)]
+    store: String,
+}
+
+pub async fn back_up(BackupFlags { store, to }: BackupFlags) -> Result<()> {
+    let Copied { epoch, objects, bytes } = freshet_coordinator::back_up(&store, &to).await?;
+    print(format_args!("backed up epoch {epoch} to {to}: {objects} new objects, {}", HumanBytes(bytes)))
+}
+
+pub async fn restore(RestoreFlags { from, store }: RestoreFlags) -> Result<()> {
+    let Copied { epoch, objects, bytes } = freshet_coordinator::restore(&from, &store, Clock::System.now()).await?;
+    print(format_args!("restored epoch {epoch} to {store}: {objects} objects, {}", HumanBytes(bytes)))
+}

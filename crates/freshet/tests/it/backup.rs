@@ -1,0 +1,135 @@
+//! A backup of a running cluster restores to exactly one of its epochs, as a new cluster beside the original.
+
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::time::Duration;
+
+use freshet_client::{Batch, Client, Format, Message};
+use freshet_launch::{Cluster, Layout};
+use serde_json::json;
+
+use crate::s3::S3;
+use crate::support::{BINARY, cluster, fails, freshet, succeeds};
+
+const SCHEMA: &str = "CREATE TABLE t (batch INT, n INT); CREATE TABLE k (id INT PRIMARY KEY, name TEXT);
+    CREATE MATERIALIZED VIEW totals AS SELECT count(*) AS rows, max(batch) AS last, sum(batch) AS sum FROM t;
+    INSERT INTO k VALUES (1, 'kept')";
+const BATCH_ROWS: u64 = 50;
+const PATIENCE: Duration = Duration::from_secs(30);
+
+fn batch(seq: u64) -> Batch {
+    let rows: String = (0..BATCH_ROWS).map(|n| format!("{seq},{n}\n")).collect();
+    Batch::new("t", Format::Csv, format!("batch,n\n{rows}"))
+}
+
+/// The number of batches in a view like `totals`, which must be exactly the first so many.
+async fn whole_batches(client: &Client, view: &str, min_epoch: u64) -> u64 {
+    let row = client.select(&format!("SELECT * FROM {view}"), min_epoch).await.unwrap().rows.remove(0);
+    let last = row[1].as_u64().unwrap();
+    assert_eq!(row, [json!(last * BATCH_ROWS), json!(last), json!(last * (last + 1) / 2 * BATCH_ROWS)]);
+    last
+}
+
+async fn start_beside(directory: &Path, store: &str, environment: &[(String, String)]) -> Cluster {
+    let layout = Layout::new(BINARY, &directory.join("second"));
+    Cluster::start(Layout { store: store.into(), workers: 3, environment: environment.into(), ..layout }).await.unwrap()
+}
+
+/// `stores` are the original, the backup and the restored store.
+async fn back_up_and_restore(stores: [String; 3], environment: Vec<(String, String)>) {
+    let [original, backup, restored] = &stores;
+    let adjust = |layout| Layout { store: original.clone(), workers: 2, environment: environment.clone(), ..layout };
+    let (directory, mut cluster) = cluster(adjust).await;
+    let client = cluster.client();
+    client.sql(SCHEMA).await.unwrap();
+    let acknowledged = Arc::new(AtomicU64::new(0));
+    let load = tokio::spawn({
+        let (client, acknowledged) = (client.clone(), acknowledged.clone());
+        async move {
+            for seq in 1.. {
+                client.ingest("p", seq, &batch(seq), PATIENCE).await.unwrap();
+                acknowledged.store(seq, SeqCst);
+            }
+        }
+    });
+    let run = |arguments: String| succeeds(freshet(&arguments).envs(environment.iter().cloned()));
+
+    // The collector first deletes something after 20 seconds.
+    let mut before_backup = 0;
+    for _ in 0..8 {
+        tokio::time::sleep(Duration::from_secs(3)).await;
+        before_backup = acknowledged.load(SeqCst);
+        run(format!("backup --store {original} --to {backup}"));
+    }
+    let after_backup = acknowledged.load(SeqCst) + 1;
+    let mut on_backup = freshet(&format!("worker --store {backup} --name w --listen 127.0.0.1:0"));
+    assert!(fails(on_backup.envs(environment.iter().cloned())).contains("is a backup"));
+    run(format!("restore --from {backup} --store {restored}"));
+    let second = start_beside(directory.path(), restored, &environment).await;
+    let other = second.client();
+
+    let held = whole_batches(&other, "totals", 0).await;
+    assert!((before_backup..=after_backup).contains(&held), "{held} is not within {before_backup}..={after_backup}");
+    assert_eq!(other.sql("SELECT name FROM k").await.unwrap().rows, [["kept"]]);
+    assert!(other.ingest("p", held, &batch(held), PATIENCE).await.unwrap().duplicate);
+    let ack = other.ingest("p", held + 1, &batch(held + 1), PATIENCE).await.unwrap();
+    assert!(!ack.duplicate);
+    other
+        .sql("CREATE MATERIALIZED VIEW again AS SELECT count(*), max(batch), sum(batch) FROM t WHERE n >= 0")
+        .await
+        .unwrap();
+    assert_eq!(whole_batches(&other, "again", ack.epoch).await, held + 1);
+
+    // The original has come further, and has not noticed the other cluster.
+    let of_original = client.sql("SELECT * FROM totals").await.unwrap().epoch;
+    let resumed = other.fetch(&["totals".into()], Some(of_original), PATIENCE).await.unwrap();
+    assert!(matches!(resumed[..], [Message::Snapshot { .. }, ..]), "{resumed:?}");
+    assert!(!load.is_finished());
+    load.abort();
+    assert!(whole_batches(&client, "totals", 0).await > held);
+    cluster.settle().await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_under_load_restores_beside_its_original_from_a_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    let stores = ["original", "backup", "restored"].map(|name| directory.path().join(name).display().to_string());
+    back_up_and_restore(stores, Vec::new()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_under_load_restores_beside_its_original_from_s3() {
+    let s3 = S3::start();
+    let stores = ["original", "backup", "restored"].map(|name| format!("s3://freshet/{name}"));
+    back_up_and_restore(stores, s3.environment().map(|(name, value)| (name.to_owned(), value)).collect()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_copy_made_by_hand_is_restored_and_nothing_is_overwritten() {
+    let environment = vec![("FRESHET_CHECKPOINT_INTERVAL".into(), "1000s".into())];
+    let (directory, mut cluster) = cluster(|layout| Layout { environment, ..layout }).await;
+    cluster.client().sql(SCHEMA).await.unwrap();
+    cluster.client().ingest("p", 1, &batch(1), PATIENCE).await.unwrap();
+    cluster.kill_all();
+    let in_directory = |arguments: &str| {
+        let mut command = freshet(arguments);
+        command.current_dir(&directory);
+        command
+    };
+    succeeds(std::process::Command::new("cp").args(["-r", "store", "copy"]).current_dir(&directory));
+    for (arguments, complaint) in [
+        ("restore --from copy --store store", "in use"),
+        ("backup --store copy --to store", "in use"),
+        ("backup --store store --to logs", "not Freshet's"),
+        ("restore --from nowhere --store new", "neither"),
+    ] {
+        assert!(fails(&mut in_directory(arguments)).contains(complaint), "{arguments}");
+    }
+    succeeds(&mut in_directory("restore --from copy --store new"));
+    let second = start_beside(directory.path(), directory.path().join("new").to_str().unwrap(), &[]).await;
+    assert_eq!(whole_batches(&second.client(), "totals", 0).await, 1);
+
+    std::fs::remove_dir_all(directory.path().join("copy/segments")).unwrap();
+    assert!(fails(&mut in_directory("backup --store copy --to incomplete")).contains("segments/"));
+}
