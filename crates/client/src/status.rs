@@ -22,6 +22,7 @@ pub struct Status {
     /// Of the gateway that answered.
     pub gateway_usage: Usage,
     pub workers: Vec<WorkerStatus>,
+    pub pools: Vec<PoolStatus>,
     pub rebalances: Vec<Rebalance>,
     pub bottleneck: Option<String>,
     pub problems: Vec<String>,
@@ -36,6 +37,7 @@ pub struct Status {
 #[serde(default)]
 pub struct WorkerStatus {
     pub name: String,
+    pub pool: String,
     pub state: String,
     pub vnodes: u16,
     pub weight: f64,
@@ -115,4 +117,18 @@ pub struct Placement {
     pub epoch: Epoch,
     /// A worker's name for each vnode.
     pub owners: Vec<String>,
+}
+
+/// How far one pool of workers has come.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct PoolStatus {
+    pub name: String,
+    pub state: String,
+    pub visible_epoch: Epoch,
+    /// How long ago `visible_epoch` was sealed.
+    pub lag_ms: u64,
+    /// The fields that this client does not know.
+    #[serde(flatten)]
+    pub others: serde_json::Map<String, serde_json::Value>,
 }

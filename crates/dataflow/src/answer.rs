@@ -21,7 +21,10 @@ const PAGE_BYTES: usize = 512 << 10;
 pub fn changes(lanes: &mut [Lane], views: &ViewSet, after: Epoch, upto: Epoch) -> Reply {
     let stopped = lanes[0].stopped.keys().copied().filter(|view| views.contains(*view));
     let absent = views.difference(&lanes[0].views).chain(stopped).filter_map(|view| absence(&lanes[0], view));
-    let absent: BTreeMap<_, _> = absent.map(|failure| (failure.view, failure)).collect();
+    let mut absent: BTreeMap<_, _> = absent.map(|failure| (failure.view, failure)).collect();
+    for view in arrived_after(&mut lanes[0], views, after) {
+        absent.entry(view).or_insert_with(|| Failure::elsewhere(view));
+    }
     let running = if absent.is_empty() {
         views.clone()
     } else {
@@ -34,6 +37,14 @@ pub fn changes(lanes: &mut [Lane], views: &ViewSet, after: Epoch, upto: Epoch) -
         changes.extend(more);
     }
     Reply::Changes { changes, failures: absent.into_values().collect(), errors }
+}
+
+/// Those of the views that came from another pool, and were not yet exact here at this epoch. They had changes then,
+/// which this pool does not know.
+fn arrived_after(lane: &mut Lane, views: &ViewSet, epoch: Epoch) -> Vec<ViewId> {
+    let (catalog, ledger) = (&lane.catalog, Ledger::open(&mut lane.state, epoch));
+    let arrivals = catalog.pools.replicas.keys().copied().filter(|view| catalog.stored_as(*view) != *view);
+    arrivals.filter(|view| views.contains(*view) && ledger.birth(*view).is_none_or(|birth| birth > epoch)).collect()
 }
 
 /// The reply to any question for a relation's rows at an epoch, if they can't be read.
@@ -117,11 +128,11 @@ fn error_changes(first_lane: &mut Lane, views: &ViewSet, after: Epoch, upto: Epo
 /// Why nothing at all can be said of a view. That must never look like "no change".
 fn absence(lane: &Lane, view: ViewId) -> Option<Failure> {
     if lane.catalog.pools.elsewhere.contains(&view) {
-        return Some(Failure::stopped(view, Failure::ELSEWHERE, "the view is in another pool"));
+        return Some(Failure::elsewhere(view));
     }
     // A gateway may know of a view before this worker has come to its first epoch.
     if view.0 < lane.catalog.next_id && !lane.views.contains(view) {
-        return Some(Failure::stopped(view, "view_dropped", "the view was dropped"));
+        return Some(Failure::dropped(view));
     }
     lane.stopped.get(&view).cloned()
 }

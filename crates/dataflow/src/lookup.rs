@@ -36,7 +36,8 @@ pub fn answer(lanes: &mut [Lane], source: Source, epoch: Epoch, lookups: &[Bytes
         return refusal;
     }
     let Some(layout) = IndexLayout::of(&lanes[0].catalog, source) else { return Reply::TooOld };
-    let tables: Vec<Tables> = lanes.iter_mut().map(|lane| lane.state.tables(node_of(source), epoch)).collect();
+    let tables: Vec<Tables> =
+        lanes.iter_mut().map(|lane| lane.state.tables(node_of(&lane.catalog, source), epoch)).collect();
     let lane_of = |vnode: Vnode| tables.iter().position(|tables| tables.owns(vnode));
 
     let mut wanted = Vec::new();

@@ -5,6 +5,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use bytes::Bytes;
 use freshet_limits::{Budget, Claim};
 use freshet_plan::{Column, Type, View};
+use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::Failure;
 use freshet_protocol::{CatalogVersion, Epoch, ViewId};
 use freshet_rows::Codec;
@@ -14,7 +15,7 @@ use tokio::time::Instant;
 use crate::delta::{Deltas, Filter};
 use crate::ring::Ring;
 use crate::snapshot::Base;
-use crate::{Delta, compute, lock};
+use crate::{Delta, Route, compute, lock};
 
 /// Subscribers in step share one merge. This many leaves room for those of every `every_ms` and a few stragglers.
 const MERGES_MAX: usize = 32;
@@ -63,6 +64,10 @@ pub(crate) struct Channel {
 }
 
 pub(crate) struct State {
+    /// The pools that serve the view, without those in which it is known to be stopped.
+    pub route: Route,
+    /// The newest epoch that any of them has published. The ring reaches it, unless the view has ended.
+    pub shown: Sealed,
     pub ring: Ring,
     /// Covers the ring.
     pub ring_memory: Claim,
@@ -109,13 +114,15 @@ pub(crate) struct Unmerged {
 }
 
 impl Channel {
-    pub fn new(id: ViewId, view: &View, visible: Epoch, memory: &Memory) -> Channel {
+    pub fn new(id: ViewId, view: &View, route: Route, shown: Sealed, memory: &Memory) -> Channel {
         let types: Vec<Type> = view.columns.iter().map(|column| column.ty).collect();
         let key = view.materialized.as_ref().and_then(|materialized| materialized.key.clone());
         let shape =
             Shape { name: view.name.clone(), columns: view.columns.clone(), key, codec: Codec::rows(&types), types };
         let state = State {
-            ring: Ring::new(visible),
+            route,
+            shown,
+            ring: Ring::new(shown.epoch),
             ring_memory: memory.main.claim(),
             recent: Epoch(0),
             base: None,

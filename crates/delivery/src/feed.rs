@@ -1,8 +1,10 @@
-//! Pulls the changes of the watched views from the workers, and publishes them an epoch at a time.
+//! Pulls the changes of the watched views from the workers of one pool, and publishes them an epoch at a time.
 //!
 //! The question for the next epoch is already with the workers while they compute it, so its changes take one trip to
 //! get here. A gateway that has fallen behind asks for several epochs at once. The loop also runs with nothing watched,
 //! since it is how a gateway learns that an epoch has been computed.
+//!
+//! A view in several pools has one ring. The feed that has an epoch first adds it, and the others compare.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
@@ -11,13 +13,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_plan::View;
 use freshet_protocol::gateway::Sealed;
-use freshet_protocol::results::{ErrorChange, Question, Reply};
-use freshet_protocol::{Epoch, ViewId, ViewSet};
+use freshet_protocol::results::{ErrorChange, Failure, Question, Reply, Source};
+use freshet_protocol::{Epoch, Name, ViewId, ViewSet};
+use freshet_uplink::Uplink;
 use tokio::time::Instant;
 
-use crate::channel::Channel;
+use crate::channel::{Channel, State};
 use crate::ring::Run;
-use crate::{Shared, lock};
+use crate::{Route, Shared, Version, lock};
 
 /// Bounds the size of a round's answers when the gateway is behind.
 const ROUND_EPOCHS_MAX: u64 = 32;
@@ -33,38 +36,117 @@ const BASE_AGE_MAX: Duration = Duration::from_secs(10);
 /// A view stays watched for this long after its last subscriber, who may be a poller between two calls.
 const LINGER: Duration = Duration::from_secs(20);
 
-/// The watched views, each with when it last had a subscriber.
+/// Listed in the status. More would tell an operator nothing new.
+const DISAGREEMENTS_MAX: usize = 8;
+
 #[derive(Default)]
-pub(crate) struct Channels(Mutex<BTreeMap<ViewId, (Arc<Channel>, Instant)>>);
+pub(crate) struct Channels(Mutex<Watched>);
+
+#[derive(Default)]
+struct Watched {
+    /// Each with when it last had a subscriber.
+    channels: BTreeMap<ViewId, (Arc<Channel>, Instant)>,
+    /// The catalog that their routes are from.
+    routed_by: Arc<Version>,
+    /// The first that was found for each view. They are kept for as long as the view exists.
+    disagreements: BTreeMap<ViewId, String>,
+}
 
 impl Channels {
     pub fn len(&self) -> usize {
-        lock(&self.0).len()
+        lock(&self.0).channels.len()
+    }
+
+    pub fn disagreements(&self) -> Vec<String> {
+        lock(&self.0).disagreements.values().cloned().collect()
     }
 }
 
 impl Shared {
     /// The view is watched from the next round on. It misses the one under way, which is recalled if anybody needs it.
-    pub fn watch(&self, id: ViewId, view: &View) -> Arc<Channel> {
-        let (mut channels, now) = (lock(&self.channels.0), Instant::now());
-        let (channel, used) = channels
-            .entry(id)
-            .or_insert_with(|| (Channel::new(id, view, self.visible().epoch, &self.memory).into(), now));
+    /// `version` is the catalog in which it was found.
+    pub fn watch(&self, version: &Arc<Version>, id: ViewId, view: &View) -> Arc<Channel> {
+        self.reroute(version);
+        let (mut watched, now) = (lock(&self.channels.0), Instant::now());
+        let Watched { channels, routed_by, .. } = &mut *watched;
+        let (channel, used) = channels.entry(id).or_insert_with(|| {
+            let route = Route::of(&routed_by.catalog, Source::View(id));
+            self.note_use_of_pools(&route);
+            let visible = self.visible.borrow();
+            let unbuilt = if route.is_default_pool() { visible.default } else { self.nothing };
+            let shown = route.readable(&visible).unwrap_or(unbuilt);
+            (Channel::new(id, view, route, shown, &self.memory).into(), now)
+        });
         *used = now;
         channel.clone()
     }
 
-    /// Asks for the changes of `after + 1 ..= upto`. Also gives the newest epoch that every worker has finished.
-    pub async fn ask_changes(
-        &self,
-        views: ViewSet,
-        after: Epoch,
-        upto: Epoch,
-    ) -> (Option<BTreeMap<ViewId, Run>>, Epoch) {
-        let answers = self.uplink.ask(Question::Changes { views, after, upto }).await.answers;
-        let done = answers.iter().map(|answer| answer.done).min().unwrap_or(upto).max(upto);
-        (gather(answers.into_iter().map(|answer| answer.reply)), done)
+    /// Gives the watched views the routes of this catalog, unless they have those of a newer one.
+    pub fn reroute(&self, version: &Arc<Version>) {
+        let mut watched = lock(&self.channels.0);
+        let catalog = &version.catalog;
+        if catalog.version <= watched.routed_by.catalog.version {
+            return;
+        }
+        for (id, (channel, _)) in &watched.channels {
+            let source = Source::View(*id);
+            let route = Route::of(catalog, source);
+            let mut state = channel.state();
+            if !catalog.views.contains_key(id) {
+                // Its pools would say so too, but they may be far behind or without workers.
+                if !state.route.is_default_pool() {
+                    state.ring.fail(Failure::dropped(*id));
+                    self.recall.reroute();
+                }
+            } else if route != Route::of(&watched.routed_by.catalog, source) {
+                self.note_use_of_pools(&route);
+                self.note_use_of_pools(&state.route);
+                state.route = route;
+                self.recall.reroute();
+            }
+        }
+        watched.disagreements.retain(|id, _| catalog.views.contains_key(id));
+        watched.routed_by = version.clone();
     }
+
+    /// A pool will say no more of a view.
+    pub fn note_stopped(&self, pool: &str, failure: Failure) {
+        if let Some((channel, _)) = lock(&self.channels.0).channels.get(&failure.view) {
+            self.drop_server(&mut channel.state(), pool, failure);
+        }
+    }
+
+    /// The view ends unless another pool serves it.
+    fn drop_server(&self, state: &mut State, pool: &str, failure: Failure) {
+        if state.route.server(pool).is_none() {
+            return;
+        }
+        match state.route.without(pool) {
+            Some(route) => {
+                state.route = route;
+                self.recall.reroute();
+            }
+            None => state.ring.fail(failure),
+        }
+    }
+
+    fn note_use_of_pools(&self, route: &Route) {
+        if !route.is_default_pool() {
+            self.visible.send_if_modified(|visible| !std::mem::replace(&mut visible.uses_pools, true));
+        }
+    }
+}
+
+/// Asks for the changes of `after + 1 ..= upto`. Also gives the newest epoch that every worker has finished.
+pub(crate) async fn ask_changes(
+    uplink: &Uplink,
+    views: ViewSet,
+    after: Epoch,
+    upto: Epoch,
+) -> (Option<BTreeMap<ViewId, Run>>, Epoch) {
+    let answers = uplink.ask(Question::Changes { views, after, upto }).await.answers;
+    let done = answers.iter().map(|answer| answer.done).min().unwrap_or(upto).max(upto);
+    (gather(answers.into_iter().map(|answer| answer.reply)), done)
 }
 
 /// Joins the workers' parts. `None` if any of them no longer has its own.
@@ -91,66 +173,136 @@ fn gather(replies: impl Iterator<Item = Reply>) -> Option<BTreeMap<ViewId, Run>>
     Some(runs)
 }
 
-pub(crate) async fn run(shared: &Shared) {
-    let mut history = History::default();
-    let mut done = shared.uplink.until(|cluster| cluster.status().map(|status| status.computed_epoch)).await;
+/// What one pool has said of the epochs after `after`, up to `sealed`.
+struct Round<'a> {
+    pool: &'a Name,
+    after: Epoch,
+    sealed: Sealed,
+    asked: ViewSet,
+    runs: BTreeMap<ViewId, Run>,
+}
+
+pub(crate) async fn run(shared: &Shared, pool: &Name) {
+    let (uplink, mut history) = (shared.uplink.among([pool.clone()]), History::default());
+    let mut done = uplink.until(|cluster| cluster.computed_epoch(pool)).await;
     loop {
-        let visible = shared.visible();
-        let views = if visible.epoch == Epoch(0) { ViewSet::default() } else { askable(shared, &visible) };
+        let visible = shared.visible.borrow().of(pool).unwrap_or(shared.nothing);
+        let views = if visible.epoch == Epoch(0) { ViewSet::default() } else { askable(shared, pool, &visible) };
         let reach = if views.is_empty() { done } else { done.min(Epoch(visible.epoch.0 + ROUND_EPOCHS_MAX)) };
         let upto = reach.max(visible.epoch.next());
         let after = if views.is_empty() { Epoch(upto.0 - 1) } else { visible.epoch };
         let runs;
-        (runs, done) = shared.ask_changes(views.clone(), after, upto).await;
-        let sealed = shared.uplink.until(|cluster| cluster.at_or_after(upto)).await;
-        match runs {
-            Some(runs) if sealed.epoch == upto => publish(shared, sealed, &views, runs, &mut history),
+        (runs, done) = ask_changes(&uplink, views.clone(), after, upto).await;
+        let sealed = uplink.until(|cluster| cluster.at_or_after(upto)).await;
+        let round = match runs {
+            Some(runs) if sealed.epoch == upto => Round { pool, after, sealed, asked: views, runs },
             // We were away for longer than the cluster remembers. Each subscriber recalls what it can of the gap.
             _ => {
-                tracing::warn!(%after, "fell behind the changes that the workers retain");
-                let sealed = shared.uplink.until(|cluster| cluster.at_or_after(done)).await;
-                (_, done) = shared.ask_changes(ViewSet::default(), Epoch(sealed.epoch.0 - 1), sealed.epoch).await;
-                publish(shared, sealed, &ViewSet::default(), BTreeMap::new(), &mut history);
+                tracing::warn!(%pool, %after, "fell behind the changes that the workers retain");
+                let sealed = uplink.until(|cluster| cluster.at_or_after(done)).await;
+                let after = Epoch(sealed.epoch.0 - 1);
+                (_, done) = ask_changes(&uplink, ViewSet::default(), after, sealed.epoch).await;
+                Round { pool, after, sealed, asked: ViewSet::default(), runs: BTreeMap::new() }
             }
-        }
+        };
+        publish(shared, round, &mut history);
     }
 }
 
-/// The watched views that every worker knows of and that have not ended.
-fn askable(shared: &Shared, visible: &Sealed) -> ViewSet {
-    let channels = lock(&shared.channels.0);
-    let live = |channel: &Channel| channel.created <= visible.catalog.version && channel.state().ring.end().is_none();
-    channels.iter().filter(|(_, (channel, _))| live(channel)).map(|(id, _)| *id).collect()
+/// The watched views that every worker of the pool knows of and that have not ended.
+fn askable(shared: &Shared, pool: &str, visible: &Sealed) -> ViewSet {
+    let watched = lock(&shared.channels.0);
+    let live = |channel: &Channel| {
+        let state = channel.state();
+        let is_known = state.route.server(pool).is_some_and(|server| server.since <= visible.catalog.version);
+        is_known && state.ring.end().is_none()
+    };
+    watched.channels.iter().filter(|(_, (channel, _))| live(channel)).map(|(id, _)| *id).collect()
 }
 
-/// Brings every ring to the epoch and only then shows it, all under the lock that a new channel needs.
-fn publish(shared: &Shared, sealed: Sealed, asked: &ViewSet, mut runs: BTreeMap<ViewId, Run>, history: &mut History) {
-    let (now, shown) = (Instant::now(), shared.visible().epoch);
+/// Brings the pool's rings to the epoch and only then shows it, all under the lock that a new channel needs.
+fn publish(shared: &Shared, mut round: Round, history: &mut History) {
+    let (now, sealed) = (Instant::now(), round.sealed);
     let (old, recent) = history.push(sealed.epoch, now);
-    let mut channels = lock(&shared.channels.0);
+    let mut watched = lock(&shared.channels.0);
+    let Watched { channels, disagreements, .. } = &mut *watched;
     let memory = &shared.memory.main;
     let bytes_max = RING_BYTES_MAX.min(RINGS_BYTES_MAX.min(memory.capacity() / 4) / channels.len().max(1));
     let is_overdrawn = memory.claimed() > memory.capacity();
+    let mut is_any_behind = false;
     channels.retain(|id, (channel, used)| {
         if Arc::strong_count(channel) > 1 {
             *used = now;
         }
         let mut state = channel.state();
-        match asked.contains(*id) {
-            true => state.ring.append(runs.remove(id).unwrap_or_default(), sealed.epoch),
-            false => state.ring.skip_to(sealed.epoch),
+        if let Err(Disagreement) = extend_ring(shared, channel, &mut state, &mut round)
+            && disagreements.len() < DISAGREEMENTS_MAX
+        {
+            disagreements.entry(*id).or_insert_with(|| report_disagreement(channel, &round));
         }
-        if now >= state.spared_until || is_overdrawn {
-            state.ring.trim(old, recent, bytes_max);
+        // A view that has ended keeps the pace of any pool, so that its subscribers come to its end.
+        let reached = if state.ring.end().is_some() { sealed.epoch } else { state.ring.head() };
+        if reached == sealed.epoch && state.shown.epoch < sealed.epoch {
+            if now >= state.spared_until || is_overdrawn {
+                state.ring.trim(old, recent, bytes_max);
+            }
+            let bytes = state.ring.bytes();
+            state.ring_memory.force(bytes);
+            state.recent = recent;
+            state.base.take_if(|(_, read)| now > *read + BASE_AGE_MAX);
+            let before = std::mem::replace(&mut state.shown, sealed);
+            state.forget_merges(before.epoch);
         }
-        let bytes = state.ring.bytes();
-        state.ring_memory.force(bytes);
-        state.recent = recent;
-        state.base.take_if(|(_, read)| now > *read + BASE_AGE_MAX);
-        state.forget_merges(shown);
+        is_any_behind |= state.shown.epoch < sealed.epoch;
         now < *used + LINGER
     });
-    shared.visible.send_replace(sealed);
+    shared.visible.send_modify(|visible| {
+        visible.publish(round.pool, sealed);
+        visible.uses_pools |= is_any_behind;
+    });
+}
+
+/// A pool has given other changes of a view than the pool that was first.
+struct Disagreement;
+
+/// Adds what is new in a round to a view's ring, and compares the rest with what is there.
+fn extend_ring(shared: &Shared, channel: &Channel, state: &mut State, round: &mut Round) -> Result<(), Disagreement> {
+    let Some(server) = state.route.server(round.pool).filter(|_| state.ring.end().is_none()) else { return Ok(()) };
+    let (after, upto) = (round.after, round.sealed.epoch);
+    if !round.asked.contains(channel.id) {
+        // A pool that is still building a view which others have served all along has nothing to show of it.
+        let takes_part = server.since == channel.created || server.since <= round.sealed.ready;
+        if takes_part && state.ring.head() < upto {
+            state.ring.skip_to(upto);
+        }
+        return Ok(());
+    }
+    let mut run = round.runs.remove(&channel.id).unwrap_or_default();
+    if let Some(failure) = run.failure.take() {
+        // The catalog will tell where a view has gone that is elsewhere.
+        if !failure.is_elsewhere() {
+            shared.drop_server(state, round.pool, failure);
+        }
+        return Ok(());
+    }
+    if state.ring.head() < after {
+        state.ring.skip_to(after);
+    }
+    let agrees = state.ring.agrees_with(&run, after, upto);
+    if state.ring.head() < upto {
+        state.ring.append(run, upto);
+    }
+    if agrees { Ok(()) } else { Err(Disagreement) }
+}
+
+fn report_disagreement(channel: &Channel, Round { pool, after, sealed, .. }: &Round) -> String {
+    let report = format!(
+        "the pools of view \"{}\" disagree: {pool} has other changes after epoch {after}, up to {}, than were served. \
+         This is a bug, and subscribers may hold wrong rows. Create the view again",
+        channel.shape.name, sealed.epoch
+    );
+    tracing::error!("{report}");
+    report
 }
 
 /// When the recent epochs were published.

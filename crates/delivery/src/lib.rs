@@ -5,7 +5,7 @@
 //!         --recall--^ (older changes, and contents for snapshots)
 //! ```
 //!
-//! - An epoch is published whole: once it is visible, the ring of every watched view reaches it.
+//! - An epoch is published whole: once it is visible in a pool, the ring of each of its watched views reaches it.
 //! - The workers are asked for each watched view once, however many subscribe to it, and each delta is encoded once.
 //! - A subscription is a cursor with no queue. One that is not polled costs nothing and holds up nobody; when it is
 //!   polled again it gets one merged delta, from the workers if the ring has moved on.
@@ -21,6 +21,7 @@ mod encoded;
 mod feed;
 mod message;
 mod pacer;
+mod pools;
 mod recall;
 mod ring;
 mod snapshot;
@@ -34,7 +35,7 @@ use std::time::Duration;
 
 use freshet_limits::Budget;
 use freshet_protocol::gateway::Sealed;
-use freshet_protocol::{Epoch, Timestamp};
+use freshet_protocol::{DEFAULT_POOL, Epoch, Timestamp};
 use freshet_uplink::Uplink;
 use tokio::sync::watch;
 
@@ -42,6 +43,7 @@ pub use catalogs::{Catalogs, NoCatalog, Version};
 pub use channel::Shape;
 pub use delta::{Delta, DeltaRows};
 pub use message::{Body, InError, Json, Message, Reason};
+pub use pools::Route;
 pub use snapshot::Snapshot;
 pub use subscribe::{Interest, Refusal};
 pub use subscription::Subscription;
@@ -54,8 +56,9 @@ struct Shared {
     catalogs: Catalogs,
     channels: feed::Channels,
     recall: recall::Recall,
-    /// The newest published epoch; epoch 0 before the first.
-    visible: watch::Sender<Sealed>,
+    visible: watch::Sender<pools::Visible>,
+    /// Stands for a pool's newest published epoch before its first: epoch 0, as of when this gateway started.
+    nothing: Sealed,
     pacer: pacer::Pacer,
     subscribers: AtomicUsize,
     memory: channel::Memory,
@@ -69,12 +72,14 @@ pub fn start(uplink: Uplink, message_rate: NonZeroU32, memory: Budget) -> (Deliv
     let nothing =
         Sealed { epoch: Epoch(0), time: uplink.now(), catalog: Default::default(), ready: Default::default() };
     let (recall, wants) = recall::Recall::new();
+    let visible = pools::Visible { default: nothing, others: Default::default(), uses_pools: false, publications: 0 };
     let shared = Arc::new(Shared {
         catalogs: Catalogs::new(uplink.clone()),
         uplink,
         channels: feed::Channels::default(),
         recall,
-        visible: watch::Sender::new(nothing),
+        visible: watch::Sender::new(visible),
+        nothing,
         pacer: pacer::Pacer::default(),
         subscribers: AtomicUsize::new(0),
         memory: channel::Memory { catching_up: Budget::new(memory.capacity() / 4), main: memory },
@@ -82,7 +87,9 @@ pub fn start(uplink: Uplink, message_rate: NonZeroU32, memory: Budget) -> (Deliv
     let delivery = Delivery(shared.clone());
     (delivery, async move {
         futures::join!(
-            feed::run(&shared),
+            pools::run_feeds(&shared),
+            pools::follow_catalog(&shared),
+            pools::end_orphans(&shared),
             shared.pacer.run(shared.visible.subscribe(), message_rate),
             wants.serve(&shared)
         );
@@ -94,14 +101,14 @@ impl Delivery {
         &self.0.catalogs
     }
 
-    /// The newest published epoch. Before the first it is epoch 0, as of when this gateway started.
+    /// The default pool's newest published epoch. Before the first it is epoch 0, as of when this gateway started.
     pub fn visible(&self) -> Sealed {
         self.0.visible()
     }
 
-    /// Waits until the newest published epoch is one that will do.
-    pub async fn until_visible(&self, mut will_do: impl FnMut(&Sealed) -> bool) -> Sealed {
-        self.0.until_visible(|visible| visible.epoch > Epoch(0) && will_do(visible)).await
+    /// Waits until the default pool's newest published epoch is one that will do.
+    pub async fn until_visible(&self, will_do: impl FnMut(&Sealed) -> bool) -> Sealed {
+        self.until_visible_in(DEFAULT_POOL, will_do).await
     }
 
     pub fn subscribers(&self) -> usize {
@@ -115,11 +122,18 @@ impl Delivery {
 
 impl Shared {
     fn visible(&self) -> Sealed {
-        *self.visible.borrow()
+        self.visible.borrow().default
     }
 
-    async fn until_visible(&self, will_do: impl FnMut(&Sealed) -> bool) -> Sealed {
-        *self.visible.subscribe().wait_for(will_do).await.expect("we hold the sender")
+    /// Waits until there is something to pick. `pick` must not lock a channel, since those who hold one may publish.
+    async fn until<T>(&self, mut pick: impl FnMut(&pools::Visible) -> Option<T>) -> T {
+        let mut visible = self.visible.subscribe();
+        loop {
+            if let Some(picked) = pick(&visible.borrow_and_update()) {
+                return picked;
+            }
+            visible.changed().await.expect("we hold the sender");
+        }
     }
 
     /// How long ago an epoch was sealed. Of one that is too old to be known, the least that it can be.

@@ -14,12 +14,11 @@ use std::sync::Mutex;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
-use freshet_protocol::Epoch;
-use freshet_protocol::gateway::Sealed;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::lock;
+use crate::pools::Visible;
 
 /// Subscribers need turns in a stall too, to send `progress` on. A crowd that can't be served this often at the given
 /// rate is served faster.
@@ -42,12 +41,13 @@ struct Line {
     places: VecDeque<Place>,
     /// The number of the ticket in front.
     front: u64,
-    visible: Epoch,
+    /// As [`Visible::publications`].
+    visible: u64,
 }
 
 struct Place {
     /// What was visible when it was taken, and when that was.
-    seen: Epoch,
+    seen: u64,
     taken: Instant,
     waker: Option<Waker>,
 }
@@ -71,16 +71,16 @@ impl Pacer {
     }
 
     /// Gives `rate` turns a second, as far as they are due.
-    pub async fn run(&self, mut visible: watch::Receiver<Sealed>, rate: NonZeroU32) {
+    pub async fn run(&self, mut visible: watch::Receiver<Visible>, rate: NonZeroU32) {
         let (mut last_call, mut allowed, mut called) = (Instant::now(), 0.0, Vec::new());
         loop {
-            let (now, epoch) = (Instant::now(), visible.borrow_and_update().epoch);
+            let (now, publications) = (Instant::now(), visible.borrow_and_update().publications);
             let next_due = {
                 let mut line = lock(&self.0);
                 let rate = f64::from(rate.get()).max(line.places.len() as f64 / TURN_GAP_MAX.as_secs_f64());
                 let earned = rate * (now - std::mem::replace(&mut last_call, now)).as_secs_f64();
                 allowed = (allowed + earned).min(1.0 + rate * BURST_MAX.as_secs_f64());
-                line.visible = epoch;
+                line.visible = publications;
                 while allowed >= 1.0 && line.next_due(now) <= now {
                     called.extend(line.call());
                     allowed -= 1.0;

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_protocol::Epoch;
 use freshet_protocol::results::{Failure, ViewError};
+use freshet_rows::{Changes, key_hash};
 
 /// What the workers said of one view, for a range of epochs.
 #[derive(Debug, Default)]
@@ -70,6 +71,10 @@ impl Ring {
         self.floor
     }
 
+    pub fn head(&self) -> Epoch {
+        self.head
+    }
+
     pub fn bytes(&self) -> usize {
         self.bytes
     }
@@ -104,9 +109,30 @@ impl Ring {
         self.changes.iter().rev().map(|(epoch, _)| *epoch).find(|epoch| *epoch <= upto)
     }
 
-    /// Adds the epochs after the head.
-    pub fn append(&mut self, run: Run, upto: Epoch) {
+    /// Whether a run of `after + 1 ..= upto` has the same changes as the ring, in the epochs that both hold.
+    pub fn agrees_with(&self, run: &Run, after: Epoch, upto: Epoch) -> bool {
+        let (after, upto) = (after.max(self.floor), upto.min(self.head));
+        if after >= upto {
+            return true;
+        }
+        let is_in_error = run.errors.range(..=upto).next_back().is_some_and(|(_, error)| error.is_some());
+        if is_in_error != self.error_at(upto).is_some() {
+            return false;
+        }
+        // What is left of a view's rows while it is in error depends on its plan, and is never shown.
+        let common = run.changes.iter().filter(|(epoch, _)| after < *epoch && *epoch <= upto);
+        run.errors.values().any(Option::is_some) || digest(common) == digest(self.between(after, upto))
+    }
+
+    /// Ends the ring at its head.
+    pub fn fail(&mut self, failure: Failure) {
+        self.note_failure(Some(failure));
+    }
+
+    /// Adds those of the run's epochs that come after the head. It must leave no gap.
+    pub fn append(&mut self, mut run: Run, upto: Epoch) {
         if self.note_failure(run.failure) {
+            run.changes.retain(|(epoch, _)| *epoch > self.head);
             self.bytes += run.changes.iter().map(|(_, rows)| rows.len()).sum::<usize>();
             self.changes.extend(run.changes);
             self.errors.extend(run.errors);
@@ -161,6 +187,18 @@ impl Ring {
     }
 }
 
+/// A hash of some changes that does not depend on the order of their rows, nor on how a row's count is split up.
+fn digest<'a>(changes: impl Iterator<Item = &'a (Epoch, Bytes)>) -> u64 {
+    let mut digest = 0u64;
+    for (epoch, rows) in changes {
+        for (row, count) in Changes::read(rows) {
+            let hash = key_hash(row).wrapping_mul(2 * epoch.0 + 1);
+            digest = digest.wrapping_add(hash.wrapping_mul(count as u64));
+        }
+    }
+    digest
+}
+
 #[cfg(test)]
 mod tests {
     use freshet_protocol::ViewId;
@@ -174,6 +212,28 @@ mod tests {
 
     fn held(ring: &Ring) -> Vec<u64> {
         ring.between(ring.floor, ring.head).map(|(epoch, _)| epoch.0).collect()
+    }
+
+    #[test]
+    fn a_second_pool_adds_what_is_new_and_must_agree_on_the_rest() {
+        type Rows<'a> = &'a [(&'a [u8], i64)];
+        let run = |epochs: &[(u64, Rows)]| {
+            let encode = |&(epoch, rows): &(u64, Rows)| {
+                let mut changes = Changes::default();
+                rows.iter().for_each(|(row, count)| changes.push(row, *count));
+                (Epoch(epoch), changes.into_bytes())
+            };
+            Run { changes: epochs.iter().map(encode).collect(), ..Run::default() }
+        };
+        let mut ring = Ring::new(Epoch(10));
+        ring.append(run(&[(11, &[(b"a", 2), (b"b", -1)])]), Epoch(12));
+        let same = run(&[(11, &[(b"b", -1), (b"a", 1), (b"a", 1)]), (13, &[(b"c", 1)])]);
+        assert!(ring.agrees_with(&same, Epoch(10), Epoch(13)));
+        for other in [run(&[(11, &[(b"a", 2)])]), run(&[(12, &[(b"a", 2), (b"b", -1)])]), run(&[])] {
+            assert!(!ring.agrees_with(&other, Epoch(10), Epoch(13)));
+        }
+        ring.append(same, Epoch(13));
+        assert_eq!(held(&ring), [11, 13]);
     }
 
     #[test]

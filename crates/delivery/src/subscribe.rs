@@ -61,7 +61,7 @@ impl Delivery {
             return Err(Refusal::NoSuchColumn(name.clone()));
         }
         let follow = |(id, view)| {
-            let channel = self.0.watch(id, view);
+            let channel = self.0.watch(&version, id, view);
             Ok(Followed { filter: filter(&channel.shape, &interest.filters)?, channel })
         };
         let followed = views.into_iter().map(follow).collect::<Result<_, Refusal>>()?;

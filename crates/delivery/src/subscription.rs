@@ -55,6 +55,8 @@ enum Position {
     Resuming(Epoch),
     /// The client needs a snapshot, of this epoch or a later one.
     Empty(Epoch),
+    /// The client holds this epoch, from which no delta leads on. It is told of progress until it has its snapshot.
+    Stranded(Epoch),
     /// The client came back with this epoch, and has not been taken further yet.
     Resumed(Epoch),
     Holding(Epoch),
@@ -92,6 +94,7 @@ impl Subscription {
         match self.position {
             Position::Empty(_) | Position::Dropped(_) => None,
             Position::Resuming(epoch)
+            | Position::Stranded(epoch)
             | Position::Resumed(epoch)
             | Position::Holding(epoch)
             | Position::Ended(epoch) => Some(epoch),
@@ -118,7 +121,7 @@ impl Subscription {
             self.resting = false;
         }
         loop {
-            let shown = self.shared.visible();
+            let shown = self.shown();
             let recalled = match self.step(shown).await? {
                 Step::Say(epoch, body) => return Some(self.say(epoch, body, &shown)),
                 Step::Again => continue,
@@ -139,7 +142,7 @@ impl Subscription {
     pub async fn poll(&mut self, wait: Duration) -> Option<Message> {
         let (start, held) = (Instant::now(), self.epoch());
         loop {
-            let shown = self.shared.visible();
+            let shown = self.shown();
             let (wait, recalled) = match self.step(shown).await? {
                 Step::Say(epoch, body) => match self.say(epoch, body, &shown) {
                     Message { body: Body::Progress, .. } => continue,
@@ -161,7 +164,20 @@ impl Subscription {
 
     /// Ends the stream for a reason of the caller's.
     pub fn end(&mut self, reason: Reason) -> Message {
-        self.say(self.epoch().unwrap_or_default(), Body::End(reason), &self.shared.visible())
+        self.say(self.epoch().unwrap_or_default(), Body::End(reason), &self.shown())
+    }
+
+    /// The newest epoch that all its views have come to.
+    fn shown(&self) -> Sealed {
+        let (default, uses_pools) = {
+            let visible = self.shared.visible.borrow();
+            (visible.default, visible.uses_pools)
+        };
+        if !uses_pools {
+            return default;
+        }
+        let each = self.followed.iter().map(|followed| followed.channel.state().shown);
+        each.min_by_key(|shown| shown.epoch).unwrap_or(default)
     }
 
     /// For its turn, or for a recall if that comes first.
@@ -181,6 +197,7 @@ impl Subscription {
     fn say(&mut self, epoch: Epoch, body: Body, shown: &Sealed) -> Message {
         self.position = match (&body, self.position) {
             (Body::End(_), _) => Position::Ended(epoch),
+            (Body::Progress, stranded @ Position::Stranded(_)) => stranded,
             (_, resuming @ Position::Resuming(_)) => resuming,
             (_, resumed @ Position::Resumed(held)) if held == epoch => resumed,
             _ => Position::Holding(epoch),
@@ -193,7 +210,7 @@ impl Subscription {
     async fn step(&mut self, shown: Sealed) -> Option<Step> {
         Some(match self.position {
             Position::Resumed(epoch) | Position::Holding(epoch) => self.advance(epoch, shown.epoch).await,
-            Position::Empty(least) => Box::pin(self.snapshot(least)).await,
+            Position::Empty(least) | Position::Stranded(least) => Box::pin(self.snapshot(least)).await,
             Position::Resuming(epoch) if epoch > shown.epoch => Step::Idle,
             Position::Resuming(epoch) => {
                 // A view's first rows come in no delta, so it can't be followed from before it was built.
@@ -243,7 +260,7 @@ impl Subscription {
                     rest = self.followed.iter();
                 }
                 Taken::Lost => {
-                    self.position = Position::Empty(after);
+                    self.position = Position::Stranded(after);
                     return Step::Again;
                 }
             }
@@ -265,7 +282,7 @@ impl Subscription {
         if let Some(end) = self.followed.iter().find_map(|followed| followed.channel.state().ring.end().cloned()) {
             return ending(end.failure, least);
         }
-        let visible = self.shared.visible();
+        let visible = self.shown();
         if visible.epoch < least || self.followed.iter().any(|followed| visible.ready < followed.channel.created) {
             return Step::Idle;
         }
@@ -273,7 +290,12 @@ impl Subscription {
         for followed in &self.followed {
             let mut state = followed.channel.state();
             let base = match state.base.as_ref().map(|(base, _)| base.clone()) {
-                Some(Ok(base)) if base.epoch > visible.epoch => return Step::Again,
+                // It is newer than the epoch just looked at, or another view's pool is behind. It is kept until then.
+                Some(Ok(base)) if base.epoch > visible.epoch => {
+                    state.base = Some((Ok(base.clone()), Instant::now()));
+                    drop(state);
+                    return if self.shown().epoch >= base.epoch { Step::Again } else { Step::Idle };
+                }
                 Some(Ok(base)) => base,
                 Some(Err(failure)) => return ending(failure, least),
                 None => {

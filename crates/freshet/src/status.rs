@@ -32,9 +32,17 @@ pub async fn run(flags: Flags) -> Result<()> {
         print(format_args!("view in error: {}: {}", view.name, view.error))?;
     }
 
+    if status.pools.len() > 1 {
+        let pools = status.pools.iter().map(|pool| {
+            vec![pool.name.clone(), pool.state.clone(), pool.visible_epoch.to_string(), format!("{} ms", pool.lag_ms)]
+        });
+        print(format_args!("\n{}", table::grid(["pool", "state", "visible", "behind"], pools, |column| column >= 2)))?;
+    }
+
     let workers = status.workers.iter().map(|worker| {
         vec![
             worker.name.clone(),
+            worker.pool.clone(),
             worker.state.clone(),
             worker.vnodes.to_string(),
             format!("{:.2}", worker.weight),
@@ -42,8 +50,8 @@ pub async fn run(flags: Flags) -> Result<()> {
             HumanBytes(worker.usage.memory_bytes).to_string(),
         ]
     });
-    let headings = ["worker", "state", "vnodes", "weight", "busy", "memory"];
-    print(format_args!("\n{}", table::grid(headings, workers, |column| column >= 2)))?;
+    let headings = ["worker", "pool", "state", "vnodes", "weight", "busy", "memory"];
+    print(format_args!("\n{}", table::grid(headings, workers, |column| column >= 3)))?;
 
     if status.rebalances.is_empty() {
         return Ok(());

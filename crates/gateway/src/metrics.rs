@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use freshet_plan::Catalog;
-use freshet_protocol::status::{ClusterState, Timings, Usage, WorkerState, WorkerStatus};
+use freshet_protocol::status::{ClusterState, PoolStatus, Timings, Usage, WorkerState, WorkerStatus};
 use prometheus::core::Collector;
 use prometheus::{CounterVec, GaugeVec, Histogram, HistogramOpts, Opts, Registry, TextEncoder};
 
@@ -40,6 +40,7 @@ impl Gateway {
         page.add(self.lags.0.clone());
         page.cluster(&status);
         page.workers(&status.cluster.workers);
+        page.pools(&status.cluster.pools);
         page.processes(&status);
         catalog.inspect(|catalog| page.views(&status, catalog));
         TextEncoder::new().encode_to_string(&page.0.gather()).expect("empty families are not gathered")
@@ -99,6 +100,17 @@ impl Page {
         each("worker_vnodes", "Vnodes that the worker owns.", |worker| worker.vnodes.into());
         each("worker_busy_ratio", "The share of its time that it lately computed.", |worker| worker.busy.into());
         each("worker_state_bytes", "The size of its state.", |worker| worker.state_bytes as f64);
+    }
+
+    fn pools(&self, pools: &[PoolStatus]) {
+        let each = |name, help, value: fn(&PoolStatus) -> f64| {
+            self.family(name, help, ["pool"], pools.iter().map(|pool| ([&*pool.name], value(pool))));
+        };
+        each("pool_healthy", "1 if the pool is healthy.", |pool| (pool.state == ClusterState::Healthy).into());
+        each("pool_lag_seconds", "Age of the pool's newest results on this gateway.", |pool| seconds(pool.lag_ms));
+        each("pool_backlog_rows", "Rows acknowledged but not yet computed by the pool.", |pool| {
+            pool.backlog_rows as f64
+        });
     }
 
     fn processes(&self, status: &Status) {

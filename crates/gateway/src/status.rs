@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use freshet_protocol::status::{self, ClusterState, Usage};
-use freshet_protocol::{CatalogVersion, Epoch, Name};
+use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name};
 
 use crate::Gateway;
 
@@ -56,6 +56,18 @@ impl Gateway {
                 Some(format!("gateway {}: batches come faster than it can read and store them", self.name));
         }
         cluster.problems.extend(self.source_problems.list());
+        cluster.problems.extend(self.delivery.disagreements());
+        for pool in &mut cluster.pools {
+            if let Some(visible) = self.delivery.visible_in(&pool.name) {
+                pool.visible_epoch = visible.epoch;
+                pool.lag_ms = self.uplink.now().since(visible.time).as_millis() as u64;
+            }
+            if *pool.name == *DEFAULT_POOL || !has_leader {
+                pool.state = cluster.state;
+            } else if pool.state == ClusterState::Healthy && pool.visible_epoch == Epoch(0) {
+                pool.state = ClusterState::Starting;
+            }
+        }
         let trouble = self.uplink.store().trouble();
         cluster.problems.extend(trouble.map(|error| format!("gateway {} can't use the store: {error}", self.name)));
         Status {

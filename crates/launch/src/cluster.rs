@@ -78,6 +78,8 @@ struct Node {
     role: Role,
     address: SocketAddr,
     process: Option<Process>,
+    /// Of a worker that is not in the default pool.
+    pool: Option<String>,
     /// It was asked to leave, so its exit is no surprise.
     leaving: bool,
 }
@@ -129,10 +131,19 @@ impl Cluster {
 
     /// Starts a node under a new name, and returns that.
     pub fn add(&mut self, role: Role) -> Result<String> {
+        self.add_node(role, None)
+    }
+
+    /// Starts a worker of this pool under a new name, and returns that.
+    pub fn add_to_pool(&mut self, pool: &str) -> Result<String> {
+        self.add_node(Role::Worker, Some(pool.to_owned()))
+    }
+
+    fn add_node(&mut self, role: Role, pool: Option<String>) -> Result<String> {
         let number = 1 + self.nodes.values().filter(|node| node.role == role).count();
         let name = format!("{}{number}", &role.command()[..1]);
         let address = self.layout.listen.filter(|_| name == "g1").map_or_else(free_address, Ok)?;
-        self.nodes.insert(name.clone(), Node { role, address, process: None, leaving: false });
+        self.nodes.insert(name.clone(), Node { role, address, process: None, pool, leaving: false });
         self.restart(&name)?;
         Ok(name)
     }
@@ -148,6 +159,7 @@ impl Cluster {
         command.args(["--listen", &node.address.to_string()]).envs(layout.environment.iter().cloned());
         if node.role == Role::Worker {
             command.args(["--threads", &layout.threads.to_string()]);
+            command.args(node.pool.iter().flat_map(|pool| ["--pool", pool]));
         } else if name == "g1" {
             command.args(&layout.gateway_flags);
         }
@@ -233,6 +245,11 @@ impl Cluster {
             let holders = status.workers.iter().filter(|worker| worker.vnodes > 0 && worker.state == "active");
             let mut holders: Vec<_> = holders.map(|worker| worker.name.clone()).collect();
             holders.sort();
+            let has_worker =
+                |pool: &str| status.workers.iter().any(|worker| worker.pool == pool && worker.state != "down");
+            if let Some(pool) = status.pools.iter().find(|pool| pool.state != "healthy" && has_worker(&pool.name)) {
+                bail!("{gateway} says that the pool {} is {}", pool.name, pool.state);
+            }
             if status.state != "healthy" || holders != self.running(Role::Worker) {
                 bail!("{gateway} says that it is {}, with these workers active: {}", status.state, holders.join(" "));
             }

@@ -111,6 +111,14 @@ impl Catalog {
         self
     }
 
+    /// The catalog as the first of the pools that serve a view sees it.
+    pub fn as_computed(&self, view: ViewId) -> Cow<'_, Catalog> {
+        match self.serving_replicas(view).first() {
+            Some(replica) if !self.pools.replicas.is_empty() => Cow::Owned(self.clone().into_pool(&replica.pool)),
+            _ => Cow::Borrowed(self),
+        }
+    }
+
     /// After [`Catalog::into_pool`]: the name under which the pool keeps a view's rows.
     pub fn stored_as(&self, view: ViewId) -> ViewId {
         self.pools.replicas.get(&view).and_then(|replicas| replicas.first()).map_or(view, |replica| replica.stored_as)

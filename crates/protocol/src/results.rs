@@ -103,17 +103,30 @@ pub enum Found {
     TooMany,
 }
 
+/// Why a [`Reply`] is of no use, from the most hopeful reason to the least.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Shortfall {
+    Nothing,
+    /// A later epoch may do.
+    TooOld,
+    /// A view is stopped or dropped.
+    Failed,
+    /// The pool does not compute a view, or did not yet.
+    Elsewhere,
+}
+
 /// Once a worker has read this much for [`Question::SmallViews`], it leaves out the remaining views.
 const SMALL_VIEWS_BYTES_MAX: usize = 1 << 20;
 
 impl Reply {
-    /// Whether it has all that was asked for. If not, another pool that computes the same views may do better.
-    pub fn is_whole(&self) -> bool {
+    /// What it lacks of what was asked for. Another pool that computes the same views may do better.
+    pub fn shortfall(&self) -> Shortfall {
+        let of = |failure: &Failure| if failure.is_elsewhere() { Shortfall::Elsewhere } else { Shortfall::Failed };
         match self {
-            Reply::Changes { failures, .. } => failures.is_empty(),
-            Reply::Contents { failure, .. } => failure.is_none(),
-            Reply::InError(_) | Reply::Lookups(_) | Reply::SmallViews { .. } => true,
-            Reply::TooOld | Reply::Superseded => false,
+            Reply::Changes { failures, .. } => failures.iter().map(of).max().unwrap_or(Shortfall::Nothing),
+            Reply::Contents { failure, .. } => failure.as_ref().map_or(Shortfall::Nothing, of),
+            Reply::InError(_) | Reply::Lookups(_) | Reply::SmallViews { .. } => Shortfall::Nothing,
+            Reply::TooOld | Reply::Superseded => Shortfall::TooOld,
         }
     }
 
@@ -187,8 +200,20 @@ pub struct Failure {
 }
 
 impl Failure {
-    /// The code with which a pool answers for a view that exists, and that it does not compute. No client sees it.
-    pub const ELSEWHERE: &str = "view_in_other_pool";
+    const ELSEWHERE: &str = "view_in_other_pool";
+
+    /// A pool's answer for a view that exists, and that it does not compute. No client sees it.
+    pub fn elsewhere(view: ViewId) -> Failure {
+        Failure::stopped(view, Failure::ELSEWHERE, "the view is in another pool")
+    }
+
+    pub fn is_elsewhere(&self) -> bool {
+        self.code == Failure::ELSEWHERE
+    }
+
+    pub fn dropped(view: ViewId) -> Failure {
+        Failure::stopped(view, "view_dropped", "the view was dropped")
+    }
 
     /// A view's failure with this code and message.
     pub fn stopped(view: ViewId, code: &str, message: &str) -> Failure {

@@ -49,6 +49,9 @@ pub struct Status {
 pub struct PoolStatus {
     pub name: Name,
     pub state: ClusterState,
+    /// The newest epoch whose results a gateway has, and how long ago that was sealed. The gateway fills them in.
+    pub visible_epoch: Epoch,
+    pub lag_ms: u64,
     /// The newest epoch that every worker of the pool has finished.
     pub computed_epoch: Epoch,
     pub checkpoint_epoch: Epoch,

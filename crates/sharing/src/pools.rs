@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::{Build, Catalog, Op, Plan, PoolDataflow, Purpose, Relation, Replica};
+use freshet_plan::{Build, Catalog, Op, Plan, PoolDataflow, Purpose, Relation, Replica, View};
 use freshet_protocol::gateway::{BuildChange, PoolRules};
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Name, TableId, ViewId};
 
@@ -102,7 +102,8 @@ fn place_views(old: &Catalog, new: &mut Catalog) -> Result<(), WouldLoseRows> {
             let served = drafted.get(&id).map_or(&before[..], |replicas| replicas);
             let served = served.iter().filter(|replica| replica.purpose != Purpose::Input);
             purposes.extend(served.map(|replica| (replica.pool.clone(), Purpose::Leaving)));
-            let named = if materialized.pools.is_empty() { &[DEFAULT_POOL.into()][..] } else { &materialized.pools };
+            let named = named_pools(new, view);
+            let named = if named.is_empty() { &[DEFAULT_POOL.into()][..] } else { named };
             purposes.extend(named.iter().map(|pool| (pool.clone(), Purpose::Serving)));
 
             let mut replicas = Vec::new();
@@ -130,6 +131,15 @@ fn place_views(old: &Catalog, new: &mut Catalog) -> Result<(), WouldLoseRows> {
         }
     }
     Ok(())
+}
+
+/// An index is kept wherever the view is that it is on.
+fn named_pools<'a>(catalog: &'a Catalog, view: &'a View) -> &'a [Name] {
+    let view = match view.reads[..] {
+        [Relation::View(indexed)] if view.index.is_some() => &catalog.views[&indexed],
+        _ => view,
+    };
+    view.materialized.as_ref().map_or(&[], |materialized| &materialized.pools)
 }
 
 /// A table with a retention that the plan reads.

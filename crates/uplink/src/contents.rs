@@ -10,7 +10,7 @@ use crate::Uplink;
 /// Why the rows can't be read.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Unread {
-    /// The workers no longer hold that epoch, or vnodes moved meanwhile. Start over at a later one.
+    /// The workers no longer hold that epoch, or vnodes or the view moved meanwhile. Start over at a later one.
     TooOld,
     /// The view is stopped or dropped.
     Failed(Failure),
@@ -54,6 +54,7 @@ impl Contents {
         let (mut pages, mut too_old) = (Vec::new(), false);
         for (rank, answer) in answers {
             match answer.reply {
+                Reply::Contents { failure: Some(failure), .. } if failure.is_elsewhere() => too_old = true,
                 Reply::Contents { failure: Some(failure), .. } => return Err(Unread::Failed(failure)),
                 Reply::InError(error) => return Err(Unread::InError(error)),
                 Reply::Contents { rows, next, .. } => {

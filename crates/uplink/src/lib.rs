@@ -23,7 +23,7 @@ use std::time::Duration;
 
 use freshet_net::{Clock, Network};
 use freshet_protocol::gateway::{BuildChange, CatalogChange, PoolRules, Request, TableRules, Ticket, Verdict, Write};
-use freshet_protocol::results::{Answer, Question, Source};
+use freshet_protocol::results::{Answer, Question, Shortfall, Source};
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Generation, Kind, Name, Rank, Timestamp};
 use freshet_store::{Block, Store};
 use futures::StreamExt;
@@ -47,6 +47,9 @@ const VERDICT_WAIT_MAX: Duration = Duration::from_secs(20);
 /// A staged segment is named as if it were born this many epochs from now, so that the collector spares it and the log
 /// still accepts it. That is two hours of the shortest epochs, which is how long a batch may take to be staged.
 const STAGED_EPOCHS: u64 = 72_000;
+
+/// A paged read stays with the pool that gave its first pages. If another pool could serve it, it waits only this long.
+const REPLICA_WAIT_MAX: Duration = Duration::from_secs(5);
 
 /// Why a request has no verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -189,16 +192,19 @@ impl Uplink {
 
     /// Asks every worker of a pool, for as long as it takes, through any fault. No answer is `Superseded`.
     ///
-    /// Of several pools, the first whose answers lack nothing counts, or else the last.
+    /// Of several pools, the first whose answers lack nothing counts, or else the one that falls least short.
     pub async fn ask(&self, question: Question) -> Answers {
         let ask = |pool: &Name| self.inquire(pool, question.clone(), Audience::Everyone);
         let mut asked: FuturesUnordered<_> = self.pools.iter().map(ask).collect();
-        loop {
-            let answers = or_never(asked.next().await.expect("the last pool's answers are returned")).await;
-            if asked.is_empty() || answers.answers.iter().all(|answer| answer.reply.is_whole()) {
-                return answers;
+        let mut lacking = Vec::new();
+        while let Some(answers) = asked.next().await {
+            let answers = or_never(answers).await;
+            match answers.answers.iter().map(|answer| answer.reply.shortfall()).max() {
+                None | Some(Shortfall::Nothing) => return answers,
+                Some(shortfall) => lacking.push((shortfall, answers)),
             }
         }
+        lacking.into_iter().min_by_key(|(shortfall, _)| *shortfall).expect("a pool was asked").1
     }
 
     /// Asks one member. `None` if its generation ends first.
@@ -206,7 +212,8 @@ impl Uplink {
         // Only the pool that is in this generation takes the question.
         let asked =
             self.pools.iter().map(|pool| self.inquire(pool, question.clone(), Audience::Member(generation, rank)));
-        select_ok(asked).await.ok()?.0.answers.pop()
+        let patience = if self.pools.len() > 1 { REPLICA_WAIT_MAX } else { Duration::MAX };
+        timeout(patience, select_ok(asked)).await.ok()?.ok()?.0.answers.pop()
     }
 
     /// Reads all rows of a view or table at one epoch.

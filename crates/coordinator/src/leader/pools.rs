@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use freshet_protocol::control::Report;
+use freshet_protocol::gateway::PoolSettings;
 use freshet_protocol::results::Failure;
 use freshet_protocol::{DEFAULT_POOL, Name, Peer};
 use tokio::time::Instant;
@@ -104,13 +105,15 @@ impl Leader {
         if !self.ledger.has_views(name) && pool.steering.roster.is_deserted(now, CLOSE_AFTER) {
             return Some(PoolRecord::Closed);
         }
-        let settings = self.ledger.settings_of(name);
-        let computed = pool.admission.computed();
-        let waiting = self.ledger.epochs_after(computed).next()?;
+        // A pool with nothing left to stop only has to let go of the log in the end. It needs time to load its state.
+        let mut views = self.ledger.rules_of(name).into_iter().flat_map(|rules| rules.views.iter());
+        let has_running_views = views.any(|view| !ledger.members.has_stopped(view));
+        let settings = if has_running_views { self.ledger.settings_of(name) } else { PoolSettings::default() };
+        let waiting = self.ledger.epochs_after(pool.furthest).next()?;
         let is_lost = self.ledger.sealed().time.since(waiting.time) > settings.max_lag;
         // A new leader must hear from the workers before it can know how far they have come.
         let is_known = now - self.leading_since > CLOSE_AFTER;
-        if settings.backpressure && self.ledger.has_views(name) || !is_lost || !is_known || fork <= computed {
+        if settings.backpressure || !is_lost || !is_known || fork <= pool.furthest {
             return None;
         }
         tracing::warn!(pool = %name, max_lag = ?settings.max_lag, "a pool is too far behind; stopping its views");

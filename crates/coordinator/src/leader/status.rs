@@ -6,7 +6,7 @@ use std::time::Duration;
 use freshet_protocol::status::{
     BuildStatus, ClusterState, FailingView, PoolStatus, Status, Timings, WorkerState, WorkerStatus,
 };
-use freshet_protocol::{DEFAULT_POOL, Name, ViewId};
+use freshet_protocol::{DEFAULT_POOL, Epoch, Name, ViewId};
 use tokio::time::Instant;
 
 use super::Leader;
@@ -75,6 +75,8 @@ impl Leader {
         PoolStatus {
             name: pool.name.clone(),
             state: self.state(now, pool, workers),
+            visible_epoch: Epoch(0),
+            lag_ms: pool.admission.backlog_age(now).as_millis() as u64,
             computed_epoch: pool.admission.computed(),
             checkpoint_epoch: ledger.checkpoint.epoch,
             backlog_rows: pool.admission.backlog_rows(),

@@ -24,6 +24,8 @@ pub struct Pool {
     changing_members: bool,
     /// The entry in flight lists a finished rebalance, which the status can't show yet.
     pub settling: bool,
+    /// The newest epoch that it has been seen to finish. A recovery replays epochs, and does not take this back.
+    pub furthest: Epoch,
     pub late_rows: u64,
     /// How long its last checkpoint took, from the order to the entry.
     pub checkpoint_ms: u32,
@@ -43,6 +45,7 @@ impl Pool {
             steering: Steering::new(config, now, term, ledger),
             changing_members: false,
             settling: false,
+            furthest: ledger.checkpoint.epoch,
             late_rows: ledger.checkpoint.late_rows,
             checkpoint_ms: 0,
         };
@@ -167,6 +170,7 @@ impl Pool {
         // Members may be ahead of a leader that is deposed and does not know it yet.
         let computed = done.into_iter().min().flatten().unwrap_or_default();
         let computed = computed.clamp(ledger.checkpoint.epoch, ledger.sealed().epoch);
+        self.furthest = self.furthest.max(computed);
         self.late_rows = self.late_rows.max(late_rows);
 
         let (mut busiest, mut mean_just_now, mut short_of_memory) = (0.0f32, 0.0, None);

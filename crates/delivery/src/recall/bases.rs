@@ -15,9 +15,10 @@ use futures::{FutureExt, StreamExt, stream};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 
-use super::{Queue, rounds};
+use super::{Queue, Recaller, rounds};
 use crate::Shared;
 use crate::channel::Channel;
+use crate::pools::Visible;
 use crate::snapshot::Base;
 
 /// Keeps a question to a few milliseconds of a worker's time, which it takes from the epochs.
@@ -28,30 +29,48 @@ const PAGED_READS_MAX: usize = 16;
 
 struct Reader<'a> {
     shared: &'a Shared,
+    recaller: &'a Recaller<'a>,
     /// Holds a watched view at most once.
     left_out: mpsc::UnboundedSender<Arc<Channel>>,
 }
 
-pub(super) async fn serve(shared: &Shared, queue: Queue) {
+pub(super) async fn serve(recaller: &Recaller<'_>, queue: Queue) {
     let (left_out, mut large) = mpsc::unbounded_channel();
-    let reader = Reader { shared, left_out };
+    let reader = Reader { shared: recaller.shared, recaller, left_out };
     let cut =
         |channels: Vec<Arc<Channel>>| channels.chunks(VIEWS_A_QUESTION_MAX).map(<[_]>::to_vec).collect::<Vec<_>>();
     let groups = rounds(queue).flat_map(move |channels| stream::iter(cut(channels))).boxed();
     let large = stream::poll_fn(|cx| large.poll_recv(cx));
     futures::join!(
-        groups.for_each_concurrent(QUESTIONS_IN_FLIGHT_MAX, |channels| reader.read_together(channels)).boxed(),
-        large.for_each_concurrent(PAGED_READS_MAX, |channel| reader.read_alone(channel)).boxed(),
+        groups.for_each_concurrent(QUESTIONS_IN_FLIGHT_MAX, |channels| reader.read(channels, true)).boxed(),
+        large.for_each_concurrent(PAGED_READS_MAX, |channel| reader.read(vec![channel], false)).boxed(),
     );
 }
 
 impl Reader<'_> {
+    async fn read(&self, channels: Vec<Arc<Channel>>, together: bool) {
+        let work = async {
+            if together {
+                self.read_together(channels.clone()).await
+            } else {
+                self.read_alone(channels[0].clone()).await
+            }
+        };
+        if self.recaller.unless_rerouted(&channels, work).await.is_none() {
+            // Their subscribers will ask again.
+            for channel in channels {
+                channel.state().base_wanted = false;
+                channel.recalled.send_replace(());
+            }
+        }
+    }
+
     async fn read_together(&self, channels: Vec<Arc<Channel>>) {
         let mut epoch = Epoch(0);
         let (mut pages, left_out) = loop {
             epoch = self.visible_after(epoch).await;
             let question = Question::SmallViews { views: channels.iter().map(|channel| channel.id).collect(), epoch };
-            let answers = self.shared.uplink.ask(question).await.answers;
+            let answers = self.recaller.uplink.ask(question).await.answers;
             if let Some(gathered) = gather(answers.into_iter().map(|answer| answer.reply)) {
                 break gathered;
             }
@@ -85,7 +104,7 @@ impl Reader<'_> {
     }
 
     async fn read_pages(&self, channel: &Channel, epoch: Epoch) -> Result<Base, Unread> {
-        let mut contents = self.shared.uplink.contents(Source::View(channel.id), epoch);
+        let mut contents = self.recaller.uplink.contents(Source::View(channel.id), epoch);
         let (mut pages, mut memory) = (Vec::new(), self.shared.memory.main.claim());
         while let Some(more) = contents.next().await? {
             make_room(&mut memory, channel, &more).await.map_err(Unread::Failed)?;
@@ -95,7 +114,9 @@ impl Reader<'_> {
     }
 
     async fn visible_after(&self, tried: Epoch) -> Epoch {
-        self.shared.until_visible(|visible| visible.epoch > tried).await.epoch
+        let foremost =
+            |visible: &Visible| self.recaller.pools.iter().filter_map(|pool| Some(visible.of(pool)?.epoch)).max();
+        self.shared.until(|visible| foremost(visible).filter(|epoch| *epoch > tried)).await
     }
 }
 

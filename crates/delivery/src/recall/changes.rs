@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::Epoch;
+use freshet_protocol::results::Failure;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::time::Instant;
 
-use super::{Queue, rounds};
-use crate::Shared;
+use super::{Queue, Recaller, rounds};
 use crate::channel::Channel;
+use crate::feed::ask_changes;
 
 /// Each goes to every worker, and shares their time with the epochs.
 const QUESTIONS_IN_FLIGHT_MAX: usize = 8;
@@ -23,10 +24,10 @@ const SMALL_RECALL_BYTES: usize = 64 * 1024;
 /// How long the workers keep changes, unless a view is over its budget.
 const RETENTION: Duration = Duration::from_secs(60);
 
-pub(super) async fn serve(shared: &Shared, queue: Queue) {
+pub(super) async fn serve(recaller: &Recaller<'_>, queue: Queue) {
     let groups = rounds(queue).flat_map(|channels| stream::iter(by_epoch(channels))).boxed();
     groups
-        .for_each_concurrent(QUESTIONS_IN_FLIGHT_MAX, |(after, channels)| recall(shared, after, channels))
+        .for_each_concurrent(QUESTIONS_IN_FLIGHT_MAX, |(after, channels)| recall(recaller, after, channels))
         .boxed()
         .await;
 }
@@ -41,7 +42,8 @@ fn by_epoch(channels: Vec<Arc<Channel>>) -> BTreeMap<Epoch, Vec<Arc<Channel>>> {
     groups
 }
 
-async fn recall(shared: &Shared, after: Epoch, channels: Vec<Arc<Channel>>) {
+async fn recall(recaller: &Recaller<'_>, after: Epoch, channels: Vec<Arc<Channel>>) {
+    let shared = recaller.shared;
     let mut groups = vec![&channels[..]];
     while let Some(group) = groups.pop() {
         let upto = group.iter().map(|channel| channel.state().ring.floor()).fold(after.next(), Epoch::max);
@@ -49,7 +51,18 @@ async fn recall(shared: &Shared, after: Epoch, channels: Vec<Arc<Channel>>) {
         let reach = if shared.age(after) < RETENTION { upto.0.saturating_sub(RECALL_EPOCHS_MAX) } else { 0 };
         let after = after.max(Epoch(reach));
         let views = group.iter().map(|channel| channel.id).collect();
-        let (mut runs, _) = shared.ask_changes(views, after, upto).await;
+        let asked = ask_changes(&recaller.uplink, views, after, upto);
+        let Some((mut runs, _)) = recaller.unless_rerouted(group, asked).await else {
+            // Their subscribers will ask again.
+            for channel in group {
+                channel.state().changes_wanted = None;
+                channel.recalled.send_replace(());
+            }
+            continue;
+        };
+        // A pool that lacks a view does not end it. The feeds know whether another pool has it.
+        let is_lacking = |failure: &Failure| failure.is_elsewhere() || recaller.pools.len() > 1;
+        runs.take_if(|runs| runs.values().filter_map(|run| run.failure.as_ref()).any(is_lacking));
         // One view over its budget spoils the answer for all, so find it by halves.
         if runs.is_none() && group.len() > 1 && shared.age(after) < RETENTION {
             groups.extend(group.chunks(group.len().div_ceil(2)));

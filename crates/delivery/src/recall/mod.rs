@@ -7,18 +7,20 @@
 mod bases;
 mod changes;
 
-use std::sync::Arc;
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use freshet_protocol::Epoch;
-use futures::{Stream, stream};
-use tokio::sync::mpsc;
+use freshet_protocol::{Epoch, Name};
+use freshet_uplink::Uplink;
+use futures::{Stream, StreamExt, stream};
+use tokio::sync::{Notify, mpsc};
 use tokio::time::{Instant, sleep_until};
 
 pub(crate) use changes::SPARING;
 
-use crate::Shared;
 use crate::channel::{Channel, State};
+use crate::{Shared, lock};
 
 /// The least time between two rounds of questions of one kind, so that a crowd's wants go together.
 const GATHERING: Duration = Duration::from_millis(20);
@@ -26,39 +28,105 @@ const GATHERING: Duration = Duration::from_millis(20);
 /// Holds a watched view at most once.
 type Queue = mpsc::UnboundedReceiver<Arc<Channel>>;
 
+/// The names of the pools that serve a view, in order.
+type Pools = Vec<Name>;
+
 pub(crate) struct Recall {
+    /// Views wait only behind others that are served by the same pools, so one pool's stall holds up no other.
+    queues: Mutex<BTreeMap<Pools, Senders>>,
+    /// Holds each key of `queues` once.
+    opened: mpsc::UnboundedSender<(Pools, Queue, Queue)>,
+    /// Signals that some view's pools have changed, so that a question may be waiting for the wrong one.
+    rerouted: Notify,
+}
+
+struct Senders {
     bases: mpsc::UnboundedSender<Arc<Channel>>,
     changes: mpsc::UnboundedSender<Arc<Channel>>,
 }
 
-pub(crate) struct Wants {
-    bases: Queue,
-    changes: Queue,
-}
+/// The other ends of the queues.
+pub(crate) struct Wants(mpsc::UnboundedReceiver<(Pools, Queue, Queue)>);
 
 impl Recall {
     pub fn new() -> (Recall, Wants) {
-        let (bases, changes) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
-        (Recall { bases: bases.0, changes: changes.0 }, Wants { bases: bases.1, changes: changes.1 })
+        let (opened, wants) = mpsc::unbounded_channel();
+        (Recall { queues: Mutex::default(), opened, rerouted: Notify::new() }, Wants(wants))
     }
 
     pub fn want_base(&self, channel: &Arc<Channel>, state: &mut State) {
         if !std::mem::replace(&mut state.base_wanted, true) {
-            self.bases.send(channel.clone()).ok();
+            self.enqueue(channel, state, |senders| &senders.bases);
         }
     }
 
     pub fn want_changes(&self, channel: &Arc<Channel>, state: &mut State, after: Epoch) {
         let oldest = state.changes_wanted.map_or(after, |wanted| wanted.min(after));
         if state.changes_wanted.replace(oldest).is_none() {
-            self.changes.send(channel.clone()).ok();
+            self.enqueue(channel, state, |senders| &senders.changes);
         }
+    }
+
+    fn enqueue(
+        &self,
+        channel: &Arc<Channel>,
+        state: &State,
+        pick: fn(&Senders) -> &mpsc::UnboundedSender<Arc<Channel>>,
+    ) {
+        let mut queues = lock(&self.queues);
+        let senders = queues.entry(state.route.pools().collect()).or_insert_with_key(|pools| {
+            let (bases, changes) = (mpsc::unbounded_channel(), mpsc::unbounded_channel());
+            self.opened.send((pools.clone(), bases.1, changes.1)).ok();
+            Senders { bases: bases.0, changes: changes.0 }
+        });
+        pick(senders).send(channel.clone()).ok();
+    }
+
+    /// To be called when a watched view's route changes.
+    pub fn reroute(&self) {
+        self.rerouted.notify_waiters();
     }
 }
 
 impl Wants {
-    pub async fn serve(self, shared: &Shared) {
-        futures::join!(bases::serve(shared, self.bases), changes::serve(shared, self.changes));
+    pub async fn serve(mut self, shared: &Shared) {
+        let serve = |(pools, bases, changes): (Pools, Queue, Queue)| async move {
+            let source = Recaller { shared, uplink: shared.uplink.among(pools.clone()), pools };
+            futures::join!(bases::serve(&source, bases), changes::serve(&source, changes));
+        };
+        stream::poll_fn(|cx| self.0.poll_recv(cx)).for_each_concurrent(None, serve).await;
+    }
+}
+
+/// Recalls for the views of one set of pools.
+struct Recaller<'a> {
+    shared: &'a Shared,
+    /// It asks those pools.
+    uplink: Uplink,
+    pools: Pools,
+}
+
+impl Recaller<'_> {
+    /// Gives `None` as soon as one of the views has ended or has other pools, since these may never answer.
+    async fn unless_rerouted<T>(&self, channels: &[Arc<Channel>], work: impl Future<Output = T>) -> Option<T> {
+        let is_rerouted = |channel: &Arc<Channel>| {
+            let state = channel.state();
+            state.ring.end().is_some() || !state.route.pools().eq(self.pools.iter().cloned())
+        };
+        let rerouted = async {
+            loop {
+                let signal = self.shared.recall.rerouted.notified();
+                if channels.iter().any(is_rerouted) {
+                    return;
+                }
+                signal.await;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = rerouted => None,
+            outcome = work => Some(outcome),
+        }
     }
 }
 

@@ -12,6 +12,7 @@ mod faults;
 mod kafka;
 mod operations;
 mod parquet;
+mod pools;
 mod readme;
 mod refusals;
 mod replication;

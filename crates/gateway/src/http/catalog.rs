@@ -22,6 +22,7 @@ pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> 
             "name": view.name,
             "columns": columns(&view.columns),
             "materialized": view.materialized.is_some(),
+            "pools": catalog.serving_replicas(*id).iter().map(|replica| &*replica.pool).collect::<Value>(),
             "sql": view.sql,
             "covers": covers.collect::<Value>(),
         })

@@ -22,6 +22,7 @@ use axum::middleware::{from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{delete, get, post};
 use axum::{Json, Router};
+use freshet_protocol::DEFAULT_POOL;
 use freshet_protocol::gateway::Verdict;
 use serde_json::{Value, json};
 
@@ -60,14 +61,15 @@ fn routes(gateway: Gateway, options: &Options) -> Router {
         .with_state(gateway)
 }
 
-async fn placement(State(gateway): State<Gateway>) -> Result<Json<Value>> {
-    let placement = gateway
-        .uplink
-        .cluster()
-        .placements
-        .get(freshet_protocol::DEFAULT_POOL)
-        .cloned()
-        .filter(|placement| !placement.names.is_empty());
+async fn placement(State(gateway): State<Gateway>, parameters: parameters::Parameters) -> Result<Json<Value>> {
+    let pool = parameters.text("pool").unwrap_or(DEFAULT_POOL);
+    let placement = {
+        let cluster = gateway.uplink.cluster();
+        if pool != DEFAULT_POOL && cluster.computed_epoch(pool).is_none() {
+            return Err(invalid(format!("the pool \"{pool}\" has no worker")));
+        }
+        cluster.placements.get(pool).cloned().filter(|placement| !placement.names.is_empty())
+    };
     let placement = placement.ok_or_else(|| Error::unavailable("no vnodes have been placed yet"))?;
     let owners: Vec<&str> = placement.owners.iter().map(|rank| &*placement.names[rank.index()]).collect();
     Ok(Json(json!({"epoch": placement.epoch, "owners": owners})))

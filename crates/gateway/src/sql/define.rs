@@ -6,7 +6,8 @@ use std::time::Duration;
 use freshet_delivery::Version;
 use freshet_plan::Catalog;
 use freshet_protocol::gateway::{BuildChange, PoolRules, TableRules, Verdict};
-use freshet_protocol::{CatalogVersion, Epoch, ViewId};
+use freshet_protocol::status::Status;
+use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name};
 use freshet_sql::Statement;
 use freshet_store::Block;
 
@@ -35,13 +36,17 @@ struct Draft {
     catalog: Block,
     tables: Vec<TableRules>,
     build: BuildChange,
+    pools: Vec<PoolRules>,
+    /// Whether it takes a view out of a pool that serves it.
+    moves: bool,
 }
 
 impl Gateway {
     /// Applies all of the statements or none. Returns the first epoch at which what they made can be used.
     pub(super) async fn define(&self, running: &Running, statements: Arc<[Statement]>) -> Result<Epoch> {
-        let builds =
-            statements.iter().any(|statement| matches!(statement.tag(), "CREATE MATERIALIZED VIEW" | "CREATE INDEX"));
+        let builds = statements.iter().any(|statement| {
+            matches!(statement.tag(), "CREATE MATERIALIZED VIEW" | "CREATE INDEX" | "ALTER MATERIALIZED VIEW")
+        });
         self.change_catalog(Planner::Statement { running, builds }, move |catalog| {
             Ok(freshet_sql::define(catalog, &statements)?)
         })
@@ -54,21 +59,20 @@ impl Gateway {
         let _turn = if builds { Some(self.sql.building.lock().await) } else { None };
         for _ in 0..CONFLICTS_MAX {
             let old = self.delivery.catalogs().certain().await?;
-            let (sealed, stopped) = {
+            let (sealed, status) = {
                 let cluster = self.uplink.cluster();
-                let stopped = cluster.status().map(|status| status.stopped_views.clone());
-                (cluster.newest().expect("a catalog came from it"), stopped.unwrap_or_default())
+                (cluster.newest().expect("a catalog came from it"), cluster.status().cloned().unwrap_or_default())
             };
-            let running = old.catalog.build.as_ref().map(|build| build.version).filter(|build| *build > sealed.ready);
+            let running = old.catalog.newest_build().filter(|build| *build > sealed.ready);
             let (base, change) = (old.catalog.version, change.clone());
-            let work = move || draft(&old, change, running.is_some(), &stopped);
+            let work = move || draft(&old, change, running, &status);
             let draft = match planner {
                 Planner::Own => self.sql.administration.run(work).await?,
                 Planner::Statement { running, .. } => running.compute(work).await?,
             };
-            let Some(Draft { version, catalog, tables, build }) = draft else {
+            let Some(Draft { version, catalog, tables, build, pools, moves }) = draft else {
                 // `IF NOT EXISTS` found its view, which may be one that is still being built.
-                return Ok(if builds { self.built(base).await } else { sealed.epoch });
+                return Ok(if builds { self.built_in(&[DEFAULT_POOL.into()], base).await } else { sealed.epoch });
             };
             let starts = matches!(build, BuildChange::Start { .. });
             if starts && let Some(running) = running {
@@ -76,15 +80,12 @@ impl Gateway {
                 continue;
             }
             let hint = "The change may or may not have been made. Look first, or use IF NOT EXISTS and IF EXISTS.";
-            let pools = PoolRules::default_only(Default::default(), &build);
-            match self
-                .uplink
-                .alter(base, catalog, tables, build, pools)
-                .await
-                .map_err(|why| Error::from(why).hint(hint))?
-            {
+            let building: Vec<Name> = pools.iter().filter(|pool| pool.builds).map(|pool| pool.name.clone()).collect();
+            let verdict = self.uplink.alter(base, catalog, tables, build, pools).await;
+            match verdict.map_err(|why| Error::from(why).hint(hint))? {
+                Verdict::Applied(_) if moves => return self.moved(version).await,
                 // A DROP may start a build too, but nothing waits for that.
-                Verdict::Applied(_) if starts && builds => return Ok(self.built(version).await),
+                Verdict::Applied(_) if starts && builds => return Ok(self.built_in(&building, version).await),
                 Verdict::Applied(epoch) => {
                     return Ok(self.uplink.until(|cluster| cluster.at_or_after(epoch)).await.epoch);
                 }
@@ -93,14 +94,15 @@ impl Gateway {
         }
         Err(Error::overloaded("other changes of the catalog kept coming first"))
     }
-
-    async fn built(&self, version: CatalogVersion) -> Epoch {
-        self.delivery.until_visible(|visible| visible.ready >= version).await.epoch
-    }
 }
 
 /// `None` if nothing changes.
-fn draft(old: &Version, change: impl Change, building: bool, stopped: &[ViewId]) -> Result<Option<Draft>> {
+fn draft(
+    old: &Version,
+    change: impl Change,
+    running: Option<CatalogVersion>,
+    status: &Status,
+) -> Result<Option<Draft>> {
     let mut new = old.catalog.clone();
     new.version = old.catalog.version.next();
     if !change(&mut new)? {
@@ -108,13 +110,21 @@ fn draft(old: &Version, change: impl Change, building: bool, stopped: &[ViewId])
     }
     new.epochs.insert(old.catalog.version, old.since);
     forget_unmentioned_epochs(&mut new);
-    let build = freshet_sharing::update(&old.catalog, &mut new, building, stopped);
+    let (build, pools) = super::pools::plan(&old.catalog, &mut new, running, status)?;
+    let moves = super::pools::starts_move(&old.catalog, &new);
     let rules = new.tables.iter().map(|(id, table)| TableRules {
         id: *id,
         retention: if table.key.is_some() { Some(Duration::ZERO) } else { table.retention },
         watermark_delay: table.watermark.map(|watermark| watermark.delay),
     });
-    Ok(Some(Draft { version: new.version, tables: rules.collect(), catalog: Block::pack(&new.encode()), build }))
+    Ok(Some(Draft {
+        version: new.version,
+        tables: rules.collect(),
+        catalog: Block::pack(&new.encode()),
+        build,
+        pools,
+        moves,
+    }))
 }
 
 fn forget_unmentioned_epochs(catalog: &mut Catalog) {

@@ -2,6 +2,7 @@
 
 mod define;
 mod order;
+mod pools;
 mod rights;
 mod rows;
 mod scan;
@@ -192,7 +193,7 @@ impl Session {
             Command::Explain(Explain::View(view)) => Rows::of_text(
                 epoch,
                 "QUERY PLAN",
-                &freshet_sharing::explain(&version.catalog, view, freshet_sql::describe_operator),
+                &freshet_sharing::explain(&version.catalog.as_computed(view), view, freshet_sql::describe_operator),
             ),
             Command::Show(name) => Rows::of_text(epoch, &name, setting(&name)?),
             Command::Define | Command::Nothing => return Ok(Outcome::Done { epoch, rows: 0 }),

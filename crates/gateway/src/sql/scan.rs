@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, AsArray};
 use bytes::Bytes;
+use freshet_delivery::Route;
 use freshet_limits::Claim;
 use freshet_plan::Op;
 use freshet_protocol::Epoch;
@@ -39,8 +40,8 @@ enum Step {
 }
 
 impl Scan {
-    /// `None` if the query is of another kind.
-    pub fn of(running: &Running, select: &Select, epoch: Epoch) -> Option<Scan> {
+    /// `None` if the query is of another kind. `routes` are those of what it reads.
+    pub fn of(running: &Running, select: &Select, routes: &[Route], epoch: Epoch) -> Option<Scan> {
         let (mut plan, mut steps) = (select.order.is_empty().then_some(&select.plan)?, Vec::new());
         while source(plan).is_none() {
             steps.insert(
@@ -57,7 +58,7 @@ impl Scan {
         Some(Scan {
             running: running.clone(),
             pages_memory: running.gateway().memory.statements.claim(),
-            contents: running.gateway().uplink.contents(source(plan)?, epoch),
+            contents: running.gateway().uplink.among(routes.first()?.pools()).contents(source(plan)?, epoch),
             pages: Vec::new(),
             pipeline,
         })

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_dataflow::OneShot;
-use freshet_delivery::Version;
+use freshet_delivery::{Route, Version};
 use freshet_plan::{Op, Plan, Type};
 use freshet_protocol::Epoch;
 use freshet_protocol::gateway::Sealed;
@@ -55,19 +55,18 @@ impl Running {
     pub(super) async fn select(&self, version: &Version, select: Select, min_epoch: Epoch) -> Result<Rows> {
         let gateway = self.gateway();
         let (sources, select) = (sources(&select.plan), Arc::new(select));
-        let view = |(source, _): &(Source, _)| {
-            if let Source::View(id) = source { version.catalog.views.get(id) } else { None }
-        };
-        let built = sources.iter().filter_map(view).map(|view| view.created).max().unwrap_or_default();
+        let routes_in =
+            |version: &Version| sources.iter().map(|(source, _)| Route::of(&version.catalog, *source)).collect();
+        let mut routes: Vec<Route> = routes_in(version);
         let mut least = if sources.is_empty() { min_epoch } else { min_epoch.max(version.since) };
         loop {
-            let visible = gateway.delivery.until_visible(|visible| visible.epoch >= least && visible.ready >= built);
-            patiently(format!("epoch {least}"), visible).await?;
+            let readable = || patiently(format!("epoch {least}"), gateway.delivery.until_readable(&routes, least));
+            readable().await?;
             let turn = patiently("a turn", gateway.sql.queries.clone().acquire_owned()).await?;
-            let (turn, at) = (turn.expect("the semaphore is never closed"), gateway.delivery.visible());
-            let started = match Scan::of(self, &select, at.epoch) {
+            let (turn, at) = (turn.expect("the semaphore is never closed"), readable().await?);
+            let started = match Scan::of(self, &select, &routes, at.epoch) {
                 Some(scan) => Rows::streamed(at.epoch, select.columns.clone(), scan, turn).await,
-                None => self.run_whole(select.clone(), &sources, at).await,
+                None => self.run_whole(select.clone(), &sources, &routes, at).await,
             };
             match started {
                 Ok(rows) => return Ok(rows),
@@ -78,6 +77,7 @@ impl Running {
             if sources.iter().any(|(source, _)| is_gone(*source, &newest)) {
                 return Err(dropped());
             }
+            routes = routes_in(&newest);
         }
     }
 
@@ -85,11 +85,13 @@ impl Running {
         &self,
         select: Arc<Select>,
         sources: &BTreeSet<(Source, Vec<Type>)>,
+        routes: &[Route],
         at: Sealed,
     ) -> Result<Rows, Stop> {
         let (mut inputs, mut bytes, mut claim) = (Vec::new(), 0, self.gateway().memory.statements.claim());
-        for (source, types) in sources {
-            let (mut contents, mut all) = (self.gateway().uplink.contents(*source, at.epoch), Vec::new());
+        for ((source, types), route) in sources.iter().zip(routes) {
+            let (mut contents, mut all) =
+                (self.gateway().uplink.among(route.pools()).contents(*source, at.epoch), Vec::new());
             while let Some(pages) = next_pages(&mut contents).await? {
                 bytes += pages.iter().map(Bytes::len).sum::<usize>();
                 claim.resize_patiently(bytes).await.map_err(Error::from)?;

@@ -45,7 +45,7 @@ impl Definer<'_> {
             columns,
             reads: vec![relation],
             created: self.catalog.version,
-            materialized: Some(Materialized { plan, key: None }),
+            materialized: Some(Materialized { plan, key: None, pools: Vec::new() }),
             index: Some(create.columns.clone()),
         };
         let id = ViewId(self.next_id());

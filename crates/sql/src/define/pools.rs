@@ -55,7 +55,12 @@ fn named_pools(options: &[SqlOption]) -> Result<Vec<Name>> {
 impl Definer<'_> {
     pub(super) fn set_view_options(&mut self, SetOptions { name, options }: &SetOptions) -> Result<bool> {
         let view = match self.names.get(name) {
-            Some(Relation::View(id)) => self.catalog.views.get_mut(id).and_then(|view| view.materialized.as_mut()),
+            Some(Relation::View(id)) => self
+                .catalog
+                .views
+                .get_mut(id)
+                .filter(|view| view.index.is_none())
+                .and_then(|view| view.materialized.as_mut()),
             Some(Relation::Table(_)) => None,
             None => {
                 return Err(Condition::UNDEFINED_TABLE.error(format!("materialized view \"{name}\" does not exist")));

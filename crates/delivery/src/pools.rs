@@ -1,0 +1,200 @@
+//! Which pools serve a view, and how far each pool has come.
+//!
+//! Every pool has a feed of its own. A view is shown as far as the foremost of its pools has come, and a subscription or
+//! a query as far as the hindmost of its views. So neither waits for a pool that it does not read.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_plan::Catalog;
+use freshet_protocol::gateway::Sealed;
+use freshet_protocol::results::{Failure, Source};
+use freshet_protocol::status::{ClusterState, PoolStatus};
+use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name};
+use freshet_uplink::Cluster;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use crate::{Delivery, Shared, feed};
+
+/// After a catalog could not be read.
+const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// How often the status is searched for stopped views of pools that have no worker to say so.
+const ORPHAN_CHECK_INTERVAL: Duration = Duration::from_millis(500);
+
+/// The newest epoch that each pool's feed has published.
+#[derive(Clone, Debug)]
+pub(crate) struct Visible {
+    /// Epoch 0 before the first.
+    pub default: Sealed,
+    pub others: BTreeMap<Name, Sealed>,
+    /// Whether any watched view has had to do with another pool. Until then every ring reaches `default`.
+    pub uses_pools: bool,
+    /// Counts the epochs that any feed has published.
+    pub publications: u64,
+}
+
+impl Visible {
+    pub fn of(&self, pool: &str) -> Option<Sealed> {
+        let sealed = if pool == DEFAULT_POOL { Some(&self.default) } else { self.others.get(pool) };
+        sealed.copied().filter(|sealed| sealed.epoch > Epoch(0))
+    }
+
+    pub fn publish(&mut self, pool: &Name, sealed: Sealed) {
+        if **pool == *DEFAULT_POOL {
+            self.default = sealed;
+        } else {
+            self.others.insert(pool.clone(), sealed);
+        }
+        self.publications += 1;
+    }
+}
+
+/// The pools that a view or table can be read from. There is at least one.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Route(Arc<[Server]>);
+
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Server {
+    pub pool: Name,
+    /// The version whose build gave the pool the view.
+    pub since: CatalogVersion,
+}
+
+impl Route {
+    /// For tables, for views that are gone, and for statements that read nothing.
+    pub fn default_pool() -> Route {
+        Route([Server { pool: DEFAULT_POOL.into(), since: CatalogVersion(0) }].into())
+    }
+
+    pub fn of(catalog: &Catalog, source: Source) -> Route {
+        let replicas = if let Source::View(view) = source { catalog.serving_replicas(view) } else { Vec::new() };
+        if replicas.is_empty() {
+            return Route::default_pool();
+        }
+        Route(replicas.into_iter().map(|replica| Server { pool: replica.pool, since: replica.since }).collect())
+    }
+
+    /// In order of their names.
+    pub fn pools(&self) -> impl Iterator<Item = Name> {
+        self.0.iter().map(|server| server.pool.clone())
+    }
+
+    pub(crate) fn server(&self, pool: &str) -> Option<&Server> {
+        self.0.iter().find(|server| *server.pool == *pool)
+    }
+
+    pub(crate) fn is_default_pool(&self) -> bool {
+        self.0.iter().all(|server| *server.pool == *DEFAULT_POOL)
+    }
+
+    /// `None` if that was the only pool.
+    pub(crate) fn without(&self, pool: &str) -> Option<Route> {
+        let others: Arc<[Server]> = self.0.iter().filter(|server| *server.pool != *pool).cloned().collect();
+        (!others.is_empty()).then_some(Route(others))
+    }
+
+    /// The newest published epoch at which one of the pools has the view whole.
+    pub(crate) fn readable(&self, visible: &Visible) -> Option<Sealed> {
+        let readable = |server: &Server| visible.of(&server.pool).filter(|sealed| sealed.ready >= server.since);
+        self.0.iter().filter_map(readable).max_by_key(|sealed| sealed.epoch)
+    }
+}
+
+impl Delivery {
+    /// The newest epoch that a pool's feed has published, if it has any.
+    pub fn visible_in(&self, pool: &str) -> Option<Sealed> {
+        self.0.visible.borrow().of(pool)
+    }
+
+    /// Waits until a pool's newest published epoch is one that will do.
+    pub async fn until_visible_in(&self, pool: &str, mut will_do: impl FnMut(&Sealed) -> bool) -> Sealed {
+        self.0.until(|visible| visible.of(pool).filter(&mut will_do)).await
+    }
+
+    /// Waits until something can be read by each of the routes at one epoch, not before `least`, and gives the newest.
+    pub async fn until_readable(&self, routes: &[Route], least: Epoch) -> Sealed {
+        let common = |visible: &Visible| {
+            let each: Vec<Sealed> = routes.iter().map(|route| route.readable(visible)).collect::<Option<_>>()?;
+            let hindmost = each.into_iter().min_by_key(|sealed| sealed.epoch).or(visible.of(DEFAULT_POOL))?;
+            let has_all = |route: &Route| route.0.iter().any(|server| server.since <= hindmost.ready);
+            (hindmost.epoch >= least && routes.iter().all(has_all)).then_some(hindmost)
+        };
+        self.0.until(common).await
+    }
+
+    /// Each view of which two pools have given different changes, in words for an operator.
+    pub fn disagreements(&self) -> Vec<String> {
+        self.0.channels.disagreements()
+    }
+}
+
+/// Runs a feed for every pool, for as long as it is open.
+pub(crate) async fn run_feeds(shared: &Shared) {
+    let (mut fed, mut feeds) = (BTreeSet::<Name>::new(), FuturesUnordered::new());
+    let mut unfed = Some(Name::from(DEFAULT_POOL));
+    loop {
+        if let Some(pool) = unfed.take() {
+            fed.insert(pool.clone());
+            feeds.push(feed_while_open(shared, pool));
+        }
+        let find_unfed = |cluster: &Cluster| {
+            cluster.status()?.pools.iter().find(|pool| !fed.contains(&pool.name)).map(|pool| pool.name.clone())
+        };
+        tokio::select! {
+            biased;
+            Some(closed) = feeds.next() => {
+                fed.remove(&closed);
+                shared.visible.send_modify(|visible| {
+                    visible.others.remove(&closed);
+                });
+            }
+            pool = shared.uplink.until(find_unfed) => unfed = Some(pool),
+        }
+    }
+}
+
+async fn feed_while_open(shared: &Shared, pool: Name) -> Name {
+    let is_closed = |cluster: &Cluster| cluster.status().is_some() && cluster.computed_epoch(&pool).is_none();
+    tokio::select! {
+        biased;
+        () = feed::run(shared, &pool) => {}
+        () = shared.uplink.until(|cluster| is_closed(cluster).then_some(())) => {}
+    }
+    pool
+}
+
+/// Gives the watched views the routes of each new catalog.
+pub(crate) async fn follow_catalog(shared: &Shared) {
+    let mut seen = CatalogVersion(0);
+    loop {
+        shared.uplink.until(|cluster| cluster.newest().filter(|sealed| sealed.catalog.version > seen)).await;
+        match shared.catalogs.newest().await {
+            Ok(version) => {
+                seen = version.catalog.version;
+                shared.reroute(&version);
+            }
+            Err(_) => tokio::time::sleep(RETRY_PAUSE).await,
+        }
+    }
+}
+
+/// A feed learns from the workers that a view is stopped. This does it for the pools that have none.
+pub(crate) async fn end_orphans(shared: &Shared) {
+    let has_orphans = |pool: &&PoolStatus| {
+        let has_no_workers = matches!(pool.state, ClusterState::Starting | ClusterState::Unavailable);
+        has_no_workers && *pool.name != *DEFAULT_POOL && !pool.stopped_views.is_empty()
+    };
+    loop {
+        let find =
+            |cluster: &Cluster| cluster.status().filter(|it| it.pools.iter().any(|it| has_orphans(&it))).cloned();
+        for pool in shared.uplink.until(find).await.pools.iter().filter(has_orphans) {
+            let message = format!("the view was stopped, and its pool {} has no worker", pool.name);
+            for &view in &pool.stopped_views {
+                shared.note_stopped(&pool.name, Failure::stopped(view, "view_stopped", &message));
+            }
+        }
+        tokio::time::sleep(ORPHAN_CHECK_INTERVAL).await;
+    }
+}

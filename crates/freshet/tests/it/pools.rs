@@ -1,0 +1,329 @@
+//! Pools follow one log at their own pace. Under load, every message to a subscriber is checked against what was sent.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Mutex};
+use std::time::Duration;
+
+use freshet_client::{Batch, Client, Format, Message, Producer, Replica, Subscription};
+use freshet_launch::{Cluster, Layout};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::task::JoinHandle;
+
+use crate::support::cluster;
+
+/// The keyed table is filled before any pool but the default one exists.
+const TABLES: &str = "CREATE TABLE t (kind INT, n INT); CREATE TABLE kinds (id INT PRIMARY KEY, factor INT);
+    INSERT INTO kinds SELECT id, id + 1 FROM generate_series(0, 6) id";
+/// Every view in these tests has the rows of this query.
+const QUERY: &str = "SELECT kind, sum(n * factor)::bigint AS total FROM t JOIN kinds ON kind = id GROUP BY kind";
+
+/// A limit that only keeps a failure from hanging.
+async fn soon<T>(what: &str, wait: impl Future<Output = T>) -> T {
+    tokio::time::timeout(Duration::from_secs(90), wait).await.unwrap_or_else(|_| panic!("gave up waiting for {what}"))
+}
+
+async fn until(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let poll = async {
+        while !holds().await {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    soon(what, poll).await;
+}
+
+/// A cluster under load. Batch number `n` is the one row `(n % 7, n)`.
+struct Loaded {
+    _directory: TempDir,
+    cluster: Cluster,
+    client: Client,
+    /// The epoch of each batch, in order.
+    acknowledged: Arc<Mutex<Vec<u64>>>,
+    producer: JoinHandle<()>,
+}
+
+/// What a subscriber has been told.
+#[derive(Default)]
+struct Heard {
+    snapshots: usize,
+    /// The rows of each view, after each message.
+    states: Vec<(u64, Vec<BTreeMap<u64, u64>>)>,
+    end: Option<Message>,
+}
+
+struct Screen(Arc<Mutex<Heard>>, JoinHandle<()>);
+
+fn totals<'a>(rows: impl Iterator<Item = &'a Vec<Value>>) -> BTreeMap<u64, u64> {
+    rows.map(|row| (row[0].as_u64().unwrap(), row[1].as_u64().unwrap())).collect()
+}
+
+impl Loaded {
+    /// The default pool has w1 and w2, and these pools have the workers from w3 on.
+    async fn start(pools: &[&str]) -> Loaded {
+        let (_directory, mut cluster) = cluster(|layout| Layout { workers: 2, gateways: 2, ..layout }).await;
+        let client = cluster.client_of("g2");
+        client.sql(&format!("{TABLES}; CREATE MATERIALIZED VIEW plain AS {QUERY}")).await.unwrap();
+        let acknowledged = Arc::<Mutex<Vec<u64>>>::default();
+        let (mut producer, epochs) = (Producer::new(client.clone(), "p"), acknowledged.clone());
+        let producer = tokio::spawn(async move {
+            for n in 1.. {
+                let ack = producer.send(&Batch::new("t", Format::Csv, format!("kind,n\n{},{n}\n", n % 7))).await;
+                epochs.lock().unwrap().push(ack.unwrap().epoch);
+            }
+        });
+        // So that the pools begin from a checkpoint that has the default pool's view in it.
+        let created = client.sql("SELECT * FROM plain").await.unwrap().epoch;
+        until("a checkpoint", async || client.status().await.unwrap().checkpoint_epoch > created + 3).await;
+        for pool in pools {
+            cluster.add_to_pool(pool).unwrap();
+        }
+        cluster.settle().await.unwrap();
+        Loaded { _directory, cluster, client, acknowledged, producer }
+    }
+
+    async fn sql(&self, sql: &str) {
+        soon(sql, self.client.sql(sql)).await.unwrap();
+    }
+
+    async fn watch(&self, views: &[&str]) -> Screen {
+        let (mut subscription, heard) = (Subscription::new(self.client.clone(), views), Arc::<Mutex<Heard>>::default());
+        let screen = heard.clone();
+        let task = tokio::spawn(async move {
+            let mut replica = Replica::default();
+            loop {
+                let message = subscription.next().await.unwrap();
+                replica.apply(&message).unwrap();
+                let mut heard = screen.lock().unwrap();
+                if matches!(message, Message::End { .. }) {
+                    heard.end = Some(message);
+                    return;
+                }
+                heard.snapshots += usize::from(matches!(message, Message::Snapshot { .. }));
+                heard
+                    .states
+                    .push((message.epoch(), replica.views().values().map(|view| totals(view.rows())).collect()));
+            }
+        });
+        let screen = Screen(heard, task);
+        self.keeps_up(&screen).await;
+        screen
+    }
+
+    fn newest(&self) -> u64 {
+        self.acknowledged.lock().unwrap().last().copied().unwrap_or(0)
+    }
+
+    fn expected(&self, epoch: u64) -> BTreeMap<u64, u64> {
+        let mut totals = BTreeMap::new();
+        for (n, _) in (1..).zip(self.acknowledged.lock().unwrap().iter()).filter(|(_, sealed)| **sealed <= epoch) {
+            *totals.entry(n % 7).or_default() += n * (n % 7 + 1);
+        }
+        totals
+    }
+
+    /// Waits until the subscriber has come well past all that is acknowledged now, and checks all that it has heard.
+    async fn keeps_up(&self, screen: &Screen) {
+        let wanted = self.newest() + 10;
+        until("a subscriber", async || {
+            assert!(!screen.1.is_finished(), "it has ended: {:?}", screen.0.lock().unwrap().end);
+            screen.epoch() > wanted
+        })
+        .await;
+        let states = screen.0.lock().unwrap().states.clone();
+        until("the producer", async || self.newest() > states.last().unwrap().0).await;
+        for (epoch, views) in states {
+            assert!(views.iter().all(|view| *view == self.expected(epoch)), "wrong at epoch {epoch}: {views:?}");
+        }
+    }
+
+    async fn selects(&self, query: &str) {
+        let answer = soon(query, self.client.select(query, self.newest())).await.unwrap();
+        until("the producer", async || self.newest() > answer.epoch).await;
+        assert_eq!(totals(answer.rows.iter()), self.expected(answer.epoch), "{query}");
+    }
+
+    async fn pools_of(&self, view: &str) -> Value {
+        let url = self.client.gateways()[0].join("/v1/catalog").unwrap();
+        let catalog: Value = serde_json::from_str(&reqwest::get(url).await.unwrap().text().await.unwrap()).unwrap();
+        catalog["views"].as_array().unwrap().iter().find(|it| it["name"] == view).unwrap()["pools"].clone()
+    }
+
+    async fn finish(self) {
+        assert_eq!(self.client.status().await.unwrap().problems, [""; 0]);
+        assert!(!self.producer.is_finished());
+        self.producer.abort();
+    }
+}
+
+impl Screen {
+    fn epoch(&self) -> u64 {
+        self.0.lock().unwrap().states.last().map_or(0, |(epoch, _)| *epoch)
+    }
+
+    fn snapshots(&self) -> usize {
+        self.0.lock().unwrap().snapshots
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_frozen_pool_holds_up_only_those_who_read_it() {
+    let mut it = Loaded::start(&["adhoc"]).await;
+    it.sql(&format!(
+        "CREATE MATERIALIZED VIEW own WITH (pool = 'adhoc') AS {QUERY};
+         CREATE MATERIALIZED VIEW reader WITH (pool = 'adhoc') AS SELECT * FROM plain WHERE kind >= 0"
+    ))
+    .await;
+    let (plain, adhoc) = (it.watch(&["plain"]).await, it.watch(&["own", "reader"]).await);
+    let both = it.watch(&["plain", "own"]).await;
+    it.selects("SELECT kind, plain.total FROM plain JOIN own USING (kind, total)").await;
+
+    it.cluster.pause("w3").unwrap();
+    for _ in 0..3 {
+        it.keeps_up(&plain).await;
+    }
+    it.sql(&format!("CREATE MATERIALIZED VIEW meanwhile AS {QUERY}")).await;
+    it.selects("SELECT * FROM meanwhile").await;
+    assert!(both.epoch() + 20 < plain.epoch());
+    let status = it.client.status().await.unwrap();
+    assert_eq!((&*status.pools[0].name, &*status.pools[0].state), ("adhoc", "unavailable"));
+    it.cluster.resume("w3").unwrap();
+    it.keeps_up(&both).await;
+
+    // Its own pool computes what a view reads, so it goes on without the default pool.
+    it.cluster.pause("w1").unwrap();
+    it.cluster.pause("w2").unwrap();
+    let stalled = plain.epoch();
+    until("the other pool", async || adhoc.epoch() > stalled + 3).await;
+    it.cluster.resume("w1").unwrap();
+    it.cluster.resume("w2").unwrap();
+    for screen in [&plain, &adhoc, &both] {
+        it.keeps_up(screen).await;
+        assert_eq!(screen.snapshots(), 1);
+    }
+    it.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_in_two_pools_is_served_while_either_is_dead() {
+    let mut it = Loaded::start(&["east", "west"]).await;
+    it.sql(&format!("CREATE MATERIALIZED VIEW twice WITH (pool = 'east,west') AS {QUERY}")).await;
+    let screen = it.watch(&["twice"]).await;
+    for worker in ["w3", "w4"] {
+        it.cluster.kill(worker).unwrap();
+        it.keeps_up(&screen).await;
+        it.selects("SELECT * FROM twice").await;
+        it.cluster.restart("g1").unwrap();
+        let fresh = it.cluster.client_of("g1");
+        until("a snapshot on another gateway", async || {
+            fresh
+                .fetch(&["twice".into()], None, Duration::from_secs(1))
+                .await
+                .is_ok_and(|messages| !messages.is_empty())
+        })
+        .await;
+        it.cluster.restart(worker).unwrap();
+        it.cluster.settle().await.unwrap();
+    }
+    it.cluster.restart("c1").unwrap();
+    it.keeps_up(&screen).await;
+    assert_eq!(screen.snapshots(), 1);
+    it.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn subscribers_do_not_notice_moves() {
+    let mut it = Loaded::start(&["adhoc", "adhoc"]).await;
+    let screen = it.watch(&["plain"]).await;
+    for (pools, crashed) in [("adhoc", "w3"), ("default", "w1"), ("adhoc,default", "w4"), ("adhoc", "w3")] {
+        it.sql(&format!("ALTER MATERIALIZED VIEW plain SET (pool = '{pools}')")).await;
+        assert_eq!(it.pools_of("plain").await, json!(pools.split(',').collect::<Vec<_>>()));
+        it.keeps_up(&screen).await;
+        // Its checkpoints still hold the rows of the view's last stay, which must not come back.
+        it.cluster.restart(crashed).unwrap();
+        it.cluster.settle().await.unwrap();
+        it.selects("SELECT * FROM plain").await;
+    }
+
+    // Another gateway ends a move whose own has died.
+    let doomed = it.cluster.client_of("g1");
+    let moving = tokio::spawn(async move { doomed.sql("ALTER MATERIALIZED VIEW plain SET (pool = 'default')").await });
+    until("the move", async || it.pools_of("plain").await != json!(["adhoc"])).await;
+    moving.abort();
+    it.cluster.kill("g1").unwrap();
+    until("its end", async || it.pools_of("plain").await == json!(["default"])).await;
+    it.keeps_up(&screen).await;
+    assert_eq!(screen.snapshots(), 1);
+    it.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pool_that_is_too_far_behind_has_its_views_stopped_and_begins_again() {
+    let mut it = Loaded::start(&["adhoc"]).await;
+    it.sql(&format!(
+        "ALTER POOL adhoc SET (max_lag = '3 seconds'); CREATE MATERIALIZED VIEW v WITH (pool = 'adhoc') AS {QUERY}"
+    ))
+    .await;
+    let screen = it.watch(&["v"]).await;
+    it.cluster.pause("w3").unwrap();
+    soon("the end of the subscription", screen.1).await.unwrap();
+    assert!(matches!(&screen.0.lock().unwrap().end, Some(Message::End { reason, .. }) if reason == "view_failed"));
+
+    it.cluster.resume("w3").unwrap();
+    it.cluster.settle().await.unwrap();
+    assert!(it.client.sql("SELECT * FROM v").await.unwrap_err().to_string().contains("max_lag"));
+    it.sql(&format!("DROP MATERIALIZED VIEW v; CREATE MATERIALIZED VIEW w WITH (pool = 'adhoc') AS {QUERY}")).await;
+    it.selects("SELECT * FROM w").await;
+
+    it.sql("DROP MATERIALIZED VIEW w").await;
+    it.cluster.kill("w3").unwrap();
+    until("the pool is closed", async || it.client.status().await.unwrap().pools.len() == 1).await;
+    it.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_pool_holds_producers_back_only_if_it_is_told_to() {
+    let mut it = Loaded::start(&["adhoc"]).await;
+    it.sql(&format!(
+        "CREATE MATERIALIZED VIEW v WITH (pool = 'adhoc') AS {QUERY}; ALTER POOL adhoc SET (backpressure = true)"
+    ))
+    .await;
+    it.cluster.pause("w3").unwrap();
+    until("backpressure", async || it.client.status().await.unwrap().bottleneck.is_some()).await;
+    it.sql("ALTER POOL adhoc SET (backpressure = false)").await;
+    it.watch(&["plain"]).await;
+    it.cluster.resume("w3").unwrap();
+    it.selects("SELECT * FROM v").await;
+    it.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_would_lose_rows_or_names_no_pool_is_refused() {
+    let it = Loaded::start(&["adhoc"]).await;
+    it.sql(
+        "CREATE TABLE brief (n INT) WITH (retention = '1 second');
+         CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM brief;
+         CREATE MATERIALIZED VIEW from_birth WITH (pool = 'default, adhoc') AS SELECT count(*) FROM brief",
+    )
+    .await;
+    for (sql, complaint) in [
+        ("ALTER MATERIALIZED VIEW counted SET (pool = 'adhoc')", "retention"),
+        ("ALTER MATERIALIZED VIEW counted SET (pool = 'default,adhoc')", "retention"),
+        ("CREATE MATERIALIZED VIEW v WITH (pool = 'adhoc') AS SELECT * FROM counted", "retention"),
+        ("CREATE MATERIALIZED VIEW v WITH (pool = 'nowhere') AS SELECT 1", "no worker"),
+        ("ALTER MATERIALIZED VIEW plain SET (pool = 'adhoc,nowhere')", "no worker"),
+        ("ALTER POOL nowhere SET (backpressure = true)", "no worker"),
+        ("ALTER POOL default SET (backpressure = false)", "no settings"),
+        ("ALTER POOL adhoc SET (lag = '1 hour')", "unrecognized"),
+        ("CREATE MATERIALIZED VIEW v WITH (pools = 'adhoc') AS SELECT 1", "unrecognized"),
+        ("CREATE MATERIALIZED VIEW v WITH (pool = '') AS SELECT 1", "name of a pool"),
+        ("CREATE VIEW v WITH (pool = 'adhoc') AS SELECT 1", "materialized"),
+        ("ALTER MATERIALIZED VIEW t SET (pool = 'adhoc')", "not a materialized view"),
+    ] {
+        let error = it.client.sql(sql).await.unwrap_err().to_string();
+        assert!(error.contains(complaint), "{sql}: {error}");
+    }
+    // A pool that has the state already loses nothing.
+    it.sql("ALTER MATERIALIZED VIEW from_birth SET (pool = 'adhoc')").await;
+    it.sql("CREATE MATERIALIZED VIEW v WITH (pool = 'adhoc') AS SELECT * FROM from_birth").await;
+    it.finish().await;
+}
