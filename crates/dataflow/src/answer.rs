@@ -104,8 +104,7 @@ fn page_end(lane: &mut Lane, source: Source, from: Vnode, page_bytes: usize) -> 
     let (rows, by_key, mut bytes) = (tables.map(0), tables.index(0), 0);
     rows.vnodes().into_iter().chain(by_key.vnodes()).filter(|vnode| *vnode >= from).find(|vnode| {
         let full = bytes >= page_bytes;
-        bytes += rows.scan(*vnode).map(|(key, value)| key.len() + value.len()).sum::<usize>();
-        bytes += by_key.scan(*vnode).map(|(_, rows)| rows.size()).sum::<usize>();
+        bytes += (rows.size(*vnode) + by_key.size(*vnode)) as usize;
         full
     })
 }

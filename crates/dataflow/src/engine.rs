@@ -4,15 +4,18 @@
 //! records, sections or answers.
 
 use std::collections::BTreeMap;
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_plan::Catalog;
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step};
 use freshet_protocol::results::{Question, Reply};
+use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
 use freshet_protocol::trace::{Hotspot, VnodeLoad};
 use freshet_protocol::work::Work;
 use freshet_protocol::{DEFAULT_POOL, Epoch, Level, Name, Vnode};
+use freshet_state::Unreadable;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::lane::Lane;
@@ -52,6 +55,15 @@ impl Dataflow {
         Self { worker_pool, ..self }
     }
 
+    /// Lets state that would take the engine past `budget` bytes go to sorted runs, which it reads through `reader`.
+    /// Without this, all state stays in memory. Call it before anything is loaded.
+    pub fn spill_beyond(&mut self, budget: u64, reader: Arc<dyn RunReader>) {
+        let share = budget / self.lanes.len() as u64;
+        for lane in &mut self.lanes {
+            lane.spill_beyond(share, Arc::clone(&reader));
+        }
+    }
+
     fn lane_of(&self, vnode: Vnode) -> usize {
         vnode.index() % self.lanes.len()
     }
@@ -69,6 +81,14 @@ impl Dataflow {
         });
         std::iter::once(first).chain(results.into_iter().flatten()).collect()
     }
+}
+
+/// Runs something that reads state, and fails if a sorted run that it needs is gone or damaged in the store too.
+fn reading<T>(task: impl FnOnce() -> T) -> Result<T, Halt> {
+    catch_unwind(AssertUnwindSafe(task)).map_err(|panic| match panic.downcast::<Unreadable>() {
+        Ok(unreadable) => Halt::Malformed(unreadable.0),
+        Err(panic) => resume_unwind(panic),
+    })
 }
 
 /// Payloads concatenate.
@@ -113,17 +133,41 @@ impl Engine for Dataflow {
             .map(|(index, (input, bytes))| Reading { input: *input, bytes, live: index < work.inputs.len() })
             .collect();
         let lanes = self.lanes.len();
-        join_steps(self.each(|index, lane| lane.begin(work, readings.iter().skip(index).step_by(lanes))))
+        join_steps(self.each(|index, lane| reading(|| lane.begin(work, readings.iter().skip(index).step_by(lanes)))?))
     }
 
     fn resume(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) -> Result<Step, Halt> {
-        join_steps(self.each(|_, lane| lane.resume(epoch, level.0.into(), &payloads)))
+        join_steps(self.each(|_, lane| reading(|| lane.resume(epoch, level.0.into(), &payloads))?))
     }
 
     fn save(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode]) -> Vec<(Vnode, Bytes)> {
         let sections: BTreeMap<_, _> =
             self.each(|_, lane| lane.save(after, upto, whole)).into_iter().flatten().collect();
         sections.into_iter().collect()
+    }
+
+    fn save_and_flush(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode], is_moving: bool) -> Capture {
+        let mut all = Capture::default();
+        for capture in self.each(|_, lane| lane.save_and_flush(after, upto, whole, is_moving)) {
+            all.sections.extend(capture.sections);
+            all.flushed.extend(capture.flushed);
+            all.jobs.extend(capture.jobs);
+            all.job_bytes += capture.job_bytes;
+        }
+        all
+    }
+
+    fn plan_merges(&mut self) -> Vec<RunJob> {
+        self.lanes.iter_mut().filter_map(Lane::plan_merges).collect()
+    }
+
+    fn adopt(&mut self, checkpoint: Epoch, changes: &[RunChange]) {
+        let lanes = self.lanes.len();
+        if !changes.is_empty() {
+            self.each(|index, lane| {
+                lane.adopt(checkpoint, changes.iter().filter(|it| it.vnode.index() % lanes == index))
+            });
+        }
     }
 
     fn load(&mut self, loads: &[Load]) -> Result<(), Halt> {
@@ -141,12 +185,14 @@ impl Engine for Dataflow {
     }
 
     fn answer(&mut self, question: &Question) -> Reply {
-        match question {
+        // The reader has reported why a run is unreadable. Most likely this worker is behind, and the run was merged away.
+        reading(|| match question {
             Question::Changes { views, after, upto } => answer::changes(&mut self.lanes, views, *after, *upto),
             Question::Contents { source, epoch, from } => answer::contents(&mut self.lanes, *source, *epoch, *from),
             Question::Lookups { source, epoch, lookups } => lookup::answer(&mut self.lanes, *source, *epoch, lookups),
             Question::SmallViews { views, epoch } => Reply::small_views(views, *epoch, |page| self.answer(page)),
-        }
+        })
+        .unwrap_or(Reply::TooOld)
     }
 
     fn size(&self, vnode: Vnode) -> u64 {
@@ -162,9 +208,12 @@ impl Engine for Dataflow {
     }
 
     fn meter(&mut self) -> Meter {
-        if self.lanes.iter().any(|lane| lane.stirred) {
-            self.meter = meter::read(&mut self.lanes);
+        if self.lanes.iter().any(|lane| lane.stirred)
+            && let Ok(meter) = reading(|| meter::read(&mut self.lanes))
+        {
+            self.meter = meter;
         }
-        Meter { costliest: std::mem::take(&mut self.meter.costliest), ..self.meter.clone() }
+        let (costliest, misses) = (std::mem::take(&mut self.meter.costliest), std::mem::take(&mut self.meter.misses));
+        Meter { costliest, misses, ..self.meter.clone() }
     }
 }

@@ -13,10 +13,11 @@ use freshet_operators::counts::CountOverflow;
 use freshet_plan::Catalog;
 use freshet_protocol::engine::{Halt, Layout, Step};
 use freshet_protocol::results::{Failure, Source};
+use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
 use freshet_protocol::trace::VnodeLoad;
 use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp, ViewId, ViewSet, Vnode};
-use freshet_state::State;
+use freshet_state::{Memory, State, Unreadable};
 
 use crate::circuit::{BUG, Circuit, TOO_MANY_ROWS, broken};
 use crate::history::History;
@@ -29,6 +30,11 @@ use crate::source::Reading;
 const OPEN_SHARE_MIN: u64 = 4;
 /// No operator may emit more rows in one call than would fit the budget at this size.
 const ROW_BYTES_MIN: u64 = 4;
+/// The views' recent changes can't be spilled. They are cut short when they take more than this fraction of the budget.
+const HISTORY_SHARE: u64 = 5;
+const HISTORY_BYTES_MIN: u64 = 1 << 20;
+/// How a section ends that has no recent changes.
+const NO_HISTORY: [u8; 4] = [0; 4];
 
 #[derive(Default)]
 pub struct Lane {
@@ -147,7 +153,7 @@ impl Lane {
             // An epoch is deterministic, so a bug in an operator would take down each worker that replays it. The
             // restart undoes the epoch, and the operator's state goes with its views.
             Err(panic) => match run.running_views() {
-                views if views.is_empty() => resume_unwind(panic),
+                views if views.is_empty() || panic.is::<Unreadable>() => resume_unwind(panic),
                 views if panic.is::<CountOverflow>() => Err(broken(views, TOO_MANY_ROWS)),
                 views => Err(broken(views, BUG)),
             },
@@ -168,10 +174,52 @@ impl Lane {
         Ok(Step::Done { late_rows })
     }
 
-    /// A section is the state's, then the history's, then the length of that in four bytes.
+    /// From now on, state that would take the lane past `budget` bytes goes to sorted runs.
+    pub fn spill_beyond(&mut self, budget: u64, reader: Arc<dyn RunReader>) {
+        self.state.spill_beyond(budget, reader);
+        self.history.bytes_max = Some((budget / HISTORY_SHARE).max(HISTORY_BYTES_MIN) as usize);
+    }
+
     pub fn save(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode]) -> Vec<(Vnode, Bytes)> {
+        let whole = self.saved_here(whole);
+        let sections = self.state.save(after, upto, &whole);
+        self.add_history(sections, after, upto, &whole)
+    }
+
+    pub fn save_and_flush(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode], is_moving: bool) -> Capture {
+        let mut whole = self.saved_here(whole);
+        let capture = self.state.save_and_flush(after, upto, &whole, self.history.footprint(), is_moving);
+        whole.extend(&capture.flushed);
+        whole.sort_unstable();
+        whole.dedup();
+        let sections = self.add_history(capture.sections, after, upto, &whole);
+        Capture { sections, jobs: capture.jobs.into_iter().map(without_history).collect(), ..capture }
+    }
+
+    pub fn plan_merges(&mut self) -> Option<RunJob> {
+        self.state.plan_merges().map(without_history)
+    }
+
+    pub fn adopt<'a>(&mut self, checkpoint: Epoch, changes: impl Iterator<Item = &'a RunChange>) {
+        let state_part = |change: &'a RunChange| &change.section[..change.section.len() - NO_HISTORY.len()];
+        self.state.adopt(checkpoint, changes.map(|change| (change.vnode, state_part(change))));
+        self.stirred = true;
+    }
+
+    fn saved_here(&self, vnodes: &[Vnode]) -> Vec<Vnode> {
+        vnodes.iter().copied().filter(|vnode| *vnode != Vnode::SHARED || self.owned[0]).collect()
+    }
+
+    /// A section is the state's, then the history's, then the length of that in four bytes.
+    fn add_history(
+        &mut self,
+        sections: Vec<(Vnode, Bytes)>,
+        after: Epoch,
+        upto: Epoch,
+        whole: &[Vnode],
+    ) -> Vec<(Vnode, Bytes)> {
         let mut parts: BTreeMap<Vnode, (Vec<u8>, Vec<u8>)> = BTreeMap::new();
-        for (vnode, state) in self.state.save(after, upto, whole) {
+        for (vnode, state) in sections {
             parts.entry(vnode).or_default().0 = state.into();
         }
         for (vnode, history) in self.history.save(after, upto, whole) {
@@ -220,19 +268,32 @@ impl Lane {
         let nanos = self.circuit.costs.attribution.take_vnode_nanos();
         let load = |vnode: Vnode| {
             let micros = nanos.get(vnode.index()).map_or(0, |nanos| u32::try_from(nanos / 1000).unwrap_or(u32::MAX));
-            VnodeLoad { vnode, micros, state_bytes: self.size(vnode) }
+            VnodeLoad { vnode, micros, state_bytes: self.size(vnode) + self.state.stored_bytes(vnode) }
         };
         Vnode::all().zip(&self.owned).filter(|(_, owned)| **owned).map(|(vnode, _)| load(vnode)).collect()
     }
 
-    fn measure(&mut self) {
-        self.held = self.state.footprints().map(|(_, bytes)| bytes).sum::<u64>() + self.history.footprint();
+    /// Brings [`Lane::held`] up to date, and fits the state's caches into what is left of the memory.
+    pub fn measure(&mut self) -> Memory {
+        let history_bytes = self.history.footprint();
+        let memory = self.state.balance_memory(history_bytes);
+        self.held = memory.resident_bytes + history_bytes;
+        memory
     }
 
     /// The memory of the records that open epochs have yet to send.
     pub fn in_flight(&self) -> u64 {
         self.flights.values().map(Flight::bytes).sum()
     }
+}
+
+/// Makes the sections of a job of the state into the lane's.
+fn without_history(job: RunJob) -> RunJob {
+    Box::new(|out| {
+        let frame =
+            |change: RunChange| RunChange { section: [&change.section[..], &NO_HISTORY].concat().into(), ..change };
+        Ok(job(out)?.into_iter().map(frame).collect())
+    })
 }
 
 /// Gives each failure to the readers of its view too.

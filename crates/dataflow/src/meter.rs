@@ -60,25 +60,42 @@ pub fn read(lanes: &mut [Lane]) -> Meter {
     let failing = failing_views(&mut lanes[0]);
     // All lanes run the same circuit.
     let vertices = lanes[0].circuit.vertices.len();
-    let (mut bytes, mut nanos, mut total) = (vec![0; vertices], vec![0; vertices], 0);
+    let (mut bytes, mut nanos, mut misses) = (vec![0; vertices], vec![0; vertices], vec![0; vertices]);
+    let mut meter = Meter { failing, ..Meter::default() };
     for lane in lanes.iter_mut() {
-        (lane.held, lane.stirred) = (lane.history.footprint(), false);
+        lane.stirred = false;
+        let memory = lane.measure();
         for (node, footprint) in lane.state.footprints() {
-            lane.held += footprint;
             if let Some(vertex) = lane.circuit.find(node).filter(|vertex| lane.circuit.costs.for_views[*vertex]) {
                 bytes[vertex] += footprint;
             }
         }
-        total += lane.held + lane.in_flight();
+        for (node, reads) in lane.state.take_misses() {
+            if let Some(vertex) = lane.circuit.find(node) {
+                misses[vertex] += reads;
+            }
+        }
+        meter.resident_bytes += lane.held + lane.in_flight();
+        meter.bytes += lane.held + lane.in_flight() + memory.stored_bytes;
+        meter.wants_checkpoint |= memory.wants_checkpoint;
         nanos.iter_mut().zip(&lane.circuit.costs.nanos).for_each(|(sum, nanos)| *sum += nanos.take());
     }
     let costs = &lanes[0].circuit.costs;
-    let micros = costs.by_view(nanos).map(|(view, nanos)| (view, u32::try_from(nanos / 1000).unwrap_or(u32::MAX)));
-    let mut costliest: Vec<_> = micros.filter(|(_, micros)| *micros > 0).collect();
-    costliest.sort_unstable_by_key(|(view, micros)| (Reverse(*micros), *view));
+    meter.costliest = costliest(costs.by_view(nanos).map(|(view, nanos)| (view, nanos / 1000)));
+    if misses.iter().any(|reads| *reads > 0) {
+        meter.misses = costliest(costs.by_view(misses));
+    }
+    meter.largest = costs.by_view(bytes).max_by_key(|(_, bytes)| *bytes);
+    meter
+}
+
+/// The views with the highest costs, in order.
+fn costliest(costs: impl Iterator<Item = (ViewId, u64)>) -> Vec<(ViewId, u32)> {
+    let costs = costs.map(|(view, cost)| (view, u32::try_from(cost).unwrap_or(u32::MAX)));
+    let mut costliest: Vec<_> = costs.filter(|(_, cost)| *cost > 0).collect();
+    costliest.sort_unstable_by_key(|(view, cost)| (Reverse(*cost), *view));
     costliest.truncate(COSTLIEST_MAX);
-    let largest = costs.by_view(bytes).max_by_key(|(_, bytes)| *bytes);
-    Meter { bytes: total, resident_bytes: total, largest, costliest, failing, ..Meter::default() }
+    costliest
 }
 
 fn failing_views(first_lane: &mut Lane) -> Vec<FailingView> {

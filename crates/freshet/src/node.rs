@@ -25,12 +25,23 @@ pub struct NodeFlags {
     /// The address that other nodes dial [default: --listen, with this host's name in place of 0.0.0.0]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
-    /// A local disk that may be lost or stale at any time. Nothing is kept there at present
+    /// Where a worker keeps the state that does not fit in memory. It may be lost or stale at any time, and nodes may
+    /// share it [default: freshet, in the user's cache directory]
     #[arg(long, value_name = "DIR")]
     cache: Option<PathBuf>,
 }
 
 impl NodeFlags {
+    /// `--cache`, or else the first of the usual places that can be written to.
+    pub fn cache_root(&self) -> PathBuf {
+        self.cache.clone().unwrap_or_else(|| {
+            let usual = dirs::cache_dir().map(|caches| caches.join("freshet"));
+            let is_usable = |root: &PathBuf| std::fs::create_dir_all(root).and(tempfile::tempfile_in(root)).is_ok();
+            let user = rustix::process::getuid().as_raw();
+            usual.filter(is_usable).unwrap_or_else(|| std::env::temp_dir().join(format!("freshet-cache-{user}")))
+        })
+    }
+
     pub async fn bind(&self) -> Result<TcpListener> {
         let bound = TcpListener::bind(&self.listen).await.and_then(|listener| {
             socket2::SockRef::from(&listener).listen(CONNECTING_MAX)?;

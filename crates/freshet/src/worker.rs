@@ -6,7 +6,7 @@ use anyhow::Result;
 use bytesize::ByteSize;
 use freshet_dataflow::Dataflow;
 use freshet_protocol::Name;
-use freshet_worker::{ComputeThread, Config};
+use freshet_worker::{ComputeThread, Config, DiskCache};
 
 use crate::node::NodeFlags;
 use crate::process::stop_requested;
@@ -21,9 +21,12 @@ pub struct Flags {
     /// Threads that compute. The worker's share of the vnodes follows them [default: one a core]
     #[arg(long)]
     threads: Option<NonZeroU16>,
-    /// The budget for state, such as 2GiB. Near it, ingestion is held back [default: half of the machine's memory]
+    /// The memory to stay within, such as 2GiB. State that does not fit goes to --cache [default: half of the machine's memory]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
+    /// The most to keep under --cache. When that is full, ingestion is held back [default: nearly all free space]
+    #[arg(long, value_name = "SIZE")]
+    cache_size: Option<ByteSize>,
 }
 
 fn pool_name(name: &str) -> Result<Name, &'static str> {
@@ -40,9 +43,17 @@ pub async fn run(flags: Flags) -> Result<()> {
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(u16::MAX.into()) as u16);
     let threads = flags.threads.map_or(cores, NonZeroU16::get);
     let memory = flags.memory.map_or_else(|| freshet_net::machine_memory() / 2, |size| size.as_u64());
-    let compute = ComputeThread::spawn(Dataflow::new(threads.into(), memory).in_pool(flags.pool.clone()))?;
+    let cache_bytes = flags.cache_size.map_or(u64::MAX, |size| size.as_u64());
+    let cache = DiskCache::open(&flags.node.cache_root(), cache_bytes, store.clone())?;
+    let mut engine = Dataflow::new(threads.into(), memory).in_pool(flags.pool.clone());
+    engine.spill_beyond(memory, cache.clone());
+    let compute = ComputeThread::spawn(engine, Some(cache.clone()))?;
     tracing::info!(%address, threads, memory = %ByteSize(memory), "looking for the leader");
-    let config = Config { pool: flags.pool, ..Config::new(flags.node.name.into(), address, threads, memory) };
+    let config = Config {
+        pool: flags.pool,
+        cache: Some(cache),
+        ..Config::new(flags.node.name.into(), address, threads, memory)
+    };
     freshet_worker::run(config, store, network, compute, stop).await;
     tracing::info!("left the cluster");
     Ok(())

@@ -61,4 +61,6 @@ pub struct Capture {
     pub flushed: Vec<Vnode>,
     /// They must have ended before the checkpoint is complete.
     pub jobs: Vec<RunJob>,
+    /// About how much the jobs will write.
+    pub job_bytes: u64,
 }

@@ -26,6 +26,11 @@ impl Bag<'_> {
         });
     }
 
+    /// Announces reads of [`Bag::rows`], so that those of these keys that are on disk are fetched together.
+    pub fn prefetch_rows(&self, keys: &[Key]) {
+        self.0.fetch(keys);
+    }
+
     /// Announces a read of [`Bag::rows`], so that a vnode that is read often becomes quick to read.
     pub fn prepare(&mut self, vnode: Vnode) {
         if self.0.table.shards.get(vnode).is_some_and(|shard| shard.backlog().is_some()) {

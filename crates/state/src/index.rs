@@ -1,14 +1,18 @@
 //! A table with an ordered multiset of rows for each key.
 
-use std::cell::RefMut;
+use std::cell::{Cell, RefMut};
 use std::collections::BTreeMap;
 use std::ops::Bound::{self, Included, Unbounded};
 
 use freshet_protocol::{Epoch, Vnode};
 
-use crate::key::Key;
-use crate::record::Record;
+use crate::disk::{Stored, StoredKey};
+use crate::key::{Key, PREFETCH_KEYS};
+use crate::merged::Merged;
+use crate::record::{Reader, Record, write_bytes};
 use crate::run::Run;
+use crate::shard::Shard;
+use crate::sorted::scan::Item;
 use crate::table::{Table, Vnodes};
 use crate::tree::Tree;
 
@@ -26,23 +30,68 @@ pub struct Index<'a> {
 pub struct Rows<'a> {
     pub(crate) run: Run<'a>,
     pub(crate) tree: Option<&'a Tree>,
+    /// The rows in sorted runs, to which those above are added.
+    pub(crate) stored: Option<StoredKey<'a>>,
 }
 
-impl Index<'_> {
-    /// Overlaps the cache misses of the next probes. Give it about [`crate::PREFETCH_KEYS`] keys at a time.
+impl<'a> Index<'a> {
+    /// Announces the next probes, so that their misses overlap, in the processor's caches and on disk. Give it about
+    /// [`PREFETCH_KEYS`] keys at a time.
     pub fn prefetch(&self, keys: &[Key]) {
         self.table.shards.prefetch(keys);
+        self.fetch(keys);
+    }
+
+    /// As [`Index::prefetch`], for keys that will only be given to [`Index::append`]. It reads nothing from disk.
+    pub fn prefetch_for_append(&self, keys: &[Key]) {
+        self.table.shards.prefetch(keys);
+    }
+
+    pub(crate) fn fetch(&self, keys: &[Key]) {
+        if self.table.has_spilled() {
+            let keys = keys.iter().copied().filter(|key| self.table.is_stored(key.vnode)).collect();
+            self.table.counting_misses(&self.vnodes.disk, || self.vnodes.disk.fetch(self.table.name, keys));
+        }
     }
 
     #[inline]
     pub fn rows(&self, key: Key) -> Rows<'_> {
-        let Some(shard) = self.table.shards.get(key.vnode) else { return Rows::default() };
-        shard.entries.find(key).map(|(_, value)| shard.rows(key.bytes, value)).unwrap_or_default()
+        let shard = self.table.shards.get(key.vnode);
+        let resident = shard.and_then(|shard| Some(shard.rows(key.bytes, shard.entries.find(key)?.1)));
+        let resident = resident.unwrap_or_default();
+        if self.table.is_stored(key.vnode) { self.with_stored(key, resident) } else { resident }
     }
 
-    /// Adds so many copies of a row, or removes them. Returns the row's new count.
+    /// Adds what the sorted runs have for a key to its rows in memory.
+    fn with_stored<'b>(&self, key: Key, resident: Rows<'b>) -> Rows<'b>
+    where
+        'a: 'b,
+    {
+        let disk = &self.vnodes.disk;
+        let stored = self.table.counting_misses(disk, || disk.lookup(self.table.name, key));
+        match stored.get() {
+            Stored::Absent => resident,
+            Stored::Small(rows) if resident.is_empty() => Rows { run: Run(rows), ..resident },
+            Stored::Small(_) | Stored::Large(_) => Rows { stored: Some(stored), ..resident },
+        }
+    }
+
+    /// Adds so many copies of a row, or removes them. Returns the row's new count, for which it reads the key.
     #[inline]
     pub fn add(&mut self, key: Key, row: &[u8], count: i64) -> i64 {
+        let is_stored = self.table.is_stored(key.vnode);
+        let stored = if is_stored { self.with_stored(key, Rows::default()).count(row) } else { 0 };
+        self.add_resident(key, row, count).wrapping_add(stored)
+    }
+
+    /// As [`Index::add`], but it never reads from disk.
+    #[inline]
+    pub fn append(&mut self, key: Key, row: &[u8], count: i64) {
+        self.add_resident(key, row, count);
+    }
+
+    #[inline]
+    fn add_resident(&mut self, key: Key, row: &[u8], count: i64) -> i64 {
         let epoch = self.epoch;
         self.table.change(self.vnodes, key.vnode, |shard, journal, scratch| {
             journal.write(epoch, key.vnode, Record::Add { key: key.bytes, row, count }, None);
@@ -63,10 +112,45 @@ impl Index<'_> {
         self.table.occupied(self.vnodes)
     }
 
-    /// A vnode's keys, in no particular order, each with its rows.
+    /// About how many bytes a vnode's keys and rows take, wherever they are.
+    pub fn size(&self, vnode: Vnode) -> u64 {
+        self.table.size_in(self.vnodes, vnode)
+    }
+
+    /// A vnode's keys, in no particular order, each with its rows. What it reads from disk goes through the cache, and
+    /// stays in memory until the operator returns.
     pub fn scan(&self, vnode: Vnode) -> impl Iterator<Item = (&[u8], Rows<'_>)> {
-        let shard = self.table.shards.get(vnode).filter(|_| self.vnodes.owned[vnode.index()]);
-        shard.into_iter().flat_map(|shard| shard.entries.iter().map(|(key, value)| (key, shard.rows(key, value))))
+        let is_owned = self.vnodes.owned[vnode.index()];
+        let (shard, is_stored) = (self.table.shards.get(vnode).filter(|_| is_owned), self.table.is_stored(vnode));
+        let resident = shard.into_iter().flat_map(move |shard| {
+            let rows = move |key, value| match shard.rows(key, value) {
+                rows if is_stored => self.with_stored(Key::new(vnode, key), rows),
+                rows => rows,
+            };
+            shard.entries.iter().map(move |(key, value)| (key, rows(key, value)))
+        });
+        let stored = if is_owned && is_stored { self.keys_only_stored(vnode) } else { Vec::new() };
+        resident.chain(stored.into_iter().map(|key| (key.bytes, self.rows(key)))).filter(|(_, rows)| !rows.is_empty())
+    }
+
+    /// Fetches the keys that a vnode has in sorted runs and not in its shard.
+    fn keys_only_stored(&self, vnode: Vnode) -> Vec<Key<'a>> {
+        let (disk, shard) = (&self.vnodes.disk, self.table.shards.get(vnode));
+        let (mut encoded, mut last) = (Vec::new(), None::<Vec<u8>>);
+        disk.scan(self.table.name, vnode, &[], |item| {
+            if last.as_deref() != Some(item.key) {
+                write_bytes(&mut encoded, item.key);
+                item.key.clone_into(last.get_or_insert_default());
+            }
+            true
+        });
+        let mut input = Reader(disk.hold(encoded));
+        let mut keys: Vec<Key> = std::iter::from_fn(|| Some(Key::new(vnode, input.bytes()?))).collect();
+        for keys in keys.chunks(PREFETCH_KEYS) {
+            self.fetch(keys);
+        }
+        keys.retain(|key| shard.is_none_or(|shard| shard.entries.find(*key).is_none()));
+        keys
     }
 
     /// Visits each change that was made after an epoch, oldest first: the key, the row, and what was added to its count.
@@ -79,43 +163,63 @@ impl Index<'_> {
     }
 
     /// Visits the keys, rows and counts that the `wanted` vnodes had at the end of an epoch, in no particular order.
-    /// It reads the later epochs' journal once, so ask for many vnodes at a time.
+    /// It reads the later epochs' journal once, so ask for many vnodes at a time. It leaves the cache as it is.
     pub fn scan_at(
         &self,
         epoch: Epoch,
         wanted: impl Fn(Vnode) -> bool,
         mut visit: impl FnMut(Vnode, &[u8], &[u8], i64),
     ) {
-        let mut past = BTreeMap::<_, i64>::new();
+        // What has to be added to the rows that are scanned. Each is taken when its row comes by.
+        let mut pending = BTreeMap::<_, Cell<i64>>::new();
         for change in self.table.journal.after(epoch).filter(|change| wanted(change.vnode)) {
             if let Record::Add { key, row, count } = change.inverse {
-                *past.entry((change.vnode, key, row)).or_default() += count;
+                pending.entry((change.vnode, key, row)).or_default().update(|sum| sum.wrapping_add(count));
             }
         }
-        let mut visit = |vnode, key, row, count| {
+        let mut visit = |vnode, key: &[u8], row: &[u8], count| {
             if count != 0 {
                 visit(vnode, key, row, count);
             }
         };
         for vnode in self.vnodes().into_iter().filter(|vnode| wanted(*vnode)) {
-            for (key, rows) in self.scan(vnode) {
-                for (row, count) in rows.iter() {
-                    visit(vnode, key, row, count + past.remove(&(vnode, key, row)).unwrap_or(0));
+            let resident = self.table.shards.get(vnode).into_iter().flat_map(Shard::all_rows);
+            if self.table.is_stored(vnode) {
+                for (key, row, count) in resident {
+                    pending.entry((vnode, key, row)).or_default().update(|sum| sum.wrapping_add(count));
+                }
+                self.vnodes.disk.scan(self.table.name, vnode, &[], |Item { key, row, count, .. }| {
+                    visit(vnode, key, row, count.wrapping_add(pending.get(&(vnode, key, row)).map_or(0, Cell::take)));
+                    true
+                });
+            } else {
+                for (key, row, count) in resident {
+                    visit(vnode, key, row, count.wrapping_add(pending.get(&(vnode, key, row)).map_or(0, Cell::take)));
                 }
             }
         }
-        past.into_iter().for_each(|((vnode, key, row), count)| visit(vnode, key, row, count));
+        for ((vnode, key, row), count) in pending {
+            visit(vnode, key, row, count.get());
+        }
     }
 }
 
 impl<'a> Rows<'a> {
     pub fn is_empty(self) -> bool {
+        if self.stored.is_some() {
+            return self.iter().next().is_none();
+        }
         self.run.0.is_empty() && self.tree.is_none()
     }
 
     /// About how many bytes they take.
     pub fn size(self) -> usize {
-        self.tree.map_or(self.run.0.len(), Tree::size)
+        let stored = match self.stored.map(StoredKey::get) {
+            None | Some(Stored::Absent) => 0,
+            Some(Stored::Small(rows)) => rows.len(),
+            Some(Stored::Large(bytes)) => bytes as usize,
+        };
+        stored + self.tree.map_or(self.run.0.len(), Tree::size)
     }
 
     /// Each row with its count, in order from either end.
@@ -131,33 +235,47 @@ impl<'a> Rows<'a> {
         from: Bound<&'b [u8]>,
         to: Bound<&'b [u8]>,
     ) -> impl DoubleEndedIterator<Item = (&'a [u8], i64)> + Clone + use<'a, 'b> {
-        let leaves = self.tree.map(|tree| tree.runs(from, to).flat_map(move |run| run.within(from, to)));
-        Either { run: self.run.within(from, to), leaves }
+        match (self.stored, self.tree) {
+            (None, None) => RowsIter::Run(self.run.within(from, to)),
+            (None, Some(tree)) => RowsIter::Leaves(tree.runs(from, to).flat_map(move |run| run.within(from, to))),
+            (Some(stored), tree) => RowsIter::Merged(Box::new(Merged::new(self.run, tree, stored, from, to))),
+        }
     }
 
     pub fn count(self, row: &[u8]) -> i64 {
-        self.range(Included(row), Unbounded).next().filter(|(first, _)| *first == row).map_or(0, |(_, count)| count)
+        // The upper bound keeps a large key from being read any further.
+        let to = if self.stored.is_some() { Included(row) } else { Unbounded };
+        self.range(Included(row), to).next().filter(|(first, _)| *first == row).map_or(0, |(_, count)| count)
     }
 }
 
-/// A tree's leaves if there are any, and otherwise a run.
 #[derive(Clone)]
-struct Either<'a, L> {
-    run: Run<'a>,
-    leaves: Option<L>,
+enum RowsIter<'a, L> {
+    Run(Run<'a>),
+    /// Of a tree.
+    Leaves(L),
+    Merged(Box<Merged<'a>>),
 }
 
-impl<'a, L: Iterator<Item = (&'a [u8], i64)>> Iterator for Either<'a, L> {
+impl<'a, L: Iterator<Item = (&'a [u8], i64)>> Iterator for RowsIter<'a, L> {
     type Item = L::Item;
 
     #[inline]
     fn next(&mut self) -> Option<Self::Item> {
-        self.leaves.as_mut().map_or_else(|| self.run.next(), Iterator::next)
+        match self {
+            RowsIter::Run(run) => run.next(),
+            RowsIter::Leaves(leaves) => leaves.next(),
+            RowsIter::Merged(merged) => merged.take(false),
+        }
     }
 }
 
-impl<'a, L: DoubleEndedIterator<Item = (&'a [u8], i64)>> DoubleEndedIterator for Either<'a, L> {
+impl<'a, L: DoubleEndedIterator<Item = (&'a [u8], i64)>> DoubleEndedIterator for RowsIter<'a, L> {
     fn next_back(&mut self) -> Option<Self::Item> {
-        self.leaves.as_mut().map_or_else(|| self.run.next_back(), DoubleEndedIterator::next_back)
+        match self {
+            RowsIter::Run(run) => run.next_back(),
+            RowsIter::Leaves(leaves) => leaves.next_back(),
+            RowsIter::Merged(merged) => merged.take(true),
+        }
     }
 }

@@ -4,9 +4,16 @@
 //! any of its keys. Every change is also written to the table's journal, under its epoch and with enough to invert it.
 //! From the journals [`State`] steps back to a checkpoint, describes what changed between two epochs, and reads a table
 //! as it was. So an operator that keeps nothing else needs no thought for faults or moves.
+//!
+//! Nor does it need any for memory. When the state outgrows its budget, `spill` flushes the largest tables to `sorted`
+//! runs, a vnode at a time, and a shard then holds only what has changed since. `disk` reads and caches the runs, and
+//! `compaction` merges them. A read of such a table may have to wait, so announce keys with `prefetch`, which fetches
+//! all that are missing at once.
 
 mod backlog;
 mod bag;
+mod compaction;
+mod disk;
 mod entries;
 mod entry;
 mod index;
@@ -14,19 +21,26 @@ mod journal;
 mod key;
 mod map;
 mod memory;
+mod memory_store;
+mod merged;
 mod order;
 mod record;
 mod run;
 mod section;
 mod shard;
+mod sorted;
+mod spill;
 mod state;
 mod table;
 mod tree;
 
 pub use bag::Bag;
+pub use disk::Unreadable;
 pub use index::{Index, Rows};
 pub use key::{Key, PREFETCH_KEYS};
 pub use map::{Map, Update};
+pub use memory_store::MemoryStore;
 pub use order::compare;
 pub use record::Malformed;
+pub use spill::Memory;
 pub use state::{SLOTS, State, Tables};

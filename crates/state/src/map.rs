@@ -5,8 +5,9 @@ use std::collections::BTreeMap;
 
 use freshet_protocol::{Epoch, Vnode};
 
+use crate::disk::Stored;
 use crate::key::Key;
-use crate::record::Record;
+use crate::record::{Reader, Record, write_bytes};
 use crate::table::{Table, Vnodes};
 
 /// Key bytes to value bytes, open for one epoch. An entry costs about 16 bytes more than its key and value.
@@ -25,32 +26,69 @@ pub enum Update {
     Remove,
 }
 
-impl Map<'_> {
-    /// Overlaps the cache misses of the next probes. Give it about [`crate::PREFETCH_KEYS`] keys at a time.
+impl<'a> Map<'a> {
+    /// Announces the next probes, so that their misses overlap, in the processor's caches and on disk. Give it about
+    /// [`crate::PREFETCH_KEYS`] keys at a time.
     pub fn prefetch(&self, keys: &[Key]) {
         self.table.shards.prefetch(keys);
+        if self.table.has_spilled() {
+            let (disk, keys) = (&self.vnodes.disk, keys.iter().copied().filter(|key| self.needs_disk(*key)).collect());
+            self.table.counting_misses(disk, || disk.fetch(self.table.name, keys));
+        }
+    }
+
+    #[inline]
+    fn needs_disk(&self, key: Key) -> bool {
+        self.table.is_stored(key.vnode) && !self.table.shards.get(key.vnode).is_some_and(|shard| shard.overrides(key))
+    }
+
+    /// The key's value in the sorted runs, unless the shard overrides it.
+    fn stored(&self, key: Key) -> Option<&'a [u8]> {
+        if !self.needs_disk(key) {
+            return None;
+        }
+        let disk = &self.vnodes.disk;
+        match self.table.counting_misses(disk, || disk.lookup(self.table.name, key)).get() {
+            Stored::Small(value) => Some(value),
+            Stored::Absent | Stored::Large(_) => None,
+        }
     }
 
     #[inline]
     pub fn get(&self, key: Key) -> Option<&[u8]> {
-        self.table.shards.get(key.vnode)?.entries.find(key).map(|(_, value)| value)
+        match self.table.shards.get(key.vnode).and_then(|shard| shard.entries.find(key)) {
+            Some((_, value)) => Some(value),
+            None if self.table.has_spilled() => self.stored(key),
+            None => None,
+        }
     }
 
     /// Reads and changes a key in one probe. `decide` gets its value, and an empty buffer for a new one.
     #[inline]
     pub fn update(&mut self, key: Key, decide: impl FnOnce(Option<&[u8]>, &mut Vec<u8>) -> Update) {
-        let epoch = self.epoch;
+        let (epoch, name, disk) = (self.epoch, self.table.name, &self.vnodes.disk);
+        let is_stored = self.table.is_stored(key.vnode);
+        let stored = if is_stored { self.stored(key) } else { None };
         self.table.change(self.vnodes, key.vnode, |shard, journal, buffer| {
             let (found, old) = shard.entries.find(key).unzip();
+            let old = old.or(stored);
             buffer.clear();
             let value = match decide(old, buffer) {
                 Update::Keep => return,
                 Update::Put => Some(&buffer[..]),
                 Update::Remove => None,
             };
-            if value != old {
-                journal.write(epoch, key.vnode, Record::Set { key: key.bytes, value }, old);
-                shard.entries.set(key, found, value);
+            if value == old {
+                return;
+            }
+            journal.write(epoch, key.vnode, Record::Set { key: key.bytes, value }, old);
+            shard.entries.set(key, found, value);
+            if let Some(stored) = stored {
+                let superseded = (key.bytes.len() + stored.len() + 2) as u64;
+                disk.stacks[key.vnode.index()].superseded_bytes.update(|bytes| bytes + superseded);
+            }
+            if is_stored && value.is_none() && disk.may_have(name, key) {
+                shard.add_tombstone(key);
             }
         });
     }
@@ -71,10 +109,49 @@ impl Map<'_> {
         self.table.occupied(self.vnodes)
     }
 
-    /// A vnode's keys and values, in no particular order.
+    /// About how many bytes a vnode's keys and values take, wherever they are.
+    pub fn size(&self, vnode: Vnode) -> u64 {
+        self.table.size_in(self.vnodes, vnode)
+    }
+
+    /// A vnode's keys and values, in no particular order. What it reads from disk stays in memory until the operator
+    /// returns, so prefer [`Map::for_each`] for a table that may be large.
     pub fn scan(&self, vnode: Vnode) -> impl Iterator<Item = (&[u8], &[u8])> {
+        let mut stored = Vec::new();
+        self.for_each_stored(vnode, |key, value| {
+            write_bytes(&mut stored, key);
+            write_bytes(&mut stored, value);
+        });
+        let mut stored = Reader(if stored.is_empty() { &[] } else { self.vnodes.disk.hold(stored) });
+        self.resident(vnode).chain(std::iter::from_fn(move || Some((stored.bytes()?, stored.bytes()?))))
+    }
+
+    /// Visits a vnode's keys and values, in no particular order. It leaves the cache as it is.
+    pub fn for_each(&self, vnode: Vnode, mut visit: impl FnMut(&[u8], &[u8])) {
+        for (key, value) in self.resident(vnode) {
+            visit(key, value);
+        }
+        self.for_each_stored(vnode, visit);
+    }
+
+    fn resident(&self, vnode: Vnode) -> impl Iterator<Item = (&[u8], &[u8])> {
         let shard = self.table.shards.get(vnode).filter(|_| self.vnodes.owned[vnode.index()]);
         shard.into_iter().flat_map(|shard| shard.entries.iter())
+    }
+
+    fn for_each_stored(&self, vnode: Vnode, mut visit: impl FnMut(&[u8], &[u8])) {
+        if !self.table.is_stored(vnode) || !self.vnodes.owned[vnode.index()] {
+            return;
+        }
+        let (disk, shard) = (&self.vnodes.disk, self.table.shards.get(vnode));
+        self.table.counting_misses(disk, || {
+            disk.scan(self.table.name, vnode, &[], |item| {
+                if !shard.is_some_and(|shard| shard.overrides(Key::new(vnode, item.key))) {
+                    visit(item.key, item.row);
+                }
+                true
+            });
+        });
     }
 
     /// Visits each change that was made after an epoch, oldest first: the key, its value before, and its value after.
@@ -85,7 +162,7 @@ impl Map<'_> {
     ) {
         for change in self.table.journal.after(epoch) {
             if let (Record::Set { key, value: old }, Some(Record::Set { value: new, .. })) =
-                (change.inverse, Record::read(&mut crate::record::Reader(change.forward)))
+                (change.inverse, Record::read(&mut Reader(change.forward)))
             {
                 visit(change.vnode, key, old, new);
             }
@@ -102,8 +179,11 @@ impl Map<'_> {
             }
         }
         for vnode in self.vnodes().into_iter().filter(|vnode| wanted(*vnode)) {
-            let unchanged = self.scan(vnode).filter(|(key, _)| !past.contains_key(&(vnode, *key)));
-            unchanged.for_each(|(key, value)| visit(vnode, key, value));
+            self.for_each(vnode, |key, value| {
+                if !past.contains_key(&(vnode, key)) {
+                    visit(vnode, key, value);
+                }
+            });
         }
         for ((vnode, key), value) in past {
             value.inspect(|value| visit(vnode, key, value));

@@ -19,6 +19,7 @@ pub(crate) mod tag {
     pub const REMOVE: u8 = 2;
     pub const ADD: u8 = 3;
     pub const TABLE: u8 = 4;
+    pub const RUN: u8 = 5;
 }
 
 impl<'a> Record<'a> {

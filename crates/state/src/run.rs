@@ -71,6 +71,26 @@ impl<'a> Run<'a> {
         count.wrapping_add(old)
     }
 
+    /// The rows of both, with their counts added.
+    pub fn sum(self, other: Run) -> Vec<u8> {
+        let mut out = Vec::with_capacity(self.0.len() + other.0.len());
+        let mut others = other.peekable();
+        for (row, mut count) in self {
+            while let Some((other, more)) = others.next_if(|(other, _)| compare(other, row).is_le()) {
+                if other == row {
+                    count = count.wrapping_add(more);
+                } else {
+                    Run::write(&mut out, other, more);
+                }
+            }
+            Run::write(&mut out, row, count);
+        }
+        for (row, count) in others {
+            Run::write(&mut out, row, count);
+        }
+        out
+    }
+
     #[inline]
     pub fn is_too_long(self) -> bool {
         self.0.len() > RUN_BYTES_MAX && self.take(2).count() == 2

@@ -3,18 +3,22 @@
 //! It consists of [`Record`]s, and of markers, `TABLE node kind slot`, that say which table the next records are for.
 //! A whole vnode is its present contents followed by the inverses of whatever happened after the epoch wanted, so
 //! saving never has to wait for epochs in flight.
+//!
+//! Of a vnode's sorted runs a section holds only the descriptions, as [`RunEdit`]s. The records apply on top of the runs.
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use freshet_plan::NodeId;
 use freshet_protocol::{Epoch, VNODES, Vnode};
 
 use crate::backlog::Backlog;
+use crate::disk::Disk;
 use crate::record::{Malformed, Reader, Record, tag, write_unsigned};
 use crate::shard::Shard;
+use crate::sorted::RunEdit;
 use crate::state::{SLOTS, State, flags};
-use crate::table::Kind;
-
-type TableName = (NodeId, Kind, u8);
+use crate::table::{Kind, TableName};
 
 #[derive(Clone, Default)]
 struct Section {
@@ -29,11 +33,10 @@ impl Section {
     #[inline]
     fn of(&mut self, table: TableName) -> &mut Vec<u8> {
         if self.table.replace(table) != Some(table) {
-            let (node, kind, slot) = table;
             self.bytes.reserve(std::mem::take(&mut self.expected));
             self.bytes.push(tag::TABLE);
-            write_unsigned(&mut self.bytes, node.0.into());
-            self.bytes.extend([kind as u8, slot]);
+            write_unsigned(&mut self.bytes, table.node().0.into());
+            self.bytes.extend([table.kind() as u8, table.slot()]);
         }
         &mut self.bytes
     }
@@ -43,99 +46,148 @@ impl State {
     /// Describes the owned vnodes, [`Vnode::SHARED`] among them, as of `upto`: those in `whole` in full, and the others
     /// by what changed after `after`. A vnode with nothing to say is left out.
     pub fn save(&self, after: Epoch, upto: Epoch, whole: &[Vnode]) -> Vec<(Vnode, Bytes)> {
-        let whole: Vec<_> = whole.iter().copied().filter(|vnode| self.vnodes.owned[vnode.index()]).collect();
-        let is_whole = flags(&whole);
-        let mut sections = vec![Section::default(); VNODES + 1];
-        for (vnode, section) in Vnode::all().zip(&mut sections) {
-            let last = self.vnodes.last_changes[vnode.index()].get();
-            section.expected = if is_whole[vnode.index()] { self.size(vnode) as usize } else { last + last / 4 };
+        let [sections, _] = self.describe(after, upto, whole, &[], &BTreeSet::new());
+        sections.into_iter().map(|(vnode, section)| (vnode, section.into())).collect()
+    }
+
+    /// As [`State::save`], with the `flushed` vnodes whole too. But what those hold of the `large` tables is set aside
+    /// in sections of its own, which are returned second.
+    pub(crate) fn describe(
+        &self,
+        after: Epoch,
+        upto: Epoch,
+        whole: &[Vnode],
+        flushed: &[Vnode],
+        large: &BTreeSet<TableName>,
+    ) -> [Vec<(Vnode, Vec<u8>)>; 2] {
+        let whole: Vec<_> = whole.iter().chain(flushed).copied().filter(|it| self.vnodes.owned[it.index()]).collect();
+        let (is_whole, is_flushed) = (flags(&whole), flags(flushed));
+        let mut sections = vec![[Section::default(), Section::default()]; VNODES + 1];
+        for (vnode, [section, set_aside]) in Vnode::all().zip(&mut sections) {
+            if is_whole[vnode.index()] {
+                for run in self.vnodes.disk.runs(vnode) {
+                    RunEdit { replaces: Vec::new(), run: Some(run.clone()) }.write(&mut section.bytes);
+                }
+                let larger = if is_flushed[vnode.index()] { set_aside } else { section };
+                larger.expected = self.size(vnode) as usize;
+            } else {
+                let last = self.vnodes.last_changes[vnode.index()].get();
+                section.expected = last + last / 4;
+            }
         }
-        for (id, node) in self.nodes.iter().filter(|(_, node)| node.dropped.is_none_or(|dropped| dropped > upto)) {
-            for (kind, slot, table) in node.tables() {
-                let name = (*id, kind, slot);
+        for node in self.nodes.values().filter(|node| node.dropped.is_none_or(|dropped| dropped > upto)) {
+            for table in node.tables() {
+                let name = table.name;
                 for change in table.journal.between(after, upto).filter(|change| !is_whole[change.vnode.index()]) {
-                    sections[change.vnode.index()].of(name).extend_from_slice(change.forward);
+                    sections[change.vnode.index()][0].of(name).extend_from_slice(change.forward);
                 }
                 if whole.is_empty() {
                     continue;
                 }
+                let is_large = large.contains(&name);
+                let part = |vnode: Vnode| usize::from(is_large && is_flushed[vnode.index()]);
                 for (vnode, shard) in table.shards.iter() {
                     if is_whole[vnode.index()] && !shard.is_empty() {
-                        dump(shard, kind, sections[vnode.index()].of(name));
+                        dump(shard, name.kind(), sections[vnode.index()][part(vnode)].of(name));
                     }
                 }
                 let later: Vec<_> = table.journal.after(upto).filter(|change| is_whole[change.vnode.index()]).collect();
-                later.iter().rev().for_each(|change| change.inverse.write(sections[change.vnode.index()].of(name)));
+                for change in later.iter().rev() {
+                    change.inverse.write(sections[change.vnode.index()][part(change.vnode)].of(name));
+                }
             }
         }
         for vnode in Vnode::all().filter(|vnode| !is_whole[vnode.index()]) {
-            self.vnodes.last_changes[vnode.index()].set(sections[vnode.index()].bytes.len());
+            self.vnodes.last_changes[vnode.index()].set(sections[vnode.index()][0].bytes.len());
         }
-        let sections = (0..).map(Vnode).zip(sections).filter(|(_, section)| !section.bytes.is_empty());
-        sections.map(|(vnode, section)| (vnode, section.bytes.into())).collect()
+        [0, 1].map(|part| {
+            let parts = (0..).map(Vnode).zip(sections.iter_mut().map(|parts| std::mem::take(&mut parts[part].bytes)));
+            parts.filter(|(_, bytes)| !bytes.is_empty()).collect()
+        })
     }
 
     /// Applies a vnode's sections, oldest first, on top of its state or, if `fresh`, of nothing. Loading is not
-    /// journaled.
+    /// journaled, and reads no sorted run.
     pub fn load(&mut self, vnode: Vnode, fresh: bool, sections: &[Bytes]) -> Result<(), Malformed> {
         if fresh && self.size(vnode) > 0 {
-            for node in self.nodes.values() {
-                node.tables().for_each(|(_, _, mut table)| table.clear(&self.vnodes, vnode));
+            for mut table in self.nodes.values().flat_map(|node| node.tables()) {
+                table.clear(&self.vnodes, vnode);
             }
+        }
+        if fresh {
+            self.forget_runs(vnode);
         }
         let mut stretches = Vec::new();
         for section in sections {
             let mut input = Reader(section);
-            while !input.0.is_empty() {
-                stretches.push(Stretch::read(&mut input)?);
+            while let Some(&tag) = input.0.first() {
+                if tag == tag::RUN {
+                    self.load_run(vnode, &mut input)?;
+                } else {
+                    stretches.push(Stretch::read(&mut input)?);
+                }
             }
         }
         // A table at a time, so that its shard is allocated once and stays in the cache.
         stretches.sort_by_key(|stretch| stretch.table);
         for stretches in stretches.chunk_by(|a, b| a.table == b.table) {
-            let (node, kind, slot) = stretches[0].table;
-            let mut table = self.nodes.entry(node).or_default().table(kind, slot);
-            table.change(&self.vnodes, vnode, |shard, _, scratch| apply(stretches, vnode, shard, scratch));
+            let name = stretches[0].table;
+            let mut table = self.nodes.entry(name.node()).or_default().table(name);
+            let disk = table.is_stored(vnode).then_some(&self.vnodes.disk);
+            table.change(&self.vnodes, vnode, |shard, _, scratch| apply(stretches, vnode, shard, disk, scratch));
         }
+        Ok(())
+    }
+
+    /// A flush starts its vnode's chain afresh, and a merge changes no contents. So nothing cached becomes stale.
+    fn load_run(&mut self, vnode: Vnode, input: &mut Reader) -> Result<(), Malformed> {
+        let edit = RunEdit::read(input).ok_or(Malformed("a sorted run's description makes no sense"))?;
+        let replaced = self.vnodes.disk.apply(vnode, &edit)?;
+        for summary in edit.run.iter().flat_map(|run| run.tables()) {
+            self.nodes.entry(summary.table.node()).or_default();
+        }
+        self.account(vnode, edit.run.as_deref(), &replaced);
         Ok(())
     }
 }
 
 /// Records of one table that follow each other in a section.
-struct Stretch<'a> {
-    table: TableName,
+pub(crate) struct Stretch<'a> {
+    pub table: TableName,
     records: &'a [u8],
     len: usize,
 }
 
 impl<'a> Stretch<'a> {
-    fn read(input: &mut Reader<'a>) -> Result<Self, Malformed> {
-        let table @ (_, kind, _) = read_name(input).ok_or(Malformed("it names no table"))?;
+    pub fn read(input: &mut Reader<'a>) -> Result<Self, Malformed> {
+        let table = read_name(input).ok_or(Malformed("it names no table"))?;
         let (start, mut len) = (input.0, 0);
         while input.0.first().is_some_and(|tag| *tag != tag::TABLE) {
             let record = Record::read(input).ok_or(Malformed("a record is cut short"))?;
-            if matches!(record, Record::Set { .. }) != (kind == Kind::Map) {
+            if matches!(record, Record::Set { .. }) != (table.kind() == Kind::Map) {
                 return Err(Malformed("a record does not suit its table"));
             }
             len += 1;
         }
         Ok(Stretch { table, records: &start[..start.len() - input.0.len()], len })
     }
+
+    pub fn records(&self) -> impl Iterator<Item = Record<'a>> + use<'a> {
+        let mut input = Reader(self.records);
+        std::iter::from_fn(move || Record::read(&mut input))
+    }
 }
 
-fn apply(stretches: &[Stretch], vnode: Vnode, shard: &mut Shard, scratch: &mut Vec<u8>) {
-    let (_, kind, _) = stretches[0].table;
-    let is_new = shard.is_empty() && kind != Kind::Bag;
+fn apply(stretches: &[Stretch], vnode: Vnode, shard: &mut Shard, disk: Option<&Disk>, scratch: &mut Vec<u8>) {
+    let table = stretches[0].table;
+    let is_new = shard.is_empty() && table.kind() != Kind::Bag;
     if is_new {
         // Enough if every record has a key of its own.
         let len = stretches.iter().map(|stretch| stretch.len).sum();
         shard.entries.reserve(len, stretches.iter().map(|stretch| stretch.records.len()).sum::<usize>() + 2 * len);
     }
-    for stretch in stretches {
-        let mut input = Reader(stretch.records);
-        while let Some(record) = Record::read(&mut input) {
-            shard.apply(kind, vnode, record, scratch);
-        }
+    for record in stretches.iter().flat_map(Stretch::records) {
+        shard.apply(table, vnode, record, disk, scratch);
     }
     if is_new {
         shard.entries.trim();
@@ -143,6 +195,9 @@ fn apply(stretches: &[Stretch], vnode: Vnode, shard: &mut Shard, scratch: &mut V
 }
 
 fn dump(shard: &Shard, kind: Kind, out: &mut Vec<u8>) {
+    for key in shard.tombstones() {
+        Record::Set { key, value: None }.write(out);
+    }
     let deferred = shard.backlog().into_iter().flat_map(Backlog::iter);
     deferred.for_each(|(key, row, count)| Record::Add { key, row, count }.write(out));
     for (key, value) in shard.entries.iter() {
@@ -159,5 +214,5 @@ fn read_name(input: &mut Reader) -> Option<TableName> {
     input.byte().filter(|byte| *byte == tag::TABLE)?;
     let node = NodeId(input.unsigned()?.try_into().ok()?);
     let kind = *Kind::ALL.get(usize::from(input.byte()?))?;
-    Some((node, kind, input.byte().filter(|slot| *slot < SLOTS)?))
+    Some(TableName::new(node, kind, input.byte().filter(|slot| *slot < SLOTS)?))
 }

@@ -5,13 +5,14 @@ use hashbrown::HashMap;
 use smallvec::SmallVec;
 
 use crate::backlog::Backlog;
+use crate::disk::Disk;
 use crate::entries::Entries;
 use crate::index::Rows;
 use crate::key::Key;
 use crate::order::compare;
 use crate::record::Record;
 use crate::run::Run;
-use crate::table::Kind;
+use crate::table::{Kind, TableName};
 use crate::tree::Tree;
 
 /// In an index an entry's value is the run of the key's rows, or else empty, and then the rows are in a tree.
@@ -19,14 +20,19 @@ use crate::tree::Tree;
 #[repr(align(64))]
 pub(crate) struct Shard {
     pub entries: Entries,
-    trees: Option<Box<Trees>>,
+    extras: Option<Box<Extras>>,
     /// Only a bag has one.
     backlog: Option<Box<Backlog>>,
 }
 
+/// What few shards need. It is apart so that a shard fits a cache line.
 #[derive(Default)]
-struct Trees {
-    by_key: HashMap<SmallVec<[u8; 16]>, Tree>,
+struct Extras {
+    /// An index's large keys.
+    trees: HashMap<SmallVec<[u8; 16]>, Tree>,
+    /// A map's keys that were removed and may be in a sorted run. An entry with the same key overrides its tombstone.
+    tombstones: Entries,
+    /// Of both.
     weight: Weight,
 }
 
@@ -55,13 +61,33 @@ impl Shard {
     #[inline]
     pub fn weight(&self) -> Weight {
         let mut weight = Weight { size: self.entries.size(), footprint: self.entries.footprint() };
-        self.trees.as_ref().inspect(|trees| weight.adjust(Weight::default(), trees.weight));
+        self.extras.as_ref().inspect(|extras| weight.adjust(Weight::default(), extras.weight));
         self.backlog().inspect(|backlog| weight.adjust(Weight::default(), backlog.weight));
         weight
     }
 
     pub fn is_empty(&self) -> bool {
-        self.entries.len() == 0 && self.backlog.is_none()
+        self.entries.len() == 0 && self.backlog.is_none() && self.tombstones().next().is_none()
+    }
+
+    /// The keys of a map that are hidden in the sorted runs.
+    pub fn tombstones(&self) -> impl Iterator<Item = &[u8]> {
+        self.extras.iter().flat_map(|extras| extras.tombstones.iter()).map(|(key, _)| key)
+    }
+
+    /// Whether it has a value or a tombstone for a map's key, so that the sorted runs do not matter.
+    #[inline]
+    pub fn overrides(&self, key: Key) -> bool {
+        self.entries.find(key).is_some() || self.extras.as_ref().is_some_and(|it| it.tombstones.find(key).is_some())
+    }
+
+    /// Hides what the sorted runs have for a map's key.
+    pub fn add_tombstone(&mut self, key: Key) {
+        let Extras { tombstones, weight, .. } = &mut **self.extras.get_or_insert_default();
+        if tombstones.find(key).is_none() {
+            tombstones.set(key, None, Some(&[]));
+            *weight = Weight { size: tombstones.size(), footprint: size_of::<Extras>() + tombstones.footprint() };
+        }
     }
 
     #[inline]
@@ -88,8 +114,14 @@ impl Shard {
     /// The rows of the index entry with this key and value.
     #[inline]
     pub fn rows<'a>(&'a self, key: &[u8], value: &'a [u8]) -> Rows<'a> {
-        let tree = self.trees.as_ref().filter(|_| value.is_empty()).map(|trees| &trees.by_key[key]);
-        Rows { run: Run(value), tree }
+        let tree = self.extras.as_ref().filter(|_| value.is_empty()).map(|extras| &extras.trees[key]);
+        Rows { run: Run(value), tree, stored: None }
+    }
+
+    /// Each key, row and count of an index.
+    pub fn all_rows(&self) -> impl Iterator<Item = (&[u8], &[u8], i64)> {
+        let rows = |(key, value)| self.rows(key, value).iter().map(move |(row, count)| (key, row, count));
+        self.entries.iter().flat_map(rows)
     }
 
     /// Adds to an index, and returns the row's new count.
@@ -97,22 +129,22 @@ impl Shard {
     pub fn add(&mut self, key: Key, row: &[u8], count: i64, scratch: &mut Vec<u8>) -> i64 {
         let (found, run) = self.entries.find(key).unzip();
         if run.is_some_and(<[u8]>::is_empty) {
-            let trees = self.trees.as_mut().expect("an empty entry stands for a tree");
-            let tree = trees.by_key.get_mut(key.bytes).expect("an empty entry stands for a tree");
+            let extras = self.extras.as_mut().expect("an empty entry stands for a tree");
+            let tree = extras.trees.get_mut(key.bytes).expect("an empty entry stands for a tree");
             let before = Weight::of(tree);
             let count = tree.add(row, count, scratch);
-            trees.weight.adjust(before, Weight::of(tree));
+            extras.weight.adjust(before, Weight::of(tree));
             if tree.is_empty() {
-                trees.by_key.remove(key.bytes);
+                extras.trees.remove(key.bytes);
                 self.entries.set(key, found, None);
             }
             return count;
         }
         let count = Run(run.unwrap_or_default()).add(row, count, scratch);
         if Run(scratch).is_too_long() {
-            let (trees, tree) = (self.trees.get_or_insert_default(), Tree::new(Run(scratch)));
-            trees.weight.adjust(Weight::default(), Weight::of(&tree));
-            trees.by_key.insert(key.bytes.into(), tree);
+            let (extras, tree) = (self.extras.get_or_insert_default(), Tree::new(Run(scratch)));
+            extras.weight.adjust(Weight::default(), Weight::of(&tree));
+            extras.trees.insert(key.bytes.into(), tree);
             self.entries.set(key, found, Some(&[]));
         } else {
             self.entries.set(key, found, Some(&scratch[..]).filter(|run| !run.is_empty()));
@@ -120,15 +152,28 @@ impl Shard {
         count
     }
 
+    /// `disk` is given if the vnode's sorted runs hold some of the table.
     #[inline]
-    pub fn apply(&mut self, kind: Kind, vnode: Vnode, record: Record, scratch: &mut Vec<u8>) {
+    pub fn apply(
+        &mut self,
+        table: TableName,
+        vnode: Vnode,
+        record: Record,
+        disk: Option<&Disk>,
+        scratch: &mut Vec<u8>,
+    ) {
         match record {
             Record::Set { key, value } => {
                 let key = Key::new(vnode, key);
                 let found = self.entries.find(key).map(|(found, _)| found);
                 self.entries.set(key, found, value);
+                if value.is_none() && disk.is_some_and(|disk| disk.may_have(table, key)) {
+                    self.add_tombstone(key);
+                }
             }
-            Record::Add { key, row, count } if kind == Kind::Bag => self.defer(Key::new(vnode, key), row, count),
+            Record::Add { key, row, count } if table.kind() == Kind::Bag => {
+                self.defer(Key::new(vnode, key), row, count)
+            }
             Record::Add { key, row, count } => {
                 self.add(Key::new(vnode, key), row, count, scratch);
             }
@@ -137,15 +182,15 @@ impl Shard {
 
     /// Removes an index's rows that sort below the bound, under every key.
     pub fn remove_below(&mut self, bound: &[u8]) {
-        if let Some(Trees { by_key, weight }) = self.trees.as_deref_mut() {
-            by_key.retain(|_, tree| {
+        if let Some(Extras { trees, weight, .. }) = self.extras.as_deref_mut() {
+            trees.retain(|_, tree| {
                 let before = Weight::of(tree);
                 tree.remove_below(bound);
                 weight.adjust(before, Weight::of(tree));
                 !tree.is_empty()
             });
         }
-        let in_tree = |key: &[u8]| self.trees.as_ref().is_some_and(|trees| trees.by_key.contains_key(key));
+        let in_tree = |key: &[u8]| self.extras.as_ref().is_some_and(|extras| extras.trees.contains_key(key));
         if self
             .entries
             .iter()
@@ -207,6 +252,25 @@ impl Shards {
         self.vnodes.push(vnode);
         self.places[usize::from(*page) - 1][vnode.index() % PAGE_VNODES] = self.shards.len() as u16;
         self.shards.len() - 1
+    }
+
+    /// Takes a vnode's shard out, which frees its place too.
+    pub fn remove(&mut self, vnode: Vnode) -> Option<Shard> {
+        let position = self.position(vnode)?;
+        let last = self.vnodes[self.vnodes.len() - 1];
+        for (vnode, place) in [(last, position as u16 + 1), (vnode, 0)] {
+            let page = usize::from(self.pages[vnode.index() / PAGE_VNODES]) - 1;
+            self.places[page][vnode.index() % PAGE_VNODES] = place;
+        }
+        self.vnodes.swap_remove(position);
+        let shard = self.shards.swap_remove(position);
+        if self.shards.is_empty() {
+            *self = Self::default();
+        } else if self.shards.len() * 3 <= self.shards.capacity() {
+            self.shards.shrink_to(self.shards.len() * 3 / 2);
+            self.vnodes.shrink_to(self.shards.len() * 3 / 2);
+        }
+        Some(shard)
     }
 
     /// Those that have a shard, in no particular order.

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use freshet_plan::NodeId;
 use freshet_protocol::{Epoch, VNODES, Vnode};
 
-use crate::table::{Kind, Table, Vnodes};
+use crate::table::{Kind, Table, TableName, Vnodes};
 use crate::{Bag, Index, Map};
 
 /// How many tables of each kind a node may have.
@@ -17,6 +17,10 @@ pub const SLOTS: u8 = 12;
 pub struct State {
     pub(crate) nodes: BTreeMap<NodeId, Node>,
     pub(crate) vnodes: Vnodes,
+    /// The memory beyond which it spills, if it may.
+    pub(crate) budget: Option<u64>,
+    /// The vnode at which the search for garbage in sorted runs goes on.
+    pub(crate) next_inspected: usize,
 }
 
 #[derive(Default)]
@@ -28,15 +32,14 @@ pub(crate) struct Node {
 }
 
 impl Node {
-    pub fn table(&self, kind: Kind, slot: u8) -> RefMut<'_, Table> {
-        self.tables[kind as usize][usize::from(slot)].get_or_init(Box::default).borrow_mut()
+    pub fn table(&self, name: TableName) -> RefMut<'_, Table> {
+        let cell = &self.tables[name.kind() as usize][usize::from(name.slot())];
+        cell.get_or_init(|| Box::new(RefCell::new(Table::new(name)))).borrow_mut()
     }
 
-    /// Those that were ever opened.
-    pub fn tables(&self) -> impl Iterator<Item = (Kind, u8, RefMut<'_, Table>)> {
-        Kind::ALL.into_iter().zip(&self.tables).flat_map(|(kind, tables)| {
-            tables.iter().zip(0..).filter_map(move |(table, slot)| Some((kind, slot, table.get()?.borrow_mut())))
-        })
+    /// Those that were ever opened, in the order of their names.
+    pub fn tables(&self) -> impl Iterator<Item = RefMut<'_, Table>> {
+        self.tables.as_flattened().iter().filter_map(|table| Some(table.get()?.borrow_mut()))
     }
 }
 
@@ -45,22 +48,27 @@ impl Node {
 /// Any number may be open at once, but each only once. Each kind of table has slots of its own.
 #[derive(Clone, Copy)]
 pub struct Tables<'a> {
+    id: NodeId,
     node: &'a Node,
     vnodes: &'a Vnodes,
     epoch: Epoch,
 }
 
 impl<'a> Tables<'a> {
+    fn open(&self, kind: Kind, slot: u8) -> RefMut<'a, Table> {
+        self.node.table(TableName::new(self.id, kind, slot))
+    }
+
     pub fn map(&self, slot: u8) -> Map<'a> {
-        Map { table: self.node.table(Kind::Map, slot), vnodes: self.vnodes, epoch: self.epoch }
+        Map { table: self.open(Kind::Map, slot), vnodes: self.vnodes, epoch: self.epoch }
     }
 
     pub fn index(&self, slot: u8) -> Index<'a> {
-        Index { table: self.node.table(Kind::Index, slot), vnodes: self.vnodes, epoch: self.epoch }
+        Index { table: self.open(Kind::Index, slot), vnodes: self.vnodes, epoch: self.epoch }
     }
 
     pub fn bag(&self, slot: u8) -> Bag<'a> {
-        Bag(Index { table: self.node.table(Kind::Bag, slot), vnodes: self.vnodes, epoch: self.epoch })
+        Bag(Index { table: self.open(Kind::Bag, slot), vnodes: self.vnodes, epoch: self.epoch })
     }
 
     /// Whether the vnode is owned here. [`Vnode::SHARED`] always is.
@@ -72,7 +80,8 @@ impl<'a> Tables<'a> {
 impl State {
     /// A table must see its epochs in order if it is changed in them. For reading alone the epoch is irrelevant.
     pub fn tables(&mut self, node: NodeId, epoch: Epoch) -> Tables<'_> {
-        Tables { node: self.nodes.entry(node).or_default(), vnodes: &self.vnodes, epoch }
+        self.vnodes.disk.trim();
+        Tables { id: node, node: self.nodes.entry(node).or_default(), vnodes: &self.vnodes, epoch }
     }
 
     /// Steps back to `checkpoint` and empties all vnodes but those in `keep`, be it [`Vnode::SHARED`]. Those that are
@@ -83,11 +92,19 @@ impl State {
         for node in self.nodes.values_mut() {
             // Even an older mark may be wrong by now: the node may have been born since, in epochs not run here.
             node.dropped = None;
-            for (kind, _, mut table) in node.tables() {
-                table.undo(kind, &self.vnodes, checkpoint);
+            for mut table in node.tables() {
+                table.undo(&self.vnodes, checkpoint);
                 table.retain(&self.vnodes, |vnode| kept[vnode.index()]);
             }
         }
+        for vnode in Vnode::all().filter(|vnode| !kept[vnode.index()]) {
+            self.forget_runs(vnode);
+        }
+    }
+
+    pub(crate) fn forget_runs(&mut self, vnode: Vnode) {
+        let runs = self.vnodes.disk.clear(vnode);
+        self.account(vnode, None, &runs);
     }
 
     /// From `epoch` on, only the `live` nodes exist. The others' memory is freed once that can't be undone.
@@ -102,7 +119,7 @@ impl State {
 
     fn discard_node(&mut self, node: NodeId) {
         if let Some(node) = self.nodes.remove(&node) {
-            node.tables().for_each(|(_, _, mut table)| table.retain(&self.vnodes, |_| false));
+            node.tables().for_each(|mut table| table.retain(&self.vnodes, |_| false));
         }
     }
 
@@ -111,17 +128,36 @@ impl State {
         let gone = self.nodes.iter().filter(|(_, node)| node.dropped.is_some_and(|dropped| dropped <= before));
         let gone: Vec<_> = gone.map(|(id, _)| *id).collect();
         gone.into_iter().for_each(|node| self.discard_node(node));
-        self.nodes.values().flat_map(Node::tables).for_each(|(_, _, mut table)| table.forget(&self.vnodes, before));
+        self.nodes.values().flat_map(Node::tables).for_each(|mut table| table.forget(&self.vnodes, before));
     }
 
-    /// About how many bytes it takes to save the whole vnode.
+    /// About how many bytes it takes to save the whole vnode. Of its sorted runs, that has only the descriptions.
     pub fn size(&self, vnode: Vnode) -> u64 {
-        self.vnodes.sizes[vnode.index()].get() as u64
+        let descriptions = self.vnodes.disk.stacks.get(vnode.index()).map_or(0, |stack| stack.footprint);
+        (self.vnodes.sizes[vnode.index()].get() + descriptions) as u64
     }
 
-    /// The memory that each node holds, journals included.
+    /// The size of a vnode's sorted runs, before compression.
+    pub fn stored_bytes(&self, vnode: Vnode) -> u64 {
+        self.vnodes.disk.runs(vnode).iter().map(|run| run.bytes).sum()
+    }
+
+    /// The bytes that each node holds, in memory and in sorted runs, journals included.
     pub fn footprints(&self) -> impl Iterator<Item = (NodeId, u64)> {
-        self.nodes.iter().map(|(id, node)| (*id, node.tables().map(|(_, _, table)| table.footprint() as u64).sum()))
+        let bytes = |node: &Node| node.tables().map(|table| table.footprint() as u64 + table.stored_bytes()).sum();
+        self.nodes.iter().map(move |(id, node)| (*id, bytes(node)))
+    }
+
+    /// How many blocks of sorted runs were read for each node since the last call. Those with none are left out.
+    pub fn take_misses(&mut self) -> impl Iterator<Item = (NodeId, u64)> {
+        let nodes = self.nodes.iter().filter(|_| !self.vnodes.disk.stacks.is_empty());
+        let misses = nodes.map(|(id, node)| (*id, node.tables().map(|table| table.misses.take()).sum()));
+        misses.filter(|(_, misses)| *misses > 0)
+    }
+
+    /// How often, in all, a key that no prefetch had announced had to wait for a read.
+    pub fn unannounced_reads(&self) -> u64 {
+        self.vnodes.disk.unannounced_reads.get()
     }
 }
 

@@ -3,11 +3,16 @@
 use std::cell::Cell;
 use std::collections::VecDeque;
 
+use freshet_plan::NodeId;
 use freshet_protocol::{Epoch, VNODES, Vnode};
 
+use crate::disk::{Disk, SMALL_BYTES_MAX, Stored};
 use crate::journal::{Change, Journal};
 use crate::key::{Key, PREFETCH_KEYS};
+use crate::record::{Reader, Record};
+use crate::run::Run;
 use crate::shard::{Shard, Shards, Weight};
+use crate::state::{SLOTS, flags};
 
 /// For each byte that an expiring index has grown by, so many are swept. Expired rows then add about a quarter.
 const SWEPT_PER_BYTE_ADDED: usize = 2;
@@ -28,23 +33,77 @@ impl Kind {
     pub const ALL: [Kind; 3] = [Kind::Map, Kind::Index, Kind::Bag];
 }
 
+/// A table's node, kind and slot in one number, by which sorted runs order their tables.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct TableName(u64);
+
+impl TableName {
+    /// No table has this name.
+    pub const NONE: TableName = TableName(0xff);
+
+    pub fn new(node: NodeId, kind: Kind, slot: u8) -> Self {
+        Self(u64::from(node.0) << 16 | (kind as u64) << 8 | u64::from(slot))
+    }
+
+    /// `None` if no table could have these bits.
+    #[inline]
+    pub fn from_bits(bits: u64) -> Option<Self> {
+        let is_valid = bits >> 48 == 0 && usize::from((bits >> 8) as u8) < Kind::ALL.len() && (bits as u8) < SLOTS;
+        is_valid.then_some(Self(bits))
+    }
+
+    /// For bits that never left memory.
+    #[inline]
+    pub fn from_trusted_bits(bits: u64) -> Self {
+        Self(bits)
+    }
+
+    #[inline]
+    pub fn bits(self) -> u64 {
+        self.0
+    }
+
+    /// The least name after this one.
+    pub fn successor(self) -> Self {
+        Self(self.0 + 1)
+    }
+
+    pub fn node(self) -> NodeId {
+        NodeId((self.0 >> 16) as u32)
+    }
+
+    #[inline]
+    pub fn kind(self) -> Kind {
+        Kind::ALL[usize::from((self.0 >> 8) as u8)]
+    }
+
+    pub fn slot(self) -> u8 {
+        self.0 as u8
+    }
+}
+
 /// What is known of each vnode, [`Vnode::SHARED`] included, over all tables.
 pub(crate) struct Vnodes {
     pub owned: Box<[bool]>,
     pub sizes: Box<[Cell<usize>]>,
     /// The length of the last section of changes.
     pub last_changes: Box<[Cell<usize>]>,
+    pub disk: Disk,
 }
 
 impl Default for Vnodes {
     fn default() -> Self {
         let zeros = || vec![Cell::new(0); VNODES + 1].into();
-        Self { owned: vec![true; VNODES + 1].into(), sizes: zeros(), last_changes: zeros() }
+        Self { owned: vec![true; VNODES + 1].into(), sizes: zeros(), last_changes: zeros(), disk: Disk::default() }
     }
 }
 
 #[derive(Default)]
 pub(crate) struct Table {
+    pub name: TableName,
+    /// The blocks of sorted runs that were read for it since this was last taken.
+    pub misses: Cell<u64>,
+    stored: Option<Box<StoredPart>>,
     pub shards: Shards,
     pub journal: Journal,
     pub scratch: Vec<u8>,
@@ -52,8 +111,17 @@ pub(crate) struct Table {
     expiry: Expiry,
 }
 
+/// What a table has in sorted runs.
+struct StoredPart {
+    /// A bit for each vnode whose runs may hold some of it.
+    vnodes: [u64; VNODES / 64 + 1],
+    bytes: u64,
+}
+
 #[derive(Default)]
 struct Expiry {
+    /// The greatest bound that no restart can undo.
+    settled: Option<Box<[u8]>>,
     /// From each of these epochs on, no row below the bound matters. Both ascend.
     bounds: VecDeque<(Epoch, Box<[u8]>)>,
     /// The position of the shard to sweep next.
@@ -65,6 +133,54 @@ struct Expiry {
 }
 
 impl Table {
+    pub fn new(name: TableName) -> Self {
+        Self { name, ..Self::default() }
+    }
+
+    /// Whether any vnode's sorted runs may hold some of it.
+    #[inline]
+    pub fn has_spilled(&self) -> bool {
+        self.stored.is_some()
+    }
+
+    /// Whether this vnode's may.
+    #[inline]
+    pub fn is_stored(&self, vnode: Vnode) -> bool {
+        self.stored.as_ref().is_some_and(|stored| stored.vnodes[vnode.index() / 64] >> (vnode.index() % 64) & 1 == 1)
+    }
+
+    pub fn stored_bytes(&self) -> u64 {
+        self.stored.as_ref().map_or(0, |stored| stored.bytes)
+    }
+
+    pub fn gain_stored(&mut self, vnode: Vnode, bytes: u64) {
+        let stored = self.stored.get_or_insert_with(|| Box::new(StoredPart { vnodes: [0; _], bytes: 0 }));
+        stored.vnodes[vnode.index() / 64] |= 1 << (vnode.index() % 64);
+        stored.bytes = stored.bytes.saturating_add(bytes);
+    }
+
+    pub fn lose_stored(&mut self, bytes: u64) {
+        if let Some(stored) = &mut self.stored {
+            stored.bytes = stored.bytes.saturating_sub(bytes);
+        }
+    }
+
+    /// Runs something that may read sorted runs, and counts its reads as this table's.
+    #[inline]
+    pub fn counting_misses<T>(&self, disk: &Disk, task: impl FnOnce() -> T) -> T {
+        let before = disk.reads.get();
+        let result = task();
+        self.misses.update(|misses| misses + disk.reads.get() - before);
+        result
+    }
+
+    /// Applies a record without journaling it.
+    #[inline]
+    pub fn apply(&mut self, vnodes: &Vnodes, vnode: Vnode, record: Record) {
+        let (name, disk) = (self.name, self.is_stored(vnode).then_some(&vnodes.disk));
+        self.change(vnodes, vnode, |shard, _, scratch| shard.apply(name, vnode, record, disk, scratch));
+    }
+
     /// Every change to a shard goes through here, to be weighed.
     #[inline]
     pub fn change<T>(
@@ -90,38 +206,92 @@ impl Table {
         size_of::<Self>() + self.weight.footprint + self.shards.footprint() + self.journal.footprint()
     }
 
-    /// The owned vnodes that have any key, in order.
+    /// About how many bytes it has in a vnode, in memory and in sorted runs.
+    pub fn size_in(&self, vnodes: &Vnodes, vnode: Vnode) -> u64 {
+        let runs = if self.is_stored(vnode) { vnodes.disk.runs(vnode) } else { &[] };
+        let summaries = runs.iter().filter_map(|run| run.tables().find(|summary| summary.table == self.name));
+        let resident = self.shards.get(vnode).map_or(0, |shard| shard.weight().size as u64);
+        resident + summaries.map(|summary| summary.bytes).sum::<u64>()
+    }
+
+    /// The memory that a flush of all vnodes would free.
+    pub fn flushable_bytes(&self) -> usize {
+        let shared = self.shards.get(Vnode::SHARED).map_or(0, |shard| shard.weight().footprint);
+        self.weight.footprint - shared + self.shards.vnodes().len() * size_of::<Shard>()
+    }
+
+    /// The owned vnodes that have any key, in order. One with sorted runs may be listed although it has none.
     pub fn occupied(&self, vnodes: &Vnodes) -> Vec<Vnode> {
         let occupied = self.shards.iter().filter(|(vnode, shard)| vnodes.owned[vnode.index()] && !shard.is_empty());
         let mut occupied: Vec<_> = occupied.map(|(vnode, _)| vnode).collect();
+        if self.has_spilled() {
+            occupied.extend(Vnode::all().filter(|vnode| vnodes.owned[vnode.index()] && self.is_stored(*vnode)));
+        }
         occupied.sort_unstable();
+        occupied.dedup();
         occupied
     }
 
+    fn take_shard(&mut self, vnodes: &Vnodes, vnode: Vnode) -> Option<Shard> {
+        let shard = self.shards.remove(vnode)?;
+        self.weight.adjust(shard.weight(), Weight::default());
+        vnodes.sizes[vnode.index()].update(|size| size - shard.weight().size);
+        Some(shard)
+    }
+
+    /// Empties a vnode. Its sorted runs must be forgotten too.
     pub fn clear(&mut self, vnodes: &Vnodes, vnode: Vnode) {
-        if self.shards.get(vnode).is_some() {
-            self.change(vnodes, vnode, |shard, _, _| *shard = Shard::default());
+        self.take_shard(vnodes, vnode);
+        if let Some(stored) = &mut self.stored {
+            stored.vnodes[vnode.index() / 64] &= !(1 << (vnode.index() % 64));
         }
     }
 
     pub fn retain(&mut self, vnodes: &Vnodes, keep: impl Fn(Vnode) -> bool) {
-        let gone: Vec<_> = self.shards.vnodes().iter().copied().filter(|vnode| !keep(*vnode)).collect();
-        gone.into_iter().for_each(|vnode| self.clear(vnodes, vnode));
+        let mut gone: Vec<_> = self.shards.vnodes().iter().copied().filter(|vnode| !keep(*vnode)).collect();
+        if self.has_spilled() {
+            gone.extend(Vnode::all().filter(|vnode| !keep(*vnode)));
+        }
+        for vnode in gone {
+            self.clear(vnodes, vnode);
+        }
+    }
+
+    /// The newest run of each of these vnodes holds what its shard held at the checkpoint. Moves that from the shards
+    /// to the cache, so that they keep only the changes since.
+    pub fn drop_flushed(&mut self, vnodes: &Vnodes, checkpoint: Epoch, flushed: &[Vnode]) {
+        let (journal, is_flushed) = (std::mem::take(&mut self.journal), flags(flushed));
+        let later: Vec<Change> = journal.after(checkpoint).filter(|change| is_flushed[change.vnode.index()]).collect();
+        // Nothing of a bag is cached, so its shards need not be brought back to the checkpoint.
+        let is_cached = self.name.kind() != Kind::Bag;
+        for change in later.iter().rev().filter(|_| is_cached) {
+            self.apply(vnodes, change.vnode, change.inverse);
+        }
+        for &vnode in flushed {
+            if let Some(shard) = self.take_shard(vnodes, vnode).filter(|_| is_cached) {
+                update_cache(&vnodes.disk, self.name, vnode, &shard);
+            }
+        }
+        for change in later {
+            let record = Record::read(&mut Reader(change.forward)).expect("the journal holds records");
+            self.apply(vnodes, change.vnode, record);
+        }
+        self.journal = journal;
     }
 
     /// Steps back to `epoch`, which becomes the start of its history.
-    pub fn undo(&mut self, kind: Kind, vnodes: &Vnodes, epoch: Epoch) {
+    pub fn undo(&mut self, vnodes: &Vnodes, epoch: Epoch) {
         let journal = std::mem::take(&mut self.journal);
         for changes in journal.epochs_after(epoch).rev() {
             let changes: Vec<_> = changes.collect();
             for changes in changes.rchunks(PREFETCH_KEYS) {
                 let keys: Vec<_> = changes.iter().map(|change| Key::new(change.vnode, change.inverse.key())).collect();
-                match kind {
+                match self.name.kind() {
                     Kind::Bag => self.shards.prefetch_backlogs(&keys),
                     Kind::Map | Kind::Index => self.shards.prefetch(&keys),
                 }
                 for &Change { vnode, inverse, .. } in changes.iter().rev() {
-                    self.change(vnodes, vnode, |shard, _, scratch| shard.apply(kind, vnode, inverse, scratch));
+                    self.apply(vnodes, vnode, inverse);
                 }
             }
         }
@@ -132,6 +302,11 @@ impl Table {
         if self.expiry.bounds.back().is_none_or(|(_, last)| **last < *bound) {
             self.expiry.bounds.push_back((epoch, bound.into()));
         }
+    }
+
+    /// Rows below this have expired, and no restart can bring them back to life.
+    pub fn expired_below(&self) -> Option<&[u8]> {
+        self.expiry.settled.as_deref()
     }
 
     /// Nothing will step back before `epoch`, so rows that had expired by then can go without a trace in the journal.
@@ -157,5 +332,36 @@ impl Table {
         }
         self.expiry.credit = self.expiry.credit.min(0);
         self.expiry.size = self.size();
+        self.expiry.settled = self.expiry.settled.take().max(Some(bound));
+    }
+}
+
+/// Makes the cache agree with runs that have gained this shard. What was written lately is likely to be read soon, so
+/// a map's entries are all cached. An index's rows can be only if the older ones are.
+fn update_cache(disk: &Disk, table: TableName, vnode: Vnode, shard: &Shard) {
+    for key in shard.tombstones() {
+        disk.invalidate(table, Key::new(vnode, key));
+    }
+    let entries: Vec<_> = shard.entries.iter().map(|(key, value)| (Key::new(vnode, key), value)).collect();
+    for entries in entries.chunks(PREFETCH_KEYS) {
+        disk.prefetch_cached(table, entries.iter().map(|(key, _)| *key));
+        for &(key, value) in entries {
+            if table.kind() == Kind::Map {
+                disk.remember(table, key, Stored::Small(value));
+                continue;
+            }
+            // An empty value stands for a tree.
+            let rows = match disk.cached(table, key).map(|cached| cached.get()) {
+                None => continue,
+                Some(Stored::Absent) if !value.is_empty() => Some(value.to_vec()),
+                Some(Stored::Small(older)) if !value.is_empty() => Some(Run(older).sum(Run(value))),
+                Some(_) => None,
+            };
+            match rows.filter(|rows| rows.len() <= SMALL_BYTES_MAX) {
+                Some(rows) if rows.is_empty() => _ = disk.remember(table, key, Stored::Absent),
+                Some(rows) => _ = disk.remember(table, key, Stored::Small(&rows)),
+                None => disk.invalidate(table, key),
+            }
+        }
     }
 }

@@ -2,7 +2,7 @@
 //!
 //! A leaf is filed under a bound that is at most its first row and above all rows of the leaves before it. None is empty.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, btree_map};
 use std::ops::Bound::{self, Excluded, Included, Unbounded};
 
 use crate::order::{Sorted, SortedBuf, compare};
@@ -79,6 +79,11 @@ impl Tree {
         from: Bound<&[u8]>,
         to: Bound<&[u8]>,
     ) -> impl DoubleEndedIterator<Item = Run<'a>> + Clone + use<'a> {
+        self.leaves(from, to).map(|(_, leaf)| Run(leaf))
+    }
+
+    /// As [`Tree::runs`], in a type that has a name.
+    pub fn leaves(&self, from: Bound<&[u8]>, to: Bound<&[u8]>) -> btree_map::Range<'_, SortedBuf, Vec<u8>> {
         let mut first = Sorted::new(&[]);
         if let Included(from) | Excluded(from) = from.map(Sorted::new)
             && let Some((bound, _)) = self.leaves.range::<Sorted, _>((Unbounded, Included(from))).next_back()
@@ -89,7 +94,7 @@ impl Tree {
             Included(to) | Excluded(to) if to < first => Excluded(first),
             to => to,
         };
-        self.leaves.range::<Sorted, _>((Included(first), to)).map(|(_, leaf)| Run(leaf))
+        self.leaves.range::<Sorted, _>((Included(first), to))
     }
 
     pub fn remove_below(&mut self, bound: &[u8]) {

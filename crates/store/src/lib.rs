@@ -1,7 +1,7 @@
 //! The cluster's only durable state: a directory or an S3 bucket.
 //!
 //! - Every stored byte is inside a [`Block`], whose checksum also covers where it belongs. Damage is an error that
-//!   names the object, never data.
+//!   names the object, never data. Only sorted runs are stored plain, since they have checksums of their own.
 //! - A request that fails or dawdles is repeated until it succeeds, so the only errors are those that waiting can't
 //!   cure. Drop the future to give up, and ask [`Store::trouble`] why it takes so long.
 //! - A write that was given up may still land, at any later time.

@@ -47,6 +47,16 @@ impl Object {
         self.payload.extend_from_slice(&block.place(&self.key.to_string(), extent.offset));
         extent
     }
+
+    /// Adds bytes as they are, for a writer that has checksums of its own. Any range of them can be read with
+    /// [`Store::read_plain`].
+    pub fn push_plain(&mut self, bytes: &[u8]) -> Extent {
+        let len = u32::try_from(bytes.len()).expect("an extent is under 4 GiB");
+        let extent = Extent { object: self.key, offset: self.size, len };
+        self.size += u64::from(len);
+        self.payload.extend_from_slice(bytes);
+        extent
+    }
 }
 
 /// One ranged read, and the positions of the extents that it serves.
@@ -108,6 +118,20 @@ impl Store {
 
     /// As [`Store::read`], with a call for each reply: a large read is slow without being stuck.
     pub async fn read_noting(&self, extents: &[Extent], note_reply: impl Fn()) -> Result<Vec<Bytes>, StoreError> {
+        self.read_with(extents, note_reply, Block::unpack).await
+    }
+
+    /// These ranges as they are stored, unchecked. One that passes its object's end is cut short.
+    pub async fn read_plain(&self, extents: &[Extent]) -> Result<Vec<Bytes>, StoreError> {
+        self.read_with(extents, || (), |stored, _, _| Ok(stored.clone())).await
+    }
+
+    async fn read_with(
+        &self,
+        extents: &[Extent],
+        note_reply: impl Fn(),
+        unpack: fn(&Bytes, &str, u64) -> Result<Bytes, &'static str>,
+    ) -> Result<Vec<Bytes>, StoreError> {
         let mut blocks = vec![Bytes::new(); extents.len()];
         let mut replies = stream::iter(coalesce(extents))
             .map(|request| async move {
@@ -125,7 +149,7 @@ impl Store {
                 let start = (extents[i].offset - request.range.start) as usize;
                 let stored = bytes.slice(start.min(bytes.len())..(start + extents[i].len as usize).min(bytes.len()));
                 let stored = if is_sparse { Bytes::copy_from_slice(&stored) } else { stored };
-                blocks[i] = Block::unpack(&stored, &path, extents[i].offset)
+                blocks[i] = unpack(&stored, &path, extents[i].offset)
                     .map_err(|reason| StoreError::Damaged { path: path.clone(), reason })?;
             }
             // Lets heartbeats through while a large read is unpacked.

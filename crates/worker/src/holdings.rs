@@ -9,7 +9,7 @@ use freshet_protocol::control::{Assignment, Saved};
 use freshet_protocol::index::Chain;
 use freshet_protocol::{Epoch, Extent, Vnode};
 
-use crate::checkpoint::Part;
+use crate::checkpoint::{Adoption, Part};
 
 struct Held {
     chain: Chain,
@@ -32,6 +32,12 @@ pub struct Holdings {
     uncommitted: Option<Part>,
     /// Of our newest part in the log.
     pub changed_bytes: u64,
+    /// What that part refers to in the store.
+    pub stored_bytes: u64,
+    /// Of that part, until the engine is given it.
+    pub adoption: Option<Adoption>,
+    /// It changes whenever [`Holdings::runs`] may have.
+    pub version: u64,
 }
 
 impl Holdings {
@@ -45,8 +51,13 @@ impl Holdings {
 
     /// The log has named this part. Gives its epoch, unless that is old news.
     pub fn commit(&mut self, index: Extent) -> Option<Epoch> {
-        let Part { saved, chains, changed_bytes } = self.uncommitted.take_if(|part| part.saved.index == index)?;
+        let Part { saved, chains, changed_bytes, adoption } =
+            self.uncommitted.take_if(|part| part.saved.index == index)?;
         self.changed_bytes = changed_bytes;
+        let extents = chains.values().flat_map(|chain| chain.links.iter().chain(&chain.runs));
+        self.stored_bytes = extents.map(|extent| u64::from(extent.len)).sum();
+        assert!(self.adoption.replace(adoption).is_none(), "runs are adopted before the next save");
+        self.version += 1;
         self.held
             .extend(chains.into_iter().map(|(vnode, chain)| (vnode, Held { chain, at: saved.epoch, owned: true })));
         Some(saved.epoch)
@@ -58,6 +69,7 @@ impl Holdings {
             self.commit(part);
         }
         self.uncommitted = None;
+        self.version += 1;
         let owns = |vnode: Vnode| vnode == Vnode::SHARED || assignment.owners[vnode.index()] == assignment.me;
         // An owned vnode has run on from its chain, and the engine can step back only to the checkpoint.
         self.held.retain(|&vnode, held| !held.owned || owns(vnode) && held.at == assignment.checkpoint.epoch);
@@ -71,7 +83,7 @@ impl Holdings {
 
     /// Forgets everything. The engine's next restart keeps nothing.
     pub fn clear(&mut self) {
-        *self = Holdings::default();
+        *self = Holdings { version: self.version + 1, ..Holdings::default() };
     }
 
     pub fn owns(&self, vnode: Vnode) -> bool {
@@ -89,13 +101,20 @@ impl Holdings {
 
     pub fn loaded(&mut self, lack: Lack, checkpoint: Epoch) {
         let owned = self.owns(lack.vnode);
+        self.version += 1;
         self.held.insert(lack.vnode, Held { chain: lack.chain, at: checkpoint, owned });
     }
 
     /// Forgets the guests that are not wanted, and gives them.
     pub fn dismiss_guests(&mut self, wanted: &BTreeSet<Vnode>) -> Vec<Vnode> {
+        self.version += 1;
         let unwanted = |vnode: &Vnode, held: &mut Held| !held.owned && !wanted.contains(vnode);
         self.held.extract_if(.., unwanted).map(|(vnode, _)| vnode).collect()
+    }
+
+    /// Where the sorted runs of all held vnodes are.
+    pub fn runs(&self) -> impl Iterator<Item = Extent> {
+        self.held.values().flat_map(|held| &held.chain.runs).copied()
     }
 
     pub fn owned_chains(&self) -> BTreeMap<Vnode, Chain> {

@@ -1,19 +1,20 @@
 //! Chooses the engine's next job, and acts on its outcome.
 //!
-//! In order of urgency: chores, which are short or must come first; changes that a gateway waits for; a checkpoint,
+//! In order of urgency: adopting sorted runs, and chores, which are short or must come first; changes that a gateway waits for; a checkpoint,
 //! which a move or a later recovery waits for; epochs; and only then snapshots and guests, which get a turn at least
 //! once an epoch so that a saturated worker still serves them.
 
 use freshet_protocol::control::{Fault, Report};
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step};
 use freshet_protocol::results::{Answer, Query, Reply};
+use freshet_protocol::runs::RunJob;
 use freshet_protocol::trace::{Activity, Hotspot, VnodeLoad};
 use freshet_protocol::{Epoch, Generation, Level, Message, Peer, ViewId, Vnode};
 use futures::FutureExt;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::checkpoint::{Captured, Save};
+use crate::checkpoint::{Captured, Destination, Save};
 use crate::member::{Io, Member, Phase};
 use crate::node::Worker;
 use crate::pipeline::Runnable;
@@ -38,6 +39,8 @@ pub(crate) enum Outcome {
     Loads(Vec<VnodeLoad>),
     Ran(Epoch, Level, Result<Step, Halt>),
     Captured(Captured),
+    /// With the merges that are due.
+    Adopted(Vec<RunJob>),
     Answered(Vec<(Peer, Epoch, Answer)>),
 }
 
@@ -47,7 +50,7 @@ pub(crate) struct Finished {
     hotspot: Option<Hotspot>,
 }
 
-type Task = Box<dyn FnOnce(&mut dyn Engine) -> Outcome + Send>;
+pub(crate) type Task = Box<dyn FnOnce(&mut dyn Engine) -> Outcome + Send>;
 
 fn task(task: impl FnOnce(&mut dyn Engine) -> Outcome + Send + 'static) -> Option<Task> {
     Some(Box::new(task))
@@ -55,7 +58,8 @@ fn task(task: impl FnOnce(&mut dyn Engine) -> Outcome + Send + 'static) -> Optio
 
 impl Worker {
     pub(crate) fn start_job(&mut self) {
-        let task = (self.chore())
+        let task = (self.adopt())
+            .or_else(|| self.chore())
             .or_else(|| self.answer(true))
             .or_else(|| self.save())
             .or_else(|| self.compute_level())
@@ -73,7 +77,7 @@ impl Worker {
     pub(crate) fn finished(&mut self, generation: Generation, Finished { outcome, hotspot }: Finished) {
         let activity = match &outcome {
             Outcome::Ran(epoch, level, _) => Activity::Stage(*epoch, *level, hotspot),
-            Outcome::Captured(_) => Activity::Checkpoint,
+            Outcome::Captured(_) | Outcome::Adopted(_) => Activity::Checkpoint,
             Outcome::Answered(_) => Activity::Answer,
             Outcome::Done(_) => Activity::Load,
             Outcome::Metered(_) | Outcome::Loads(_) => Activity::Housekeeping,
@@ -154,6 +158,8 @@ impl Worker {
             upto: member.save_ordered,
             late_rows: member.pipeline.late_rows(member.save_ordered),
             chain_links_max: order.compact.then_some(links_max),
+            merged: member.merging.as_ref().map(|merging| merging.changes.clone()).unwrap_or_default(),
+            merging_since: member.merging.as_ref().map(|merging| merging.since),
             chains: self.holdings.owned_chains(),
             changed_bytes: self.holdings.changed_bytes,
         };
@@ -201,6 +207,7 @@ impl Worker {
                     self.network.send(&peer, Message::Answer(answer));
                 }
             }
+            (Outcome::Adopted(merges), _) => self.start_merges(generation, merges),
             (Outcome::Metered(meter), _) => self.note(meter),
             (Outcome::Loads(loads), _) => self.reports.push(Report::Loads(generation, loads)),
             (Outcome::Done(Err(Halt::Malformed(what))) | Outcome::Ran(.., Err(Halt::Malformed(what))), _) => {
@@ -210,7 +217,8 @@ impl Worker {
             (Outcome::Ran(.., Err(Halt::Broken(failures))), Some(member)) => member.fail(Fault::Broken(failures)),
             (Outcome::Captured(captured), Some(member)) if captured.epoch() == member.save_ordered => {
                 member.uploading = Some((Instant::now(), captured.allowance()));
-                member.io.push(captured.upload(self.store.clone()).map(Io::Uploaded).boxed());
+                let destination = Destination::new(self.store.clone(), &self.config);
+                member.io.push(captured.upload(destination).map(Io::Uploaded).boxed());
             }
             (Outcome::Ran(epoch, level, Ok(Step::Send(payloads))), Some(member)) => {
                 member.exchange.send(epoch, level.next(), payloads);
@@ -241,13 +249,14 @@ impl Worker {
     }
 
     /// The engine may have applied half of something, so nothing in it can be trusted.
-    fn discard_state(&mut self, what: String) {
+    pub(crate) fn discard_state(&mut self, what: String) {
         self.complain(&format!("stored or received data makes no sense: {what}"));
         self.holdings.clear();
         self.chores = [Chore::empty_engine()].into();
         (self.loader, self.hosting) = (None, None);
         if let Some(member) = &mut self.member {
             member.io.clear();
+            member.merging = None;
             member.phase = Phase::Starting;
             member.fail(Fault::Malformed(what));
         }

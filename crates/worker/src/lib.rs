@@ -7,6 +7,7 @@
 //! [`Compute`] one job at a time. What to do next is decided by `pipeline` (epochs), `holdings` (state), `peers`
 //! (links) and `questions` (results), none of which does any I/O.
 
+mod cache;
 mod checkpoint;
 mod compute;
 mod courier;
@@ -19,12 +20,16 @@ mod orders;
 mod peers;
 mod pipeline;
 mod questions;
+mod spilling;
 mod thread;
 mod timeline;
 mod vitals;
 
+use std::sync::Arc;
+
 use freshet_protocol::{Address, DEFAULT_POOL, Name};
 
+pub use cache::DiskCache;
 pub use compute::{Compute, Job};
 pub use node::run;
 pub use thread::ComputeThread;
@@ -42,6 +47,9 @@ pub struct Config {
     /// A vnode is saved whole once its chain has about this many links. Longer chains write less, and take more
     /// requests to load.
     pub chain_links_max: usize,
+    /// The local disk, through which the engine reads its sorted runs. Without one, as in the simulator, the worker
+    /// starts no threads, and runs flushes and merges in its own task.
+    pub cache: Option<Arc<DiskCache>>,
 }
 
 impl Config {
@@ -54,6 +62,7 @@ impl Config {
             memory_budget,
             exchange: Default::default(),
             chain_links_max: 96,
+            cache: None,
         }
     }
 }

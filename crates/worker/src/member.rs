@@ -8,6 +8,7 @@ use bytes::Bytes;
 use freshet_exchange::{Budget, Exchange, Route};
 use freshet_protocol::control::{Assignment, Fault, SaveOrder};
 use freshet_protocol::peer::Envelope;
+use freshet_protocol::runs::RunError;
 use freshet_protocol::{CatalogRef, Epoch};
 use freshet_store::{Store, StoreError};
 use futures::FutureExt;
@@ -19,6 +20,7 @@ use tracing::Instrument;
 use crate::checkpoint::Part;
 use crate::peers::Peers;
 use crate::pipeline::{Fetch, Fetched, Pipeline};
+use crate::spilling::Merging;
 
 /// How often a damaged or missing object is tried again, in case it was misread or has been restored.
 pub const DAMAGE_RETRY: Duration = Duration::from_millis(250);
@@ -27,7 +29,8 @@ pub const DAMAGE_RETRY: Duration = Duration::from_millis(250);
 pub enum Io {
     Fetched(Epoch, Fetched),
     Unreadable(Fetch, StoreError),
-    Uploaded(Part),
+    Uploaded(Result<Part, RunError>),
+    Merged(Result<(), RunError>),
 }
 
 pub enum Phase {
@@ -59,6 +62,7 @@ pub struct Member {
     pub save_ordered: Epoch,
     /// That save, until it begins, and when our turn for it comes.
     pub save_pending: Option<(SaveOrder, Instant)>,
+    pub merging: Option<Merging>,
     pub fault: Option<Fault>,
 }
 
@@ -86,6 +90,7 @@ impl Member {
             readable: checkpoint,
             save_ordered: checkpoint,
             save_pending: None,
+            merging: None,
             fault: None,
             assignment,
         };

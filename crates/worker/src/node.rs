@@ -10,6 +10,7 @@ use freshet_net::{Event, LeaderLink, LinkEvent, Network};
 use freshet_protocol::control::{Echo, Hosting, Identity, Progress, Report, Round, Vitals};
 use freshet_protocol::peer::Envelope;
 use freshet_protocol::results::{Answer, Reply};
+use freshet_protocol::runs::RunError;
 use freshet_protocol::trace::Activity;
 use freshet_protocol::{Epoch, Generation, Message, Peer};
 use freshet_store::{Store, StoreError};
@@ -24,6 +25,7 @@ use crate::jobs::{Chore, Finished};
 use crate::loader::Loader;
 use crate::member::{DAMAGE_RETRY, Io, Member};
 use crate::questions::Questions;
+use crate::spilling::CacheOrders;
 use crate::timeline::Timeline;
 use crate::vitals::{Pulse, TICK};
 use crate::{Compute, Config};
@@ -58,6 +60,7 @@ pub(crate) struct Worker {
     pub member: Option<Member>,
     pub early: VecDeque<Envelope>,
     pub holdings: Holdings,
+    pub cache_orders: CacheOrders,
     /// For the owned vnodes while the generation is loading, and for guests afterwards.
     pub loader: Option<Loader>,
     pub no_loading_until: Instant,
@@ -164,6 +167,9 @@ fn poll_store(
     if let Some(Poll::Ready(Some(io))) = member.as_mut().map(|member| member.io.poll_next_unpin(cx)) {
         return Poll::Ready(Wake::Io(io));
     }
+    if let Some(Poll::Ready(end)) = member.as_mut().and_then(|member| Some(member.merging.as_mut()?.poll_end(cx))) {
+        return Poll::Ready(Wake::Io(Io::Merged(end)));
+    }
     loader.as_mut().map_or(Poll::Pending, |loader| loader.poll_progress(cx, holdings).map(Wake::Loaded))
 }
 
@@ -188,6 +194,7 @@ impl Worker {
             member: None,
             early: VecDeque::new(),
             holdings: Holdings::default(),
+            cache_orders: CacheOrders::default(),
             loader: None,
             no_loading_until: now,
             to_host: None,
@@ -253,11 +260,13 @@ impl Worker {
                     Io::Fetched(epoch, fetched) => {
                         self.timeline.note(Activity::Read(epoch), member.fetched(epoch, fetched))
                     }
-                    Io::Uploaded(part) if part.saved.epoch == member.save_ordered => {
+                    Io::Uploaded(Ok(part)) if part.saved.epoch == member.save_ordered => {
                         member.uploading = None;
                         self.holdings.uploaded(part);
                     }
-                    Io::Uploaded(_) => {}
+                    Io::Uploaded(Ok(_)) | Io::Merged(Ok(())) => {}
+                    Io::Uploaded(Err(RunError(reason))) => self.discard_state(reason),
+                    Io::Merged(Err(error)) => return self.merges_failed(error),
                     Io::Unreadable(fetch, error) => {
                         member.fetch(&self.store, fetch, DAMAGE_RETRY);
                         self.complain(&error);
@@ -313,6 +322,7 @@ impl Worker {
             self.loads_taken = now;
             self.chores.push_back(Chore::Loads);
         }
+        self.note_cache();
         let stuck = self.member.as_ref().and_then(|member| member.stuck_since(&self.store));
         let waiting = stuck.map_or(self.store_served, |stuck| stuck.min(self.store_served));
         Vitals {

@@ -97,8 +97,8 @@ impl Worker {
         if has_caught_up && self.loader.take_if(|loader| loader.is_done()).is_some() {
             match (self.hosting.take(), &mut self.member) {
                 (Some(round), member) => {
-                    self.progress.hosted = Some(round);
                     self.vitals.problem.take_if(|_| member.is_none());
+                    self.guests_loaded(round);
                 }
                 (None, Some(member)) => {
                     tracing::info!(took = ?member.began.elapsed(), "stepped back and loaded");
@@ -107,6 +107,7 @@ impl Worker {
                 (None, None) => unreachable!("only a member loads vnodes of its own"),
             }
         }
+        self.direct_cache();
         if self.loader.is_some() || Instant::now() < self.no_loading_until {
             return;
         }

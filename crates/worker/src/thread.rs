@@ -11,7 +11,7 @@ use freshet_protocol::engine::Engine;
 use freshet_protocol::status::Usage;
 use freshet_store::Store;
 
-use crate::{Compute, Job};
+use crate::{Compute, DiskCache, Job};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
 /// Operators recurse over expressions, whose depth the binder limits.
@@ -21,6 +21,8 @@ const STACK_BYTES: usize = 64 * 1024 * 1024;
 struct Tally {
     wall: Duration,
     cpu: Duration,
+    /// For reads of sorted runs.
+    waited: Duration,
     /// When the running job began, or was last tallied.
     running: Option<Instant>,
     busy: Duration,
@@ -36,6 +38,8 @@ pub struct ComputeThread {
     stretch: f32,
     /// Of the whole process, at `since`.
     process_cpu: Duration,
+    /// Waiting for its reads is no sign of a slow processor, and would hit the heirs of a lost worker first.
+    cache: Option<Arc<DiskCache>>,
 }
 
 /// A fixed amount of work. Jobs vary too much to compare two workers by, and a hot vnode must not look like slowness.
@@ -46,7 +50,8 @@ fn probe() -> Duration {
 }
 
 impl ComputeThread {
-    pub fn spawn(mut engine: impl Engine + 'static) -> std::io::Result<ComputeThread> {
+    /// `cache` is the one through which the engine reads its sorted runs.
+    pub fn spawn(mut engine: impl Engine + 'static, cache: Option<Arc<DiskCache>>) -> std::io::Result<ComputeThread> {
         let (jobs, queue) = sync_channel::<Job>(1);
         let shared = Arc::new(Mutex::new(Tally::default()));
         let tally = Arc::clone(&shared);
@@ -74,7 +79,7 @@ impl ComputeThread {
                 tally.cpu += thread_cpu_time() - cpu;
             }
         })?;
-        Ok(ComputeThread { jobs, tally, since: Instant::now(), stretch: 1.0, process_cpu: process_cpu_time() })
+        Ok(ComputeThread { jobs, tally, since: Instant::now(), stretch: 1.0, process_cpu: process_cpu_time(), cache })
     }
 }
 
@@ -88,11 +93,12 @@ impl Compute for ComputeThread {
         let mut tally = self.tally.lock().expect("tallying can't panic");
         let running = tally.running.as_mut().map(|since| now - std::mem::replace(since, now));
         let busy = std::mem::take(&mut tally.busy) + running.unwrap_or_default();
+        tally.waited += self.cache.as_ref().map(|cache| cache.take_waited()).unwrap_or_default();
         let (wall, cpu) = (std::mem::take(&mut tally.wall), std::mem::take(&mut tally.cpu));
         let before = std::mem::replace(&mut self.process_cpu, process_cpu_time());
         if !cpu.is_zero() {
-            self.stretch = wall.div_duration_f32(cpu);
-        } else if let Some(running) = running {
+            self.stretch = wall.saturating_sub(std::mem::take(&mut tally.waited)).max(cpu).div_duration_f32(cpu);
+        } else if let Some(running) = running.filter(|_| tally.waited.is_zero()) {
             // No job has ended. This one is long, or its thread is stuck while the heartbeats go on.
             self.stretch = running.div_duration_f32((self.process_cpu - before).max(running / 100)).max(1.0);
         }

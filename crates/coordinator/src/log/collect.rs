@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_protocol::index::Index;
-use freshet_protocol::{Extent, Kind, ObjectKey, TableId, Timestamp};
+use freshet_protocol::{Epoch, Extent, Kind, ObjectKey, TableId, Timestamp};
 use freshet_store::StoreError;
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -24,6 +24,14 @@ pub struct Collector {
     garbage: Vec<ObjectKey>,
 }
 
+/// What a ledger keeps alive.
+struct Live {
+    /// Those that it refers to.
+    objects: BTreeSet<ObjectKey>,
+    /// The earliest [`Index::merging_since`] of its checkpoints.
+    merging_since: Option<Epoch>,
+}
+
 impl Collector {
     pub fn new(log: Log, orphan_epochs: u64) -> Collector {
         Collector { log, orphan_epochs, pages: BTreeMap::new(), garbage: Vec::new() }
@@ -33,10 +41,10 @@ impl Collector {
     pub async fn collect(&mut self, ledger: &Ledger) -> Result<(), StoreError> {
         let store = self.log.store.clone();
         self.delete_garbage().await;
-        let live = self.live(ledger).await?;
+        let Live { objects: live, merging_since } = self.survey(ledger).await?;
         for kind in Kind::ALL {
             let can_still_be_named = |key: &ObjectKey| match kind {
-                Kind::State => key.born > ledger.oldest_checkpoint(),
+                Kind::State => key.born > ledger.oldest_checkpoint() || merging_since.is_some_and(|it| key.born >= it),
                 _ => key.born.0 + self.orphan_epochs >= ledger.sealed().epoch.0,
             };
             let found = store.list_objects(kind).await;
@@ -58,12 +66,18 @@ impl Collector {
 
     /// Every object that the ledger refers to, directly or not. A backup copies exactly these.
     pub async fn live(&mut self, ledger: &Ledger) -> Result<BTreeSet<ObjectKey>, StoreError> {
+        Ok(self.survey(ledger).await?.objects)
+    }
+
+    async fn survey(&mut self, ledger: &Ledger) -> Result<Live, StoreError> {
         let store = &self.log.store;
         let parts: Vec<Extent> =
             ledger.pools().flat_map(|pool| &pool.checkpoint.parts).map(|(_, index)| *index).collect();
         let mut live: BTreeSet<ObjectKey> = parts.iter().map(|index| index.object).collect();
         let mut indexes = stream::iter(parts).map(|index| store.read_value::<Index>(index)).buffered(READS_MAX);
+        let mut merging_since = None;
         while let Some(index) = indexes.try_next().await? {
+            merging_since = merging_since.into_iter().chain(index.merging_since).min();
             live.extend(index.objects());
         }
 
@@ -85,7 +99,7 @@ impl Collector {
             live.extend(segments.iter().filter(|(_, table, time)| ledger.retains(*table, *time)).map(|(key, ..)| key));
             self.pages.insert(page.extent, segments);
         }
-        Ok(live)
+        Ok(Live { objects: live, merging_since })
     }
 }
 

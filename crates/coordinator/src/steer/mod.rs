@@ -38,6 +38,8 @@ use traffic::Traffic;
 
 /// Without input a checkpoint only shortens the replay of empty epochs.
 const IDLE_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
+/// A member that is short of memory gets checkpoints this often, since they shorten its journals and flush its tables.
+const PRESSED_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(250);
 /// Between two members' uploads of a checkpoint that nothing waits for.
 const UPLOAD_SPACING: Duration = Duration::from_millis(5);
 /// A move begins once no worker has come or gone for this long, so that many become one.
@@ -230,7 +232,10 @@ impl Steering {
         // A checkpoint is a write for each member, so a large cluster takes up to twice as long between two.
         let (uploads, usual) = (UPLOAD_SPACING * ledger.members.workers.len() as u32, self.config.checkpoint_interval);
         let interval = if has_input { (uploads * 3 / 2).clamp(usual, usual * 2) } else { IDLE_CHECKPOINT_INTERVAL };
-        let due = now - self.last_save >= interval || self.is_handing_over();
+        let mut members = ledger.members.workers.iter().filter_map(|worker| self.roster.process(worker));
+        let is_wanted = now - self.last_save >= PRESSED_CHECKPOINT_INTERVAL.max(uploads)
+            && members.any(|known| known.vitals.wants_checkpoint);
+        let due = now - self.last_save >= interval || is_wanted || self.is_handing_over();
         if due && self.saving.is_none() && self.dispatched > ledger.checkpoint.epoch {
             let save = SaveOrder {
                 epoch: self.dispatched,

@@ -20,6 +20,8 @@ use crate::bag::Change;
 
 /// The interface promises 60 s. The rest is for a subscriber who reconnects just in time.
 const AGE_MAX: Duration = Duration::from_secs(65);
+/// However short memory is, changes stay this long, so that a gateway that is a little behind needs no snapshot.
+const AGE_MIN: Duration = Duration::from_secs(3);
 /// For one view, over all workers. Past it the oldest epochs go early, though none that is not yet in a checkpoint.
 const VIEW_BYTES_MAX: usize = 64 << 20;
 /// The least share of that for one worker, since a view's changes may all be in a few vnodes.
@@ -38,6 +40,8 @@ pub struct History {
     /// How many bytes of the logs are of each vnode.
     sizes: Vec<usize>,
     view_budget: usize,
+    /// For all views together. Past it the views with the most lose their oldest epochs, down to [`AGE_MIN`].
+    pub bytes_max: Option<usize>,
 }
 
 #[derive(Default)]
@@ -125,8 +129,11 @@ impl History {
         {
             self.floor = self.floor.max(epoch);
         }
+        let fair_share = self.fair_share();
+        let aged = self.times.iter().take_while(|(_, time)| now.since(*time) > AGE_MIN).last().map(|(epoch, _)| *epoch);
         self.views.retain(|_, log| {
-            let spare = |epoch, bytes| epoch <= self.floor || (epoch <= before && bytes > self.view_budget);
+            let is_over = |epoch, bytes| bytes > self.view_budget || (bytes > fair_share && Some(epoch) <= aged);
+            let spare = |epoch, bytes| epoch <= self.floor || (epoch <= before && is_over(epoch, bytes));
             while let Some((epoch, run)) = log.epochs.pop_front_if(|(epoch, _)| spare(*epoch, log.bytes)) {
                 entries(&run)
                     .for_each(|(vnode, change)| self.sizes[vnode.index()] -= size_of::<Vnode>() + change.len());
@@ -134,6 +141,21 @@ impl History {
             }
             !log.epochs.is_empty() || log.floor > self.floor
         });
+    }
+
+    /// The most that each view may keep for all to fit [`History::bytes_max`].
+    fn fair_share(&self) -> usize {
+        let sizes = self.views.values().map(|log| log.bytes);
+        let Some(mut left) = self.bytes_max.filter(|most| sizes.clone().sum::<usize>() > *most) else {
+            return usize::MAX;
+        };
+        let mut sizes: Vec<usize> = sizes.collect();
+        sizes.sort_unstable_by_key(|size| std::cmp::Reverse(*size));
+        while let Some(&smallest) = sizes.last().filter(|smallest| **smallest * sizes.len() <= left) {
+            left -= smallest;
+            sizes.pop();
+        }
+        left / sizes.len().max(1)
     }
 
     pub fn size(&self, vnode: Vnode) -> u64 {

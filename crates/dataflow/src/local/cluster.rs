@@ -1,12 +1,15 @@
 //! What the workers and the store do: run levels, keep checkpoints, and start generations.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Step};
 use freshet_protocol::results::Failure;
+use freshet_protocol::runs::{RunChange, RunJob};
 use freshet_protocol::work::{BuildStep, Input, Work};
-use freshet_protocol::{CatalogVersion, Epoch, Level, Owners, Rank, VNODES, Vnode};
+use freshet_protocol::{CatalogVersion, Epoch, Extent, Level, Owners, Rank, VNODES, Vnode};
+use freshet_state::MemoryStore;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
@@ -33,6 +36,12 @@ pub struct Cluster {
     catalog: CatalogVersion,
     budget: u64,
     rng: SmallRng,
+    /// Where the engines keep all their state, if they spill.
+    pub store: Option<MemoryStore>,
+    /// Where the checkpoint's sorted runs are.
+    runs: Vec<Extent>,
+    /// For each rank, the merges that have ended and are in no checkpoint yet.
+    merged: BTreeMap<usize, Vec<RunChange>>,
 }
 
 struct Open {
@@ -46,11 +55,26 @@ struct Open {
 type Member = (Dataflow, Vec<Vnode>);
 
 impl Cluster {
-    pub fn new(members: usize, budget: u64, rng: SmallRng, log: &Log) -> Self {
+    pub fn new(members: usize, budget: u64, store: Option<MemoryStore>, rng: SmallRng, log: &Log) -> Self {
         let (engines, guests, stopped, spares, sections, open) = Default::default();
-        let (owners, checkpoint, begun, catalog) = Default::default();
-        let mut cluster =
-            Self { engines, guests, stopped, spares, owners, checkpoint, sections, begun, open, catalog, budget, rng };
+        let (owners, checkpoint, begun, catalog, runs, merged) = Default::default();
+        let mut cluster = Self {
+            engines,
+            guests,
+            stopped,
+            spares,
+            owners,
+            checkpoint,
+            sections,
+            begun,
+            open,
+            catalog,
+            budget,
+            rng,
+            store,
+            runs,
+            merged,
+        };
         cluster.crash(log, members);
         cluster
     }
@@ -144,13 +168,29 @@ impl Cluster {
     pub fn checkpoint_at(&mut self, upto: Epoch) {
         let share = *[0.0, 0.0, 0.5, 1.0].choose(&mut self.rng).expect("there are some");
         let whole: Vec<_> = all_vnodes().filter(|_| self.rng.random_bool(share)).collect();
-        self.sections.retain(|vnode, _| whole.binary_search(vnode).is_err());
+        let saves = self.engines.iter_mut().map(|engine| engine.save_and_flush(self.checkpoint, upto, &whole, false));
+        let captures: Vec<_> = saves.collect();
+        let flushed: BTreeSet<Vnode> = captures.iter().flat_map(|capture| &capture.flushed).copied().collect();
+        self.sections.retain(|vnode, _| whole.binary_search(vnode).is_err() && !flushed.contains(vnode));
         let older: BTreeMap<_, _> = self.sections.iter().map(|(vnode, sections)| (*vnode, sections.len())).collect();
-        for engine in &mut self.engines {
-            for (vnode, section) in engine.save(self.checkpoint, upto, &whole) {
+        for (rank, (engine, capture)) in self.engines.iter_mut().zip(captures).enumerate() {
+            let mut run = |job: RunJob| job(self.store.as_mut().expect("it spills")).expect("no run is lost");
+            let mut changes = self.merged.remove(&rank).unwrap_or_default();
+            changes.extend(capture.jobs.into_iter().flat_map(&mut run));
+            let edits = changes.iter().map(|change| (change.vnode, change.section.clone()));
+            for (vnode, section) in capture.sections.into_iter().chain(edits) {
                 self.sections.entry(vnode).or_default().push(section);
             }
+            let removed: BTreeSet<&Extent> = changes.iter().flat_map(|change| &change.removed).collect();
+            self.runs.retain(|extent| !removed.contains(extent));
+            self.runs.extend(changes.iter().flat_map(|change| &change.added));
+            engine.adopt(upto, &changes);
             engine.forget(upto);
+            self.merged.insert(rank, engine.plan_merges().into_iter().flat_map(run).collect());
+        }
+        if let Some(store) = &self.store {
+            let merged = self.merged.values().flatten().flat_map(|change| &change.added);
+            store.collect_garbage(self.runs.iter().chain(merged));
         }
         self.checkpoint = upto;
         for (engine, guests) in self.engines.iter_mut().zip(&self.guests) {
@@ -211,7 +251,13 @@ impl Cluster {
         while members.len() < count {
             let threads = if self.rng.random_bool(0.1) { 2 } else { 1 };
             let spare = self.spares.pop_if(|_| self.rng.random_bool(0.7));
-            let mut engine = spare.unwrap_or_else(|| Dataflow::new(threads, self.budget));
+            let mut engine = spare.unwrap_or_else(|| {
+                let mut engine = Dataflow::new(threads, self.budget);
+                if let Some(store) = &self.store {
+                    engine.spill_beyond(0, Arc::new(store.clone()));
+                }
+                engine
+            });
             let (owners, stopped, built) = (vec![Rank(0); VNODES].into(), Vec::new(), self.catalog);
             engine
                 .restart(Layout { me: Rank(1), members: 1, owners, checkpoint: self.checkpoint, stopped, built }, &[]);
@@ -228,6 +274,7 @@ impl Cluster {
     fn start(&mut self, log: &Log, members: Vec<Member>, owners: Owners) {
         (self.owners, self.begun) = (owners, self.checkpoint);
         self.open.clear();
+        self.merged.clear();
         let (count, at) = (members.len(), self.checkpoint.0 as usize);
         let next = log.epochs.get(at + 1).unwrap_or(&log.epochs[at]);
         let mut missing = Vec::new();

@@ -21,6 +21,7 @@ use freshet_protocol::results::{Failure, Question, Reply, Source, ViewError};
 use freshet_protocol::work::Operation;
 use freshet_protocol::{Epoch, TableId, Timestamp, ViewId, Vnode};
 use freshet_rows::{Changes, Codec, array_of};
+use freshet_state::MemoryStore;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -53,9 +54,24 @@ impl Local {
 
     /// A view that takes a worker past `budget` bytes is stopped, as the coordinator would.
     pub fn with_budget(members: usize, seed: u64, budget: u64) -> Self {
+        Self::start(members, seed, budget, None)
+    }
+
+    /// A cluster whose workers have no memory for state. Every checkpoint flushes all of it to sorted runs, nothing is
+    /// cached, and [`Local::shake`] takes more checkpoints.
+    pub fn spilling(members: usize, seed: u64) -> Self {
+        Self::start(members, seed, u64::MAX, Some(MemoryStore::default()))
+    }
+
+    /// [`Local::spilling`] for an odd seed, and [`Local::new`] for an even one.
+    pub fn maybe_spilling(members: usize, seed: u64) -> Self {
+        if seed % 2 == 1 { Self::spilling(members, seed) } else { Self::new(members, seed) }
+    }
+
+    fn start(members: usize, seed: u64, budget: u64, store: Option<MemoryStore>) -> Self {
         let mut rng = SmallRng::seed_from_u64(seed);
         let log = Log::new(SmallRng::from_rng(&mut rng));
-        let cluster = Cluster::new(members, budget, SmallRng::from_rng(&mut rng), &log);
+        let cluster = Cluster::new(members, budget, store, SmallRng::from_rng(&mut rng), &log);
         Self { log, cluster, rng, seen: BTreeMap::new() }
     }
 
@@ -118,6 +134,7 @@ impl Local {
             0 | 1 => self.cluster.checkpoint(),
             2 => self.cluster.rebalance(log, members),
             3 => self.cluster.crash(log, members),
+            _ if self.cluster.store.is_some() => self.cluster.checkpoint(),
             _ => {}
         }
     }

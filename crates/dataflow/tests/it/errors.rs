@@ -11,7 +11,7 @@ use freshet_protocol::work::Operation;
 use crate::Sql;
 
 fn with_ratio(seed: u64) -> Local {
-    let mut local = Local::new(3, seed);
+    let mut local = Local::maybe_spilling(3, seed);
     local.define(
         "CREATE TABLE t (k INT PRIMARY KEY, v INT);
          CREATE MATERIALIZED VIEW ratio AS SELECT k, 12 / v AS r FROM t;
@@ -164,7 +164,7 @@ fn a_view_heals_when_the_bad_row_leaves_its_window() {
 #[test]
 fn a_replan_neither_loses_an_error_nor_keeps_one() {
     for seed in 0..10 {
-        let mut local = Local::new(2, seed);
+        let mut local = Local::maybe_spilling(2, seed);
         local.define(
             "CREATE TABLE f (k INT PRIMARY KEY, d INT, v INT, w INT); CREATE TABLE d (d INT PRIMARY KEY, x INT, y INT);
              CREATE MATERIALIZED VIEW v AS SELECT x, sum(12 / v)::int FROM f JOIN d USING (d) WHERE 6 / w > 0 AND y = 1 GROUP BY x",

@@ -179,7 +179,7 @@ impl History {
 
 fn run(seed: u64) {
     let mut history =
-        History { local: Local::new(3, seed), model: Model::default(), rng: SmallRng::seed_from_u64(!seed) };
+        History { local: Local::maybe_spilling(3, seed), model: Model::default(), rng: SmallRng::seed_from_u64(!seed) };
     history.local.define(TABLES);
     for round in 1..=50 {
         if history.rng.random_bool(if round < 10 { 0.6 } else { 0.15 }) {

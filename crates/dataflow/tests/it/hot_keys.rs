@@ -16,7 +16,7 @@ const EPOCH_ROWS: usize = 2500;
 #[test]
 fn a_fault_while_a_key_is_being_spread_changes_no_answer() {
     for seed in 0..6 {
-        let (mut local, mut rng) = (Local::new(3, seed), SmallRng::seed_from_u64(seed));
+        let (mut local, mut rng) = (Local::maybe_spilling(3, seed), SmallRng::seed_from_u64(seed));
         local.define(
             "CREATE TABLE facts (k INT, v INT); CREATE TABLE items (k INT PRIMARY KEY, g INT);
              CREATE MATERIALIZED VIEW sums AS

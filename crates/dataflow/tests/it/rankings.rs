@@ -80,7 +80,7 @@ fn write(local: &mut Local, rows: &mut Rows, rng: &mut SmallRng, len: usize) {
 #[test]
 fn rankings_stay_right_while_they_come_and_go_and_their_leaders_leave() {
     for seed in 0..3 {
-        let (mut local, mut rng) = (Local::new(3, seed), SmallRng::seed_from_u64(seed));
+        let (mut local, mut rng) = (Local::maybe_spilling(3, seed), SmallRng::seed_from_u64(seed));
         let (mut rows, mut views) = (Rows::new(), BTreeMap::<String, Ranking>::new());
         local.define(TABLE);
         for round in 0..24 {

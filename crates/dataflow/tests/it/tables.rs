@@ -6,7 +6,7 @@ use crate::Sql;
 #[test]
 fn the_last_write_to_a_key_wins() {
     for seed in 0..20 {
-        let mut local = Local::new(3, seed);
+        let mut local = Local::maybe_spilling(3, seed);
         local.define("CREATE TABLE t (k INT PRIMARY KEY, v INT)");
         local.insert("t", &[[1, 1], [2, 1], [1, 2], [3, 1], [1, 3]]);
         local.send("t", Operation::Delete, &[[2, 0], [3, 0], [4, 0]]);
@@ -19,7 +19,7 @@ fn the_last_write_to_a_key_wins() {
 #[test]
 fn updates_keep_columns_and_a_clear_takes_only_earlier_rows() {
     for seed in 0..20 {
-        let mut local = Local::new(3, seed);
+        let mut local = Local::maybe_spilling(3, seed);
         local.define("CREATE TABLE t (k INT PRIMARY KEY, a INT, b INT)");
         local.define("CREATE MATERIALIZED VIEW total AS SELECT count(*), sum(a + b) FROM t");
         local.insert("t", &[[1, 1, 1], [2, 2, 2], [3, 3, 3]]);

@@ -47,7 +47,7 @@ fn found(kind: &'static str, detail: String) -> Result<(), Stop> {
 
 pub(super) fn play(scenario: &Scenario, session: &mut Session, tally: &mut Tally) -> anyhow::Result<Option<Finding>> {
     let oracle = Oracle::new(session, &scenario.tables)?;
-    let local = Local::new(scenario.members, scenario.seed);
+    let local = Local::maybe_spilling(scenario.members, scenario.seed);
     let mut player = Player { scenario, local, oracle, watches: BTreeMap::new(), tally };
     match catch(|| player.run()) {
         Ok(Ok(())) => Ok(None),

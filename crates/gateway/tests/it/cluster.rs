@@ -43,7 +43,7 @@ impl Cluster {
         for name in ["w1", "w2"] {
             let (network, address) = listen().await;
             let config = freshet_worker::Config::new(name.into(), address, 1, MEMORY);
-            let compute = ComputeThread::spawn(Dataflow::new(1, MEMORY)).unwrap();
+            let compute = ComputeThread::spawn(Dataflow::new(1, MEMORY), None).unwrap();
             tokio::spawn(freshet_worker::run(config, cluster.store(), network, compute, pending()));
             cluster.add_gateway(|_| {}).await;
         }

@@ -96,7 +96,7 @@ impl Totals {
             return Ok(());
         }
         let mut rows = Unfinished::default();
-        groups.scan(lane).for_each(|(key, state)| rows.push(lane, key, Stored::read(state).shown, 1));
+        groups.for_each(lane, |key, state| rows.push(lane, key, Stored::read(state).shown, 1));
         // Their errors were reported when they arose.
         let results = Results::new(&self.schema, &rows, &self.put_off, |_, _, _| {});
         self.cutoffs.iter().zip(bounds).try_for_each(|(cutoff, bound)| cutoff.revise(&results, bound, out))

@@ -6,7 +6,7 @@ use freshet_state::{Bag, Index, Key};
 use crate::change::Change;
 use crate::counts;
 
-/// A bag is written without being read, so only a change with more copies than this is checked against the stored count.
+/// A side is mostly written without being read, so only a change with more copies than this is checked against the stored count.
 const UNCHECKED_COPIES_MAX: i64 = 1 << 16;
 
 /// A checked change may leave this many copies of a row. From there it takes 2^46 unchecked changes of that row to overflow.
@@ -30,7 +30,8 @@ impl Kept<'_> {
     /// Announces that these keys will be read.
     pub fn prepare<'k>(&mut self, keys: impl Iterator<Item = Key<'k>>) {
         if let Kept::Unordered(bag) = self {
-            keys.for_each(|key| bag.prepare(key.vnode()));
+            let keys: Vec<Key> = keys.inspect(|key| bag.prepare(key.vnode())).collect();
+            bag.prefetch_rows(&keys);
         }
     }
 
@@ -50,6 +51,18 @@ pub fn add_to_bag(bag: &mut Bag, change: &Change) {
         check_room(bag, change);
     }
     bag.add(change.key, change.row, change.count);
+}
+
+/// Adds a change to an index without reading its key, which may be on disk.
+#[inline]
+pub fn append_to_index(index: &mut Index, change: &Change) {
+    if change.count > UNCHECKED_COPIES_MAX {
+        let stored = index.rows(change.key).count(change.row);
+        if i128::from(stored) + i128::from(change.count) > STORED_COPIES_MAX {
+            counts::overflow();
+        }
+    }
+    index.append(change.key, change.row, change.count);
 }
 
 #[cold]

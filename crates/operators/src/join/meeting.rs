@@ -11,7 +11,7 @@ use freshet_rows::{BATCH_ROWS_MAX, Batch};
 use freshet_state::{Index, Key, PREFETCH_KEYS, Rows, Tables};
 
 use super::crossing::Move;
-use super::kept::{Kept, add_to_bag};
+use super::kept::{Kept, add_to_bag, append_to_index};
 use super::matcher::Matcher;
 use super::place::Place;
 use super::shape::Shape;
@@ -162,6 +162,11 @@ impl<'a> Meeting<'a> {
         for (changes, matched) in changes.chunks(PREFETCH_KEYS).zip(matched.chunks(PREFETCH_KEYS)) {
             keys.clear();
             keys.extend(changes.iter().map(|change| change.key));
+            if !watches_keys && !counts_matches {
+                index.prefetch_for_append(&keys);
+                changes.iter().for_each(|change| append_to_index(index, change));
+                continue;
+            }
             index.prefetch(&keys);
             for (&Change { key, row, count }, &matched) in changes.iter().zip(matched) {
                 let was_empty = watches_keys && index.rows(key).is_empty();

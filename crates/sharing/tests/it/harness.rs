@@ -10,7 +10,7 @@ pub struct Cluster(pub Local);
 
 impl Cluster {
     pub fn new(seed: u64, sql: &str) -> Self {
-        let mut cluster = Self(Local::new(3, seed));
+        let mut cluster = Self(Local::maybe_spilling(3, seed));
         cluster.define(sql);
         cluster.0.settle();
         cluster

@@ -41,7 +41,7 @@ impl From<freshet_scalar::Error> for Refusal {
 
 impl Cluster {
     pub fn new(seed: u64, queries: Vec<String>) -> Self {
-        Self { local: Local::new(3, seed), waiting: queries, standing: BTreeMap::new() }
+        Self { local: Local::maybe_spilling(3, seed), waiting: queries, standing: BTreeMap::new() }
     }
 
     fn define(&mut self, statements: &[Statement]) -> Result<(), Refusal> {

@@ -2,10 +2,14 @@
 //!
 //! A checkpoint costs in proportion to what changed, however large the state and however often one is taken. Chains
 //! are kept short by `merge`, which only copies stored bytes, and free of waste by `rewrite`, which needs the engine.
+//!
+//! An engine that is short of memory also flushes some vnodes to sorted `runs`. Those go into objects of their own,
+//! since they live much longer than links.
 
 pub mod link;
 mod merge;
 mod rewrite;
+mod runs;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -14,10 +18,12 @@ use bytes::Bytes;
 use freshet_protocol::control::Saved;
 use freshet_protocol::engine::Engine;
 use freshet_protocol::index::{Chain, Index};
+use freshet_protocol::runs::{RunChange, RunError, RunJob};
 use freshet_protocol::{Epoch, Kind, Vnode};
-use freshet_store::{Block, Store};
+use freshet_store::Block;
 
 use crate::node::breathe;
+pub use runs::Destination;
 
 type Chains = BTreeMap<Vnode, Chain>;
 
@@ -25,6 +31,7 @@ type Chains = BTreeMap<Vnode, Chain>;
 const UPLOAD_ALLOWANCE_MIN: Duration = Duration::from_secs(4);
 const UPLOAD_BYTES_PER_SECOND_MIN: f64 = 2e6;
 
+#[derive(Default)]
 pub struct Save {
     pub after: Epoch,
     pub upto: Epoch,
@@ -35,12 +42,19 @@ pub struct Save {
     pub changed_bytes: u64,
     /// `None` if chains are only to be added to.
     pub chain_links_max: Option<usize>,
+    /// The merges of sorted runs that have ended, and are in no checkpoint yet.
+    pub merged: Vec<RunChange>,
+    /// As [`Index::merging_since`].
+    pub merging_since: Option<Epoch>,
 }
 
 /// The engine's half of a save is done.
+#[derive(Default)]
 pub struct Captured {
     save: Save,
     sections: BTreeMap<Vnode, Bytes>,
+    flushes: Vec<RunJob>,
+    flush_bytes: u64,
 }
 
 /// Our part of a checkpoint that the log may or may not come to name.
@@ -50,6 +64,17 @@ pub struct Part {
     pub chains: Chains,
     /// The size of its sections, but for those that are rewrites.
     pub changed_bytes: u64,
+    pub adoption: Adoption,
+}
+
+/// What the engine must be told once the log has named a part.
+pub struct Adoption {
+    pub checkpoint: Epoch,
+    /// What its flushes and merges did to the sorted runs.
+    pub changes: Vec<RunChange>,
+    pub includes_merges: bool,
+    /// As [`freshet_protocol::control::SaveOrder::compact`].
+    pub may_compact: bool,
 }
 
 impl Save {
@@ -66,11 +91,17 @@ impl Save {
             whole.push(Vnode::SHARED);
         }
         whole.sort_unstable();
-        let sections = BTreeMap::from_iter(engine.save(self.after, self.upto, &whole));
+        let capture = engine.save_and_flush(self.after, self.upto, &whole, self.chain_links_max.is_none());
+        let sections = BTreeMap::from_iter(capture.sections);
+        whole.extend(capture.flushed);
+        whole.sort_unstable();
         let changes = sections.iter().filter(|(vnode, _)| whole.binary_search(vnode).is_err());
         self.changed_bytes = changes.map(|(_, section)| section.len() as u64).sum();
-        self.chains.extend(whole.into_iter().map(|vnode| (vnode, Chain::EMPTY)));
-        Captured { save: self, sections }
+        for vnode in whole {
+            let chain = self.chains.entry(vnode).or_insert(Chain::EMPTY);
+            *chain = Chain { runs: std::mem::take(&mut chain.runs), ..Chain::EMPTY };
+        }
+        Captured { save: self, sections, flushes: capture.jobs, flush_bytes: capture.job_bytes }
     }
 }
 
@@ -81,23 +112,31 @@ impl Captured {
 
     /// How long its upload may take before that counts as waiting for the store.
     pub fn allowance(&self) -> Duration {
-        let bytes: usize = self.sections.values().map(Bytes::len).sum();
+        let bytes = self.sections.values().map(Bytes::len).sum::<usize>() as u64 + self.flush_bytes;
         UPLOAD_ALLOWANCE_MIN + Duration::from_secs_f64(bytes as f64 / UPLOAD_BYTES_PER_SECOND_MIN)
     }
 
     /// Compresses here rather than on the engine's thread, which epochs are waiting for.
-    pub async fn upload(self, store: Store) -> Part {
-        let Save { upto, late_rows, mut chains, changed_bytes, chain_links_max, .. } = self.save;
+    pub async fn upload(self, destination: Destination) -> Result<Part, RunError> {
+        let Save { upto, late_rows, mut chains, changed_bytes, chain_links_max, merged, merging_since, .. } = self.save;
+        let (store, includes_merges) = (destination.store.clone(), !merged.is_empty());
+        let changes = [merged, destination.run(self.flushes, upto).await?].concat();
+        for change in &changes {
+            let runs = &mut chains.entry(change.vnode).or_insert(Chain::EMPTY).runs;
+            runs.retain(|extent| !change.removed.contains(extent));
+            runs.extend(&change.added);
+        }
         let rewritten_bytes = self.sections.values().map(|section| section.len() as u64).sum::<u64>() - changed_bytes;
         // What each vnode's new link consists of, in order.
         let mut pieces: BTreeMap<Vnode, Vec<Bytes>> = BTreeMap::new();
-        for (vnode, section) in self.sections {
+        let edits: Vec<_> = changes.iter().map(|change| (change.vnode, change.section.clone())).collect();
+        for (vnode, section) in self.sections.into_iter().chain(edits) {
             let chain = chains.entry(vnode).or_insert(Chain::EMPTY);
             if chain.links.is_empty() {
                 chain.since = upto;
             }
             chain.bytes = chain.bytes.saturating_add((link::HEAD_BYTES + section.len()) as u64);
-            pieces.insert(vnode, vec![link::pack(upto, &section)]);
+            pieces.entry(vnode).or_default().push(link::pack(upto, &section));
             breathe(section.len()).await;
         }
         if chain_links_max.is_some() {
@@ -112,10 +151,13 @@ impl Captured {
             chains.entry(vnode).or_insert(Chain::EMPTY).links.push(link);
             breathe(link.len as usize).await;
         }
-        let index = object.push(Block::of(&Index::new(&chains)));
-        tracing::debug!(epoch = %upto, changed_bytes, rewritten_bytes, object_bytes = object.size(), "saving");
+        let mut index = Index::new(&chains);
+        index.merging_since = merging_since;
+        let index = object.push(Block::of(&index));
+        tracing::debug!(epoch = %upto, changed_bytes, rewritten_bytes, flush_bytes = self.flush_bytes, includes_merges, object_bytes = object.size(), "saving");
         store.put(object).await;
-        Part { saved: Saved { epoch: upto, index, late_rows }, chains, changed_bytes }
+        let adoption = Adoption { checkpoint: upto, changes, includes_merges, may_compact: chain_links_max.is_some() };
+        Ok(Part { saved: Saved { epoch: upto, index, late_rows }, chains, changed_bytes, adoption })
     }
 }
 
@@ -123,6 +165,7 @@ impl Captured {
 mod tests {
     use std::sync::Arc;
 
+    use freshet_store::Store;
     use object_store::memory::InMemory;
 
     use super::*;
@@ -131,8 +174,10 @@ mod tests {
 
     async fn save(store: &Store, chains: Chains, epoch: u8) -> Chains {
         let (after, upto) = (Epoch(u64::from(epoch) - 1), Epoch(epoch.into()));
-        let save = Save { after, upto, late_rows: 0, chains, changed_bytes: 1, chain_links_max: Some(64) };
-        Captured { save, sections: [(VNODE, vec![epoch].into())].into() }.upload(store.clone()).await.chains
+        let save = Save { after, upto, chains, changed_bytes: 1, chain_links_max: Some(64), ..Save::default() };
+        let captured = Captured { save, sections: [(VNODE, vec![epoch].into())].into(), ..Captured::default() };
+        let destination = Destination::new(store.clone(), &crate::Config::new("".into(), "".into(), 1, 0));
+        captured.upload(destination).await.unwrap().chains
     }
 
     #[tokio::test]
@@ -158,8 +203,7 @@ mod tests {
         for epoch in 2..=20 {
             chains = save(&store, chains, epoch).await;
         }
-        let save =
-            Save { after: Epoch(20), upto: Epoch(21), late_rows: 0, chains, changed_bytes: 1, chain_links_max: None };
+        let save = Save { after: Epoch(20), upto: Epoch(21), chains, changed_bytes: 1, ..Save::default() };
         assert_eq!(rewrite::due(&save, 64, |_| 20), [VNODE]);
     }
 }

@@ -65,7 +65,7 @@ mod tests {
             .take(vnodes)
             .map(|vnode| (vnode, Chain { since: Epoch(1), bytes, links: vec![link], runs: Vec::new() }))
             .collect();
-        let save = Save { after: Epoch(1), upto: Epoch(2), late_rows: 0, chains, changed_bytes, chain_links_max: None };
+        let save = Save { after: Epoch(1), upto: Epoch(2), chains, changed_bytes, ..Save::default() };
         due(&save, 64, |_| size).len()
     }
 

@@ -1,0 +1,105 @@
+//! Decides which sorted runs to merge: by tiers of size, and whole vnodes once much of them is garbage.
+//!
+//! Tiers suit a stream. Most keys that are read are recent, and a filter spares a key the runs that lack it, so it is
+//! better to have more runs than to write each byte more often.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use freshet_protocol::Vnode;
+use freshet_protocol::runs::RunJob;
+
+use crate::sorted::SortedRun;
+use crate::sorted::jobs::{LiveTables, Merge};
+use crate::state::State;
+
+/// A tier is merged when it has this many runs.
+const TIER_RUNS: usize = 6;
+/// A run is merged with the newer ones only if they are this many times as large together. So a byte is written again
+/// only when its run grows fivefold.
+const NEWER_RATIO_MIN: u64 = 4;
+/// With more runs than this, the newest are merged whatever their sizes.
+const RUNS_MAX: usize = 24;
+/// A vnode is merged whole when this share of it is garbage, in percent.
+const GARBAGE_PERCENT_MAX: u64 = 40;
+/// A job takes on no further vnode after this many bytes, so that its results come within seconds.
+const JOB_BYTES: u64 = 256 << 20;
+/// One plan looks for dropped and expired tables in about this many runs, and the next goes on from there.
+const INSPECTED_RUNS: usize = 2048;
+
+/// The oldest run that is due to be merged with all newer ones, by their sizes.
+fn oldest_due(sizes: &[u64]) -> Option<usize> {
+    let newest_start = sizes.len().checked_sub(TIER_RUNS)?;
+    let is_outgrown = |start: &usize| sizes[*start] * NEWER_RATIO_MIN <= sizes[start + 1..].iter().sum();
+    (0..=newest_start).find(is_outgrown).or((sizes.len() > RUNS_MAX).then_some(newest_start))
+}
+
+impl State {
+    /// A job for the merges that are due in owned vnodes, if any are. Its changes must be adopted or abandoned before
+    /// this is called again.
+    pub fn plan_merges(&mut self) -> Option<RunJob> {
+        let stacks = &self.vnodes.disk.stacks;
+        if stacks.is_empty() {
+            return None;
+        }
+        let (live, mut inspected, mut merges) = (self.live_tables(), 0, Vec::new());
+        for vnode in (self.next_inspected..stacks.len()).chain(0..self.next_inspected) {
+            let runs = &stacks[vnode].runs;
+            if runs.is_empty() || !self.vnodes.owned[vnode] {
+                continue;
+            }
+            let is_inspected = inspected < INSPECTED_RUNS;
+            if is_inspected {
+                inspected += runs.len();
+                self.next_inspected = vnode + 1;
+            }
+            merges.extend(due(Vnode(vnode as u16), runs, is_inspected.then_some(&live)));
+        }
+        merges.sort_by_key(|merge| Reverse(stacks[merge.vnode.index()].runs.len()));
+        let mut bytes = 0;
+        merges.retain(|merge| {
+            let has_room = bytes < JOB_BYTES;
+            bytes += merge.bytes();
+            has_room
+        });
+        if merges.is_empty() {
+            return None;
+        }
+        // Runs of like size live about equally long. Side by side in an object, they keep little garbage alive.
+        merges.sort_by_key(|merge| (merge.includes_oldest, merge.vnode));
+        let reader = Arc::clone(&self.vnodes.disk.reader);
+        Some(Box::new(move |out| merges.into_iter().map(|merge| merge.run(&live, &*reader, out)).collect()))
+    }
+}
+
+fn due(vnode: Vnode, runs: &[Arc<SortedRun>], live: Option<&LiveTables>) -> Option<Merge> {
+    let sizes: Vec<u64> = runs.iter().map(|run| run.bytes).collect();
+    let garbage: u64 = runs.iter().map(|run| run.garbage_bytes + live.map_or(0, |live| live.dead_bytes(run))).sum();
+    let is_wasteful = garbage * 100 >= sizes.iter().sum::<u64>() * GARBAGE_PERCENT_MAX;
+    let start = if is_wasteful { 0 } else { oldest_due(&sizes)? };
+    Some(Merge { vnode, runs: runs[start..].to_vec(), includes_oldest: start == 0 })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn runs_stay_few_and_bytes_are_written_seldom() {
+        for uneven in [0, 1] {
+            let (mut sizes, mut most, mut written) = (Vec::new(), 0, 0);
+            for flush in 0..1000 {
+                sizes.push(100 + uneven * (flush * flush % 199));
+                written += sizes[sizes.len() - 1];
+                most = most.max(sizes.len());
+                if let Some(start) = oldest_due(&sizes) {
+                    let merged = sizes.drain(start..).sum();
+                    sizes.push(merged);
+                    written += merged;
+                }
+            }
+            let writes = written as f64 / sizes.iter().sum::<u64>() as f64;
+            assert!(most <= 20 && writes <= 5.0, "{most} runs, and each byte written {writes} times");
+        }
+    }
+}

@@ -1,0 +1,228 @@
+//! Decides what leaves memory, and takes over the sorted runs that result.
+//!
+//! A state that fits is never flushed, and pays nothing for all this. Once it outgrows its share of the budget, each
+//! checkpoint flushes the vnodes that hold the most. Only the largest tables are flushed: the small ones stay whole in
+//! memory and in the sections, so that they never miss, not even after a recovery.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use freshet_protocol::runs::{Capture, RunJob, RunReader};
+use freshet_protocol::{Epoch, VNODES, Vnode};
+
+use crate::disk::Disk;
+use crate::record::Reader;
+use crate::sorted::jobs::{Flush, LiveTables};
+use crate::sorted::{RunEdit, SortedRun};
+use crate::state::{Node, State};
+use crate::table::TableName;
+
+// These are in percent of the budget. The coordinator holds back producers at 90, and open epochs need room too.
+/// Flushing begins when this much is held by what can't be evicted.
+const FIRST_FLUSH_PERCENT: u64 = 55;
+/// As the runs grow, that limit sinks to this, which leaves more for the caches.
+const STEADY_FLUSH_PERCENT: u64 = 35;
+/// The caches fill the memory up to this.
+const CACHED_PERCENT: u64 = 70;
+/// But they may always have this much.
+const CACHE_PERCENT_MIN: u64 = 8;
+/// Of the caches' memory, this much is the hash table. It is right for records of about 50 bytes.
+const CACHE_TABLE_PERCENT: u64 = 4;
+/// Past this a checkpoint should come early, and a flush does not wait for the end of a move.
+const URGENT_PERCENT: u64 = 65;
+/// The smallest tables are never flushed, as long as they take no more than this together.
+const SMALL_TABLES_PERCENT: u64 = 15;
+/// The others may keep this much, however large the journals are. Flushing them all the time would make tiny runs.
+const UNFLUSHED_PERCENT_MIN: u64 = 10;
+/// One checkpoint flushes at most this much, since a copy of it is in memory meanwhile.
+const FLUSH_PERCENT_MAX: u64 = 20;
+
+/// Nor does it flush more than the journals hold, or this if they hold less. So the time that it takes from the epochs
+/// follows the input and not the state.
+const FLUSH_BYTES_ALLOWED: u64 = 32 << 20;
+/// But it may always flush this much.
+const FLUSH_BYTES_MIN: u64 = 1 << 20;
+/// The cache's hash table is allocated at one go.
+const CACHE_TABLE_BYTES_MAX: u64 = 256 << 20;
+
+/// How much memory a state holds.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Memory {
+    /// Tables, journals, the descriptions of sorted runs, and caches.
+    pub resident_bytes: u64,
+    /// The records in sorted runs, before compression.
+    pub stored_bytes: u64,
+    /// It is near its budget, and a checkpoint would free much.
+    pub wants_checkpoint: bool,
+}
+
+/// Where the memory is that can't be evicted.
+struct Survey {
+    /// All of it, with what the state's owner holds besides.
+    pinned_bytes: u64,
+    journal_bytes: u64,
+    stored_bytes: u64,
+    /// The tables that a flush takes, and the memory of their shards.
+    large_tables: BTreeSet<TableName>,
+    large_bytes: u64,
+}
+
+impl State {
+    /// From now on, checkpoints flush what would take the state and its owner past `budget` bytes of memory.
+    pub fn spill_beyond(&mut self, budget: u64, reader: Arc<dyn RunReader>) {
+        assert!(self.vnodes.disk.stacks.is_empty(), "spilling is set up before anything is loaded");
+        self.budget = Some(budget);
+        let table_bytes = self.share(CACHE_TABLE_PERCENT).min(CACHE_TABLE_BYTES_MAX);
+        self.vnodes.disk = Disk::new(reader, table_bytes as usize);
+        self.vnodes.disk.cache_bytes_max = self.share(CACHE_PERCENT_MIN) as usize;
+    }
+
+    fn share(&self, percent: u64) -> u64 {
+        self.budget.unwrap_or(u64::MAX) / 100 * percent
+    }
+
+    fn survey(&self, other_bytes: u64) -> Survey {
+        let descriptions: usize = self.vnodes.disk.stacks.iter().map(|stack| stack.footprint).sum();
+        let mut pinned_bytes = other_bytes + descriptions as u64;
+        let (mut journal_bytes, mut stored_bytes, mut tables) = (0, 0, Vec::new());
+        for table in self.nodes.values().flat_map(Node::tables) {
+            pinned_bytes += table.footprint() as u64;
+            journal_bytes += table.journal.footprint() as u64;
+            stored_bytes += table.stored_bytes();
+            tables.push((table.stored_bytes(), table.flushable_bytes() as u64, table.name));
+        }
+        let (mut large_tables, mut large_bytes, mut small_bytes) = (BTreeSet::new(), 0, 0);
+        if pinned_bytes > self.share(STEADY_FLUSH_PERCENT) {
+            tables.sort_unstable_by_key(|&(stored, resident, name)| (stored + resident, name));
+            for (stored, resident, name) in tables {
+                small_bytes += stored + resident;
+                if resident > 0 && small_bytes > self.share(SMALL_TABLES_PERCENT) {
+                    large_tables.insert(name);
+                    large_bytes += resident;
+                }
+            }
+        }
+        Survey { pinned_bytes, journal_bytes, stored_bytes, large_tables, large_bytes }
+    }
+
+    /// How much of the large tables should be flushed.
+    fn excess(&self, survey: &Survey) -> u64 {
+        let limit = self.share(FIRST_FLUSH_PERCENT).saturating_sub(survey.stored_bytes / 2);
+        let excess = survey.pinned_bytes.saturating_sub(limit.max(self.share(STEADY_FLUSH_PERCENT)));
+        excess.min(survey.large_bytes.saturating_sub(self.share(UNFLUSHED_PERCENT_MIN)))
+    }
+
+    /// Measures the memory, and gives the caches what is left of the budget. The owner holds `other_bytes` of that.
+    pub fn balance_memory(&mut self, other_bytes: u64) -> Memory {
+        let survey = self.survey(other_bytes);
+        let left = self.share(CACHED_PERCENT).saturating_sub(survey.pinned_bytes);
+        self.vnodes.disk.cache_bytes_max = left.max(self.share(CACHE_PERCENT_MIN)) as usize;
+        self.vnodes.disk.trim();
+        let can_be_freed = self.excess(&survey) + survey.journal_bytes;
+        Memory {
+            resident_bytes: survey.pinned_bytes - other_bytes + self.vnodes.disk.cache_bytes() as u64,
+            stored_bytes: survey.stored_bytes,
+            wants_checkpoint: survey.pinned_bytes > self.share(URGENT_PERCENT)
+                && can_be_freed > self.share(UNFLUSHED_PERCENT_MIN),
+        }
+    }
+
+    /// The vnodes to flush, in order.
+    fn plan_flush(&self, survey: &Survey) -> Vec<Vnode> {
+        let ration = self.share(FLUSH_PERCENT_MAX).min(survey.journal_bytes.max(FLUSH_BYTES_ALLOWED));
+        let mut wanted = self.excess(survey).min(ration.max(FLUSH_BYTES_MIN));
+        if wanted == 0 {
+            return Vec::new();
+        }
+        let mut sizes = vec![0; VNODES + 1];
+        for table in self.nodes.values().flat_map(Node::tables) {
+            if survey.large_tables.contains(&table.name) {
+                for (vnode, shard) in table.shards.iter().filter(|(_, shard)| !shard.is_empty()) {
+                    sizes[vnode.index()] += (size_of_val(shard) + shard.weight().footprint) as u64;
+                }
+            }
+        }
+        let is_candidate = |vnode: &Vnode| self.vnodes.owned[vnode.index()] && sizes[vnode.index()] > 0;
+        let mut vnodes: Vec<Vnode> = Vnode::all().filter(is_candidate).collect();
+        vnodes.sort_by_key(|vnode| std::cmp::Reverse(sizes[vnode.index()]));
+        vnodes.retain(|vnode| {
+            let is_needed = wanted > 0;
+            wanted = wanted.saturating_sub(sizes[vnode.index()]);
+            is_needed
+        });
+        vnodes.sort_unstable();
+        vnodes
+    }
+
+    /// As [`State::save`], and flushes some vnodes if memory is short. The owner holds `other_bytes` of the budget.
+    ///
+    /// Nothing leaves memory before [`State::adopt`], so the checkpoint may be abandoned.
+    pub fn save_and_flush(
+        &self,
+        after: Epoch,
+        upto: Epoch,
+        whole: &[Vnode],
+        other_bytes: u64,
+        only_if_urgent: bool,
+    ) -> Capture {
+        let survey = self.survey(other_bytes);
+        let can_wait = only_if_urgent && survey.pinned_bytes <= self.share(URGENT_PERCENT);
+        let flushed = if can_wait { Vec::new() } else { self.plan_flush(&survey) };
+        let [sections, set_aside] = self.describe(after, upto, whole, &flushed, &survey.large_tables);
+        let sections = sections.into_iter().map(|(vnode, section)| (vnode, section.into())).collect();
+        if set_aside.is_empty() {
+            return Capture { sections, flushed, ..Capture::default() };
+        }
+        let job_bytes = set_aside.iter().map(|(_, section)| section.len() as u64).sum();
+        let flush = |(vnode, section): (Vnode, Vec<u8>)| {
+            let stack = self.vnodes.disk.stacks.get(vnode.index());
+            Flush { vnode, section, superseded_bytes: stack.map_or(0, |stack| stack.superseded_bytes.take()) }
+        };
+        let (flushes, live): (Vec<Flush>, _) = (set_aside.into_iter().map(flush).collect(), self.live_tables());
+        let job: RunJob = Box::new(move |out| flushes.into_iter().map(|flush| flush.run(&live, out)).collect());
+        Capture { sections, flushed, jobs: vec![job], job_bytes }
+    }
+
+    pub(crate) fn live_tables(&self) -> LiveTables {
+        let tables = self.nodes.values().flat_map(Node::tables);
+        LiveTables(tables.map(|table| (table.name, table.expired_below().map(Box::from))).collect())
+    }
+
+    /// Takes over the runs of a checkpoint that no restart can undo. Each is given as the section of its
+    /// [`freshet_protocol::runs::RunChange`]. The journals must still reach back to the checkpoint.
+    pub fn adopt<'a>(&mut self, checkpoint: Epoch, changes: impl Iterator<Item = (Vnode, &'a [u8])>) {
+        let mut flushed: BTreeMap<TableName, Vec<Vnode>> = BTreeMap::new();
+        for (vnode, section) in changes {
+            let edit = RunEdit::read(&mut Reader(section)).expect("a job of this state wrote it");
+            let replaced = self.vnodes.disk.apply(vnode, &edit).expect("a job of this state wrote it");
+            self.account(vnode, edit.run.as_deref(), &replaced);
+            if let Some(run) = edit.run.filter(|_| edit.replaces.is_empty()) {
+                self.vnodes.disk.invalidate_bags(vnode);
+                for summary in run.tables() {
+                    flushed.entry(summary.table).or_default().push(vnode);
+                }
+            }
+        }
+        for (name, vnodes) in flushed {
+            if let Some(node) = self.nodes.get(&name.node()) {
+                node.table(name).drop_flushed(&self.vnodes, checkpoint, &vnodes);
+            }
+            self.vnodes.disk.trim();
+        }
+    }
+
+    /// Tells the tables what they have gained and lost in a vnode's runs. A node that has been discarded stays so.
+    pub(crate) fn account(&self, vnode: Vnode, added: Option<&SortedRun>, removed: &[Arc<SortedRun>]) {
+        let table = |name: TableName| self.nodes.get(&name.node()).map(|node| node.table(name));
+        for summary in removed.iter().flat_map(|run| run.tables()) {
+            if let Some(mut table) = table(summary.table) {
+                table.lose_stored(summary.bytes);
+            }
+        }
+        for summary in added.iter().flat_map(|run| run.tables()) {
+            if let Some(mut table) = table(summary.table) {
+                table.gain_stored(vnode, summary.bytes);
+            }
+        }
+    }
+}

@@ -1,0 +1,226 @@
+//! The cache's files: `ROOT/CLUSTER/OBJECT`, each a sparse copy of one object in the store.
+//!
+//! Any number of nodes may share a root. Objects never change, so two nodes that write one file write the same bytes,
+//! and a worker finds the runs of a dead neighbour, or of its own earlier life, under their names. A node holds a shared
+//! lock on every file that it uses, and on its cluster's folder. Whatever nobody has locked may be removed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fs::{self, DirBuilder, File};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use freshet_protocol::{Extent, ObjectKey};
+use rustix::fs::SeekFrom;
+
+/// Files are written in whole pages, so that a page that is not a hole is right.
+pub const PAGE_BYTES: u64 = 4096;
+/// The cache leaves this share of its file system free, or `RESERVED_BYTES_MAX` if that is less.
+const RESERVED_SHARE: u64 = 20;
+const RESERVED_BYTES_MAX: u64 = 2 << 30;
+/// What the folders of clusters are called, before their ids. Nothing else in a root is ever removed.
+const CLUSTER_PREFIX: &str = "cluster-";
+
+/// The least range that holds the extent and is aligned to so many bytes at both ends.
+pub fn widen(extent: Extent, alignment: u64) -> Extent {
+    let offset = extent.offset - extent.offset % alignment;
+    let end = extent.offset.saturating_add(extent.len.into()).div_ceil(alignment).saturating_mul(alignment);
+    Extent { offset, len: u32::try_from(end - offset).unwrap_or(u32::MAX), ..extent }
+}
+
+pub struct Folder {
+    path: PathBuf,
+    bytes_max: u64,
+    /// The folder itself, held open for its lock.
+    lock: Mutex<Option<File>>,
+    files: Mutex<BTreeMap<ObjectKey, Arc<CachedFile>>>,
+    /// The space that the open files take, and that they may still grow by. Both are estimates between two surveys.
+    bytes: AtomicU64,
+    room: AtomicU64,
+}
+
+pub struct CachedFile {
+    file: File,
+    /// It gave wrong bytes where it had no hole, so all that is wanted of it should be downloaded again.
+    is_damaged: AtomicBool,
+    /// A read has failed, so what was believed to be there should be checked.
+    has_failed: AtomicBool,
+}
+
+/// Opens a folder or a file that nobody else has locked.
+fn lock_alone(path: &Path) -> Option<File> {
+    File::open(path).ok().filter(|file| file.try_lock().is_ok())
+}
+
+fn file_name(object: ObjectKey) -> String {
+    object.to_string().replace('/', "-")
+}
+
+impl Folder {
+    pub fn open(root: &Path, cluster: &str, bytes_max: u64) -> Folder {
+        let path = root.join(format!("{CLUSTER_PREFIX}{cluster}"));
+        for other in fs::read_dir(root).into_iter().flatten().flatten() {
+            let is_cluster = other.file_name().to_string_lossy().starts_with(CLUSTER_PREFIX);
+            if is_cluster
+                && other.path() != path
+                && let Some(_lock) = lock_alone(&other.path())
+                && let Err(error) = fs::remove_dir_all(other.path())
+            {
+                tracing::warn!(path = %other.path().display(), %error, "can't remove a stopped cluster's cache");
+            }
+        }
+        let (lock, files, bytes, room) = Default::default();
+        let folder = Folder { path, bytes_max, lock, files, bytes, room };
+        folder.survey();
+        folder
+    }
+
+    pub fn path(&self) -> &Path {
+        &self.path
+    }
+
+    /// Makes the folder, again if it has been removed, and locks it. It holds users' data, so it is private.
+    fn create(&self) -> io::Result<()> {
+        let mut lock = self.lock.lock().expect("locking can't panic");
+        if lock.as_ref().is_none_or(|folder| folder.metadata().is_ok_and(|metadata| metadata.nlink() == 0)) {
+            DirBuilder::new().recursive(true).mode(0o700).create(&self.path)?;
+            let folder = File::open(&self.path)?;
+            // Not every file system has locks. Without them nothing is ever removed as unused.
+            _ = folder.lock_shared();
+            *lock = Some(folder);
+        }
+        Ok(())
+    }
+
+    fn files(&self) -> MutexGuard<'_, BTreeMap<ObjectKey, Arc<CachedFile>>> {
+        self.files.lock().expect("bookkeeping can't panic")
+    }
+
+    fn open_file(&self, object: ObjectKey, create: bool) -> io::Result<Arc<CachedFile>> {
+        if let Some(file) = self.files().get(&object) {
+            return Ok(Arc::clone(file));
+        }
+        if create {
+            self.create()?;
+        }
+        let path = self.path.join(file_name(object));
+        let file = File::options().read(true).write(true).create(create).truncate(false).open(path)?;
+        _ = file.lock_shared();
+        #[cfg(target_os = "linux")]
+        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
+        let file =
+            Arc::new(CachedFile { file, is_damaged: AtomicBool::new(false), has_failed: AtomicBool::new(false) });
+        Ok(Arc::clone(self.files().entry(object).or_insert(file)))
+    }
+
+    /// The object's file, if anybody has made one.
+    pub fn file(&self, object: ObjectKey) -> Option<Arc<CachedFile>> {
+        self.open_file(object, false).ok()
+    }
+
+    pub fn write(&self, object: ObjectKey, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        let len = bytes.len() as u64;
+        self.room.fetch_update(Relaxed, Relaxed, |room| room.checked_sub(len)).or(Err(io::ErrorKind::StorageFull))?;
+        self.bytes.fetch_add(len, Relaxed);
+        self.open_file(object, true)?.file.write_all_at(bytes, offset)
+    }
+
+    pub fn bytes(&self) -> u64 {
+        self.bytes.load(Relaxed)
+    }
+
+    pub fn room(&self) -> u64 {
+        self.room.load(Relaxed)
+    }
+
+    /// Measures the files and the free space. Returns the objects whose files have been removed or failed a read since the
+    /// last call, and closes the former.
+    pub fn survey(&self) -> BTreeSet<ObjectKey> {
+        let (mut bytes, mut lost, files) = (0, BTreeSet::new(), self.files().clone());
+        for (object, file) in files {
+            match file.file.metadata() {
+                Ok(metadata) if metadata.nlink() > 0 => bytes += metadata.blocks() * 512,
+                _ => {
+                    self.files().remove(&object);
+                    lost.insert(object);
+                }
+            }
+            if file.is_damaged.swap(false, Relaxed) {
+                // Its holes will tell everybody what is missing.
+                _ = file.file.set_len(0);
+            }
+            if file.has_failed.swap(false, Relaxed) {
+                lost.insert(object);
+            }
+        }
+        let free = self.create().and_then(|()| Ok(rustix::fs::statvfs(&self.path)?)).map_or(0, |space| {
+            let reserved = (space.f_blocks * space.f_frsize / RESERVED_SHARE).min(RESERVED_BYTES_MAX);
+            (space.f_bavail * space.f_frsize).saturating_sub(reserved)
+        });
+        self.bytes.store(bytes, Relaxed);
+        self.room.store(free.min(self.bytes_max.saturating_sub(bytes)), Relaxed);
+        lost
+    }
+
+    /// Closes the files that are not to be kept, and returns their paths.
+    pub fn release(&self, keep: impl Fn(ObjectKey) -> bool) -> Vec<PathBuf> {
+        let released: Vec<_> = self.files().extract_if(.., |object, _| !keep(*object)).collect();
+        released.into_iter().map(|(object, _)| self.path.join(file_name(object))).collect()
+    }
+
+    /// The files that no node uses at present.
+    pub fn unused(&self) -> BTreeSet<PathBuf> {
+        let own: BTreeSet<PathBuf> = self.files().keys().map(|object| self.path.join(file_name(*object))).collect();
+        let paths = fs::read_dir(&self.path).into_iter().flatten().flatten().map(|entry| entry.path());
+        paths.filter(|path| !own.contains(path) && lock_alone(path).is_some()).collect()
+    }
+}
+
+/// Removes a file unless a node uses it.
+pub fn remove_if_unused(path: &Path) {
+    if let Some(_lock) = lock_alone(path) {
+        _ = fs::remove_file(path);
+    }
+}
+
+impl CachedFile {
+    /// Whether the extent has been written, rightly or not.
+    pub fn has(&self, extent: Extent) -> bool {
+        let first_hole = rustix::fs::seek(&self.file, SeekFrom::Hole(extent.offset));
+        first_hole.is_ok_and(|hole| hole >= extent.offset + u64::from(extent.len))
+    }
+
+    /// Notes that something was read and was wrong, either because it is damaged or because it is not there.
+    pub fn distrust(&self, is_damaged: bool) {
+        self.is_damaged.fetch_or(is_damaged, Relaxed);
+        self.has_failed.store(true, Relaxed);
+    }
+
+    /// Says whether the buffer now holds the extent.
+    pub fn read(&self, extent: Extent, buffer: &mut Vec<u8>) -> bool {
+        buffer.resize(extent.len as usize, 0);
+        self.file.read_exact_at(buffer, extent.offset).is_ok()
+    }
+
+    /// As [`CachedFile::read`] if the extent is in the page cache. Otherwise it has the kernel begin to read it.
+    #[cfg(target_os = "linux")]
+    pub fn read_without_waiting(&self, extent: Extent, buffer: &mut Vec<u8>) -> bool {
+        use rustix::io::{ReadWriteFlags, preadv2};
+        buffer.resize(extent.len as usize, 0);
+        let read = preadv2(&self.file, &mut [io::IoSliceMut::new(buffer)], extent.offset, ReadWriteFlags::NOWAIT);
+        if read == Ok(buffer.len()) {
+            return true;
+        }
+        let len = std::num::NonZeroU64::new(extent.len.into());
+        _ = rustix::fs::fadvise(&self.file, extent.offset, len, rustix::fs::Advice::WillNeed);
+        false
+    }
+
+    /// Elsewhere every read counts as one that has to wait.
+    #[cfg(not(target_os = "linux"))]
+    pub fn read_without_waiting(&self, _extent: Extent, _buffer: &mut Vec<u8>) -> bool {
+        false
+    }
+}

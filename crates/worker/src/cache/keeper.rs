@@ -1,0 +1,183 @@
+//! The cache's own thread. It downloads the runs that the worker wants, newest first, and lets go of the others.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::PathBuf;
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use freshet_protocol::{Epoch, Extent, ObjectKey};
+
+use super::folder::{PAGE_BYTES, remove_if_unused, widen};
+use super::{DiskCache, IS_BACKGROUND};
+
+/// With nothing to download, the disk is looked at this often.
+const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
+/// One round downloads about this much, which is in memory meanwhile, in ranges of at most this size.
+const ROUND_BYTES: u64 = 24 << 20;
+const RANGE_BYTES_MAX: u32 = 2 << 20;
+/// Files that no node uses are looked for this often, and removed when they are found twice running. In between, a
+/// dead neighbour's runs can be taken over by its heirs.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(15);
+/// Mirrors grow only while this share of the cache is free, and are given up when half as much is.
+const MIRROR_FREE_SHARE: u64 = 4;
+
+/// What a worker wants on its disk.
+#[derive(Default)]
+pub struct Wanted {
+    /// The runs of its own vnodes and of its guests.
+    pub own: Vec<Extent>,
+    /// The runs of the vnodes that it would inherit.
+    pub mirrored: Vec<Extent>,
+    /// Objects that were born in or after this epoch are its own new runs, which no checkpoint names yet.
+    pub writing_since: Option<Epoch>,
+    /// Whether this is all that it needs. Until then no file is removed, since it may turn out to be wanted.
+    pub is_complete: bool,
+}
+
+struct Keeper {
+    /// The wanted extents that are known to be on the disk.
+    present: BTreeMap<ObjectKey, BTreeSet<Extent>>,
+    /// As of the last sweep.
+    unused: BTreeSet<PathBuf>,
+    swept: Instant,
+}
+
+/// Runs until the cache is dropped.
+pub fn run(cache: &Weak<DiskCache>) {
+    IS_BACKGROUND.set(true);
+    let mut keeper = Keeper { present: BTreeMap::new(), unused: BTreeSet::new(), swept: Instant::now() };
+    while let Some(cache) = cache.upgrade() {
+        let (wanted, version) = {
+            let shared = cache.shared();
+            (Arc::clone(&shared.wanted), shared.version)
+        };
+        if !keeper.round(&cache, &wanted, version) {
+            drop(cache.changed.wait_timeout_while(cache.shared(), SURVEY_INTERVAL, |shared| shared.version == version));
+        }
+    }
+}
+
+fn bytes_of(extents: &[Extent]) -> u64 {
+    extents.iter().map(|extent| u64::from(extent.len)).sum()
+}
+
+impl Keeper {
+    /// Says whether there is more to do at once.
+    fn round(&mut self, cache: &DiskCache, wanted: &Wanted, version: u64) -> bool {
+        for object in cache.folder.survey() {
+            self.present.remove(&object);
+        }
+        let own = self.missing(cache, &wanted.own);
+        let capacity = cache.folder.bytes() + cache.folder.room();
+        let spare = cache.folder.room().saturating_sub(bytes_of(&own));
+        let mirrored = if spare > capacity / MIRROR_FREE_SHARE / 2 { &wanted.mirrored[..] } else { &[] };
+        if self.release(cache, wanted, mirrored) {
+            return true;
+        }
+
+        let outcome = self.download(cache, &own);
+        let is_done = own.is_empty() || outcome.is_err();
+        let is_full = matches!(outcome, Err(Obstacle::Disk(_)));
+        let mut shared = cache.shared();
+        if let Err(Obstacle::Disk(error)) = outcome
+            && !shared.is_full
+        {
+            tracing::warn!(path = %cache.folder.path().display(), %error, "the cache has no room for the state");
+        }
+        shared.is_full = is_full;
+        if is_done {
+            shared.copied_version = version;
+        }
+        drop(shared);
+        if !own.is_empty() {
+            return !is_done;
+        }
+        let mirrored = self.missing(cache, mirrored);
+        !mirrored.is_empty() && spare > capacity / MIRROR_FREE_SHARE && self.download(cache, &mirrored).is_ok()
+    }
+
+    /// Those of these extents that are not on the disk, newest first.
+    fn missing(&mut self, cache: &DiskCache, extents: &[Extent]) -> Vec<Extent> {
+        let mut missing = Vec::new();
+        for &extent in extents {
+            let present = self.present.entry(extent.object).or_default();
+            if present.contains(&extent) {
+                continue;
+            }
+            if cache.folder.file(extent.object).is_some_and(|file| file.has(extent)) {
+                present.insert(extent);
+            } else {
+                missing.push(extent);
+            }
+        }
+        missing.sort_unstable_by_key(|extent| (Reverse(extent.object.born), *extent));
+        missing
+    }
+
+    /// Lets go of the files that are not wanted, and says whether there were any.
+    fn release(&mut self, cache: &DiskCache, wanted: &Wanted, mirrored: &[Extent]) -> bool {
+        let objects: BTreeSet<ObjectKey> = wanted.own.iter().chain(mirrored).map(|extent| extent.object).collect();
+        let keep = |object: ObjectKey| {
+            objects.contains(&object) || wanted.writing_since.is_some_and(|since| object.born >= since)
+        };
+        self.present.retain(|object, _| keep(*object));
+        let released = cache.folder.release(keep);
+        if !wanted.is_complete {
+            return false;
+        }
+        for path in &released {
+            remove_if_unused(path);
+        }
+        if self.swept.elapsed() >= SWEEP_INTERVAL {
+            let unused = cache.folder.unused();
+            for path in unused.intersection(&self.unused) {
+                remove_if_unused(path);
+            }
+            self.unused = unused;
+            self.swept = Instant::now();
+        }
+        !released.is_empty()
+    }
+
+    /// Downloads the first of these extents, as many as one round may.
+    fn download(&mut self, cache: &DiskCache, missing: &[Extent]) -> Result<(), Obstacle> {
+        let (mut ranges, mut bytes, mut taken) = (Vec::new(), 0, 0);
+        for extent in missing.iter().map(|extent| widen(*extent, PAGE_BYTES)) {
+            if bytes >= ROUND_BYTES {
+                break;
+            }
+            if bytes + u64::from(extent.len) > cache.folder.room() {
+                if taken == 0 {
+                    return Err(Obstacle::Disk(std::io::ErrorKind::StorageFull.into()));
+                }
+                break;
+            }
+            ranges.extend((0..extent.len).step_by(RANGE_BYTES_MAX as usize).map(|start| Extent {
+                offset: extent.offset + u64::from(start),
+                len: (extent.len - start).min(RANGE_BYTES_MAX),
+                ..extent
+            }));
+            bytes += u64::from(extent.len);
+            taken += 1;
+        }
+        if ranges.is_empty() {
+            return Ok(());
+        }
+        let read = cache.download(&ranges).or(Err(Obstacle::Store))?;
+        for (range, bytes) in ranges.iter().zip(read) {
+            cache.folder.write(range.object, range.offset, &bytes).map_err(Obstacle::Disk)?;
+        }
+        for extent in &missing[..taken] {
+            self.present.entry(extent.object).or_default().insert(*extent);
+        }
+        Ok(())
+    }
+}
+
+/// Why a download failed.
+enum Obstacle {
+    /// An object is missing. Most likely it was merged away, and the worker is about to want others.
+    Store,
+    Disk(std::io::Error),
+}

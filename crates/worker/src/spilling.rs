@@ -1,0 +1,115 @@
+//! The worker's share in keeping state on disk: it has the engine adopt committed runs, runs its merges, and tells the
+//! local cache what to hold. Flushes are part of `checkpoint`.
+
+use std::collections::VecDeque;
+use std::task::{Context, Poll, ready};
+
+use freshet_protocol::control::Round;
+use freshet_protocol::runs::{RunChange, RunError, RunJob};
+use freshet_protocol::{Epoch, Generation};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use crate::cache::Wanted;
+use crate::checkpoint::Destination;
+use crate::jobs::{Outcome, Task};
+use crate::node::Worker;
+
+/// A round of merges, from when it begins until a checkpoint that has its changes is committed.
+pub struct Merging {
+    /// Its objects are born in this epoch, which was after the last checkpoint when it began.
+    pub since: Epoch,
+    running: Option<BoxFuture<'static, Result<Vec<RunChange>, RunError>>>,
+    /// Empty until it has ended.
+    pub changes: Vec<RunChange>,
+}
+
+impl Merging {
+    /// Ready once, when it ends.
+    pub fn poll_end(&mut self, cx: &mut Context<'_>) -> Poll<Result<(), RunError>> {
+        let Some(running) = &mut self.running else { return Poll::Pending };
+        let outcome = ready!(running.poll_unpin(cx));
+        self.running = None;
+        Poll::Ready(outcome.map(|changes| self.changes = changes))
+    }
+}
+
+/// What the cache was last told, and who waits for it.
+#[derive(Default)]
+pub struct CacheOrders {
+    /// The [`crate::holdings::Holdings::version`], and the rest of [`Wanted`] but for its extents.
+    told: (u64, Option<Epoch>, bool),
+    version: u64,
+    /// Rounds of guests that are in memory, each with the version of the cache that has their runs. Oldest first.
+    loaded_rounds: VecDeque<(Round, u64)>,
+}
+
+impl Worker {
+    /// After each of our checkpoints: the engine adopts its runs, and may then plan merges.
+    pub(crate) fn adopt(&mut self) -> Option<Task> {
+        let adoption = self.holdings.adoption.take()?;
+        let mut may_merge = false;
+        if let Some(member) = self.member.as_mut().filter(|member| member.is_running() && member.fault.is_none()) {
+            if adoption.includes_merges {
+                member.merging = None;
+            }
+            may_merge = member.merging.is_none() && adoption.may_compact;
+        }
+        Some(Box::new(move |engine| {
+            engine.adopt(adoption.checkpoint, &adoption.changes);
+            Outcome::Adopted(if may_merge { engine.plan_merges() } else { Vec::new() })
+        }))
+    }
+
+    pub(crate) fn start_merges(&mut self, generation: Generation, jobs: Vec<RunJob>) {
+        if let Some(member) = self.member.as_mut().filter(|_| generation == self.generation && !jobs.is_empty()) {
+            let since = member.committed[0].next();
+            let running = Destination::new(self.store.clone(), &self.config).run(jobs, since).boxed();
+            member.merging = Some(Merging { since, running: Some(running), changes: Vec::new() });
+        }
+    }
+
+    /// The runs are as they were, so the engine will plan the merges again.
+    pub(crate) fn merges_failed(&mut self, RunError(reason): RunError) {
+        self.complain(&reason);
+        if let Some(member) = &mut self.member {
+            member.merging = None;
+        }
+    }
+
+    /// Guests count as hosted once their runs are on the disk too, so that a move does not begin with a cold cache.
+    pub(crate) fn guests_loaded(&mut self, round: Round) {
+        self.direct_cache();
+        self.cache_orders.loaded_rounds.push_back((round, self.cache_orders.version));
+        self.direct_cache();
+    }
+
+    pub(crate) fn direct_cache(&mut self) {
+        let (orders, cache) = (&mut self.cache_orders, self.config.cache.as_deref());
+        let is_copied = |(_, version): &mut (Round, u64)| cache.is_none_or(|cache| cache.has_copied(*version));
+        while let Some((round, _)) = orders.loaded_rounds.pop_front_if(is_copied) {
+            self.progress.hosted = Some(round);
+        }
+        let Some(cache) = cache else { return };
+        let running = self.member.as_ref().filter(|member| member.is_running());
+        let writing_since =
+            running.map(|member| member.merging.as_ref().map_or(member.committed[0].next(), |merging| merging.since));
+        let told = (self.holdings.version, writing_since, running.is_some());
+        // While vnodes are being loaded, the holdings change with every job.
+        if told != orders.told && self.loader.is_none() {
+            orders.told = told;
+            let (own, mirrored) = (self.holdings.runs().collect(), Vec::new());
+            orders.version = cache.want(Wanted { own, mirrored, writing_since, is_complete: running.is_some() });
+        }
+    }
+
+    pub(crate) fn note_cache(&mut self) {
+        self.vitals.stored_bytes = self.holdings.stored_bytes;
+        let Some(cache) = self.config.cache.clone() else { return };
+        self.vitals.disk_bytes = cache.bytes();
+        self.vitals.is_cache_full = cache.is_full();
+        if let Some(problem) = cache.take_problem() {
+            self.complain(&problem);
+        }
+    }
+}
