@@ -7,12 +7,13 @@ use arrow::array::{
     Float64Builder, Int16Builder, Int32Builder, Int64Builder, IntervalMonthDayNanoBuilder, StringBuilder,
     Time64MicrosecondBuilder, TimestampMicrosecondBuilder,
 };
-use freshet_plan::Type;
+use freshet_plan::{Type, Value};
 use freshet_rows::data_type;
+use freshet_scalar::text::JsonText;
 use freshet_scalar::{Result, text};
 
 macro_rules! builders {
-    ($($variant:ident($builder:ty) = $new:expr;)*) => {
+    ($($variant:ident($builder:ty) $(| $also:ident)* = $new:expr;)*) => {
         enum Values {
             $($variant($builder),)*
         }
@@ -20,7 +21,7 @@ macro_rules! builders {
         impl Builder {
             pub fn new(ty: Type) -> Self {
                 let values = match ty {
-                    $(Type::$variant { .. } => Values::$variant($new(ty)),)*
+                    $(Type::$variant { .. } $(| Type::$also { .. })* => Values::$variant($new(ty)),)*
                 };
                 Self { ty, values }
             }
@@ -51,7 +52,7 @@ builders! {
     Float8(Float64Builder) = empty;
     Numeric(Decimal128Builder) = |ty| Decimal128Builder::new().with_data_type(data_type(ty));
     Text(StringBuilder) = empty;
-    Bytea(BinaryBuilder) = empty;
+    Bytea(BinaryBuilder) | Json | Jsonb | Array | Vector | NamedOid = empty;
     Uuid(FixedSizeBinaryBuilder) = |_| FixedSizeBinaryBuilder::new(16);
     Date(Date32Builder) = empty;
     Time(Time64MicrosecondBuilder) = empty;
@@ -62,6 +63,17 @@ builders! {
 
 fn empty<B: Default>(_: Type) -> B {
     B::default()
+}
+
+fn bytes_of(value: Value) -> Option<Vec<u8>> {
+    if let Value::Bytes(bytes) = value { Some(bytes) } else { None }
+}
+
+/// A text of ten digits or more as milliseconds since 1970. A shorter one is more likely a mistyped date.
+#[cold]
+fn milliseconds(text: &str) -> Option<i64> {
+    let is_long = text.trim_start_matches('-').bytes().take_while(u8::is_ascii_digit).count() >= 10;
+    text::epoch_milliseconds(text).ok().filter(|_| is_long)
 }
 
 pub(crate) struct Builder {
@@ -81,7 +93,30 @@ impl Builder {
         true
     }
 
-    /// Reads the text as PostgreSQL would.
+    /// Whether the column reads a JSON value that begins with this byte in another way than by its text.
+    #[inline]
+    pub fn reads_as_json(&self, first: u8) -> bool {
+        match self.ty {
+            Type::Json | Type::Jsonb => true,
+            Type::Array(_) => first != b'"',
+            Type::Timestamp | Type::TimestampTz => first == b'-' || first.is_ascii_digit(),
+            _ => false,
+        }
+    }
+
+    /// Reads a JSON value for which [`Self::reads_as_json`] holds. It must not be `null`.
+    pub fn push_json(&mut self, json: &str) -> Result<()> {
+        match &mut self.values {
+            Values::Timestamp(values) | Values::TimestampTz(values) => {
+                values.append_value(text::epoch_milliseconds(json)?)
+            }
+            Values::Bytea(values) => values.append_option(bytes_of(text::from_json(JsonText::new(json)?, self.ty)?)),
+            _ => unreachable!("{:?} is read by its text", self.ty),
+        }
+        Ok(())
+    }
+
+    /// Reads the text as PostgreSQL would. An array may also be a JSON array, and a timestamp a number of milliseconds.
     #[inline]
     pub fn push(&mut self, value: &str) -> Result<()> {
         match &mut self.values {
@@ -96,12 +131,17 @@ impl Builder {
                 values.append_value(text::decimal(value, Some(scale))?.fit(precision, scale)?);
             }
             Values::Text(values) => values.append_value(value),
-            Values::Bytea(values) => values.append_value(text::bytea(value)?),
+            Values::Bytea(_) if matches!(self.ty, Type::Array(_)) && value.starts_with('[') => self.push_json(value)?,
+            Values::Bytea(values) => values.append_option(bytes_of(text::parse(value, self.ty)?)),
             Values::Uuid(values) => values.append_value(text::uuid(value)?).expect("a UUID has 16 bytes"),
             Values::Date(values) => values.append_value(text::date(value)?),
             Values::Time(values) => values.append_value(text::time(value)?),
-            Values::Timestamp(values) => values.append_value(text::timestamp(value)?),
-            Values::TimestampTz(values) => values.append_value(text::timestamptz(value)?),
+            Values::Timestamp(values) => {
+                values.append_value(text::timestamp(value).or_else(|error| milliseconds(value).ok_or(error))?)
+            }
+            Values::TimestampTz(values) => {
+                values.append_value(text::timestamptz(value).or_else(|error| milliseconds(value).ok_or(error))?)
+            }
             Values::Interval(values) => values.append_value(text::interval(value)?.into()),
         }
         Ok(())

@@ -7,6 +7,7 @@ use arrow::datatypes::{
     TimestampMicrosecondType,
 };
 use freshet_plan::{Type, Value};
+use freshet_rows::array::List;
 use freshet_rows::value_at;
 use freshet_scalar::{QUOTIENT, print, text};
 use serde::Serialize;
@@ -84,6 +85,18 @@ pub fn write_value(value: &Value, ty: Type, out: &mut Vec<u8>) {
         (Value::Numeric(units), Type::Numeric { scale, .. }) if ty != QUOTIENT => write_decimal(*units, scale, out),
         (Value::Float(bits), Type::Float4) => write_float(f64::from_bits(*bits) as f32, out),
         (Value::Float(bits), _) => write_float(f64::from_bits(*bits), out),
+        // A line break can only be between tokens, and would end a line of NDJSON.
+        (_, Type::Json | Type::Jsonb) => out.extend(print(value, ty).bytes().filter(|byte| !b"\r\n".contains(byte))),
+        (Value::Bytes(bytes), Type::Array(element)) => {
+            out.push(b'[');
+            for (at, item) in (List { bytes, element }).values().enumerate() {
+                if at > 0 {
+                    out.push(b',');
+                }
+                write_value(&item, element.ty(), out);
+            }
+            out.push(b']');
+        }
         _ => write_plain(print(value, ty), out),
     }
 }

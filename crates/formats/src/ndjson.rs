@@ -1,4 +1,5 @@
 //! One JSON object a line. A value is read as its text would be, so `12.5` and `"12.5"` are the same.
+//! The exceptions are a JSON column, which takes the value as it is, an array, and a number as a timestamp.
 //!
 //! Producers write every row the same way, so the bytes from the end of one value to the start of the next are nearly
 //! always those of the row before. One comparison then stands for the comma, the spaces, the key and its lookup. Only
@@ -69,9 +70,14 @@ fn read_row<'a>(mut scanner: Scanner<'a>, leads: &mut Vec<Lead<'a>>, target: &mu
             scanner.take(length);
             continue;
         }
+        let start = scanner.rest.trim_ascii_start();
         let value = scanner.value().map_err(|reason| target.error(0, column, reason))?;
         if let (Some(column), Some(text)) = (column, value) {
-            target.set(column, &text)?;
+            if target.reads_as_json(column, start.as_bytes()[0]) {
+                target.set_json(column, &start[..start.len() - scanner.rest.len()])?;
+            } else {
+                target.set(column, &text)?;
+            }
         }
     }
     if fields > 0 && !names_a_column {

@@ -131,12 +131,35 @@ impl<'a> Target<'a> {
     /// Sets a column of the current row. One that is never set is NULL.
     #[inline]
     pub fn set(&mut self, column: usize, text: &str) -> Result<(), RowError> {
+        self.open_text_bytes += text.len();
+        self.fill(column, |builder| builder.push(text))
+    }
+
+    /// Whether the column must be set by [`Self::set_json`] from a JSON value that begins with this byte.
+    #[inline]
+    pub fn reads_as_json(&self, column: usize, first: u8) -> bool {
+        self.slots[column].builder.reads_as_json(first)
+    }
+
+    /// Sets a column of the current row from a JSON value that is not `null`.
+    pub fn set_json(&mut self, column: usize, json: &str) -> Result<(), RowError> {
+        // A number of one digit in an array of floats takes nine bytes, and as many in `jsonb`.
+        self.reserve(4 * json.len())?;
+        self.open_text_bytes += json.len();
+        self.fill(column, |builder| builder.push_json(json))
+    }
+
+    #[inline]
+    fn fill(
+        &mut self,
+        column: usize,
+        push: impl FnOnce(&mut Builder) -> freshet_scalar::Result<()>,
+    ) -> Result<(), RowError> {
         let slot = &mut self.slots[column];
         if std::mem::replace(&mut slot.filled, self.rows + 1) > self.rows {
             return Err(self.error(0, Some(column), "it is given twice"));
         }
-        self.open_text_bytes += text.len();
-        slot.builder.push(text).map_err(|error| self.error(0, Some(column), error))
+        push(&mut slot.builder).map_err(|error| self.error(0, Some(column), error))
     }
 
     /// A short cut for [`Self::set`]. It does nothing, and says so, unless all is well.

@@ -20,12 +20,19 @@ pub(crate) fn show(row: &Row) -> String {
 
 /// PostgreSQL's short name for the type.
 pub(crate) fn short_name(ty: Type) -> String {
-    format!("{ty:?}").split(' ').next().unwrap_or_default().to_lowercase()
+    let prefix = if let Type::Array(_) = ty { "_" } else { "" };
+    format!("{prefix}{}", freshet_scalar::oid::known_type(ty).name)
 }
 
 pub(crate) fn canonical(cell: &str, ty: Type) -> String {
     match ty {
         Type::Numeric { .. } if cell.contains('.') => cell.trim_end_matches('0').trim_end_matches('.').to_owned(),
+        Type::Array(element) if let Ok(items) = text::array_items(cell) => {
+            format!(
+                "{:?}",
+                items.iter().map(|item| item.as_deref().map(|item| canonical(item, element.ty()))).collect::<Vec<_>>()
+            )
+        }
         Type::Float4 | Type::Float8 if cell == "-0" => "0".to_owned(),
         Type::Interval => text::interval(cell).map_or(cell.to_owned(), |interval| format!("{} us", interval.span())),
         _ => cell.to_owned(),

@@ -14,11 +14,12 @@ use crate::campaign::{Campaign, Report, Tally, catch};
 use crate::cells;
 use crate::postgres::{Refusal, Server, Session};
 
-/// Lines of `name: a ¦ b ¦ c`. Each `{name}` in an alternative stands for any alternative of that name.
+/// Lines of `name: a ¦ b ¦ c`. Each `{name}` in an alternative stands for any alternative of that name. Braces
+/// that are meant as such are written `⦃` and `⦄`.
 const GRAMMAR: &str = include_str!("expressions.txt");
 
 pub(crate) fn query(rng: &mut SmallRng) -> String {
-    format!("SELECT {}", expand("call", rng))
+    format!("SELECT {}", expand("call", rng)).replace('⦃', "{").replace('⦄', "}")
 }
 
 fn expand(name: &str, rng: &mut SmallRng) -> String {

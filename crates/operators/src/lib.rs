@@ -17,6 +17,7 @@ mod select;
 mod series;
 mod simple;
 mod top;
+mod unnest;
 mod watermark;
 mod window;
 
@@ -55,6 +56,7 @@ pub fn build(node: &Node, inputs: &[Input]) -> Built {
         Task::Op(Op::Window(window)) => stateful(window::Window::new(window, &inputs[0])),
         Task::Shortlist(top) => stateful(top::Top::shortlist(top, &inputs[0])),
         Task::Op(Op::Union) => stateless(simple::Union),
+        Task::Op(Op::Unnest(array)) => stateless(unnest::Unnest::new(array)),
         Task::Op(Op::Series { start, stop, step }) => stateless(series::Series::new(start, stop, step)),
         Task::Select(members) => stateless(select::Select::new(members)),
         Task::Partials(members) => stateless(aggregate::Partials::new(members)),

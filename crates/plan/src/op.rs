@@ -36,6 +36,10 @@ pub enum Op {
         stop: Expr,
         step: Expr,
     },
+    /// Each row once for each item of an array, with the item and its position (a `bigint`, from 1) as two more columns.
+    /// In a finished plan the array is a column that nothing else reads. It comes out as NULL, or it would be copied for
+    /// each of its own items.
+    Unnest(Expr),
     Join(Join),
     Aggregate(Aggregate),
     TopN(TopN),
@@ -109,6 +113,10 @@ pub enum AggregateFunction {
     /// Ties in `order` break on the argument.
     StringAgg {
         separator: String,
+        order: Vec<SortKey>,
+    },
+    /// An array of all values, NULLs included. Ties in `order` break on the argument.
+    ArrayAgg {
         order: Vec<SortKey>,
     },
     /// The most frequent value. Of several, the first in this direction.

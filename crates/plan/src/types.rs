@@ -35,12 +35,74 @@ pub enum Type {
     TimestampTz,
     /// `Interval(MonthDayNano)`, in whole microseconds.
     Interval,
+    /// `Binary`: the text as it was written.
+    Json,
+    /// `Binary`, in an encoding whose bytes sort as the values do.
+    Jsonb,
+    /// `Binary`: the items, encoded as a row is. An array has one dimension, and begins at 1.
+    Array(Element),
+    /// `Binary`: an `int2vector` or an `oidvector` of the system catalog. It is an array that begins at 0.
+    Vector(Element),
+    /// `Binary`: a `regclass` or the like of the system catalog, as its number in four bytes and then its name.
+    NamedOid,
+}
+
+/// Declares [`Element`], with a variant for each type that an array can hold.
+macro_rules! elements {
+    ($($variant:ident $({ $($field:ident),* })?)*) => {
+        /// The type of an array's items.
+        #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        pub enum Element {
+            $($variant $({ $($field: u8),* })?,)*
+        }
+
+        impl Element {
+            /// The type of one item.
+            pub fn ty(self) -> Type {
+                match self {
+                    $(Self::$variant $({ $($field),* })? => Type::$variant $({ $($field),* })?,)*
+                }
+            }
+        }
+
+        impl Type {
+            /// The type of an array of this type, if there can be one.
+            pub fn array(self) -> Option<Type> {
+                match self {
+                    $(Self::$variant $({ $($field),* })? => Some(Self::Array(Element::$variant $({ $($field),* })?)),)*
+                    _ => None,
+                }
+            }
+        }
+    };
+}
+
+elements! {
+    Bool Int2 Int4 Int8 Float4 Float8 Numeric { precision, scale } Text Bytea Uuid Date Time Timestamp TimestampTz Interval
+    Json Jsonb
+}
+
+/// A pattern for the types that are held as Arrow's `Binary`, and as [`Value::Bytes`] of any length.
+#[macro_export]
+macro_rules! held_as_bytes {
+    () => {
+        $crate::Type::Bytea
+            | $crate::Type::Json
+            | $crate::Type::Jsonb
+            | $crate::Type::Array(_)
+            | $crate::Type::Vector(_)
+            | $crate::Type::NamedOid
+    };
 }
 
 impl Type {
-    /// Whether equal values are the same value. Not so `0` and `-0`, or `1 day` and `24 hours`.
+    /// Whether equal values are the same value. Not so `0` and `-0`, `1 day` and `24 hours`, or JSON's `1` and `1.0`.
     pub fn has_one_form(self) -> bool {
-        !matches!(self, Self::Float4 | Self::Float8 | Self::Interval)
+        match self {
+            Self::Float4 | Self::Float8 | Self::Interval | Self::Jsonb => false,
+            Self::Array(element) => element.ty().has_one_form(),
+            _ => true,
+        }
     }
 }
 
@@ -56,7 +118,7 @@ pub enum Value {
     /// Unscaled.
     Numeric(i128),
     Text(String),
-    /// A bytea or a UUID.
+    /// A UUID, or a value of a type that is [`held_as_bytes`](crate::held_as_bytes).
     Bytes(Vec<u8>),
     Interval {
         months: i32,

@@ -15,11 +15,19 @@ impl Aggregate {
 impl AggregateFunction {
     /// The order in which it takes its rows, if that is not their argument's.
     pub fn order(&self) -> &[SortKey] {
-        if let Self::StringAgg { order, .. } | Self::Nth { order, .. } = self { order } else { &[] }
+        if let Self::StringAgg { order, .. } | Self::ArrayAgg { order } | Self::Nth { order, .. } = self {
+            order
+        } else {
+            &[]
+        }
     }
 
     pub fn order_mut(&mut self) -> &mut [SortKey] {
-        if let Self::StringAgg { order, .. } | Self::Nth { order, .. } = self { order } else { &mut [] }
+        if let Self::StringAgg { order, .. } | Self::ArrayAgg { order } | Self::Nth { order, .. } = self {
+            order
+        } else {
+            &mut []
+        }
     }
 }
 

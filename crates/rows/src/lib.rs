@@ -3,15 +3,18 @@
 //! - [`Batch`] is the columnar form, and [`Codec`] turns its columns into bytes and back.
 //! - [`Changes`] is a run of encoded rows with their counts, which is how results travel.
 //! - [`lookup`] finds rows by their bytes.
+//! - [`mod@array`] and [`jsonb`] are the bytes of one nested value.
 //! - [`vnode_of`] places an encoded key.
 //! - [`encode_slice`] is how input lies in the store.
 
+pub mod array;
 mod batch;
 mod changes;
 mod codec;
 mod distinct;
 mod field;
 mod hash;
+pub mod jsonb;
 pub mod lookup;
 mod slice;
 mod values;

@@ -6,7 +6,7 @@ use arrow::array::{
     Array, ArrayRef, AsArray, BinaryArray, BooleanArray, FixedSizeBinaryArray, PrimitiveArray, StringArray,
 };
 use arrow::datatypes::*;
-use freshet_plan::{Type, Value};
+use freshet_plan::{Type, Value, held_as_bytes};
 
 pub fn data_type(ty: Type) -> DataType {
     match ty {
@@ -18,7 +18,7 @@ pub fn data_type(ty: Type) -> DataType {
         Type::Float8 => DataType::Float64,
         Type::Numeric { scale, .. } => DataType::Decimal128(38, scale as i8),
         Type::Text => DataType::Utf8,
-        Type::Bytea => DataType::Binary,
+        held_as_bytes!() => DataType::Binary,
         Type::Uuid => DataType::FixedSizeBinary(16),
         Type::Date => DataType::Date32,
         Type::Time => DataType::Time64(TimeUnit::Microsecond),
@@ -74,7 +74,7 @@ pub fn array_of<'a>(ty: Type, values: impl IntoIterator<Item = &'a Value>) -> Ar
         Type::Float8 => primitive::<Float64Type>(ty, each!(Value::Float(bits) => f64::from_bits(*bits))),
         Type::Numeric { .. } => primitive::<Decimal128Type>(ty, each!(Value::Numeric(unscaled) => *unscaled)),
         Type::Text => Arc::new(StringArray::from_iter(each!(Value::Text(text) => text))),
-        Type::Bytea => Arc::new(BinaryArray::from_iter(each!(Value::Bytes(bytes) => bytes))),
+        held_as_bytes!() => Arc::new(BinaryArray::from_iter(each!(Value::Bytes(bytes) => bytes))),
         Type::Uuid => uuids(each!(Value::Bytes(bytes) => bytes)),
         Type::Date => primitive::<Date32Type>(ty, each!(Value::Int(int) => *int as i32)),
         Type::Time => primitive::<Time64MicrosecondType>(ty, each!(Value::Int(int) => *int)),

@@ -55,6 +55,7 @@ codes! {
     DatatypeMismatch "datatype_mismatch" "42804",
     DatetimeOverflow "datetime_field_overflow" "22008",
     DivisionByZero "division_by_zero" "22012",
+    IndeterminateDatatype "indeterminate_datatype" "42P18",
     IntervalOverflow "interval_field_overflow" "22015",
     InvalidDatetime "invalid_datetime_format" "22007",
     InvalidEscape "invalid_escape_sequence" "22025",
@@ -67,9 +68,11 @@ codes! {
     InvalidZoneDisplacement "invalid_time_zone_displacement_value" "22009",
     LimitExceeded "program_limit_exceeded" "54000",
     NotSupported "feature_not_supported" "0A000",
+    NullNotAllowed "null_value_not_allowed" "22004",
     OutOfRange "numeric_value_out_of_range" "22003",
     Substring "substring_error" "22011",
     UndefinedFunction "undefined_function" "42883",
+    UntranslatableCharacter "untranslatable_character" "22P05",
 }
 
 impl Code {

@@ -28,6 +28,7 @@ pub fn describe_operator(catalog: &Catalog, op: &Op, width: usize) -> String {
         Op::Filter(predicate) => format!("Filter {}", expr(predicate)),
         Op::Project(exprs) => format!("Project {}", list(exprs, expr)),
         Op::Union => "Union".to_owned(),
+        Op::Unnest(array) => format!("Unnest {}", expr(array)),
         Op::Series { start, stop, step } => format!("Series {}", list([start, stop, step], expr)),
         Op::Join(join) => {
             let keys = join.keys.iter().map(|key| {
@@ -91,6 +92,7 @@ fn sort_key(key: &SortKey) -> String {
 fn call(call: &AggregateCall) -> String {
     let name = match &call.function {
         AggregateFunction::Percentile { fraction, .. } => format!("percentile[{}]", f64::from_bits(*fraction)),
+        AggregateFunction::ArrayAgg { order } => format!("array_agg[{}]", list(order, sort_key)),
         AggregateFunction::StringAgg { order, .. } => format!("string_agg[{}]", list(order, sort_key)),
         other => format!("{other:?}").to_lowercase(),
     };

@@ -23,6 +23,11 @@ pub(super) fn is_readable(ty: &DataType) -> bool {
     match ty {
         DataType::Dictionary(_, values) => !matches!(**values, DataType::Dictionary(..)) && is_readable(values),
         DataType::FixedSizeBinary(width) => *width > 0,
+        DataType::List(item)
+        | DataType::LargeList(item)
+        | DataType::FixedSizeList(item, _)
+        | DataType::Map(item, _) => is_readable(item.data_type()),
+        DataType::Struct(fields) => fields.iter().all(|field| is_readable(field.data_type())),
         _ => ty.is_primitive() || ty.is_string() || is_binary(ty) || matches!(ty, DataType::Null | DataType::Boolean),
     }
 }
@@ -37,6 +42,9 @@ pub(super) fn convert(array: ArrayRef, column: usize, ty: Type, target: &mut Tar
     if array.logical_null_count() == array.len() {
         return Ok(new_null_array(&data_type(ty), array.len()));
     }
+    if array.data_type().is_nested() {
+        return super::nested::convert(&array, column, ty, target);
+    }
     match cast_whole(&array, ty).filter(|converted| is_in_range(converted, ty)) {
         Some(converted) => Ok(converted),
         None => through_text(&array, ty).map_err(|(row, reason)| target.error(row, Some(column), reason)),
@@ -44,7 +52,7 @@ pub(super) fn convert(array: ArrayRef, column: usize, ty: Type, target: &mut Tar
 }
 
 /// The bytes of the strings of a dictionary or of views, where many rows can share one.
-fn expansion(array: &dyn Array) -> usize {
+pub(super) fn expansion(array: &dyn Array) -> usize {
     fn lengths(values: &dyn Array, rows: impl Iterator<Item = usize>) -> usize {
         match values.data_type() {
             DataType::Utf8 => sum(rows, values.as_string::<i32>(), |array, row| array.value(row).len()),
@@ -87,6 +95,8 @@ fn plain(array: ArrayRef) -> Result<ArrayRef, ArrowError> {
 fn cast_whole(array: &ArrayRef, ty: Type) -> Option<ArrayRef> {
     let (from, to) = (array.data_type(), data_type(ty));
     let is_safe = match ty {
+        // Their bytes are an encoding of ours, which a client can't be trusted to have made.
+        Type::Json | Type::Jsonb | Type::Array(_) => false,
         _ if *from == to => return Some(array.clone()),
         Type::Int2 | Type::Int4 | Type::Int8 => from.is_integer() || from.is_floating(),
         Type::Float4 | Type::Float8 => from.is_integer() || from.is_floating(),
@@ -144,7 +154,9 @@ fn through_text(array: &ArrayRef, ty: Type) -> Result<ArrayRef, (usize, String)>
         formatter.value(row).write(&mut text).map_err(|error| (row, error.to_string()))?;
         // A whole float is an integer too: data frames turn a column of integers into floats to hold its NULLs.
         let text = text.strip_suffix(".0").filter(|_| array.data_type().is_floating()).unwrap_or(&text);
-        builder.push(text).map_err(|error| (row, error.to_string()))?;
+        let is_milliseconds = array.data_type().is_numeric() && matches!(ty, Type::Timestamp | Type::TimestampTz);
+        let pushed = if is_milliseconds { builder.push_json(text) } else { builder.push(text) };
+        pushed.map_err(|error| (row, error.to_string()))?;
     }
     Ok(builder.finish())
 }

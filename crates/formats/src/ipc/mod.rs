@@ -4,6 +4,7 @@
 //! account for what each will take, and only then let Arrow decode it.
 
 mod convert;
+mod nested;
 
 use std::collections::HashMap;
 use std::panic::{AssertUnwindSafe, catch_unwind};

@@ -5,7 +5,7 @@ use arrow::datatypes::{Int8Type, Int32Type};
 use arrow::ipc::CompressionType;
 use arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use freshet_formats::Format::Arrow;
-use freshet_plan::Type;
+use freshet_plan::{Element, Type};
 
 use crate::{MONEY, read};
 
@@ -83,4 +83,20 @@ fn a_small_body_cannot_stand_for_a_huge_batch() {
     let megabyte = Arc::new(StringArray::from(vec!["x".repeat(1 << 20)]));
     let repeated = DictionaryArray::<Int32Type>::new(vec![0; 10_000].into(), megabyte);
     assert!(read_as(Type::Text, repeated).contains("512 MiB"));
+}
+
+#[test]
+fn lists_and_structs_become_arrays_and_json() {
+    let lists = || {
+        ListArray::from_iter_primitive::<Int32Type, _, _>([Some(vec![Some(1), None]), None, Some(vec![Some(70_000)])])
+    };
+    assert_eq!(read_as(Type::Array(Element::Int8), lists()), "[1,[1,null]][2,null][3,[70000]]");
+    assert_eq!(read_as(Type::Jsonb, lists().slice(2, 1)), "[1,[70000]]");
+    assert!(read_as(Type::Array(Element::Int2), lists()).starts_with("row 3"));
+    assert!(read_as(Type::Int4, lists()).contains("is not valid as integer"));
+    let rows = StructArray::try_from(vec![("sizes", Arc::new(lists().slice(0, 1)) as ArrayRef)]).unwrap();
+    assert_eq!(read_as(Type::Jsonb, rows), r#"[1,{"sizes": [1, null]}]"#);
+    assert_eq!(read_as(Type::Jsonb, StringArray::from(vec!["[ 1 ]"])), "[1,[1]]");
+    assert!(read_as(Type::Jsonb, BinaryArray::from(vec![&[7_u8][..]])).contains("not valid as jsonb"));
+    assert_eq!(read_as(Type::Timestamp, Int64Array::from(vec![1500])), r#"[1,"1970-01-01T00:00:01.5"]"#);
 }

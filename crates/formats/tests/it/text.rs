@@ -1,6 +1,6 @@
 use freshet_formats::Format::{Csv, Ndjson};
 use freshet_formats::{PIECE_ROWS_MAX, decode};
-use freshet_plan::{Column, Type};
+use freshet_plan::{Column, Element, Type};
 use freshet_protocol::work::Operation;
 
 use crate::{MONEY, read, table};
@@ -23,6 +23,16 @@ fn json_values_are_read_and_written_as_the_interface_says() {
         (Type::Text, r#""a\"\u00e9\n""#, r#""a\"é\n""#),
         (Type::Text, r#"{"a": [1, "}"]}"#, r#""{\"a\": [1, \"}\"]}""#),
         (Type::Text, "null", "null"),
+        (Type::Jsonb, r#"{"b": 1.50, "a": [null, "\u00e9"]}"#, r#"{"a": [null, "é"], "b": 1.50}"#),
+        (Type::Jsonb, r#""a string""#, r#""a string""#),
+        (Type::Json, r#"{"b":1,  "b":2}"#, r#"{"b":1,  "b":2}"#),
+        (Type::Array(Element::Int4), r#"[1, "2", null]"#, "[1,2,null]"),
+        (Type::Array(Element::Text), r#""{a,\"b c\"}""#, r#"["a","b c"]"#),
+        (Type::Array(Element::Jsonb), r#"[[1], "a"]"#, r#"[[1],"a"]"#),
+        (Type::Array(Element::Timestamp), "[1500]", r#"["1970-01-01T00:00:01.5"]"#),
+        (Type::Timestamp, "1798761600123", r#""2027-01-01T00:00:00.123""#),
+        (Type::TimestampTz, r#""1798761600123""#, r#""2027-01-01T00:00:00.123""#),
+        (Type::Timestamp, "20270104", r#""1970-01-01T05:37:50.104""#),
         (Type::Bytea, r#""\\x00ff""#, r#""\\x00ff""#),
         (Type::Uuid, "\"A0EEBC999C0B4EF8BB6D6BB9BD380A11\"", "\"a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11\""),
         (Type::Date, "\"2027-01-04\"", "\"2027-01-04\""),

@@ -72,7 +72,11 @@ impl Connection {
         }
         let prepared = &self.prepared[&name];
         let parameter = |(at, bytes): (usize, &Option<bytes::Bytes>)| {
-            values::parameter(bytes.as_deref(), prepared.oids.get(at).copied().and_then(values::type_of), binary(at))
+            values::parameter(
+                bytes.as_deref(),
+                prepared.oids.get(at).copied().and_then(freshet_scalar::oid::type_of),
+                binary(at),
+            )
         };
         let parameters = bind.parameters.iter().enumerate().map(parameter).collect::<crate::Result<_>>()?;
         let mut portal = match &prepared.statement {
@@ -93,7 +97,7 @@ impl Connection {
             Some(Directive::Declare { source, .. } | Directive::CopyOut { source, .. }) => (source, false),
             _ => (statement, true),
         };
-        let declared = prepared.oids.iter().map(|oid| values::type_of(*oid)).collect();
+        let declared = prepared.oids.iter().map(|oid| freshet_scalar::oid::type_of(*oid)).collect();
         let of_columns = |columns| Description { parameters: Vec::new(), columns };
         let Description { parameters, columns } = match source.directive() {
             None => self.session.describe(source.clone(), declared).await?,

@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use bytes::{BufMut, BytesMut};
+use bytes::BytesMut;
 use freshet_delivery::Reason;
 use freshet_formats::Format;
 use freshet_plan::Column;
@@ -81,8 +81,7 @@ impl Connection {
         }
         let mut data = BytesMut::new();
         for field in fields {
-            data.put_i32(field.as_ref().map_or(-1, |bytes| bytes.len() as i32));
-            data.put_slice(&field.unwrap_or_default());
+            values::put_field(&mut data, field);
         }
         self.wire.send(DataRow::new(data, columns.len() as i16)).await
     }

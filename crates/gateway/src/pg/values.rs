@@ -1,48 +1,24 @@
 //! Types by PostgreSQL's numbers for them, and values in its text and binary formats.
 
-use freshet_plan::{Expr, Type, Value};
-use freshet_scalar::{QUOTIENT, calendar, print};
+use bytes::{Buf, BufMut};
+use freshet_plan::{Element, Expr, Type, Value};
+use freshet_rows::array::{self, List};
+use freshet_scalar::oid::{known_type, oid_of, split_named_oid, type_of};
+use freshet_scalar::{calendar, parse, print};
 use freshet_sql::Parameter;
 
 use super::refusal;
 use crate::Result;
 
-/// Each type's number, and the size of its binary form if that is fixed.
-const TYPES: &[(Type, u32, i16)] = &[
-    (Type::Bool, 16, 1),
-    (Type::Bytea, 17, -1),
-    (Type::Int8, 20, 8),
-    (Type::Int2, 21, 2),
-    (Type::Int4, 23, 4),
-    (Type::Text, 25, -1),
-    (Type::Float4, 700, 4),
-    (Type::Float8, 701, 8),
-    (Type::Text, 1042, -1),
-    (Type::Text, 1043, -1),
-    (Type::Date, 1082, 4),
-    (Type::Time, 1083, 8),
-    (Type::Timestamp, 1114, 8),
-    (Type::TimestampTz, 1184, 8),
-    (Type::Interval, 1186, 16),
-    (QUOTIENT, 1700, -1),
-    (Type::Uuid, 2950, 16),
-];
+/// The first byte of a binary `jsonb`, whose text follows.
+const JSONB_VERSION: u8 = 1;
 
 /// From 1970 to 2000, where the binary format counts from.
 const ORIGIN_DAYS: i64 = 10_957;
 const NUMERIC_NEGATIVE: u16 = 0x4000;
 
 pub fn oid_and_size(ty: Type) -> (u32, i16) {
-    let is_alike = |other: &Type| std::mem::discriminant(other) == std::mem::discriminant(&ty);
-    TYPES
-        .iter()
-        .find(|(other, ..)| is_alike(other))
-        .map(|(_, oid, size)| (*oid, *size))
-        .expect("every type has a number")
-}
-
-pub fn type_of(oid: u32) -> Option<Type> {
-    TYPES.iter().find(|(_, other, _)| *other == oid).map(|(ty, ..)| *ty)
+    (oid_of(ty), if let Type::Array(_) = ty { -1 } else { known_type(ty).size })
 }
 
 /// `None` for NULL.
@@ -56,11 +32,60 @@ pub fn encode(value: &Value, ty: Type, binary: bool) -> Option<Vec<u8>> {
         (Value::Float(bits), _) => bits.to_be_bytes().to_vec(),
         (Value::Numeric(_), _) => encode_numeric(&print(value, ty)),
         (Value::Text(text), _) => text.clone().into_bytes(),
+        (_, Type::Jsonb) => [&[JSONB_VERSION], print(value, ty).as_bytes()].concat(),
+        (Value::Bytes(bytes), Type::Array(element)) => encode_array(List { bytes, element }, 1),
+        (Value::Bytes(bytes), Type::Vector(element)) => encode_array(List { bytes, element }, 0),
+        (Value::Bytes(bytes), Type::NamedOid) => split_named_oid(bytes).0.to_be_bytes().to_vec(),
         (Value::Bytes(bytes), _) => bytes.clone(),
         (Value::Interval { months, days, micros }, _) => {
             [&micros.to_be_bytes()[..], &days.to_be_bytes(), &months.to_be_bytes()].concat()
         }
     })
+}
+
+/// Appends a field of a row or an item of an array: its length, or -1 for NULL, and its bytes.
+pub fn put_field(out: &mut impl BufMut, field: Option<Vec<u8>>) {
+    out.put_i32(field.as_ref().map_or(-1, |bytes| bytes.len() as i32));
+    out.put_slice(&field.unwrap_or_default());
+}
+
+/// Takes what [`put_field`] appends. The outer `None` means that it is cut short.
+pub fn take_field<'a>(bytes: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
+    match bytes.try_get_i32().ok()? {
+        -1 => Some(None),
+        length => bytes.split_off(..usize::try_from(length).ok()?).map(Some),
+    }
+}
+
+/// The number of dimensions, whether an item is NULL, and the items' type. Then the length and the first subscript of the
+/// one dimension, which an empty array lacks, and the items.
+fn encode_array(list: List, first: u32) -> Vec<u8> {
+    let items: Vec<_> = list.values().map(|item| encode(&item, list.element.ty(), true)).collect();
+    let head = [
+        u32::from(!items.is_empty()),
+        u32::from(items.contains(&None)),
+        oid_of(list.element.ty()),
+        items.len() as u32,
+        first,
+    ];
+    let mut out = head[..if items.is_empty() { 3 } else { 5 }].iter().flat_map(|word| word.to_be_bytes()).collect();
+    for item in items {
+        put_field(&mut out, item);
+    }
+    out
+}
+
+fn decode_array(mut bytes: &[u8], element: Element) -> Option<Value> {
+    let mut word = || bytes.try_get_u32().ok();
+    let length = match (word()?, word()?, type_of(word()?)?) {
+        (_, _, ty) if oid_of(ty) != oid_of(element.ty()) => return None,
+        (0, ..) => 0,
+        (1, ..) => word().filter(|_| matches!(word(), Some(0 | 1)))?,
+        _ => return None,
+    };
+    let item = |_| take_field(&mut bytes)?.map_or(Some(Value::Null), |item| decode(item, element.ty()));
+    let items = (0..length).map(item).collect::<Option<Vec<_>>>()?;
+    bytes.is_empty().then(|| Value::Bytes(array::of_values(element, items)))
 }
 
 fn origin(ty: Type) -> i64 {
@@ -123,7 +148,8 @@ pub fn parameter(bytes: Option<&[u8]>, ty: Option<Type>, binary: bool) -> Result
     })
 }
 
-fn decode(bytes: &[u8], ty: Type) -> Option<Value> {
+/// Reads a value's binary form. `None` if it is malformed.
+pub fn decode(bytes: &[u8], ty: Type) -> Option<Value> {
     let size = oid_and_size(ty).1;
     if size >= 0 && bytes.len() != size as usize {
         return None;
@@ -135,6 +161,12 @@ fn decode(bytes: &[u8], ty: Type) -> Option<Value> {
         Type::Float4 => Value::Float(f64::from(f32::from_bits(signed(bytes) as u32)).to_bits()),
         Type::Float8 => Value::Float(signed(bytes) as u64),
         Type::Bytea | Type::Uuid => Value::Bytes(bytes.to_vec()),
+        Type::Text | Type::Json => parse(str::from_utf8(bytes).ok().filter(|text| !text.contains('\0'))?, ty).ok()?,
+        Type::Jsonb => parse(str::from_utf8(bytes.strip_prefix(&[JSONB_VERSION])?).ok()?, ty).ok()?,
+        Type::Numeric { .. } => parse(&decode_numeric(bytes)?, ty).ok()?,
+        Type::Array(element) => decode_array(bytes, element)?,
+        Type::Vector(_) => return None,
+        Type::NamedOid => parse(&signed(bytes).to_string(), ty).ok()?,
         Type::Date => Value::Int(calendar::date(signed(bytes) + origin(ty)).ok()?.into()),
         Type::Time => Value::Int(Some(signed(bytes)).filter(|micros| (0..=calendar::DAY).contains(micros))?),
         Type::Timestamp | Type::TimestampTz => {

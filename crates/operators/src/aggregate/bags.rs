@@ -93,6 +93,7 @@ fn result_of(call: &TotalsCall, fields: &[Field], values: Rows) -> Value {
     match &call.function {
         _ if values.is_empty() => Value::Null,
         AggregateFunction::StringAgg { separator, .. } => joined(values.iter(), fields, separator),
+        AggregateFunction::ArrayAgg { .. } => listed(values.iter(), fields),
         // Of equal counts, `max_by_key` takes the last.
         AggregateFunction::Mode { .. } => {
             let (mut most_frequent, _) = values.iter().rev().max_by_key(|(_, count)| *count).expect("there is a first");
@@ -109,6 +110,16 @@ fn argument(value: Option<&[u8]>, fields: &[Field]) -> Value {
 
 pub fn result_field(call: &TotalsCall) -> Field {
     Field { descending: call.function == AggregateFunction::Max, ..Field::row(call.ty) }
+}
+
+/// The array of the arguments, which are already encoded as an array's items are.
+pub fn listed<'a>(values: impl Iterator<Item = (&'a [u8], i64)>, fields: &[Field]) -> Value {
+    let order = Codec::new(fields[..fields.len() - 1].iter().copied());
+    let mut array = Vec::new();
+    for (value, count) in values {
+        array.extend(order.split(value).1.repeat(count.max(0) as usize));
+    }
+    Value::Bytes(array)
 }
 
 pub fn joined<'a>(values: impl Iterator<Item = (&'a [u8], i64)> + Clone, fields: &[Field], separator: &str) -> Value {

@@ -60,7 +60,7 @@ impl Accumulation {
             Percentile { descending, .. } => Self::Bag(vec![field(*descending)]),
             // Values that are equal must be counted together.
             Mode { descending } => Self::Bag(vec![Field::sort(ty, *descending, false)]),
-            StringAgg { order, .. } | Nth { order, .. } => {
+            StringAgg { order, .. } | ArrayAgg { order } | Nth { order, .. } => {
                 let order = order.iter().map(|key| Field::sort(key.expr.ty, key.descending, key.nulls_first));
                 Self::Bag(order.chain([field(false)]).collect())
             }

@@ -96,7 +96,7 @@ impl Call {
             filter: call.filter.as_ref().map(|filter| terms.add(filter)),
             terms: order.iter().map(|key| &key.expr).chain(&call.arg).map(|expr| terms.add(expr)).collect(),
             is_extreme: matches!(call.function, AggregateFunction::Min | AggregateFunction::Max),
-            skips_nulls: !matches!(call.function, AggregateFunction::Nth { .. }),
+            skips_nulls: !matches!(call.function, AggregateFunction::Nth { .. } | AggregateFunction::ArrayAgg { .. }),
         }
     }
 }

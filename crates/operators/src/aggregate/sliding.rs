@@ -67,7 +67,7 @@ impl<'a> Accumulator<'a> {
     pub fn add(&mut self, inputs: &'a [u8], count: i64) {
         let ((_, field), order) = self.of.inputs.split_last().expect("every call has an argument");
         let mut arg = order.iter().fold(inputs, |rest, (_, field)| &rest[field.len(rest)..]);
-        if field.is_null(arg) {
+        if field.is_null(arg) && !matches!(self.of.call.function, AggregateFunction::ArrayAgg { .. }) {
             return;
         }
         if let Accumulation::Sums(tallies) = self.of.accumulation {
@@ -88,6 +88,7 @@ impl<'a> Accumulator<'a> {
         Ok(match (&self.of.call.function, values.clone().next()) {
             (_, None) => Value::Null,
             (AggregateFunction::StringAgg { separator, .. }, _) => bags::joined(values, fields, separator),
+            (AggregateFunction::ArrayAgg { .. }, _) => bags::listed(values, fields),
             (AggregateFunction::Percentile { fraction, continuous, .. }, _) => {
                 let (len, at) = (self.bag.values().sum(), |position| nth(values.clone(), position));
                 percentile(len, at, fields[0], f64::from_bits(*fraction), *continuous)

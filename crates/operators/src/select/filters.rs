@@ -7,7 +7,7 @@ use std::cell::OnceCell;
 
 use arrow::array::{Array, AsArray};
 use arrow::buffer::BooleanBuffer;
-use freshet_plan::{Expr, ExprKind, Type};
+use freshet_plan::{Expr, ExprKind, Type, held_as_bytes};
 use freshet_scalar::can_fail;
 use indexmap::{IndexMap, IndexSet};
 
@@ -45,7 +45,7 @@ pub struct Filter {
 
 fn makes_text(expr: &Expr) -> bool {
     let ExprKind::Call(_, args) = &expr.kind else { return false };
-    matches!(expr.ty, Type::Text | Type::Bytea) || args.iter().any(makes_text)
+    matches!(expr.ty, Type::Text | held_as_bytes!()) || args.iter().any(makes_text)
 }
 
 impl Filters {

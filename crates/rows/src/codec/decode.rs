@@ -5,7 +5,7 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, BooleanArray, BooleanBufferBuilder, GenericByteArray, PrimitiveArray};
 use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::datatypes::*;
-use freshet_plan::{Type, Value};
+use freshet_plan::{Type, Value, held_as_bytes};
 
 use super::scalar::*;
 use crate::values::uuids;
@@ -31,7 +31,7 @@ pub fn column(field: Field, rows: &mut [&[u8]]) -> ArrayRef {
         Type::Float4 => primitive::<Float32Type>(field, rows, |row| take_float(row, mask) as f32),
         Type::Float8 => primitive::<Float64Type>(field, rows, |row| take_float(row, mask)),
         Type::Text => strings::<Utf8Type>(field, rows, take_text),
-        Type::Bytea => strings::<BinaryType>(field, rows, take_bytea),
+        held_as_bytes!() => strings::<BinaryType>(field, rows, take_bytea),
         Type::Uuid => uuids(rows.iter_mut().map(|row| (!field.take_null(row)).then(|| take_fixed::<16>(row, mask)))),
         Type::Interval => {
             primitive::<IntervalMonthDayNanoType>(field, rows, |row| take_interval(row, mask, field.canonical))
@@ -108,7 +108,8 @@ impl Field {
             Type::Float4 | Type::Float8 => 9,
             Type::Uuid => 17,
             Type::Text => text_len(bytes, self.mask()) + 1,
-            Type::Bytea | Type::Interval => {
+            held_as_bytes!() => bytea_len(bytes, self.mask()),
+            Type::Interval => {
                 let mut rest = bytes;
                 self.take_value(&mut rest);
                 bytes.len() - rest.len()
@@ -131,7 +132,7 @@ impl Field {
                 take_text(bytes, mask, &mut string);
                 Value::Text(String::from_utf8(string).expect("text was encoded"))
             }
-            Type::Bytea => {
+            held_as_bytes!() => {
                 take_bytea(bytes, mask, &mut string);
                 Value::Bytes(string)
             }

@@ -2,11 +2,12 @@
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::*;
-use freshet_plan::Type;
+use freshet_plan::{Element, Type, held_as_bytes};
 
 use super::scalar::*;
 use super::{Rows, Span};
 use crate::Field;
+use crate::array::canonical_bytes;
 
 /// Empty rows, each with room for its fields.
 pub fn allocate(fields: &[Field], columns: &[ArrayRef], len: usize) -> Rows {
@@ -15,7 +16,9 @@ pub fn allocate(fields: &[Field], columns: &[ArrayRef], len: usize) -> Rows {
         assert_eq!(column.len(), len, "columns of one length");
         let (offsets, expansion) = match field.ty {
             Type::Text => (column.as_string::<i32>().offsets(), 1),
-            Type::Bytea => (column.as_binary::<i32>().offsets(), 2),
+            // An interval of three bytes can take fourteen in its canonical form.
+            Type::Array(Element::Interval) => (column.as_binary::<i32>().offsets(), 10),
+            held_as_bytes!() => (column.as_binary::<i32>().offsets(), 2),
             _ => continue,
         };
         spans.iter_mut().zip(offsets.lengths()).for_each(|(span, len)| span.end += len * expansion);
@@ -33,7 +36,7 @@ pub fn allocate(fields: &[Field], columns: &[ArrayRef], len: usize) -> Rows {
 fn room(ty: Type) -> usize {
     match ty {
         Type::Text => 8,
-        Type::Bytea => 3,
+        held_as_bytes!() => 3,
         Type::Numeric { .. } | Type::Uuid => 17,
         Type::Interval => 17 + 9 + 9,
         _ => 9,
@@ -64,7 +67,11 @@ pub fn column(field: Field, array: &dyn Array, rows: &mut Rows) {
             let (bytes, spans) = (strings.value_data(), strings.value_offsets().windows(2));
             each!(spans, |out, ends: &[i32]| put_text(out, &bytes[ends[0] as usize..], (ends[1] - ends[0]) as usize));
         }
-        Type::Bytea => {
+        held_as_bytes!() if canonical && !field.ty.has_one_form() => {
+            let values = array.as_binary::<i32>().iter().map(Option::unwrap_or_default);
+            each!(values, |out, bytes| put_bytea(out, &canonical_bytes(field.ty, bytes)));
+        }
+        held_as_bytes!() => {
             let strings = array.as_binary::<i32>();
             each!(slices(strings.value_offsets(), strings.value_data()), put_bytea);
         }

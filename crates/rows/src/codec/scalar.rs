@@ -5,7 +5,7 @@
 //! | boolean, integer, numeric, date, time | 0 to 221 in one byte; else a byte for sign and length, then big-endian |
 //! | float | [`PRESENT`], then the bits, flipped so that they sort; there is one NaN, above all |
 //! | text | each byte plus 2, which UTF-8 leaves room for, then [`TEXT_END`] |
-//! | bytea | [`PRESENT`], the bytes with each 0 as 0 255, then 0 0 |
+//! | bytea, JSON, array | [`PRESENT`], the bytes with each 0 as 0 255, then 0 0 |
 //! | UUID | [`PRESENT`], the bytes |
 //! | interval | its length in microseconds; then, unless canonical, its months and days |
 //!
@@ -168,18 +168,34 @@ fn word(bytes: &[u8]) -> u64 {
 }
 
 pub fn put_bytea(out: &mut [u8], bytea: &[u8]) -> usize {
-    let escaped = bytea.iter().flat_map(|byte| [*byte, 0xff].into_iter().take(if *byte == 0 { 2 } else { 1 }));
-    [PRESENT].into_iter().chain(escaped).chain([0, 0]).zip(out).map(|(byte, out)| *out = byte).count()
+    out[0] = PRESENT;
+    let mut len = 1;
+    for run in bytea.split(|byte| *byte == 0) {
+        out[len..][..run.len()].copy_from_slice(run);
+        out[len + run.len()..][..2].copy_from_slice(&[0, 0xff]);
+        len += run.len() + 2;
+    }
+    out[len - 1] = 0;
+    len
+}
+
+/// With its end.
+pub fn bytea_len(bytes: &[u8], mask: u8) -> usize {
+    // A zero of the value is followed by 255, so two zeros are found only at the end.
+    1 + bytes[1..].windows(2).position(|pair| pair == [mask, mask]).expect("a whole field") + 2
 }
 
 pub fn take_bytea(bytes: &mut &[u8], mask: u8, bytea: &mut Vec<u8>) {
-    let mut next = || bytes.split_off_first().expect("a whole field") ^ mask;
-    next();
+    *bytes = &bytes[1..];
     loop {
-        match next() {
-            0 if next() == 0 => return,
-            byte => bytea.push(byte),
+        let run = bytes.iter().position(|byte| *byte == mask).expect("a whole field");
+        bytea.extend(bytes[..run].iter().map(|byte| byte ^ mask));
+        let is_end = bytes[run + 1] == mask;
+        *bytes = &bytes[run + 2..];
+        if is_end {
+            return;
         }
+        bytea.push(0);
     }
 }
 

@@ -4,7 +4,7 @@ use arrow::array::{ArrayData, ArrayRef, make_array};
 use arrow::buffer::{Buffer, MutableBuffer};
 use arrow::datatypes::ArrowNativeType;
 use bytes::Bytes;
-use freshet_plan::Type;
+use freshet_plan::{Type, held_as_bytes};
 
 use super::COMPACT;
 use crate::{Malformed, data_type, varint};
@@ -40,7 +40,7 @@ impl Reader<'_> {
             Type::Int8 | Type::Time | Type::Timestamp | Type::TimestampTz => vec![self.narrowed(|value| value)?.into()],
             Type::Numeric { .. } if self.byte()? == COMPACT => vec![self.narrowed(i128::from)?.into()],
             Type::Text if self.byte()? == COMPACT => self.listed_texts()?,
-            Type::Text | Type::Bytea => self.strings()?,
+            Type::Text | held_as_bytes!() => self.strings()?,
             Type::Float4 => vec![self.packed(4 * self.rows)?],
             Type::Float8 => vec![self.packed(8 * self.rows)?],
             Type::Numeric { .. } | Type::Uuid | Type::Interval => vec![self.packed(16 * self.rows)?],

@@ -44,7 +44,7 @@ fn value(ty: Type) -> impl Strategy<Value = Value> {
         Type::Text => {
             prop_oneof![9 => "[ab\\x00]{0,2}", 1 => "[a\\x00\\x01é\\x{10ffff}]{0,20}"].prop_map(Value::Text).boxed()
         }
-        Type::Bytea => {
+        freshet_plan::held_as_bytes!() => {
             prop::collection::vec(prop::sample::select(vec![0, 1, 255]), 0..4).prop_map(Value::Bytes).boxed()
         }
         Type::Uuid => any::<[u8; 16]>().prop_map(|bytes| Value::Bytes(bytes.into())).boxed(),

@@ -32,12 +32,13 @@ macro_rules! builtins {
 }
 
 mod arithmetic;
+mod arrays;
 mod datetime;
 mod field;
+mod json;
 mod math;
 mod number_template;
 mod patterns;
-mod pieces;
 mod strings;
 mod time_template;
 mod zone;
@@ -49,7 +50,8 @@ use freshet_plan::{Expr, Function, Type};
 
 pub(crate) use self::arithmetic::{Integer, narrow_float};
 pub(crate) use self::field::Field;
-pub(crate) use self::zone::Zone;
+pub(crate) use self::json::wrong_kind;
+pub use self::zone::Zone;
 use crate::decimal::{numeric, scale_of};
 use crate::eval::kernel::{Check, Kernel};
 
@@ -60,12 +62,16 @@ const TABLES: &[&[Builtin]] = &[
     arithmetic::FLOAT4,
     arithmetic::FLOAT8,
     arithmetic::NUMERIC,
+    arrays::FUNCTIONS,
     datetime::OPERATORS,
     datetime::FUNCTIONS,
+    json::JSON,
+    json::JSONB,
+    json::JSONB_ONLY,
+    json::BUILDERS,
     math::FUNCTIONS,
     number_template::FUNCTIONS,
     patterns::FUNCTIONS,
-    pieces::FUNCTIONS,
     strings::FUNCTIONS,
     time_template::FUNCTIONS,
     zone::FUNCTIONS,
@@ -73,10 +79,12 @@ const TABLES: &[&[Builtin]] = &[
 
 pub(crate) struct Builtin {
     name: &'static str,
-    pub params: &'static [Type],
+    /// `None` takes any type. Such a builtin is never chosen as an overload: `typing` calls it by name.
+    pub params: &'static [Option<Type>],
     /// For each parameter whose text stands for something, how to tell whether a constant does.
     pub checks: &'static [Option<Check>],
-    result: Type,
+    /// `None` if it follows from the arguments.
+    result: Option<Type>,
     scale: fn(&[Expr]) -> u8,
     pub can_fail: bool,
     pub kernel: Kernel,
@@ -85,7 +93,7 @@ pub(crate) struct Builtin {
 impl Builtin {
     pub fn result_type(&self, args: &[Expr]) -> Type {
         let any = |ty| args.iter().any(|arg| arg.ty == ty);
-        match self.result {
+        match self.result.expect("an overload has its own result type") {
             Type::Numeric { .. } => numeric((self.scale)(args)),
             Type::Timestamp if any(Type::TimestampTz) => Type::TimestampTz,
             ty => ty,
@@ -134,6 +142,7 @@ pub fn function_names() -> impl Iterator<Item = &'static str> {
 /// The overload that takes these arguments as they are.
 pub(crate) fn find(function: &Function, args: &[Expr]) -> Option<&'static Builtin> {
     named(name_of(function)).find(|Builtin { params, .. }| {
-        params.len() == args.len() && params.iter().zip(args).all(|(param, arg)| takes(*param, arg.ty))
+        params.len() == args.len()
+            && params.iter().zip(args).all(|(param, arg)| param.is_none_or(|param| takes(param, arg.ty)))
     })
 }

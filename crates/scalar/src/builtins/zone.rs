@@ -1,19 +1,28 @@
 //! `AT TIME ZONE`. The rules of the zones are compiled in and not read from the machine, so all workers agree.
 
 use std::str::FromStr;
+use std::sync::{Arc, LazyLock};
+
+use freshet_plan::{Type, Value};
+use freshet_rows::array::{self, List};
 
 use jiff::tz::{AmbiguousOffset, Offset, TimeZone};
 
 use super::{Builtin, Field};
 use crate::calendar::{self, DAY, SECOND};
 use crate::error::quoted;
-use crate::eval::kernel::{Parsed, Timestamp, Word};
-use crate::{Code, Error, Result};
+use crate::eval::kernel::{Any, Interval, Numeric, Parsed, Timestamp, Word};
+use crate::eval::output::InZone;
+use crate::{Code, Error, Result, parse_in, print_in};
 
 pub(super) const FUNCTIONS: &[Builtin] = builtins! {
-    partial "utc_to_local"(zone: Parsed<Zone>, at: Timestamp) -> Timestamp = calendar::timestamp(at + zone.offset_at(at)?)?;
+    partial "utc_to_local"(zone: Parsed<Zone>, at: Timestamp) -> Timestamp = zone.to_local(at)?;
     partial "local_to_utc"(zone: Parsed<Zone>, local: Timestamp) -> Timestamp = zone.to_utc(local)?;
     partial "date_trunc"(field: Word<Field>, at: Timestamp, zone: Parsed<Zone>) -> Timestamp = zone.truncate(field, at)?;
+    partial "add in zone"(at: Timestamp, span: Interval, zone: Parsed<Zone>) -> Timestamp = zone.add(at, span)?;
+    partial "extract in zone"(field: Word<Field>, at: Timestamp, zone: Parsed<Zone>) -> Numeric[|_| 6] =
+        field.of_timestamp(if field == Field::Epoch { at } else { zone.to_local(at)? })?;
+    partial "cast in zone"(value: Any, zone: Parsed<Zone>) -> Any = InZone(value, zone);
 };
 
 /// In hours east. PostgreSQL reads these as fixed offsets, even those that also name a zone with summer time.
@@ -37,8 +46,9 @@ const ABBREVIATIONS: &[(&str, i8)] = &[
     ("PDT", -7),
 ];
 
-#[derive(Clone)]
-pub(crate) struct Zone(TimeZone);
+/// A time zone, and the name that it was read from.
+#[derive(Clone, Debug)]
+pub struct Zone(TimeZone, Arc<str>);
 
 impl FromStr for Zone {
     type Err = Error;
@@ -51,13 +61,67 @@ impl FromStr for Zone {
             None if name.starts_with(|c: char| !c.is_alphabetic()) => TimeZone::posix(&format!("UTC{name}")),
             None => TimeZone::get(name).or_else(|_| TimeZone::posix(name)),
         };
-        zone.map(Self).map_err(|_| Code::InvalidParameter.error(format!("time zone {} not recognized", quoted(name))))
+        zone.map(|rules| Self(rules, name.into()))
+            .map_err(|_| Code::InvalidParameter.error(format!("time zone {} not recognized", quoted(name))))
     }
 }
 
 impl Zone {
+    /// The zone of every session that has not set another.
+    pub fn utc() -> &'static Zone {
+        static UTC: LazyLock<Zone> = LazyLock::new(|| Zone(TimeZone::UTC, "UTC".into()));
+        &UTC
+    }
+
+    /// Whether it is UTC by name.
+    pub fn is_utc(&self) -> bool {
+        ["UTC", "Etc/UTC"].iter().any(|name| self.1.eq_ignore_ascii_case(name))
+    }
+
+    /// The name that it was read from.
+    pub fn name(&self) -> &str {
+        &self.1
+    }
+
+    /// Its name as the time zone database spells it, or else as it was given.
+    pub fn proper_name(&self) -> &str {
+        self.0.iana_name().filter(|name| name.eq_ignore_ascii_case(&self.1)).unwrap_or(&self.1)
+    }
+
+    fn to_local(&self, at: i64) -> Result<i64> {
+        calendar::timestamp(at + self.offset_at(at)?)
+    }
+
+    /// Months and days move the clock on the wall, so a day can have 23 hours.
+    fn add(&self, mut at: i64, crate::Interval { months, days, micros }: crate::Interval) -> Result<i64> {
+        for (months, days) in [(months, 0), (0, days)].into_iter().filter(|step| *step != (0, 0)) {
+            at = self.to_utc(crate::Interval { months, days, micros: 0 }.after(self.to_local(at)?)?)?;
+        }
+        calendar::timestamp(at.saturating_add(micros))
+    }
+
+    /// Casts to or from a `timestamptz`, or an array of them.
+    pub(crate) fn cast(&self, value: Value, from: Type, to: Type) -> Result<Value> {
+        Ok(match (value, from, to) {
+            (Value::Null, ..) => Value::Null,
+            (Value::Text(text), ..) => parse_in(&text, to, self)?,
+            (value, _, Type::Text) => Value::Text(print_in(&value, from, self)),
+            (Value::Bytes(bytes), Type::Array(element), Type::Array(target)) => {
+                let items =
+                    List { bytes: &bytes, element }.values().map(|item| self.cast(item, element.ty(), target.ty()));
+                Value::Bytes(array::of_values(target, items.collect::<Result<Vec<_>>>()?))
+            }
+            (Value::Int(days), Type::Date, _) => Value::Int(self.to_utc(days * DAY)?),
+            (Value::Int(local), Type::Timestamp, _) => Value::Int(self.to_utc(local)?),
+            (Value::Int(at), _, Type::Date) => Value::Int(calendar::split(self.to_local(at)?).0),
+            (Value::Int(at), _, Type::Time) => Value::Int(calendar::split(self.to_local(at)?).1),
+            (Value::Int(at), ..) => Value::Int(self.to_local(at)?),
+            _ => unreachable!("no cast from {from:?} to {to:?}"),
+        })
+    }
+
     /// East of Greenwich, in microseconds.
-    fn offset_at(&self, at: i64) -> Result<i64> {
+    pub(crate) fn offset_at(&self, at: i64) -> Result<i64> {
         Ok(i64::from(self.0.to_offset(instant(at)?).seconds()) * SECOND)
     }
 

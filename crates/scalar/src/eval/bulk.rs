@@ -8,7 +8,7 @@
 
 use arrow::array::{Array, ArrayRef, AsArray, new_null_array};
 use arrow::compute::concat;
-use freshet_plan::{Expr, ExprKind, Function, Type};
+use freshet_plan::{Expr, ExprKind, Function, Type, held_as_bytes};
 use freshet_rows::data_type;
 
 use super::{Node, Operand, RowFailure, Step};
@@ -93,7 +93,7 @@ impl Operand {
     pub(super) fn text_bytes(&self) -> usize {
         let offsets = match self.ty {
             Type::Text => self.array.as_string::<i32>().offsets(),
-            Type::Bytea => self.array.as_binary::<i32>().offsets(),
+            held_as_bytes!() => self.array.as_binary::<i32>().offsets(),
             _ => return 0,
         };
         (offsets[offsets.len() - 1] - offsets[0]) as usize

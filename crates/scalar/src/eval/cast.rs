@@ -1,22 +1,29 @@
 //! Casts. Which of them are allowed is the business of `typing`.
 
-use freshet_plan::Type;
+use freshet_plan::{Element, Type, Value, held_as_bytes};
+use freshet_rows::array::{self, List};
+use freshet_rows::jsonb::{self, Kind};
 use freshet_rows::value_at;
 
 use super::Operand;
 use super::kernel::{
-    Bool, Call, Date, Float4, Float8, Int2, Int4, Int8, Interval, Numeric, Param, Text, Time, Timestamp,
+    AnyArray, Bool, Bytea, Call, Date, Float4, Float8, Int2, Int4, Int8, Interval, Json, Jsonb, Memo, Numeric, Param,
+    Text, Time, Timestamp,
 };
 use super::magnitude;
-use crate::builtins::{Integer, narrow_float};
+use crate::builtins::{Integer, narrow_float, wrong_kind};
 use crate::calendar::{self, DAY};
 use crate::decimal::{DIGITS_MAX, scale_of};
+use crate::oid::split_named_oid;
+use crate::text::decimal;
+use crate::text::json::print_jsonb;
 use crate::{Decimal, Result, parse, print};
 
 pub(super) fn can_fail(from: Type, to: Type) -> bool {
     match (from, to) {
         (_, Type::Text) | (Type::Bool, _) => false,
-        (Type::Text, _) | (Type::Float8, Type::Float4) => true,
+        (Type::Array(from), Type::Array(to)) => can_fail(from.ty(), to.ty()),
+        (Type::Text | Type::Json | Type::Jsonb, _) | (Type::Float8, Type::Float4) => true,
         (Type::Numeric { .. } | Type::Float4 | Type::Float8, Type::Int2 | Type::Int4 | Type::Int8) => true,
         (_, Type::Int2 | Type::Int4 | Type::Int8 | Type::Numeric { .. }) => {
             scale_of(from) > scale_of(to)
@@ -40,7 +47,14 @@ pub(super) fn cast(call: &Call) -> Operand {
         (Type::Bool, Type::Text) => each!(|value: Bool| if value { "true" } else { "false" }),
         (Type::Bool, _) => each!(|value: Bool| i32::from(value)),
         (from, Type::Text) => call.rows(|row| Ok(print(&value_at(&arg.array, row & arg.mask()), from))),
+        (Type::Text, to @ held_as_bytes!()) => each!(|text: Text| bytes_of(parse(text, to)?)),
         (Type::Text, to) => each!(|text: Text| parse(text, to)?),
+        (Type::Json, to) => each!(|json: Json| bytes_of(parse(json.0, to)?)),
+        (Type::Jsonb, Type::Json) => each!(|json: Jsonb| print_jsonb(json).into_bytes()),
+        (Type::Jsonb, to) => each!(|json: Jsonb| from_jsonb(json, to)?),
+        (Type::Vector(_), _) => same(),
+        (Type::NamedOid, _) => each!(|bytes: Bytea| split_named_oid(bytes).0 as i32),
+        (Type::Array(_), Type::Array(to)) => each!(|list: AnyArray| cast_items(list, to)?),
         (Type::Int2, _) => from_integer(call, Int2::reader(arg, call.memo)),
         (Type::Int4, _) => from_integer(call, Int4::reader(arg, call.memo)),
         (Type::Int8, _) => from_integer(call, Int8::reader(arg, call.memo)),
@@ -62,6 +76,33 @@ pub(super) fn cast(call: &Call) -> Operand {
         (_, Type::Time) => each!(|micros: Timestamp| calendar::split(micros).1),
         (_, Type::Timestamp | Type::TimestampTz) => same(),
         (from, to) => unreachable!("no cast from {from:?} to {to:?}"),
+    }
+}
+
+fn bytes_of(value: Value) -> Vec<u8> {
+    let Value::Bytes(bytes) = value else { unreachable!("{value:?} is not held as bytes") };
+    bytes
+}
+
+/// To a boolean or a number.
+fn from_jsonb(json: jsonb::Jsonb, to: Type) -> Result<Value> {
+    match (json.kind(), to) {
+        (kind @ (Kind::False | Kind::True), Type::Bool) => Ok(Value::Bool(kind == Kind::True)),
+        (kind, Type::Bool) => Err(wrong_kind("a boolean", kind)),
+        (Kind::Number, Type::Int2 | Type::Int4 | Type::Int8) => {
+            parse(&decimal(&print_jsonb(json), Some(0))?.to_string(), to)
+        }
+        (Kind::Number, _) => parse(&print_jsonb(json), to),
+        (kind, _) => Err(wrong_kind("a number", kind)),
+    }
+}
+
+fn cast_items(list: List, to: Element) -> Result<Vec<u8>> {
+    let items = Operand::new(list.column(), list.element.ty());
+    let result = cast(&Call { len: items.array.len(), args: &[items], ty: to.ty(), memo: &Memo::new() });
+    match result.failures.into_iter().next() {
+        Some(failure) => Err(failure.error),
+        None => Ok(array::of_column(to, &result.array)),
     }
 }
 

@@ -1,9 +1,9 @@
 //! Comparisons and tests, none of which can fail.
 //!
 //! Arrow's kernels order every type as PostgreSQL does but two: floats, where the zeros are equal and NaN is above all
-//! else, and intervals, which compare by their length.
+//! else, and intervals, which compare by their length. JSON and arrays compare by their canonical bytes.
 
-use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, Datum, PrimitiveArray};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray, Datum, PrimitiveArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::compute::kernels::{boolean, cmp};
 use arrow::datatypes::{
@@ -13,6 +13,7 @@ use arrow::datatypes::{
 use arrow::error::ArrowError;
 use foldhash::HashSet;
 use freshet_plan::{Comparison, Expr, ExprKind, Type, Value};
+use freshet_rows::array::canonical_bytes;
 
 use super::Operand;
 use crate::Interval;
@@ -54,6 +55,10 @@ fn in_arrow_order(operand: &Operand) -> Operand {
             map::<Float64Type, Float64Type>(&operand.array, |x| if x.is_nan() { f64::NAN } else { x + 0.0 })
         }
         Type::Interval => map::<IntervalMonthDayNanoType, Decimal128Type>(&operand.array, |x| Interval::from(x).span()),
+        ty @ (Type::Jsonb | Type::Array(_)) if !ty.has_one_form() => {
+            let values = operand.array.as_binary::<i32>().iter().map(|bytes| Some(canonical_bytes(ty, bytes?)));
+            std::sync::Arc::new(BinaryArray::from_iter(values))
+        }
         _ => operand.array.clone(),
     };
     Operand { is_constant: operand.is_constant, ..Operand::new(array, operand.ty) }

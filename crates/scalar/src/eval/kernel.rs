@@ -3,7 +3,6 @@
 //! Each kind of parameter is a marker type that makes a reader, a closure from a row to a plain Rust value. Readers
 //! and the function's body inline into one loop, in [`Call::rows`].
 
-use std::any::Any;
 use std::borrow::Cow;
 use std::marker::PhantomData;
 use std::str::FromStr;
@@ -15,18 +14,21 @@ use arrow::datatypes::{
     ArrowPrimitiveType, Date32Type, Decimal128Type, Float32Type, Float64Type, Int16Type, Int32Type, Int64Type,
     IntervalMonthDayNanoType, Time64MicrosecondType, TimestampMicrosecondType,
 };
-use freshet_plan::Type;
+use freshet_plan::{Element, Type, Value};
+use freshet_rows::array::List;
+use freshet_rows::{jsonb, value_at};
 
 use super::bulk::too_much_text;
 use super::output::Output;
 use super::{Operand, RowFailure};
 use crate::decimal::{numeric, scale_of};
+use crate::text::JsonText;
 use crate::{Decimal, Error, Result};
 
 pub(crate) type Kernel = fn(&Call) -> Operand;
 
 /// A call's [`Parsed`] argument, if that is constant.
-pub(crate) type Memo = OnceLock<Box<dyn Any + Send + Sync>>;
+pub(crate) type Memo = OnceLock<Box<dyn std::any::Any + Send + Sync>>;
 
 pub(crate) struct Call<'a> {
     pub args: &'a [Operand],
@@ -82,7 +84,8 @@ fn null_at(rows: &[usize], len: usize) -> Option<NullBuffer> {
 pub(crate) type Check = fn(&str) -> Result<()>;
 
 pub(crate) trait Param {
-    const TYPE: Type;
+    /// `None` if it takes several.
+    const TYPE: Option<Type>;
     const CHECK: Option<Check> = None;
     type Item<'a>;
 
@@ -95,12 +98,23 @@ fn natives<T: ArrowPrimitiveType>(arg: &Operand) -> impl Fn(usize) -> T::Native 
     move |row| values[row & mask]
 }
 
+#[inline]
+fn bytes<'a, T>(arg: &'a Operand, wrap: impl Fn(&'a [u8]) -> T) -> impl Fn(usize) -> T {
+    let (array, mask) = (arg.array.as_binary::<i32>(), arg.mask());
+    move |row| wrap(array.value(row & mask))
+}
+
+fn lists<'a>(arg: &'a Operand) -> impl Fn(usize) -> List<'a> {
+    let Type::Array(element) = arg.ty else { unreachable!("{:?} is no array", arg.ty) };
+    bytes(arg, move |bytes| List { bytes, element })
+}
+
 macro_rules! params {
     ($($name:ident: $ty:expr => $item:ty, |$arg:ident| $reader:expr;)*) => {$(
         pub(crate) struct $name;
 
         impl Param for $name {
-            const TYPE: Type = $ty;
+            const TYPE: Option<Type> = $ty;
             type Item<'a> = $item;
 
             #[inline]
@@ -113,30 +127,30 @@ macro_rules! params {
 }
 
 params! {
-    Int2: Type::Int2 => i16, |arg| natives::<Int16Type>(arg);
-    Int4: Type::Int4 => i32, |arg| natives::<Int32Type>(arg);
-    Int8: Type::Int8 => i64, |arg| natives::<Int64Type>(arg);
-    Float4: Type::Float4 => f32, |arg| natives::<Float32Type>(arg);
-    Float8: Type::Float8 => f64, |arg| natives::<Float64Type>(arg);
-    Time: Type::Time => i64, |arg| natives::<Time64MicrosecondType>(arg);
-    Timestamp: Type::Timestamp => i64, |arg| natives::<TimestampMicrosecondType>(arg);
-    Date: Type::Date => i64, |arg| {
+    Int2: Some(Type::Int2) => i16, |arg| natives::<Int16Type>(arg);
+    Int4: Some(Type::Int4) => i32, |arg| natives::<Int32Type>(arg);
+    Int8: Some(Type::Int8) => i64, |arg| natives::<Int64Type>(arg);
+    Float4: Some(Type::Float4) => f32, |arg| natives::<Float32Type>(arg);
+    Float8: Some(Type::Float8) => f64, |arg| natives::<Float64Type>(arg);
+    Time: Some(Type::Time) => i64, |arg| natives::<Time64MicrosecondType>(arg);
+    Timestamp: Some(Type::Timestamp) => i64, |arg| natives::<TimestampMicrosecondType>(arg);
+    Date: Some(Type::Date) => i64, |arg| {
         let days = natives::<Date32Type>(arg);
         move |row| i64::from(days(row))
     };
-    Numeric: numeric(0) => Decimal, |arg| {
+    Numeric: Some(numeric(0)) => Decimal, |arg| {
         let (units, scale) = (natives::<Decimal128Type>(arg), scale_of(arg.ty));
         move |row| Decimal { units: units(row), scale }
     };
-    Interval: Type::Interval => crate::Interval, |arg| {
+    Interval: Some(Type::Interval) => crate::Interval, |arg| {
         let intervals = natives::<IntervalMonthDayNanoType>(arg);
         move |row| crate::Interval::from(intervals(row))
     };
-    Bool: Type::Bool => bool, |arg| {
+    Bool: Some(Type::Bool) => bool, |arg| {
         let (array, mask) = (arg.array.as_boolean(), arg.mask());
         move |row: usize| array.value(row & mask)
     };
-    Text: Type::Text => &'a str, |arg| {
+    Text: Some(Type::Text) => &'a str, |arg| {
         let (array, mask) = (arg.array.as_string::<i32>(), arg.mask());
         move |row: usize| {
             // Only functions of text can take long over one batch.
@@ -144,10 +158,15 @@ params! {
             array.value(row & mask)
         }
     };
-    Bytea: Type::Bytea => &'a [u8], |arg| {
-        let (array, mask) = (arg.array.as_binary::<i32>(), arg.mask());
-        move |row: usize| array.value(row & mask)
-    };
+    Bytea: Some(Type::Bytea) => &'a [u8], |arg| bytes(arg, |bytes| bytes);
+    Json: Some(Type::Json) => JsonText<'a>, |arg| bytes(arg, JsonText::stored);
+    Jsonb: Some(Type::Jsonb) => jsonb::Jsonb<'a>, |arg| bytes(arg, jsonb::Jsonb);
+    TextArray: Some(Type::Array(Element::Text)) => List<'a>, |arg| lists(arg);
+    Int4Array: Some(Type::Array(Element::Int4)) => List<'a>, |arg| lists(arg);
+    JsonArray: Some(Type::Array(Element::Json)) => List<'a>, |arg| lists(arg);
+    JsonbArray: Some(Type::Array(Element::Jsonb)) => List<'a>, |arg| lists(arg);
+    AnyArray: None => List<'a>, |arg| lists(arg);
+    Any: None => (Value, Type), |arg| move |row: usize| (value_at(&arg.array, row & arg.mask()), arg.ty);
 }
 
 /// Text that stands for something, such as a pattern. It is parsed only once if it is constant. A function may have
@@ -155,7 +174,7 @@ params! {
 pub(crate) struct Parsed<T>(PhantomData<T>);
 
 impl<T: FromStr<Err = Error> + Clone + Send + Sync + 'static> Param for Parsed<T> {
-    const TYPE: Type = Type::Text;
+    const TYPE: Option<Type> = Some(Type::Text);
     const CHECK: Option<Check> = Some(|text| text.parse::<T>().map(drop));
     type Item<'a> = Cow<'a, T>;
 
@@ -177,7 +196,7 @@ impl<T: FromStr<Err = Error> + Clone + Send + Sync + 'static> Param for Parsed<T
 pub(crate) struct Word<T>(PhantomData<T>);
 
 impl<T: FromStr<Err = Error>> Param for Word<T> {
-    const TYPE: Type = Type::Text;
+    const TYPE: Option<Type> = Some(Type::Text);
     const CHECK: Option<Check> = Some(|text| text.parse::<T>().map(drop));
     type Item<'a> = T;
 

@@ -16,10 +16,10 @@ pub(crate) mod output;
 
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{Array, ArrayRef, BooleanArray, Datum, UInt32Array};
+use arrow::array::{Array, ArrayRef, BinaryArray, BooleanArray, Datum, UInt32Array};
 use arrow::compute::{nullif, take};
 use freshet_plan::{Expr, ExprKind, Function, Type, Value};
-use freshet_rows::{array_of, value_at};
+use freshet_rows::{Codec, array_of, value_at};
 
 use self::bulk::{Guard, Room};
 pub use self::check::check_constants;
@@ -165,6 +165,7 @@ impl Step {
             Function::Named(name) if name == "greatest" => choice::greatest,
             Function::Named(name) if name == "least" => choice::least,
             Function::Named(name) if name == "nullif" => choice::null_if,
+            Function::Named(name) if name == "array" => make_array,
             Function::Compare(comparison) => return Self::Compare(*comparison),
             Function::Cast => return Self::Strict(cast::cast, Memo::new()),
             _ => {
@@ -173,6 +174,17 @@ impl Step {
             }
         })
     }
+}
+
+/// `ARRAY[..]`, which keeps the arguments that are NULL. An array is encoded as the row of its items would be.
+fn make_array(args: Vec<Operand>, len: usize) -> Operand {
+    let ty = args[0].ty.array().expect("an array can hold them");
+    if args.iter().map(|arg| arg.text_bytes()).sum::<usize>() > bulk::TEXT_BYTES_MAX {
+        return Operand::overflowed(ty, len);
+    }
+    let columns: Vec<_> = args.iter().map(|arg| arg.expanded(len)).collect();
+    let rows = Codec::rows(&vec![args[0].ty; args.len()]).encode(&columns, len);
+    Operand::new(Arc::new(BinaryArray::from_iter_values(rows.iter())), ty).inherit(args)
 }
 
 /// What a subexpression yielded.

@@ -13,7 +13,7 @@ use freshet_plan::{Type, Value};
 use freshet_rows::{array_of, data_type};
 
 use super::bulk::{TEXT_BYTES_MAX, too_much_text};
-use crate::{Decimal, Interval, Result};
+use crate::{Decimal, Interval, Result, Zone};
 
 pub(crate) trait Output: Sized {
     type Builder;
@@ -142,7 +142,7 @@ macro_rules! variable_width {
     )*};
 }
 
-variable_width!(&str => StringArray, String => StringArray, Cow<'_, str> => StringArray, Vec<u8> => BinaryArray);
+variable_width!(&str => StringArray, String => StringArray, Cow<'_, str> => StringArray, Vec<u8> => BinaryArray, &[u8] => BinaryArray);
 
 impl<T: Output> Output for Option<T> {
     type Builder = T::Builder;
@@ -184,5 +184,29 @@ impl Output for Value {
 
     fn finish(builder: Self::Builder, ty: Type, _: Option<NullBuffer>) -> ArrayRef {
         array_of(ty, &builder)
+    }
+}
+
+/// A value and its type, to be cast to the type of the result in a time zone.
+pub(crate) struct InZone<'a>(pub (Value, Type), pub Cow<'a, Zone>);
+
+impl Output for InZone<'_> {
+    type Builder = Vec<Value>;
+
+    fn builder(len: usize) -> Self::Builder {
+        Value::builder(len)
+    }
+
+    fn add_to(self, builder: &mut Self::Builder, ty: Type) -> Result<bool> {
+        let Self((value, from), zone) = self;
+        zone.cast(value, from, ty)?.add_to(builder, ty)
+    }
+
+    fn skip(builder: &mut Self::Builder) {
+        Value::skip(builder);
+    }
+
+    fn finish(builder: Self::Builder, ty: Type, nulls: Option<NullBuffer>) -> ArrayRef {
+        Value::finish(builder, ty, nulls)
     }
 }

@@ -46,6 +46,16 @@ pub fn timestamptz(text: &str) -> Result<i64> {
     calendar::timestamp(days * DAY + time - offset)
 }
 
+/// Whether a timestamp's text says which instant it is, by a zone or an offset after its date.
+pub(super) fn has_zone(text: &str) -> bool {
+    let mut cursor = Cursor(text.trim_ascii().as_bytes());
+    if cursor.date().is_none() {
+        return true;
+    }
+    let rest = cursor.0.strip_prefix(b"T").or(cursor.0.strip_prefix(b"t")).unwrap_or(cursor.0);
+    rest.iter().any(|byte| byte.is_ascii_alphabetic() || b"+-".contains(byte))
+}
+
 /// The form that programs write, `2027-01-04T08:00:00.123456`, whose fields are at fixed places.
 #[inline]
 fn usual_timestamp(text: &[u8]) -> Option<i64> {

@@ -1,32 +1,40 @@
-//! Values as text, the way PostgreSQL reads and prints them with ISO dates and the time zone UTC.
+//! Values as text, the way PostgreSQL reads and prints them with ISO dates. The time zone is UTC unless one is given.
 
+pub(crate) mod array;
 mod datetime;
 mod expression;
 mod interval;
+pub(crate) mod json;
 mod number;
 
 use std::fmt::Write;
 
+pub use array::array_items;
 pub use datetime::{date, time, timestamp, timestamptz, write_date, write_time, write_timestamp};
 use freshet_plan::{Type, Value};
+use freshet_rows::array::List;
+use freshet_rows::jsonb::{Jsonb, Kind};
 pub use interval::{interval, interval_of_fields};
+pub use json::JsonText;
 pub use number::{decimal, float4, float8, integer};
 
 pub use self::expression::{expression, literal, operand, symbol};
 use crate::decimal::{DIGITS_MAX, QUOTIENT, scale_of};
 use crate::error::quoted;
-use crate::{Code, Decimal, Error, Interval, Result};
+use crate::{Code, Decimal, Error, Interval, Result, Zone, calendar, oid};
 
 /// The name that PostgreSQL's catalog gives the type.
 pub fn type_name(ty: Type) -> String {
     match ty {
         Type::Numeric { precision, scale } if precision < DIGITS_MAX => format!("numeric({precision},{scale})"),
-        _ => family_name(ty).to_owned(),
+        Type::Array(element) => type_name(element.ty()) + "[]",
+        _ => family_name(ty),
     }
 }
 
-pub(crate) fn family_name(ty: Type) -> &'static str {
-    match ty {
+pub(crate) fn family_name(ty: Type) -> String {
+    let name = match ty {
+        Type::Array(element) => return family_name(element.ty()) + "[]",
         Type::Bool => "boolean",
         Type::Int2 => "smallint",
         Type::Int4 => "integer",
@@ -41,11 +49,36 @@ pub(crate) fn family_name(ty: Type) -> &'static str {
         Type::Time => "time without time zone",
         Type::Timestamp => "timestamp without time zone",
         Type::TimestampTz => "timestamp with time zone",
-        Type::Interval => "interval",
+        Type::Interval | Type::Json | Type::Jsonb | Type::Vector(_) | Type::NamedOid => oid::known_type(ty).name,
+    };
+    name.to_owned()
+}
+
+/// Reads a value as PostgreSQL reads a literal.
+pub fn parse(text: &str, ty: Type) -> Result<Value> {
+    parse_in(text, ty, Zone::utc())
+}
+
+/// Reads a value as it stands in a JSON document. A string is read as its text would be, unless the type is JSON itself.
+/// A JSON array gives an array, and a number gives a timestamp in milliseconds since 1970.
+pub fn from_json(json: JsonText, ty: Type) -> Result<Value> {
+    match (json.kind(), ty) {
+        (Kind::Null, _) => Ok(Value::Null),
+        (_, Type::Json | Type::Jsonb) => parse(json.0, ty),
+        (Kind::Array, Type::Array(element)) => array::array_from_json(json, element).map(Value::Bytes),
+        (Kind::Object, Type::Array(_)) => Err(invalid(json.0, ty)),
+        (Kind::Number, Type::Timestamp | Type::TimestampTz) => epoch_milliseconds(json.0).map(Value::Int),
+        _ => parse(&json.unquoted()?, ty),
     }
 }
 
-pub fn parse(text: &str, ty: Type) -> Result<Value> {
+/// The timestamp that is so many milliseconds after 1970.
+pub fn epoch_milliseconds(text: &str) -> Result<i64> {
+    calendar::timestamp(decimal(text, Some(3))?.units.try_into().unwrap_or(i64::MAX))
+}
+
+/// Like [`parse`], for a session in which a `timestamptz` without a zone is in this one.
+pub fn parse_in(text: &str, ty: Type, zone: &Zone) -> Result<Value> {
     Ok(match ty {
         Type::Bool => Value::Bool(boolean(text)?),
         Type::Int2 => Value::Int(integer::<i16>(text, ty)?.into()),
@@ -60,7 +93,17 @@ pub fn parse(text: &str, ty: Type) -> Result<Value> {
         Type::Date => Value::Int(date(text)?.into()),
         Type::Time => Value::Int(time(text)?),
         Type::Timestamp => Value::Int(timestamp(text)?),
-        Type::TimestampTz => Value::Int(timestamptz(text)?),
+        Type::TimestampTz if zone.is_utc() || datetime::has_zone(text) => Value::Int(timestamptz(text)?),
+        Type::TimestampTz => Value::Int(zone.to_utc(timestamp(text)?)?),
+        Type::Json => JsonText::new(text).map(|_| Value::Bytes(text.into()))?,
+        Type::Jsonb => Value::Bytes(json::jsonb(text)?),
+        Type::Array(element) => Value::Bytes(array::parse_array(text, element, zone)?),
+        Type::Vector(element) => {
+            let items = text.split_ascii_whitespace().map(|item| parse(item, element.ty()));
+            Value::Bytes(freshet_rows::array::of_values(element, items.collect::<Result<Vec<_>>>()?))
+        }
+        // Only the catalog could tell which number a name has.
+        Type::NamedOid => Value::Bytes(oid::named_oid(integer(text, ty)?, text)),
         Type::Interval => {
             let Interval { months, days, micros } = interval(text)?;
             Value::Interval { months, days, micros }
@@ -70,6 +113,11 @@ pub fn parse(text: &str, ty: Type) -> Result<Value> {
 
 /// As PostgreSQL sends it to a client. NULL, which has no text, prints as `NULL`.
 pub fn print(value: &Value, ty: Type) -> String {
+    print_in(value, ty, Zone::utc())
+}
+
+/// Like [`print`], for a session in this time zone.
+pub fn print_in(value: &Value, ty: Type, zone: &Zone) -> String {
     let ascii = |write: &dyn Fn(&mut Vec<u8>)| {
         let mut bytes = Vec::new();
         write(&mut bytes);
@@ -81,7 +129,12 @@ pub fn print(value: &Value, ty: Type) -> String {
         (Value::Int(days), Type::Date) => ascii(&|out| write_date(*days, out)),
         (Value::Int(micros), Type::Time) => ascii(&|out| write_time(*micros, out)),
         (Value::Int(micros), Type::Timestamp) => ascii(&|out| write_timestamp(*micros, b' ', out)),
-        (Value::Int(micros), Type::TimestampTz) => ascii(&|out| write_timestamp(*micros, b' ', out)) + "+00",
+        (Value::Int(micros), Type::TimestampTz) => {
+            let offset = zone.offset_at(*micros).unwrap_or(0);
+            let clock = ascii(&|out| write_time(offset.abs(), out));
+            let clock = clock.strip_suffix(":00:00").or(clock.strip_suffix(":00")).unwrap_or(&clock);
+            ascii(&|out| write_timestamp(micros + offset, b' ', out)) + if offset < 0 { "-" } else { "+" } + clock
+        }
         (Value::Int(value), _) => value.to_string(),
         (Value::Float(bits), Type::Float4) => number::print_float(f64::from_bits(*bits) as f32, f32::DIGITS),
         (Value::Float(bits), _) => number::print_float(f64::from_bits(*bits), f64::DIGITS),
@@ -89,6 +142,13 @@ pub fn print(value: &Value, ty: Type) -> String {
         (Value::Numeric(units), _) => Decimal { units: *units, scale: scale_of(ty) }.to_string(),
         (Value::Text(text), _) => text.clone(),
         (Value::Bytes(bytes), Type::Uuid) => [0..4, 4..6, 6..8, 8..10, 10..16].map(|part| hex(&bytes[part])).join("-"),
+        (Value::Bytes(bytes), Type::Json) => String::from_utf8_lossy(bytes).into_owned(),
+        (Value::Bytes(bytes), Type::Jsonb) => json::print_jsonb(Jsonb(bytes)),
+        (Value::Bytes(bytes), Type::Array(element)) => array::print_array(List { bytes, element }, zone),
+        (Value::Bytes(bytes), Type::Vector(element)) => {
+            List { bytes, element }.values().map(|item| print(&item, element.ty())).collect::<Vec<_>>().join(" ")
+        }
+        (Value::Bytes(bytes), Type::NamedOid) => oid::split_named_oid(bytes).1.to_owned(),
         (Value::Bytes(bytes), _) => format!("\\x{}", hex(bytes)),
         (&Value::Interval { months, days, micros }, _) => Interval { months, days, micros }.to_string(),
     }

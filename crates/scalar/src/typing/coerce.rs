@@ -1,6 +1,9 @@
 //! Which types become which, and in what context.
 
-use freshet_plan::{Expr, ExprKind, Function, Type, Value};
+use freshet_plan::{Element, Expr, ExprKind, Function, Type, Value};
+
+use super::nested::array_type;
+use super::zoned::{is_in_utc, zoned_cast};
 
 use crate::decimal::{DIGITS_MAX, numeric, scale_of};
 use crate::text::{self, family_name};
@@ -34,6 +37,11 @@ fn context(from: Type, to: Type) -> Option<Context> {
     }
     match (from, to) {
         _ if from == to => Some(Context::Implicit),
+        (Array(from), Array(to)) => context(from.ty(), to.ty()),
+        (Vector(from), Array(to)) if from == to => Some(Context::Implicit),
+        (NamedOid, Int4) => Some(Context::Implicit),
+        (Json, Jsonb) | (Jsonb, Json) => Some(Context::Assignment),
+        (Jsonb, _) if to == Bool || width(to).is_some() => Some(Context::Explicit),
         (Date, Timestamp | TimestampTz) | (Timestamp, TimestampTz) | (Time, Interval) => Some(Context::Implicit),
         (Timestamp | TimestampTz, Date | Time | Timestamp) | (Interval, Time) | (_, Text) => Some(Context::Assignment),
         (Text, _) | (Bool, Int4) | (Int4, Bool) => Some(Context::Explicit),
@@ -120,10 +128,11 @@ fn convert(expr: Expr, ty: Type, allowed: Context) -> Option<Result<Expr>> {
     if let (ExprKind::Call(Function::Named(name), args), Type::Time) = (&expr.kind, ty)
         && name == "to_timestamp"
         && args.len() == 2
+        && is_in_utc()
     {
         return Some(Ok(Expr::call(Function::Named("to_time".to_owned()), args.clone(), ty)));
     }
-    let cast = Expr::call(Function::Cast, vec![expr], ty);
+    let cast = zoned_cast(&expr, ty).unwrap_or_else(|| Expr::call(Function::Cast, vec![expr], ty));
     Some(match literal.then(|| constant(&cast)) {
         Some(Ok(value)) => Ok(Expr::literal(value, ty)),
         Some(Err(error)) if unknown => Err(error),
@@ -144,6 +153,11 @@ pub fn common_type(exprs: &[Expr]) -> Result<Type> {
             family_name(b)
         ))),
     })?;
+    if let Type::Array(Element::Numeric { .. }) = ty {
+        let item =
+            |expr: &Expr| Expr::column(0, if let Type::Array(element) = expr.ty { element.ty() } else { QUOTIENT });
+        return array_type(common_type(&exprs.iter().map(item).collect::<Vec<_>>())?);
+    }
     if !matches!(ty, Type::Numeric { .. }) || exprs.iter().all(|expr| expr.ty == ty) {
         return Ok(ty);
     }
@@ -167,7 +181,12 @@ pub fn comparable(left: Expr, right: Expr) -> Result<(Expr, Expr)> {
     let pair = [left, right];
     let ty = match (common_type(&pair)?, pair.each_ref().map(|expr| expr.ty)) {
         // The two hold the same in UTC, and the zoned side is nearly always computed from `now()`.
-        (_, [Type::Timestamp, Type::TimestampTz] | [Type::TimestampTz, Type::Timestamp]) => Type::Timestamp,
+        (_, [Type::Timestamp, Type::TimestampTz] | [Type::TimestampTz, Type::Timestamp]) if is_in_utc() => {
+            Type::Timestamp
+        }
+        (Type::Json, _) => {
+            return Err(Code::DatatypeMismatch.error("json values cannot be compared; cast them to jsonb"));
+        }
         (Type::Float4, [a, b]) if a != b && !pair.iter().any(is_unknown) => Type::Float8,
         (ty, _) => ty,
     };
@@ -179,7 +198,7 @@ pub fn comparable(left: Expr, right: Expr) -> Result<(Expr, Expr)> {
 pub(super) fn exactly_as(literal: &Expr, ty: Type) -> Option<Expr> {
     let is_exact = |ty| width(ty).is_some_and(|width| Some(width) <= self::width(numeric(DIGITS_MAX)));
     let is_instant = |ty| matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz);
-    let related = is_exact(literal.ty) && is_exact(ty) || is_instant(literal.ty) && is_instant(ty);
+    let related = is_exact(literal.ty) && is_exact(ty) || is_instant(literal.ty) && is_instant(ty) && is_in_utc();
     if !(is_literal(literal) && related) {
         return None;
     }

@@ -3,14 +3,22 @@
 use freshet_plan::{Expr, ExprKind, Function, Type, Value};
 
 use super::coerce::{cast, coerce, common_type, comparable, exactly_as, unify};
+use super::nested::{array_function, json_function};
 use super::operators::binary;
 use super::overload;
+use super::zoned::{in_time_zone, zone_argument};
 use crate::builtins::{Field, Zone};
 use crate::decimal::numeric;
 use crate::{Code, Result, fold};
 
 /// Calls the function of that name, given in lower case. `extract` takes its field as text.
 pub fn resolve(name: &str, mut args: Vec<Expr>) -> Result<Expr> {
+    if let Some(call) = array_function(name, &args)? {
+        return Ok(call);
+    }
+    if let Some(call) = json_function(name, &args)? {
+        return Ok(call);
+    }
     let named = |name: &str| Function::Named(name.to_owned());
     match (name, args.len()) {
         ("coalesce", 1..) => of_one_type(Function::Coalesce, args),
@@ -35,7 +43,7 @@ pub fn resolve(name: &str, mut args: Vec<Expr>) -> Result<Expr> {
         ("date", 1) => cast(args.remove(0), Type::Date),
         ("to_timestamp", _) => Ok(Expr { ty: Type::TimestampTz, ..overload::call(named(name), args)? }),
         ("to_char", 2) if matches!(args[0].ty, Type::Date | Type::TimestampTz) => {
-            overload::call(named("to_char in zone"), [args, vec![text("UTC")]].concat())
+            overload::call(named("to_char in zone"), [args, vec![zone_argument()]].concat())
         }
         ("make_interval", ..7) => resolve(name, [args, vec![integer(0)]].concat()),
         ("mod", 2) => overload::call(Function::Modulo, args),
@@ -104,11 +112,11 @@ fn nullif(value: Expr, unless: Expr) -> Result<Expr> {
     cast(Expr::call(Function::Named("nullif".to_owned()), vec![value, unless], ty), kept.unwrap_or(ty))
 }
 
-fn text(text: &str) -> Expr {
+pub(super) fn text(text: &str) -> Expr {
     Expr::literal(Value::Text(text.to_owned()), Type::Text)
 }
 
-fn integer(value: i64) -> Expr {
+pub(super) fn integer(value: i64) -> Expr {
     Expr::literal(Value::Int(value), Type::Int4)
 }
 
@@ -180,13 +188,16 @@ fn at_time_zone(zone: Expr, at: Expr) -> Result<Expr> {
         Type::Timestamp => (at, Type::TimestampTz, "local_to_utc", "-"),
         _ => (coerce(at, Type::TimestampTz)?, Type::Timestamp, "utc_to_local", "+"),
     };
-    let shifted = match &zone.kind {
-        ExprKind::Literal(Value::Text(name)) if name.eq_ignore_ascii_case("utc") => at,
-        _ if zone.ty == Type::Interval => binary(op, at, zone)?,
-        ExprKind::Literal(Value::Text(known)) => {
-            known.parse::<Zone>().and_then(|_| resolve(name, vec![zone.clone(), at]))?
-        }
-        _ => resolve(name, vec![zone, at])?,
-    };
-    cast(shifted, ty)
+    // The zone is named here, so the session's plays no part.
+    in_time_zone(Zone::utc(), || {
+        let shifted = match &zone.kind {
+            ExprKind::Literal(Value::Text(name)) if name.eq_ignore_ascii_case("utc") => at,
+            _ if zone.ty == Type::Interval => binary(op, at, zone)?,
+            ExprKind::Literal(Value::Text(known)) => {
+                known.parse::<Zone>().and_then(|_| resolve(name, vec![zone.clone(), at]))?
+            }
+            _ => resolve(name, vec![zone, at])?,
+        };
+        cast(shifted, ty)
+    })
 }

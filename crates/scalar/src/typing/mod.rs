@@ -5,9 +5,12 @@
 
 mod coerce;
 mod functions;
+pub mod nested;
 mod operators;
 mod overload;
+mod zoned;
 
 pub use coerce::{assign, cast, cast_to_numeric, coerce, common_type, comparable, number, unify};
 pub use functions::{case, in_list, resolve};
 pub use operators::{binary, unary};
+pub use zoned::{in_time_zone, is_in_utc};

@@ -4,6 +4,7 @@ use freshet_plan::{Comparison, Expr, Function, Type};
 
 use super::coerce::{cast, coerce, comparable, is_unknown, width};
 use super::functions::resolve;
+use super::nested::array_function;
 use super::overload::{self, undefined};
 use crate::{Code, Result};
 
@@ -28,7 +29,9 @@ pub fn binary(op: &str, left: Expr, right: Expr) -> Result<Expr> {
         "and" => logical(Function::And, vec![left, right]),
         "or" => logical(Function::Or, vec![left, right]),
         "+" => arithmetic(Function::Add, left, right),
+        "-" if left.ty == Type::Jsonb => resolve("jsonb_delete", vec![left, right]),
         "-" => arithmetic(Function::Subtract, left, right),
+        "<@" => binary("@>", right, left),
         "*" => arithmetic(Function::Multiply, left, right),
         "/" => arithmetic(Function::Divide, left, right),
         "%" => arithmetic(Function::Modulo, left, right),
@@ -73,6 +76,12 @@ fn arithmetic(function: Function, left: Expr, right: Expr) -> Result<Expr> {
 /// Text takes anything else as text.
 fn concatenate(left: Expr, right: Expr) -> Result<Expr> {
     let args = [left, right];
+    if let Some(joined) = array_function("||", &args)? {
+        return Ok(joined);
+    }
+    if args.iter().all(|arg| arg.ty == Type::Jsonb || is_unknown(arg)) && !args.iter().all(is_unknown) {
+        return resolve("jsonb_concat", args.into());
+    }
     if args.iter().all(|arg| arg.ty == Type::Bytea || is_unknown(arg)) && !args.iter().all(is_unknown) {
         return resolve("byteacat", args.into());
     }

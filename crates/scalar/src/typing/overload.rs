@@ -10,7 +10,8 @@ use crate::{Code, Error, Result};
 /// Calls the overload that needs the fewest and mildest conversions; of equals, the first in its table.
 pub(super) fn call(function: Function, args: Vec<Expr>) -> Result<Expr> {
     let name = builtins::name_of(&function);
-    let candidates = builtins::named(name).filter(|builtin| builtin.params.len() == args.len());
+    let candidates =
+        builtins::named(name).filter(|builtin| builtin.params.len() == args.len() && !builtin.params.contains(&None));
     let Some((_, builtin)) =
         candidates.filter_map(|builtin| Some((cost(builtin, &args)?, builtin))).min_by_key(|(cost, _)| *cost)
     else {
@@ -23,9 +24,9 @@ pub(super) fn call(function: Function, args: Vec<Expr>) -> Result<Expr> {
         Type::Timestamp if is_zoned => coerce(arg, Type::TimestampTz),
         _ => coerce(arg, param),
     };
-    let args = args.into_iter().zip(builtin.params).map(convert).collect::<Result<Vec<_>>>()?;
+    let args = args.into_iter().zip(builtin.params.iter().flatten()).map(convert).collect::<Result<Vec<_>>>()?;
     let ty = builtin.result_type(&args);
-    Ok(Expr::call(function, args, ty))
+    super::zoned::zoned_call(function, args, ty)
 }
 
 /// Compared field by field.
@@ -40,7 +41,7 @@ struct Cost {
 
 fn cost(builtin: &Builtin, args: &[Expr]) -> Option<Cost> {
     let mut cost = Cost::default();
-    for (arg, &param) in args.iter().zip(builtin.params) {
+    for (arg, &param) in args.iter().zip(builtin.params.iter().flatten()) {
         if takes(param, arg.ty) {
             continue;
         } else if is_unknown(arg) {
@@ -56,8 +57,9 @@ fn cost(builtin: &Builtin, args: &[Expr]) -> Option<Cost> {
 }
 
 pub(super) fn undefined(name: &str, args: &[Expr]) -> Error {
-    let types: Vec<_> = args.iter().map(|arg| if is_unknown(arg) { "unknown" } else { family_name(arg.ty) }).collect();
-    Code::UndefinedFunction.error(match types[..] {
+    let types: Vec<_> =
+        args.iter().map(|arg| if is_unknown(arg) { "unknown".to_owned() } else { family_name(arg.ty) }).collect();
+    Code::UndefinedFunction.error(match &types[..] {
         _ if name.contains(char::is_alphabetic) => format!("function {name}({}) does not exist", types.join(", ")),
         [left, right] => format!("operator does not exist: {left} {name} {right}"),
         _ => format!("operator does not exist: {name} {}", types.join(" ")),

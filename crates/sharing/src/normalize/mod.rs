@@ -80,7 +80,7 @@ impl<'a> Normalizer<'a> {
                 query.columns.extend(plan.types[query.columns.len()..].iter().copied().map(null));
                 query
             }
-            Op::Union | Op::Series { .. } | Op::TopN(_) | Op::Window(_) => self.step(plan, needed),
+            Op::Union | Op::Series { .. } | Op::Unnest(_) | Op::TopN(_) | Op::Window(_) => self.step(plan, needed),
         };
         for (position, column) in query.columns.iter_mut().enumerate() {
             if !needed.contains(&position) {

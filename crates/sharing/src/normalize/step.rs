@@ -32,7 +32,7 @@ impl Normalizer<'_> {
             inputs = inputs.into_iter().map(|input| self.candidates(top, input)).collect();
         }
 
-        let append_only = matches!(op, Op::Union | Op::Series { .. })
+        let append_only = matches!(op, Op::Union | Op::Series { .. } | Op::Unnest(_))
             && inputs.iter().all(|input| self.sources.is_append_only(&input.rows, &input.columns));
         let all: Vec<Type> = plan.types.iter().copied().chain(pins.iter().map(|pin| pin.term.ty)).collect();
         let outputs = kept.iter().copied().chain(plan.types.len()..all.len()).chain(added);
@@ -47,6 +47,7 @@ impl Normalizer<'_> {
 pub(super) fn exprs(op: &mut Op) -> Vec<&mut Expr> {
     match op {
         Op::Series { start, stop, step } => vec![start, stop, step],
+        Op::Unnest(array) => vec![array],
         Op::TopN(top) => top.partition.iter_mut().chain(top.order.iter_mut().map(|key| &mut key.expr)).collect(),
         Op::Window(window) => window.exprs_mut(),
         _ => Vec::new(),

@@ -1,7 +1,7 @@
 //! Aggregate functions and their types. Those that the operators lack are formulas over those that they have.
 
-use freshet_plan::{AggregateCall, AggregateFunction, Comparison, Expr, SortKey, Type, Value};
-use freshet_scalar::{self as scalar, QUOTIENT, coerce, resolve};
+use freshet_plan::{AggregateCall, AggregateFunction, Expr, SortKey, Type, Value};
+use freshet_scalar::{self as scalar, QUOTIENT, coerce, nested, resolve};
 use sqlparser::ast;
 
 use super::expr::row_fields;
@@ -9,7 +9,7 @@ use super::function::Call;
 use super::query::sort_key;
 use super::{Binder, Clause, bits, regression};
 use crate::error::refuse;
-use crate::rel::exprs::{self, coalesce, compare, count_rows, if_else, is_not_null, null, text};
+use crate::rel::exprs::{self, count_rows, is_not_null, text};
 use crate::rel::{Ids, Var};
 use crate::{Condition, Error, Result};
 
@@ -46,11 +46,13 @@ const OF_PAIRS: &[&str] = &[
     "regr_sxy",
     "regr_syy",
 ];
+const COLLECTING: &[&str] =
+    &["array_agg", "json_agg", "json_object_agg", "jsonb_agg", "jsonb_object_agg", "string_agg"];
 const WITHIN_GROUP: &[&str] = &["mode", "percentile_cont", "percentile_disc"];
 
 /// The names of all aggregate functions.
 pub fn aggregate_names() -> impl Iterator<Item = &'static str> {
-    [OF_ONE, OF_PAIRS, WITHIN_GROUP, &["string_agg"]].into_iter().flatten().copied()
+    [OF_ONE, OF_PAIRS, WITHIN_GROUP, COLLECTING].into_iter().flatten().copied()
 }
 
 pub fn is_aggregate(name: &str) -> bool {
@@ -70,6 +72,8 @@ pub fn register<T: PartialEq>(items: &mut Vec<(Var, T)>, fresh: Var, item: T) ->
 pub struct Formula {
     pub calls: Vec<AggregateCall>,
     name: String,
+    /// What `json_agg` puts between its elements.
+    json_separator: &'static str,
 }
 
 impl Binder<'_> {
@@ -79,30 +83,15 @@ impl Binder<'_> {
         self.register_formula(formula)
     }
 
-    /// `(array_agg(..))[position]`, which is how PostgreSQL says "the first" or "the latest".
-    pub(super) fn element(&mut self, array: &Call, position: &ast::Expr) -> Result<Expr> {
-        refuse(array.distinct, "an element of array_agg(DISTINCT ..)")?;
-        let (filter, order) = self.filter_and_order(array)?;
-        let arg = self.expr(array.args[0])?;
-        let skipped = self.positive(position, "an array's subscript")? as u32 - 1;
-        let call = AggregateCall { filter, ..exprs::aggregate(AggregateFunction::Nth { skipped, order }, arg) };
-        self.register_formula(Formula { calls: vec![call], name: array.name.clone() })
-    }
-
-    /// `array_to_string(array_agg(..), separator)`
-    pub(super) fn joined(&mut self, array: &Call, separator: &ast::Expr) -> Result<Expr> {
-        let (filter, mut order) = self.filter_and_order(array)?;
-        let (value, name) = (self.expr(array.args[0])?, array.name.clone());
-        let (arg, separator) = (scalar::cast(value.clone(), Type::Text)?, self.separator(separator)?);
-        if array.distinct {
-            refuse(value.ty != Type::Text, "array_agg(DISTINCT ..) of anything but text")?;
-            order.extend(order.is_empty().then(|| exprs::ascending(value)));
-        }
-        let call = exprs::aggregate(AggregateFunction::StringAgg { separator, order }, arg);
-        let joined = AggregateCall { filter: filter.clone(), distinct: array.distinct, ..call };
-        let [joined, rows] = [joined, count_rows(filter)]
-            .map(|call| self.register_formula(Formula { calls: vec![call], name: name.clone() }));
-        Ok(if_else(compare(rows?, Comparison::Gt, exprs::bigint(0)), coalesce(joined?, text("")), null(Type::Text)))
+    /// An aggregate that takes the one argument of this call in its order.
+    pub(super) fn ordered_aggregate(
+        &mut self,
+        call: &Call,
+        function: impl FnOnce(Vec<SortKey>) -> AggregateFunction,
+    ) -> Result<Expr> {
+        let (filter, order) = self.filter_and_order(call)?;
+        let calls = vec![AggregateCall { filter, ..exprs::aggregate(function(order), self.expr(call.args[0])?) }];
+        self.register_formula(Formula { calls, name: call.name.clone(), json_separator: "" })
     }
 
     /// `count(table.*)`, which leaves out the rows that an outer join made up.
@@ -115,7 +104,10 @@ impl Binder<'_> {
 
     fn filter_and_order(&mut self, call: &Call) -> Result<(Option<Expr>, Vec<SortKey>)> {
         let order = match call.order {
-            [] if !call.distinct && !WITHIN_GROUP.contains(&call.name.as_str()) => self.level().scope.order.clone(),
+            [] if !call.distinct && !WITHIN_GROUP.contains(&call.name.as_str()) => {
+                let scope = &self.level().scope;
+                if scope.order.is_empty() { scope.positions.clone() } else { scope.order.clone() }
+            }
             keys => keys.iter().map(|key| sort_key(self.expr(&key.expr)?, key)).collect::<Result<_>>()?,
         };
         Ok((call.filter.map(|filter| self.condition(filter)).transpose()?, order))
@@ -166,7 +158,26 @@ impl Binder<'_> {
     pub(super) fn formula(&mut self, call: &Call) -> Result<Formula> {
         let name = call.name.as_str();
         let (filter, order) = self.filter_and_order(call)?;
+        let mut json_separator = ", ";
         let mut calls = match (name, &call.args[..]) {
+            ("array_agg", [arg]) => vec![array_agg(nested::plain(self.expr(arg)?)?, order)?],
+            ("json_agg" | "jsonb_agg", [arg]) => {
+                let row = self.row_as_json(arg)?;
+                let is_row = row.is_some();
+                let mut arg = row.map_or_else(|| self.expr(arg), Ok)?;
+                if is_row || arg.ty.array().is_none() {
+                    arg = resolve(if name == "json_agg" { "to_json" } else { "to_jsonb" }, vec![arg])?;
+                    json_separator = ", \n ";
+                }
+                vec![array_agg(arg, order)?]
+            }
+            ("json_object_agg" | "jsonb_object_agg", [key, value]) => {
+                refuse(call.distinct, "DISTINCT in an aggregate of two arguments")?;
+                let (key, value) = (self.expr(key)?, resolve("to_json", vec![self.json_argument(value)?])?);
+                // The keys and the values must come in one order, even where the given one has ties.
+                let order = [order, vec![exprs::ascending(key.clone()), exprs::ascending(value.clone())]].concat();
+                vec![array_agg(resolve("to_json", vec![key])?, order.clone())?, array_agg(value, order)?]
+            }
             ("count", []) => {
                 vec![call.table.as_ref().map_or(Ok(count_rows(None)), |table| self.count_of(table, call))?]
             }
@@ -220,8 +231,14 @@ impl Binder<'_> {
             each.distinct = call.distinct && !matches!(each.function, Min | Max | BoolAnd | BoolOr);
             each.filter = Expr::all(each.filter.take().into_iter().chain(filter.clone()).collect());
         }
-        Ok(Formula { calls, name: call.name.clone() })
+        Ok(Formula { calls, name: call.name.clone(), json_separator })
     }
+}
+
+/// The call that collects its argument into an array.
+pub fn array_agg(arg: Expr, order: Vec<SortKey>) -> Result<AggregateCall> {
+    let ty = nested::array_type(arg.ty)?;
+    Ok(AggregateCall { ty, ..exprs::aggregate(AggregateFunction::ArrayAgg { order }, arg) })
 }
 
 fn of_one(name: &str, arg: Expr) -> Result<AggregateCall> {
@@ -279,7 +296,17 @@ impl Formula {
             _ => call,
         };
         let mut results: Vec<Expr> = self.calls.into_iter().map(counting_rows).map(result).collect();
+        let json_type = if self.name.starts_with("jsonb") { Type::Jsonb } else { Type::Json };
         match self.name.as_str() {
+            "jsonb_agg" => Ok(resolve("to_jsonb", results)?),
+            "json_agg" => {
+                let elements = resolve("json_array_elements rows", vec![resolve("to_json", results)?])?;
+                Ok(resolve("json array", vec![elements, text(self.json_separator)])?)
+            }
+            "json_object_agg" | "jsonb_object_agg" => {
+                results.push(text("{ k : v }"));
+                Ok(scalar::cast(resolve("json object", results)?, json_type)?)
+            }
             "bit_and" | "bit_or" => bits::value(results),
             name if OF_PAIRS.contains(&name) => regression::value(name, results),
             _ => Ok(results.remove(0)),

@@ -1,98 +1,170 @@
-//! There is no array type, but an array that is written out is a list of expressions, and one that is cut from a text
-//! is a function for its length and one for its items. Likewise JSON is only ever a text on its way to `->>`.
+//! The syntax of arrays and JSON: constructors, subscripts, `ANY` and `ALL`, and the functions that yield their items as rows.
 
-use freshet_plan::{Comparison, Expr, Op, Type, Value};
-use freshet_scalar::{self as scalar, binary};
-use sqlparser::ast::{self, BinaryOperator, DataType, FunctionArguments};
+use freshet_plan::{AggregateFunction, Element, Expr, Op, Type, Value};
+use freshet_scalar::{self as scalar, binary, nested, resolve};
+use sqlparser::ast::{self, AccessExpr, Subscript};
 
-use super::Binder;
-use super::function::positional;
-use super::literal::cast;
+use super::expr::row_fields;
+use super::function::Call;
+use super::{Binder, Clause, Query};
 use crate::error::refuse;
-use crate::rel::Var;
-use crate::rel::exprs::{and, as_literal, boolean, compare, if_else, integer, not, null, or, text};
-use crate::syntax::builtin_name;
+use crate::rel::exprs::{self, and, as_literal, bigint, coalesce, if_else, integer, is_null, null, text};
+use crate::rel::{Rel, Var};
+use crate::syntax::identifier;
 use crate::{Condition, Error, Result};
 
-/// The functions that cut a text into an array, each with the one that yields the same as rows.
-const CUTTERS: &[(&str, &str)] =
-    &[("string_to_array", "string_to_table"), ("regexp_split_to_array", "regexp_split_to_table"), ("regexp_match", "")];
-
-pub enum Array {
-    Listed(Vec<Expr>),
-    Cut(&'static str, Vec<Expr>),
+/// A function that yields rows, as the array that has an item for each.
+pub struct RowSource {
+    pub array: Expr,
+    shape: Shape,
 }
 
-impl Array {
-    pub fn length(&self) -> Result<Expr> {
-        match self {
-            Self::Listed(items) => Ok(integer(items.len() as i32)),
-            Self::Cut(function, args) => Ok(scalar::resolve(&format!("{function} length"), args.clone())?),
+/// How an item becomes a row.
+#[derive(Clone, Copy)]
+enum Shape {
+    /// It is the row's one column, which is named after the function.
+    Item,
+    /// It is the text of an array.
+    Groups,
+    /// It is JSON, and becomes the column `value`.
+    Element { as_text: bool },
+    /// It is a JSON array of two, and becomes the columns `key` and `value`.
+    Member { as_text: bool },
+}
+
+impl RowSource {
+    /// The columns of an item's row, each with its name if it has one of its own.
+    pub fn columns(&self, item: Expr) -> Result<Vec<(Option<&'static str>, Expr)>> {
+        Ok(match self.shape {
+            Shape::Item => vec![(None, item)],
+            Shape::Groups => vec![(None, scalar::cast(item, Type::Array(Element::Text))?)],
+            Shape::Element { as_text: false } => vec![(Some("value"), item)],
+            Shape::Element { as_text: true } => vec![(Some("value"), binary("#>>", item, text("{}"))?)],
+            Shape::Member { as_text } => {
+                let value = binary(if as_text { "->>" } else { "->" }, item.clone(), integer(1))?;
+                vec![(Some("key"), binary("->>", item, integer(0))?), (Some("value"), value)]
+            }
+        })
+    }
+}
+
+/// Arrays whose items go side by side, as far as the longest reaches.
+pub struct Unnesting {
+    /// Each with the variable for its item.
+    pub arrays: Vec<(Var, Expr)>,
+    /// Counts the rows from 1.
+    pub position: Var,
+}
+
+impl Unnesting {
+    /// Repeats each row of `rel` for each position.
+    pub fn apply(&self, rel: Rel) -> Result<Rel> {
+        if let [(item, array)] = &self.arrays[..] {
+            return Ok(rel.then(Op::Unnest(array.clone()), vec![*item, self.position]));
         }
+        let lengths = self.arrays.iter().map(|(_, array)| resolve("cardinality", vec![array.clone()]));
+        let longest = scalar::cast(resolve("greatest", lengths.collect::<scalar::Result<_>>()?)?, Type::Int8)?;
+        let items = self
+            .arrays
+            .iter()
+            .map(|(item, array)| Ok((*item, nested::subscript(array.clone(), self.position.expr())?)));
+        let series = Op::Series { start: bigint(1), stop: longest, step: bigint(1) };
+        Ok(rel.then(series, vec![self.position]).map(items.collect::<Result<_>>()?))
     }
 }
 
 impl Binder<'_> {
-    pub(super) fn array(&mut self, written: &ast::Expr) -> Result<Array> {
-        match written {
-            ast::Expr::Nested(inner) => self.nested(|binder| binder.array(inner)),
-            ast::Expr::Function(ast::Function { name, args: FunctionArguments::List(list), .. })
-                if let Some((function, _)) = CUTTERS.iter().find(|(function, _)| *function == builtin_name(name)) =>
-            {
-                self.cut(function, &positional(&list.args)?)
+    /// `None` unless the function yields the items of an array or the parts of a JSON value.
+    pub(super) fn row_source(&mut self, name: &str, args: &[&ast::Expr]) -> Result<Option<RowSource>> {
+        let (stem, as_text) = name.strip_suffix("_text").map_or((name, false), |stem| (stem, true));
+        let (function, shape) = match (name, stem) {
+            ("unnest", _) if let [array] = args => {
+                let array = nested::plain(self.expr(array)?)?;
+                let is_array = matches!(array.ty, Type::Array(_));
+                Condition::UNDEFINED_FUNCTION
+                    .unless(is_array, "unnest takes an array, and jsonb_array_elements takes JSON")?;
+                return Ok(Some(RowSource { array, shape: Shape::Item }));
             }
-            _ => Ok(Array::Listed(self.array_items(written)?)),
-        }
-    }
-
-    fn cut(&mut self, function: &'static str, args: &[&ast::Expr]) -> Result<Array> {
-        refuse(args.len() != 2, &format!("{function} with other than two arguments"))?;
-        Ok(Array::Cut(function, args.iter().map(|arg| self.expr(arg)).collect::<Result<_>>()?))
-    }
-
-    /// The array whose items a function yields as rows, if it is such a one.
-    pub(super) fn unnested(&mut self, name: &str, args: &[&ast::Expr]) -> Result<Option<Array>> {
-        match (CUTTERS.iter().find(|(_, as_rows)| *as_rows == name), args) {
-            (Some((function, _)), _) => self.cut(function, args).map(Some),
-            (None, [array]) if name == "unnest" => self.array(array).map(Some),
-            _ => Ok(None),
-        }
-    }
-
-    /// The operator that counts an array's items, and its column.
-    pub(super) fn positions(&self, array: &Array) -> Result<(Var, Op)> {
-        Ok((self.context.var(Type::Int4), Op::Series { start: integer(1), stop: array.length()?, step: integer(1) }))
-    }
-
-    /// `array[position]`
-    pub(super) fn item(&self, array: Array, position: Expr) -> Result<Expr> {
-        match array {
-            Array::Listed(items) => {
-                let branch =
-                    |(item, at)| Ok((compare(self.charge(position.clone())?, Comparison::Eq, integer(at)), item));
-                first_of(items.into_iter().zip(1..).map(branch).collect::<Result<_>>()?)
+            ("string_to_table" | "regexp_split_to_table", _) => (name.replace("_table", "_array"), Shape::Item),
+            ("generate_subscripts" | "json_object_keys" | "jsonb_object_keys", _) => {
+                (format!("{name} rows"), Shape::Item)
             }
-            Array::Cut(function, args) => {
-                Ok(scalar::resolve(&format!("{function} item"), [args, vec![position]].concat())?)
-            }
-        }
-    }
-
-    /// `json -> key`, as a text that is still JSON.
-    pub(super) fn json_member(&mut self, json: &ast::Expr, key: &ast::Expr) -> Result<Expr> {
-        let json = match json {
-            ast::Expr::Nested(inner) => return self.nested(|binder| binder.json_member(inner, key)),
-            ast::Expr::BinaryOp { left, op: BinaryOperator::Arrow, right } => {
-                self.nested(|binder| binder.json_member(left, right))?
-            }
-            ast::Expr::Cast { expr, data_type: DataType::JSON | DataType::JSONB, .. } => self.expr(expr)?,
-            _ => {
-                return Err(
-                    Error::unsupported("a JSON value").hint("Cast a text where it is read: payload::json ->> 'key'.")
-                );
-            }
+            ("regexp_matches", _) => (format!("{name} rows"), Shape::Groups),
+            (_, "json_array_elements" | "jsonb_array_elements") => (format!("{stem} rows"), Shape::Element { as_text }),
+            (_, "json_each" | "jsonb_each") => (format!("{stem} rows"), Shape::Member { as_text }),
+            _ => return Ok(None),
         };
-        Ok(scalar::resolve("json member", vec![json, self.expr(key)?])?)
+        let array = self.call(&function, args);
+        let array = array.map_err(|error| Error { message: error.message.replace(&function, name), ..error })?;
+        Ok(Some(RowSource { array, shape }))
+    }
+
+    /// Adds an array to those that the current level unnests, and gives the variable for its item.
+    pub(super) fn unnest(&mut self, array: &Expr) -> Expr {
+        let Type::Array(element) = array.ty else { unreachable!("a row source has an array") };
+        let (item, position) = (self.context.var(element.ty()), self.context.var(Type::Int8));
+        let unnesting = self.level().unnesting.get_or_insert(Unnesting { arrays: Vec::new(), position });
+        super::aggregate::register(&mut unnesting.arrays, item, array.clone())
+    }
+
+    /// The value of a function in the select list that yields rows.
+    pub(super) fn output_rows(&mut self, name: &str, source: &RowSource) -> Result<Expr> {
+        refuse(self.level().clause != Clause::Output, "a function that yields rows, outside FROM and the select list")?;
+        let in_from = |what: String| Error::unsupported(what).hint("Call the function in FROM.");
+        let items = self.level().unnesting.iter().flat_map(|it| &it.arrays).map(|(item, _)| item.id).collect();
+        if exprs::reads_any(&source.array, &items) {
+            return Err(in_from("a function that yields rows, inside another".to_owned()));
+        }
+        let [(_, value)] = source
+            .columns(self.unnest(&source.array))?
+            .try_into()
+            .map_err(|_| in_from(format!("{name} in a select list")))?;
+        Ok(value)
+    }
+
+    /// `ARRAY(query)`, in the query's order.
+    pub(super) fn array_of_query(&mut self, query: &ast::Query) -> Result<Expr> {
+        let Query { rel, mut outputs, order, .. } = self.query(query)?;
+        Condition::SYNTAX.unless(outputs.len() == 1, "subquery must return only one column")?;
+        let call = super::aggregate::array_agg(nested::plain(outputs.remove(0))?, order)?;
+        let empty = Expr::literal(Value::Bytes(Vec::new()), call.ty);
+        Ok(coalesce(self.summarize(rel, vec![call])?.remove(0), empty))
+    }
+
+    /// `root[..]..`, where `root` may be a column that is named with its table.
+    pub(super) fn subscripts(&mut self, root: &ast::Expr, mut chain: &[AccessExpr]) -> Result<Expr> {
+        let mut names: Vec<ast::Ident> =
+            if let ast::Expr::Identifier(name) = root { vec![name.clone()] } else { Vec::new() };
+        while let ([_, ..], [AccessExpr::Dot(ast::Expr::Identifier(name)), rest @ ..]) = (&names[..], chain) {
+            names.push(name.clone());
+            chain = rest;
+        }
+        // One item of an `array_agg` needs neither the array nor, in an append-only table, the other values.
+        if let (Some(call), [AccessExpr::Subscript(Subscript::Index { index })]) = (Call::array_agg(root), chain)
+            && let Some(Value::Int(position @ 1..)) = super::literal(index).ok().as_ref().and_then(as_literal)
+            && let Ok(skipped) = u32::try_from(position - 1)
+        {
+            return self.ordered_aggregate(&call, |order| AggregateFunction::Nth { skipped, order });
+        }
+        let mut value =
+            if names.len() > 1 { self.expr(&ast::Expr::CompoundIdentifier(names))? } else { self.expr(root)? };
+        refuse(chain.len() > 1 && value.ty != Type::Jsonb, "a second dimension of an array")?;
+        for access in chain {
+            value = match access {
+                AccessExpr::Subscript(Subscript::Index { index }) => {
+                    nested::subscript(value, self.expr_near(index, Type::Int4)?)?
+                }
+                AccessExpr::Subscript(Subscript::Slice { lower_bound, upper_bound, stride: None }) => {
+                    let mut bound = |bound: &Option<ast::Expr>| {
+                        bound.as_ref().map(|bound| self.expr_near(bound, Type::Int4)).transpose()
+                    };
+                    nested::slice(value, bound(lower_bound)?, bound(upper_bound)?)?
+                }
+                _ => return Err(Error::unsupported(format_args!("the selection {access} from a value"))),
+            };
+            value = self.charge(value)?;
+        }
+        Ok(value)
     }
 
     /// `left op ANY (array)` and `left op ALL (array)`.
@@ -103,79 +175,69 @@ impl Binder<'_> {
         array: &ast::Expr,
         all: bool,
     ) -> Result<Expr> {
-        let (left, op) = (self.expr(left)?, op.to_string());
-        let items = match (self.array(array)?, op.as_str(), all) {
-            (Array::Listed(items), ..) => items,
-            (Array::Cut("string_to_array", args), "=", false) => {
-                // Even NULL is not in an empty array.
-                let is_empty = binary("=", args[0].clone(), text(""))?;
-                let has = scalar::resolve("string_to_array has", [args, vec![left]].concat())?;
-                return Ok(if_else(is_empty, boolean(false), has));
-            }
-            _ => return Err(Error::unsupported(format_args!("{op} with all items of {array}"))),
+        let (value, op) = (self.expr(left)?, op.to_string());
+        // Each item of `ARRAY['2027-01-04', ..]` can still take the type of the value.
+        let (list, items) = if let ast::Expr::Array(listed) = array {
+            (
+                null(Type::Text),
+                Some(listed.elem.iter().map(|item| self.expr_near(item, value.ty)).collect::<Result<_>>()?),
+            )
+        } else {
+            let list = self.expr_near(array, nested::plain(value.clone())?.ty.array().unwrap_or(Type::Text))?;
+            (list.clone(), nested::listed_items(&list)?)
         };
-        match (op.as_str(), all, items.len()) {
-            ("=", false, 1..) => Ok(scalar::in_list(left, items)?),
-            ("<>", true, 1..) => Ok(not(scalar::in_list(left, items)?)),
-            _ => {
-                let each = items.into_iter().map(|item| self.charge(binary(&op, left.clone(), item)?));
-                each.collect::<Result<_>>().map(if all { and } else { or })
+        let Some(items): Option<Vec<Expr>> = items else {
+            if let Type::Array(element) = list.ty {
+                self.infer(left, element.ty());
             }
+            return Ok(nested::quantified(value, &op, list, all)?);
+        };
+        if !matches!((op.as_str(), all), ("=", false) | ("<>", true)) {
+            self.context.budget.spend(items.len() * exprs::size(&value))?;
         }
+        Ok(nested::quantified_over(value, &op, items, all)?)
     }
 
-    pub(super) fn array_items(&mut self, array: &ast::Expr) -> Result<Vec<Expr>> {
-        use ast::ArrayElemTypeDef::SquareBracket;
-        match array {
-            ast::Expr::Nested(inner) => self.array_items(inner),
-            ast::Expr::Array(array) => array.elem.iter().map(|item| self.expr(item)).collect(),
-            ast::Expr::Cast { expr, data_type: ast::DataType::Array(SquareBracket(ty, _)), .. } => {
-                self.nested(|binder| binder.array_items(expr))?.into_iter().map(|item| cast(item, ty)).collect()
+    /// A row as a JSON object, or `None` if it is not a row. That of a table is NULL if all its columns are.
+    pub(super) fn row_as_json(&mut self, written: &ast::Expr) -> Result<Option<Expr>> {
+        if let Some(table) = self.table_named(written) {
+            let fields = self.wildcard(Some(&table))?;
+            let is_missing = and(fields.iter().map(|(_, field)| is_null(field.clone())).collect());
+            return Ok(Some(if_else(is_missing, null(Type::Json), nested::row_to_json(fields)?)));
+        }
+        let fields = row_fields(written);
+        if matches!(fields[..], [only] if std::ptr::eq(only, written)) {
+            return Ok(None);
+        }
+        let fields = (1..).zip(fields).map(|(number, field)| Ok((format!("f{number}"), self.expr(field)?)));
+        Ok(Some(nested::row_to_json(fields.collect::<Result<_>>()?)?))
+    }
+
+    /// An argument of a function that makes JSON, which may be a whole row.
+    pub(super) fn json_argument(&mut self, written: &ast::Expr) -> Result<Expr> {
+        self.row_as_json(written)?.map_or_else(|| self.expr(written), Ok)
+    }
+
+    /// The columns that `jsonb_to_record` and its kin read from an object, as the alias lists them.
+    pub(super) fn record_columns(object: &Expr, alias: Option<&ast::TableAlias>) -> Result<Vec<Expr>> {
+        let missing =
+            || Condition::SYNTAX.error("a column definition list is required for functions returning \"record\"");
+        let columns = alias.map(|alias| &alias.columns).filter(|columns| !columns.is_empty()).ok_or_else(missing)?;
+        // It is an error for anything but an object.
+        let object = resolve("json record", vec![object.clone()])?;
+        let column = |column: &ast::TableAliasColumnDef| {
+            let (name, written) = (text(identifier(&column.name)), column.data_type.as_ref().ok_or_else(missing)?);
+            let as_text = binary("->>", object.clone(), name.clone())?;
+            match super::data_type(written)? {
+                Some(Type::Array(_)) => {
+                    Err(Error::unsupported("an array in a record's columns").hint("Declare it as jsonb."))
+                }
+                Some(ty @ (Type::Json | Type::Jsonb)) => {
+                    Ok(if_else(is_null(as_text), null(ty), scalar::cast(binary("->", object.clone(), name)?, ty)?))
+                }
+                _ => super::literal::cast(as_text, written),
             }
-            _ => array_elements(&self.expr(array)?),
-        }
+        };
+        columns.iter().map(column).collect()
     }
-
-    pub(super) fn array_position(&mut self, array: &ast::Expr, wanted: &ast::Expr) -> Result<Expr> {
-        let (items, wanted) = (self.array_items(array)?, self.expr(wanted)?);
-        let branch =
-            |(item, at)| Ok((binary("is not distinct from", self.charge(wanted.clone())?, item)?, integer(at)));
-        first_of(items.into_iter().zip(1..).map(branch).collect::<Result<_>>()?)
-    }
-}
-
-fn first_of(branches: Vec<(Expr, Expr)>) -> Result<Expr> {
-    if branches.is_empty() { Ok(null(Type::Text)) } else { Ok(scalar::case(branches, None)?) }
-}
-
-/// The elements of an array constant such as `'{1,"a b",NULL}'`, still of unknown type.
-fn array_elements(array: &Expr) -> Result<Vec<Expr>> {
-    let body = match as_literal(array) {
-        Some(Value::Null) => return Ok(vec![null(Type::Text)]),
-        Some(Value::Text(array)) => array.trim().strip_prefix('{').and_then(|array| array.strip_suffix('}')),
-        _ => None,
-    };
-    let body =
-        body.ok_or_else(|| Error::unsupported("an array value").hint("Write ARRAY[..], '{..}' or a subquery."))?;
-    let (mut elements, mut element) = (Vec::new(), String::new());
-    let (mut in_quotes, mut was_quoted) = (false, false);
-    let mut chars = body.chars().chain((!body.trim().is_empty()).then_some(','));
-    while let Some(char) = chars.next() {
-        match char {
-            '\\' => element.extend(chars.next()),
-            '"' => (in_quotes, was_quoted) = (!in_quotes, true),
-            ',' if !in_quotes => {
-                let element = std::mem::take(&mut element);
-                elements.push(match std::mem::take(&mut was_quoted) {
-                    true => text(element),
-                    false if element.trim_end().eq_ignore_ascii_case("null") => null(Type::Text),
-                    false => text(element.trim_end()),
-                });
-            }
-            ' ' if !in_quotes && (was_quoted || element.is_empty()) => {}
-            _ => element.push(char),
-        }
-    }
-    Condition::SYNTAX.unless(!in_quotes && element.is_empty(), "malformed array literal")?;
-    Ok(elements)
 }

@@ -1,12 +1,12 @@
 //! Expressions. Their syntax is taken apart here; which operator a symbol means for which types is `freshet_scalar`'s.
 
 use freshet_plan::{Comparison, Expr, Function, Type, Value};
-use freshet_scalar::{self as scalar, binary};
+use freshet_scalar::{self as scalar, binary, nested};
 use sqlparser::ast::{self, BinaryOperator, FunctionArguments, UnaryOperator};
 
 use super::Binder;
 use super::function::positional;
-use super::literal::{cast, literal};
+use super::literal::{self, cast, literal};
 use super::parameter::parameter_index;
 use crate::error::refuse;
 use crate::limits::check_depth;
@@ -63,8 +63,23 @@ impl Binder<'_> {
             E::UnaryOp { op: UnaryOperator::Minus, expr } => self.negative(expr)?,
             E::UnaryOp { op, expr } => scalar::unary(&op.to_string(), self.expr(expr)?)?,
             E::BinaryOp { left, op: BinaryOperator::Overlaps, right } => self.overlaps(left, right)?,
-            E::BinaryOp { left, op: BinaryOperator::LongArrow, right } => {
-                scalar::resolve("json text", vec![self.json_member(left, right)?])?
+            E::IsJson { expr, kind, unique_keys: None, negated } => {
+                let value = scalar::cast(self.expr(expr)?, Type::Text)?;
+                let json = Expr::call(
+                    Function::OrNull,
+                    vec![Expr::call(Function::Cast, vec![value.clone()], Type::Json)],
+                    Type::Json,
+                );
+                let kinds = match kind {
+                    None | Some(ast::JsonPredicateType::Value) => "{null,string,number,boolean,array,object}",
+                    Some(ast::JsonPredicateType::Scalar) => "{null,string,number,boolean}",
+                    Some(ast::JsonPredicateType::Array) => "{array}",
+                    Some(ast::JsonPredicateType::Object) => "{object}",
+                };
+                let kinds = nested::listed_items(&exprs::text(kinds))?.unwrap_or_default();
+                let holds =
+                    coalesce(scalar::in_list(scalar::resolve("json_typeof", vec![json])?, kinds)?, boolean(false));
+                negate(*negated, exprs::if_else(is_null(value), exprs::null(Type::Bool), holds))
             }
             E::BinaryOp { op: op @ (BinaryOperator::And | BinaryOperator::Or), .. } => {
                 let operands = left_chain(written, op).into_iter().map(|operand| self.condition(operand));
@@ -117,6 +132,19 @@ impl Binder<'_> {
 
     fn cast(&mut self, operand: &ast::Expr, written: &ast::DataType) -> Result<Expr> {
         let ty = super::data_type(written)?.unwrap_or(scalar::QUOTIENT);
+        if let (ast::Expr::Array(array), Some(item_type)) = (operand, literal::item_type(written)) {
+            // The cast gives the items their type, so there need be none.
+            let items = array
+                .elem
+                .iter()
+                .map(|item| self.nested(|binder| binder.cast(item, item_type)))
+                .collect::<Result<Vec<_>>>()?;
+            return Ok(if items.is_empty() {
+                Expr::literal(Value::Bytes(Vec::new()), ty)
+            } else {
+                nested::array(items)?
+            });
+        }
         let operand = self.expr_near(operand, ty)?;
         if self.is_trying
             && let Some(Value::Text(constant)) = exprs::as_literal(&operand)

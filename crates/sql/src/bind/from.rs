@@ -32,7 +32,9 @@ impl Binder<'_> {
     fn joins(&mut self, item: &ast::TableWithJoins, before: &Scope) -> Result<Tables> {
         let mut left = self.factor(&item.relation, before)?;
         for join in &item.joins {
-            let visible = Scope { columns: [&before.columns[..], &left.1.columns].concat(), order: Vec::new() };
+            let (columns, scalars) =
+                ([&before.columns[..], &left.1.columns].concat(), [&before.scalars[..], &left.1.scalars].concat());
+            let visible = Scope { columns, scalars, ..Scope::default() };
             let right = self.factor(&join.relation, &visible)?;
             left = self.join(left, right, &join.join_operator)?;
             check_depth(left.0.depth())?;
@@ -61,7 +63,12 @@ impl Binder<'_> {
             _ => {
                 let call = super::table_function::Call::of(factor).ok_or_else(|| Error::unsupported(factor))?;
                 let query = self.within(before.clone(), |binder| binder.table_function(&call))?;
-                (query, Some(call.name), call.alias)
+                let (rel, mut scope) = self.aliased(query, Some(call.name), call.alias.as_ref())?;
+                scope.positions.clone_from(&scope.order);
+                if let [Named { table: Some(name), var, .. }] = &scope.columns[..] {
+                    scope.scalars.push((name.clone(), *var));
+                }
+                return Ok((rel, scope));
             }
         };
         self.aliased(query, name, alias.as_ref())

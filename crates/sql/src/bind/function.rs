@@ -3,8 +3,8 @@
 use freshet_plan::{Comparison, Expr, Op, Type};
 use freshet_scalar as scalar;
 use sqlparser::ast::{
-    self, AccessExpr, CeilFloorKind, DataType, DateTimeField, DuplicateTreatment, FunctionArg, FunctionArgExpr,
-    FunctionArgumentClause, FunctionArguments, Subscript, TimezoneInfo,
+    self, CeilFloorKind, DataType, DateTimeField, DuplicateTreatment, FunctionArg, FunctionArgExpr,
+    FunctionArgumentClause, FunctionArguments, TimezoneInfo,
 };
 
 use super::aggregate::{aggregate_names, is_aggregate};
@@ -75,13 +75,13 @@ impl<'a> Call<'a> {
         Ok(Self { name, args, table, distinct, order, filter })
     }
 
-    /// There are no arrays, but some uses of `array_agg` need none.
-    fn array_agg(written: &'a ast::Expr) -> Option<Self> {
+    /// The call, if it is a plain `array_agg`.
+    pub fn array_agg(written: &'a ast::Expr) -> Option<Self> {
         match written {
             ast::Expr::Nested(inner) => Self::array_agg(inner),
-            ast::Expr::Function(function) if function.over.is_none() => {
-                Self::of(function).ok().filter(|call| call.name == "array_agg" && call.args.len() == 1)
-            }
+            ast::Expr::Function(function) if function.over.is_none() => Self::of(function)
+                .ok()
+                .filter(|call| call.name == "array_agg" && call.args.len() == 1 && !call.distinct),
             _ => None,
         }
     }
@@ -108,10 +108,7 @@ impl Binder<'_> {
             return self.aggregate(&call);
         }
         let name = call.name.as_str();
-        if name == "array_agg" {
-            return Err(Error::unsupported("array_agg as a value")
-                .hint("There are no arrays. Use string_agg, or take one element: (array_agg(x ORDER BY y))[1]."));
-        }
+
         let is_plain = !call.distinct && call.order.is_empty() && call.filter.is_none();
         Condition::WRONG_OBJECT_TYPE
             .unless(is_plain, format_args!("{name} is not an aggregate function that Freshet has"))?;
@@ -123,7 +120,14 @@ impl Binder<'_> {
                 cast(self.now()?, &ty)
             }
             ("try", [arg]) => self.or_null(|binder| binder.expr(arg)),
-            ("array_position", [array, wanted]) => self.array_position(array, wanted),
+            (
+                "row_to_json" | "to_json" | "to_jsonb" | "json_build_object" | "jsonb_build_object"
+                | "json_build_array" | "jsonb_build_array",
+                args,
+            ) => {
+                let args = args.iter().map(|arg| self.json_argument(arg)).collect::<Result<_>>()?;
+                Ok(scalar::resolve(name.trim_start_matches("row_"), args)?)
+            }
             ("localtimestamp", []) => Ok(scalar::cast(self.now()?, Type::Timestamp)?),
             ("current_date", []) => Ok(scalar::cast(self.now()?, Type::Date)?),
             ("localtime" | "current_time", []) => Ok(scalar::cast(self.now()?, Type::Time)?),
@@ -137,28 +141,14 @@ impl Binder<'_> {
                 Ok(text("freshet"))
             }
             ("pg_typeof", [arg]) => Ok(text(scalar::type_name(self.expr(arg)?.ty))),
-            ("array_to_string", [array, separator]) if let Some(array) = Call::array_agg(array) => {
-                self.joined(&array, separator)
-            }
+
             (_, [arg]) if let Some(ty) = named_type(name) => Ok(scalar::cast(self.expr(arg)?, ty)?),
             ("grouping", args @ [_, ..]) => self.grouping(args),
             ("generate_series", args) => {
                 let series = self.series(args)?;
                 self.output_series(series)
             }
-            ("cardinality", [array]) => self.array(array)?.length(),
-            ("array_length", [array, dimension]) => {
-                let is_first = scalar::binary("=", self.expr(dimension)?, integer(1))?;
-                Ok(if_else(
-                    is_first,
-                    scalar::resolve("nullif", vec![self.array(array)?.length()?, integer(0)])?,
-                    null(Type::Int4),
-                ))
-            }
-            (_, args) if let Some(array) = self.unnested(name, args)? => {
-                let position = self.output_series(self.positions(&array)?)?;
-                self.item(array, position)
-            }
+            (_, args) if let Some(source) = self.row_source(name, args)? => self.output_rows(name, &source),
             _ if VOLATILE.contains(&name) => Err(Error::unsupported(format_args!("the volatile function {name}"))
                 .hint(
                     "A result must follow from the data alone. Send the value as a column, or use now() for the time.",
@@ -282,19 +272,12 @@ impl Binder<'_> {
                 args.extend(trim_characters.iter().flatten());
                 self.call(trim_function(trim_where.as_ref()), &args)
             }
-            E::CompoundFieldAccess { root, access_chain }
-                if let [AccessExpr::Subscript(Subscript::Index { index })] = &access_chain[..] =>
-            {
-                match Call::array_agg(root) {
-                    Some(array) => self.element(&array, index),
-                    None => {
-                        let (array, position) = (self.array(root)?, self.expr_near(index, Type::Int4)?);
-                        self.item(array, scalar::assign(position, Type::Int4)?)
-                    }
-                }
+            E::CompoundFieldAccess { root, access_chain } => self.subscripts(root, access_chain),
+            E::Array(array) => {
+                Ok(scalar::nested::array(array.elem.iter().map(|item| self.expr(item)).collect::<Result<_>>()?)?)
             }
-            E::Array(_) | E::Tuple(_) => Err(Error::unsupported(format_args!("{written} as a value"))
-                .hint("There are no array or row types. An array can follow ANY or ALL, and rows can be compared.")),
+            E::Tuple(_) => Err(Error::unsupported(format_args!("{written} as a value"))
+                .hint("There are no row types. Rows can be compared, and to_jsonb makes a value of one.")),
             _ => Err(Error::unsupported(written)),
         }
     }

@@ -121,6 +121,12 @@ impl Binder<'_> {
     fn group_item(&mut self, item: &ast::Expr, names: &[String], outputs: &[Expr]) -> Result<Expr> {
         let expr =
             if self.is_input_column(item)? { self.expr(item)? } else { self.output_or_expr(item, names, outputs)? };
+        let items: Ids = self.level().unnesting.iter().flat_map(|it| &it.arrays).map(|(item, _)| item.id).collect();
+        if reads_any(&expr, &items) {
+            return Err(
+                Error::unsupported("grouping by a function that yields rows").hint("Call the function in FROM.")
+            );
+        }
         let message = "aggregate, window and set-returning functions are not allowed in GROUP BY";
         Condition::GROUPING.unless(!self.reads_result(&expr, self.levels.len() - 1), message)?;
         Ok(expr)
@@ -131,7 +137,8 @@ impl Binder<'_> {
         let level = &self.levels[level];
         let aggregates = level.aggregates.iter().map(|it| it.0).chain(level.groupings.iter().map(|it| it.0));
         let later = level.windows.iter().map(|window| window.var).chain(level.series.iter().map(|it| it.0));
-        let mut results: Ids = aggregates.chain(later).map(|var| var.id).collect();
+        let items = level.unnesting.iter().flat_map(|it| &it.arrays).map(|it| it.0);
+        let mut results: Ids = aggregates.chain(later).chain(items).map(|var| var.id).collect();
         for attachment in &level.attachments {
             if !attachment.free().is_disjoint(&results) {
                 results.extend(attachment.ids());
@@ -153,8 +160,9 @@ impl Binder<'_> {
         let level = self.level();
         let windows = level.windows.iter_mut().flat_map(|window| op_exprs_mut(&mut window.op));
         let series = level.series.iter_mut().flat_map(|(_, op)| op_exprs_mut(op));
+        let arrays = level.unnesting.iter_mut().flat_map(|it| &mut it.arrays).map(|(_, array)| array);
         let mut needed = Ids::new();
-        for expr in exprs.into_iter().chain(windows).chain(series) {
+        for expr in exprs.into_iter().chain(windows).chain(series).chain(arrays) {
             group.rewrite(expr);
             needed.extend(expr.columns());
         }

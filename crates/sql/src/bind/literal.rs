@@ -1,6 +1,6 @@
 //! Constants and the names of types.
 
-use freshet_plan::{Expr, Type, Value};
+use freshet_plan::{Element, Expr, Function, Type, Value};
 use freshet_scalar as scalar;
 use sqlparser::ast::{self, CharacterLength, DataType, DateTimeField, ExactNumberInfo, TimezoneInfo};
 
@@ -28,6 +28,11 @@ pub fn data_type(written: &DataType) -> Result<Option<Type>> {
         }
         D::Bytea => Type::Bytea,
         D::Uuid => Type::Uuid,
+        D::JSON => Type::Json,
+        D::JSONB => Type::Jsonb,
+        _ if let Some(item) = item_type(written) => {
+            scalar::nested::array_type(data_type(item)?.unwrap_or(scalar::QUOTIENT))?
+        }
         D::Date => Type::Date,
         D::Time(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Type::Time,
         D::Timestamp(_, TimezoneInfo::None | TimezoneInfo::WithoutTimeZone) => Type::Timestamp,
@@ -41,27 +46,22 @@ pub fn data_type(written: &DataType) -> Result<Option<Type>> {
     }))
 }
 
-/// By PostgreSQL's internal name, which is also that of a function that casts to it.
+/// The type of the items, if it is an array's. As in PostgreSQL, the brackets may be repeated and their sizes mean nothing.
+pub fn item_type(written: &DataType) -> Option<&DataType> {
+    let DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) = written else { return None };
+    item_type(item).or(Some(item))
+}
+
+/// By PostgreSQL's internal name, which is also that of a function that casts to it. That of an array begins with `_`.
 pub fn named_type(name: &str) -> Option<Type> {
-    Some(match name {
-        "bool" => Type::Bool,
-        "int2" => Type::Int2,
-        "int4" => Type::Int4,
-        "int8" => Type::Int8,
-        "float4" => Type::Float4,
-        "float8" => Type::Float8,
-        "text" | "varchar" | "bpchar" | "name" => Type::Text,
-        "date" => Type::Date,
-        "timestamp" => Type::Timestamp,
-        "timestamptz" => Type::TimestampTz,
-        _ => return None,
-    })
+    let known = |name: &str| scalar::oid::KNOWN_TYPES.iter().find(|known| known.name == name).map(|known| known.ty);
+    name.strip_prefix('_').map_or_else(|| known(name), |item| known(item)?.array())
 }
 
 fn unsupported_type(written: &DataType) -> Error {
     Error::unsupported(format_args!("type {written}")).hint(
         "The types are boolean, smallint, integer, bigint, real, double precision, numeric, text, bytea, uuid, date, \
-         time, timestamp, timestamptz and interval.",
+         time, timestamp, timestamptz, interval, json, jsonb, and arrays of these.",
     )
 }
 
@@ -76,7 +76,11 @@ fn numeric(precision: u64, scale: i64) -> Result<Type> {
 pub fn cast(expr: Expr, written: &DataType) -> Result<Expr> {
     use DataType as D;
     let Some(ty) = data_type(written)? else { return Ok(scalar::cast_to_numeric(expr)?) };
-    let expr = scalar::cast(expr, ty)?;
+    let mut expr = scalar::cast(expr, ty)?;
+    if ty == Type::Text && as_literal(&expr).is_some() {
+        // A bare literal would take its type from where it stands. Folding removes this cast once all types are settled.
+        expr = Expr::call(Function::Cast, vec![expr], ty);
+    }
     let first =
         |expr: Expr, length: u64| scalar::resolve("left", vec![expr, integer(length.try_into().unwrap_or(i32::MAX))]);
     Ok(match *written {
@@ -90,6 +94,11 @@ pub fn cast(expr: Expr, written: &DataType) -> Result<Expr> {
             _ => expr,
         },
         D::Timestamp(Some(places), _) | D::Time(Some(places), _) => round_seconds(expr, places)?,
+        _ if item_type(written).is_some_and(|item| item.to_string().contains('('))
+            && !matches!(ty, Type::Array(Element::Numeric { .. })) =>
+        {
+            return Err(Error::unsupported(format_args!("a cast to {written}")).hint("Leave out the length."));
+        }
         _ => expr,
     })
 }
@@ -132,7 +141,7 @@ fn value(written: &ast::Value) -> Result<Expr> {
 /// `INTERVAL 'text' [field [TO field]]`, whose fields say how to read the text and how much of it to keep.
 fn interval(written: &ast::Interval) -> Result<Expr> {
     use DateTimeField::{Day, Hour, Minute, Month, Second, Year};
-    let amount = scalar::cast(literal(&written.value)?, Type::Text)?;
+    let amount = scalar::fold(scalar::cast(literal(&written.value)?, Type::Text)?);
     let (first, last) = match (&written.leading_field, &written.last_field) {
         (None, _) => return Ok(scalar::cast(amount, Type::Interval)?),
         (Some(only @ (Year | Month | Day | Hour | Minute | Second)), None) => (None, only),

@@ -29,6 +29,7 @@ use freshet_plan::{AggregateCall, Catalog, Column, Expr, Op, Relation, SortKey, 
 use freshet_protocol::TableId;
 use sqlparser::ast;
 
+use array::Unnesting;
 pub use literal::{data_type, literal};
 use query::Cte;
 use scope::Scope;
@@ -116,6 +117,8 @@ struct Level {
     named_windows: Vec<(String, ast::WindowSpec)>,
     /// A `generate_series` in the select list.
     series: Option<(Var, Op)>,
+    /// The other functions there that yield rows.
+    unnesting: Option<Unnesting>,
 }
 
 /// Where an expression stands, which decides what it may contain.

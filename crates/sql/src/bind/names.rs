@@ -1,9 +1,8 @@
 //! The name that PostgreSQL gives a column without `AS`.
 
-use freshet_plan::Type;
-use sqlparser::ast::{DataType, Expr, Query, TrimWhereField};
+use sqlparser::ast::{AccessExpr, DataType, Expr, Query, TrimWhereField};
 
-use super::data_type;
+use super::literal::{data_type, item_type};
 use crate::syntax::{identifier, name_parts};
 
 /// `subqueries` has the names of the columns of the scalar subqueries in it.
@@ -21,7 +20,14 @@ fn own_name(expr: &Expr, subqueries: &[(Query, String)]) -> Option<String> {
         Expr::Nested(inner) | Expr::Cast { expr: inner, .. } | Expr::Collate { expr: inner, .. } => {
             return own_name(inner);
         }
-        Expr::CompoundFieldAccess { root, .. } => return own_name(root),
+        Expr::CompoundFieldAccess { root, access_chain } => {
+            let field = access_chain
+                .iter()
+                .rev()
+                .find_map(|access| if let AccessExpr::Dot(field) = access { Some(field) } else { None });
+            return own_name(field.unwrap_or(root));
+        }
+        Expr::Array(_) => "array",
         Expr::Case { else_result, .. } => return own_name(else_result.as_ref()?),
         Expr::Subquery(query) => {
             return subqueries.iter().find(|(other, _)| *other == **query).map(|(_, name)| name.clone());
@@ -64,20 +70,8 @@ fn internal_name(written: &DataType) -> &'static str {
     match (written, data_type(written).ok().flatten()) {
         (DataType::Varchar(_) | DataType::CharacterVarying(_) | DataType::CharVarying(_), _) => "varchar",
         (DataType::Char(_) | DataType::Character(_), _) => "bpchar",
-        (_, Some(Type::Bool)) => "bool",
-        (_, Some(Type::Int2)) => "int2",
-        (_, Some(Type::Int4)) => "int4",
-        (_, Some(Type::Int8)) => "int8",
-        (_, Some(Type::Float4)) => "float4",
-        (_, Some(Type::Float8)) => "float8",
-        (_, Some(Type::Numeric { .. }) | None) => "numeric",
-        (_, Some(Type::Text)) => "text",
-        (_, Some(Type::Bytea)) => "bytea",
-        (_, Some(Type::Uuid)) => "uuid",
-        (_, Some(Type::Date)) => "date",
-        (_, Some(Type::Time)) => "time",
-        (_, Some(Type::Timestamp)) => "timestamp",
-        (_, Some(Type::TimestampTz)) => "timestamptz",
-        (_, Some(Type::Interval)) => "interval",
+        _ if let Some(item) = item_type(written) => internal_name(item),
+        (_, Some(ty)) => freshet_scalar::oid::known_type(ty).name,
+        (_, None) => "numeric",
     }
 }

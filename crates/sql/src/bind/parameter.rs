@@ -29,10 +29,11 @@ impl Binder<'_> {
         Ok(call)
     }
 
-    fn infer(&mut self, written: &ast::Expr, ty: Type) {
+    /// Notes the type of an expression, should it be a parameter whose type is not known yet.
+    pub(super) fn infer(&mut self, written: &ast::Expr, ty: Type) {
         if let (Some(index), Parameters::Inferred(types)) = (parameter_index(written), &mut self.parameters) {
             // A parameter is not rounded to the places of what it is compared with.
-            types[index].get_or_insert(if matches!(ty, Type::Numeric { .. }) { scalar::QUOTIENT } else { ty });
+            types[index].get_or_insert(scalar::oid::type_of(scalar::oid::oid_of(ty)).unwrap_or(ty));
         }
     }
 

@@ -13,6 +13,10 @@ pub struct Scope {
     pub columns: Vec<Named>,
     /// Of a subquery that stands alone in `FROM`. SQL does not promise that it lasts, but people rely on it.
     pub order: Vec<SortKey>,
+    /// The positions of the rows that functions in `FROM` yield. An aggregate without an order takes them in this one.
+    pub positions: Vec<SortKey>,
+    /// The functions in `FROM` that yield one column, for which their name stands.
+    pub scalars: Vec<(String, Var)>,
 }
 
 #[derive(Clone)]
@@ -28,7 +32,7 @@ impl Scope {
     pub fn new(table: Option<&str>, names: impl IntoIterator<Item = String>, vars: &[Var]) -> Self {
         let named =
             |(name, var): (String, &Var)| Named { table: table.map(str::to_owned), name, var: *var, merged: false };
-        Self { columns: names.into_iter().zip(vars).map(named).collect(), order: Vec::new() }
+        Self { columns: names.into_iter().zip(vars).map(named).collect(), ..Self::default() }
     }
 
     /// What `*` or `table.*` stands for.
@@ -68,6 +72,8 @@ impl Scope {
         }
         self.order = if self.columns.is_empty() { right.order } else { Vec::new() };
         self.columns.extend(right.columns);
+        self.positions.extend(right.positions);
+        self.scalars.extend(right.scalars);
         Ok(self)
     }
 
@@ -85,6 +91,9 @@ impl Binder<'_> {
         for scope in scopes() {
             match (scope.find(table, name)?, table) {
                 (Some(var), _) => return Ok(var.expr()),
+                (None, None) if let Some((_, var)) = scope.scalars.iter().find(|(function, _)| function == name) => {
+                    return Ok(var.expr());
+                }
                 (None, Some(table)) if scope.all(Some(table)).next().is_some() => {
                     return Err(no_such_column(&format!("{table}.{name}"), scope.all(Some(table))));
                 }
@@ -103,7 +112,7 @@ impl Binder<'_> {
         let name = identifier(name);
         let columns = || self.levels.iter().flat_map(|level| &level.scope.columns);
         let is_table = columns().any(|column| column.table.as_ref() == Some(&name));
-        (is_table && columns().all(|column| column.name != name)).then_some(name)
+        (is_table && columns().all(|column| column.name != name) && self.column(None, &name).is_err()).then_some(name)
     }
 
     pub(super) fn wildcard(&self, table: Option<&str>) -> Result<Vec<(String, Expr)>> {

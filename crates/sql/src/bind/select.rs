@@ -12,7 +12,7 @@ use super::{Binder, Clause, Query};
 use crate::error::refuse;
 use crate::limits::{COLUMNS_MAX, too_complex};
 use crate::rel::exprs::{ascending, reads_any, replace};
-use crate::rel::{Rel, op_exprs};
+use crate::rel::{Ids, Rel, op_exprs};
 use crate::syntax::{identifier, relation_name};
 use crate::{Condition, Error, Result};
 
@@ -71,16 +71,27 @@ impl Binder<'_> {
         }
         rel = self.apply_conjuncts(rel, having)?;
         rel = self.apply_windows(rel)?;
-        if let Some((var, series)) = self.level().series.take() {
-            // PostgreSQL yields such rows before or after `DISTINCT ON`, depending on its plan.
-            let is_key = distinct_on.iter().any(|key| key.columns().contains(&var.id));
-            refuse(
-                !distinct_on.is_empty() && !is_key,
-                "DISTINCT ON with a function that yields rows in the select list",
-            )?;
+        let (series, unnesting) = (self.level().series.take(), self.level().unnesting.take());
+        refuse(series.is_some() && unnesting.is_some(), "generate_series beside another function that yields rows")?;
+        let mut yielded = Ids::new();
+        if let Some((var, series)) = series {
+            yielded.insert(var.id);
             self.attach(&mut rel, op_exprs(&series))?;
             rel = rel.then(series, vec![var]);
         }
+        if let Some(unnesting) = unnesting {
+            yielded.extend(unnesting.arrays.iter().map(|(item, _)| item.id));
+            self.attach(&mut rel, unnesting.arrays.iter().map(|(_, array)| array))?;
+            rel = unnesting.apply(rel)?;
+            // One row's items stay in their order.
+            if select.distinct.is_none() && (select.from.is_empty() || !order.is_empty()) {
+                order.push(ascending(unnesting.position.expr()));
+            }
+        }
+        // PostgreSQL yields such rows before or after `DISTINCT ON`, depending on its plan.
+        let is_settled =
+            yielded.is_empty() || distinct_on.is_empty() || distinct_on.iter().any(|key| reads_any(key, &yielded));
+        refuse(!is_settled, "DISTINCT ON with a function that yields rows in the select list")?;
         self.attach(&mut rel, outputs.iter().chain(&distinct_on).chain(order.iter().map(|key| &key.expr)))?;
 
         let query = Query { rel, names, outputs, order };

@@ -15,6 +15,7 @@ use crate::rel::exprs::{
     aggregate, and, args, boolean, coalesce, compare, count_rows, if_else, is_not_null, is_null, not, null, or,
 };
 use crate::rel::{Ids, Rel, never_null};
+use crate::syntax::builtin_name;
 use crate::{Condition, Result};
 
 pub enum Conjunct {
@@ -198,6 +199,11 @@ impl Binder<'_> {
                 Condition::SYNTAX.unless(row.len() == 1, "subquery must return only one column")?;
                 row.remove(0)
             }
+            (ast::Expr::Function(ast::Function { name, args: FunctionArguments::Subquery(query), .. }), _)
+                if builtin_name(name) == "array" =>
+            {
+                self.array_of_query(query)?
+            }
             (ast::Expr::Exists { subquery, negated }, _) => {
                 let rel = without_limit(self.query(subquery)?.rel);
                 negate(*negated, self.exists(rel)?)
@@ -232,7 +238,7 @@ impl Binder<'_> {
     }
 
     /// Attaches aggregates over all of `rel`.
-    fn summarize(&mut self, rel: Rel, calls: Vec<freshet_plan::AggregateCall>) -> Result<Vec<Expr>> {
+    pub(super) fn summarize(&mut self, rel: Rel, calls: Vec<freshet_plan::AggregateCall>) -> Result<Vec<Expr>> {
         let calls: Vec<_> = calls.into_iter().map(|call| (self.context.var(call.ty), call)).collect();
         let results = calls.iter().map(|(var, _)| var.expr()).collect();
         self.add_attachment(rel.aggregate(Vec::new(), calls))?;

@@ -1,16 +1,17 @@
-//! Functions in `FROM`: `generate_series`, `unnest`, and the windows `TUMBLE`, `HOP` and `SESSION`.
+//! Functions in `FROM`: `generate_series`, those that take arrays and JSON apart, and the windows `TUMBLE`, `HOP` and `SESSION`.
 
-use freshet_plan::{AggregateFunction, Comparison, Expr, Op, Type, Value, WindowCall};
+use freshet_plan::{AggregateFunction, Comparison, Expr, Op, SortKey, Type, Value, WindowCall};
 use freshet_scalar::{self as scalar, binary};
 use sqlparser::ast::{self, FunctionArguments, TableFactor};
 
-use super::array::Array;
+use super::array::RowSource;
 use super::function::positional;
 use super::scope::Scope;
 use super::{Binder, Query};
 use crate::error::refuse;
 use crate::rel::exprs::{
-    UP_TO_PEERS, WHOLE_PARTITION, aggregate, as_literal, ascending, compare, if_else, integer, null,
+    UP_TO_PEERS, WHOLE_PARTITION, aggregate, as_literal, ascending, bigint, boolean, compare, if_else, integer, null,
+    text,
 };
 use crate::rel::{Rel, Var, op_exprs};
 use crate::syntax::{builtin_name, identifier};
@@ -50,10 +51,29 @@ impl Binder<'_> {
         let args = call.args.as_deref().ok_or_else(|| Error::unsupported("a named argument"))?;
         // The one column of a function that has an alias takes that name.
         let column = call.alias.as_ref().map_or(call.name.clone(), |alias| identifier(&alias.name));
-        let names = vec![column, "ordinality".to_owned()];
         let mut query = match (call.name.as_str(), args) {
-            ("generate_series", _) => self.series_rows(args, names)?,
-            (name, _) if let Some(array) = self.unnested(name, args)? => self.unnest(array, names)?,
+            ("generate_series", _) => self.series_rows(args, column)?,
+            ("unnest", [_, _, ..]) => {
+                let sources = args
+                    .iter()
+                    .map(|array| self.row_source("unnest", &[array]).map(|source| source.expect("unnest is one")));
+                let sources = sources.collect::<Result<Vec<_>>>()?;
+                self.rows_of(&sources, "unnest")?
+            }
+            ("json_to_record" | "jsonb_to_record", [object]) => {
+                let ty = if call.name.starts_with("jsonb") { Type::Jsonb } else { Type::Json };
+                let (object, mut rel) = (scalar::coerce(self.expr_near(object, ty)?, ty)?, Rel::unit());
+                self.attach(&mut rel, [&object])?;
+                let outputs = [Self::record_columns(&object, call.alias.as_ref())?, vec![bigint(1)]].concat();
+                Query { rel, names: vec![column; outputs.len()], outputs, order: Vec::new() }
+            }
+            ("json_to_recordset" | "jsonb_to_recordset", [_]) => {
+                let source = self.row_source(&call.name.replace("to_recordset", "array_elements"), args)?;
+                let mut query = self.rows_of(source.as_slice(), &column)?;
+                query.outputs.splice(..1, Self::record_columns(&query.outputs[0], call.alias.as_ref())?);
+                Query { names: vec![column; query.outputs.len()], ..query }
+            }
+            (name, _) if let Some(source) = self.row_source(name, args)? => self.rows_of(&[source], &column)?,
             ("tumble" | "hop" | "session", [table, time, rest @ ..]) => {
                 refuse(call.with_ordinality, "WITH ORDINALITY on a window")?;
                 return self.time_windows(&call.name, table, time, rest);
@@ -61,13 +81,20 @@ impl Binder<'_> {
             (name, _) => {
                 return Err(Condition::UNDEFINED_FUNCTION
                     .error(format!("no function {name} with {} arguments yields rows", args.len()))
-                    .hint("FROM can call generate_series, unnest, TUMBLE, HOP and SESSION."));
+                    .hint("FROM can call generate_series, unnest, jsonb_array_elements, jsonb_each, TUMBLE, HOP, SESSION and their kin."));
             }
         };
-        let width = 1 + usize::from(call.with_ordinality);
-        query.names.truncate(width);
-        query.outputs.truncate(width);
-        refuse(query.outputs.len() < width, "WITH ORDINALITY on a series that is not of integers")?;
+        // So far the last column is the ordinality, or NULL if that is not known.
+        if call.with_ordinality {
+            refuse(
+                query.outputs.last() == Some(&null(Type::Int8)),
+                "WITH ORDINALITY on a series that is not of integers",
+            )?;
+            *query.names.last_mut().expect("there are columns") = "ordinality".to_owned();
+        } else {
+            query.names.pop();
+            query.outputs.pop();
+        }
         Ok(query)
     }
 
@@ -93,41 +120,47 @@ impl Binder<'_> {
         let [start, stop, step] = args.try_into().map_err(|_| wrong())?;
         let (start, stop, step) =
             (scalar::coerce(start, ty)?, scalar::coerce(stop, ty)?, scalar::coerce(step, step_type)?);
+        let moves_by_days = !matches!(as_literal(&step), Some(Value::Interval { months: 0, days: 0, .. }));
+        if ty == Type::TimestampTz && moves_by_days && !scalar::is_in_utc() {
+            return Err(Error::unsupported("a series of timestamptz by days or months, in another time zone than UTC")
+                .hint("Cast its bounds to timestamp."));
+        }
         Ok((self.context.var(ty), Op::Series { start, stop, step }))
     }
 
-    fn series_rows(&mut self, args: &[&ast::Expr], names: Vec<String>) -> Result<Query> {
+    fn series_rows(&mut self, args: &[&ast::Expr], column: String) -> Result<Query> {
         let (var, series) = self.series(args)?;
-        let mut outputs = vec![var.expr()];
-        if let (Op::Series { start, step, .. }, Type::Int4 | Type::Int8) = (&series, var.ty) {
+        let Op::Series { start, step, .. } = &series else { unreachable!("it is a series") };
+        let mut ordinality = null(Type::Int8);
+        if let Type::Int4 | Type::Int8 = var.ty {
             let distance = binary("-", scalar::cast(var.expr(), Type::Int8)?, start.clone())?;
-            outputs.push(binary("+", binary("/", distance, step.clone())?, integer(1))?);
+            ordinality = binary("+", binary("/", distance, step.clone())?, integer(1))?;
         }
+        let descending = scalar::fold(binary("<", step.clone(), text("0"))?) == boolean(true);
+        let order = vec![SortKey { descending, ..ascending(var.expr()) }];
         let mut rel = Rel::unit();
         self.attach(&mut rel, op_exprs(&series))?;
-        Ok(Query { rel: rel.then(series, vec![var]), names, outputs, order: Vec::new() })
+        Ok(Query {
+            rel: rel.then(series, vec![var]),
+            names: vec![column; 2],
+            outputs: vec![var.expr(), ordinality],
+            order,
+        })
     }
 
-    fn unnest(&mut self, array: Array, names: Vec<String>) -> Result<Query> {
-        let Array::Listed(items) = array else {
-            let ((position, series), mut rel) = (self.positions(&array)?, Rel::unit());
-            self.attach(&mut rel, op_exprs(&series))?;
-            let outputs = vec![self.item(array, position.expr())?, scalar::cast(position.expr(), Type::Int8)?];
-            return Ok(Query { rel: rel.then(series, vec![position]), names, outputs, order: Vec::new() });
-        };
-        refuse(items.is_empty(), "unnest of an empty array")?;
-        let mut rows = Vec::new();
-        for (item, ordinal) in items.into_iter().zip(1..) {
-            let mut rel = Rel::unit();
-            self.attach(&mut rel, [&item])?;
-            rows.push(Query {
-                rel,
-                names: Vec::new(),
-                outputs: vec![item, crate::rel::exprs::bigint(ordinal)],
-                order: Vec::new(),
-            });
+    /// The rows of these functions side by side, and then their ordinality. `column` names what has no name of its own.
+    fn rows_of(&mut self, sources: &[RowSource], column: &str) -> Result<Query> {
+        let mut columns = Vec::new();
+        for source in sources {
+            columns.extend(source.columns(self.unnest(&source.array))?);
         }
-        Ok(Query { names, ..self.values(rows)? })
+        let (unnesting, mut rel) = (self.level().unnesting.take().expect("there is a source"), Rel::unit());
+        self.attach(&mut rel, sources.iter().map(|source| &source.array))?;
+        let position = unnesting.position.expr();
+        columns.push((None, position.clone()));
+        let (names, outputs) =
+            columns.into_iter().map(|(name, value)| (name.unwrap_or(column).to_owned(), value)).unzip();
+        Ok(Query { rel: unnesting.apply(rel)?, names, outputs, order: vec![ascending(position)] })
     }
 
     /// A table's rows, each with the `window_start` and `window_end` of every window that it is in.

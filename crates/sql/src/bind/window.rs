@@ -152,8 +152,14 @@ impl Binder<'_> {
             refuse(!call.order.is_empty(), "an ordered aggregate over a window")?;
             let mut formula = self.formula(call)?;
             for each in &mut formula.calls {
-                if let AggregateFunction::StringAgg { order, .. } = &mut each.function {
-                    order.clone_from(&over.order);
+                let keeps_nulls = matches!(each.function, AggregateFunction::ArrayAgg { .. });
+                refuse(keeps_nulls && call.filter.is_some(), &format!("{name} with FILTER over a window"))?;
+                if let AggregateFunction::StringAgg { order, .. } | AggregateFunction::ArrayAgg { order } =
+                    &mut each.function
+                {
+                    // Only the pair of an object's keys and values has an order that must stay, as its last two keys.
+                    let kept = order.split_off(order.len() - if name.ends_with("object_agg") { 2 } else { 0 });
+                    *order = [over.order.clone(), kept].concat();
                 }
             }
             return formula.value(|call| {

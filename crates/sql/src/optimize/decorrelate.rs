@@ -3,14 +3,14 @@
 //! The cheap ways come first: operators of the right side move above the join, or its correlated conjuncts move into
 //! the join's condition. What is left is for [`super::unnest`], which always succeeds.
 
-use freshet_plan::{Expr, JoinKind, Op};
+use freshet_plan::{Expr, Function, JoinKind, Op, Type};
 
 use super::as_of::{extreme_as_of, rewrite_as_of};
 use super::push_down::inline;
 use super::unnest::{Unnester, group_by_outer};
 use crate::Result;
 use crate::rel::exprs::{equalities, is_over, reads_any, replace};
-use crate::rel::{Context, Ids, Rel};
+use crate::rel::{Context, Ids, Rel, Var};
 
 /// Works from the inside out: to an inner join, the variables of queries further out are constants.
 pub fn decorrelate(context: &Context, mut rel: Rel) -> Result<Rel> {
@@ -28,7 +28,11 @@ fn join(context: &Context, left: Rel, mut kind: JoinKind, mut right: Rel, mut on
         return Ok(left.filter(on));
     }
     // Repeating each row needs no state.
-    if kind == JoinKind::Inner && on.is_empty() && matches!(right.op, Op::Series { .. }) && right.inputs[0].is_unit() {
+    if kind == JoinKind::Inner
+        && on.is_empty()
+        && matches!(right.op, Op::Series { .. } | Op::Unnest(_))
+        && right.inputs[0].is_unit()
+    {
         return Ok(left.then(right.op, right.defines));
     }
     let outer = &right.free() & &left.ids();
@@ -41,7 +45,9 @@ fn join(context: &Context, left: Rel, mut kind: JoinKind, mut right: Rel, mut on
     }
     let is_filter = matches!(kind, JoinKind::Semi | JoinKind::Anti);
     match &right.op {
-        Op::Filter(_) | Op::Project(_) | Op::Series { .. } if kind == JoinKind::Inner && moves_up(&right, &outer) => {
+        Op::Filter(_) | Op::Project(_) | Op::Series { .. } | Op::Unnest(_)
+            if kind == JoinKind::Inner && moves_up(&right, &outer) =>
+        {
             let input = right.inputs.remove(0);
             right.inputs.push(join(context, left, kind, input, Vec::new())?);
             return Ok(right.filter(on));
@@ -59,6 +65,7 @@ fn join(context: &Context, left: Rel, mut kind: JoinKind, mut right: Rel, mut on
         Op::Aggregate(aggregate) if kind == JoinKind::Inner && aggregate.group.is_empty() => {
             let (left, input) = name_keys(context, left, right.inputs.remove(0));
             right.inputs.push(input);
+            let (left, right) = keep_forms(context, left, right);
             let unnester = Unnester::new(context, &left, &right);
             let (grouped, copies, counts) = group_by_outer(&unnester, right)?;
             let matched = unnester.matches(&grouped, &copies);
@@ -71,6 +78,7 @@ fn join(context: &Context, left: Rel, mut kind: JoinKind, mut right: Rel, mut on
         return Ok(left.join(kind, right, on));
     }
     let (left, right) = name_keys(context, left, right);
+    let (left, right) = keep_forms(context, left, right);
     let unnester = Unnester::new(context, &left, &right);
     let (right, copies) = unnester.unnest(right)?;
     on.extend(unnester.matches(&right, &copies));
@@ -104,7 +112,7 @@ fn moves_up(right: &Rel, outer: &Ids) -> bool {
 /// Whether moving it above the join, operator by operator, ends at something that the left rows can stand in for.
 fn is_per_row(rel: &Rel) -> bool {
     match rel.op {
-        Op::Filter(_) | Op::Project(_) | Op::Series { .. } => is_per_row(&rel.inputs[0]),
+        Op::Filter(_) | Op::Project(_) | Op::Series { .. } | Op::Unnest(_) => is_per_row(&rel.inputs[0]),
         _ => rel.has_exactly_one_row(),
     }
 }
@@ -126,7 +134,7 @@ fn hoist(rel: Rel, outer: &Ids, lifted: &mut Vec<Expr>) -> Rel {
             let kept = lift(rel.conjuncts());
             hoist(rel.into_input(), outer, lifted).filter(kept)
         }
-        (Op::Project(_) | Op::Series { .. }, _) => rel.map_inputs(|input| hoist(input, outer, lifted)),
+        (Op::Project(_) | Op::Series { .. } | Op::Unnest(_), _) => rel.map_inputs(|input| hoist(input, outer, lifted)),
         (_, Some(JoinKind::Inner)) => {
             let (left, right, on) = rel.into_sides();
             let kept = lift(on);
@@ -163,5 +171,20 @@ fn name_keys(context: &Context, mut left: Rel, mut right: Rel) -> (Rel, Rel) {
         }
         named.iter().find(|(known, _)| known == key).expect("just added").1.clone()
     });
+    (left, right)
+}
+
+/// Hands the right side those outer values as text whose form would be lost in a key. `1 mon` equals `30 days`, and
+/// JSON's `1.50` equals `1.5`, but a subquery can tell them apart.
+fn keep_forms(context: &Context, mut left: Rel, mut right: Rel) -> (Rel, Rel) {
+    let free = right.free();
+    let loses_form = |var: &Var| !var.ty.has_one_form() && !matches!(var.ty, Type::Float4 | Type::Float8);
+    for var in left.columns().into_iter().filter(|var| free.contains(&var.id) && loses_form(var)) {
+        let text = context.name(&mut left, [Expr::call(Function::Cast, vec![var.expr()], Type::Text)])[0];
+        let restored = Expr::call(Function::Cast, vec![text.expr()], var.ty);
+        for expr in right.all_exprs_mut() {
+            *expr = replace(expr, &mut |part| (*part == var.expr()).then(|| restored.clone()));
+        }
+    }
     (left, right)
 }

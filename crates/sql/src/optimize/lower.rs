@@ -12,10 +12,10 @@ use super::differences::separate;
 use super::predicates::{conjuncts, normalize};
 use crate::limits::INLINED_NODES_MAX;
 use crate::rel::exprs::{as_key, as_literal, intern, is_over, replace, size};
-use crate::rel::{Ids, Rel, Var, is_null_with, op_exprs_mut};
+use crate::rel::{Ids, Rel, Var, ids, is_null_with, op_exprs_mut};
 
 pub fn lower(rel: Rel, outputs: &[Var]) -> Plan {
-    let Lowered { plan, vars } = Lowered::new(rel);
+    let Lowered { plan, vars } = Lowered::new(rel, ids(outputs));
     project(plan, outputs.iter().map(|var| vars[&var.id].clone()).collect())
 }
 
@@ -26,11 +26,19 @@ struct Lowered {
 }
 
 impl Lowered {
-    fn new(rel: Rel) -> Self {
+    /// `above` has the variables that the operators above it read.
+    fn new(rel: Rel, above: Ids) -> Self {
+        let needed = &above | &rel.reads();
         let Rel { mut op, mut inputs, defines } = rel;
         let types = defines.iter().map(|var| var.ty).collect();
         match op {
-            Op::Join(join) => return Self::join(join, Self::new(inputs.remove(0)), Self::new(inputs.remove(0))),
+            Op::Join(join) => {
+                return Self::join(
+                    join,
+                    Self::new(inputs.remove(0), needed.clone()),
+                    Self::new(inputs.remove(0), needed),
+                );
+            }
             Op::Union => {
                 let branches = inputs.into_iter().map(|input| lower(input, &defines));
                 let flat = branches.flat_map(|plan| if plan.op == Op::Union { plan.inputs } else { vec![plan] });
@@ -41,7 +49,7 @@ impl Lowered {
             }
             _ => {}
         }
-        let Self { plan, mut vars } = Self::new(inputs.remove(0));
+        let Self { plan, mut vars } = Self::new(inputs.remove(0), needed);
         op_exprs_mut(&mut op).into_iter().for_each(|expr| *expr = resolve(expr, &vars));
         match op {
             Op::Project(exprs) => {
@@ -49,6 +57,10 @@ impl Lowered {
                 Self { plan, vars }.compute(|expr| size(expr) > INLINED_NODES_MAX)
             }
             Op::Filter(predicate) => Self { plan: filter(plan, predicate), vars },
+            Op::Unnest(array) => {
+                vars.retain(|id, _| above.contains(id));
+                Self { plan, vars }.unnest(array, &defines)
+            }
             Op::Aggregate(aggregate) => Self::aggregate(plan, aggregate, &defines),
             op => Self::defining(
                 Plan { op, types: [plan.types.clone(), types].concat(), inputs: vec![plan] },
@@ -63,6 +75,19 @@ impl Lowered {
         let first = plan.types.len() - defines.len();
         vars.extend(defines.iter().zip(first..).map(|(var, at)| (var.id, Expr::column(at, var.ty))));
         Self { plan, vars }
+    }
+
+    /// Gives the array a column of its own, and drops the columns that no variable reads: a row is copied for each item.
+    fn unnest(mut self, array: Expr, defines: &[Var]) -> Self {
+        let read: Ids = self.vars.values().flat_map(Expr::columns).collect();
+        for expr in self.vars.values_mut() {
+            *expr = expr.remap(&|at| read.range(..at).count());
+        }
+        let op = Op::Unnest(Expr::column(read.len(), array.ty));
+        let columns = read.iter().map(|at| Expr::column(*at, self.plan.types[*at])).chain([array]).collect();
+        let input = project(self.plan, columns);
+        let types = input.types.iter().copied().chain(defines.iter().map(|var| var.ty)).collect();
+        Self::defining(Plan { op, inputs: vec![input], types }, self.vars, defines)
     }
 
     /// Makes columns of the variables that can't wait.

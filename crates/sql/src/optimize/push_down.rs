@@ -34,7 +34,7 @@ fn push(mut rel: Rel, mut predicates: Vec<Expr>) -> Rel {
             let columns = ids(&rel.defines);
             split(predicates, |predicate| reads_only(predicate, &columns).then(|| predicate.clone()))
         }
-        Op::Series { .. } => {
+        Op::Series { .. } | Op::Unnest(_) => {
             let columns = rel.inputs[0].ids();
             split(predicates, |predicate| reads_only(predicate, &columns).then(|| predicate.clone()))
         }

@@ -58,7 +58,7 @@ impl Spans<'_> {
             let zero = cast(integer(0), then.ty).map(fold);
             let within = and(within);
             copies = match call.function {
-                AggregateFunction::Nth { .. } => return,
+                AggregateFunction::Nth { .. } | AggregateFunction::ArrayAgg { .. } => return,
                 _ if *otherwise == null(otherwise.ty) => vec![within.clone()],
                 // Zeros add nothing, and a sum with one of them is no less NULL than with these values.
                 AggregateFunction::Sum if never_null(then, &self.present) && zero.as_ref() == Ok(otherwise) => {

@@ -119,9 +119,10 @@ impl Rel {
                 self.defines.iter().zip(exprs).for_each(|(var, expr)| dependencies.define(var.id, expr));
                 dependencies
             }
-            Op::Series { .. } => {
-                let input = of(0);
-                Dependencies { identity: input.identity.map(|identity| &identity | &ids(&self.defines)), ..input }
+            Op::Series { .. } | Op::Unnest(_) => {
+                // The last column tells a row's copies apart.
+                let (input, position) = (of(0), ids(&self.defines[self.defines.len() - 1..]));
+                Dependencies { identity: input.identity.map(|identity| &identity | &position), ..input }
             }
             Op::Join(join) => match join.kind {
                 JoinKind::Inner => {

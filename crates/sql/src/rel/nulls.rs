@@ -88,6 +88,7 @@ impl Rel {
             }
             Op::Union => (0..self.inputs.len()).fold(defined(&|_| true), |all, input| &all & &of(input)),
             Op::Series { .. } => &of(0) | &defined(&|_| true),
+            Op::Unnest(_) => &of(0) | &defined(&|at| at == 1),
             Op::Join(join) => match join.kind {
                 JoinKind::Inner => &(&of(0) | &of(1)) | &tested(),
                 JoinKind::Left | JoinKind::Semi | JoinKind::Anti => of(0),

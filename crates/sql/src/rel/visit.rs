@@ -9,7 +9,7 @@ macro_rules! expression_lists {
             let mut all = Vec::new();
             match op {
                 Op::Table(_) | Op::Late(_) | Op::View(_) | Op::Values(_) | Op::Now | Op::Union => {}
-                Op::Filter(predicate) => all.push(predicate),
+                Op::Filter(expr) | Op::Unnest(expr) => all.push(expr),
                 Op::Project(exprs) => all.extend(exprs),
                 Op::Series { start, stop, step } => all.extend([start, stop, step]),
                 Op::Join(Join { keys, condition, .. }) => {

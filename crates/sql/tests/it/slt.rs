@@ -18,35 +18,37 @@ use crate::postgres::Postgres;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Letter(char);
 
-/// With PostgreSQL's internal names.
-const LETTERS: &[(char, Type, &str)] = &[
-    ('B', Type::Bool, "bool"),
-    ('S', Type::Int2, "int2"),
-    ('I', Type::Int4, "int4"),
-    ('L', Type::Int8, "int8"),
-    ('R', Type::Float4, "float4"),
-    ('F', Type::Float8, "float8"),
-    ('N', freshet_scalar::QUOTIENT, "numeric"),
-    ('T', Type::Text, "text"),
-    ('T', Type::Text, "varchar"),
-    ('T', Type::Text, "bpchar"),
-    ('X', Type::Bytea, "bytea"),
-    ('U', Type::Uuid, "uuid"),
-    ('D', Type::Date, "date"),
-    ('C', Type::Time, "time"),
-    ('M', Type::Timestamp, "timestamp"),
-    ('Z', Type::TimestampTz, "timestamptz"),
-    ('V', Type::Interval, "interval"),
+/// With PostgreSQL's internal names. Any array is an `A`.
+const LETTERS: &[(char, &str)] = &[
+    ('B', "bool"),
+    ('S', "int2"),
+    ('I', "int4"),
+    ('L', "int8"),
+    ('R', "float4"),
+    ('F', "float8"),
+    ('N', "numeric"),
+    ('T', "text"),
+    ('T', "varchar"),
+    ('T', "bpchar"),
+    ('X', "bytea"),
+    ('U', "uuid"),
+    ('D', "date"),
+    ('C', "time"),
+    ('M', "timestamp"),
+    ('Z', "timestamptz"),
+    ('V', "interval"),
+    ('K', "json"),
+    ('J', "jsonb"),
 ];
 
 impl Letter {
     pub fn of(ty: Type) -> Self {
-        let is_alike = |other: &Type| std::mem::discriminant(other) == std::mem::discriminant(&ty);
-        Self(LETTERS.iter().find(|(_, other, _)| is_alike(other)).expect("every type has a letter").0)
+        Self::named(if let Type::Array(_) = ty { "_" } else { freshet_scalar::oid::known_type(ty).name })
     }
 
     pub fn named(name: &str) -> Self {
-        Self(LETTERS.iter().find(|(.., other)| *other == name).map_or('?', |(letter, ..)| *letter))
+        let other = if name.starts_with('_') { 'A' } else { '?' };
+        Self(LETTERS.iter().find(|(_, known)| *known == name).map_or(other, |(letter, _)| *letter))
     }
 
     /// Fractions are compared to six places, since quotients differ in their last ones.
@@ -57,7 +59,7 @@ impl Letter {
             (Some(text), 'R' | 'F' | 'N') if text.contains(['.', 'e']) => {
                 ((text.parse::<f64>().expect("a number") * 1e6).round() / 1e6 + 0.0).to_string()
             }
-            (Some(text), _) => text.to_owned(),
+            (Some(text), _) => text.replace('\n', "\\n"),
         }
     }
 }

@@ -48,7 +48,7 @@ impl Generator {
         let arg = match self.expression(arg_class, scope) {
             // PostgreSQL keeps too few places of a large variance for them to be rounded again.
             arg if function.contains('_') && arg_class == Class::Int => format!("{arg} % 1000"),
-            arg if function != "count" && arg_class == Class::Uuid => format!("{arg}::text"),
+            arg if function != "count" && matches!(arg_class, Class::Uuid | Class::Json) => format!("{arg}::text"),
             arg => arg,
         };
         let call = format!("{function}({distinct}{arg}){suffix}");
@@ -56,6 +56,7 @@ impl Generator {
             // The sum of a `bigint` is a `numeric`.
             ("sum", Class::Int) => format!("({call})::bigint"),
             (_, Class::Uuid) => format!("({call})::uuid"),
+            (_, Class::Json) => format!("({call})::jsonb"),
             ("sum" | "count" | "min" | "max" | "bool_and" | "bool_or", _) => call,
             _ => format!("round({call}, 3)"),
         }

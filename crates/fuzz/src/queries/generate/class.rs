@@ -15,6 +15,8 @@ pub(in crate::queries) enum Class {
     Date,
     Interval,
     Uuid,
+    Json,
+    Array,
 }
 
 /// When an in-process cluster's clock starts: 2027-01-01.
@@ -22,7 +24,7 @@ const START: i64 = 1_798_761_600 * SECOND;
 const TEXTS: &[&str] = &["a", "b", "ab", "", "A", "a b", "abc", "é", "a longer text, past any inline buffer"];
 
 impl Class {
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 11] = [
         Self::Int,
         Self::Decimal,
         Self::Float,
@@ -32,16 +34,18 @@ impl Class {
         Self::Date,
         Self::Interval,
         Self::Uuid,
+        Self::Json,
+        Self::Array,
     ];
 
     pub fn random(rng: &mut SmallRng) -> Self {
-        let weights = [12, 4, 2, 5, 2, 4, 1, 1, 1];
+        let weights = [12, 4, 2, 5, 2, 4, 1, 1, 1, 1, 1];
         *Self::ALL.choose_weighted(rng, |class| weights[*class as usize]).unwrap()
     }
 
     /// Stands for it in templates and marks.
     pub fn letter(self) -> char {
-        b"infsbtdvu"[self as usize].into()
+        b"infsbtdvuja"[self as usize].into()
     }
 
     pub fn column_types(self) -> &'static [&'static str] {
@@ -55,6 +59,8 @@ impl Class {
             Self::Date => &["date"],
             Self::Interval => &["interval"],
             Self::Uuid => &["uuid"],
+            Self::Json => &["jsonb"],
+            Self::Array => &["bigint[]"],
         }
     }
 
@@ -69,6 +75,8 @@ impl Class {
             "'20270101'::date",
             "'1h'::interval",
             "NULL::uuid",
+            "NULL::jsonb",
+            "NULL::bigint[]",
         ][self as usize]
     }
 
@@ -87,6 +95,10 @@ impl Class {
             Self::Float => (f64::from(rng.random_range(-4..14)) / 4.0).to_string(),
             Self::Text => TEXTS[rng.random_range(0..TEXTS.len()).min(rng.random_range(0..TEXTS.len()))].to_owned(),
             Self::Bool => one_of(&["true", "false"]),
+            Self::Json => {
+                one_of(&["1", "-2.5", "\"a\"", "null", "[1, 2]", r#"{"a": 1}"#, r#"{"a": "b", "b": [true]}"#])
+            }
+            Self::Array => one_of(&["{}", "{0}", "{1}", "{1,2}", "{2,1,1}", "{1,NULL}", "{-300}"]),
             Self::Uuid => one_of(&["00", "0f", "f0", "ff"]).repeat(16),
             Self::Timestamp => {
                 let fraction = if rng.random_bool(0.15) { *[1, -1, 30 * SECOND].choose(rng).unwrap() } else { 0 };
@@ -111,7 +123,7 @@ impl Class {
             Self::Int | Self::Bool => text,
             Self::Decimal if text.contains('.') => format!("({text})"),
             Self::Decimal => format!("{text}.0"),
-            Self::Float | Self::Text => format!("'{text}'::{}", self.column_types()[0]),
+            Self::Float | Self::Text | Self::Array => format!("'{text}'::{}", self.column_types()[0]),
             _ => format!("{} '{text}'", self.column_types()[0]),
         }
     }
@@ -132,6 +144,8 @@ impl Class {
                 "abs({i})",
                 "length({s})",
                 "strpos({s}, {s})",
+                "cardinality({a})",
+                "({a})[2]",
                 "{i}::bigint",
                 "{b}::int",
                 "({d} - {d})",
@@ -179,6 +193,7 @@ impl Class {
                 "concat({s}, {i}, {b})",
                 "replace({s}, 'a', 'b')",
                 "trim({s})",
+                "({j} ->> 'a')",
                 "split_part({s}, ' ', 1)",
                 "to_char({t}, 'HH24:MI')",
                 "round({n}, 2)::text",
@@ -197,6 +212,8 @@ impl Class {
                 "({s} ILIKE '_')",
                 "({s} ~ '^[ab]+$')",
                 "({i} < {n})",
+                "({i} = ANY ({a} || {A}))",
+                "({j} @> {J})",
                 "({n} = {i})",
                 "({f} >= {i})",
                 "({d} <= {t})",
@@ -218,6 +235,8 @@ impl Class {
                 "({t} + interval '1 month')",
             ],
             Self::Uuid => &["md5({s})::uuid"],
+            Self::Json => &["({j} -> 'a')", "({j} || {j})", "to_jsonb({s})", "jsonb_build_object('a', {i})"],
+            Self::Array => &["ARRAY[{i}, {i}]::bigint[]", "({a} || {i})", "({a})[2:3]"],
             Self::Date => &["{t}::date", "({d} + ({i} % 40)::int)", "date_trunc('month', {d})::date"],
             Self::Interval => &["({t} - {t})", "({v} + {v})", "({v} * ({i} % 5))", "(- {v})"],
         }

@@ -5,7 +5,7 @@ use std::str::FromStr;
 use super::{Item, Pattern, Slot, Template, is_separator};
 use crate::calendar::{self, Civil, DAY, HOUR, MINUTE, SECOND};
 use crate::error::quoted;
-use crate::{Code, Error, Result};
+use crate::{Code, Error, Result, Zone};
 
 /// What a pattern tells when it is read.
 #[derive(Clone, Copy, PartialEq)]
@@ -79,14 +79,20 @@ impl FromStr for Layout {
 struct Reading {
     parts: [i64; Part::COUNT],
     has_twelve_hours: bool,
+    has_offset: bool,
     is_west: bool,
 }
 
 impl Layout {
-    pub fn timestamp(&self, text: &str) -> Result<i64> {
+    /// It is in `zone` unless the text has an offset.
+    pub fn timestamp(&self, text: &str, zone: &Zone) -> Result<i64> {
         let reading = self.read_with_year(text)?;
-        let (time, date) = (reading.time()?, reading.date()?);
-        calendar::timestamp(date * DAY + time - reading.offset()?)
+        let (time, date, offset) = (reading.time()?, reading.date()?, reading.offset()?);
+        if reading.has_offset || zone.is_utc() {
+            calendar::timestamp(date * DAY + time - offset)
+        } else {
+            zone.to_utc(date * DAY + time)
+        }
     }
 
     pub fn date(&self, text: &str) -> Result<i32> {
@@ -226,6 +232,7 @@ impl Reading {
                 .error(format!("conflicting values for \"{}\" field in formatting string", slot.key)));
         }
         self.parts[part as usize] = value;
+        self.has_offset |= matches!(part, Part::ZoneHour | Part::ZoneMinute);
         self.has_twelve_hours |= part == Part::HalfOfDay || matches!(slot.key, "HH" | "HH12");
         Ok(())
     }

@@ -1,0 +1,73 @@
+//! Arrays as bytes: their items end to end, each encoded as a [`Field::row`].
+//!
+//! A NULL item is the greatest and a prefix comes first, so the bytes sort as PostgreSQL sorts arrays.
+
+use std::borrow::Cow;
+
+use arrow::array::ArrayRef;
+use freshet_plan::{Element, Type, Value};
+
+use crate::{Codec, Field, array_of, jsonb};
+
+/// The encoding of an item that is NULL.
+pub const NULL_ITEM: &[u8] = &[0xff];
+
+/// One array that is not NULL.
+#[derive(Clone, Copy, Debug)]
+pub struct List<'a> {
+    pub bytes: &'a [u8],
+    pub element: Element,
+}
+
+impl<'a> List<'a> {
+    /// The bytes of each item. Any sequence of them is an array again.
+    pub fn items(self) -> impl Iterator<Item = &'a [u8]> + Clone {
+        let (field, mut rest) = (Field::row(self.element.ty()), self.bytes);
+        std::iter::from_fn(move || if rest.is_empty() { None } else { rest.split_off(..field.len(rest)) })
+    }
+
+    /// The value of each item.
+    pub fn values(self) -> impl Iterator<Item = Value> {
+        self.items().map(move |item| self.value_of(item))
+    }
+
+    /// The value of one of its [`List::items`].
+    pub fn value_of(self, mut item: &[u8]) -> Value {
+        Field::row(self.element.ty()).take_value(&mut item)
+    }
+
+    /// The items as a column.
+    pub fn column(self) -> ArrayRef {
+        Codec::rows(&[self.element.ty()]).decode(self.items()).remove(0)
+    }
+
+    /// The same array with one form for all items that SQL calls equal.
+    pub fn canonical(self) -> Cow<'a, [u8]> {
+        let ty = self.element.ty();
+        if ty.has_one_form() {
+            return self.bytes.into();
+        }
+        let (keys, column) = (Codec::keys(&[ty]), self.column());
+        let len = column.len();
+        of_column(self.element, &keys.decode(keys.encode(&[column], len).iter()).remove(0)).into()
+    }
+}
+
+/// The array that has a column's values as its items.
+pub fn of_column(element: Element, column: &ArrayRef) -> Vec<u8> {
+    Codec::rows(&[element.ty()]).encode(std::slice::from_ref(column), column.len()).iter().collect::<Vec<_>>().concat()
+}
+
+/// The array of these values.
+pub fn of_values(element: Element, values: impl IntoIterator<Item = Value>) -> Vec<u8> {
+    of_column(element, &array_of(element.ty(), &values.into_iter().collect::<Vec<_>>()))
+}
+
+/// A value of a type that is held as bytes, in the one form that all values equal to it share.
+pub fn canonical_bytes(ty: Type, bytes: &[u8]) -> Cow<'_, [u8]> {
+    match ty {
+        Type::Jsonb => jsonb::Jsonb(bytes).canonical(),
+        Type::Array(element) => List { bytes, element }.canonical(),
+        _ => bytes.into(),
+    }
+}

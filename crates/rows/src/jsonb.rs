@@ -1,0 +1,216 @@
+//! `jsonb` as bytes that sort as PostgreSQL sorts it. A value begins with its [`Kind`], and delimits itself.
+//!
+//! | kind | what follows |
+//! | --- | --- |
+//! | null, false, true | nothing |
+//! | string | its UTF-8, then a zero, which no string may contain |
+//! | number | its sign; its exponent in two bytes, its significant digits and a zero, all inverted if it is negative; its places in two bytes |
+//! | array | its length, then its elements |
+//! | object | its length, then each key (a string) and its value, with shorter keys first |
+//!
+//! A number's places are only for printing: `1.50` equals `1.5`. [`Jsonb::canonical`] removes that difference.
+//! Nothing here recurses, so no depth of nesting can exhaust the stack.
+
+use std::borrow::Cow;
+use std::cmp::Ordering;
+
+/// The first byte of a value. The kinds sort in this order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Null = 1,
+    String,
+    Number,
+    False,
+    True,
+    Array,
+    Object,
+}
+
+const KINDS: [Kind; 7] = [Kind::Null, Kind::String, Kind::Number, Kind::False, Kind::True, Kind::Array, Kind::Object];
+
+const NEGATIVE: u8 = 1;
+const ZERO: u8 = 2;
+const POSITIVE: u8 = 3;
+/// Added to an exponent, so that it sorts as an unsigned number.
+const EXPONENT_BIAS: i32 = 0x8080;
+/// A length below this takes one byte. Any other takes this byte and four more.
+const LONG_LENGTH: u8 = 0xff;
+
+/// A number in decimal: `0.digits` times ten to the power of `exponent`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Number {
+    pub is_negative: bool,
+    /// In ASCII, without zeros at either end. Zero has none.
+    pub digits: Vec<u8>,
+    pub exponent: i16,
+    /// How many digits are printed after the point, if the number itself needs fewer.
+    pub places: u16,
+}
+
+/// Exactly one value's bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Jsonb<'a>(pub &'a [u8]);
+
+impl<'a> Jsonb<'a> {
+    /// What kind of value it is.
+    pub fn kind(self) -> Kind {
+        KINDS[usize::from(self.0[0]) - 1]
+    }
+
+    /// The number of an array's elements or an object's members, and 0 for any other value.
+    pub fn length(self) -> usize {
+        match (self.kind(), &self.0[1..]) {
+            (Kind::Array | Kind::Object, &[LONG_LENGTH, a, b, c, d, ..]) => u32::from_be_bytes([a, b, c, d]) as usize,
+            (Kind::Array | Kind::Object, rest) => rest[0].into(),
+            _ => 0,
+        }
+    }
+
+    /// How many values it holds directly. An object's keys count too.
+    pub fn child_count(self) -> usize {
+        self.length() * if self.kind() == Kind::Object { 2 } else { 1 }
+    }
+
+    /// The bytes of a scalar, or of a container up to its first child.
+    fn head_len(self) -> usize {
+        let end =
+            |from: usize, byte: u8| from + self.0[from..].iter().position(|it| *it == byte).expect("a whole value") + 1;
+        match self.kind() {
+            Kind::Null | Kind::False | Kind::True => 1,
+            Kind::String => end(1, 0),
+            Kind::Number => end(4, if self.0[1] == NEGATIVE { 0xff } else { 0 }) + 2,
+            Kind::Array | Kind::Object if self.0[1] == LONG_LENGTH => 6,
+            Kind::Array | Kind::Object => 2,
+        }
+    }
+
+    /// The scalars and the heads of the containers in it, in the order of their text.
+    pub fn tokens(self) -> impl Iterator<Item = Jsonb<'a>> {
+        let mut rest = self.0;
+        std::iter::from_fn(
+            move || if rest.is_empty() { None } else { rest.split_off(..Jsonb(rest).head_len()).map(Jsonb) },
+        )
+    }
+
+    /// An array's elements, or an object's keys and values in turn.
+    pub fn children(self) -> impl Iterator<Item = Jsonb<'a>> {
+        let mut rest = &self.0[self.head_len()..];
+        (0..self.child_count()).map(move |_| {
+            let (mut len, mut pending) = (0, 1);
+            while pending > 0 {
+                let token = Jsonb(&rest[len..]);
+                len += token.head_len();
+                pending = pending + token.child_count() - 1;
+            }
+            Jsonb(rest.split_off(..len).expect("a whole value"))
+        })
+    }
+
+    /// An object's keys with their values. Any other value has none.
+    pub fn members(self) -> impl Iterator<Item = (&'a str, Jsonb<'a>)> {
+        let mut children = self.children().take(if self.kind() == Kind::Object { usize::MAX } else { 0 });
+        std::iter::from_fn(move || Some((children.next()?.as_str()?, children.next()?)))
+    }
+
+    /// `None` unless it is a string.
+    pub fn as_str(self) -> Option<&'a str> {
+        (self.kind() == Kind::String).then(|| str::from_utf8(&self.0[1..self.0.len() - 1]).expect("text was encoded"))
+    }
+
+    /// `None` unless it is a number.
+    pub fn as_number(self) -> Option<Number> {
+        let (Kind::Number, &[_, sign, high, low, ref digits @ .., _, places_high, places_low]) = (self.kind(), self.0)
+        else {
+            return None;
+        };
+        let mask = if sign == NEGATIVE { 0xff } else { 0 };
+        Some(Number {
+            is_negative: sign == NEGATIVE,
+            digits: digits.iter().map(|digit| digit ^ mask).collect(),
+            exponent: (i32::from(u16::from_be_bytes([high ^ mask, low ^ mask])) - EXPONENT_BIAS) as i16,
+            places: u16::from_be_bytes([places_high, places_low]),
+        })
+    }
+
+    /// The same value without the zeros at the ends of its fractions.
+    pub fn canonical(self) -> Cow<'a, [u8]> {
+        let (mut canonical, mut end) = (Cow::Borrowed(self.0), 0);
+        for token in self.tokens() {
+            end += token.0.len();
+            if token.kind() == Kind::Number && !token.0.ends_with(&[0, 0]) {
+                canonical.to_mut()[end - 2..end].fill(0);
+            }
+        }
+        canonical
+    }
+}
+
+/// Appends a string, which must have no zero byte.
+pub fn put_string(out: &mut Vec<u8>, text: &str) {
+    debug_assert!(!text.contains('\0'), "a zero would end the string");
+    out.push(Kind::String as u8);
+    out.extend_from_slice(text.as_bytes());
+    out.push(0);
+}
+
+/// Appends a number, whose exponent must be within 30,000 of zero.
+pub fn put_number(out: &mut Vec<u8>, number: &Number) {
+    let (sign, mask, exponent) = match number {
+        Number { digits, .. } if digits.is_empty() => (ZERO, 0, 0),
+        Number { is_negative: true, exponent, .. } => (NEGATIVE, 0xff, *exponent),
+        Number { exponent, .. } => (POSITIVE, 0, *exponent),
+    };
+    out.extend([Kind::Number as u8, sign]);
+    let exponent = ((i32::from(exponent) + EXPONENT_BIAS) as u16).to_be_bytes();
+    out.extend(exponent.iter().chain(&number.digits).chain(&[0]).map(|byte| byte ^ mask));
+    out.extend(number.places.to_be_bytes());
+}
+
+/// Appends the head of an array or an object. Its children must follow.
+pub fn put_head(out: &mut Vec<u8>, kind: Kind, length: usize) {
+    out.push(kind as u8);
+    match u8::try_from(length) {
+        Ok(short) if short < LONG_LENGTH => out.push(short),
+        _ => out.extend([LONG_LENGTH].into_iter().chain((length as u32).to_be_bytes())),
+    }
+}
+
+/// The order of an object's keys.
+pub fn compare_keys(a: &str, b: &str) -> Ordering {
+    (a.len(), a).cmp(&(b.len(), b))
+}
+
+/// Puts members in the order of their keys. Of several with one key, the last stays.
+pub fn sort_members<K: AsRef<str>, V>(members: &mut Vec<(K, V)>) {
+    members.reverse();
+    members.sort_by(|(a, _), (b, _)| compare_keys(a.as_ref(), b.as_ref()));
+    members.dedup_by(|(a, _), (b, _)| a.as_ref() == b.as_ref());
+}
+
+/// The array of these encoded values.
+pub fn array(elements: &[impl AsRef<[u8]>]) -> Vec<u8> {
+    let mut out = Vec::new();
+    put_head(&mut out, Kind::Array, elements.len());
+    for element in elements {
+        out.extend_from_slice(element.as_ref());
+    }
+    out
+}
+
+/// The object of these keys and encoded values.
+pub fn object(mut members: Vec<(&str, impl AsRef<[u8]>)>) -> Vec<u8> {
+    sort_members(&mut members);
+    let mut out = Vec::new();
+    put_head(&mut out, Kind::Object, members.len());
+    for (key, value) in members {
+        put_string(&mut out, key);
+        out.extend_from_slice(value.as_ref());
+    }
+    out
+}
+
+impl AsRef<[u8]> for Jsonb<'_> {
+    fn as_ref(&self) -> &[u8] {
+        self.0
+    }
+}

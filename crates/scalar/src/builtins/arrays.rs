@@ -1,0 +1,176 @@
+//! Functions of arrays, and those that cut a text into one. Positions count from 1.
+//!
+//! Those that take any type are typed in `typing::nested`. An item that may be NULL is passed to them as an array of one.
+
+use std::str::FromStr;
+
+use freshet_plan::{Comparison, Element, Type, Value};
+use freshet_rows::array::{self, List, NULL_ITEM};
+use regex::{Captures, Regex};
+
+use super::Builtin;
+use super::patterns::{Flags, Posix, matches};
+use super::strings::check_growth;
+use crate::eval::kernel::{Any, AnyArray, Bool, Int4, Int4Array, Parsed, Text, TextArray, Word};
+use crate::{Code, Error, Result, print};
+
+pub(super) const FUNCTIONS: &[Builtin] = builtins! {
+    total "cardinality"(list: AnyArray) -> Int4 = list.items().count() as i32;
+    total "array item"(list: AnyArray, at: Int4) -> Any = item(list, at);
+    total "array slice"(list: AnyArray, from: Int4, to: Int4) -> AnyArray = slice(list, from, to);
+    total "array_cat"(a: AnyArray, b: AnyArray) -> AnyArray = [a.bytes, b.bytes].concat();
+    total "array_positions"(list: AnyArray, wanted: AnyArray) -> Int4Array = integers(positions(list, wanted));
+    partial "array_replace"(list: AnyArray, old: AnyArray, new: AnyArray) -> AnyArray = replace(list, old, new)?;
+    total "array contains"(all: AnyArray, some: AnyArray) -> Bool = !found_in(all, some).contains(&false);
+    total "array overlaps"(a: AnyArray, b: AnyArray) -> Bool = found_in(a, b).contains(&true);
+    total "array any"(value: AnyArray, operator: Word<Operator>, list: AnyArray) -> Bool = any(value, operator.0, list);
+    total "array subscripts"(list: AnyArray, first: Int4) -> Int4Array = integers((first..).take(list.items().count()));
+    partial "array_to_string"(list: AnyArray, separator: Text, for_null: TextArray) -> Text = join(list, separator, for_null)?;
+
+    total "string_to_array"(s: Text, separator: TextArray) -> TextArray = texts(split(s, separator).into_iter().map(Some));
+    partial "regexp_split_to_array"(s: Text, pattern: Parsed<Posix>, flags: Word<Flags>) -> TextArray =
+        texts(split_at_matches(s, pattern.with(flags)?).into_iter().map(Some));
+    partial "regexp_match"(s: Text, pattern: Parsed<Posix>, flags: Word<Flags>) -> TextArray = pattern.with(flags)?.captures(s).map(groups);
+    // The rows of `regexp_matches`, each as the text of an array.
+    partial "regexp_matches rows"(s: Text, pattern: Parsed<Posix>, flags: Word<Flags>) -> TextArray = all_groups(s, &pattern, flags)?;
+};
+
+/// A comparison, by its symbol.
+struct Operator(Comparison);
+
+impl FromStr for Operator {
+    type Err = Error;
+
+    fn from_str(symbol: &str) -> Result<Self> {
+        Ok(Self(match symbol {
+            "=" => Comparison::Eq,
+            "<>" => Comparison::NotEq,
+            "<" => Comparison::Lt,
+            "<=" => Comparison::LtEq,
+            ">" => Comparison::Gt,
+            ">=" => Comparison::GtEq,
+            _ => {
+                return Err(
+                    Code::NotSupported.error(format!("{symbol} with ANY or ALL needs an array that is written out"))
+                );
+            }
+        }))
+    }
+}
+
+/// The array of these texts, of which `None` is NULL.
+pub(super) fn texts(texts: impl IntoIterator<Item = Option<impl Into<String>>>) -> Vec<u8> {
+    array::of_values(
+        Element::Text,
+        texts.into_iter().map(|text| text.map_or(Value::Null, |text| Value::Text(text.into()))),
+    )
+}
+
+/// The items of an array of text, of which `None` is NULL.
+pub(super) fn texts_in(list: List) -> impl Iterator<Item = Option<String>> {
+    list.values().map(|value| if let Value::Text(text) = value { Some(text) } else { None })
+}
+
+fn integers(integers: impl IntoIterator<Item = i32>) -> Vec<u8> {
+    array::of_values(Element::Int4, integers.into_iter().map(|integer| Value::Int(integer.into())))
+}
+
+fn item(list: List, at: i32) -> Value {
+    let found = usize::try_from(i64::from(at) - 1).ok().and_then(|index| list.items().nth(index));
+    found.map_or(Value::Null, |item| list.value_of(item))
+}
+
+fn slice(list: List, from: i32, to: i32) -> Vec<u8> {
+    list.items().take(to.max(0) as usize).skip(from.max(1) as usize - 1).collect::<Vec<_>>().concat()
+}
+
+/// Where the one item of `wanted` is, even if it is NULL.
+fn positions(list: List, wanted: List) -> Vec<i32> {
+    let (bytes, wanted) = (&list.canonical(), wanted.canonical());
+    (1..).zip(List { bytes, ..list }.items()).filter(|(_, item)| **item == *wanted).map(|(at, _)| at).collect()
+}
+
+/// Puts the items of `new`, which may be none, wherever the one item of `old` is.
+fn replace(list: List, old: List, new: List) -> Result<Vec<u8>> {
+    let mut items: Vec<&[u8]> = list.items().collect();
+    let positions = positions(list, old);
+    check_growth(positions.len() * new.bytes.len().saturating_sub(old.bytes.len()))?;
+    for at in positions {
+        items[at as usize - 1] = new.bytes;
+    }
+    Ok(items.concat())
+}
+
+/// For each item of `wanted`, whether `list` has it. NULL is never found.
+fn found_in(list: List, wanted: List) -> Vec<bool> {
+    let (bytes, wanted_bytes) = (&list.canonical(), &wanted.canonical());
+    let mut items: Vec<&[u8]> = List { bytes, ..list }.items().filter(|item| *item != NULL_ITEM).collect();
+    items.sort_unstable();
+    List { bytes: wanted_bytes, ..wanted }.items().map(|item| items.binary_search(&item).is_ok()).collect()
+}
+
+/// `value <comparison> ANY (list)`, in the logic of three values.
+fn any(value: List, comparison: Comparison, list: List) -> Option<bool> {
+    let (value, bytes) = (value.canonical(), &list.canonical());
+    let mut result = Some(false);
+    for item in (List { bytes, ..list }).items() {
+        let order = (*value).cmp(item);
+        let holds = match comparison {
+            Comparison::Eq => order.is_eq(),
+            Comparison::NotEq => order.is_ne(),
+            Comparison::Lt => order.is_lt(),
+            Comparison::LtEq => order.is_le(),
+            Comparison::Gt => order.is_gt(),
+            Comparison::GtEq => order.is_ge(),
+        };
+        if item == NULL_ITEM || *value == *NULL_ITEM {
+            result = None;
+        } else if holds {
+            return Some(true);
+        }
+    }
+    result
+}
+
+/// NULL items are left out, unless the one item of `for_null` is a text to stand for them.
+fn join(list: List, separator: &str, for_null: List) -> Result<String> {
+    let for_null = texts_in(for_null).next().flatten();
+    let longest_addition = separator.len() + for_null.as_ref().map_or(0, String::len);
+    check_growth((list.items().count() * longest_addition).saturating_sub(8 * list.bytes.len()))?;
+    let text =
+        |value: Value| if value == Value::Null { for_null.clone() } else { Some(print(&value, list.element.ty())) };
+    Ok(list.values().filter_map(text).collect::<Vec<_>>().join(separator))
+}
+
+/// A separator that is NULL splits between all characters, and an empty one nowhere.
+fn split<'a>(s: &'a str, separator: List) -> Vec<&'a str> {
+    match texts_in(separator).next().flatten() {
+        _ if s.is_empty() => Vec::new(),
+        None => s.split_inclusive(|_| true).collect(),
+        Some(separator) if separator.is_empty() => vec![s],
+        Some(separator) => s.split(&separator).collect(),
+    }
+}
+
+/// An empty match splits nothing off at either end, nor right after another match.
+fn split_at_matches<'a>(s: &'a str, regex: &Regex) -> Vec<&'a str> {
+    let (mut pieces, mut start) = (Vec::new(), 0);
+    for found in matches(regex, s).map(|groups| groups.get_match()) {
+        if found.start() < s.len() && found.end() > start {
+            pieces.push(&s[start..found.start()]);
+            start = found.end();
+        }
+    }
+    pieces.push(&s[start..]);
+    pieces
+}
+
+/// What the parenthesised groups matched, or the whole match if the pattern has none.
+fn groups(found: Captures) -> Vec<u8> {
+    texts(found.iter().skip(usize::from(found.len() > 1)).map(|group| group.map(|group| group.as_str())))
+}
+
+fn all_groups(s: &str, pattern: &Posix, flags: Flags) -> Result<Vec<u8>> {
+    let found = matches(pattern.with(flags)?, s).take(if flags.is_global { usize::MAX } else { 1 });
+    Ok(texts(found.map(|found| Some(print(&Value::Bytes(groups(found)), Type::Array(Element::Text))))))
+}

@@ -1,0 +1,87 @@
+//! The numbers and short names by which PostgreSQL's catalog and protocol know each type.
+
+use freshet_plan::{Element, Type};
+
+use crate::QUOTIENT;
+
+/// One of PostgreSQL's types, and the type that stands for it here.
+#[derive(Clone, Copy, Debug)]
+pub struct KnownType {
+    /// As in `pg_type.typname`.
+    pub name: &'static str,
+    pub oid: u32,
+    /// Of the array of it.
+    pub array_oid: u32,
+    /// The bytes of its binary form, or -1 if that varies.
+    pub size: i16,
+    pub ty: Type,
+}
+
+const fn known(name: &'static str, oid: u32, array_oid: u32, size: i16, ty: Type) -> KnownType {
+    KnownType { name, oid, array_oid, size, ty }
+}
+
+/// Where several have one type here, the first is what that type is called.
+pub const KNOWN_TYPES: &[KnownType] = &[
+    known("bool", 16, 1000, 1, Type::Bool),
+    known("bytea", 17, 1001, -1, Type::Bytea),
+    known("int8", 20, 1016, 8, Type::Int8),
+    known("int2", 21, 1005, 2, Type::Int2),
+    known("int4", 23, 1007, 4, Type::Int4),
+    known("text", 25, 1009, -1, Type::Text),
+    known("json", 114, 199, -1, Type::Json),
+    known("float4", 700, 1021, 4, Type::Float4),
+    known("float8", 701, 1022, 8, Type::Float8),
+    known("date", 1082, 1182, 4, Type::Date),
+    known("time", 1083, 1183, 8, Type::Time),
+    known("timestamp", 1114, 1115, 8, Type::Timestamp),
+    known("timestamptz", 1184, 1185, 8, Type::TimestampTz),
+    known("interval", 1186, 1187, 16, Type::Interval),
+    known("numeric", 1700, 1231, -1, QUOTIENT),
+    known("uuid", 2950, 2951, 16, Type::Uuid),
+    known("jsonb", 3802, 3807, -1, Type::Jsonb),
+    known("bpchar", 1042, 1014, -1, Type::Text),
+    known("varchar", 1043, 1015, -1, Type::Text),
+    known("name", 19, 1003, 64, Type::Text),
+    known("char", 18, 1002, 1, Type::Text),
+    known("oid", 26, 1028, 4, Type::Int4),
+    known("regclass", 2205, 2210, 4, Type::NamedOid),
+    known("regproc", 24, 1008, 4, Type::NamedOid),
+    known("regtype", 2206, 2211, 4, Type::NamedOid),
+    known("regnamespace", 4089, 4090, 4, Type::NamedOid),
+    known("regrole", 4096, 4097, 4, Type::NamedOid),
+    known("int2vector", 22, 1006, -1, Type::Vector(Element::Int2)),
+    known("oidvector", 30, 1013, -1, Type::Vector(Element::Int4)),
+];
+
+/// The entry of a type, or of its items if it is an array.
+pub fn known_type(ty: Type) -> &'static KnownType {
+    let ty = match ty {
+        Type::Array(element) => return known_type(element.ty()),
+        Type::Numeric { .. } => QUOTIENT,
+        _ => ty,
+    };
+    KNOWN_TYPES.iter().find(|known| known.ty == ty).expect("every type is known")
+}
+
+/// A type's number.
+pub fn oid_of(ty: Type) -> u32 {
+    if let Type::Array(_) = ty { known_type(ty).array_oid } else { known_type(ty).oid }
+}
+
+/// The type that stands for the one of this number.
+pub fn type_of(oid: u32) -> Option<Type> {
+    let known = KNOWN_TYPES.iter().find(|known| known.oid == oid || known.array_oid == oid)?;
+    if known.oid == oid { Some(known.ty) } else { known.ty.array() }
+}
+
+/// The bytes of a [`Type::NamedOid`].
+pub fn named_oid(oid: u32, name: &str) -> Vec<u8> {
+    [&oid.to_be_bytes(), name.as_bytes()].concat()
+}
+
+/// The number and the name in a [`Type::NamedOid`].
+pub fn split_named_oid(bytes: &[u8]) -> (u32, &str) {
+    let (oid, name) = bytes.split_first_chunk().expect("it begins with its number");
+    (u32::from_be_bytes(*oid), str::from_utf8(name).expect("a name is text"))
+}

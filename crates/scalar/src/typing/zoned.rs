@@ -1,0 +1,70 @@
+//! The session's time zone, in which a `timestamptz` is read, printed, taken apart and moved by days.
+//!
+//! The zone becomes an argument of the expressions that depend on it, so their evaluation knows of no session. In UTC,
+//! which is the zone of every materialized view, nothing is added.
+
+use std::cell::RefCell;
+
+use freshet_plan::{Element, Expr, Function, Type};
+
+use super::coerce::cast;
+use super::functions::text;
+use crate::{Result, Zone};
+
+thread_local! {
+    /// Every rule of typing may insert a cast, so the zone would otherwise be a parameter of them all.
+    static SESSION_ZONE: RefCell<Option<Zone>> = const { RefCell::new(None) };
+}
+
+/// Types expressions as in a session with this time zone.
+pub fn in_time_zone<T>(zone: &Zone, work: impl FnOnce() -> T) -> T {
+    struct Restore(Option<Zone>);
+    impl Drop for Restore {
+        fn drop(&mut self) {
+            SESSION_ZONE.set(self.0.take());
+        }
+    }
+    let _restore = Restore(SESSION_ZONE.replace((!zone.is_utc()).then(|| zone.clone())));
+    work()
+}
+
+/// Whether expressions are being typed in UTC.
+pub fn is_in_utc() -> bool {
+    SESSION_ZONE.with_borrow(Option::is_none)
+}
+
+/// The name of the session's zone, as a literal.
+pub(super) fn zone_argument() -> Expr {
+    SESSION_ZONE.with_borrow(|zone| text(zone.as_ref().map_or("UTC", Zone::name)))
+}
+
+/// A cast that depends on the session's zone, or `None` for any other.
+pub(super) fn zoned_cast(expr: &Expr, ty: Type) -> Option<Expr> {
+    let is_zoned = |ty| matches!(ty, Type::TimestampTz | Type::Array(Element::TimestampTz));
+    let depends = !is_in_utc() && (is_zoned(expr.ty) || is_zoned(ty));
+    depends.then(|| Expr::call(Function::Named("cast in zone".to_owned()), vec![expr.clone(), zone_argument()], ty))
+}
+
+/// The call of a builtin, changed to see its `timestamptz` arguments in the session's zone.
+pub(super) fn zoned_call(function: Function, mut args: Vec<Expr>, ty: Type) -> Result<Expr> {
+    let named = |name: &str, args: Vec<Expr>| {
+        Expr::call(Function::Named(name.to_owned()), [args, vec![zone_argument()]].concat(), ty)
+    };
+    let (name, types) = (crate::builtins::name_of(&function), args.iter().map(|arg| arg.ty).collect::<Vec<_>>());
+    Ok(match (name, &types[..]) {
+        _ if is_in_utc() => Expr::call(function, args, ty),
+        ("+", [Type::TimestampTz, Type::Interval]) => named("add in zone", args),
+        ("+", [Type::Interval, Type::TimestampTz]) => named("add in zone", args.into_iter().rev().collect()),
+        ("-", [Type::TimestampTz, Type::Interval]) => {
+            let backwards = super::unary("-", args.remove(1))?;
+            named("add in zone", vec![args.remove(0), backwards])
+        }
+        ("date_trunc", [_, Type::TimestampTz]) => named("date_trunc", args),
+        ("extract", [_, Type::TimestampTz]) => named("extract in zone", args),
+        ("to_timestamp", [Type::Text, Type::Text]) => named("to_timestamp in zone", args),
+        ("age", [Type::TimestampTz, Type::TimestampTz]) => {
+            Expr::call(function, args.into_iter().map(|arg| cast(arg, Type::Timestamp)).collect::<Result<_>>()?, ty)
+        }
+        _ => Expr::call(function, args, ty),
+    })
+}
