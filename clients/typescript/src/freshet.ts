@@ -270,12 +270,15 @@ async function* wholeLines(text: AsyncIterable<string>): AsyncGenerator<string> 
 
 const STRING_OR_LONG_INTEGER = /"(?:[^"\\]|\\.)*"|(?<=[[,])-?\d{16,}(?=[,\]])/g;
 
+/** A key that no JSON column has by chance, and that nobody who writes one can guess. */
+const WRAPPER = `int${Math.random()}`;
+
 /** JSON.parse would round long integers, and two keys could become one. They pass through it in a wrapper. */
 function parse<T>(text: string): T {
   if (!/[[,]-?\d{16}/.test(text)) return JSON.parse(text);
-  const wrap = (token: string) => (token[0] === '"' || Number.isSafeInteger(+token) ? token : `{"$int":"${token}"}`);
+  const wrap = (token: string) => (token[0] === '"' || Number.isSafeInteger(+token) ? token : `{"${WRAPPER}":"${token}"}`);
   return JSON.parse(text.replace(STRING_OR_LONG_INTEGER, wrap), (_, value) =>
-    value?.$int ? BigInt(value.$int) : value,
+    value?.[WRAPPER] ? BigInt(value[WRAPPER]) : value,
   );
 }
 

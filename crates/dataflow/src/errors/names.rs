@@ -60,6 +60,9 @@ impl Names<'_> {
             Task::Op(Op::Series { start, stop, .. }) if at + 1 == node.outputs[0].len() => {
                 Some(format!("generate_series({}, {})", self.computed(node, start), self.computed(node, stop)))
             }
+            Task::Op(Op::Unnest(array)) if at + 2 == node.outputs[0].len() => {
+                Some(format!("unnest({})", self.computed(node, array)))
+            }
             Task::Totals(totals) => {
                 let call = at.checked_sub(totals.group.len());
                 let call = match totals.cutoffs.get(stream.output as usize) {
@@ -72,7 +75,15 @@ impl Names<'_> {
                 })
             }
             // These yield the columns of their inputs first.
-            Task::Op(Op::Filter(_) | Op::Union | Op::Join(_) | Op::TopN(_) | Op::Window(_) | Op::Series { .. })
+            Task::Op(
+                Op::Filter(_)
+                | Op::Union
+                | Op::Join(_)
+                | Op::TopN(_)
+                | Op::Window(_)
+                | Op::Series { .. }
+                | Op::Unnest(_),
+            )
             | Task::Shortlist(_)
             | Task::Gate => Some(self.input_column(node, at)),
             _ => None,
