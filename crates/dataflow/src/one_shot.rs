@@ -120,12 +120,22 @@ fn catalog_of(plan: &Plan) -> (Catalog, BTreeMap<Source, TableId>) {
     let sink = catalog.graph.nodes.keys().next_back().map(|last| freshet_plan::NodeId(last.0 + 1));
     let node = Node { task: Task::Sink(RESULT), inputs: vec![result], outputs: Vec::new() };
     catalog.graph.nodes.insert(sink.expect("a query has a node"), node);
-    let (name, sql, columns, reads, created) = Default::default();
-    catalog.views.insert(RESULT, View { name, sql, columns, reads, created, materialized: None, index: None });
+    let (name, sql, definition, columns, reads, created) = Default::default();
+    catalog
+        .views
+        .insert(RESULT, View { name, sql, definition, columns, reads, created, materialized: None, index: None });
     (catalog, tables)
 }
 
 fn table_of(types: &[Type]) -> Table {
     let columns = types.iter().map(|ty| Column { name: String::new(), ty: *ty }).collect();
-    Table { name: String::new(), columns, key: None, required: Vec::new(), watermark: None, retention: None }
+    Table {
+        name: String::new(),
+        columns,
+        key: None,
+        required: Vec::new(),
+        watermark: None,
+        retention: None,
+        alterations: Default::default(),
+    }
 }

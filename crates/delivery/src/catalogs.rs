@@ -41,7 +41,8 @@ impl Version {
     fn new(catalog: Catalog, since: Epoch) -> Version {
         let tables = catalog.tables.iter().map(|(id, table)| (table.name.clone(), Relation::Table(*id)));
         let views = catalog.views.iter().map(|(id, view)| (view.name.clone(), Relation::View(*id)));
-        Version { names: tables.chain(views).collect(), catalog, since }
+        let names = tables.chain(views).filter(|(_, relation)| !catalog.is_staged(*relation)).collect();
+        Version { names, catalog, since }
     }
 
     /// As [`Catalog::find`], but by an index.

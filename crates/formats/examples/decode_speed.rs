@@ -19,7 +19,15 @@ fn main() {
     let names = ["seen_at", "truck_id", "carrier_id", "port_id", "cargo", "speed_kph", "temp_c"];
     let types = [Type::Timestamp, Type::Int8, Type::Int4, Type::Int4, Type::Text, Type::Int4, Type::Float8];
     let columns = names.iter().zip(types).map(|(name, ty)| Column { name: (*name).into(), ty }).collect();
-    let table = Table { name: "pings".into(), columns, key: None, required: vec![], watermark: None, retention: None };
+    let table = Table {
+        name: "pings".into(),
+        columns,
+        key: None,
+        required: vec![],
+        watermark: None,
+        retention: None,
+        alterations: Default::default(),
+    };
 
     let (mut ndjson, mut csv) = (String::new(), names.join(",") + "\n");
     for _ in 0..ROWS {

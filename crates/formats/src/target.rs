@@ -49,7 +49,7 @@ impl<'a> Target<'a> {
         operation: Operation,
         take: &'a mut dyn FnMut(Vec<ArrayRef>),
     ) -> Result<Self, RowError> {
-        let all: Vec<_> = (0..table.columns.len()).collect();
+        let all: Vec<_> = table.live_columns().map(|(column, _)| column).collect();
         let (read, required) = match (operation, &table.key) {
             (Operation::Insert, _) => (&all, &table.required),
             (Operation::Update { kept }, Some(_)) => {
@@ -63,7 +63,7 @@ impl<'a> Target<'a> {
         Ok(Self {
             table,
             by_name: read.iter().map(|&column| (&*table.columns[column].name, column)).collect(),
-            required: all.iter().map(|column| required.contains(column)).collect(),
+            required: (0..table.columns.len()).map(|column| required.contains(&column)).collect(),
             row_bytes: table.columns.iter().map(|column| data_type(column.ty).primitive_width().unwrap_or(16)).sum(),
             bytes: 0,
             rows: 0,

@@ -17,7 +17,7 @@ use freshet_limits::supervise;
 use freshet_plan::{Relation, Table};
 use freshet_protocol::gateway::{Sequence, Verdict, Write};
 use freshet_protocol::work::Operation;
-use freshet_protocol::{Epoch, TableId, Timestamp};
+use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp};
 use freshet_store::Block;
 use freshet_uplink::{Room, UnstoredWrite, Upload};
 
@@ -28,6 +28,10 @@ use crate::{Error, Gateway, Kind, Result};
 pub(crate) const FUTURE_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
 /// While a batch is decoded it may allocate this many times its room, beside its body.
 pub(crate) const WORKING_FACTOR: usize = 2;
+/// The code for a batch that was read for a table which has since been altered, truncated or made anew. Nothing was applied.
+const TABLE_CHANGED: &str = "table_changed";
+/// How often such a batch is read again before its client is asked to send it again.
+const REREADS_MAX: usize = 3;
 const DAY_MICROS: i64 = 24 * 3600 * 1_000_000;
 
 /// Where a batch goes, and as what.
@@ -50,6 +54,8 @@ pub struct Acknowledgement {
 pub struct Admission {
     gateway: Gateway,
     destination: Destination,
+    /// Whose share of the buffer it takes, if it has no producer.
+    client: String,
     version: Arc<Version>,
     table: TableId,
     room: Room,
@@ -68,7 +74,7 @@ impl Gateway {
         let producer =
             destination.sequence.as_ref().map_or_else(|| client.into(), |sequence| sequence.producer.clone());
         let room = self.uplink.admit(producer, bytes).await?;
-        Ok(Admission { gateway: self.clone(), destination, version, table, room, turn })
+        Ok(Admission { gateway: self.clone(), destination, client: client.into(), version, table, room, turn })
     }
 }
 
@@ -100,8 +106,20 @@ impl Admission {
         Ok(self.room.grow_to(bytes)?)
     }
 
-    /// Decodes a batch and ingests it.
-    pub async fn ingest(self, format: Format, body: Bytes) -> Result<Acknowledgement> {
+    /// Decodes a batch and ingests it. If its table changes meanwhile, it is decoded again for the table as it is then.
+    pub async fn ingest(mut self, format: Format, body: Bytes) -> Result<Acknowledgement> {
+        let (gateway, destination, client) = (self.gateway.clone(), self.destination.clone(), self.client.clone());
+        for _ in 0..REREADS_MAX {
+            match self.ingest_once(format, body.clone()).await {
+                Err(error) if error.code == TABLE_CHANGED => {}
+                outcome => return outcome,
+            }
+            self = gateway.admit(destination.clone(), &client, body.len()).await?;
+        }
+        self.ingest_once(format, body).await
+    }
+
+    async fn ingest_once(self, format: Format, body: Bytes) -> Result<Acknowledgement> {
         let operation = self.destination.operation;
         self.ingest_each(move |table, take| Ok(freshet_formats::decode_each(format, &body, table, operation, take)?))
             .await
@@ -122,6 +140,7 @@ impl Admission {
     ) -> Result<Acknowledgement> {
         let (version, destination, id) = (self.version.clone(), self.destination.clone(), self.table);
         let horizon = self.gateway.uplink.now() + FUTURE_MAX;
+        let tried = (id, self.table().1.alterations.version);
         let prepare = move || {
             let table = &version.catalog.tables[&id];
             let mut write = pack(id, table, destination.operation, Vec::new(), horizon);
@@ -134,7 +153,7 @@ impl Admission {
         };
         let (upload, room) = match self.gateway.cores.run(move || within_room(self.room, prepare)).await {
             Ok(prepared) => prepared,
-            Err(error) => return Err(self.gateway.unless_replaced(&self.destination, id, error).await),
+            Err(error) => return Err(self.gateway.unless_replaced(&self.destination, tried, error).await),
         };
         let rows = upload.rows();
 
@@ -159,7 +178,7 @@ impl Admission {
                     "undefined_table",
                     format!("\"{}\" was dropped", self.destination.table),
                 );
-                Err(self.gateway.unless_replaced(&self.destination, id, gone).await)
+                Err(self.gateway.unless_replaced(&self.destination, tried, gone).await)
             }
             Verdict::Overloaded | Verdict::Conflict => {
                 Err(Error::overloaded("the cluster is too far behind for more input"))
@@ -169,11 +188,23 @@ impl Admission {
 }
 
 impl Gateway {
-    /// The error, unless it came of our taking the table for one that has been dropped and made anew.
-    async fn unless_replaced(&self, destination: &Destination, tried: TableId, error: Error) -> Error {
-        match self.delivery.catalogs().certain().await.map(|version| destination.find(&version)) {
-            Ok(Ok(id)) if id != tried => {
-                Error::unavailable(format!("\"{}\" has just been replaced", destination.table))
+    /// The error, unless it came of a table that has changed. `tried` is its id and its last alteration, as we knew them.
+    async fn unless_replaced(
+        &self,
+        destination: &Destination,
+        tried: (TableId, CatalogVersion),
+        error: Error,
+    ) -> Error {
+        // A batch that was refused for its table may have been meant for a newer one, so not knowing is no final answer.
+        let version = match self.delivery.catalogs().certain().await {
+            Ok(version) => version,
+            Err(why) if error.kind == Kind::NotFound => return why.into(),
+            Err(_) => return error,
+        };
+        match destination.find(&version).map(|id| (id, version.catalog.tables[&id].alterations.version)) {
+            Ok(present) if present != tried => {
+                Error::new(Kind::Unavailable, TABLE_CHANGED, format!("\"{}\" has just been changed", destination.table))
+                    .hint("Nothing was applied. Send the rows again.")
             }
             _ => error,
         }
@@ -213,6 +244,7 @@ pub(crate) fn pack(
     let newest_of = |column: usize| slices.iter().filter_map(|columns| newest(&columns[column], horizon)).max();
     Write {
         table: id,
+        altered: table.alterations.version,
         operation,
         newest: table.watermark.and_then(|watermark| newest_of(watermark.column)),
         slices: slices

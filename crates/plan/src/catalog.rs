@@ -20,6 +20,11 @@ pub struct Catalog {
     pub views: BTreeMap<ViewId, View>,
     /// Materialized views that are gone, so that a subscriber who comes back is told. Only the latest are kept.
     pub dropped: Vec<Dropped>,
+    /// The names that materialized views had before they were renamed, for their subscribers. A name stays here until its
+    /// view is dropped, or something else takes it.
+    pub former_names: BTreeMap<String, FormerName>,
+    /// A request whose new views are being built, and that takes effect when they are.
+    pub pending: Option<PendingSwap>,
     /// The first epoch of earlier versions, as far as anything here refers to them. A version can't know its own.
     pub epochs: BTreeMap<CatalogVersion, Epoch>,
     /// The next table or view gets this number.
@@ -36,6 +41,8 @@ pub struct Catalog {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
     pub name: String,
+    /// All that it has ever had, so that a position keeps its meaning in stored rows and plans. A dropped column has no name.
+    /// A row that was written before a column was added ends before it, and is read as NULL there.
     pub columns: Vec<Column>,
     /// `None` for an append-only table.
     pub key: Option<Vec<usize>>,
@@ -43,6 +50,28 @@ pub struct Table {
     pub required: Vec<usize>,
     pub watermark: Option<Watermark>,
     pub retention: Option<Duration>,
+    pub alterations: Alterations,
+}
+
+/// What `ALTER TABLE` has done to a table.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Alterations {
+    /// The last version that changed its name or its columns. A batch that was read with an earlier one is refused.
+    pub version: CatalogVersion,
+    /// For each column that was added, in order: the number that it took from [`Catalog::next_id`].
+    pub added: Vec<u32>,
+}
+
+impl Table {
+    /// The columns that have not been dropped, each with its position.
+    pub fn live_columns(&self) -> impl Iterator<Item = (usize, &Column)> {
+        self.columns.iter().enumerate().filter(|(_, column)| !column.name.is_empty())
+    }
+
+    /// How many columns it had when [`Catalog::next_id`] was this.
+    pub fn width_before(&self, next_id: u32) -> usize {
+        self.columns.len() - self.alterations.added.iter().filter(|added| **added >= next_id).count()
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -54,8 +83,9 @@ pub struct Watermark {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct View {
     pub name: String,
-    /// Its query, as written.
+    /// Its query as written, but with the present names of the relations that it reads.
     pub sql: String,
+    pub definition: Definition,
     pub columns: Vec<Column>,
     /// The tables and views that its SQL names.
     pub reads: Vec<Relation>,
@@ -65,6 +95,42 @@ pub struct View {
     /// An index is a materialized copy of the one relation that it `reads`, filed by the columns of these names. So it
     /// is built, moved and stopped as any view is. No statement can read it by its name.
     pub index: Option<Vec<String>>,
+}
+
+/// What is known of a view's definition beside its SQL.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Definition {
+    /// The names that were listed for its first columns, as in `CREATE VIEW v (a, b)`.
+    pub column_names: Vec<String>,
+    /// [`Catalog::next_id`] when its SQL was written. The SQL does not see the columns that were added later.
+    pub next_id: u32,
+    /// The version since which its name stands for it.
+    pub named: CatalogVersion,
+}
+
+/// A name by which a view can still be followed.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FormerName {
+    pub view: ViewId,
+    /// As [`Definition::named`].
+    pub named: CatalogVersion,
+}
+
+/// A request that replaces views, between the version that starts to build the new ones and the version that swaps them in.
+///
+/// Until then the catalog is as it was before the request, but that it also has the request's new tables and views, which
+/// are *staged*. They go by temporary names, which only `DROP` accepts.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PendingSwap {
+    /// The version that staged it.
+    pub version: CatalogVersion,
+    /// The request's statements. The swap applies them again.
+    pub statements: Vec<String>,
+    /// [`Catalog::next_id`] before the request.
+    pub first_id: u32,
+    pub staged: BTreeSet<Relation>,
+    /// The tables to which it adds columns, each with its earlier width. Until the swap those columns have no names.
+    pub widened: Vec<(TableId, usize)>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -104,7 +170,12 @@ impl Catalog {
     pub fn find(&self, name: &str) -> Option<Relation> {
         let table = || self.tables.iter().find(|(_, table)| table.name == name).map(|(id, _)| Relation::Table(*id));
         let view = || self.views.iter().find(|(_, view)| view.name == name).map(|(id, _)| Relation::View(*id));
-        table().or_else(view)
+        table().or_else(view).filter(|relation| !self.is_staged(*relation))
+    }
+
+    /// Whether it belongs to the [`PendingSwap`], so that no statement can use it yet.
+    pub fn is_staged(&self, relation: Relation) -> bool {
+        self.pending.as_ref().is_some_and(|pending| pending.staged.contains(&relation))
     }
 
     /// The table of PostgreSQL that a table follows. Such a table takes no other writes.

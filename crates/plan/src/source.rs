@@ -71,6 +71,7 @@ impl KafkaSource {
             required: vec![0, 1],
             watermark: None,
             retention: None,
+            alterations: Default::default(),
         }
     }
 }

@@ -50,6 +50,8 @@ impl Batch {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Write<S = Slice> {
     pub table: TableId,
+    /// [`TableRules::altered`], as the gateway knew it when it read the rows.
+    pub altered: CatalogVersion,
     pub operation: Operation,
     /// In row order. There may be none.
     pub slices: Vec<S>,
@@ -138,6 +140,9 @@ pub struct TableRules {
     pub id: TableId,
     /// How long its inputs are kept for later views: zero for a keyed table, `None` for ever.
     pub retention: Option<Duration>,
+    /// The last version that changed its name or its columns. A write that names another is refused as `Unknown`, since
+    /// it may have missed a column, or be meant for another table.
+    pub altered: CatalogVersion,
     /// How far its watermark trails its newest row.
     pub watermark_delay: Option<Duration>,
 }

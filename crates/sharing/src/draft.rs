@@ -66,12 +66,15 @@ impl Drafter<'_> {
             Source::Join(_) => return self.join(contents),
             Source::Dimension { table, types, .. } => {
                 let task = Task::Op(Op::Table(*table));
-                (fingerprint(&task), Part { task, inputs: Vec::new(), outputs: vec![types.clone()] })
+                (fingerprint(&(&task, types)), Part { task, inputs: Vec::new(), outputs: vec![types.clone()] })
             }
             Source::Step { task, inputs, types, .. } => {
-                // Views of any age read one node of a table. It is their own nodes that hold different ranges of it.
-                let node =
-                    if matches!(task, Task::Op(Op::Table(_) | Op::Late(_))) { fingerprint(task) } else { contents };
+                // Views of any age read one node of a table with these columns. It is their own nodes that hold different ranges of it.
+                let node = if matches!(task, Task::Op(Op::Table(_) | Op::Late(_))) {
+                    fingerprint(&(task, types))
+                } else {
+                    contents
+                };
                 let inputs = inputs.iter().map(|input| self.query(input)).collect();
                 (node, Part { task: task.clone(), inputs, outputs: vec![types.clone()] })
             }

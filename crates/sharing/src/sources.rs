@@ -116,6 +116,11 @@ impl Sources {
             Source::Sink(view, _) | Source::Step { task: Task::Op(Op::View(view)), .. } => {
                 fingerprint(&Op::View(*view))
             }
+            // A table is the same whatever columns it gets, since the older ones keep their positions.
+            Source::Step { task: task @ Task::Op(Op::Table(_) | Op::Late(_)), since, .. } => {
+                fingerprint(&("table", task, since))
+            }
+            Source::Dimension { table, depth, .. } => fingerprint(&("dimension", table, depth)),
             _ => fingerprint(&source),
         };
         self.sources.entry(contents).or_insert(source);

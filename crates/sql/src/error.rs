@@ -54,6 +54,9 @@ conditions! {
     INVALID_COLUMN_REFERENCE "42P10" "invalid_column_reference",
     INVALID_TABLE_DEFINITION "42P16" "invalid_table_definition",
     WINDOWING "42P20" "windowing_error",
+    INVALID_OBJECT_DEFINITION "42P17" "invalid_object_definition",
+    NOT_IN_PREREQUISITE_STATE "55000" "object_not_in_prerequisite_state",
+    SWAP_PENDING "55006" "object_in_use",
     TOO_COMPLEX "54001" "statement_too_complex",
 }
 

@@ -19,6 +19,7 @@ use freshet_plan::{Catalog, Column, Type};
 use bind::{Binder, Parameters};
 pub use command::*;
 use define::Definer;
+pub use define::swap::{abandon_swap, define_or_stage, swap};
 pub use error::{Condition, Error, Result};
 pub use explain::describe_operator;
 pub use limits::STACK_BYTES;
@@ -32,6 +33,8 @@ pub struct Statement {
     sql: String,
     tag: &'static str,
     directive: Option<Box<Directive>>,
+    /// It says `OR REPLACE`.
+    replaces: bool,
 }
 
 impl Statement {
@@ -55,7 +58,12 @@ impl Statement {
     }
 
     pub fn is_ddl(&self) -> bool {
-        ["CREATE", "ALTER", "DROP"].iter().any(|verb| self.tag.starts_with(verb))
+        ["CREATE", "ALTER", "DROP", "TRUNCATE"].iter().any(|verb| self.tag.starts_with(verb))
+    }
+
+    /// Whether it is DDL that leaves all existing tables and views as they are.
+    pub fn only_creates(&self) -> bool {
+        self.tag.starts_with("CREATE") && !self.replaces
     }
 }
 
@@ -66,9 +74,10 @@ pub fn parse(sql: &str) -> Result<Vec<Statement>> {
 
 /// Applies DDL statements in order, to all but the catalog's `graph`, `build` and `epochs`, and tells whether anything
 /// changed. The caller first sets `catalog.version` to the new version, and throws the catalog away after an error.
+///
+/// A view that they replace is gone at once. A running cluster uses [`define_or_stage`], so that it is never without one.
 pub fn define(catalog: &mut Catalog, statements: &[Statement]) -> Result<bool> {
-    let mut definer = Definer::new(catalog);
-    on_large_stack(|| statements.iter().try_fold(false, |changed, statement| Ok(definer.apply(statement)? || changed)))
+    Definer::new(catalog).apply_all(statements)
 }
 
 pub fn bind(catalog: &Catalog, statement: &Statement, parameters: &[Parameter]) -> Result<Command> {

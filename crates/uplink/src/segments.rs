@@ -55,9 +55,9 @@ impl Upload {
 
     pub(crate) fn place(self, segment: &mut Object) -> Batch {
         let Upload { mut batch, writes } = self;
-        for Write { table, operation, slices, newest } in writes {
+        for Write { table, altered, operation, slices, newest } in writes {
             let slices = slices.into_iter().map(|(block, rows)| Slice { extent: segment.push(block), rows }).collect();
-            batch.writes.push(Write { table, operation, slices, newest });
+            batch.writes.push(Write { table, altered, operation, slices, newest });
         }
         batch
     }

@@ -47,6 +47,8 @@ pub struct Ledger {
 pub struct Table {
     pub rules: TableRules,
     pub newest: Option<Timestamp>,
+    /// Inputs up to this time had expired under an earlier retention. They may be gone, so a longer one does not bring them back.
+    pub expired: Option<Timestamp>,
     /// Ever sealed.
     pub rows: u64,
 }
@@ -58,7 +60,13 @@ impl Table {
 
     /// Whether a view made at `now` covers an input that was sealed at `sealed`.
     pub fn retains(&self, sealed: Timestamp, now: Timestamp) -> bool {
-        self.rules.retention.is_none_or(|retention| now.since(sealed) < retention)
+        Some(sealed) > self.expired && self.rules.retention.is_none_or(|retention| now.since(sealed) < retention)
+    }
+
+    /// The same table under the rules of a catalog that begins at this time.
+    fn with_rules(self, rules: TableRules, now: Timestamp) -> Table {
+        let replaced = self.rules.retention.filter(|_| rules.retention != self.rules.retention);
+        Table { rules, expired: self.expired.max(replaced.map(|retention| now - retention)), ..self }
     }
 }
 
@@ -111,8 +119,8 @@ impl Ledger {
         assert_eq!(work.epoch, self.sealed().epoch.next(), "epochs are sealed in order");
         if let Some(tables) = tables {
             let table = |&rules: &TableRules| {
-                let fresh = Table { rules, newest: None, rows: 0 };
-                (rules.id, self.tables.remove(&rules.id).map_or(fresh, |table| Table { rules, ..table }))
+                let fresh = Table { rules, newest: None, expired: None, rows: 0 };
+                (rules.id, self.tables.remove(&rules.id).map_or(fresh, |table| table.with_rules(rules, work.time)))
             };
             self.tables = tables.iter().map(table).collect();
             self.coverage.retain(|coverage| self.tables.contains_key(&coverage.table));

@@ -26,6 +26,11 @@ pub struct Builder {
 }
 
 impl Build {
+    /// A step that feeds nothing.
+    pub fn empty_step(&self) -> BuildStep {
+        BuildStep { version: self.version, inputs: Vec::new(), vnodes: self.next_vnode..self.next_vnode, last: false }
+    }
+
     fn needs(&self, ledger: &Ledger, table: TableId, sealed: Timestamp) -> bool {
         self.replay.contains(&table) && ledger.tables.get(&table).is_some_and(|table| table.retains(sealed, self.time))
     }

@@ -58,7 +58,13 @@ mod tests {
         let extent = Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
         let sequence = Some(Sequence { producer: producer.into(), first: 1, last: 1 });
         let slices = vec![Slice { extent, rows }];
-        let writes = vec![Write { table: TableId(0), operation: Operation::Insert, slices, newest: None }];
+        let writes = vec![Write {
+            table: TableId(0),
+            altered: Default::default(),
+            operation: Operation::Insert,
+            slices,
+            newest: None,
+        }];
         turns.take(&Peer::Accepted(0), &Batch { sequence, writes, marks: Vec::new() })
     }
 

@@ -158,7 +158,14 @@ impl Sealer {
         let (tables, pools) = change.map(|change| (change.tables, change.pools)).unzip();
         let intake = self.take_batches(now, ledger, tables.as_deref(), room);
         let built = build.as_ref().map_or(catalog.version, |build| CatalogVersion(build.version.0 - 1));
-        let step = build.as_mut().map(|build| self.builder.step(now, ledger, build));
+        let changes_retention = tables
+            .iter()
+            .flatten()
+            .any(|rules| ledger.tables.get(&rules.id).is_some_and(|table| table.rules.retention != rules.retention));
+        // The ledger does not have a new retention yet, and a build must go by one retention throughout.
+        let step = build
+            .as_mut()
+            .map(|build| if changes_retention { build.empty_step() } else { self.builder.step(now, ledger, build) });
         let work = Work {
             epoch,
             time,
@@ -214,9 +221,12 @@ impl Sealer {
                 continue;
             }
             let Offer { asker, batch, .. } = offer;
-            let exists = batch.writes.iter().all(|write| match new_tables {
-                Some(tables) => tables.iter().any(|rules| rules.id == write.table),
-                None => ledger.tables.contains_key(&write.table),
+            let exists = batch.writes.iter().all(|write| {
+                let rules = match new_tables {
+                    Some(tables) => tables.iter().find(|rules| rules.id == write.table),
+                    None => ledger.tables.get(&write.table).map(|table| &table.rules),
+                };
+                rules.is_some_and(|rules| rules.altered == write.altered)
             });
             let verdict = match misplaced {
                 Some(verdict) => verdict,
@@ -279,7 +289,7 @@ impl Intake {
         self.sequences.extend(marks.chain(sequence).map(|sequence| (sequence.producer.clone(), sequence)));
     }
 
-    fn write(&mut self, Write { table, operation, slices, newest }: Write, ledger: &Ledger) {
+    fn write(&mut self, Write { table, operation, slices, newest, .. }: Write, ledger: &Ledger) {
         let watermark = ledger.tables.get(&table).and_then(|table| table.watermark());
         for slice in slices {
             self.inputs.push(Input { table, operation, slice, position: self.rows, watermark });

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use freshet_operators::{Built, Input};
-use freshet_plan::{Catalog, Graph, Node, NodeId, Op, Stream, Table, Task, Type};
+use freshet_plan::{Catalog, Expr, Graph, Node, NodeId, Op, Stream, Table, Task, Type};
 use freshet_protocol::engine::Halt;
 use freshet_protocol::results::Source;
 use freshet_protocol::{CatalogVersion, TableId, ViewId};
@@ -27,6 +27,8 @@ struct Compiler<'a> {
     graph: &'a Graph,
     /// The nodes that only name a relation, and where its changes appear.
     aliases: HashMap<NodeId, (Source, Port)>,
+    /// For the nodes that were planned before their table got more columns: where just their own columns appear.
+    trimmed: HashMap<NodeId, Port>,
 }
 
 impl Circuit {
@@ -42,7 +44,8 @@ impl Circuit {
             levels: vec![Operators::default()],
             ..Circuit::default()
         };
-        let mut compiler = Compiler { circuit, catalog, graph, aliases: HashMap::default() };
+        let mut compiler =
+            Compiler { circuit, catalog, graph, aliases: HashMap::default(), trimmed: HashMap::default() };
         catalog.tables.iter().for_each(|(id, table)| compiler.add_table(*id, table));
         for id in nodes {
             // Every worker would meet the same bug, in every generation.
@@ -85,8 +88,14 @@ impl Compiler<'_> {
         let level = inputs.iter().map(|input| self.circuit.vertices[input.vertex].level).max();
         let deeper = level.map_or(0, |level| level + 1);
         match node.task {
-            Task::Op(Op::Table(table)) => self.alias(id, Source::Table(table)),
-            Task::Op(Op::Late(table)) => self.alias(id, Source::Late(table)),
+            Task::Op(Op::Table(table)) => {
+                self.alias(id, Source::Table(table));
+                self.trim(id, node);
+            }
+            Task::Op(Op::Late(table)) => {
+                self.alias(id, Source::Late(table));
+                self.trim(id, node);
+            }
             Task::Op(Op::View(view)) => self.alias(id, Source::View(view)),
             Task::Sink(view) => {
                 let layout = IndexLayout::of(self.catalog, Source::View(view));
@@ -97,7 +106,10 @@ impl Compiler<'_> {
                 self.circuit.sinks.insert(view, sink);
                 self.alias(id, Source::View(view));
             }
-            Task::Gate => self.add_gate(id, node, inputs[0]),
+            Task::Gate => {
+                self.add_gate(id, node);
+                self.trim(id, node);
+            }
             _ => {
                 let known = node.inputs.iter().zip(&inputs);
                 let known = known.map(|(stream, port)| Input {
@@ -124,8 +136,25 @@ impl Compiler<'_> {
         }
     }
 
-    fn add_gate(&mut self, id: NodeId, node: &Node, input: Port) {
-        let (source, _) = self.aliases[&node.inputs[0].node];
+    /// Keeps the columns that were added to a table after this node was planned from the node's readers.
+    fn trim(&mut self, id: NodeId, node: &Node) {
+        let input = self.port(Stream { node: id, output: 0 });
+        let Vertex { level, append_only, .. } = self.circuit.vertices[input.vertex];
+        if self.types(input).len() == node.outputs[0].len() {
+            return;
+        }
+        let columns = node.outputs[0].iter().enumerate().map(|(position, ty)| Expr::column(position, *ty)).collect();
+        let projection = Node { task: Task::Op(Op::Project(columns)), ..node.clone() };
+        let Built::Stateless(transform) = freshet_operators::build(&projection, &[]) else {
+            unreachable!("a projection has no state")
+        };
+        let vertex = self.add(NAMELESS, Role::Stateless(transform), level, vec![input], &node.outputs);
+        self.circuit.vertices[vertex].append_only = append_only;
+        self.trimmed.insert(id, Port { vertex, index: 0 });
+    }
+
+    fn add_gate(&mut self, id: NodeId, node: &Node) {
+        let (source, input) = self.aliases[&node.inputs[0].node];
         let types = self.types(input).to_vec();
         let logged = match source {
             Source::Table(table) => Some(table).filter(|table| !self.circuit.entrances[table].keyed),
@@ -190,6 +219,9 @@ impl Compiler<'_> {
     }
 
     fn port(&self, stream: Stream) -> Port {
+        if let Some(port) = self.trimmed.get(&stream.node) {
+            return *port;
+        }
         match self.aliases.get(&stream.node) {
             Some((_, port)) => *port,
             None => Port { vertex: self.circuit.by_node[&stream.node], index: stream.output as usize },

@@ -1,3 +1,4 @@
+mod changes;
 mod errors;
 mod failures;
 mod histories;
@@ -15,6 +16,8 @@ use freshet_protocol::{TableId, ViewId};
 /// The cluster by way of names, SQL and rows of integers.
 trait Sql {
     fn define(&mut self, sql: &str);
+    /// Ends the build of a request that replaces views, and swaps them in from the next epoch on.
+    fn swap(&mut self);
     fn table(&self, name: &str) -> TableId;
     fn view(&self, name: &str) -> ViewId;
     fn send<const N: usize>(&mut self, table: &str, operation: Operation, rows: &[[i64; N]]);
@@ -29,8 +32,13 @@ trait Sql {
 impl Sql for Local {
     fn define(&mut self, sql: &str) {
         let statements = freshet_sql::parse(sql).unwrap();
-        self.alter(|catalog| freshet_sql::define(catalog, &statements))
+        self.alter(|catalog| freshet_sql::define_or_stage(catalog, &statements))
             .unwrap_or_else(|error| panic!("{sql}: {error:?}"));
+    }
+
+    fn swap(&mut self) {
+        self.settle();
+        self.alter(freshet_sql::swap).unwrap();
     }
 
     fn table(&self, name: &str) -> TableId {

@@ -104,6 +104,7 @@ pub async fn start(seed: u64) -> (Handle, Delivery) {
 
 fn catalog() -> Catalog {
     let view = |id| View {
+        definition: Default::default(),
         name: format!("v{id}"),
         sql: String::new(),
         columns: ["key", "value"].map(|name| Column { name: name.into(), ty: Type::Int8 }).into(),

@@ -8,7 +8,15 @@ use freshet_protocol::work::Operation;
 /// A key `id`, and a value `v`.
 fn table(ty: Type) -> Table {
     let columns = vec![Column { name: "id".into(), ty: Type::Int8 }, Column { name: "v".into(), ty }];
-    Table { name: "t".into(), columns, key: Some(vec![0]), required: vec![0], watermark: None, retention: None }
+    Table {
+        name: "t".into(),
+        columns,
+        key: Some(vec![0]),
+        required: vec![0],
+        watermark: None,
+        retention: None,
+        alterations: Default::default(),
+    }
 }
 
 /// The rows of an insert as JSON, or the error.

@@ -57,7 +57,15 @@ impl Sample {
         }
         let required = if rng.random_bool(0.1) { vec![0] } else { Vec::new() };
         Self {
-            table: Table { name: "t".into(), columns, key: Some(vec![0]), required, watermark: None, retention: None },
+            table: Table {
+                name: "t".into(),
+                columns,
+                key: Some(vec![0]),
+                required,
+                watermark: None,
+                retention: None,
+                alterations: Default::default(),
+            },
             values,
         }
     }

@@ -2,7 +2,7 @@
 
 use axum::Json;
 use axum::extract::State;
-use freshet_plan::{Column, Relation};
+use freshet_plan::{Column, Relation, Table};
 use serde_json::{Value, json};
 
 use crate::{Gateway, Result};
@@ -10,9 +10,13 @@ use crate::{Gateway, Result};
 pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> {
     let version = gateway.delivery.catalogs().certain().await?;
     let catalog = &version.catalog;
-    let tables = catalog.tables.values();
-    let tables: Value =
-        tables.map(|table| json!({"name": table.name, "columns": columns(&table.columns), "key": table.key})).collect();
+    let table = |table: &Table| {
+        let (positions, live): (Vec<_>, Vec<_>) = table.live_columns().map(|(at, column)| (at, column.clone())).unzip();
+        let among_live = |at: &usize| positions.partition_point(|position| position < at);
+        let key = table.key.as_ref().map(|key| key.iter().map(among_live).collect::<Vec<_>>());
+        json!({"name": table.name, "columns": columns(&live), "key": key})
+    };
+    let tables: Value = catalog.tables.values().map(table).collect();
     let status = gateway.uplink.cluster().status().cloned().unwrap_or_default();
     let views = catalog.views.iter().filter(|(_, view)| view.index.is_none()).map(|(id, view)| {
         let coverage = status.coverage.iter().filter(|coverage| coverage.version == view.created);

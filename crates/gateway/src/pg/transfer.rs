@@ -101,8 +101,9 @@ impl Connection {
         self.grant.may_ingest(table)?;
         let (gateway, format) = (self.front.gateway.clone(), format.clone());
         let destination = Destination { table: table.into(), operation: Operation::Insert, sequence: None };
+        gateway.delivery.catalogs().confirmed().await.map_err(Error::from)?;
         let mut admission = gateway.admit(destination, &self.client, 0).await?;
-        let all: Vec<String> = admission.table().1.columns.iter().map(|column| column.name.clone()).collect();
+        let all: Vec<String> = admission.table().1.live_columns().map(|(_, column)| column.name.clone()).collect();
         if let Some(name) = columns.iter().find(|name| !all.contains(name)) {
             return Err(refusal("42703", format!("column \"{name}\" of relation \"{table}\" does not exist")).into());
         }

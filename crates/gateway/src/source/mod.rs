@@ -134,7 +134,7 @@ impl Context {
         match self.offer(upload).await? {
             Verdict::Applied(_) => Ok(true),
             Verdict::Duplicate(_) | Verdict::Gap { .. } => Ok(false),
-            Verdict::Unknown => Err(Error::unavailable("a table has been dropped")),
+            Verdict::Unknown => Err(Error::unavailable("a table has been dropped or changed")),
             Verdict::Overloaded | Verdict::Conflict => Err(Error::overloaded("the cluster is too far behind")),
         }
     }

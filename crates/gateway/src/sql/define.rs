@@ -1,6 +1,6 @@
 //! DDL: plan the catalog's next version here, store it, and have the coordinator swap it in unless another came first.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use freshet_delivery::Version;
@@ -8,7 +8,7 @@ use freshet_plan::Catalog;
 use freshet_protocol::gateway::{BuildChange, PoolRules, TableRules, Verdict};
 use freshet_protocol::status::Status;
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name};
-use freshet_sql::Statement;
+use freshet_sql::{Condition, Statement};
 use freshet_store::Block;
 
 use super::Running;
@@ -39,6 +39,7 @@ struct Draft {
     pools: Vec<PoolRules>,
     /// Whether it takes a view out of a pool that serves it.
     moves: bool,
+    changes_retention: bool,
 }
 
 impl Gateway {
@@ -47,10 +48,19 @@ impl Gateway {
         let builds = statements.iter().any(|statement| {
             matches!(statement.tag(), "CREATE MATERIALIZED VIEW" | "CREATE INDEX" | "ALTER MATERIALIZED VIEW")
         });
-        self.change_catalog(Planner::Statement { running, builds }, move |catalog| {
-            Ok(freshet_sql::define(catalog, &statements)?)
-        })
-        .await
+        let staged = Arc::new(Mutex::new(None));
+        let noted = staged.clone();
+        let change = move |catalog: &mut Catalog| {
+            let has_changed = freshet_sql::define_or_stage(catalog, &statements)?;
+            *noted.lock().unwrap() = catalog.pending.clone().filter(|pending| pending.version == catalog.version);
+            Ok(has_changed)
+        };
+        let epoch = self.change_catalog(Planner::Statement { running, builds }, change).await?;
+        let staged = staged.lock().unwrap().take();
+        match staged {
+            Some(pending) => self.finish_swap(running, &pending).await,
+            None => Ok(epoch),
+        }
     }
 
     /// `change` tells whether it changed anything, and is run again if another change comes first.
@@ -67,15 +77,25 @@ impl Gateway {
             let (base, change) = (old.catalog.version, change.clone());
             let work = move || draft(&old, change, running, &status);
             let draft = match planner {
-                Planner::Own => self.sql.administration.run(work).await?,
-                Planner::Statement { running, .. } => running.compute(work).await?,
+                Planner::Own => self.sql.administration.run(work).await,
+                Planner::Statement { running, .. } => running.compute(work).await,
             };
-            let Some(Draft { version, catalog, tables, build, pools, moves }) = draft else {
+            let draft = match draft {
+                Err(error) if error.code == Condition::SWAP_PENDING.code => {
+                    self.uplink.until(|cluster| cluster.newest().filter(|sealed| sealed.catalog.version > base)).await;
+                    continue;
+                }
+                draft => draft?,
+            };
+            let Some(Draft { version, catalog, tables, build, pools, moves, changes_retention }) = draft else {
                 // `IF NOT EXISTS` found its view, which may be one that is still being built.
                 return Ok(if builds { self.built_in(&[DEFAULT_POOL.into()], base).await } else { sealed.epoch });
             };
             let starts = matches!(build, BuildChange::Start { .. });
-            if starts && let Some(running) = running {
+            // A build goes by one retention throughout, or it could leave out rows that a view covers.
+            if (starts || changes_retention)
+                && let Some(running) = running
+            {
                 self.uplink.until(|cluster| cluster.newest().filter(|sealed| sealed.ready >= running)).await;
                 continue;
             }
@@ -112,9 +132,14 @@ fn draft(
     forget_unmentioned_epochs(&mut new);
     let (build, pools) = super::pools::plan(&old.catalog, &mut new, running, status)?;
     let moves = super::pools::starts_move(&old.catalog, &new);
+    let changes_retention = new
+        .tables
+        .iter()
+        .any(|(id, table)| old.catalog.tables.get(id).is_some_and(|old| old.retention != table.retention));
     let rules = new.tables.iter().map(|(id, table)| TableRules {
         id: *id,
         retention: if table.key.is_some() { Some(Duration::ZERO) } else { table.retention },
+        altered: table.alterations.version,
         watermark_delay: table.watermark.map(|watermark| watermark.delay),
     });
     Ok(Some(Draft {
@@ -124,6 +149,7 @@ fn draft(
         build,
         pools,
         moves,
+        changes_retention,
     }))
 }
 

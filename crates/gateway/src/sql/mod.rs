@@ -7,6 +7,7 @@ mod rights;
 mod rows;
 mod scan;
 mod select;
+mod swap;
 mod threads;
 mod write;
 
@@ -87,8 +88,8 @@ impl Session {
 
     /// Runs a request's statements, and gives the last one's outcome.
     ///
-    /// Its DDL is one change of the catalog, made where the first such statement stands. Only a `DROP` can't be moved
-    /// ahead of a query or a write, so one that follows them starts another change. Either way nothing runs unless
+    /// Its DDL is one change of the catalog, made where the first such statement stands. A statement that drops or changes
+    /// something can't be moved ahead of a query or a write, so one that follows them starts another change. Either way nothing runs unless
     /// every statement is valid.
     pub async fn run_script(&mut self, statements: Vec<Statement>) -> Result<Outcome> {
         if statements.iter().any(Statement::is_ddl) {
@@ -225,7 +226,8 @@ impl Session {
 /// How many of these statements, of which the first is DDL, have their DDL applied together.
 fn one_change(statements: &[Statement]) -> usize {
     let leading = statements.iter().take_while(|statement| statement.is_ddl()).count();
-    leading + statements[leading..].iter().take_while(|statement| !statement.tag().starts_with("DROP")).count()
+    leading
+        + statements[leading..].iter().take_while(|statement| !statement.is_ddl() || statement.only_creates()).count()
 }
 
 /// The settings that drivers ask for, or expect to be told. None can be changed.

@@ -57,7 +57,9 @@ impl Gateway {
         }
         let written = admission.ingest_with(|_| Ok(batches.into_iter().map(|batch| batch.columns).collect())).await;
         written.map_err(|error| match error.kind {
-            Kind::Unavailable => error.hint("The rows may or may not have been written. Look before you try again."),
+            Kind::Unavailable if error.code == "unavailable" => {
+                error.hint("The rows may or may not have been written. Look before you try again.")
+            }
             _ => error,
         })
     }

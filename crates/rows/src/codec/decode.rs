@@ -93,6 +93,9 @@ impl Field {
 
     #[inline(always)]
     fn take_null(self, bytes: &mut &[u8]) -> bool {
+        if bytes.is_empty() {
+            return true;
+        }
         let null = self.is_null(bytes);
         if null {
             *bytes = &bytes[1..];
@@ -104,6 +107,7 @@ impl Field {
     #[inline]
     pub fn len(self, bytes: &[u8]) -> usize {
         match self.ty {
+            _ if bytes.is_empty() => 0,
             _ if self.is_null(bytes) => 1,
             Type::Float4 | Type::Float8 => 9,
             Type::Uuid => 17,

@@ -3,6 +3,8 @@
 //! A row is its fields end to end, and each field delimits itself. So rows can be joined by concatenation, and no row
 //! is a prefix of another. Checkpoints hold these bytes and keys are placed by them: the format can never change.
 //!
+//! A row that ends before a field is NULL there. That is how a table's stored rows get a column that is added later.
+//!
 //! Decoding trusts its input, which is the project's own state and records.
 
 mod decode;

@@ -77,11 +77,11 @@ impl RowLayout {
         RowLayout(types.iter().copied().map(Field::row).collect())
     }
 
-    /// One column's bytes, as they are in the row.
+    /// One column's bytes, as they are in the row. A row from before the column was added has [`NULL`].
     #[inline]
     pub fn field<'a>(&self, row: &'a [u8], column: usize) -> &'a [u8] {
         let start = self.0[..column].iter().fold(0, |at, field| at + field.len(&row[at..]));
-        &row[start..start + self.0[column].len(&row[start..])]
+        if start == row.len() { NULL } else { &row[start..start + self.0[column].len(&row[start..])] }
     }
 
     /// One column's bytes as [`Field::key`] would encode them.

@@ -1,6 +1,6 @@
 //! Nothing here trusts its input, nor allocates more than a multiple of its size.
 
-use arrow::array::{ArrayData, ArrayRef, make_array};
+use arrow::array::{ArrayData, ArrayRef, make_array, new_null_array};
 use arrow::buffer::{Buffer, MutableBuffer};
 use arrow::datatypes::ArrowNativeType;
 use bytes::Bytes;
@@ -12,12 +12,21 @@ use crate::{Malformed, data_type, varint};
 /// No lz4 input grows more than this.
 const EXPANSION_MAX: usize = 256;
 
+/// The columns of a slice, given the types of its table. Those that the table got after the slice was written are NULL.
 pub fn decode_slice(bytes: Bytes, types: &[Type]) -> Result<Vec<ArrayRef>, Malformed> {
     let damaged = || Malformed("a slice is damaged, or not of its table".into());
     let mut rest = &bytes[..];
     let rows = varint::take(&mut rest).and_then(|rows| u32::try_from(rows).ok()).ok_or_else(damaged)?;
     let mut reader = Reader { rest, rows: rows as usize };
-    let columns = types.iter().map(|ty| reader.column(*ty)).collect::<Option<_>>();
+    // The first column is always there, and its size vouches for the number of rows.
+    let column = |(position, ty): (usize, &Type)| {
+        if position > 0 && reader.rest.is_empty() {
+            Some(new_null_array(&data_type(*ty), reader.rows))
+        } else {
+            reader.column(*ty)
+        }
+    };
+    let columns = types.iter().enumerate().map(column).collect::<Option<_>>();
     columns.filter(|_| reader.rest.is_empty()).ok_or_else(damaged)
 }
 

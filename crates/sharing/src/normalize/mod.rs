@@ -94,7 +94,10 @@ impl<'a> Normalizer<'a> {
         let table = if let Op::Table(id) | Op::Late(id) = op { self.catalog.tables.get(id) } else { None };
         let append_only = table.is_some_and(|table| table.key.is_none()) || matches!(op, Op::Values(_));
         let since = table.and_then(|table| table.retention).map(|_| self.version);
-        let source = Source::Step { task: Task::Op(op.clone()), inputs: Vec::new(), types: types.to_vec(), since };
+        // The table may have got more columns since the plan was made.
+        let all_types =
+            table.map_or_else(|| types.to_vec(), |table| table.columns.iter().map(|column| column.ty).collect());
+        let source = Source::Step { task: Task::Op(op.clone()), inputs: Vec::new(), types: all_types, since };
         Query::of(self.sources.add(source, append_only), types, 0..types.len())
     }
 

@@ -83,7 +83,9 @@ async fn attempt(world: &World, number: usize, dice: &mut Dice) -> Option<Verdic
     let uplink = world.uplink(dice);
     let verdict = async {
         let room = uplink.admit("producer".into(), 0).await?;
-        uplink.ingest(Upload::of(sequence, Write { table, operation, slices, newest }), room).await
+        uplink
+            .ingest(Upload::of(sequence, Write { table, altered: Default::default(), operation, slices, newest }), room)
+            .await
     };
     // An impatient producer tries again while its first attempt is still on its way.
     let verdict = match timeout(dice.pick(&world.scenario.patience), verdict).await {

@@ -2,12 +2,12 @@
 
 use freshet_plan::{Column, Expr, JoinKind, Op, Relation};
 use freshet_scalar as scalar;
-use sqlparser::ast::{self, BinaryOperator, JoinConstraint, JoinOperator, TableFactor};
+use sqlparser::ast::{self, BinaryOperator, JoinConstraint, JoinOperator, Spanned, TableFactor};
 
 use super::expr::chain;
 use super::query::alias_columns;
 use super::scope::{Named, Scope};
-use super::{Binder, Parameters, Query, find_late_rows};
+use super::{Binder, Mention, Parameters, Query, find_late_rows};
 use crate::limits::check_depth;
 use crate::rel::exprs::{coalesce, reads_any};
 use crate::rel::{Rel, Var};
@@ -45,7 +45,7 @@ impl Binder<'_> {
     fn factor(&mut self, factor: &TableFactor, before: &Scope) -> Result<Tables> {
         let (query, name, alias) = match factor {
             TableFactor::Table { name, alias, args: None, sample: None, version: None, .. } => {
-                (self.relation(name)?, Some(relation_name(name)?), alias)
+                (self.relation(name, alias.is_none())?, Some(relation_name(name)?), alias)
             }
             TableFactor::Derived { lateral: false, subquery, alias, sample: None } => {
                 (self.query(subquery)?, None, alias)
@@ -81,7 +81,8 @@ impl Binder<'_> {
         Ok((query.rel, Scope { order: query.order, ..Scope::new(name.as_deref(), query.names, &vars) }))
     }
 
-    pub(super) fn relation(&mut self, written: &ast::ObjectName) -> Result<Query> {
+    /// `is_own_alias` is as in [`Mention`].
+    pub(super) fn relation(&mut self, written: &ast::ObjectName, is_own_alias: bool) -> Result<Query> {
         let name = relation_name(written)?;
         if let Some(query) = if written.0.len() == 1 { self.cte(&name)? } else { None } {
             return Ok(query);
@@ -92,9 +93,16 @@ impl Binder<'_> {
             return Err(Condition::UNDEFINED_TABLE.error(format!("relation \"{name}\" does not exist")));
         };
         self.reads.insert(relation);
+        self.mentions.push(Mention { relation, is_late, span: written.span(), is_own_alias });
         match relation {
             Relation::Table(id) => {
-                self.source(if is_late { Op::Late(id) } else { Op::Table(id) }, &catalog.tables[&id].columns)
+                let table = &catalog.tables[&id];
+                let all = self.source(if is_late { Op::Late(id) } else { Op::Table(id) }, &table.columns)?;
+                let width = table.width_before(self.written_at);
+                let visible = table.live_columns().take_while(|(at, _)| *at < width);
+                let (names, outputs) =
+                    visible.map(|(at, column)| (column.name.clone(), all.outputs[at].clone())).unzip();
+                Ok(Query { names, outputs, ..all })
             }
             Relation::View(id) if catalog.views[&id].index.is_some() => {
                 Err(Condition::WRONG_OBJECT_TYPE.error(format!("\"{name}\" is an index")))
@@ -105,8 +113,11 @@ impl Binder<'_> {
             Relation::View(id) => {
                 let view = &catalog.views[&id];
                 self.context.budget.spend(view.sql.len())?;
-                let mut binder =
-                    Binder { depth: self.depth, ..Binder::new(self.context, self.find, Parameters::Given(&[])) };
+                let mut binder = Binder {
+                    depth: self.depth,
+                    written_at: view.definition.next_id,
+                    ..Binder::new(self.context, self.find, Parameters::Given(&[]))
+                };
                 let query = binder.query(&*parse_query(&view.sql)?)?;
                 Ok(Query { names: view.columns.iter().map(|column| column.name.clone()).collect(), ..query })
             }

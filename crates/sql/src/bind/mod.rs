@@ -28,6 +28,7 @@ use std::collections::BTreeSet;
 use freshet_plan::{AggregateCall, Catalog, Column, Expr, Op, Relation, SortKey, Type};
 use freshet_protocol::TableId;
 use sqlparser::ast;
+use sqlparser::tokenizer::Span;
 
 use array::Unnesting;
 pub use literal::{data_type, literal};
@@ -60,9 +61,24 @@ pub struct Binder<'a> {
     levels: Vec<Level>,
     ctes: Vec<Cte>,
     reads: BTreeSet<Relation>,
+    /// Where the SQL names each of those.
+    pub mentions: Vec<Mention>,
+    /// As [`freshet_plan::Definition::next_id`]: the columns that were added since are out of sight.
+    pub written_at: u32,
     depth: usize,
     /// Whether the current position is inside a `TRY`.
     is_trying: bool,
+}
+
+/// A place where the SQL names a table or a view.
+#[derive(Clone, Copy)]
+pub struct Mention {
+    pub relation: Relation,
+    /// It names the table's late rows.
+    pub is_late: bool,
+    pub span: Span,
+    /// No alias follows, so the query may refer to the relation by this name elsewhere too.
+    pub is_own_alias: bool,
 }
 
 pub enum Parameters<'a> {
@@ -140,6 +156,8 @@ impl<'a> Binder<'a> {
             levels: Vec::new(),
             ctes: Vec::new(),
             reads: BTreeSet::new(),
+            mentions: Vec::new(),
+            written_at: u32::MAX,
             depth: 0,
             is_trying: false,
         }

@@ -172,8 +172,8 @@ impl Binder<'_> {
         rest: &[&ast::Expr],
     ) -> Result<Query> {
         let mut query = match table {
-            ast::Expr::Identifier(name) => self.relation(&vec![name.clone()].into())?,
-            ast::Expr::CompoundIdentifier(name) => self.relation(&name.clone().into())?,
+            ast::Expr::Identifier(name) => self.relation(&vec![name.clone()].into(), false)?,
+            ast::Expr::CompoundIdentifier(name) => self.relation(&name.clone().into(), false)?,
             ast::Expr::Subquery(query) => self.query(query)?,
             _ => return Err(Condition::SYNTAX.error(format!("the first argument of {function} must be a table"))),
         };

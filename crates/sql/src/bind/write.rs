@@ -28,7 +28,7 @@ impl<'a> Binder<'a> {
         let (id, table) = self.target(name)?;
         let mut targets = positions(table, insert.columns.iter())?;
         if targets.is_empty() {
-            targets.extend(0..table.columns.len());
+            targets.extend(table.live_columns().map(|(at, _)| at));
         }
         let check = |width: usize| {
             let fits = width == targets.len() || insert.columns.is_empty() && width < targets.len();
@@ -143,7 +143,10 @@ impl<'a> Binder<'a> {
                 .hint("Only a table with a primary key has rows that can be updated or deleted."));
         };
         let (rel, scope) = self.tables(&[std::slice::from_ref(target), others].concat())?;
-        let mut row: Vec<Expr> = scope.columns[..table.columns.len()].iter().map(|column| column.var.expr()).collect();
+        let mut row: Vec<Expr> = table.columns.iter().map(|column| null(column.ty)).collect();
+        for ((at, _), column) in table.live_columns().zip(&scope.columns) {
+            row[at] = column.var.expr();
+        }
         self.within(scope, |binder| {
             let mut rel = binder.filter(rel, condition)?;
             if !others.is_empty() {

@@ -1,7 +1,6 @@
 //! `CREATE INDEX`. An index is a materialized view with all rows and columns of one relation; see [`View::index`].
 
-use freshet_plan::{Materialized, Op, Plan, Relation, View};
-use freshet_protocol::ViewId;
+use freshet_plan::{Definition, Materialized, Op, Plan, Relation, View};
 use freshet_rows::lookup::is_comparable;
 
 use super::Definer;
@@ -15,8 +14,15 @@ impl Definer<'_> {
             return Ok(false);
         }
         self.claim(&name)?;
-        let missing = || Condition::UNDEFINED_TABLE.error(format!("relation \"{}\" does not exist", create.relation));
-        let relation = *self.names.get(&create.relation).ok_or_else(missing)?;
+        let index = self.index(name, &create.relation, &create.columns)?;
+        self.add_view(index);
+        Ok(true)
+    }
+
+    /// An index of a relation as it is now.
+    pub(super) fn index(&self, name: String, on: &str, indexed: &[String]) -> Result<View> {
+        let missing = || Condition::UNDEFINED_TABLE.error(format!("relation \"{on}\" does not exist"));
+        let relation = *self.names.get(on).ok_or_else(missing)?;
         let (op, columns) = match relation {
             Relation::Table(id) if self.catalog.tables[&id].key.is_some() => {
                 (Op::Table(id), self.catalog.tables[&id].columns.clone())
@@ -27,11 +33,11 @@ impl Definer<'_> {
                 (Op::View(id), columns.clone())
             }
             _ => {
-                let message = format!("\"{}\" is neither a materialized view nor a keyed table", create.relation);
+                let message = format!("\"{on}\" is neither a materialized view nor a keyed table");
                 return Err(Condition::WRONG_OBJECT_TYPE.error(message).hint("Index a materialized view of it."));
             }
         };
-        for name in &create.columns {
+        for name in indexed {
             let missing = || Condition::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist"));
             let ty = columns.iter().find(|column| column.name == *name).ok_or_else(missing)?.ty;
             if !is_comparable(ty) {
@@ -39,20 +45,20 @@ impl Definer<'_> {
             }
         }
         let plan = Plan { op, inputs: Vec::new(), types: columns.iter().map(|column| column.ty).collect() };
-        let view = View {
-            name: name.clone(),
-            sql: format!("SELECT * FROM \"{}\"", create.relation.replace('"', "\"\"")),
+        Ok(View {
+            name,
+            definition: Definition {
+                next_id: self.catalog.next_id,
+                named: self.catalog.version,
+                ..Definition::default()
+            },
+            sql: format!("SELECT * FROM \"{}\"", on.replace('"', "\"\"")),
             columns,
             reads: vec![relation],
             created: self.catalog.version,
             materialized: Some(Materialized { plan, key: None, pools: Vec::new() }),
-            index: Some(create.columns.clone()),
-        };
-        let id = ViewId(self.next_id());
-        self.readers.entry(relation).or_default().push(id);
-        self.names.insert(name, Relation::View(id));
-        self.catalog.views.insert(id, view);
-        Ok(true)
+            index: Some(indexed.to_vec()),
+        })
     }
 
     /// As PostgreSQL names it: `late_desk_idx`, then `late_desk_idx1` and so on.

@@ -1,17 +1,24 @@
 //! Applies DDL to a catalog. A view's `reads` always exist, so nothing is dropped from under its readers.
 
+mod alter;
 mod index;
 mod pools;
+mod replace;
 mod source;
+pub mod swap;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use freshet_plan::{Catalog, Column, Dropped, KafkaSource, Materialized, Relation, Table, TableSource, View};
-use freshet_protocol::{TableId, ViewId};
+use freshet_plan::{
+    Catalog, Column, Definition, Dropped, KafkaSource, Materialized, Relation, Table, TableSource, View,
+};
+use freshet_protocol::{CatalogVersion, TableId, ViewId};
+use sqlparser::ast;
 
-use crate::bind::{Binder, LATE_SUFFIX, Parameters, find_late_rows};
-use crate::optimize::optimize;
+use crate::bind::{Binder, LATE_SUFFIX, Mention, Parameters, find_late_rows};
+use crate::limits::on_large_stack;
+use crate::optimize::{Optimized, optimize};
 use crate::rel::Context;
 use crate::syntax::{CreateTable, CreateView, DropRelations, RelationKind, Syntax, parse_statement};
 use crate::{Condition, Error, Result, Statement};
@@ -25,6 +32,18 @@ pub struct Definer<'a> {
     names: HashMap<String, Relation>,
     /// May list views that are gone.
     readers: BTreeMap<Relation, Vec<ViewId>>,
+    /// The catalog's `next_id` before the first statement.
+    first_id: u32,
+    /// The new materialized views that take the place of some from before the first statement.
+    successors: BTreeSet<ViewId>,
+}
+
+/// A view's query, once its names have their meanings.
+struct Bound {
+    columns: Vec<Column>,
+    reads: Vec<Relation>,
+    mentions: Vec<Mention>,
+    optimized: Option<Optimized>,
 }
 
 impl<'a> Definer<'a> {
@@ -36,11 +55,15 @@ impl<'a> Definer<'a> {
         for (id, view) in &catalog.views {
             view.reads.iter().for_each(|read| readers.entry(*read).or_default().push(*id));
         }
-        Self { catalog, names, readers }
+        Self { first_id: catalog.next_id, catalog, names, readers, successors: BTreeSet::new() }
     }
 
-    /// Tells whether anything changed.
-    pub fn apply(&mut self, statement: &Statement) -> Result<bool> {
+    /// Applies statements in order, and tells whether anything changed.
+    pub fn apply_all(&mut self, statements: &[Statement]) -> Result<bool> {
+        on_large_stack(|| statements.iter().try_fold(false, |changed, statement| Ok(self.apply(statement)? || changed)))
+    }
+
+    fn apply(&mut self, statement: &Statement) -> Result<bool> {
         match parse_statement(statement.sql())? {
             Syntax::CreateTable(create) => self.create_table(&create),
             Syntax::CreateView(create) => self.create_view(&create, statement.sql()).map_err(|error| Error {
@@ -51,6 +74,8 @@ impl<'a> Definer<'a> {
             Syntax::Drop(drop) => self.drop(&drop),
             Syntax::SetViewOptions(set) => self.set_view_options(&set),
             Syntax::AlterPool(set) => self.alter_pool(&set),
+            Syntax::Alter(alter) => self.alter(&alter),
+            Syntax::Truncate(names) => self.truncate(&names),
             _ => Ok(false),
         }
     }
@@ -60,7 +85,9 @@ impl<'a> Definer<'a> {
         find(name).is_some() || find_late_rows(self.catalog, &find, name).is_some()
     }
 
-    fn claim(&self, name: &str) -> Result<()> {
+    /// Takes a name that no relation has. The subscribers of a view that once had it can no longer resume under it.
+    fn claim(&mut self, name: &str) -> Result<()> {
+        self.catalog.former_names.remove(name);
         Condition::DUPLICATE_TABLE.unless(!self.is_taken(name), format_args!("relation \"{name}\" already exists"))
     }
 
@@ -101,41 +128,62 @@ impl<'a> Definer<'a> {
         if create.if_not_exists && self.is_taken(&create.name) {
             return Ok(false);
         }
-        if create.or_replace {
-            let names = vec![create.name.clone()];
-            self.drop(&DropRelations { kind: RelationKind::View, if_exists: true, names, cascade: false })?;
+        let kind = if create.materialized { RelationKind::MaterializedView } else { RelationKind::View };
+        let replaced = self.names.get(&create.name).copied().filter(|_| create.or_replace);
+        match replaced {
+            Some(relation) => self.check_kind(relation, kind)?,
+            None => self.claim(&create.name)?,
         }
-        self.claim(&create.name)?;
 
         let pools = pools::of_new_view(create)?;
-        let context = Context::new(self.catalog);
-        let find = |name: &str| self.names.get(name).copied();
-        let mut binder = Binder::new(&context, &find, Parameters::Given(&[]));
-        let mut query = binder.query(&create.query)?;
-        query.rename(&create.column_names)?;
-        let columns = query.columns();
-        check_columns(&columns)?;
-        let reads: Vec<Relation> = binder.into_reads();
-        let materialized = create.materialized.then(|| optimize(&context, query.rel, query.outputs)).transpose()?;
+        let (column_names, next_id) = (create.column_names.clone(), self.catalog.next_id);
+        let definition = Definition { column_names, next_id, named: self.catalog.version };
+        let Bound { columns, reads, optimized, .. } = self.bind(&create.query, &definition, create.materialized)?;
         let view = View {
             name: create.name.clone(),
             sql: create.query_text(statement).to_owned(),
+            definition,
             columns,
             reads,
             created: self.catalog.version,
+            materialized: optimized.map(|optimized| Materialized { plan: optimized.plan, key: optimized.key, pools }),
             index: None,
-            materialized: materialized.map(|optimized| Materialized {
-                plan: optimized.plan,
-                key: optimized.key,
-                pools,
-            }),
         };
+        match replaced {
+            Some(Relation::View(old)) => self.replace_view(old, view)?,
+            _ => _ = self.add_view(view),
+        }
+        Ok(true)
+    }
 
+    /// Binds a view's query to the relations that there are now. It also plans it if `plans` is set.
+    fn bind(&self, query: &ast::Query, definition: &Definition, plans: bool) -> Result<Bound> {
+        let context = Context::new(self.catalog);
+        let find = |name: &str| self.names.get(name).copied();
+        let mut binder = Binder::new(&context, &find, Parameters::Given(&[]));
+        binder.written_at = definition.next_id;
+        let mut query = binder.query(query)?;
+        query.rename(&definition.column_names)?;
+        let columns = query.columns();
+        check_columns(&columns)?;
+        let mentions = std::mem::take(&mut binder.mentions);
+        let reads = binder.into_reads();
+        let optimized = plans.then(|| optimize(&context, query.rel, query.outputs)).transpose()?;
+        Ok(Bound { columns, reads, mentions, optimized })
+    }
+
+    fn add_view(&mut self, view: View) -> ViewId {
         let id = ViewId(self.next_id());
         view.reads.iter().for_each(|read| self.readers.entry(*read).or_default().push(id));
         self.names.insert(view.name.clone(), Relation::View(id));
         self.catalog.views.insert(id, view);
-        Ok(true)
+        id
+    }
+
+    /// The views whose SQL names this relation.
+    fn readers_of(&self, relation: Relation) -> Vec<ViewId> {
+        let readers = self.readers.get(&relation).into_iter().flatten().copied();
+        readers.filter(|reader| self.catalog.views.contains_key(reader)).collect()
     }
 
     fn drop(&mut self, drop: &DropRelations) -> Result<bool> {
@@ -197,12 +245,19 @@ impl<'a> Definer<'a> {
             }
             Relation::View(id) => {
                 let View { created, materialized, .. } = self.catalog.views.remove(&id).expect("it has a name");
-                // One made in this very version was never seen by anyone.
-                if materialized.is_some() && created != self.catalog.version {
-                    self.catalog.dropped.push(Dropped { id, name, created, dropped: self.catalog.version });
+                // One made in this very version was never seen by anyone, unless it has replaced one that was.
+                if materialized.is_some() && (created != self.catalog.version || self.successors.contains(&id)) {
+                    self.note_drop(id, name, created);
                 }
             }
         }
+    }
+
+    /// Remembers a dropped view under its name and its former names, so that its subscribers are told.
+    fn note_drop(&mut self, id: ViewId, name: String, created: CatalogVersion) {
+        let former = self.catalog.former_names.extract_if(.., |_, former| former.view == id).map(|(name, _)| name);
+        let dropped = self.catalog.version;
+        self.catalog.dropped.extend(former.chain([name]).map(|name| Dropped { id, name, created, dropped }));
     }
 
     fn describe(&self, relation: Relation) -> (String, RelationKind) {
@@ -226,7 +281,7 @@ impl<'a> Definer<'a> {
             (_, kind) if kind == expected => Ok(()),
             (name, kind) => Err(Condition::WRONG_OBJECT_TYPE
                 .error(format!("\"{name}\" is not a {}", expected.name()))
-                .hint(format!("Use DROP {} to remove a {}.", kind.name().to_uppercase(), kind.name()))),
+                .hint(format!("It is a {}, so write {} in the statement.", kind.name(), kind.name().to_uppercase()))),
         }
     }
 

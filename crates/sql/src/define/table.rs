@@ -64,14 +64,22 @@ pub fn table(create: &CreateTable) -> Result<Table> {
             .error("a table with a primary key can have neither a watermark nor a retention")
             .hint("It keeps each key's newest row. Leave out the primary key for a table of events."));
     }
-    Ok(Table { name: create.name.clone(), columns, key, required, watermark, retention })
+    Ok(Table {
+        name: create.name.clone(),
+        columns,
+        key,
+        required,
+        watermark,
+        retention,
+        alterations: Default::default(),
+    })
 }
 
-fn unsupported_constraint(constraint: &impl std::fmt::Display) -> Error {
+pub(super) fn unsupported_constraint(constraint: &impl std::fmt::Display) -> Error {
     Error::unsupported(constraint).hint("A table can have PRIMARY KEY and NOT NULL. A missing value is always NULL.")
 }
 
-fn position(columns: &[Column], name: &str) -> Result<usize> {
+pub(super) fn position(columns: &[Column], name: &str) -> Result<usize> {
     let found = columns.iter().position(|column| column.name == name);
     found.ok_or_else(|| Condition::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")))
 }
@@ -93,7 +101,7 @@ fn watermark(columns: &[Column], name: &str, expr: &ast::Expr) -> Result<Waterma
     Ok(Watermark { column, delay })
 }
 
-fn retention(option: &SqlOption) -> Result<Duration> {
+pub(super) fn retention(option: &SqlOption) -> Result<Duration> {
     match option {
         SqlOption::KeyValue { key, value } if identifier(key) == "retention" => duration(value),
         // Only its name is repeated, since its value might be a password.

@@ -72,7 +72,7 @@ impl RelationKind {
     }
 }
 
-fn relation_kind(parser: &mut Parser) -> Result<RelationKind> {
+pub fn relation_kind(parser: &mut Parser) -> Result<RelationKind> {
     if parser.parse_keyword(Keyword::TABLE) {
         Ok(RelationKind::Table)
     } else if parser.parse_keyword(Keyword::VIEW) {
@@ -93,7 +93,7 @@ fn relation_kind(parser: &mut Parser) -> Result<RelationKind> {
 pub fn create(parser: &mut Parser) -> Result<Syntax> {
     let or_replace = parser.parse_keywords(&[Keyword::OR, Keyword::REPLACE]);
     let kind = relation_kind(parser)?;
-    if or_replace && kind != RelationKind::View {
+    if or_replace && kind == RelationKind::Table {
         return Err(Error::unsupported(format!("replacing a {}", kind.name()))
             .hint("Send DROP and CREATE in one request: they apply together."));
     }

@@ -1,6 +1,7 @@
 //! From text to syntax trees. DataFusion's parser, `sqlparser`, reads queries and expressions; the statements around them
 //! are read here, since they have clauses of their own.
 
+mod alter;
 mod ddl;
 mod dialect;
 mod directive;
@@ -13,10 +14,12 @@ use sqlparser::keywords::Keyword;
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::{Token, TokenWithSpan};
 
+pub use alter::{Action, Alter};
 pub use ddl::{CreateIndex, CreateTable, CreateView, DropRelations, RelationKind};
 pub use directive::{CopyFormat, Directive, Subscribe};
 pub use pools::SetOptions;
-use tokens::{Offsets, tokenize};
+pub use tokens::Offsets;
+use tokens::tokenize;
 
 use crate::limits::SYNTAX_DEPTH_MAX;
 use crate::{Condition, Error, Result, Statement};
@@ -28,6 +31,8 @@ pub enum Syntax {
     Drop(DropRelations),
     SetViewOptions(SetOptions),
     AlterPool(SetOptions),
+    Alter(Alter),
+    Truncate(Vec<String>),
     Query(Box<ast::Query>),
     Insert(Box<ast::Insert>),
     Update(Box<ast::Update>),
@@ -67,6 +72,13 @@ impl Syntax {
             },
             Self::SetViewOptions(_) => "ALTER MATERIALIZED VIEW",
             Self::AlterPool(_) => "ALTER POOL",
+            Self::Alter(alter) => match alter.kind {
+                RelationKind::Table => "ALTER TABLE",
+                RelationKind::View => "ALTER VIEW",
+                RelationKind::MaterializedView => "ALTER MATERIALIZED VIEW",
+                RelationKind::Index => "ALTER INDEX",
+            },
+            Self::Truncate(_) => "TRUNCATE TABLE",
             Self::Query(_) => "SELECT",
             Self::Insert(_) => "INSERT",
             Self::Update(_) => "UPDATE",
@@ -85,8 +97,12 @@ pub fn split(script: &str) -> Result<Vec<Statement>> {
     let statement = |tokens: &[TokenWithSpan]| {
         let sql = script[offsets.of(tokens[0].span.start)..offsets.of(tokens[tokens.len() - 1].span.end)].to_owned();
         Ok(match directive::tag(tokens.first()) {
-            Some(tag) => Statement { directive: Some(directive::parse(tag, &sql)?.into()), sql, tag },
-            None => Statement { sql, tag: parse_all(tokens, statement)?.tag(), directive: None },
+            Some(tag) => Statement { directive: Some(directive::parse(tag, &sql)?.into()), sql, tag, replaces: false },
+            None => {
+                let syntax = parse_all(tokens, statement)?;
+                let replaces = matches!(&syntax, Syntax::CreateView(view) if view.or_replace);
+                Statement { sql, tag: syntax.tag(), directive: None, replaces }
+            }
         })
     };
     statements.map(statement).collect()
@@ -124,7 +140,10 @@ fn statement(parser: &mut Parser) -> Result<Syntax> {
     if let Some(alter) = pools::alter(parser)? {
         return Ok(alter);
     }
-    match parser.parse_one_of_keywords(&[Keyword::CREATE, Keyword::DROP, Keyword::EXPLAIN, Keyword::SHOW]) {
+    let verbs = [Keyword::CREATE, Keyword::DROP, Keyword::ALTER, Keyword::TRUNCATE, Keyword::EXPLAIN, Keyword::SHOW];
+    match parser.parse_one_of_keywords(&verbs) {
+        Some(Keyword::ALTER) => alter::alter(parser),
+        Some(Keyword::TRUNCATE) => alter::truncate(parser),
         Some(Keyword::CREATE) => ddl::create(parser),
         Some(Keyword::DROP) => ddl::drop(parser),
         Some(Keyword::EXPLAIN) => explain(parser),

@@ -180,8 +180,9 @@ impl Feed {
         self.context.position(&self.producer(partition)).await
     }
 
+    /// It goes by the id of the table of bad records, since the table's own id changes when it is truncated.
     fn producer(&self, partition: impl Display) -> Arc<str> {
-        format!("{PRODUCER_PREFIX}kafka:{}:{partition}", self.topic.id.0).into()
+        format!("{PRODUCER_PREFIX}kafka:{}:{partition}", self.topic.source.errors.0).into()
     }
 
     /// One without writes.

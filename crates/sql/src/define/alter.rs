@@ -1,0 +1,253 @@
+//! What `ALTER` does to a table or a view. None of it changes any view's rows.
+
+use freshet_plan::{Column, FormerName, Relation, Table, TableSource};
+use freshet_protocol::{TableId, ViewId};
+use freshet_scalar::QUOTIENT;
+use sqlparser::ast::{ColumnDef, ColumnOption, SqlOption};
+use sqlparser::keywords::ALL_KEYWORDS;
+
+use super::table::{position, retention, unsupported_constraint};
+use super::{Bound, Definer};
+use crate::bind::{LATE_SUFFIX, Mention, data_type};
+use crate::limits::{COLUMNS_MAX, too_complex};
+use crate::syntax::{Action, Alter, DropRelations, Offsets, RelationKind, identifier, parse_query};
+use crate::{Condition, Error, Result};
+
+impl Definer<'_> {
+    pub(super) fn alter(&mut self, Alter { kind, if_exists, name, actions }: &Alter) -> Result<bool> {
+        if *if_exists && !self.is_taken(name) {
+            return Ok(false);
+        }
+        let relation = self.existing(name, *kind)?;
+        // As in PostgreSQL, ALTER TABLE can rename a view too.
+        if *kind != RelationKind::Table || !matches!(actions[..], [Action::Rename(_)]) {
+            self.check_kind(relation, *kind)?;
+        }
+        let mut has_changed = false;
+        for action in actions {
+            has_changed |= match (action, relation) {
+                (Action::Rename(name), _) => self.rename(relation, name).map(|()| true)?,
+                (_, Relation::View(_)) => unreachable!("the grammar has these actions only for tables"),
+                (Action::AddColumn { column, if_not_exists }, Relation::Table(id)) => {
+                    self.add_column(id, column, *if_not_exists)?
+                }
+                (Action::DropColumn { name, if_exists, cascade }, Relation::Table(id)) => {
+                    let is_missing = position(&self.catalog.tables[&id].columns, name).is_err();
+                    if *if_exists && is_missing {
+                        false
+                    } else {
+                        self.drop_column(id, name, *cascade).map(|()| true)?
+                    }
+                }
+                (Action::Set(options), Relation::Table(id)) => self.set_options(id, options)?,
+            };
+        }
+        Ok(has_changed)
+    }
+
+    /// The relation of this name. `kind` is only for the error if there is none.
+    pub(super) fn existing(&self, name: &str, kind: RelationKind) -> Result<Relation> {
+        match self.names.get(name) {
+            Some(relation) => Ok(*relation),
+            None if self.is_taken(name) => Err(Condition::WRONG_OBJECT_TYPE
+                .error(format!("\"{name}\" holds a table's late rows"))
+                .hint("It changes with its table.")),
+            None => Err(Condition::UNDEFINED_TABLE.error(format!("{} \"{name}\" does not exist", kind.name()))),
+        }
+    }
+
+    /// Refuses the table into which a Kafka source writes its bad records.
+    pub(super) fn check_not_errors_table(&self, id: TableId) -> Result<()> {
+        let writes_here = |source: &TableSource| matches!(source, TableSource::Kafka(kafka) if kafka.errors == id);
+        if self.catalog.sources.values().any(writes_here) {
+            let message = format!("\"{}\" holds a table's bad records", self.catalog.tables[&id].name);
+            return Err(Condition::WRONG_OBJECT_TYPE
+                .error(message)
+                .hint("Its columns are fixed, and DELETE empties it."));
+        }
+        Ok(())
+    }
+
+    /// The table, for a change of its name or columns.
+    fn altered(&mut self, id: TableId) -> &mut Table {
+        let table = self.catalog.tables.get_mut(&id).expect("it has a name");
+        table.alterations.version = self.catalog.version;
+        table
+    }
+
+    fn add_column(&mut self, id: TableId, column: &ColumnDef, if_not_exists: bool) -> Result<bool> {
+        self.check_not_errors_table(id)?;
+        let (table, name) = (&self.catalog.tables[&id], identifier(&column.name));
+        if position(&table.columns, &name).is_ok() {
+            let message = format_args!("column \"{name}\" of relation \"{}\" already exists", table.name);
+            return Condition::DUPLICATE_COLUMN.unless(if_not_exists, message).map(|()| false);
+        }
+        if table.columns.len() >= COLUMNS_MAX {
+            return Err(too_complex("has too many columns, counting those that were dropped"));
+        }
+        if let Some(option) = column.options.iter().find(|option| option.option != ColumnOption::Null) {
+            return Err(
+                unsupported_constraint(&option.option).hint("A column that is added is NULL in the earlier rows.")
+            );
+        }
+        let ty = data_type(&column.data_type)?.unwrap_or(QUOTIENT);
+        let added = self.next_id();
+        let table = self.altered(id);
+        table.columns.push(Column { name, ty });
+        table.alterations.added.push(added);
+        // An index holds whole rows.
+        for index in self.indexes_of(id) {
+            self.make_again(index)?;
+        }
+        Ok(true)
+    }
+
+    fn indexes_of(&self, table: TableId) -> Vec<ViewId> {
+        self.catalog.indexes(Relation::Table(table)).map(|(index, _)| index).collect()
+    }
+
+    fn drop_column(&mut self, id: TableId, name: &str, cascade: bool) -> Result<()> {
+        self.check_not_errors_table(id)?;
+        let table = &self.catalog.tables[&id];
+        let at = position(&table.columns, name)?;
+        let cannot = format!("cannot drop column \"{name}\" of table \"{}\"", table.name);
+        let refuse_if = |holds: bool, why: &str| {
+            Condition::INVALID_TABLE_DEFINITION.unless(!holds, format_args!("{cannot}, {why}"))
+        };
+        refuse_if(table.key.iter().flatten().any(|key| *key == at), "which is in its primary key")?;
+        refuse_if(table.watermark.is_some_and(|watermark| watermark.column == at), "which has its watermark")?;
+        refuse_if(table.live_columns().count() == 1, "which is its last")?;
+        refuse_if(self.catalog.followed(id).is_some(), "which follows a table of PostgreSQL")?;
+
+        for index_id in self.indexes_of(id) {
+            let index = self.catalog.views.get_mut(&index_id).expect("it was just listed");
+            index.columns[at].name.clear();
+            if index.index.iter().flatten().any(|indexed| indexed == name) {
+                self.remove(Relation::View(index_id));
+            }
+        }
+
+        // A view reads the column if it would have other columns or another plan without it.
+        let mut readers = self.readers_of(Relation::Table(id));
+        readers.retain(|reader| self.catalog.views[reader].index.is_none());
+        let before: Vec<_> = readers.iter().map(|reader| self.meaning(*reader)).collect();
+        let table = self.altered(id);
+        table.columns[at].name.clear();
+        table.required.retain(|required| *required != at);
+        let changed = readers.into_iter().zip(before).filter(|(reader, before)| self.meaning(*reader) != *before);
+        for (name, kind) in changed.map(|(reader, _)| self.describe(Relation::View(reader))).collect::<Vec<_>>() {
+            if !cascade {
+                return Err(Condition::DEPENDENT_OBJECTS
+                    .error(format!("{cannot} because view \"{name}\" depends on it"))
+                    .hint("Replace the view first, or use DROP COLUMN ... CASCADE to drop it too."));
+            }
+            self.drop(&DropRelations { kind, if_exists: true, names: vec![name], cascade })?;
+        }
+        Ok(())
+    }
+
+    /// The columns and the plan that a view's SQL would get now, as far as it would get them.
+    fn meaning(&self, view: ViewId) -> Option<(Vec<Column>, Option<freshet_plan::Plan>)> {
+        let bound = self.bind_again(view, true).or_else(|_| self.bind_again(view, false)).ok()?;
+        Some((bound.columns, bound.optimized.map(|optimized| optimized.plan)))
+    }
+
+    /// Binds the SQL of a view that exists.
+    pub(super) fn bind_again(&self, view: ViewId, plans: bool) -> Result<Bound> {
+        let view = &self.catalog.views[&view];
+        self.bind(&*parse_query(&view.sql)?, &view.definition, plans)
+    }
+
+    fn set_options(&mut self, id: TableId, options: &[SqlOption]) -> Result<bool> {
+        let table = self.catalog.tables.get_mut(&id).expect("it has a name");
+        let before = table.retention;
+        for option in options {
+            table.retention = Some(
+                retention(option)
+                    .map_err(|error| error.hint("Only the retention can be set, as in SET (retention = '1 day')."))?,
+            );
+            Condition::INVALID_TABLE_DEFINITION
+                .unless(table.key.is_none(), "a table with a primary key can't have a retention")?;
+        }
+        Ok(table.retention != before)
+    }
+
+    fn rename(&mut self, relation: Relation, name: &str) -> Result<()> {
+        self.claim(name)?;
+        if matches!(relation, Relation::Table(id) if self.catalog.tables[&id].watermark.is_some()) {
+            self.claim(&format!("{name}{LATE_SUFFIX}"))?;
+        }
+        let readers = self.readers_of(relation);
+        for &reader in &readers {
+            let mut mentions = self.bind_again(reader, false)?.mentions;
+            mentions.retain(|mention| mention.relation == relation);
+            let view = self.catalog.views.get_mut(&reader).expect("it was just listed");
+            view.sql = with_new_name(&view.sql, mentions, name);
+        }
+
+        let (old_name, _) = self.describe(relation);
+        self.names.remove(&old_name);
+        self.names.insert(name.to_owned(), relation);
+        match relation {
+            Relation::Table(id) => self.altered(id).name = name.to_owned(),
+            Relation::View(id) => {
+                let view = self.catalog.views.get_mut(&id).expect("it has a name");
+                if view.materialized.is_some() {
+                    self.catalog.former_names.insert(old_name, FormerName { view: id, named: view.definition.named });
+                }
+                view.name = name.to_owned();
+                view.definition.named = self.catalog.version;
+            }
+        }
+
+        for reader in readers {
+            let view = &self.catalog.views[&reader];
+            if !self.bind_again(reader, false).is_ok_and(|bound| bound.reads == view.reads) {
+                let message = format!("the query of view \"{}\" can't be rewritten for the new name", view.name);
+                return Err(Error::unsupported(message).hint("Replace that view first."));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// The SQL with the name of a relation replaced. Where the old name also served as an alias, it stays as one.
+fn with_new_name(sql: &str, mut mentions: Vec<Mention>, name: &str) -> String {
+    // A common table expression is bound once for each use, and so may be mentioned several times.
+    mentions.sort_by_key(|mention| mention.span);
+    mentions.dedup_by_key(|mention| mention.span);
+    // Only the schema's name keeps a common table expression from hiding the relation.
+    let lower_case = sql.to_lowercase();
+    let may_be_hidden = lower_case.contains("with") && lower_case.contains(&name.to_lowercase());
+
+    let (mut offsets, mut text, mut copied) = (Offsets::new(sql), String::new(), 0);
+    for Mention { is_late, span, is_own_alias, .. } in mentions {
+        let (start, end) = (offsets.of(span.start), offsets.of(span.end));
+        text += &sql[copied..start];
+        if may_be_hidden {
+            text += "public.";
+        }
+        text += &quoted(&format!("{name}{}", if is_late { LATE_SUFFIX } else { "" }));
+        if is_own_alias {
+            text += " AS ";
+            text += last_part(&sql[start..end]);
+        }
+        copied = end;
+    }
+    text + &sql[copied..]
+}
+
+/// Of a name that may begin with a schema.
+fn last_part(name: &str) -> &str {
+    let is_outside_quotes = |dot: &usize| name[..*dot].matches('"').count().is_multiple_of(2);
+    let last_dot = name.rmatch_indices('.').map(|(dot, _)| dot).find(is_outside_quotes);
+    &name[last_dot.map_or(0, |dot| dot + 1)..]
+}
+
+/// The name as an identifier, with quotes unless it is certain to need none.
+fn quoted(name: &str) -> String {
+    let is_plain = name.starts_with(|first: char| first.is_ascii_lowercase())
+        && name.chars().all(|letter| matches!(letter, 'a'..='z' | '0'..='9' | '_'))
+        && ALL_KEYWORDS.binary_search(&name.to_uppercase().as_str()).is_err();
+    if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+}

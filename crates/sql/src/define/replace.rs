@@ -1,0 +1,122 @@
+//! `CREATE OR REPLACE` and `TRUNCATE`. Both put a new relation, with a new id, in the place of an old one.
+//!
+//! Every view that reads the old one, directly or not, is then made again from its SQL. So no state is ever edited: the new
+//! views are built like any others, and the old ones go like any that are dropped.
+
+use std::collections::BTreeSet;
+
+use freshet_plan::{Definition, FormerName, Op, Plan, Relation, View};
+use freshet_protocol::{TableId, ViewId};
+
+use super::Definer;
+use crate::syntax::RelationKind;
+use crate::{Condition, Error, Result};
+
+impl Definer<'_> {
+    pub(super) fn replace_view(&mut self, old: ViewId, view: View) -> Result<()> {
+        let readers = self.all_readers([Relation::View(old)]);
+        let leads_back =
+            |read: &Relation| matches!(read, Relation::View(read) if *read == old || readers.contains(read));
+        Condition::INVALID_OBJECT_DEFINITION
+            .unless(!view.reads.iter().any(leads_back), "the view would read itself")?;
+        self.succeed(old, view);
+        readers.into_iter().try_for_each(|reader| self.make_again(reader))
+    }
+
+    pub(super) fn truncate(&mut self, names: &[String]) -> Result<bool> {
+        let mut tables = BTreeSet::new();
+        for name in names {
+            let Relation::Table(id) = self.existing(name, RelationKind::Table)? else {
+                return Err(Condition::WRONG_OBJECT_TYPE.error(format!("\"{name}\" is not a table")));
+            };
+            self.check_not_errors_table(id)?;
+            if self.catalog.followed(id).is_some() {
+                let message = format!("\"{name}\" follows a table of PostgreSQL");
+                return Err(Condition::WRONG_OBJECT_TYPE.error(message).hint("Truncate it there."));
+            }
+            tables.insert(id);
+        }
+        let readers = self.all_readers(tables.iter().copied().map(Relation::Table));
+        for old in tables {
+            let (id, table) = (TableId(self.next_id()), self.catalog.tables.remove(&old).expect("it has a name"));
+            if let Some(source) = self.catalog.sources.remove(&old) {
+                self.catalog.sources.insert(id, source);
+            }
+            self.add_table(id, table);
+        }
+        readers.into_iter().try_for_each(|reader| self.make_again(reader))?;
+        Ok(true)
+    }
+
+    /// The views that read any of these relations, directly or not. Each comes after those that it reads.
+    fn all_readers(&self, relations: impl IntoIterator<Item = Relation>) -> BTreeSet<ViewId> {
+        let (mut found, mut unvisited) = (BTreeSet::new(), Vec::from_iter(relations));
+        while let Some(relation) = unvisited.pop() {
+            let new = self.readers_of(relation).into_iter().filter(|reader| found.insert(*reader));
+            unvisited.extend(new.map(Relation::View));
+        }
+        found
+    }
+
+    /// Replaces a view by one with the same SQL, over the relations that have its names now.
+    pub(super) fn make_again(&mut self, id: ViewId) -> Result<()> {
+        let old = self.catalog.views[&id].clone();
+        let (name, kind) = self.describe(Relation::View(id));
+        let invalid = |error: Error| Error {
+            message: format!("{} \"{name}\" would no longer be valid: {}", kind.name(), error.message),
+            ..error.hint("Change that first, or drop it and create it again in the same request.")
+        };
+        if let Some(indexed) = &old.index {
+            // Its relation's id may be gone already, but its SQL has the name.
+            let (on, _) = self.describe(self.bind_again(id, false).map_err(invalid)?.reads[0]);
+            let index = self.index(old.name.clone(), &on, indexed).map_err(invalid)?;
+            self.succeed(id, index);
+            return Ok(());
+        }
+        let bound = self.bind_again(id, old.materialized.is_some()).map_err(invalid)?;
+        let forgetful = bound.optimized.as_ref().and_then(|optimized| self.forgetful_table(&optimized.plan));
+        if let Some(table) = forgetful.filter(|_| self.is_from_before(id)) {
+            let (view, table) = (&old.name, &self.catalog.tables[&table].name);
+            return Err(Condition::NOT_IN_PREREQUISITE_STATE
+                .error(format!("view \"{view}\" would be built again, and would lose the rows that are past the retention of \"{table}\""))
+                .hint("If it may lose them, drop it and create it again in the same request. DELETE empties a keyed table without building anything."));
+        }
+        let mut materialized = old.materialized.clone();
+        if let Some((materialized, optimized)) = materialized.as_mut().zip(bound.optimized) {
+            materialized.plan = optimized.plan;
+            materialized.key = optimized.key;
+        }
+        let definition = Definition { named: self.catalog.version, ..old.definition.clone() };
+        let (columns, reads, created) = (bound.columns, bound.reads, self.catalog.version);
+        self.succeed(id, View { definition, columns, reads, created, materialized, ..old });
+        Ok(())
+    }
+
+    /// Whether the view, or one whose place it has taken, was there before the first statement.
+    fn is_from_before(&self, view: ViewId) -> bool {
+        view.0 < self.first_id || self.successors.contains(&view)
+    }
+
+    /// A table with a retention that the plan reads, other than one that these statements have made or truncated.
+    fn forgetful_table(&self, plan: &Plan) -> Option<TableId> {
+        match plan.op {
+            Op::Table(id) | Op::Late(id) => {
+                (id.0 < self.first_id && self.catalog.tables[&id].retention.is_some()).then_some(id)
+            }
+            _ => plan.inputs.iter().find_map(|input| self.forgetful_table(input)),
+        }
+    }
+
+    /// Gives a new view all the names of an old one, which goes.
+    fn succeed(&mut self, old: ViewId, view: View) {
+        let has_subscribers = view.materialized.is_some() && self.is_from_before(old);
+        self.catalog.views.remove(&old);
+        let id = self.add_view(view);
+        if has_subscribers {
+            self.successors.insert(id);
+        }
+        for former in self.catalog.former_names.values_mut().filter(|former| former.view == old) {
+            *former = FormerName { view: id, named: self.catalog.version };
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! The grammar of `ALTER` for tables and views, and of `TRUNCATE`.
+
+use sqlparser::ast;
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::Parser;
+use sqlparser::tokenizer::Token;
+
+use super::ddl::relation_kind;
+use super::{RelationKind, Syntax, expected, identifier, relation_name};
+use crate::{Error, Result};
+
+/// `ALTER kind name action, ..`
+pub struct Alter {
+    pub kind: RelationKind,
+    pub if_exists: bool,
+    pub name: String,
+    pub actions: Vec<Action>,
+}
+
+/// One change. Only a table takes any but `Rename`, which stands alone.
+pub enum Action {
+    Rename(String),
+    AddColumn { column: ast::ColumnDef, if_not_exists: bool },
+    DropColumn { name: String, if_exists: bool, cascade: bool },
+    Set(Vec<ast::SqlOption>),
+}
+
+/// What follows `ALTER`.
+pub fn alter(parser: &mut Parser) -> Result<Syntax> {
+    let kind = relation_kind(parser)?;
+    let if_exists = parser.parse_keywords(&[Keyword::IF, Keyword::EXISTS]);
+    let name = table_name(parser)?;
+    let mut actions = Vec::new();
+    if parser.parse_keywords(&[Keyword::RENAME, Keyword::TO]) {
+        actions.push(Action::Rename(identifier(&parser.parse_identifier()?)));
+    } else if parser.peek_keyword(Keyword::RENAME) {
+        return Err(Error::unsupported("renaming a column").hint("Give the column its new name in a view."));
+    } else if kind == RelationKind::Table {
+        actions.push(table_action(parser)?);
+        while parser.consume_token(&Token::Comma) {
+            actions.push(table_action(parser)?);
+        }
+    } else {
+        return expected(parser, "RENAME TO");
+    }
+    Ok(Syntax::Alter(Alter { kind, if_exists, name, actions }))
+}
+
+fn table_action(parser: &mut Parser) -> Result<Action> {
+    if parser.peek_keyword(Keyword::SET) {
+        return Ok(Action::Set(parser.parse_options(Keyword::SET)?));
+    }
+    let Some(verb) = parser.parse_one_of_keywords(&[Keyword::ADD, Keyword::DROP]) else {
+        return Err(Error::unsupported(format_args!("ALTER TABLE .. {}", parser.peek_token_ref()))
+            .hint("A table can be changed by ADD COLUMN, DROP COLUMN, RENAME TO and SET (retention = ..)."));
+    };
+    let constraints = [Keyword::CONSTRAINT, Keyword::PRIMARY, Keyword::UNIQUE, Keyword::FOREIGN, Keyword::CHECK];
+    if parser.peek_one_of_keywords(&constraints).is_some() {
+        return Err(Error::unsupported("changing a table's constraints"));
+    }
+    let _is_optional = parser.parse_keyword(Keyword::COLUMN);
+    if verb == Keyword::ADD {
+        let if_not_exists = parser.parse_keywords(&[Keyword::IF, Keyword::NOT, Keyword::EXISTS]);
+        return Ok(Action::AddColumn { column: parser.parse_column_def()?, if_not_exists });
+    }
+    let if_exists = parser.parse_keywords(&[Keyword::IF, Keyword::EXISTS]);
+    let name = identifier(&parser.parse_identifier()?);
+    let cascade = parser.parse_one_of_keywords(&[Keyword::CASCADE, Keyword::RESTRICT]) == Some(Keyword::CASCADE);
+    Ok(Action::DropColumn { name, if_exists, cascade })
+}
+
+/// What follows `TRUNCATE`. There are no sequences and no foreign keys, so PostgreSQL's options for those change nothing.
+pub fn truncate(parser: &mut Parser) -> Result<Syntax> {
+    let _is_optional = parser.parse_keyword(Keyword::TABLE);
+    let mut names = vec![table_name(parser)?];
+    while parser.consume_token(&Token::Comma) {
+        names.push(table_name(parser)?);
+    }
+    if parser.parse_one_of_keywords(&[Keyword::RESTART, Keyword::CONTINUE]).is_some() {
+        parser.expect_keyword_is(Keyword::IDENTITY)?;
+    }
+    let _is_optional = parser.parse_one_of_keywords(&[Keyword::CASCADE, Keyword::RESTRICT]);
+    Ok(Syntax::Truncate(names))
+}
+
+/// No table inherits from another, so `ONLY` changes nothing.
+fn table_name(parser: &mut Parser) -> Result<String> {
+    let _is_optional = parser.parse_keyword(Keyword::ONLY);
+    relation_name(&parser.parse_object_name(false)?)
+}
