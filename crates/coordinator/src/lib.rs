@@ -19,5 +19,5 @@ mod trace;
 
 pub use config::Config;
 pub use freshet_exchange::Routing;
-pub use log::{BackupError, Copied, Entry, Ledger, back_up, restore};
+pub use log::{BackupError, Copied, Entry, Ledger, back_up, extend_backup, restore};
 pub use node::run;

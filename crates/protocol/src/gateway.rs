@@ -95,15 +95,6 @@ pub struct PoolRules {
     pub builds: bool,
 }
 
-impl PoolRules {
-    /// The rules of a catalog that uses no pool but the default one.
-    pub fn default_only(views: ViewSet, build: &BuildChange) -> Vec<PoolRules> {
-        let builds = matches!(build, BuildChange::Start { .. });
-        let name = crate::DEFAULT_POOL.into();
-        vec![PoolRules { name, settings: PoolSettings::default(), views, replicates: false, builds }]
-    }
-}
-
 /// What `ALTER POOL` sets. Neither setting applies to the default pool, which always holds producers back.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PoolSettings {

@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::Kind;
-use freshet_protocol::status::{ClusterState, Status, WorkerState};
+use freshet_protocol::status::{ClusterState, PoolStatus, Status, WorkerState};
 use futures::FutureExt;
 use futures::future::FusedFuture;
 use tokio::time::{Instant, sleep};
 
 use crate::history::History;
 use crate::model::{EVENTS, RECENT, RETENTION};
-use crate::world::{Role, World};
+use crate::world::{Host, Role, World};
 
 /// From the last fault's end. It covers writes that land late, and the quarantine of a worker that flapped.
 const RECOVERY_MAX: Duration = Duration::from_secs(120);
@@ -57,10 +57,15 @@ fn examine(world: &World, clients_are_done: bool) -> Result<Arc<Status>, String>
     let status = world.status().ok_or("there is no leader")?;
     let is_fresh = |epoch: u64| epoch + LAG_EPOCHS_MAX >= status.sealed_epoch.0;
     let history = world.recorder.history();
-    let is_following = |gateway| history.published.get(gateway).is_some_and(|epoch| is_fresh(epoch.0));
+    let pools = world.scenario.pools.len();
+    let is_following = |gateway: &Host| {
+        (0..pools).all(|pool| history.published.get(&(*gateway, pool)).is_some_and(|epoch| is_fresh(epoch.0)))
+    };
+    let is_well = |pool: &&PoolStatus| pool.state == ClusterState::Healthy && pool.backlog_rows == 0;
     let active = status.workers.iter().filter(|worker| worker.state == WorkerState::Active && worker.vnodes > 0);
     let demands = [
         (status.state == ClusterState::Healthy, "it is not healthy"),
+        (status.pools.iter().filter(is_well).count() == pools, "a pool is not healthy"),
         (clients_are_done, "batches are not acknowledged"),
         (is_fresh(status.computed_epoch.0) && status.backlog_rows == 0, "epochs are not computed"),
         (world.hosts(Some(Role::Gateway)).iter().all(is_following), "a gateway is stale"),

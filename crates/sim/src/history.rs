@@ -27,10 +27,12 @@ pub struct History {
     /// As the engines ran them, or a client was told that they were applied.
     pub catalogs: BTreeMap<CatalogVersion, Catalog>,
     pub readings: Vec<Reading>,
-    /// The newest epoch that each gateway has followed its views to.
-    pub published: BTreeMap<Host, Epoch>,
+    /// The newest epoch that each gateway has followed the views of each pool to.
+    pub published: BTreeMap<(Host, usize), Epoch>,
     /// The views that a reader was told had failed, and why.
     pub failures: BTreeMap<ViewId, String>,
+    /// How many backups were finished and checked.
+    pub backups: usize,
 }
 
 /// A batch as its producer made it.
@@ -47,8 +49,10 @@ pub struct Batch {
 
 /// An epoch, put together from the shares of all workers in all generations.
 pub struct Seen {
-    /// Without any inputs.
+    /// Without any inputs, and with its build step if any pool has been seen to run that.
     pub work: Work,
+    /// The same, as each pool ran it.
+    pub by_pool: BTreeMap<usize, Work>,
     /// By position.
     pub inputs: BTreeMap<u64, (Input, Part)>,
     /// The old inputs that its build step fed.
@@ -67,13 +71,28 @@ pub enum Reading {
 
 impl History {
     /// Notes one worker's share of an epoch. Whoever runs it, and however often, it must be the same epoch.
-    pub fn saw(&mut self, work: &Work, catalog: &Catalog, slices: &[Rows]) {
+    pub fn saw(&mut self, pool: usize, work: &Work, catalog: &Catalog, slices: &[Rows]) {
         self.saw_catalog(work.catalog.version, catalog);
         let build = work.build.clone().map(|step| BuildStep { inputs: Vec::new(), ..step });
         let bare = Work { inputs: Vec::new(), build, ..work.clone() };
-        let fresh = || Seen { work: bare.clone(), inputs: BTreeMap::new(), replayed: BTreeMap::new() };
+        let fresh = || Seen {
+            work: bare.clone(),
+            by_pool: BTreeMap::new(),
+            inputs: BTreeMap::new(),
+            replayed: BTreeMap::new(),
+        };
         let seen = self.epochs.entry(work.epoch).or_insert_with(fresh);
-        assert_eq!(seen.work, bare, "an epoch was decided twice");
+        assert_eq!(*seen.by_pool.entry(pool).or_insert_with(|| bare.clone()), bare, "an epoch was decided twice");
+        if seen.work.build.is_some() == bare.build.is_some() {
+            assert_eq!(seen.work, bare, "two pools were given different epochs");
+        } else {
+            let without_build =
+                |work: &Work| Work { build: None, built: work.catalog.version, quiet: false, ..work.clone() };
+            assert_eq!(without_build(&seen.work), without_build(&bare), "two pools were given different epochs");
+            if bare.build.is_some() {
+                seen.work = bare;
+            }
+        }
         for (index, (&input, slice)) in work.all_inputs().zip(slices).enumerate() {
             let part = (slice.batch, slice.part);
             if index < work.inputs.len() {
@@ -83,6 +102,12 @@ impl History {
                 seen.replayed.insert(part, input);
             }
         }
+    }
+
+    /// What a pool's checkpoint of this epoch has built. One that the pool did not run is the default pool's.
+    pub fn ready(&self, checkpoint: Epoch, pool: usize) -> CatalogVersion {
+        let work = self.epochs.get(&checkpoint).and_then(|seen| seen.by_pool.get(&pool).or(seen.by_pool.get(&0)));
+        work.map(Work::ready).unwrap_or_default()
     }
 
     pub fn saw_catalog(&mut self, version: CatalogVersion, catalog: &Catalog) {

@@ -10,14 +10,15 @@ use freshet_protocol::{Epoch, TableId, Timestamp, VNODES, ViewId};
 
 use crate::history::{History, Part, Reading};
 use crate::model::{EVENTS, KEYED, Map, RETENTION, View, WATERMARK_DELAY, add, regroup};
+use crate::scenario::Scenario;
 
 /// Panics at the first broken promise. `status` is from when all input had been computed.
-pub fn judge(history: &History, status: &Status) {
+pub fn judge(scenario: &Scenario, history: &History, status: &Status) {
     let judge = Judge::new(history, status.computed_epoch);
     judge.check_verdicts();
     judge.check_times();
     judge.check_readings();
-    judge.check_failures();
+    judge.check_failures(scenario);
     let late: u64 = judge.sealed.keys().map(|&(batch, part)| history.batches[batch].slices[part].late()).sum();
     let rows: u64 = judge.sealed.values().map(|(_, input)| u64::from(input.slice.rows)).sum();
     assert_eq!((status.ingested_rows, status.late_rows), (rows, late), "the status miscounts rows or late rows");
@@ -167,11 +168,17 @@ impl<'a> Judge<'a> {
     }
 
     /// No view fails without a cause.
-    fn check_failures(&self) {
+    fn check_failures(&self, scenario: &Scenario) {
         let newest = self.history.catalogs.values().next_back().into_iter().flat_map(|catalog| &catalog.views);
         let alive: BTreeSet<ViewId> = newest.map(|view| view.id).collect();
         for (id, code) in &self.history.failures {
-            let is_true = if code == "out_of_memory" { self.view(*id).greedy } else { !alive.contains(id) };
+            let is_true = match code.as_str() {
+                "out_of_memory" => self.view(*id).greedy,
+                "pool_too_far_behind" => scenario.pools.iter().enumerate().any(|(pool, (_, settings))| {
+                    self.view(*id).is_in(pool) && !settings.backpressure && settings.max_lag < scenario.storm * 10
+                }),
+                _ => !alive.contains(id),
+            };
             assert!(is_true, "a reader was told {code} of view {id}");
         }
     }

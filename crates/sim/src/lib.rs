@@ -40,6 +40,7 @@ pub struct Outcome {
     pub batches: usize,
     /// Snapshots and deltas that were compared with a batch computation.
     pub readings: usize,
+    pub backups: usize,
     /// Of every delivery of a message, with its time.
     pub digest: u64,
 }
@@ -48,6 +49,12 @@ pub struct Outcome {
 pub fn run(seed: u64, workers: Option<usize>) -> Result<Outcome, String> {
     let mut dice = Dice::new(seed);
     simulate(Scenario::draw(&mut dice, workers), dice, faults::storm, async |_, _| {})
+}
+
+/// As [`run`], with views spread over several pools, and with backups being taken.
+pub fn run_with_pools(seed: u64, workers: Option<usize>) -> Result<Outcome, String> {
+    let mut dice = Dice::new(seed);
+    simulate(Scenario::with_pools(&mut dice, workers), dice, faults::storm, clients::back_up)
 }
 
 /// Runs the seeds on this many threads, and reports each as it ends.
@@ -101,9 +108,16 @@ fn simulate(
         };
 
         let (history, digest) = (world.recorder.history(), world.wires.fabric().digest);
-        judge::judge(&history, &status);
+        judge::judge(&world.scenario, &history, &status);
         let (batches, readings) = (history.batches.len(), history.readings.len());
-        Outcome { workers: world.scenario.workers, epochs: status.computed_epoch, batches, readings, digest }
+        Outcome {
+            workers: world.scenario.workers,
+            epochs: status.computed_epoch,
+            batches,
+            readings,
+            backups: history.backups,
+            digest,
+        }
     };
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
     let runtime = runtime.expect("a runtime without I/O needs nothing of the system");

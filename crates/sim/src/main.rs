@@ -20,6 +20,9 @@ struct Flags {
     /// Run drills, each with one long fault, and print how long results stalled
     #[arg(long)]
     drill: bool,
+    /// Spread the views over several pools, and take backups
+    #[arg(long, conflicts_with = "drill")]
+    pools: bool,
     /// Start with this many workers, whatever the seed would choose
     #[arg(long)]
     workers: Option<usize>,
@@ -64,12 +67,13 @@ impl Flags {
 
 /// Returns how many failed.
 fn storms(flags: &Flags) -> usize {
-    let passed = flags.run(freshet_sim::run);
+    let passed = flags.run(if flags.pools { freshet_sim::run_with_pools } else { freshet_sim::run });
     let outcomes = || passed.iter().map(|(_, outcome)| outcome);
     println!(
-        "{} epochs, {} batches and {} checked readings, on up to {} workers",
+        "{} epochs, {} batches, {} backups and {} checked readings, on up to {} workers",
         outcomes().map(|outcome| outcome.epochs.0).sum::<u64>(),
         outcomes().map(|outcome| outcome.batches).sum::<usize>(),
+        outcomes().map(|outcome| outcome.backups).sum::<usize>(),
         outcomes().map(|outcome| outcome.readings).sum::<usize>(),
         outcomes().map(|outcome| outcome.workers).max().unwrap_or(0),
     );

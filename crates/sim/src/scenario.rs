@@ -3,7 +3,8 @@
 use std::time::Duration;
 
 use freshet_exchange::{Budget, Routing};
-use freshet_protocol::Name;
+use freshet_protocol::gateway::PoolSettings;
+use freshet_protocol::{DEFAULT_POOL, Name};
 
 use crate::faults::Fault;
 use crate::model::{Key, MEMORY_BUDGET};
@@ -14,6 +15,8 @@ pub struct Scenario {
     pub coordinators: usize,
     pub workers: usize,
     pub gateways: usize,
+    /// The first is the default pool. Workers join them in turn.
+    pub pools: Vec<(Name, PoolSettings)>,
     pub threads_max: u16,
     pub network_latency: Duration,
     pub store_latency: Duration,
@@ -62,6 +65,7 @@ impl Scenario {
             coordinators: dice.within(1..=3),
             workers,
             gateways: dice.within(1..=3),
+            pools: vec![(DEFAULT_POOL.into(), PoolSettings::default())],
             threads_max: dice.pick(&[1, 1, 4]),
             network_latency: millis(dice.pick(&[0, 1, 5])),
             store_latency: millis(dice.pick(&[2, 20, 80])),
@@ -89,6 +93,18 @@ impl Scenario {
         }
     }
 
+    /// As [`Scenario::draw`], with one or two more pools.
+    pub fn with_pools(dice: &mut Dice, workers: Option<usize>) -> Scenario {
+        let workers = workers.unwrap_or(dice.within(3..10));
+        let mut scenario = Scenario::draw(dice, Some(workers));
+        for name in ["east", "west"].into_iter().take(dice.within(1..=2).min(workers - 1)) {
+            // The short one is less than a fault may last.
+            let max_lag = Duration::from_secs(dice.pick(&[4, 3600, 3600]));
+            scenario.pools.push((name.into(), PoolSettings { backpressure: dice.chance(0.2), max_lag }));
+        }
+        scenario
+    }
+
     /// A sound cluster with a spare of everything, in its usual configuration, and with no faults of its own.
     pub fn drill(dice: &mut Dice, workers: Option<usize>, lasts: Duration) -> Scenario {
         let workers = workers.unwrap_or(dice.within(4..12));
@@ -112,9 +128,10 @@ impl Scenario {
         }
     }
 
-    pub fn worker(&self, name: Name, threads: u16) -> freshet_worker::Config {
+    pub fn worker(&self, name: Name, pool: usize, threads: u16) -> freshet_worker::Config {
         let usual = freshet_worker::Config::new(name.clone(), name, threads, MEMORY_BUDGET);
-        freshet_worker::Config { exchange: self.exchange, chain_links_max: self.chain_links_max, ..usual }
+        let pool = self.pools[pool].0.clone();
+        freshet_worker::Config { pool, exchange: self.exchange, chain_links_max: self.chain_links_max, ..usual }
     }
 
     pub fn coordinator(&self, name: Name) -> freshet_coordinator::Config {

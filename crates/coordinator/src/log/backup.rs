@@ -25,12 +25,12 @@ const COPIES_MAX: usize = 8;
 /// Why there is no backup, or no restored store.
 #[derive(Debug, thiserror::Error)]
 pub enum BackupError {
-    #[error("{0} holds neither a cluster nor a finished backup")]
-    NothingToCopy(String),
+    #[error("the store to copy holds neither a cluster nor a finished backup")]
+    NothingToCopy,
     #[error("{0} is in use for something else. Give an empty directory or prefix")]
     Occupied(String),
-    #[error("the backup at {to} is newer than {from}, which must be an old copy. Give an empty directory or prefix")]
-    Ahead { from: String, to: String },
+    #[error("the backup is newer than the store, which must be an old copy. Give an empty directory or prefix")]
+    Ahead,
     #[error(transparent)]
     Open(#[from] OpenError),
     #[error(transparent)]
@@ -54,20 +54,25 @@ pub async fn back_up(from: &str, to: &str) -> Result<Copied, BackupError> {
     if backup.place == source.place || backup.claim(purpose.clone()).await? != purpose {
         return Err(BackupError::Occupied(to.to_owned()));
     }
-    let log = log_of(&backup.store);
+    extend_backup(&usual_config(), &source.store, &backup.store).await
+}
+
+/// As [`back_up`], between stores that are known to be fit for it. `config` is that of the cluster's coordinators.
+pub async fn extend_backup(config: &Config, from: &Store, to: &Store) -> Result<Copied, BackupError> {
+    let log = log_of(config, to);
     let earlier = log.numbers(SNAPSHOTS).await;
-    let (ledger, copied) = copy_live_objects(&source.store, &backup.store).await?;
-    if earlier.last() > Some(&ledger.next_entry) {
-        return Err(BackupError::Ahead { from: from.to_owned(), to: to.to_owned() });
-    }
+    let (ledger, copied) = copy_live_objects(config, from, to).await?;
     if ledger.next_entry == 0 {
-        return Err(BackupError::NothingToCopy(from.to_owned()));
+        return Err(BackupError::NothingToCopy);
     }
-    backup.store.set(&path(SNAPSHOTS, ledger.next_entry), &ledger).await;
+    if earlier.last() > Some(&ledger.next_entry) {
+        return Err(BackupError::Ahead);
+    }
+    to.set(&path(SNAPSHOTS, ledger.next_entry), &ledger).await;
 
     let older = earlier.into_iter().filter(|number| *number < ledger.next_entry);
-    backup.store.delete(older.map(|number| path(SNAPSHOTS, number)).collect()).await;
-    let mut collector = collector_of(&backup.store);
+    to.delete(older.map(|number| path(SNAPSHOTS, number)).collect()).await;
+    let mut collector = Collector::new(log, config.orphan_epochs);
     collector.collect(&ledger).await?;
     collector.delete_garbage().await;
     Ok(copied)
@@ -75,19 +80,19 @@ pub async fn back_up(from: &str, to: &str) -> Result<Copied, BackupError> {
 
 /// Makes `to` the store of a new cluster, from a backup or from any other copy of a store. `now` is the time of day.
 pub async fn restore(from: &str, to: &str, now: Timestamp) -> Result<Copied, BackupError> {
-    let (source, _) = open_source(from).await?;
-    if log_of(&source.store).load().await?.next_entry == 0 {
-        return Err(BackupError::NothingToCopy(from.to_owned()));
+    let ((source, _), config) = (open_source(from).await?, usual_config());
+    if log_of(&config, &source.store).load().await?.next_entry == 0 {
+        return Err(BackupError::NothingToCopy);
     }
     let restored = Found::at(to).await?;
     if restored.claim(Identity::Restoring).await? != Identity::Restoring {
         return Err(BackupError::Occupied(to.to_owned()));
     }
     // An earlier attempt may have got as far as its snapshot.
-    let stale = log_of(&restored.store).numbers(SNAPSHOTS).await;
+    let stale = log_of(&config, &restored.store).numbers(SNAPSHOTS).await;
     restored.store.delete(stale.into_iter().map(|number| path(SNAPSHOTS, number)).collect()).await;
 
-    let (mut ledger, copied) = copy_live_objects(&source.store, &restored.store).await?;
+    let (mut ledger, copied) = copy_live_objects(&config, &source.store, &restored.store).await?;
     ledger.begin_new_cluster(now);
     restored.store.set(&path(SNAPSHOTS, ledger.next_entry), &ledger).await;
     restored.become_new_cluster().await;
@@ -98,7 +103,7 @@ async fn open_source(location: &str) -> Result<(Found, ClusterId), BackupError> 
     let source = Found::at(location).await?;
     match source.identity {
         Some(Identity::Cluster { id, .. } | Identity::Backup { of: id }) => Ok((source, id)),
-        Some(Identity::Restoring) | None => Err(BackupError::NothingToCopy(location.to_owned())),
+        Some(Identity::Restoring) | None => Err(BackupError::NothingToCopy),
     }
 }
 
@@ -106,23 +111,21 @@ fn usual_config() -> Config {
     Config::new("".into(), "".into())
 }
 
-fn log_of(store: &Store) -> Log {
-    Log { store: store.clone(), block_entries: usual_config().log_block_entries }
-}
-
-fn collector_of(store: &Store) -> Collector {
-    Collector::new(log_of(store), usual_config().orphan_epochs)
+fn log_of(config: &Config, store: &Store) -> Log {
+    Log { store: store.clone(), block_entries: config.log_block_entries }
 }
 
 /// Gives a ledger that is at least as new as the call, once all that it refers to is in `to`.
-async fn copy_live_objects(from: &Store, to: &Store) -> Result<(Ledger, Copied), StoreError> {
+async fn copy_live_objects(config: &Config, from: &Store, to: &Store) -> Result<(Ledger, Copied), StoreError> {
     let mut present = BTreeSet::new();
     for kind in Kind::ALL {
         present.extend(to.list_objects(kind).await);
     }
-    let (mut collector, mut copied, mut vanished) = (collector_of(from), Copied::default(), Vec::new());
+    let log = log_of(config, from);
+    let mut collector = Collector::new(log.clone(), config.orphan_epochs);
+    let (mut copied, mut vanished) = (Copied::default(), Vec::new());
     loop {
-        let ledger = log_of(from).load().await?;
+        let ledger = log.load().await?;
         let errors = match collector.live(&ledger).await {
             Ok(live) => copy_objects(from, to, live, &mut present, &mut copied).await,
             Err(error) => vec![error],

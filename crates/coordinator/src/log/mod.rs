@@ -14,7 +14,7 @@ mod pool;
 use freshet_store::{Store, StoreError};
 use futures::{StreamExt, stream};
 
-pub use backup::{BackupError, Copied, back_up, restore};
+pub use backup::{BackupError, Copied, back_up, extend_backup, restore};
 pub use collect::Collector;
 pub use entry::*;
 pub use history::{Page, PageRef, PastEpoch};

@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use freshet_protocol::ViewId;
-use freshet_protocol::gateway::{BuildChange, Sealed, Verdict};
+use freshet_protocol::gateway::{BuildChange, PoolRules, PoolSettings, Sealed, Verdict};
+use freshet_protocol::{Name, ViewId};
 use freshet_store::Block;
 use freshet_uplink::Uplink;
 use tokio::time::{sleep, timeout};
@@ -41,7 +41,7 @@ async fn insist_on_view(world: &World, greedy: bool, mut dice: Dice) {
     let id = ViewId(0);
     while !world.recorder.history().catalogs.values().flat_map(|catalog| &catalog.views).any(|view| view.id == id) {
         let create = |views: &mut Vec<View>, newest: Sealed| {
-            views.push(View { id, table: EVENTS, stages: 1, created: newest.catalog.version.next(), greedy });
+            views.push(View { id, table: EVENTS, stages: 1, created: newest.catalog.version.next(), greedy, pools: 1 });
             BuildChange::Start { replay: vec![EVENTS], scan: Vec::new() }
         };
         alter(world, &world.uplink(&mut dice), create).await;
@@ -62,6 +62,7 @@ fn drop_or_create(world: &World, views: &mut Vec<View>, newest: Sealed, id: View
             stages,
             created: newest.catalog.version.next(),
             greedy: dice.chance(world.scenario.greedy_share),
+            pools: if world.scenario.pools.len() > 1 { dice.within(1..1 << world.scenario.pools.len()) } else { 1 },
         });
         let (scan, replay) = [table].into_iter().partition(|&table| table == KEYED);
         BuildChange::Start { replay, scan }
@@ -78,7 +79,17 @@ async fn alter(
     let mut views = world.recorder.history().catalogs.get(&base)?.views.clone();
     let build = change(&mut views, newest);
     let catalog = Catalog { views };
-    let pools = freshet_protocol::gateway::PoolRules::default_only(Default::default(), &build);
+    let rules = |(pool, (name, settings)): (usize, &(Name, PoolSettings))| {
+        let views = || catalog.views.iter().filter(|view| view.is_in(pool));
+        PoolRules {
+            name: name.clone(),
+            settings: *settings,
+            views: views().map(|view| view.id).collect(),
+            replicates: views().any(|view| view.pools.count_ones() > 1),
+            builds: views().any(|view| view.created == version),
+        }
+    };
+    let pools = world.scenario.pools.iter().enumerate().map(rules).collect();
     let verdict = uplink.alter(base, Block::pack(&encode(&catalog)), TABLES.into(), build.clone(), pools).await;
     tracing::debug!(%version, ?catalog, ?build, ?verdict);
     matches!(verdict, Ok(Verdict::Applied(_))).then(|| world.recorder.history().saw_catalog(version, &catalog))

@@ -1,9 +1,11 @@
 //! The cluster's users. They record all that they send and see, and leave most of the judging for later.
 
 mod admin;
+mod backup;
 mod producer;
 mod reader;
 
 pub use admin::{administer, audit, explode};
+pub use backup::back_up;
 pub use producer::{probe, produce};
 pub use reader::read;

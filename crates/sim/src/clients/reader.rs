@@ -6,7 +6,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::{Failure, Question, Reply, Source};
-use freshet_protocol::{Epoch, ViewId};
+use freshet_protocol::{Epoch, Name, ViewId};
 use freshet_uplink::{Unread, Uplink};
 
 use crate::history::{Reading, Recorder};
@@ -14,6 +14,10 @@ use crate::model::{KEYED, Map, add, decode};
 use crate::world::{Dice, Host};
 
 struct Reader {
+    /// The names of all pools, and the position of the one that it follows.
+    pools: Vec<Name>,
+    pool: usize,
+    /// It asks that pool.
     uplink: Uplink,
     recorder: Recorder,
     /// The views that are followed, each since its snapshot.
@@ -21,14 +25,25 @@ struct Reader {
     failed: BTreeSet<ViewId>,
 }
 
-pub async fn read(host: Host, uplink: Uplink, recorder: Recorder, mut dice: Dice) {
-    let mut reader = Reader { uplink, recorder, views: BTreeSet::new(), failed: BTreeSet::new() };
+/// Follows each of the pools at its own pace.
+pub async fn read(host: Host, uplink: Uplink, pools: Vec<Name>, recorder: Recorder, mut dice: Dice) {
+    let mut all_dice: Vec<Dice> = (1..pools.len()).map(|_| dice.fork()).collect();
+    all_dice.insert(0, dice);
+    let readers = all_dice.into_iter().enumerate().map(|(pool, dice)| {
+        let (uplink, recorder) = (uplink.among([pools[pool].clone()]), recorder.clone());
+        let (views, failed) = Default::default();
+        read_pool(host, Reader { pools: pools.clone(), pool, uplink, recorder, views, failed }, dice)
+    });
+    futures::future::join_all(readers).await;
+}
+
+async fn read_pool(host: Host, mut reader: Reader, mut dice: Dice) {
     let mut published = Epoch(0);
     loop {
         let sealed = reader.uplink.until(|cluster| cluster.newest().filter(|sealed| sealed.epoch > published)).await;
         reader.follow(published, sealed.epoch).await;
         published = sealed.epoch;
-        reader.recorder.history().published.insert(host, published);
+        reader.recorder.history().published.insert((host, reader.pool), published);
 
         for view in reader.unfollowed(sealed) {
             if reader.snapshot(Source::View(view), published).await {
@@ -50,7 +65,10 @@ fn merge(into: &mut Map, rows: &[u8]) {
 impl Reader {
     fn unfollowed(&self, sealed: Sealed) -> Vec<ViewId> {
         let history = self.recorder.history();
-        let ready = history.catalogs[&sealed.catalog.version].views.iter().filter(|view| view.created <= sealed.ready);
+        let ready = history.catalogs[&sealed.catalog.version]
+            .views
+            .iter()
+            .filter(|view| view.is_in(self.pool) && view.created <= sealed.ready);
         ready.map(|view| view.id).filter(|id| !self.views.contains(id) && !self.failed.contains(id)).collect()
     }
 
@@ -74,9 +92,18 @@ impl Reader {
         }
     }
 
+    /// A view is read from whichever of its pools answers first.
+    fn among_holders(&self, source: Source) -> Uplink {
+        let history = self.recorder.history();
+        let mut views = history.catalogs.values().flat_map(|catalog| &catalog.views);
+        let Some(view) = views.find(|view| source == Source::View(view.id)) else { return self.uplink.clone() };
+        let holders = self.pools.iter().enumerate().filter(|(pool, _)| view.is_in(*pool));
+        self.uplink.among(holders.map(|(_, name)| name.clone()))
+    }
+
     /// Whether it could be read to the end.
     async fn snapshot(&mut self, source: Source, epoch: Epoch) -> bool {
-        let (mut contents, mut rows) = (self.uplink.contents(source, epoch), Map::new());
+        let (mut contents, mut rows) = (self.among_holders(source).contents(source, epoch), Map::new());
         loop {
             match contents.next().await {
                 Ok(Some(pages)) => pages.iter().for_each(|page| merge(&mut rows, page)),

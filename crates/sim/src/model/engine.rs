@@ -26,6 +26,8 @@ struct Record {
 }
 
 pub struct Model {
+    /// Its position among the scenario's pools.
+    pool: usize,
     recorder: Recorder,
     layout: Option<Layout>,
     catalog: Option<Catalog>,
@@ -39,9 +41,9 @@ pub struct Model {
 }
 
 impl Model {
-    pub fn new(recorder: Recorder) -> Model {
+    pub fn new(pool: usize, recorder: Recorder) -> Model {
         let (layout, catalog, state, open, late_rows, last, begun, forgotten) = Default::default();
-        Model { recorder, layout, catalog, state, open, late_rows, last, begun, forgotten }
+        Model { pool, recorder, layout, catalog, state, open, late_rows, last, begun, forgotten }
     }
 
     fn layout(&self) -> &Layout {
@@ -58,7 +60,7 @@ impl Model {
 
     fn views(&self) -> impl Iterator<Item = View> {
         let views = &self.catalog.as_ref().expect("the catalog is set before any epoch").views;
-        views.iter().copied().filter(|view| self.stop(view.id).is_none())
+        views.iter().copied().filter(|view| view.is_in(self.pool) && self.stop(view.id).is_none())
     }
 
     fn stop(&self, view: ViewId) -> Option<&Failure> {
@@ -162,8 +164,8 @@ impl Engine for Model {
         if self.layout.is_some() && keep.iter().any(|&&vnode| self.owns(vnode)) {
             self.assert_readable(layout.checkpoint);
         }
-        let ready = self.recorder.history().epochs.get(&layout.checkpoint).map(|seen| seen.work.ready());
-        assert_eq!(layout.built, ready.unwrap_or_default(), "the layout and its checkpoint disagree");
+        let ready = self.recorder.history().ready(layout.checkpoint, self.pool);
+        assert_eq!(layout.built, ready, "the layout and its checkpoint disagree");
         self.state.retain(|vnode, _| keep.contains(vnode));
         self.state.values_mut().for_each(|state| state.undo_after(layout.checkpoint));
         self.open.clear();
@@ -184,7 +186,7 @@ impl Engine for Model {
         assert!(self.open.is_empty() || (is_alike && work.build.is_none()), "epoch {epoch} must wait for the earlier");
         assert_eq!(slices.len(), work.all_inputs().count());
         let slices: Vec<Rows> = slices.iter().map(|slice| decode(slice)).collect();
-        self.recorder.history().saw(work, self.catalog.as_ref().expect("the catalog is set first"), &slices);
+        self.recorder.history().saw(self.pool, work, self.catalog.as_ref().expect("the catalog is set first"), &slices);
 
         let greedy: Vec<_> =
             self.views().filter(|view| view.greedy && view.stages == 1 && view.created <= work.built).collect();

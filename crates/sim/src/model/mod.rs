@@ -75,6 +75,15 @@ pub struct View {
     pub created: CatalogVersion,
     /// Once it is built it takes all its workers' memory: a little too much if it has one stage, or else just enough.
     pub greedy: bool,
+    /// A bit for each of the scenario's pools that computes it.
+    pub pools: u8,
+}
+
+impl View {
+    /// `pool` is a position among the scenario's pools.
+    pub fn is_in(&self, pool: usize) -> bool {
+        self.pools >> pool & 1 == 1
+    }
 }
 
 impl Catalog {

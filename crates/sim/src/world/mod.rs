@@ -52,6 +52,8 @@ struct Machine {
     name: Name,
     threads: u16,
     slowdown: Slowdown,
+    /// Of a worker: its position in [`Scenario::pools`].
+    pool: usize,
     process: Option<Process>,
     /// Of a gateway's latest process, dead or alive.
     uplink: Option<Uplink>,
@@ -129,7 +131,8 @@ impl World {
         let threads = self.dice.borrow_mut().within(1..=self.scenario.threads_max);
         let slowdown = Slowdown::new(1.into());
         let host = Host(self.machines.borrow().len());
-        let machine = Machine { role, name, threads, slowdown, process: None, uplink: None, may_exit: false };
+        let pool = self.hosts(Some(role)).len() % self.scenario.pools.len();
+        let machine = Machine { role, name, pool, threads, slowdown, process: None, uplink: None, may_exit: false };
         self.machines.borrow_mut().push(machine);
         self.start(host);
     }
@@ -158,15 +161,16 @@ impl World {
                     freshet_coordinator::run(config, store, network, clock, Store::usage, shutdown).boxed()
                 }
                 Role::Worker => {
-                    let config = self.scenario.worker(name, machine.threads);
-                    let model = Model::new(self.recorder.clone());
+                    let config = self.scenario.worker(name, machine.pool, machine.threads);
+                    let model = Model::new(machine.pool, self.recorder.clone());
                     let (core, jobs) = Core::new(model, self.scenario.job_cost, machine.slowdown.clone(), dice);
                     join(freshet_worker::run(config, store, network, core, shutdown), jobs).map(drop).boxed()
                 }
                 Role::Gateway => {
                     let (uplink, node) = freshet_uplink::connect(name, store, network, clock);
+                    let pools = self.scenario.pools.iter().map(|(name, _)| name.clone()).collect();
                     machine.uplink = Some(uplink.clone());
-                    join(node, clients::read(host, uplink, self.recorder.clone(), dice)).map(drop).boxed()
+                    join(node, clients::read(host, uplink, pools, self.recorder.clone(), dice)).map(drop).boxed()
                 }
             };
             main.instrument(span)

@@ -3,7 +3,7 @@
 use std::ops::Range;
 use std::thread::available_parallelism;
 
-use freshet_sim::{DRILLS, Drill, for_each_seed, run};
+use freshet_sim::{DRILLS, Drill, for_each_seed, run, run_with_pools};
 
 fn assert_all_pass<T>(seeds: Range<u64>, run: impl Fn(u64) -> Result<T, String> + Sync) {
     let mut failures = Vec::new();
@@ -21,6 +21,11 @@ fn is_timely(drill: Drill, seed: u64) -> Result<(), String> {
 #[test]
 fn every_promise_holds_through_faults() {
     assert_all_pass(0..300, |seed| run(seed, None));
+}
+
+#[test]
+fn every_promise_holds_in_each_pool_and_for_backups() {
+    assert_all_pass(0..150, |seed| run_with_pools(seed, None));
 }
 
 #[test]

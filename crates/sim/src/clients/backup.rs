@@ -1,0 +1,46 @@
+//! Backs the store up again and again, while the collector deletes from under it.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_protocol::gateway::Verdict;
+use freshet_store::{Store, StoreError};
+use object_store::memory::InMemory;
+use tokio::time::sleep;
+
+use crate::world::{Dice, World};
+
+const PAUSE_MAX: Duration = Duration::from_secs(5);
+
+/// Returns once the storm is over. Now and then it starts a new backup, which takes longer than one that it extends.
+pub async fn back_up(world: &World, mut dice: Dice) {
+    let mut backup = Store::over(Arc::new(InMemory::new()), dice.seed());
+    while world.is_stormy() {
+        sleep(dice.span(PAUSE_MAX)).await;
+        if dice.chance(0.5) {
+            backup = Store::over(Arc::new(InMemory::new()), dice.seed());
+        }
+        let acknowledged = {
+            let history = world.recorder.history();
+            let verdicts = history.batches.iter().flat_map(|batch| batch.verdicts.iter().flatten());
+            verdicts.filter_map(|verdict| if let Verdict::Applied(epoch) = verdict { Some(*epoch) } else { None }).max()
+        };
+        let (config, source) = (world.scenario.coordinator("".into()), world.uplink(&mut dice).store().clone());
+        match freshet_coordinator::extend_backup(&config, &source, &backup).await {
+            Ok(copied) => {
+                assert!(acknowledged <= Some(copied.epoch), "a backup of {} lacks {acknowledged:?}", copied.epoch);
+                // A copy of the backup needs every object that the backup's snapshot refers to.
+                let again = Store::over(Arc::new(InMemory::new()), dice.seed());
+                match freshet_coordinator::extend_backup(&config, &backup, &again).await {
+                    Ok(again) => assert_eq!(again.epoch, copied.epoch),
+                    Err(error) => panic!("a backup is not whole: {error}"),
+                }
+                world.recorder.history().backups += 1;
+            }
+            // Damage is a fault that the store may be having.
+            Err(freshet_coordinator::BackupError::Store(StoreError::Damaged { .. })) => {}
+            Err(freshet_coordinator::BackupError::NothingToCopy) => assert_eq!(acknowledged, None),
+            Err(error) => panic!("a backup failed: {error}"),
+        }
+    }
+}
