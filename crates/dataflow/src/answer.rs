@@ -22,9 +22,7 @@ pub fn changes(lanes: &mut [Lane], views: &ViewSet, after: Epoch, upto: Epoch) -
     let stopped = lanes[0].stopped.keys().copied().filter(|view| views.contains(*view));
     let absent = views.difference(&lanes[0].views).chain(stopped).filter_map(|view| absence(&lanes[0], view));
     let mut absent: BTreeMap<_, _> = absent.map(|failure| (failure.view, failure)).collect();
-    for view in arrived_after(&mut lanes[0], views, after) {
-        absent.entry(view).or_insert_with(|| Failure::elsewhere(view));
-    }
+    account_for_moves(&mut lanes[0], views, after, upto, &mut absent);
     let running = if absent.is_empty() {
         views.clone()
     } else {
@@ -39,12 +37,20 @@ pub fn changes(lanes: &mut [Lane], views: &ViewSet, after: Epoch, upto: Epoch) -
     Reply::Changes { changes, failures: absent.into_values().collect(), errors }
 }
 
-/// Those of the views that came from another pool, and were not yet exact here at this epoch. They had changes then,
-/// which this pool does not know.
-fn arrived_after(lane: &mut Lane, views: &ViewSet, epoch: Epoch) -> Vec<ViewId> {
-    let (catalog, ledger) = (&lane.catalog, Ledger::open(&mut lane.state, epoch));
+/// A pool knows the changes of a view that has moved for exactly the epochs in which it computed it.
+fn account_for_moves(
+    lane: &mut Lane,
+    views: &ViewSet,
+    after: Epoch,
+    upto: Epoch,
+    absent: &mut BTreeMap<ViewId, Failure>,
+) {
+    let (catalog, ledger) = (&lane.catalog, Ledger::open(&mut lane.state, upto));
+    absent.retain(|view, failure| !(failure.is_elsewhere() && ledger.was_exact(*view, after, upto)));
     let arrivals = catalog.pools.replicas.keys().copied().filter(|view| catalog.stored_as(*view) != *view);
-    arrivals.filter(|view| views.contains(*view) && ledger.birth(*view).is_none_or(|birth| birth > epoch)).collect()
+    for view in arrivals.filter(|view| views.contains(*view) && !ledger.was_exact(*view, after, upto)) {
+        absent.entry(view).or_insert_with(|| Failure::elsewhere(view));
+    }
 }
 
 /// The reply to any question for a relation's rows at an epoch, if they can't be read.

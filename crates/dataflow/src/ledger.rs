@@ -5,7 +5,7 @@
 //! The ledger also lists the nodes that have *lapsed*: they were left out of an epoch, because only stopped views read them.
 //! A view that was planned before that was known may count on their state, and must not be given it.
 //!
-//! All of this is journaled state: births and lapses in [`Vnode::SHARED`], the errors in [`HOME`].
+//! All of this is journaled state: births, stays and lapses in [`Vnode::SHARED`], the errors in [`HOME`].
 
 use std::collections::BTreeSet;
 
@@ -31,19 +31,29 @@ pub struct Ledger<'a> {
     pub timelines: Timelines<'a>,
     sums: Sums<'a>,
     lapsed: Map<'a>,
+    /// For each view that has moved to another pool: its birth here, and the first epoch without it.
+    stays: Map<'a>,
 }
 
 impl<'a> Ledger<'a> {
     pub fn open(state: &'a mut State, epoch: Epoch) -> Self {
         let tables = state.tables(NODE, epoch);
         let (timelines, sums) = (Timelines::open(tables, 1), Sums(tables.map(2)));
-        Self { epoch, births: tables.map(0), timelines, sums, lapsed: tables.map(3) }
+        Self { epoch, births: tables.map(0), timelines, sums, lapsed: tables.map(3), stays: tables.map(4) }
     }
 
     /// The first epoch at which the view was exact.
     pub fn birth(&self, view: ViewId) -> Option<Epoch> {
         let key = &mut [0; 5];
         self.births.get(Key::new(Vnode::SHARED, postcard::to_slice(&view, key).expect("it fits"))).map(decode)
+    }
+
+    /// Whether the view was exact here in all of `after ..= upto`, although it may have moved to another pool since.
+    /// `upto` has finished.
+    pub fn was_exact(&self, view: ViewId, after: Epoch, upto: Epoch) -> bool {
+        let stay: Option<(Epoch, Epoch)> = self.stays.get(Key::new(Vnode::SHARED, &encode(&view))).map(decode);
+        self.birth(view).is_some_and(|birth| birth <= after)
+            || stay.is_some_and(|(birth, end)| birth <= after && upto < end)
     }
 
     pub fn lapsed(&self) -> BTreeSet<NodeId> {
@@ -53,7 +63,7 @@ impl<'a> Ledger<'a> {
     /// Ends an epoch, given the records of its errors.
     pub fn close_epoch(&mut self, circuit: &Circuit, flight: &Flight, records: &[Record]) -> Result<(), Stop> {
         if flight.first {
-            self.retain_running(circuit);
+            self.retain_running(circuit, flight);
             self.note_lapses(circuit);
         }
         for view in &flight.births {
@@ -79,13 +89,29 @@ impl<'a> Ledger<'a> {
         circuit.left_out.iter().for_each(|node| self.lapsed.put(Key::new(Vnode::SHARED, &encode(node)), &[]));
     }
 
-    /// Forgets the views and nodes that were dropped or stopped.
-    fn retain_running(&mut self, circuit: &Circuit) {
+    /// Forgets the views and nodes that were dropped or stopped. Of a view that has moved to another pool it keeps what
+    /// is needed to resume a subscription from before the move.
+    fn retain_running(&mut self, circuit: &Circuit, flight: &Flight) {
+        let elsewhere = &circuit.catalog.pools.elsewhere;
+        let moved = self.stays.scan(Vnode::SHARED).map(|(view, _)| decode(view));
+        let is_dropped = |view: &ViewId| !elsewhere.contains(view) && !circuit.catalog.views.contains_key(view);
+        for view in moved.filter(is_dropped).collect::<BTreeSet<_>>() {
+            self.stays.remove(Key::new(Vnode::SHARED, &encode(&view)));
+            self.timelines.remove(view);
+        }
         let born = self.births.scan(Vnode::SHARED).map(|(view, _)| decode(view));
         let gone: BTreeSet<ViewId> = born.filter(|view| !circuit.sinks.contains_key(view)).collect();
         for view in gone {
-            self.births.remove(Key::new(Vnode::SHARED, &encode(&view)));
-            self.timelines.remove(view);
+            let key = encode(&view);
+            if elsewhere.contains(&view) {
+                let stay = (self.birth(view).expect("it was found among the births"), self.epoch);
+                self.stays.put(Key::new(Vnode::SHARED, &key), &encode(&stay));
+                self.timelines.set(view, self.epoch, flight.time, None);
+            } else {
+                self.stays.remove(Key::new(Vnode::SHARED, &key));
+                self.timelines.remove(view);
+            }
+            self.births.remove(Key::new(Vnode::SHARED, &key));
         }
         self.sums.retain_running(circuit);
     }

@@ -104,10 +104,12 @@ impl History {
         }
     }
 
-    /// What a pool's checkpoint of this epoch has built. One that the pool did not run is the default pool's.
-    pub fn ready(&self, checkpoint: Epoch, pool: usize) -> CatalogVersion {
-        let work = self.epochs.get(&checkpoint).and_then(|seen| seen.by_pool.get(&pool).or(seen.by_pool.get(&0)));
-        work.map(Work::ready).unwrap_or_default()
+    /// What a pool had built when it ran this epoch, if it did.
+    pub fn ready(&self, epoch: Epoch, pool: usize) -> Option<CatalogVersion> {
+        if epoch == Epoch(0) {
+            return Some(CatalogVersion(0));
+        }
+        self.epochs.get(&epoch)?.by_pool.get(&pool).map(Work::ready)
     }
 
     pub fn saw_catalog(&mut self, version: CatalogVersion, catalog: &Catalog) {

@@ -234,10 +234,19 @@ async fn a_view_in_two_pools_is_served_while_either_is_dead() {
 async fn subscribers_do_not_notice_moves() {
     let mut it = Loaded::start(&["adhoc", "adhoc"]).await;
     let screen = it.watch(&["plain"]).await;
+    let before = screen.epoch();
     for (pools, crashed) in [("adhoc", "w3"), ("default", "w1"), ("adhoc,default", "w4"), ("adhoc", "w3")] {
         it.sql(&format!("ALTER MATERIALIZED VIEW plain SET (pool = '{pools}')")).await;
         assert_eq!(it.pools_of("plain").await, json!(pools.split(',').collect::<Vec<_>>()));
         it.keeps_up(&screen).await;
+        if crashed == "w1" {
+            // A gateway that has not watched the view pieces its changes together from both pools.
+            let resumed =
+                it.cluster.client_of("g1").fetch(&["plain".into()], Some(before), Duration::from_secs(60)).await;
+            let [Message::Delta { epoch, views, .. }] = &resumed.unwrap()[..] else { panic!("it is no delta") };
+            until("the producer", async || it.newest() > *epoch).await;
+            assert_eq!(totals(views["plain"].put.iter()), it.expected(*epoch));
+        }
         // Its checkpoints still hold the rows of the view's last stay, which must not come back.
         it.cluster.restart(crashed).unwrap();
         it.cluster.settle().await.unwrap();

@@ -13,7 +13,7 @@ const LIST_ROWS = 8;
 const SLOW_EPOCHS_SHOWN = 3;
 
 export function clusterPage() {
-  const [glance, map, causes, moves, stalls] = [history(), vnodeMap(), h("div.columns"), h("div"), h("div")];
+  const [glance, map, causes, moves, stalls, paces] = [history(), vnodeMap(), h("div.columns"), h("div"), h("div"), h("div")];
   const crew = workers({ point: map.point });
 
   function draw() {
@@ -21,10 +21,12 @@ export function clusterPage() {
     const names = new Map(cluster.catalog.views.map(({ id, name }) => [id, name]));
     patch(causes, delays(cluster.status, names), costs(names));
     patch(stalls, slowEpochs(cluster.status));
+    patch(paces, cluster.status.pools.length > 1 && pools(cluster.status));
+    paces.hidden = cluster.status.pools.length <= 1;
     patch(moves, rebalances(cluster.status));
   }
 
-  const [left, right] = [h("div.stack", glance.element, causes, stalls, crew.element), h("div.stack", map.element, moves)];
+  const [left, right] = [h("div.stack", glance.element, paces, causes, stalls, crew.element), h("div.stack", map.element, moves)];
   return { element: h("div.split", left, right), draw };
 }
 
@@ -52,6 +54,25 @@ function delays(status, names) {
       build && line("Building new views", bar(build.progress, percent(build.progress))),
     ),
   );
+}
+
+function pools({ pools, workers }) {
+  const row = ({ name, state, lag_ms, backlog_rows, backpressure }) =>
+    h(
+      "tr",
+      h("td", name),
+      h("td", h(`span.pill.${toneOf(state)}`, state)),
+      h("td", backpressure ? "slows producers" : "falls behind"),
+      h("td.number", grouped(workers.filter((worker) => worker.pool === name && worker.state !== "down").length)),
+      h("td.number", grouped(backlog_rows)),
+      h(lag_ms > LAG_MS_MAX ? "td.number.bad.toned" : "td.number", duration(lag_ms)),
+    );
+  const headings = h(
+    "tr",
+    ["name", "state", "when overloaded"].map((text) => h("th", text)),
+    ["workers", "rows to compute", "behind"].map((text) => h("th.number", text)),
+  );
+  return card("Pools", h("span.faint", "each follows the log at its own pace"), h("table", headings, pools.map(row)));
 }
 
 function slowEpochs({ slow_epochs }) {

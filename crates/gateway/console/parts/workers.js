@@ -43,13 +43,13 @@ export function workers({ point, brief = false }) {
   }
 
   function row(worker) {
-    const { name, state, busy, vnodes, state_bytes, usage } = worker;
+    const { name, pool, state, busy, vnodes, state_bytes, usage } = worker;
     const [isUp, sizes] = [state !== "down", [String(vnodes), bytes(state_bytes), bytes(usage.memory_bytes)]];
     // Not on the whole row: a pointer that rests on a button would dim the map just when there is a move to watch.
     const pointing = { onpointerenter: () => point(name), onpointerleave: () => point(null) };
     return h(
       "tr",
-      h("td", pointing, h("span.swatch", { style: `background: ${colourOf(name)}` }), name),
+      h("td", pointing, h("span.swatch", { style: `background: ${colourOf(name)}` }), name, pool !== "default" && h("span.faint", ` in ${pool}`)),
       h("td", holdsBack(worker) ? h("span.pill.bad", "holds back") : h(`span.pill.${toneOf(state)}`, state)),
       h(brief ? "td" : "td.barred", isUp && bar(busy, percent(busy), busy > BUSY_SHARE ? "bad" : "")),
       !brief && sizes.map((text) => h("td.number", isUp && text)),

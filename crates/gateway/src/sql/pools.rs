@@ -16,8 +16,8 @@ use tokio::time::{sleep, timeout};
 use super::Planner;
 use crate::{Error, Gateway, Kind, Result};
 
-/// How long an old pool has to come as far as the epoch at which the new ones took over. If it does not, the
-/// subscribers who are waiting for it get a snapshot.
+/// How long an old pool has to come as far as the epoch at which the new ones took over. A pool that is further behind
+/// still computes the view up to there, in its own time.
 const OLD_POOL_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Other gateways have this long to hear the same from both pools.
 const HANDOVER_GRACE: Duration = Duration::from_secs(1);

@@ -164,8 +164,9 @@ impl Engine for Model {
         if self.layout.is_some() && keep.iter().any(|&&vnode| self.owns(vnode)) {
             self.assert_readable(layout.checkpoint);
         }
-        let ready = self.recorder.history().ready(layout.checkpoint, self.pool);
-        assert_eq!(layout.built, ready, "the layout and its checkpoint disagree");
+        // A pool begins, and may begin again, from a checkpoint of the default pool.
+        let ready = [self.pool, 0].map(|pool| self.recorder.history().ready(layout.checkpoint, pool));
+        assert!(ready.contains(&Some(layout.built)), "the layout and its checkpoint disagree");
         self.state.retain(|vnode, _| keep.contains(vnode));
         self.state.values_mut().for_each(|state| state.undo_after(layout.checkpoint));
         self.open.clear();
