@@ -11,7 +11,8 @@ use crate::{Client, Epoch, Error, Message};
 pub struct Subscription {
     client: Client,
     views: String,
-    filters: Vec<(String, String)>,
+    /// Its filters and live queries.
+    parameters: Vec<(String, String)>,
     every: Option<Duration>,
     after: Option<Epoch>,
     connection: Option<Connection>,
@@ -30,7 +31,15 @@ struct Connection {
 impl Subscription {
     pub fn new(client: Client, views: &[impl AsRef<str>]) -> Subscription {
         let views = views.iter().map(AsRef::as_ref).collect::<Vec<_>>().join(",");
-        Subscription { client, views, filters: Vec::new(), every: None, after: None, connection: None, connections: 0 }
+        Subscription {
+            client,
+            views,
+            parameters: Vec::new(),
+            every: None,
+            after: None,
+            connection: None,
+            connections: 0,
+        }
     }
 
     /// Continues from an epoch that the caller already holds.
@@ -47,7 +56,13 @@ impl Subscription {
 
     /// Keeps only the rows with this value in this column.
     pub fn filter(mut self, column: &str, value: &str) -> Subscription {
-        self.filters.push((format!("filter.{column}"), value.to_owned()));
+        self.parameters.push((format!("filter.{column}"), value.to_owned()));
+        self
+    }
+
+    /// Adds a live query, which appears under `name` as a view does.
+    pub fn query(mut self, name: &str, sql: &str) -> Subscription {
+        self.parameters.push((format!("query.{name}"), sql.to_owned()));
         self
     }
 
@@ -89,7 +104,7 @@ impl Subscription {
         let mut parameters = vec![("views", self.views.clone())];
         parameters.extend(self.after.map(|epoch| ("after", epoch.to_string())));
         parameters.extend(self.every.map(|period| ("every_ms", period.as_millis().to_string())));
-        parameters.extend(self.filters.iter().map(|(name, value)| (name.as_str(), value.clone())));
+        parameters.extend(self.parameters.iter().map(|(name, value)| (name.as_str(), value.clone())));
         let request = self.client.send(Method::GET, &["subscribe"], &parameters, |request| request);
         match tokio::time::timeout(FIRST_MESSAGE_WAIT_MAX, request).await {
             Ok(Ok(reply)) => {

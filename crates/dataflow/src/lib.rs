@@ -25,4 +25,5 @@ mod run;
 mod source;
 
 pub use engine::Dataflow;
-pub use one_shot::OneShot;
+pub use errors::describe_error;
+pub use one_shot::{Incremental, OneShot};

@@ -1,14 +1,14 @@
 //! One query over rows that the caller feeds: an ad-hoc `SELECT`. It is a view that lives for one epoch on one lane,
-//! so it can't disagree with a standing one.
+//! so it can't disagree with a standing one. A live query that aggregates is the same, for any number of epochs.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use freshet_plan::{Catalog, Column, Node, Op, Plan, Table, Task, Type, View};
 use freshet_protocol::engine::{Halt, Layout, Step};
-use freshet_protocol::results::Source;
+use freshet_protocol::results::{Source, ViewError};
 use freshet_protocol::work::Work;
-use freshet_protocol::{Epoch, Rank, TableId, Timestamp, VNODES, ViewId, Vnode};
+use freshet_protocol::{Epoch, Rank, TableId, Timestamp, VNODES, ViewId, ViewSet, Vnode};
 use freshet_rows::{Batch, Changes, Codec};
 use freshet_scalar::{Code, Error};
 
@@ -21,10 +21,13 @@ use crate::ledger::Ledger;
 /// For the records of one query. Its state takes about as much again.
 const BUDGET_BYTES: u64 = 1 << 30;
 const RESULT: ViewId = ViewId(0);
-const EPOCH: Epoch = Epoch(1);
+const FIRST_EPOCH: Epoch = Epoch(1);
+/// What a lane holds before it has any rows, mostly in arrays with an element for each vnode.
+const LANE_BYTES: usize = 128 << 10;
 
 pub struct OneShot {
     lane: Lane,
+    epoch: Epoch,
     /// Whatever the query reads becomes an append-only table.
     tables: BTreeMap<Source, TableId>,
     codec: Codec,
@@ -34,6 +37,10 @@ pub struct OneShot {
 impl OneShot {
     pub fn new(plan: &Plan, now: Timestamp) -> Self {
         let (catalog, tables) = catalog_of(plan);
+        Self::start(catalog, tables, plan, now)
+    }
+
+    fn start(catalog: Catalog, tables: BTreeMap<Source, TableId>, plan: &Plan, now: Timestamp) -> Self {
         let layout = Layout {
             me: Rank(0),
             members: 1,
@@ -45,14 +52,14 @@ impl OneShot {
         let mut lane = Lane::new(BUDGET_BYTES);
         lane.restart(layout, vec![true; VNODES + 1], &[]);
         lane.set_catalog(Arc::new(catalog));
-        let progress = lane.open(&Work { epoch: EPOCH, time: now, ..Work::default() }).map(drop);
-        Self { lane, tables, codec: Codec::rows(&plan.types), progress }
+        let progress = lane.open(&Work { epoch: FIRST_EPOCH, time: now, ..Work::default() }).map(drop);
+        Self { lane, epoch: FIRST_EPOCH, tables, codec: Codec::rows(&plan.types), progress }
     }
 
     /// Adds rows, with positive counts, to a relation that the query reads.
     pub fn feed(&mut self, source: Source, rows: Batch) {
         if let (Ok(()), Some(table)) = (&self.progress, self.tables.get(&source)) {
-            self.progress = self.lane.run(EPOCH, |run, _, _| {
+            self.progress = self.lane.run(self.epoch, |run, _, _| {
                 let source = Port { vertex: run.circuit.entrances[table].vertex, index: 0 };
                 Ok(rows.chunks().try_for_each(|rows| run.emit(source, &rows))?)
             });
@@ -61,6 +68,32 @@ impl OneShot {
 
     /// Each distinct row once, with a positive count, in no particular order.
     pub fn finish(mut self) -> Result<Vec<Batch>, Error> {
+        self.close_epoch()?;
+        if let Some(Cause { kind, example }) = self.cause() {
+            let message = example.map_or_else(|| kind.code.replace('_', " "), |example| example.message);
+            return Err(Code::named(&kind.code).expect("an evaluation error").error(message));
+        }
+        Ok(self.rows().batches(&self.codec).collect())
+    }
+
+    fn cause(&mut self) -> Option<Cause> {
+        Ledger::open(&mut self.lane.state, self.epoch).timelines.newest(RESULT)
+    }
+
+    fn rows(&mut self) -> Changes {
+        let mut rows = Changes::default();
+        answer::scan(
+            &mut self.lane.state,
+            &self.lane.catalog,
+            Source::View(RESULT),
+            self.epoch,
+            Vnode(0)..Vnode::SHARED,
+            &mut rows,
+        );
+        rows
+    }
+
+    fn close_epoch(&mut self) -> Result<(), Error> {
         self.run_levels().map_err(|halt| match halt {
             Halt::OutOfMemory(_) => Code::LimitExceeded.error(
                 "the query needs too much memory for a gateway; make it a materialized view, and select from that",
@@ -75,30 +108,74 @@ impl OneShot {
                 Code::NotSupported.error("the query is nested too deeply, or met a bug that the gateway has logged")
             }
             Halt::Malformed(reason) => unreachable!("it reads only its own records: {reason}"),
-        })?;
-        if let Some(Cause { kind, example }) = Ledger::open(&mut self.lane.state, EPOCH).timelines.newest(RESULT) {
-            let message = example.map_or_else(|| kind.code.replace('_', " "), |example| example.message);
-            return Err(Code::named(&kind.code).expect("an evaluation error").error(message));
-        }
-        let mut rows = Changes::default();
-        answer::scan(
-            &mut self.lane.state,
-            &self.lane.catalog,
-            Source::View(RESULT),
-            EPOCH,
-            Vnode(0)..Vnode::SHARED,
-            &mut rows,
-        );
-        Ok(rows.batches(&self.codec).collect())
+        })
     }
 
     fn run_levels(&mut self) -> Result<(), Halt> {
         self.progress.clone()?;
         let (mut level, mut payloads) = (0, Vec::new());
-        while let Step::Send(next) = self.lane.resume(EPOCH, level, &payloads)? {
+        while let Step::Send(next) = self.lane.resume(self.epoch, level, &payloads)? {
             (level, payloads) = (level + 1, next);
         }
         Ok(())
+    }
+}
+
+/// One query over one relation whose rows come and go.
+pub struct Incremental {
+    query: OneShot,
+    is_first: bool,
+    source: Source,
+    input: Codec,
+}
+
+impl Incremental {
+    /// `columns` are those of `source`.
+    pub fn new(plan: &Plan, source: Source, columns: &[Column], now: Timestamp) -> Self {
+        let (mut catalog, tables) = catalog_of(plan);
+        for table in catalog.tables.values_mut() {
+            // Operators expect retractions of a keyed table. Its changes are fed past it, so the key is of no account.
+            table.key = Some(Vec::new());
+            table.columns = columns.to_vec();
+        }
+        let types: Vec<Type> = columns.iter().map(|column| column.ty).collect();
+        Self { query: OneShot::start(catalog, tables, plan, now), is_first: true, source, input: Codec::rows(&types) }
+    }
+
+    /// Runs one epoch, and returns the result's changes. The first is at the time given to [`Incremental::new`].
+    pub fn step(&mut self, changes: &Changes, now: Timestamp) -> Result<Changes, Error> {
+        let query = &mut self.query;
+        let is_first = std::mem::take(&mut self.is_first);
+        if !is_first {
+            query.epoch = query.epoch.next();
+            query.progress = query.lane.open(&Work { epoch: query.epoch, time: now, ..Work::default() }).map(drop);
+        }
+        for batch in changes.batches(&self.input) {
+            query.feed(self.source, batch);
+        }
+        query.close_epoch()?;
+        let (epoch, lane) = (query.epoch, &mut query.lane);
+        let parts = lane.history.changes(&ViewSet::from_iter([RESULT]), Epoch(epoch.0 - 1), epoch);
+        let parts = parts.expect("the last epoch's changes are kept");
+        let changes = Changes::net(parts.iter().flat_map(|part| Changes::read(&part.rows)));
+        lane.history.clear();
+        lane.forget(epoch);
+        Ok(if is_first { query.rows() } else { changes })
+    }
+
+    /// The result, with each row once.
+    pub fn rows(&mut self) -> Changes {
+        self.query.rows()
+    }
+
+    /// The error that the query is in.
+    pub fn error(&mut self) -> Option<ViewError> {
+        self.query.cause().map(Into::into)
+    }
+
+    /// About how much memory it holds.
+    pub fn bytes(&self) -> usize {
+        LANE_BYTES + self.query.lane.state.footprints().map(|(_, bytes)| bytes as usize).sum::<usize>()
     }
 }
 
@@ -112,7 +189,8 @@ fn catalog_of(plan: &Plan) -> (Catalog, BTreeMap<Source, TableId>) {
             Task::Op(Op::View(view)) => Source::View(view),
             _ => continue,
         };
-        let unused = TableId(tables.len() as u32);
+        // Tables and views are numbered together, and the result is the first.
+        let unused = TableId(RESULT.0 + 1 + tables.len() as u32);
         let table = *tables.entry(source).or_insert(unused);
         catalog.tables.insert(table, table_of(&node.outputs[0]));
         node.task = Task::Op(Op::Table(table));

@@ -1,16 +1,18 @@
 //! The newest catalog, read from the store once for each version.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
 use foldhash::HashMap;
 use freshet_plan::{Catalog, Relation};
+use freshet_protocol::results::Source;
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch};
+use freshet_rows::lookup::{IndexLayout, Lookup};
 use freshet_store::StoreError;
 use freshet_uplink::{Unanswered, Uplink};
 use tokio::time::{Instant, timeout};
 
-use crate::{compute, lock};
+use crate::{Route, compute, lock};
 
 /// For a gateway that has just started to find its cluster, and for the store to answer.
 const CATALOG_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -35,6 +37,19 @@ pub struct Version {
     /// Its first epoch.
     pub since: Epoch,
     names: HashMap<String, Relation>,
+    /// Worked out when the first lookup is made.
+    access_paths: OnceLock<HashMap<Relation, Vec<AccessPath>>>,
+}
+
+/// A way to find some of a relation's rows without reading all: its own key, or an index.
+#[derive(Debug)]
+pub(crate) struct AccessPath {
+    /// The relation itself, or the index.
+    pub stored_in: Source,
+    pub layout: IndexLayout,
+    pub route: Route,
+    /// The version that built it.
+    pub created: CatalogVersion,
 }
 
 impl Version {
@@ -42,7 +57,7 @@ impl Version {
         let tables = catalog.tables.iter().map(|(id, table)| (table.name.clone(), Relation::Table(*id)));
         let views = catalog.views.iter().map(|(id, view)| (view.name.clone(), Relation::View(*id)));
         let names = tables.chain(views).filter(|(_, relation)| !catalog.is_staged(*relation)).collect();
-        Version { names, catalog, since }
+        Version { names, catalog, since, access_paths: OnceLock::new() }
     }
 
     /// As [`Catalog::find`], but by an index.
@@ -50,10 +65,44 @@ impl Version {
         self.names.get(name).copied()
     }
 
+    /// Whether a key or an index finds the rows of a lookup.
+    pub fn can_look_up(&self, source: Source, lookup: &Lookup) -> bool {
+        self.access_paths(source).iter().any(|path| path.layout.keys(lookup).is_some())
+    }
+
+    pub(crate) fn access_paths(&self, source: Source) -> &[AccessPath] {
+        let paths = self.access_paths.get_or_init(|| access_paths(&self.catalog)).get(&source.into());
+        paths.filter(|_| !matches!(source, Source::Late(_))).map_or(&[], Vec::as_slice)
+    }
+
     /// The first epoch of this version, or of an earlier one that it refers to.
     pub fn epoch_of(&self, version: CatalogVersion) -> Epoch {
         self.catalog.epochs.get(&version).copied().unwrap_or(self.since)
     }
+}
+
+fn access_paths(catalog: &Catalog) -> HashMap<Relation, Vec<AccessPath>> {
+    let mut paths = HashMap::<_, Vec<_>>::default();
+    let mut add = |relation, stored_in, created| {
+        if let Some(layout) = IndexLayout::of(catalog, stored_in) {
+            let route = Route::of(catalog, stored_in);
+            paths.entry(relation).or_default().push(AccessPath { stored_in, layout, route, created });
+        }
+    };
+    for id in catalog.tables.keys() {
+        add(Relation::Table(*id), Source::Table(*id), CatalogVersion(0));
+    }
+    for (id, view) in &catalog.views {
+        match (&view.index, &view.reads[..]) {
+            (None, _) => add(Relation::View(*id), Source::View(*id), view.created),
+            // An index has the columns that its table had when it was built.
+            (Some(_), [indexed]) if catalog.describe(*indexed).1.len() == view.columns.len() => {
+                add(*indexed, Source::View(*id), view.created);
+            }
+            (Some(_), _) => {}
+        }
+    }
+    paths
 }
 
 pub struct Catalogs {

@@ -1,10 +1,10 @@
-//! All that a gateway holds of one watched view, shared by its subscribers.
+//! All that a gateway holds of one watched view, keyed table or live query, shared by its subscribers.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
 use freshet_limits::{Budget, Claim};
-use freshet_plan::{Column, Type, View};
+use freshet_plan::{Column, Type};
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::Failure;
 use freshet_protocol::{CatalogVersion, Epoch, ViewId};
@@ -13,6 +13,7 @@ use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
 
 use crate::delta::{Deltas, Filter};
+use crate::live::Arrangements;
 use crate::ring::Ring;
 use crate::snapshot::Base;
 use crate::{Delta, Route, compute, lock};
@@ -80,6 +81,8 @@ pub(crate) struct State {
     pub changes_wanted: Option<Epoch>,
     /// Recalled changes are old, so they need sparing until their subscribers have had their turn.
     pub spared_until: Instant,
+    /// For the live queries that read it.
+    pub arrangements: Arrangements,
     merges: Vec<Merge>,
     /// The last small, unfiltered delta that was made. The next subscriber mostly wants the same.
     usual: Option<Usual>,
@@ -113,12 +116,22 @@ pub(crate) struct Unmerged {
     memory: Arc<Mutex<Claim>>,
 }
 
+impl Shape {
+    pub(crate) fn new(name: &str, columns: &[Column], key: Option<Vec<usize>>) -> Shape {
+        let types: Vec<Type> = columns.iter().map(|column| column.ty).collect();
+        Shape { name: name.into(), columns: columns.to_vec(), key, codec: Codec::rows(&types), types }
+    }
+}
+
 impl Channel {
-    pub fn new(id: ViewId, view: &View, route: Route, shown: Sealed, memory: &Memory) -> Channel {
-        let types: Vec<Type> = view.columns.iter().map(|column| column.ty).collect();
-        let key = view.materialized.as_ref().and_then(|materialized| materialized.key.clone());
-        let shape =
-            Shape { name: view.name.clone(), columns: view.columns.clone(), key, codec: Codec::rows(&types), types };
+    pub fn new(
+        id: ViewId,
+        created: CatalogVersion,
+        shape: Shape,
+        route: Route,
+        shown: Sealed,
+        memory: &Memory,
+    ) -> Channel {
         let state = State {
             route,
             shown,
@@ -129,16 +142,11 @@ impl Channel {
             base_wanted: false,
             changes_wanted: None,
             spared_until: Instant::now(),
+            arrangements: Arrangements::default(),
             merges: Vec::new(),
             usual: None,
         };
-        Channel {
-            id,
-            created: view.created,
-            shape: shape.into(),
-            state: state.into(),
-            recalled: watch::Sender::new(()),
-        }
+        Channel { id, created, shape: shape.into(), state: state.into(), recalled: watch::Sender::new(()) }
     }
 
     pub fn state(&self) -> MutexGuard<'_, State> {

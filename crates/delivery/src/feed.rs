@@ -11,14 +11,13 @@ use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_plan::View;
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::{ErrorChange, Failure, Question, Reply, Source};
-use freshet_protocol::{Epoch, Name, ViewId, ViewSet};
+use freshet_protocol::{CatalogVersion, Epoch, Name, ViewId, ViewSet};
 use freshet_uplink::Uplink;
 use tokio::time::Instant;
 
-use crate::channel::{Channel, State};
+use crate::channel::{Channel, Shape, State};
 use crate::ring::Run;
 use crate::{Route, Shared, Version, lock};
 
@@ -63,19 +62,24 @@ impl Channels {
 }
 
 impl Shared {
-    /// The view is watched from the next round on. It misses the one under way, which is recalled if anybody needs it.
+    /// The view or keyed table is watched from the next round on. It misses the one under way, which is recalled if anybody needs it.
     /// `version` is the catalog in which it was found.
-    pub fn watch(&self, version: &Arc<Version>, id: ViewId, view: &View) -> Arc<Channel> {
+    pub fn watch(&self, version: &Arc<Version>, source: Source) -> Arc<Channel> {
+        let id = source.changes_id().expect("late rows are not watched");
         self.reroute(version);
         let (mut watched, now) = (lock(&self.channels.0), Instant::now());
         let Watched { channels, routed_by, .. } = &mut *watched;
         let (channel, used) = channels.entry(id).or_insert_with(|| {
-            let route = Route::of(&routed_by.catalog, Source::View(id));
+            let route = Route::of(&routed_by.catalog, source);
             self.note_use_of_pools(&route);
             let visible = self.visible.borrow();
             let unbuilt = if route.is_default_pool() { visible.default } else { self.nothing };
             let shown = route.readable(&visible).unwrap_or(unbuilt);
-            (Channel::new(id, view, route, shown, &self.memory).into(), now)
+            let (name, columns) = version.catalog.describe(source.into());
+            let view = version.catalog.views.get(&id);
+            let key = view.and_then(|view| view.materialized.as_ref()?.key.clone());
+            let created = view.map_or(CatalogVersion(0), |view| view.created);
+            (Channel::new(id, created, Shape::new(name, columns, key), route, shown, &self.memory).into(), now)
         });
         *used = now;
         channel.clone()
@@ -249,6 +253,7 @@ fn publish(shared: &Shared, mut round: Round, history: &mut History) {
             let bytes = state.ring.bytes();
             state.ring_memory.force(bytes);
             state.recent = recent;
+            state.arrangements.forget_unused(now);
             state.base.take_if(|(_, read)| now > *read + BASE_AGE_MAX);
             let before = std::mem::replace(&mut state.shown, sealed);
             state.forget_merges(before.epoch);

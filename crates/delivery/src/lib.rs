@@ -19,7 +19,9 @@ mod channel;
 mod delta;
 mod encoded;
 mod feed;
+mod live;
 mod message;
+mod origin;
 mod pacer;
 mod pools;
 mod recall;
@@ -42,6 +44,7 @@ use tokio::sync::watch;
 pub use catalogs::{Catalogs, NoCatalog, Version};
 pub use channel::Shape;
 pub use delta::{Delta, DeltaRows};
+pub use live::{Definition, LivePlan, Planner};
 pub use message::{Body, InError, Json, Message, Reason};
 pub use pools::Route;
 pub use snapshot::Snapshot;
@@ -56,6 +59,7 @@ struct Shared {
     catalogs: Catalogs,
     channels: feed::Channels,
     recall: recall::Recall,
+    live: live::LiveQueries,
     visible: watch::Sender<pools::Visible>,
     /// Stands for a pool's newest published epoch before its first: epoch 0, as of when this gateway started.
     nothing: Sealed,
@@ -78,6 +82,7 @@ pub fn start(uplink: Uplink, message_rate: NonZeroU32, memory: Budget) -> (Deliv
         uplink,
         channels: feed::Channels::default(),
         recall,
+        live: live::LiveQueries::default(),
         visible: watch::Sender::new(visible),
         nothing,
         pacer: pacer::Pacer::default(),
@@ -91,6 +96,7 @@ pub fn start(uplink: Uplink, message_rate: NonZeroU32, memory: Budget) -> (Deliv
             pools::follow_catalog(&shared),
             pools::end_orphans(&shared),
             shared.pacer.run(shared.visible.subscribe(), message_rate),
+            shared.live.sweep(&shared),
             wants.serve(&shared)
         );
     })
@@ -113,6 +119,11 @@ impl Delivery {
 
     pub fn subscribers(&self) -> usize {
         self.0.subscribers.load(Relaxed)
+    }
+
+    /// How many different live queries it keeps up to date.
+    pub fn live_queries(&self) -> usize {
+        self.0.live.len()
     }
 
     pub fn watched_views(&self) -> usize {

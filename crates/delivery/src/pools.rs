@@ -115,18 +115,24 @@ impl Delivery {
 
     /// Waits until something can be read by each of the routes at one epoch, not before `least`, and gives the newest.
     pub async fn until_readable(&self, routes: &[Route], least: Epoch) -> Sealed {
+        self.0.until_readable(routes, least).await
+    }
+
+    /// Each view of which two pools have given different changes, in words for an operator.
+    pub fn disagreements(&self) -> Vec<String> {
+        self.0.channels.disagreements()
+    }
+}
+
+impl Shared {
+    pub async fn until_readable(&self, routes: &[Route], least: Epoch) -> Sealed {
         let common = |visible: &Visible| {
             let each: Vec<Sealed> = routes.iter().map(|route| route.readable(visible)).collect::<Option<_>>()?;
             let hindmost = each.into_iter().min_by_key(|sealed| sealed.epoch).or(visible.of(DEFAULT_POOL))?;
             let has_all = |route: &Route| route.0.iter().any(|server| server.since <= hindmost.ready);
             (hindmost.epoch >= least && routes.iter().all(has_all)).then_some(hindmost)
         };
-        self.0.until(common).await
-    }
-
-    /// Each view of which two pools have given different changes, in words for an operator.
-    pub fn disagreements(&self) -> Vec<String> {
-        self.0.channels.disagreements()
+        self.until(common).await
     }
 }
 

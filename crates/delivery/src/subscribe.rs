@@ -1,13 +1,17 @@
 //! From the names in a request to a subscription.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_plan::{Relation, View};
+use freshet_plan::Relation;
+use freshet_protocol::results::Source;
 use freshet_protocol::{Epoch, ViewId};
 
 use crate::delta::Filter;
+use crate::live::LiveQuery;
+use crate::origin::Origin;
 use crate::subscription::Followed;
-use crate::{Delivery, NoCatalog, Shape, Subscription, Version};
+use crate::{Delivery, NoCatalog, Planner, Shape, Shared, Subscription, Version};
 
 /// What a subscriber asks for.
 #[derive(Clone, Debug, Default)]
@@ -19,6 +23,8 @@ pub struct Interest {
     pub every: Duration,
     /// Columns and their values as text. Each applies to those of the views that have the column.
     pub filters: Vec<(String, String)>,
+    /// For her live queries, and for the views of which she may see only some rows.
+    pub planner: Option<Arc<dyn Planner>>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -33,6 +39,16 @@ pub enum Refusal {
     BadValue { column: String, error: freshet_scalar::Error },
     #[error(transparent)]
     NoCatalog(#[from] NoCatalog),
+    /// A [`Planner`]'s own error, with its code. `may_pass` if the same request may succeed a little later.
+    #[error("{error}")]
+    Query { code: String, error: Box<dyn std::error::Error + Send + Sync>, may_pass: bool },
+}
+
+/// What the names in a request stand for.
+pub(crate) enum Resolved {
+    Following(Box<[Followed]>, Origin),
+    /// She comes back to a view whose last epoch this was.
+    Dropped(Epoch),
 }
 
 impl Delivery {
@@ -51,31 +67,66 @@ impl Delivery {
         if !informed || interest.views.iter().any(|name| version.find(name).is_none()) {
             version = self.catalogs().certain().await?;
         }
-        if let Some(last) = interest.after.and_then(|after| dropped_since(&version, &named, after)) {
-            return Ok(Subscription::dropped(self.0.clone(), last));
+        let mut resolved = self.0.resolve(interest.clone(), &version).await;
+        if let Err(Refusal::Query { may_pass: false, .. }) = resolved {
+            // What looks wrong in a query may be so only in a catalog that is no longer the newest.
+            let newer = self.catalogs().confirmed().await?;
+            if newer.catalog.version > version.catalog.version {
+                resolved = self.0.resolve(interest.clone(), &newer).await;
+            }
         }
-
-        let views = interest.views.iter().map(|name| find(&version, name)).collect::<Result<Vec<_>, _>>()?;
-        let has = |view: &View, name: &str| view.columns.iter().any(|column| column.name == name);
-        if let Some((name, _)) = interest.filters.iter().find(|(name, _)| !views.iter().any(|view| has(view.1, name))) {
-            return Err(Refusal::NoSuchColumn(name.clone()));
-        }
-        let follow = |(id, view)| {
-            let channel = self.0.watch(&version, id, view);
-            Ok(Followed { filter: filter(&channel.shape, &interest.filters)?, channel })
-        };
-        let followed = views.into_iter().map(follow).collect::<Result<_, Refusal>>()?;
-        Ok(Subscription::new(self.0.clone(), followed, interest.after, interest.every))
+        Ok(match resolved? {
+            Resolved::Following(followed, origin) => {
+                Subscription::new(self.0.clone(), followed, Some(origin.into()), interest.after, interest.every)
+            }
+            Resolved::Dropped(last) => Subscription::dropped(self.0.clone(), last),
+        })
     }
 }
 
-fn find<'a>(version: &'a Version, name: &str) -> Result<(ViewId, &'a View), Refusal> {
-    match version.find(name) {
-        Some(Relation::View(id))
-            if version.catalog.views[&id].materialized.is_some() && version.catalog.views[&id].index.is_none() =>
-        {
-            Ok((id, &version.catalog.views[&id]))
+impl Shared {
+    pub async fn resolve(self: &Arc<Self>, interest: Interest, version: &Arc<Version>) -> Result<Resolved, Refusal> {
+        let dropped = |names: &[&str]| interest.after.and_then(|after| dropped_since(version, names, after));
+        if let Some(last) = dropped(&interest.views.iter().map(String::as_str).collect::<Vec<_>>()) {
+            return Ok(Resolved::Dropped(last));
         }
+        let views = interest.views.iter().map(|name| find(version, name)).collect::<Result<Vec<_>, _>>()?;
+        let mut plans = match &interest.planner {
+            Some(planner) => planner.plan(version.clone(), interest.views.clone()).await?,
+            None => Vec::new(),
+        };
+        let mut relations: Vec<Relation> = plans.iter().flat_map(|plan| plan.relations.iter().copied()).collect();
+        if let Some(last) = dropped(&relations.iter().map(|it| version.catalog.describe(*it).0).collect::<Vec<_>>()) {
+            return Ok(Resolved::Dropped(last));
+        }
+        relations.extend(views.iter().copied().map(Relation::View));
+
+        let mut sources = Vec::new();
+        for (name, id) in interest.views.iter().zip(views) {
+            let filtered = plans.iter().position(|plan| plan.definition.name == *name).map(|at| plans.remove(at));
+            sources.push((Source::View(id), filtered));
+        }
+        sources.extend(plans.into_iter().map(|plan| (plan.definition.source, Some(plan))));
+        let mut followed = Vec::with_capacity(sources.len());
+        for (source, plan) in sources {
+            let channel = self.watch(version, source);
+            let live = plan.map(|plan| LiveQuery::find_or_create(self, version, plan, &channel));
+            let one = followed.push_mut(Followed { channel, live, filter: Filter::default() });
+            one.filter = filter(&one.output().shape, &interest.filters)?;
+        }
+        let is_used =
+            |name: &String| followed.iter().flat_map(|it| &it.output().shape.columns).any(|it| it.name == *name);
+        if let Some((name, _)) = interest.filters.iter().find(|(name, _)| !is_used(name)) {
+            return Err(Refusal::NoSuchColumn(name.clone()));
+        }
+        Ok(Resolved::Following(followed.into(), Origin::new(interest, relations, &version.catalog)))
+    }
+}
+
+fn find(version: &Version, name: &str) -> Result<ViewId, Refusal> {
+    let is_followable = |view: &freshet_plan::View| view.materialized.is_some() && view.index.is_none();
+    match version.find(name) {
+        Some(Relation::View(id)) if is_followable(&version.catalog.views[&id]) => Ok(id),
         Some(_) => Err(Refusal::NotMaterialized(name.into())),
         None => Err(Refusal::NoSuchView(name.into())),
     }
@@ -83,8 +134,8 @@ fn find<'a>(version: &'a Version, name: &str) -> Result<(ViewId, &'a View), Refu
 
 /// The last epoch of a view that had one of these names at `after` and is gone. An `end` names that epoch and not the
 /// one of the drop, so that a client that resumes after the `end` is never taken for one of the name's next bearer.
-fn dropped_since(version: &Version, names: &foldhash::HashSet<String>, after: Epoch) -> Option<Epoch> {
-    let dropped = version.catalog.dropped.iter().filter(|dropped| names.contains(&dropped.name));
+fn dropped_since(version: &Version, names: &[&str], after: Epoch) -> Option<Epoch> {
+    let dropped = version.catalog.dropped.iter().filter(|dropped| names.contains(&dropped.name.as_str()));
     let first = dropped.map(|dropped| version.epoch_of(dropped.dropped)).filter(|epoch| *epoch > after).min()?;
     Some(Epoch(first.0 - 1))
 }

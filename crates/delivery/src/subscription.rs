@@ -8,14 +8,16 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use freshet_limits::Budget;
-use freshet_protocol::Epoch;
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::{Failure, ViewError};
+use freshet_protocol::{CatalogVersion, Epoch};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::channel::{Channel, Found, Shortage, State};
 use crate::delta::Filter;
+use crate::live::{LiveQuery, Need};
+use crate::origin::{Origin, Renewal};
 use crate::pacer::{TURN_GAP_MAX, Ticket};
 use crate::recall::SPARING;
 use crate::ring::{Coverage, End};
@@ -27,19 +29,38 @@ const QUIET_MAX: Duration = Duration::from_millis(950).saturating_sub(TURN_GAP_M
 const RECALL_WAIT_MAX: Duration = Duration::from_secs(5);
 
 pub(crate) struct Followed {
+    /// Of the view, or of what the live query reads. It sets the pace.
     pub channel: Arc<Channel>,
+    pub live: Option<Arc<LiveQuery>>,
     pub filter: Filter,
 }
 
 impl Followed {
+    /// The channel whose rows the subscriber is sent.
+    pub fn output(&self) -> &Arc<Channel> {
+        self.live.as_ref().map_or(&self.channel, |live| &live.output)
+    }
+
+    /// A signal to wait for, if it is a live query that has yet to compute what is needed.
+    fn provide(&self, need: Need) -> Option<watch::Receiver<()>> {
+        self.live.as_ref()?.provide(need)
+    }
+
+    fn end(&self) -> Option<End> {
+        let of_source = self.channel.state().ring.end().cloned();
+        of_source.or_else(|| self.live.as_ref()?.output.state().ring.end().cloned())
+    }
+
     fn in_error(&self, error: &Arc<ViewError>) -> InError {
-        InError { shape: self.channel.shape.clone(), error: error.clone() }
+        InError { shape: self.output().shape.clone(), error: error.clone() }
     }
 }
 
 pub struct Subscription {
     shared: Arc<Shared>,
     followed: Box<[Followed]>,
+    /// `None` if it only has to tell of a drop.
+    origin: Option<Box<Origin>>,
     position: Position,
     every: Duration,
     /// When the last message was handed out, or else when the subscription began.
@@ -76,15 +97,21 @@ enum Step {
 }
 
 impl Subscription {
-    pub(crate) fn new(shared: Arc<Shared>, followed: Box<[Followed]>, after: Option<Epoch>, every: Duration) -> Self {
+    pub(crate) fn new(
+        shared: Arc<Shared>,
+        followed: Box<[Followed]>,
+        origin: Option<Box<Origin>>,
+        after: Option<Epoch>,
+        every: Duration,
+    ) -> Self {
         shared.subscribers.fetch_add(1, Relaxed);
         let position = after.map_or(Position::Empty(Epoch(1)), Position::Resuming);
         let ticket = shared.pacer.line_up();
-        Subscription { shared, followed, position, every, spoke: Instant::now(), resting: false, ticket }
+        Subscription { shared, followed, origin, position, every, spoke: Instant::now(), resting: false, ticket }
     }
 
     pub(crate) fn dropped(shared: Arc<Shared>, last: Epoch) -> Self {
-        let mut subscription = Subscription::new(shared, Box::default(), None, Duration::ZERO);
+        let mut subscription = Subscription::new(shared, Box::default(), None, None, Duration::ZERO);
         subscription.position = Position::Dropped(last);
         subscription
     }
@@ -103,7 +130,7 @@ impl Subscription {
 
     /// Of its views, in the order named. None if it only has to tell of a drop.
     pub fn shapes(&self) -> impl Iterator<Item = &crate::Shape> {
-        self.followed.iter().map(|followed| &*followed.channel.shape)
+        self.followed.iter().map(|followed| &*followed.output().shape)
     }
 
     /// The budget that holds its messages. A reader who stalls on one must heed [`Budget::eviction`].
@@ -141,6 +168,9 @@ impl Subscription {
     /// For a poller: the next message that is not `progress`, if there is one within `wait`.
     pub async fn poll(&mut self, wait: Duration) -> Option<Message> {
         let (start, held) = (Instant::now(), self.epoch());
+        for live in self.followed.iter().filter_map(|followed| followed.live.as_ref()) {
+            self.shared.live.keep_for_poller(live);
+        }
         loop {
             let shown = self.shown();
             let (wait, recalled) = match self.step(shown).await? {
@@ -208,14 +238,54 @@ impl Subscription {
     }
 
     async fn step(&mut self, shown: Sealed) -> Option<Step> {
+        let is_unchecked = self.origin.as_ref().is_some_and(|origin| origin.checked < shown.catalog.version);
+        if is_unchecked && let Some(step) = Box::pin(self.renew()).await {
+            return Some(step);
+        }
+        let step = self.step_as_planned(shown).await?;
+        // Workers may drop a view before the epoch that does so is shown, and something may have taken its place.
+        if let Step::Say(_, Body::End(Reason::ViewDropped)) = step
+            && let Some(step) = Box::pin(self.renew()).await
+        {
+            return Some(step);
+        }
+        Some(step)
+    }
+
+    /// What to do instead of going on, if the catalog has changed what it reads.
+    async fn renew(&mut self) -> Option<Step> {
+        let held = self.epoch();
+        if let Position::Ended(_) = self.position {
+            return None;
+        }
+        match self.origin.as_mut()?.renew(&self.shared, held).await {
+            Renewal::Unchanged => None,
+            Renewal::Unknown => Some(Step::Idle),
+            Renewal::Replanned(followed) => {
+                self.followed = followed;
+                self.position = held.map_or(self.position, Position::Stranded);
+                Some(Step::Again)
+            }
+            Renewal::Ended(reason) => Some(Step::Say(held.unwrap_or(Epoch(1)), Body::End(reason))),
+        }
+    }
+
+    /// Whether all that it reads was built, and defined as it is now, at an epoch.
+    fn exists_at(&self, sealed: &Sealed) -> bool {
+        let defined_in = self.origin.as_ref().map_or(CatalogVersion(0), |origin| origin.defined_in);
+        sealed.catalog.version >= defined_in
+            && self.followed.iter().all(|followed| sealed.ready >= followed.channel.created)
+    }
+
+    async fn step_as_planned(&mut self, shown: Sealed) -> Option<Step> {
         Some(match self.position {
             Position::Resumed(epoch) | Position::Holding(epoch) => self.advance(epoch, shown.epoch).await,
-            Position::Empty(least) | Position::Stranded(least) => Box::pin(self.snapshot(least)).await,
+            Position::Empty(least) | Position::Stranded(least) => Box::pin(self.snapshot(least, shown)).await,
             Position::Resuming(epoch) if epoch > shown.epoch => Step::Idle,
             Position::Resuming(epoch) => {
                 // A view's first rows come in no delta, so it can't be followed from before it was built.
-                let ready = self.shared.uplink.cluster().at_or_before(epoch).map(|sealed| sealed.ready);
-                let built = self.followed.iter().all(|followed| ready >= Some(followed.channel.created));
+                let sealed = self.shared.uplink.cluster().at_or_before(epoch);
+                let built = sealed.is_some_and(|sealed| self.exists_at(&sealed));
                 self.position = if built { Position::Resumed(epoch) } else { Position::Empty(epoch) };
                 Step::Again
             }
@@ -230,7 +300,11 @@ impl Subscription {
         while after < upto
             && let Some(followed) = rest.next()
         {
-            let mut state = followed.channel.state();
+            if let Some(provided) = followed.provide(Need::Changes(after, upto)) {
+                lacking = Some(provided);
+                continue;
+            }
+            let mut state = followed.output().state();
             match self.make_room(followed, &mut state, after, upto) {
                 Ok(()) => {}
                 Err(Shortage::Full) => return Step::Idle,
@@ -269,8 +343,8 @@ impl Subscription {
             return lacking.map_or(Step::Idle, Step::Lacking);
         }
         let mut deltas = Vec::new();
-        for (Followed { channel, filter }, changes) in found {
-            deltas.extend(changes.net(channel, filter).await);
+        for (followed, changes) in found {
+            deltas.extend(changes.net(followed.output(), &followed.filter).await);
         }
         Step::Say(
             upto,
@@ -278,17 +352,20 @@ impl Subscription {
         )
     }
 
-    async fn snapshot(&self, least: Epoch) -> Step {
-        if let Some(end) = self.followed.iter().find_map(|followed| followed.channel.state().ring.end().cloned()) {
+    async fn snapshot(&self, least: Epoch, visible: Sealed) -> Step {
+        if let Some(end) = self.followed.iter().find_map(Followed::end) {
             return ending(end.failure, least);
         }
-        let visible = self.shown();
-        if visible.epoch < least || self.followed.iter().any(|followed| visible.ready < followed.channel.created) {
+        if visible.epoch < least || !self.exists_at(&visible) {
             return Step::Idle;
         }
         let (mut parts, mut errors, mut lacking) = (Vec::new(), Vec::new(), None);
         for followed in &self.followed {
-            let mut state = followed.channel.state();
+            if let Some(provided) = followed.provide(Need::Snapshot(visible.epoch)) {
+                lacking = Some(provided);
+                continue;
+            }
+            let mut state = followed.output().state();
             let base = match state.base.as_ref().map(|(base, _)| base.clone()) {
                 // It is newer than the epoch just looked at, or another view's pool is behind. It is kept until then.
                 Some(Ok(base)) if base.epoch > visible.epoch => {
@@ -298,6 +375,8 @@ impl Subscription {
                 }
                 Some(Ok(base)) => base,
                 Some(Err(failure)) => return ending(failure, least),
+                // Another subscriber has taken the query on since, or it has ended.
+                None if followed.live.is_some() => return Step::Again,
                 None => {
                     self.shared.recall.want_base(&followed.channel, &mut state);
                     lacking = Some(followed.channel.recalled.subscribe());
@@ -333,7 +412,8 @@ impl Subscription {
             return Step::Lacking(recalled);
         }
         let mut snapshots = Vec::new();
-        for (Followed { channel, filter }, base, since) in parts {
+        for (followed, base, since) in parts {
+            let (channel, filter) = (followed.output(), &followed.filter);
             let since = match since {
                 Some(changes) => changes.net(channel, filter).await,
                 None => None,
@@ -361,7 +441,13 @@ impl Subscription {
         }
         match state.ring.coverage(after) {
             _ if after == upto => Taken::Changes(None),
-            Coverage::Held => Taken::Changes(state.take(&followed.channel.shape, after, upto, &followed.filter)),
+            Coverage::Held => Taken::Changes(state.take(&followed.output().shape, after, upto, &followed.filter)),
+            // Another subscriber has taken the query on since it was provided. This signal is there already.
+            Coverage::Missing if followed.live.is_some() => {
+                let mut again = followed.output().recalled.subscribe();
+                again.mark_changed();
+                Taken::Lacking(again)
+            }
             Coverage::Missing => {
                 self.shared.recall.want_changes(&followed.channel, state, after);
                 Taken::Lacking(followed.channel.recalled.subscribe())

@@ -53,7 +53,8 @@ impl Server {
         Ok(Self { process, directory })
     }
 
-    pub(crate) fn connect(&self) -> anyhow::Result<Session> {
+    /// Waits until the server has started.
+    pub fn connect(&self) -> anyhow::Result<Session> {
         let deadline = Instant::now() + START_TIME_MAX;
         loop {
             match Config::new().host_path(self.directory.path()).user("fuzz").dbname("postgres").connect(NoTls) {
@@ -73,11 +74,13 @@ impl Drop for Server {
     }
 }
 
-pub(crate) struct Session(Client);
+/// One connection.
+pub struct Session(Client);
 
+/// An error that the server gave.
 #[derive(Clone, Debug, thiserror::Error)]
 #[error("{message} ({sqlstate})")]
-pub(crate) struct Refusal {
+pub struct Refusal {
     pub sqlstate: String,
     pub message: String,
 }

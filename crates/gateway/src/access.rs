@@ -8,8 +8,9 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use freshet_delivery::{Interest, Subscription, Version};
-use freshet_plan::{Rights, Token};
+use freshet_delivery::Version;
+use freshet_plan::{Catalog, Expr, Rights, Token};
+use freshet_protocol::results::Source;
 use freshet_protocol::{CatalogVersion, Epoch};
 use sha2::{Digest as _, Sha256};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
@@ -156,12 +157,6 @@ impl Gateway {
         bearer.ok_or_else(wrong)?.admit("")
     }
 
-    /// The caller ends it when the grant is revoked.
-    pub async fn subscribe(&self, grant: &Grant, interest: Interest) -> Result<Subscription> {
-        interest.views.iter().try_for_each(|view| grant.may_read(view))?;
-        Ok(self.delivery.subscribe(interest).await?)
-    }
-
     /// Gives its secret, which can't be had again.
     pub(crate) async fn create_token(&self, name: String, rights: Rights) -> Result<String> {
         let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte);
@@ -221,6 +216,18 @@ impl Grant {
         self.check(|rights| covers(&rights.subscribe, name), format_args!("read \"{name}\""))
     }
 
+    /// Whether she may see only some rows of a view or table, so that [`Grant::row_filter`] is worth asking. It is quick.
+    pub(crate) fn has_row_filter(&self, _catalog: &Catalog, _source: Source) -> bool {
+        false
+    }
+
+    /// The rows of a view or table that she may see, as a predicate over its columns in which all else is folded to
+    /// constants. Every way of reading applies it before any expression of hers, and hides a row on which it fails.
+    /// Whatever changes its result must also be noted in [`Catalog::redefined`], so that open streams follow.
+    pub(crate) fn row_filter(&self, _catalog: &Catalog, _source: Source) -> Result<Option<Expr>> {
+        Ok(None)
+    }
+
     /// Checks a batch's destination, and gives a limited token producers of its own. If it could use another's name, it
     /// could have that producer's batches taken for duplicates, in any table.
     pub fn scope(&self, destination: &mut Destination) -> Result<()> {
@@ -246,6 +253,10 @@ impl Grant {
     pub(crate) fn take_query_slot(&self) -> Result<QuerySlot> {
         let (Some(bearer), Some(seat)) = (&self.bearer, &self.seat) else { return Ok(None) };
         seat.quota.queries.clone().try_acquire_owned().map(Some).map_err(|_| bearer.over_limit("running statements"))
+    }
+
+    pub(crate) async fn wait_for_query_slot(&self) -> QuerySlot {
+        self.seat.as_ref()?.quota.queries.clone().acquire_owned().await.ok()
     }
 
     fn limited(&self) -> Option<&Bearer> {

@@ -132,11 +132,13 @@ impl From<Refusal> for Error {
     fn from(refusal: Refusal) -> Error {
         match refusal {
             Refusal::NoSuchView(_) => Error::new(Kind::NotFound, "undefined_view", refusal),
-            Refusal::NotMaterialized(_) => Error::new(Kind::Invalid, "wrong_object_type", refusal)
-                .hint("Only a standing query can be followed. Make one with CREATE MATERIALIZED VIEW."),
+            Refusal::NotMaterialized(_) => Error::new(Kind::Invalid, "wrong_object_type", refusal).hint(
+                "Only a standing query can be followed. Make one with CREATE MATERIALIZED VIEW, or bring a live query.",
+            ),
             Refusal::NoSuchColumn(_) => Error::new(Kind::Invalid, "undefined_column", refusal),
             Refusal::BadValue { .. } => Error::new(Kind::Invalid, "invalid_parameter", refusal),
             Refusal::NoCatalog(why) => why.into(),
+            Refusal::Query { error, .. } => error.downcast().map_or_else(Error::internal, |error| *error),
         }
     }
 }

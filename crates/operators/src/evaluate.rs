@@ -7,6 +7,7 @@ use freshet_scalar::Program;
 
 use crate::Errors;
 
+/// A select list.
 pub struct Evaluator {
     programs: Vec<Program>,
 }
@@ -43,6 +44,7 @@ impl Evaluator {
     }
 }
 
+/// A condition.
 pub struct Predicate(Program);
 
 impl Predicate {

@@ -21,12 +21,12 @@ mod unnest;
 mod watermark;
 mod window;
 
+pub use evaluate::{Evaluator, Predicate};
 use freshet_plan::{Node, Op, Task, Type};
 pub use operator::*;
 pub use records::{Outbox, Payloads, Record, Records};
 pub use watermark::Watermarks;
 
-use crate::evaluate::{Evaluator, Predicate};
 use crate::watermark::watermark_of;
 
 /// What is known of one of a node's inputs. It holds for as long as the node lives.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use freshet_protocol::results::Source;
 use freshet_protocol::version::STORE_VERSION;
 use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
 use serde::{Deserialize, Serialize};
@@ -27,6 +28,9 @@ pub struct Catalog {
     pub pending: Option<PendingSwap>,
     /// The first epoch of earlier versions, as far as anything here refers to them. A version can't know its own.
     pub epochs: BTreeMap<CatalogVersion, Epoch>,
+    /// The last version that changed what a relation's readers see other than by its rows: a table's making or its
+    /// columns, or who may see which rows. Subscribers who are affected plan again and get a snapshot.
+    pub redefined: BTreeMap<Relation, CatalogVersion>,
     /// The next table or view gets this number.
     pub next_id: u32,
     /// By name.
@@ -148,6 +152,16 @@ pub enum Relation {
     View(ViewId),
 }
 
+impl From<Source> for Relation {
+    /// Late rows belong to their table.
+    fn from(source: Source) -> Relation {
+        match source {
+            Source::View(id) => Relation::View(id),
+            Source::Table(id) | Source::Late(id) => Relation::Table(id),
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Dropped {
     pub id: ViewId,
@@ -183,6 +197,36 @@ impl Catalog {
         match self.sources.get(&table)? {
             TableSource::Postgres(source) => Some(source),
             TableSource::Kafka(_) => None,
+        }
+    }
+
+    /// The version since which a relation has been to its readers what it is now. `None` if it does not exist.
+    pub fn defined_in(&self, relation: Relation) -> Option<CatalogVersion> {
+        let created = match relation {
+            Relation::Table(id) => self.tables.get(&id).map(|_| CatalogVersion(0))?,
+            Relation::View(id) => self.views.get(&id)?.created,
+        };
+        Some(self.redefined.get(&relation).map_or(created, |redefined| created.max(*redefined)))
+    }
+
+    /// Brings [`Catalog::redefined`] up to date with how the tables differ from those of the version before.
+    pub fn note_redefinitions(&mut self, old: &Catalog) {
+        for (id, table) in &self.tables {
+            if old.tables.get(id).is_none_or(|old| old.columns != table.columns) {
+                self.redefined.insert(Relation::Table(*id), self.version);
+            }
+        }
+        self.redefined.retain(|relation, _| match relation {
+            Relation::Table(id) => self.tables.contains_key(id),
+            Relation::View(id) => self.views.contains_key(id),
+        });
+    }
+
+    /// The name and the columns of a table or view that exists.
+    pub fn describe(&self, relation: Relation) -> (&str, &[Column]) {
+        match relation {
+            Relation::Table(id) => (&self.tables[&id].name, &self.tables[&id].columns),
+            Relation::View(id) => (&self.views[&id].name, &self.views[&id].columns),
         }
     }
 

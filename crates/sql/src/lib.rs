@@ -9,6 +9,7 @@ mod define;
 mod error;
 mod explain;
 mod limits;
+mod live;
 mod optimize;
 mod rel;
 mod statement;
@@ -24,6 +25,7 @@ pub use error::{Condition, Error, Result};
 pub use explain::describe_operator;
 pub use limits::STACK_BYTES;
 use limits::on_large_stack;
+pub use live::{LiveSelect, bind_live};
 use rel::Context;
 pub use syntax::{CopyFormat, Directive, Subscribe};
 

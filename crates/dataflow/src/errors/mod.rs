@@ -77,6 +77,21 @@ impl From<Cause> for ViewError {
     }
 }
 
+/// What a view would say of this error in an expression over columns of these names.
+pub fn describe_error(error: &Error, names: &[String]) -> ViewError {
+    let name = |column: usize| names.get(column).cloned().unwrap_or_default();
+    let expression = error.site.expression().map(|call| freshet_scalar::text::expression(call, &name));
+    let expression = expression.map(|expression| cut(&expression, raised::EXPRESSION_BYTES_MAX));
+    Cause { kind: Kind { code: error.code.name().into(), expression }, example: Some(Example::of(error)) }.into()
+}
+
+impl Example {
+    fn of(error: &Error) -> Example {
+        let values = cut(&error.site.values().join(" and "), TEXT_BYTES_MAX);
+        Example { message: cut(&error.message, TEXT_BYTES_MAX), values }
+    }
+}
+
 /// The net count of some errors of one kind, and enough to find an example.
 #[derive(Default, Serialize, Deserialize)]
 struct Tally {
@@ -86,10 +101,8 @@ struct Tally {
 
 impl Tally {
     fn add(&mut self, error: &Error, count: i64) {
-        let values = cut(&error.site.values().join(" and "), TEXT_BYTES_MAX);
-        let example = Example { message: cut(&error.message, TEXT_BYTES_MAX), values };
         self.count += i128::from(count);
-        self.examples.add(&encode(&example), count);
+        self.examples.add(&encode(&Example::of(error)), count);
     }
 
     fn merge(&mut self, other: &Tally) {

@@ -13,7 +13,7 @@ use crate::circuit::Circuit;
 use crate::ledger::{HOME, encode};
 
 /// Of an expression's text in a message.
-const EXPRESSION_BYTES_MAX: usize = 200;
+pub(super) const EXPRESSION_BYTES_MAX: usize = 200;
 
 /// Errors that differ at most in their values.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]

@@ -120,6 +120,12 @@ impl History {
         (after >= self.floor).then(|| ends.into_iter().map(change).collect())
     }
 
+    /// Forgets everything. It is for a lane that nobody saves or resumes from.
+    pub fn clear(&mut self) {
+        self.views.clear();
+        self.times.clear();
+    }
+
     /// Later epochs may yet be saved, so they stay whatever their age or size.
     pub fn forget(&mut self, before: Epoch) {
         self.merge();

@@ -10,6 +10,7 @@ mod console;
 mod durability;
 mod faults;
 mod kafka;
+mod live;
 mod operations;
 mod parquet;
 mod pools;

@@ -15,8 +15,8 @@ use crate::{Error, Result};
 const KNOWN: &[(&str, &[&str])] = &[
     ("/v1/sql", &["min_epoch"]),
     ("/v1/tables/{table}/rows", &["producer", "seq", "op"]),
-    ("/v1/subscribe", &["views", "after", "every_ms", "filter."]),
-    ("/v1/fetch", &["views", "after", "every_ms", "wait_ms", "filter."]),
+    ("/v1/subscribe", &["views", "after", "every_ms", "filter.", "query."]),
+    ("/v1/fetch", &["views", "after", "every_ms", "wait_ms", "filter.", "query."]),
     ("/v1/placement", &["pool"]),
     ("/v1/demo", &["fault"]),
 ];

@@ -15,7 +15,7 @@ use futures::stream;
 use super::reply::in_pieces;
 use super::stream::{Framing, Takeover};
 use super::{Parameters, invalid, number};
-use crate::{Gateway, Grant, Result};
+use crate::{Gateway, Grant, LiveSql, Result};
 
 const EVERY_MAX: Duration = Duration::from_secs(3600);
 const WAIT_DEFAULT: Duration = Duration::from_secs(5);
@@ -56,7 +56,11 @@ pub(super) async fn subscribe(
             (head, chunked.then_some([(TRANSFER_ENCODING, "chunked")]), ()).into_response(),
         )
     };
-    response.extensions_mut().insert(Takeover::new(gateway.subscribe(&grant, interest).await?, grant, framing));
+    response.extensions_mut().insert(Takeover::new(
+        gateway.subscribe(&grant, interest, queries(&parameters)).await?,
+        grant,
+        framing,
+    ));
     Ok(response)
 }
 
@@ -66,7 +70,7 @@ pub(super) async fn fetch(
     parameters: Parameters,
 ) -> Result<Response> {
     let wait = parameters.number("wait_ms")?.map_or(WAIT_DEFAULT, Duration::from_millis).min(WAIT_MAX);
-    let mut subscription = gateway.subscribe(&grant, interest(&parameters)?).await?;
+    let mut subscription = gateway.subscribe(&grant, interest(&parameters)?, queries(&parameters)).await?;
     let message = tokio::select! {
         biased;
         () = grant.revoked() => Some(subscription.end(Reason::Unauthorized)),
@@ -99,17 +103,25 @@ async fn piece(message: Option<Json>, out: &mut Vec<u8>) -> Option<Json> {
     None
 }
 
+fn queries(parameters: &Parameters) -> Vec<LiveSql> {
+    let query = |(name, sql)| LiveSql { name, sql, parameters: Vec::new() };
+    parameters.with_prefix("query.").into_iter().map(query).collect()
+}
+
 fn interest(parameters: &Parameters) -> Result<Interest> {
     let lists = parameters.0.iter().filter(|(key, _)| key == "views").map(|(_, names)| names);
     let views: Vec<String> =
         lists.flat_map(|names| names.split(',')).filter(|name| !name.is_empty()).map(Into::into).collect();
-    if views.is_empty() {
-        return Err(invalid("`views` needs the names of one or more materialized views, separated by commas"));
+    if views.is_empty() && queries(parameters).is_empty() {
+        return Err(invalid(
+            "`views` needs the names of one or more materialized views, separated by commas, unless there is a `query.NAME`",
+        ));
     }
     Ok(Interest {
         views,
         after: parameters.number("after")?.map(Epoch),
         every: Duration::from_millis(parameters.number("every_ms")?.unwrap_or(0)).min(EVERY_MAX),
         filters: parameters.with_prefix("filter."),
+        planner: None,
     })
 }

@@ -15,7 +15,7 @@ use super::cursor::Cursor;
 use super::transfer::{Encoding, Limit};
 use super::wire::{Result, fields};
 use super::{refusal, values};
-use crate::Outcome;
+use crate::{LiveSql, Outcome};
 
 /// Of one connection. Each may hold a subscription, or a query's result.
 const PORTALS_MAX: usize = 16;
@@ -150,13 +150,21 @@ impl Connection {
                 Outcome::Done { .. } => unreachable!("{} gives rows", statement.tag()),
             };
         };
+        let live = |query: &Statement| LiveSql {
+            name: "query".into(),
+            sql: query.sql().into(),
+            parameters: parameters.to_vec(),
+        };
+        let queries = Vec::from_iter(subscribe.query.as_ref().map(live));
         let interest = Interest {
-            views: vec![subscribe.view.clone()],
+            planner: None,
+            views: if queries.is_empty() { vec![subscribe.view.clone()] } else { Vec::new() },
             after: subscribe.after.map(Epoch),
             every: Duration::from_millis(subscribe.every_ms.unwrap_or(0)).min(EVERY_MAX),
             filters: subscribe.filters.clone(),
         };
-        Ok(Cursor::of_subscription(self.front.gateway.subscribe(&self.grant, interest).await?))
+        let subscribing = self.front.gateway.subscribe(&self.grant, interest, queries);
+        Ok(Cursor::of_subscription(unless_cancelled(&self.cancel, &mut self.wire, subscribing).await?))
     }
 
     /// With a `limit` on the rows, it may be suspended, to go on at the next call.

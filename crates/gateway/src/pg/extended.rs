@@ -101,6 +101,10 @@ impl Connection {
         let of_columns = |columns| Description { parameters: Vec::new(), columns };
         let Description { parameters, columns } = match source.directive() {
             None => self.session.describe(source.clone(), declared).await?,
+            Some(Directive::Subscribe(freshet_sql::Subscribe { query: Some(query), .. })) => {
+                let Description { parameters, columns } = self.session.describe(query.clone(), declared).await?;
+                Description { parameters, columns: feed_columns(&columns) }
+            }
             Some(Directive::Subscribe(subscribe)) => {
                 let all = format!("TABLE \"{}\"", subscribe.view.replace('"', "\"\""));
                 let all = self.session.parse(all).await?.remove(0);

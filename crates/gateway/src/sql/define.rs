@@ -128,6 +128,7 @@ fn draft(
     if !change(&mut new)? {
         return Ok(None);
     }
+    new.note_redefinitions(&old.catalog);
     new.epochs.insert(old.catalog.version, old.since);
     forget_unmentioned_epochs(&mut new);
     let (build, pools) = super::pools::plan(&old.catalog, &mut new, running, status)?;

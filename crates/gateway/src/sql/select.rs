@@ -1,7 +1,9 @@
 //! A query that runs once, here, over what the workers hold at one published epoch.
 //!
-//! One that only filters and projects is a [`Scan`], and is streamed. Any other needs all its input first, as far as memory
-//! allows.
+//! Where its conditions give a key or the first column of an index, only those rows are read. Otherwise, one that only
+//! filters and projects is a [`Scan`], and is streamed. Any other needs all its input first, as far as memory allows.
+//!
+//! On each of these ways the reader's row filter comes before any expression of hers.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -10,11 +12,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_dataflow::OneShot;
 use freshet_delivery::{Route, Version};
-use freshet_plan::{Op, Plan, Type};
+use freshet_live::{Evaluator, Query, RowFilter, Stall, common_lookup, is_light_plan};
+use freshet_plan::{Expr, Op, Plan, Type};
 use freshet_protocol::Epoch;
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::Source;
-use freshet_rows::{BATCH_ROWS_MAX, Changes, Codec};
+use freshet_rows::lookup::{Collected, Lookup};
+use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec};
 use freshet_sql::Select;
 use freshet_uplink::{Contents, Unread};
 use tokio::time::timeout;
@@ -26,6 +30,19 @@ use crate::{Error, Gateway, Kind, Result};
 
 /// For a turn, for the epoch, and for each round of pages.
 const WAIT_MAX: Duration = Duration::from_secs(60);
+
+/// A light query is run on so many bytes of rows without a trip to another thread.
+const INLINE_BYTES_MAX: usize = 16 * 1024;
+
+/// A relation that a query reads.
+pub(super) struct Input {
+    pub source: Source,
+    types: Vec<Type>,
+    /// The rows that the reader may see.
+    pub row_filter: Option<Expr>,
+    /// What all rows that matter have in common, if a key or an index finds them.
+    lookup: Option<Lookup>,
+}
 
 pub(super) enum Stop {
     /// The workers have moved on from the epoch.
@@ -52,21 +69,29 @@ impl Gateway {
 }
 
 impl Running {
-    pub(super) async fn select(&self, version: &Version, select: Select, min_epoch: Epoch) -> Result<Rows> {
+    pub(super) async fn select(&self, version: &Arc<Version>, select: Select, min_epoch: Epoch) -> Result<Rows> {
         let gateway = self.gateway();
         let (sources, select) = (sources(&select.plan), Arc::new(select));
+        let inputs = self.inputs(version, &select.plan, &sources)?;
+        let query = self.prepare_lookup(version, &select, &inputs).await?;
         let routes_in =
             |version: &Version| sources.iter().map(|(source, _)| Route::of(&version.catalog, *source)).collect();
         let mut routes: Vec<Route> = routes_in(version);
         let mut least = if sources.is_empty() { min_epoch } else { min_epoch.max(version.since) };
         loop {
             let readable = || patiently(format!("epoch {least}"), gateway.delivery.until_readable(&routes, least));
-            readable().await?;
-            let turn = patiently("a turn", gateway.sql.queries.clone().acquire_owned()).await?;
-            let (turn, at) = (turn.expect("the semaphore is never closed"), readable().await?);
-            let started = match Scan::of(self, &select, &routes, at.epoch) {
-                Some(scan) => Rows::streamed(at.epoch, select.columns.clone(), scan, turn).await,
-                None => self.run_whole(select.clone(), &sources, &routes, at).await,
+            let mut at = readable().await?;
+            let started = match self.run_by_lookup(version, &select, query.as_ref(), at).await.transpose() {
+                Some(started) => started,
+                None => {
+                    let turn = patiently("a turn", gateway.sql.queries.clone().acquire_owned()).await?;
+                    let turn = turn.expect("the semaphore is never closed");
+                    at = readable().await?;
+                    match Scan::of(self, &select, &inputs, &routes, at.epoch) {
+                        Some(scan) => Rows::streamed(at.epoch, select.columns.clone(), scan, turn).await,
+                        None => self.run_whole(version, select.clone(), &inputs, &routes, at).await,
+                    }
+                }
             };
             match started {
                 Ok(rows) => return Ok(rows),
@@ -81,47 +106,138 @@ impl Running {
         }
     }
 
+    fn inputs(&self, version: &Version, plan: &Plan, sources: &BTreeSet<(Source, Vec<Type>)>) -> Result<Vec<Input>> {
+        let input = |(source, types): &(Source, Vec<Type>)| {
+            let row_filter = self.grant().row_filter(&version.catalog, *source)?;
+            let lookup =
+                Some(common_lookup(plan, *source, row_filter.as_ref())).filter(|it| version.can_look_up(*source, it));
+            Ok(Input { source: *source, types: types.clone(), row_filter, lookup })
+        };
+        sources.iter().map(input).collect()
+    }
+
+    /// For a query that filters, projects and pages what one lookup finds. The workers then apply its limit too.
+    async fn prepare_lookup(
+        &self,
+        version: &Arc<Version>,
+        select: &Arc<Select>,
+        inputs: &[Input],
+    ) -> Result<Option<(Source, Arc<Query>)>> {
+        let [Input { source, row_filter, lookup: Some(_), .. }] = inputs else { return Ok(None) };
+        let is_light = is_light_plan(&select.plan);
+        let (version, select, source, row_filter) = (version.clone(), select.clone(), *source, row_filter.clone());
+        let prepare = move || {
+            Ok(Query::new(&select.plan, source, version.catalog.describe(source.into()).1, row_filter.as_ref()))
+        };
+        let query = if is_light { prepare() } else { self.compute(prepare).await }?;
+        Ok(query.is_simple().then(|| (source, query.into())))
+    }
+
+    /// `None` if the query must be run in one of the general ways after all.
+    async fn run_by_lookup(
+        &self,
+        version: &Version,
+        select: &Arc<Select>,
+        query: Option<&(Source, Arc<Query>)>,
+        at: Sealed,
+    ) -> Result<Option<Rows>, Stop> {
+        let Some((source, query)) = query else { return Ok(None) };
+        let Some(found) = self.look_up(version, *source, &query.lookup, at).await? else { return Ok(None) };
+        let is_quick = query.is_light && found.rows.as_bytes().len() <= INLINE_BYTES_MAX;
+        let (select, query) = (select.clone(), query.clone());
+        let run = move || {
+            let mut evaluator = match Evaluator::new(query, found, at.time) {
+                Ok(evaluator) => evaluator,
+                Err(Stall::WindowTooShort) => return Ok(None),
+                Err(Stall::Failed(error)) => return Err(error.into()),
+            };
+            if let Some(error) = evaluator.error() {
+                return Err(freshet_scalar::Code::named(&error.code)
+                    .expect("an evaluation error")
+                    .error(error.message)
+                    .into());
+            }
+            let batches = evaluator.result().batches(&Codec::rows(&select.plan.types)).collect();
+            Ok(Some(sorted_rows(&select, batches, at.epoch)))
+        };
+        let rows = if is_quick { run() } else { self.compute(run).await }?;
+        Ok(rows.map(|rows| rows.claiming(self.gateway().memory.statements.claim())))
+    }
+
+    async fn look_up(
+        &self,
+        version: &Version,
+        source: Source,
+        lookup: &Lookup,
+        at: Sealed,
+    ) -> Result<Option<Collected>, Stop> {
+        let found = patiently("the workers", self.gateway().delivery.look_up(version, source, lookup, at)).await?;
+        Ok(found.transpose()?)
+    }
+
     async fn run_whole(
         &self,
+        version: &Version,
         select: Arc<Select>,
-        sources: &BTreeSet<(Source, Vec<Type>)>,
+        inputs: &[Input],
         routes: &[Route],
         at: Sealed,
     ) -> Result<Rows, Stop> {
-        let (mut inputs, mut bytes, mut claim) = (Vec::new(), 0, self.gateway().memory.statements.claim());
-        for ((source, types), route) in sources.iter().zip(routes) {
-            let (mut contents, mut all) =
-                (self.gateway().uplink.among(route.pools()).contents(*source, at.epoch), Vec::new());
-            while let Some(pages) = next_pages(&mut contents).await? {
-                bytes += pages.iter().map(Bytes::len).sum::<usize>();
-                claim.resize_patiently(bytes).await.map_err(Error::from)?;
-                all.extend(pages);
+        let (mut read, mut claim) = (Vec::new(), self.gateway().memory.statements.claim());
+        for (Input { source, types, row_filter, lookup }, route) in inputs.iter().zip(routes) {
+            let mut all = Vec::new();
+            if let Some(lookup) = lookup
+                && let Some(found) = self.look_up(version, *source, lookup, at).await?
+            {
+                claim.force(claim.bytes() + found.rows.as_bytes().len());
+                all.push(found.rows.into_bytes());
+            } else {
+                let mut contents = self.gateway().uplink.among(route.pools()).contents(*source, at.epoch);
+                while let Some(pages) = next_pages(&mut contents).await? {
+                    let bytes = claim.bytes() + pages.iter().map(Bytes::len).sum::<usize>();
+                    claim.resize_patiently(bytes).await.map_err(Error::from)?;
+                    all.extend(pages);
+                }
             }
-            inputs.push((*source, Codec::rows(types), all));
+            read.push((*source, Codec::rows(types), row_filter.clone(), all));
         }
         let run = move || {
             let mut query = OneShot::new(&select.plan, at.time);
-            for (source, codec, pages) in inputs {
+            for (source, codec, row_filter, pages) in read {
+                let row_filter = row_filter.as_ref().map(RowFilter::new);
                 let mut changes = pages.iter().flat_map(|page| Changes::read(page)).peekable();
                 while changes.peek().is_some() {
-                    query.feed(source, codec.batch(changes.by_ref().take(BATCH_ROWS_MAX)));
+                    let batch = codec.batch(changes.by_ref().take(BATCH_ROWS_MAX));
+                    query.feed(source, row_filter.iter().fold(batch, |batch, filter| filter.apply(&batch)));
                 }
             }
-            let mut batches = sort(query.finish()?, &select);
-            batches.iter_mut().for_each(|batch| batch.columns.truncate(select.columns.len()));
-            Ok(Rows::new(at.epoch, select.columns.clone(), batches))
+            Ok(sorted_rows(&select, query.finish()?, at.epoch))
         };
         Ok(self.compute(run).await?.claiming(claim))
     }
 }
 
+fn sorted_rows(select: &Select, batches: Vec<Batch>, epoch: Epoch) -> Rows {
+    let mut batches = sort(batches, select);
+    for batch in &mut batches {
+        batch.columns.truncate(select.columns.len());
+    }
+    Rows::new(epoch, select.columns.clone(), batches)
+}
+
+impl From<Unread> for Stop {
+    fn from(unread: Unread) -> Stop {
+        match unread {
+            Unread::TooOld => Stop::TooOld,
+            Unread::Failed(failure) if failure.code == "view_dropped" => dropped().into(),
+            Unread::Failed(failure) => Stop::Error(failure.into()),
+            Unread::InError(error) => Stop::Error(error.into()),
+        }
+    }
+}
+
 pub(super) async fn next_pages(contents: &mut Contents) -> Result<Option<Vec<Bytes>>, Stop> {
-    patiently("the workers", contents.next()).await?.map_err(|unread| match unread {
-        Unread::TooOld => Stop::TooOld,
-        Unread::Failed(failure) if failure.code == "view_dropped" => dropped().into(),
-        Unread::Failed(failure) => Stop::Error(failure.into()),
-        Unread::InError(error) => Stop::Error(error.into()),
-    })
+    Ok(patiently("the workers", contents.next()).await??)
 }
 
 async fn patiently<T>(what: impl std::fmt::Display, wait: impl Future<Output = T>) -> Result<T> {

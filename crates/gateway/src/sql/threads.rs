@@ -79,8 +79,16 @@ struct Shared {
 impl Gateway {
     /// Fails if the token has all the running statements that it may.
     pub(crate) fn start_statement(&self, grant: &Grant) -> Result<Running> {
-        let _slot = grant.take_query_slot()?;
-        Ok(Running(Arc::new(Shared { gateway: self.clone(), grant: grant.clone(), spent_micros: 0.into(), _slot })))
+        Ok(self.running(grant, grant.take_query_slot()?))
+    }
+
+    /// As [`Gateway::start_statement`], but waits until the token may run another.
+    pub(crate) async fn start_statement_in_turn(&self, grant: &Grant) -> Running {
+        self.running(grant, grant.wait_for_query_slot().await)
+    }
+
+    fn running(&self, grant: &Grant, _slot: QuerySlot) -> Running {
+        Running(Arc::new(Shared { gateway: self.clone(), grant: grant.clone(), spent_micros: 0.into(), _slot }))
     }
 }
 

@@ -20,7 +20,7 @@ impl Gateway {
     pub(super) async fn write(
         &self,
         running: &Running,
-        version: &Version,
+        version: &std::sync::Arc<Version>,
         write: Write,
         min_epoch: Epoch,
         client: &str,

@@ -5,6 +5,7 @@ mod cluster;
 mod connections;
 mod ingest;
 mod limits;
+mod live;
 mod postgres;
 mod sql;
 mod subscribe;

@@ -23,14 +23,14 @@ impl Definer<'_> {
     pub(super) fn index(&self, name: String, on: &str, indexed: &[String]) -> Result<View> {
         let missing = || Condition::UNDEFINED_TABLE.error(format!("relation \"{on}\" does not exist"));
         let relation = *self.names.get(on).ok_or_else(missing)?;
-        let (op, columns) = match relation {
+        let (op, columns, pools) = match relation {
             Relation::Table(id) if self.catalog.tables[&id].key.is_some() => {
-                (Op::Table(id), self.catalog.tables[&id].columns.clone())
+                (Op::Table(id), self.catalog.tables[&id].columns.clone(), Vec::new())
             }
             Relation::View(id)
-                if let View { materialized: Some(_), index: None, columns, .. } = &self.catalog.views[&id] =>
+                if let View { materialized: Some(view), index: None, columns, .. } = &self.catalog.views[&id] =>
             {
-                (Op::View(id), columns.clone())
+                (Op::View(id), columns.clone(), view.pools.clone())
             }
             _ => {
                 let message = format!("\"{on}\" is neither a materialized view nor a keyed table");
@@ -56,7 +56,7 @@ impl Definer<'_> {
             columns,
             reads: vec![relation],
             created: self.catalog.version,
-            materialized: Some(Materialized { plan, key: None, pools: Vec::new() }),
+            materialized: Some(Materialized { plan, key: None, pools }),
             index: Some(indexed.to_vec()),
         })
     }

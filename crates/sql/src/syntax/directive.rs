@@ -41,7 +41,10 @@ pub enum Directive {
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Subscribe {
+    /// Empty if it has a `query` instead.
     pub view: String,
+    /// A live query.
+    pub query: Option<Statement>,
     /// Columns, and their values as text.
     pub filters: Vec<(String, String)>,
     pub after: Option<u64>,
@@ -70,7 +73,7 @@ pub fn parse(tag: &str, sql: &str) -> Result<Directive> {
     parser.advance_token();
     let name_or_all = |parser: &mut Parser| (!parser.parse_keyword(Keyword::ALL)).then(|| name(parser)).transpose();
     let directive = match tag {
-        "SUBSCRIBE" => Directive::Subscribe(subscribe(parser)?),
+        "SUBSCRIBE" => Directive::Subscribe(subscribe(parser, sql)?),
         "DECLARE CURSOR" => declare(parser, sql)?,
         "FETCH" => fetch(parser)?,
         "CLOSE CURSOR" => Directive::Close(name_or_all(parser)?),
@@ -113,10 +116,16 @@ fn value(parser: &mut Parser) -> Result<String> {
     Ok(text)
 }
 
-/// `SUBSCRIBE [TO] view [WHERE column = constant [AND ..]] [WITH (option = number, ..)]`
-fn subscribe(parser: &mut Parser) -> Result<Subscribe> {
+/// `SUBSCRIBE [TO] {view | (query)} [WHERE column = constant [AND ..]] [WITH (option = number, ..)]`
+fn subscribe(parser: &mut Parser, sql: &str) -> Result<Subscribe> {
     skip(parser, &["to"]);
-    let mut subscribe = Subscribe { view: relation_name(&parser.parse_object_name(false)?)?, ..Subscribe::default() };
+    let mut subscribe = Subscribe::default();
+    if parser.consume_token(&Token::LParen) {
+        subscribe.query = Some(source(parser, sql)?);
+        parser.expect_token(&Token::RParen)?;
+    } else {
+        subscribe.view = relation_name(&parser.parse_object_name(false)?)?;
+    }
     while skip(parser, &[if subscribe.filters.is_empty() { "where" } else { "and" }]) {
         let column = name(parser)?;
         parser.expect_token(&Token::Eq)?;

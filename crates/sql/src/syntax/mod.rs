@@ -18,8 +18,7 @@ pub use alter::{Action, Alter};
 pub use ddl::{CreateIndex, CreateTable, CreateView, DropRelations, RelationKind};
 pub use directive::{CopyFormat, Directive, Subscribe};
 pub use pools::SetOptions;
-pub use tokens::Offsets;
-use tokens::tokenize;
+pub use tokens::{Offsets, tokenize};
 
 use crate::limits::SYNTAX_DEPTH_MAX;
 use crate::{Condition, Error, Result, Statement};

@@ -1,0 +1,359 @@
+//! A live query's state at one epoch: how it is loaded, and how it is brought forward.
+//!
+//! Workers can read rows only at recent epochs, but they keep changes for a minute. So a query is loaded at any epoch by
+//! looking its rows up at the newest one, and taking back the changes in between.
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use freshet_limits::{Claim, supervise};
+use freshet_live::{Arrangement, Evaluator, Probe, Query, Stall};
+use freshet_protocol::results::{Failure, ViewError};
+use freshet_protocol::{Epoch, Timestamp};
+use freshet_rows::Changes;
+use freshet_rows::lookup::Collected;
+use freshet_uplink::Unread;
+use tokio::time::Instant;
+
+use super::LiveQuery;
+use super::arrangements::SharedArrangement;
+use crate::compute;
+use crate::ring::{Coverage, Run};
+
+/// A light query takes this many bytes of rows on the thread that asks, in under a millisecond.
+const INLINE_BYTES_MAX: usize = 32 * 1024;
+/// For loading a query, or for one epoch's changes.
+const STEP_TIME_MAX: Duration = Duration::from_secs(10);
+/// A query may use half of a thread. It is ended when it has used this much more than that.
+const TIME_DEBT_MAX: Duration = Duration::from_secs(10);
+/// One query may hold one in so many of the budget's bytes.
+pub(super) const MEMORY_SHARE: usize = 2;
+/// What a query holds beside its rows: its plan, its programs and its channel.
+const QUERY_BYTES: usize = 4096;
+/// When a window is too short as soon as it is loaded, the next is this many times as long.
+const WINDOW_GROWTH: u64 = 4;
+
+/// Why an instance can't be had at an epoch.
+pub(super) enum Halt {
+    /// The source's changes do not reach back that far.
+    Lost,
+    /// The query can't go on at all.
+    Ended(Failure),
+}
+
+pub(super) struct Instance {
+    pub epoch: Epoch,
+    /// The source's error at that epoch, or else the query's own.
+    pub error: Option<Arc<ViewError>>,
+    /// `None` if it was loaded while its source was in error, and so has no rows.
+    evaluator: Option<Box<Evaluator>>,
+    own_error: Option<Arc<ViewError>>,
+    probe: Arc<Probe>,
+    memory: Claim,
+    /// When the time that it has used on other threads will have been paid for.
+    solvent_at: Instant,
+}
+
+/// One epoch of the source.
+struct SourceEpoch {
+    epoch: Epoch,
+    /// Empty if nothing changed.
+    changes: Bytes,
+    arrangement: Option<Arc<SharedArrangement>>,
+    error: Option<Arc<ViewError>>,
+}
+
+impl Instance {
+    pub async fn load(live: &LiveQuery, epoch: Epoch) -> Result<Instance, Halt> {
+        let mut instance = Instance {
+            epoch,
+            error: None,
+            evaluator: None,
+            own_error: None,
+            probe: Probe::new(&live.query.lookup, false).into(),
+            memory: live.shared.memory.main.claim(),
+            solvent_at: Instant::now(),
+        };
+        let mut lookup = live.query.lookup.clone();
+        loop {
+            let (read_at, found) = live.read(&lookup, epoch).await?;
+            let has_bound = found.as_ref().is_ok_and(|found| found.bound.is_some());
+            instance.probe = Probe::new(&lookup, has_bound).into();
+            let (error_then, since) = live.source_epochs(epoch, read_at, &instance.probe).await?;
+            let Collected { mut rows, bound } = match (found, error_then) {
+                (Err(error), _) if read_at == epoch => return Ok(Instance { error: Some(error.into()), ..instance }),
+                (_, Some(error)) => return Ok(Instance { error: Some(error), ..instance }),
+                (Err(_), None) => return Err(Halt::Lost),
+                (Ok(found), None) => found,
+            };
+            for later in &since {
+                let changes = select(&live.query, &instance.probe, bound.as_deref(), later).await;
+                rows.extend(changes.iter().map(|(row, count)| (row, -count)));
+            }
+            let (query, time) = (live.query.clone(), live.time_of(epoch));
+            let started = instance.run(live, rows.as_bytes().len(), move || {
+                Evaluator::new(query, Collected { rows: rows.consolidate(), bound }, time).map(Box::new)
+            });
+            match started.await? {
+                Ok(evaluator) => {
+                    instance.put_back(live, evaluator).await?;
+                    instance.error = instance.own_error.clone();
+                    return Ok(instance);
+                }
+                Err(Stall::WindowTooShort) => {
+                    lookup.limit = lookup.limit.map(|rows| rows.saturating_mul(WINDOW_GROWTH))
+                }
+                Err(Stall::Failed(error)) => return Err(live.too_costly(&error.message)),
+            }
+        }
+    }
+
+    /// Returns the result's changes on the way. After an error the instance is of no use.
+    pub async fn advance(&mut self, live: &LiveQuery, upto: Epoch) -> Result<Run, Halt> {
+        let mut run = Run::default();
+        while self.epoch < upto {
+            let probe = self.probe.clone();
+            for source in live.source_epochs(self.epoch, upto, &probe).await?.1 {
+                let changes = self.step(live, &source).await?;
+                if !changes.is_empty() {
+                    run.changes.push((source.epoch, changes.into_bytes()));
+                }
+                let error = source.error.or_else(|| self.own_error.clone());
+                if error != self.error {
+                    run.errors.insert(source.epoch, error.clone());
+                }
+                self.error = error;
+                self.epoch = source.epoch;
+                // The remaining epochs come with the arrangements of the old probe.
+                if !Arc::ptr_eq(&probe, &self.probe) {
+                    break;
+                }
+            }
+        }
+        Ok(run)
+    }
+
+    async fn step(&mut self, live: &LiveQuery, source: &SourceEpoch) -> Result<Changes, Halt> {
+        let Some(evaluator) = &self.evaluator else {
+            return if source.error.is_some() {
+                Ok(Changes::default())
+            } else {
+                Box::pin(self.reload(live, source.epoch)).await
+            };
+        };
+        let changes = select(&live.query, &self.probe, evaluator.bound(), source).await;
+        if changes.is_empty() && !live.query.follows_time {
+            return Ok(changes);
+        }
+        let (mut evaluator, time) = (self.evaluator.take().expect("it was just there"), live.time_of(source.epoch));
+        let applied = self.run(live, changes.as_bytes().len(), move || (evaluator.apply(changes, time), evaluator));
+        let (outcome, evaluator) = applied.await?;
+        self.put_back(live, evaluator).await?;
+        match outcome {
+            Ok(changes) => Ok(changes),
+            Err(Stall::WindowTooShort) => Box::pin(self.reload(live, source.epoch)).await,
+            Err(Stall::Failed(error)) => Err(live.too_costly(&error.message)),
+        }
+    }
+
+    /// Puts a new instance at the next epoch in its place, and returns the difference between their results.
+    async fn reload(&mut self, live: &LiveQuery, epoch: Epoch) -> Result<Changes, Halt> {
+        let old = self.result(live).await?;
+        let loaded = Instance::load(live, epoch).await?;
+        *self = Instance { error: self.error.take(), solvent_at: self.solvent_at.max(loaded.solvent_at), ..loaded };
+        let new = self.result(live).await?;
+        let bytes = old.as_bytes().len() + new.as_bytes().len();
+        Ok(compute(bytes, move || Changes::net(new.iter().chain(old.iter().map(|(row, count)| (row, -count))))).await)
+    }
+
+    pub async fn result(&mut self, live: &LiveQuery) -> Result<Changes, Halt> {
+        let Some(mut evaluator) = self.evaluator.take() else { return Ok(Changes::default()) };
+        let (rows, evaluator) = self.run(live, evaluator.bytes(), move || (evaluator.result(), evaluator)).await?;
+        self.evaluator = Some(evaluator);
+        Ok(rows)
+    }
+
+    /// Takes in an evaluator that has changed.
+    async fn put_back(&mut self, live: &LiveQuery, mut evaluator: Box<Evaluator>) -> Result<(), Halt> {
+        let bytes = QUERY_BYTES + evaluator.bytes();
+        let is_too_large = bytes > self.memory.budget().capacity() / MEMORY_SHARE;
+        if is_too_large
+            || self.memory.resize(bytes).is_err() && Box::pin(self.memory.resize_patiently(bytes)).await.is_err()
+        {
+            return Err(live.out_of_memory());
+        }
+        if evaluator.bound().is_some() != self.probe.has_bound() {
+            self.probe = Probe::new(&live.query.lookup, evaluator.bound().is_some()).into();
+        }
+        self.own_error = evaluator.error().map(Arc::new);
+        self.evaluator = Some(evaluator);
+        Ok(())
+    }
+
+    /// Runs the reader's expressions on so many bytes of rows. A panic ends only this query.
+    async fn run<T: Send + 'static>(
+        &mut self,
+        live: &LiveQuery,
+        bytes: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Halt> {
+        if live.query.is_light && bytes <= INLINE_BYTES_MAX {
+            return catch_unwind(AssertUnwindSafe(work)).map_err(|_| live.met_a_bug());
+        }
+        Box::pin(self.run_supervised(live, work)).await
+    }
+
+    async fn run_supervised<T: Send + 'static>(
+        &mut self,
+        live: &LiveQuery,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T, Halt> {
+        enum Excess {
+            Time,
+            Memory,
+        }
+        let thread = live.shared.live.heavy_threads.clone().acquire_owned().await;
+        let mut memory = live.shared.memory.main.claim();
+        let supervised = tokio::task::spawn_blocking(move || {
+            let (began, _thread) = (std::time::Instant::now(), thread);
+            let check = move |held: usize| {
+                if held > memory.budget().capacity() / MEMORY_SHARE {
+                    return Err(Excess::Memory);
+                }
+                memory.force(held);
+                if began.elapsed() > STEP_TIME_MAX { Err(Excess::Time) } else { Ok(()) }
+            };
+            (supervise(check, work), began.elapsed())
+        });
+        let (outcome, spent) = supervised.await.map_err(|_| live.met_a_bug())?;
+        let now = Instant::now();
+        self.solvent_at = self.solvent_at.max(now - spent) + 2 * spent;
+        match outcome {
+            Ok(result) if self.solvent_at <= now + 2 * TIME_DEBT_MAX => Ok(result),
+            Ok(_) | Err(Excess::Time) => Err(live.too_costly("it takes more time than a gateway has for one query")),
+            Err(Excess::Memory) => Err(live.out_of_memory()),
+        }
+    }
+}
+
+/// An epoch's changes of the rows that pass a query's lookup and are within a bound.
+async fn select(query: &Arc<Query>, probe: &Arc<Probe>, bound: Option<&[u8]>, source: &SourceEpoch) -> Changes {
+    let (mut selected, bytes) = (Changes::default(), source.changes.len());
+    if let Some((shared, key)) = source.arrangement.as_ref().zip(probe.key()) {
+        let arrangement = match shared.cell.get() {
+            Some(arrangement) => arrangement,
+            None => {
+                let (query, rows, key) = (query.clone(), source.changes.clone(), key.clone());
+                let arrange = || compute(bytes, move || Arrangement::new(rows, &query.layout, &key).into());
+                Box::pin(shared.cell.get_or_init(arrange)).await
+            }
+        };
+        let rows = (&source.changes[..], Some(&**arrangement));
+        probe.select((&query.lookup, &query.layout), bound, rows, |row, count| selected.push(row, count));
+    } else if bytes > 0 {
+        let (query, probe, bound, rows) =
+            (query.clone(), probe.clone(), bound.map(<[u8]>::to_vec), source.changes.clone());
+        let look_through = move || {
+            probe.select((&query.lookup, &query.layout), bound.as_deref(), (&rows, None), |row, n| {
+                selected.push(row, n)
+            });
+            selected
+        };
+        return Box::pin(compute(bytes, look_through)).await;
+    }
+    selected
+}
+
+impl LiveQuery {
+    /// The source's error at `after`, and its epochs from there up to `upto`. They are recalled if need be.
+    async fn source_epochs(
+        &self,
+        after: Epoch,
+        upto: Epoch,
+        probe: &Probe,
+    ) -> Result<(Option<Arc<ViewError>>, Vec<SourceEpoch>), Halt> {
+        loop {
+            let mut recalled = {
+                let state = &mut *self.source.state();
+                if let Some(end) = state.ring.end().filter(|end| end.last < upto) {
+                    return Err(Halt::Ended(end.failure.clone()));
+                }
+                match state.ring.coverage(after) {
+                    _ if after == upto => return Ok((None, Vec::new())),
+                    Coverage::Lost => return Err(Halt::Lost),
+                    Coverage::Missing => self.shared.recall.want_changes(&self.source, state, after),
+                    Coverage::Held => {
+                        let (ring, arrangements) = (&state.ring, &mut state.arrangements);
+                        let mut changed = ring.between(after, upto).peekable();
+                        let epochs = (after.0 + 1..=upto.0).map(Epoch).map(|epoch| {
+                            let changes = changed.next_if(|(at, _)| *at == epoch).map(|(_, rows)| rows.clone());
+                            let (changes, memory) = (changes.unwrap_or_default(), &self.shared.memory.main);
+                            let arrangement =
+                                probe.key().and_then(|key| arrangements.get(key, epoch, changes.len(), memory));
+                            SourceEpoch { epoch, changes, arrangement, error: ring.error_at(epoch).cloned() }
+                        });
+                        return Ok((ring.error_at(after).cloned(), epochs.collect()));
+                    }
+                }
+                self.source.recalled.subscribe()
+            };
+            recalled.changed().await.ok();
+        }
+    }
+
+    /// The lookup's rows, or the source's error, at some epoch from `least` on.
+    async fn read(
+        &self,
+        lookup: &freshet_rows::lookup::Lookup,
+        mut least: Epoch,
+    ) -> Result<(Epoch, Result<Collected, ViewError>), Halt> {
+        let (definition, defined_in) = &*self.identity;
+        loop {
+            let route = {
+                let state = self.source.state();
+                state.ring.end().map_or(Ok(state.route.clone()), |end| Err(Halt::Ended(end.failure.clone())))?
+            };
+            let at = self.shared.until_readable(std::slice::from_ref(&route), least).await;
+            let Ok(version) = self.shared.catalogs.newest().await else { continue };
+            // Its rows may look different by now. The subscribers plan again when they see the query end.
+            if version.catalog.defined_in(definition.source.into()) != *defined_in {
+                return Err(Halt::Ended(Failure::dropped(self.source.id)));
+            }
+            let found = match self.shared.look_up(&version, definition.source, lookup, at).await {
+                Some(found) => (at.epoch, found),
+                None => self.shared.scan(definition.source, route, &self.query, lookup, at.epoch).await,
+            };
+            match found {
+                (epoch, Ok(found)) => return Ok((epoch, Ok(found))),
+                (epoch, Err(Unread::InError(error))) => return Ok((epoch, Err(error))),
+                (_, Err(Unread::Failed(failure))) => return Err(Halt::Ended(failure)),
+                (epoch, Err(Unread::TooOld)) => least = epoch.next(),
+            }
+        }
+    }
+
+    /// The value of `now()` at an epoch.
+    fn time_of(&self, epoch: Epoch) -> Timestamp {
+        let sealed = self.query.follows_time.then(|| self.shared.uplink.cluster().at_or_before(epoch));
+        sealed.flatten().map_or(Timestamp(0), |sealed| sealed.time)
+    }
+
+    fn ended(&self, code: &str, why: &str) -> Halt {
+        let message = format!("the live query \"{}\" was ended: {why}", self.identity.0.name);
+        Halt::Ended(Failure::stopped(self.source.id, code, &message))
+    }
+
+    fn too_costly(&self, why: &str) -> Halt {
+        self.ended("query_too_costly", &format!("{why}; narrow it, or make a materialized view of it"))
+    }
+
+    fn out_of_memory(&self) -> Halt {
+        self.too_costly(super::lookups::TOO_MANY_ROWS)
+    }
+
+    fn met_a_bug(&self) -> Halt {
+        self.ended("internal_error", "it met a bug, which the gateway has logged")
+    }
+}

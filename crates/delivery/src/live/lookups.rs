@@ -1,0 +1,280 @@
+//! Gets the rows of lookups from the workers: by a key or an index if there is one, and otherwise by a scan.
+//!
+//! Lookups that are made while others are under way wait, and then go together. So a crowd costs few questions, and any
+//! number of lookups without an index share one scan, of which the gateway holds only a page from each worker at a time.
+
+use std::sync::{Arc, Mutex};
+
+use bytes::Bytes;
+use foldhash::HashMap;
+use freshet_limits::Claim;
+use freshet_live::{Arrangement, Probe, Query};
+use freshet_protocol::gateway::Sealed;
+use freshet_protocol::results::{Failure, Found, Question, Reply, Source};
+use freshet_protocol::{Epoch, Name};
+use freshet_rows::Changes;
+use freshet_rows::lookup::{Collected, Collector, Lookup};
+use freshet_uplink::{Unread, Uplink};
+use tokio::sync::oneshot;
+
+use super::instance::MEMORY_SHARE;
+use crate::{Delivery, Route, Shared, Version, compute, lock};
+
+pub(super) const TOO_MANY_ROWS: &str = "it needs more rows than this gateway has memory for";
+
+/// Of one relation. With more, each would have fewer lookups and the workers more questions.
+const QUESTIONS_IN_FLIGHT_MAX: usize = 3;
+const SCANS_IN_FLIGHT_MAX: usize = 2;
+/// Keeps a question to a few milliseconds of a worker's time, which it takes from the epochs.
+const LOOKUPS_A_QUESTION_MAX: usize = 256;
+/// A page is sorted for the scans of one kind if there are at least this many.
+const SORTING_SCANS_MIN: usize = 8;
+
+/// What is read, and from which pools.
+type Place = (Source, Vec<Name>);
+
+#[derive(Default)]
+pub(super) struct Lookups {
+    by_key: Queues<KeyRequest>,
+    scans: Queues<ScanRequest>,
+}
+
+/// Each waiting request has a caller who waits, which bounds them.
+struct Queues<R>(Mutex<HashMap<Place, Queue<R>>>);
+
+struct Queue<R> {
+    waiting: Vec<R>,
+    /// The tasks that take requests from it. The last to find it empty removes it.
+    servers: usize,
+}
+
+impl<R> Default for Queues<R> {
+    fn default() -> Self {
+        Queues(Mutex::default())
+    }
+}
+
+impl<R> Queues<R> {
+    /// Returns whether the caller must start another server.
+    fn push(&self, place: &Place, request: R, servers_max: usize) -> bool {
+        let mut queues = lock(&self.0);
+        let queue = queues.entry(place.clone()).or_insert(Queue { waiting: Vec::new(), servers: 0 });
+        queue.waiting.push(request);
+        let needs_server = queue.servers < servers_max;
+        queue.servers += usize::from(needs_server);
+        needs_server
+    }
+
+    /// A server's next requests, as `pick` takes them from those that wait. After `None` the server must end.
+    fn take(&self, place: &Place, pick: impl FnOnce(&mut Vec<R>) -> Vec<R>) -> Option<Vec<R>> {
+        let mut queues = lock(&self.0);
+        let queue = queues.get_mut(place).expect("it has a server");
+        if !queue.waiting.is_empty() {
+            return Some(pick(&mut queue.waiting));
+        }
+        queue.servers -= 1;
+        if queue.servers == 0 {
+            queues.remove(place);
+        }
+        None
+    }
+}
+
+struct KeyRequest {
+    epoch: Epoch,
+    lookup: Bytes,
+    /// Each worker's part.
+    reply: oneshot::Sender<Result<Vec<Found>, Unread>>,
+}
+
+struct ScanRequest {
+    least: Epoch,
+    query: Arc<Query>,
+    probe: Probe,
+    collector: Collector,
+    memory: Claim,
+    reply: oneshot::Sender<(Epoch, Result<Collected, Unread>)>,
+}
+
+impl Delivery {
+    /// A lookup's rows at an epoch at which the source is readable. `None` if they must be found by a scan, because no
+    /// key or index helps or because they are too many.
+    pub async fn look_up(
+        &self,
+        version: &Version,
+        source: Source,
+        lookup: &Lookup,
+        at: Sealed,
+    ) -> Option<Result<Collected, Unread>> {
+        self.0.look_up(version, source, lookup, at).await
+    }
+}
+
+impl Shared {
+    pub(super) async fn look_up(
+        self: &Arc<Self>,
+        version: &Version,
+        source: Source,
+        lookup: &Lookup,
+        at: Sealed,
+    ) -> Option<Result<Collected, Unread>> {
+        let usable = version.access_paths(source).iter().filter(|path| path.layout.keys(lookup).is_some());
+        let is_built = |path: &&crate::catalogs::AccessPath| {
+            let readable = path.route.readable(&self.visible.borrow());
+            path.stored_in == source || at.ready >= path.created && readable.is_some_and(|it| it.epoch >= at.epoch)
+        };
+        // A whole key finds one row, so nothing beats it.
+        let best =
+            usable.filter(is_built).max_by_key(|it| (it.stored_in == source, it.layout.range(lookup).columns_used))?;
+        let (place, encoded) = ((best.stored_in, best.route.pools().collect()), Bytes::from(lookup.encode()));
+        let parts = loop {
+            let (reply, parts) = oneshot::channel();
+            let request = KeyRequest { epoch: at.epoch, lookup: encoded.clone(), reply };
+            if self.live.lookups.by_key.push(&place, request, QUESTIONS_IN_FLIGHT_MAX) {
+                tokio::spawn(self.clone().serve_keys(place.clone()));
+            }
+            match parts.await.unwrap_or(Err(Unread::TooOld)) {
+                Ok(parts) if parts.contains(&Found::Postponed) => {}
+                Ok(parts) => break parts,
+                // The index was stopped or dropped, which says nothing of what it indexes.
+                Err(Unread::Failed(_)) if best.stored_in != source => return None,
+                Err(unread) => return Some(Err(unread)),
+            }
+        };
+        let parts = parts.into_iter().map(|part| if let Found::Rows(rows) = part { Some(rows) } else { None });
+        let parts: Vec<Bytes> = parts.collect::<Option<_>>()?;
+        let mut collector = Collector::new(lookup.clone(), best.layout.rows.clone());
+        let collect = compute(parts.iter().map(Bytes::len).sum(), move || {
+            for (row, count) in parts.iter().flat_map(|part| Changes::read(part)) {
+                collector.add(row, count);
+            }
+            collector.finish()
+        });
+        Some(Ok(collect.await))
+    }
+
+    async fn serve_keys(self: Arc<Self>, place: Place) {
+        let uplink = self.uplink.among(place.1.clone());
+        let of_one_epoch = |waiting: &mut Vec<KeyRequest>| {
+            let epoch = waiting[0].epoch;
+            waiting.extract_if(.., |request| request.epoch == epoch).take(LOOKUPS_A_QUESTION_MAX).collect()
+        };
+        while let Some(requests) = self.live.lookups.by_key.take(&place, of_one_epoch) {
+            let lookups = requests.iter().map(|request| request.lookup.clone()).collect();
+            let question = Question::Lookups { source: place.0, epoch: requests[0].epoch, lookups };
+            let replies = uplink.ask(question).await.answers.into_iter().map(|answer| answer.reply);
+            let mut parts = gather(replies, requests.len()).map(Vec::into_iter);
+            for request in requests {
+                let own = parts.as_mut().map(|parts| parts.next().unwrap_or_default()).map_err(|unread| unread.clone());
+                request.reply.send(own).ok();
+            }
+        }
+    }
+
+    /// A lookup's rows at some epoch from `least` on, by reading all rows of the source.
+    pub(super) async fn scan(
+        self: &Arc<Self>,
+        source: Source,
+        route: Route,
+        query: &Arc<Query>,
+        lookup: &Lookup,
+        least: Epoch,
+    ) -> (Epoch, Result<Collected, Unread>) {
+        let ((reply, found), place) = (oneshot::channel(), (source, route.pools().collect()));
+        let (probe, collector) = (Probe::new(lookup, false), Collector::new(lookup.clone(), query.layout.clone()));
+        let request =
+            ScanRequest { least, query: query.clone(), probe, collector, memory: self.memory.main.claim(), reply };
+        if self.live.lookups.scans.push(&place, request, SCANS_IN_FLIGHT_MAX) {
+            tokio::spawn(self.clone().serve_scans(place));
+        }
+        found.await.unwrap_or((least, Err(Unread::TooOld)))
+    }
+
+    async fn serve_scans(self: Arc<Self>, place: Place) {
+        let uplink = self.uplink.among(place.1.clone());
+        while let Some(mut requests) = self.live.lookups.scans.take(&place, std::mem::take) {
+            let epoch = requests.iter().map(|request| request.least).max().expect("some wait");
+            let outcome = scan_together(&uplink, place.0, epoch, &mut requests).await;
+            let bytes = requests.iter().map(|request| request.collector.bytes()).sum();
+            let reply = move || {
+                for ScanRequest { collector, reply, .. } in requests {
+                    reply.send((epoch, outcome.clone().map(|()| collector.finish()))).ok();
+                }
+            };
+            compute(bytes, reply).await;
+        }
+    }
+}
+
+/// For each of so many lookups, the workers' parts.
+fn gather(replies: impl Iterator<Item = Reply>, lookups: usize) -> Result<Vec<Vec<Found>>, Unread> {
+    let (mut parts, mut is_too_old) = (vec![Vec::new(); lookups], false);
+    for reply in replies {
+        match reply {
+            Reply::Lookups(found) => {
+                for (position, found) in found {
+                    parts.get_mut(position as usize).ok_or(Unread::TooOld)?.push(found);
+                }
+            }
+            Reply::Contents { failure: Some(failure), .. } if !failure.is_elsewhere() => {
+                return Err(Unread::Failed(failure));
+            }
+            Reply::InError(error) => return Err(Unread::InError(error)),
+            _ => is_too_old = true,
+        }
+    }
+    if is_too_old { Err(Unread::TooOld) } else { Ok(parts) }
+}
+
+/// Requests that outgrow their memory are answered and removed on the way.
+async fn scan_together(
+    uplink: &Uplink,
+    source: Source,
+    epoch: Epoch,
+    requests: &mut Vec<ScanRequest>,
+) -> Result<(), Unread> {
+    let mut contents = uplink.contents(source, epoch);
+    while let Some(pages) = contents.next().await? {
+        let (mut taken, bytes) = (std::mem::take(requests), pages.iter().map(Bytes::len).sum::<usize>());
+        let collected = compute(bytes.saturating_mul(taken.len()), move || {
+            for page in &pages {
+                collect_page(page, &mut taken);
+            }
+            taken
+        });
+        for mut request in collected.await {
+            let (bytes, memory) = (request.collector.bytes(), &mut request.memory);
+            if bytes <= memory.budget().capacity() / MEMORY_SHARE && memory.resize(bytes).is_ok() {
+                requests.push(request);
+            } else {
+                let view = source.changes_id().expect("a live query reads no late rows");
+                let failure =
+                    Failure::stopped(view, "query_too_costly", &format!("a live query was ended: {TOO_MANY_ROWS}"));
+                request.reply.send((epoch, Err(Unread::Failed(failure)))).ok();
+            }
+        }
+        // One that needs no rows only wanted to know whether the view is in error, which the first pages tell.
+        if requests.iter().all(|request| request.query.needs_no_rows()) {
+            break;
+        }
+    }
+    Ok(())
+}
+
+fn collect_page(page: &Bytes, requests: &mut [ScanRequest]) {
+    let mut kinds = HashMap::<_, (usize, &Query)>::default();
+    for request in requests.iter() {
+        if let Some(key) = request.probe.key() {
+            kinds.entry(key).or_insert((0, &request.query)).0 += 1;
+        }
+    }
+    let shared = kinds.into_iter().filter(|(_, (count, _))| *count >= SORTING_SCANS_MIN);
+    let arrangements: HashMap<_, _> =
+        shared.map(|(key, (_, query))| (key.clone(), Arrangement::new(page.clone(), &query.layout, key))).collect();
+    for ScanRequest { query, probe, collector, .. } in requests {
+        let rows = (&page[..], probe.key().and_then(|key| arrangements.get(key)));
+        probe.select((&query.lookup, &query.layout), None, rows, |row, count| {
+            collector.add(row, count);
+        });
+    }
+}

@@ -1,0 +1,325 @@
+//! Live queries: subscribers' own queries over one view or keyed table, computed here from its changes.
+//!
+//! A live query has a channel of its own, which its subscribers read as they would a view's. Nothing is pushed into it.
+//! The subscriber who first needs a later epoch brings the query there, so a query whose readers are slow costs nothing.
+//!
+//! - Equal queries are one [`LiveQuery`]. Those that differ in their constants share the source's changes, the sorting of
+//!   each epoch (`arrangements`), and the questions to the workers (`lookups`).
+//! - A query can be started at any epoch that the source's changes reach back to (`instance`). That one operation serves
+//!   a new subscriber, one who resumes, and a window that has run short.
+//! - Only small amounts of light work run on the thread that asks. All else runs under a supervisor on other threads.
+
+mod arrangements;
+mod instance;
+mod lookups;
+
+use std::fmt::Debug;
+use std::sync::{Arc, Mutex, Weak};
+use std::task::{Context, Waker};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use freshet_live::Query;
+use freshet_plan::{Column, Expr, Plan, Relation};
+use freshet_protocol::results::{Failure, Source};
+use freshet_protocol::{CatalogVersion, Epoch};
+use futures::future::BoxFuture;
+use tokio::sync::{Semaphore, watch};
+use tokio::time::Instant;
+
+pub(crate) use arrangements::Arrangements;
+use instance::{Halt, Instance};
+
+use crate::channel::{Channel, Shape, State};
+use crate::ring::{Coverage, Ring, Run};
+use crate::snapshot::Base;
+use crate::{Refusal, Shared, Version, lock};
+
+/// Of one query's own recent changes. A subscriber who is further behind has them computed again.
+const RING_BYTES_MAX: usize = 1 << 20;
+/// A copy of the result is kept this long for other newcomers.
+const BASE_AGE_MAX: Duration = Duration::from_secs(1);
+/// A poller's queries are kept this long for its next call.
+const LINGER: Duration = Duration::from_secs(10);
+/// For work that is not light. It leaves the other cores to those who write to subscribers.
+const HEAVY_THREADS: usize = 4;
+
+/// Plans one subscriber's live queries. Delivery knows neither SQL nor who may see what.
+pub trait Planner: Debug + Send + Sync {
+    /// Gives her own queries, and one for each of `views` of which she may see only some rows, under that view's name.
+    /// It is called again when a relation that she reads has been redefined.
+    fn plan(&self, version: Arc<Version>, views: Vec<String>) -> BoxFuture<'_, Result<Vec<LivePlan>, Refusal>>;
+}
+
+/// A live query that is ready to run.
+pub struct LivePlan {
+    pub definition: Definition,
+    /// Compiled from the definition.
+    pub query: Query,
+    /// All that it depends on.
+    pub relations: Vec<Relation>,
+}
+
+/// All that decides what a live query's subscribers are sent. Those with equal definitions share everything.
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub struct Definition {
+    pub name: String,
+    pub columns: Vec<Column>,
+    /// As [`freshet_plan::Materialized::key`].
+    pub key: Option<Vec<usize>>,
+    pub plan: Plan,
+    pub source: Source,
+    /// The rows of `source` that the subscriber may see.
+    pub row_filter: Option<Expr>,
+}
+
+/// With the version in which its source was defined.
+type Identity = Arc<(Definition, Option<CatalogVersion>)>;
+
+/// A gateway's live queries, and what they share.
+pub(crate) struct LiveQueries {
+    by_identity: Mutex<HashMap<Identity, Weak<LiveQuery>>>,
+    /// By their addresses, with when they were last polled. There is one for each query at most.
+    lingering: Mutex<HashMap<usize, (Arc<LiveQuery>, Instant)>>,
+    lookups: lookups::Lookups,
+    heavy_threads: Arc<Semaphore>,
+}
+
+impl Default for LiveQueries {
+    fn default() -> LiveQueries {
+        let (by_identity, lingering, lookups) = Default::default();
+        LiveQueries { by_identity, lingering, lookups, heavy_threads: Semaphore::new(HEAVY_THREADS).into() }
+    }
+}
+
+impl LiveQueries {
+    pub fn len(&self) -> usize {
+        lock(&self.by_identity).len()
+    }
+
+    pub fn keep_for_poller(&self, query: &Arc<LiveQuery>) {
+        lock(&self.lingering).insert(Arc::as_ptr(query) as usize, (query.clone(), Instant::now()));
+    }
+
+    /// Lets go of the queries whose pollers have not come back, and of all such queries when memory is short.
+    pub async fn sweep(&self, shared: &Shared) {
+        loop {
+            let is_short = tokio::time::timeout(LINGER / 2, shared.memory.main.eviction()).await.is_ok();
+            let is_due = |_: &usize, (_, polled): &mut (_, Instant)| is_short || polled.elapsed() > LINGER;
+            let expired: Vec<_> = lock(&self.lingering).extract_if(is_due).collect();
+            drop(expired);
+        }
+    }
+}
+
+pub(crate) struct LiveQuery {
+    shared: Arc<Shared>,
+    identity: Identity,
+    query: Arc<Query>,
+    source: Arc<Channel>,
+    /// Its ring has the result's changes up to the instance's epoch. It is empty at epoch 0 until the query has started.
+    pub output: Arc<Channel>,
+    /// Locked only by one who holds the output's state.
+    slot: Mutex<Slot>,
+}
+
+enum Slot {
+    Unstarted,
+    Idle(Box<Instance>),
+    /// Somebody is working on the instance, and signals the output's `recalled` when she is done.
+    Busy,
+}
+
+/// What a subscriber needs of a query's output.
+#[derive(Clone, Copy)]
+pub(crate) enum Need {
+    /// The changes after the first epoch, up to the second.
+    Changes(Epoch, Epoch),
+    /// A base, and the changes from there to this epoch.
+    Snapshot(Epoch),
+}
+
+impl Need {
+    fn span(self) -> (Epoch, Epoch) {
+        match self {
+            Need::Changes(after, upto) => (after, upto),
+            Need::Snapshot(epoch) => (epoch, epoch),
+        }
+    }
+}
+
+impl LiveQuery {
+    /// The running query with this definition, or else a new one. `source` is the channel of what it reads.
+    pub fn find_or_create(
+        shared: &Arc<Shared>,
+        version: &Version,
+        plan: LivePlan,
+        source: &Arc<Channel>,
+    ) -> Arc<LiveQuery> {
+        let defined_in = version.catalog.defined_in(plan.definition.source.into());
+        let identity = Identity::new((plan.definition, defined_in));
+        let running = lock(&shared.live.by_identity).get(&identity).and_then(Weak::upgrade);
+        if let Some(running) = running.filter(|running| running.output.state().ring.end().is_none()) {
+            return running;
+        }
+        let Definition { name, columns, key, .. } = &identity.0;
+        let (shape, route) = (Shape::new(name, columns, key.clone()), source.state().route.clone());
+        let output = Channel::new(source.id, source.created, shape, route, shared.nothing, &shared.memory).into();
+        let (query, source, slot) = (plan.query.into(), source.clone(), Slot::Unstarted.into());
+        let created =
+            Arc::new(LiveQuery { shared: shared.clone(), identity: identity.clone(), query, source, output, slot });
+        lock(&shared.live.by_identity).insert(identity, Arc::downgrade(&created));
+        created
+    }
+
+    /// Sees to it that the output has what is needed, has lost it for good, or has ended. If that can't be done at once,
+    /// it returns a signal to wait for before asking again.
+    pub fn provide(self: &Arc<Self>, need: Need) -> Option<watch::Receiver<()>> {
+        let (after, upto) = need.span();
+        loop {
+            let mut state = self.output.state();
+            if state.ring.end().is_some() {
+                return None;
+            }
+            let wants_base = matches!(need, Need::Snapshot(_)) && !has_usable_base(&state);
+            let is_behind = wants_base || state.ring.head() < upto;
+            let lacks_past = matches!(need, Need::Changes(..)) && state.ring.coverage(after) == Coverage::Missing;
+            if !is_behind && !lacks_past {
+                return None;
+            }
+            let done = self.output.recalled.subscribe();
+            if !is_behind {
+                if state.changes_wanted.replace(after).is_none() {
+                    tokio::spawn(self.clone().recompute_past(after, state.ring.floor()));
+                }
+                return Some(done);
+            }
+            let instance = match std::mem::replace(&mut *lock(&self.slot), Slot::Busy) {
+                Slot::Busy => return Some(done),
+                Slot::Idle(instance) => Some(instance),
+                Slot::Unstarted => None,
+            };
+            drop(state);
+            // Mostly there is nothing to wait for. If there is, the work goes on whether or not this subscriber stays.
+            let mut work = Box::pin(self.clone().catch_up(instance, need));
+            if work.as_mut().poll(&mut Context::from_waker(Waker::noop())).is_pending() {
+                tokio::spawn(work);
+                return Some(done);
+            }
+        }
+    }
+
+    async fn catch_up(self: Arc<Self>, instance: Option<Box<Instance>>, need: Need) {
+        let outcome = self.bring_forward(instance, need).await;
+        let mut state = self.output.state();
+        match outcome {
+            Ok(instance) => *lock(&self.slot) = Slot::Idle(instance),
+            Err(failure) => state.ring.fail(failure),
+        }
+        drop(state);
+        self.output.recalled.send_replace(());
+    }
+
+    async fn bring_forward(&self, mut instance: Option<Box<Instance>>, need: Need) -> Result<Box<Instance>, Failure> {
+        let (after, upto) = need.span();
+        let mut start_at = after;
+        loop {
+            let attempt = async {
+                let mut instance = match instance.take() {
+                    Some(instance) => instance,
+                    None => Box::pin(self.start(start_at, after)).await?,
+                };
+                let run = instance.advance(self, upto).await?;
+                self.publish(run, instance.epoch, after);
+                if matches!(need, Need::Snapshot(_)) && !has_usable_base(&self.output.state()) {
+                    Box::pin(self.make_base(&mut instance)).await?;
+                }
+                Ok(instance)
+            };
+            match attempt.await {
+                Ok(instance) => return Ok(instance),
+                Err(Halt::Ended(failure)) => return Err(failure),
+                Err(Halt::Lost) => start_at = self.source.state().ring.head().max(upto),
+            }
+        }
+    }
+
+    /// Starts the output afresh at an epoch. If that is later than `wanted`, subscribers from there get a snapshot.
+    async fn start(&self, epoch: Epoch, wanted: Epoch) -> Result<Box<Instance>, Halt> {
+        let instance = Instance::load(self, epoch).await?;
+        let mut state = self.output.state();
+        state.ring = Ring::new(epoch);
+        state.ring.append(Run { errors: [(epoch, instance.error.clone())].into(), ..Run::default() }, epoch);
+        state.base = None;
+        if wanted < epoch {
+            state.ring.lose(wanted);
+        }
+        Ok(instance.into())
+    }
+
+    /// Adds a run to the output. Changes after `needed` are kept whatever their age.
+    fn publish(&self, run: Run, upto: Epoch, needed: Epoch) {
+        let (floor, recent) = {
+            let source = self.source.state();
+            (source.ring.floor(), source.recent)
+        };
+        let (mut state, now) = (self.output.state(), Instant::now());
+        let before = state.ring.head();
+        state.ring.append(run, upto);
+        state.base.take_if(|(_, made)| now > *made + BASE_AGE_MAX);
+        if now >= state.spared_until && state.base.is_none() {
+            state.ring.trim(floor.min(needed), recent.min(needed), RING_BYTES_MAX);
+        }
+        let bytes = state.ring.bytes();
+        state.ring_memory.force(bytes);
+        state.recent = recent;
+        state.forget_merges(before);
+    }
+
+    async fn make_base(&self, instance: &mut Instance) -> Result<(), Halt> {
+        let mut memory = self.shared.memory.main.claim();
+        let rows =
+            if instance.error.is_none() { instance.result(self).await?.into_bytes() } else { Default::default() };
+        memory.force(rows.len());
+        let mut base = Base::new(instance.epoch, vec![rows], memory);
+        base.error = instance.error.clone();
+        self.output.state().base = Some((Ok(base.into()), Instant::now()));
+        Ok(())
+    }
+
+    /// Extends the output into the past with a second instance, so that the subscribers who are up to date do not wait.
+    async fn recompute_past(self: Arc<Self>, after: Epoch, upto: Epoch) {
+        let recompute = async {
+            let mut instance = Instance::load(&self, after).await?;
+            let error = instance.error.clone();
+            let mut run = instance.advance(&self, upto).await?;
+            run.errors.insert(after, error);
+            Ok::<_, Halt>(run)
+        };
+        let outcome = recompute.await;
+        let mut state = self.output.state();
+        match outcome {
+            Ok(run) => {
+                state.ring.prepend(run, after, upto);
+                state.spared_until = Instant::now() + crate::recall::SPARING;
+            }
+            Err(_) => state.ring.lose(after),
+        }
+        state.changes_wanted = None;
+        drop(state);
+        self.output.recalled.send_replace(());
+    }
+}
+
+fn has_usable_base(state: &State) -> bool {
+    matches!(&state.base, Some((Ok(base), _)) if state.ring.coverage(base.epoch) == Coverage::Held)
+}
+
+impl Drop for LiveQuery {
+    fn drop(&mut self) {
+        let mut running = lock(&self.shared.live.by_identity);
+        if running.get(&self.identity).is_some_and(|query| query.strong_count() == 0) {
+            running.remove(&self.identity);
+        }
+    }
+}

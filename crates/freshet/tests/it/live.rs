@@ -1,0 +1,258 @@
+//! Random live queries and lookups give PostgreSQL's answers at every epoch, while nodes fail and readers come and go.
+//!
+//! PostgreSQL is given each row's history afterwards, by the epochs that acknowledged its writes. So it can answer for
+//! any epoch at which a reader held anything.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use freshet_client::{Batch, Client, Epoch, Format, Message, Producer, Replica, Subscription};
+use freshet_launch::{Layout, Role};
+use futures::future::join_all;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+use serde_json::{Value, json};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::support::cluster;
+
+const RUN: Duration = Duration::from_secs(20);
+const READERS: u64 = 40;
+const IDS: i64 = 900;
+const COLUMNS: &str = "id BIGINT, desk INT, late INT, score DOUBLE PRECISION, name TEXT, flag BOOLEAN";
+/// With a key, without one and with copies of rows, and one that is in error now and then.
+const VIEWS: [(&str, &str); 3] = [
+    ("keyed", "SELECT * FROM t WHERE id % 7 <> 0"),
+    (
+        "bag",
+        "SELECT id / 4 AS id, desk, late, score, name, flag FROM t, (VALUES (1), (2)) AS twice(n) WHERE n = 1 OR flag",
+    ),
+    ("failing", "SELECT id, desk, late + 0 * (1 / (late - 777)) AS late, score, name, flag FROM t"),
+];
+const INDEXES: &str =
+    "CREATE INDEX ON keyed (desk, late DESC); CREATE INDEX ON bag (desk); CREATE INDEX ON t (name, desk, score);
+    CREATE INDEX ON failing (desk, score)";
+
+/// Sorted, or `None` for an error.
+type Answer = Option<Vec<Vec<Option<String>>>>;
+/// A relation, a query of it, an epoch, and what a reader held.
+type Observation = (&'static str, String, Epoch, Answer);
+/// From an epoch on, a key has this row or none.
+type Write = (Epoch, i64, Option<Value>);
+
+fn pick<'a>(random: &mut SmallRng, choices: &[&'a str]) -> &'a str {
+    choices.choose(random).unwrap()
+}
+
+fn condition(random: &mut SmallRng) -> String {
+    let (desk, late, id) = (random.random_range(0..4), random.random_range(-20..300), random.random_range(0..IDS));
+    let (compared, score) = (pick(random, &["<", "<=", ">", ">=", "<>"]), pick(random, &["0", "-1.5", "2"]));
+    match random.random_range(0..17) {
+        0..=3 => format!("desk = {desk}"),
+        4..=6 => format!("late {compared} {late}"),
+        7 => format!("desk IN ({desk}, 3, NULL)"),
+        8 => format!("score {compared} {score}"),
+        9 => format!("name = 'a long common prefix {desk}'"),
+        10 => format!("id IN ({id}, {}, {desk})", id / 4),
+        11 => format!("{late} {compared} late::bigint AND score = {score}"),
+        12 => format!("(desk = {desk} OR {})", pick(random, &["desk = 0", "flag", "desk IS NULL"])),
+        13 => format!("late % 9 = {desk}"),
+        14 => format!("name {compared} 'a long common prefix 2'"),
+        _ => pick(random, &["flag", "NOT flag", "late IS NULL", "late IS NOT NULL", "name LIKE '%1'", "1 = 0"]).into(),
+    }
+}
+
+fn query(random: &mut SmallRng) -> (&'static str, String) {
+    let from = pick(random, &["t", "keyed", "keyed", "bag", "failing"]);
+    let conditions: Vec<String> = (0..random.random_range(0..4)).map(|_| condition(random)).collect();
+    let filter = if conditions.is_empty() { String::new() } else { format!("WHERE {}", conditions.join(" AND ")) };
+    let limit = format!("LIMIT {} OFFSET {}", pick(random, &["0", "1", "5", "20"]), pick(random, &["0", "0", "7"]));
+    let sql = match random.random_range(0..10) {
+        0 => format!("SELECT {} FROM {from} {filter}", pick(random, &["*", "desk, flag", "id, 9 / (late - 777) AS x"])),
+        1 => format!("SELECT count(*) AS n, sum(late) AS total, max(name) AS last FROM {from} {filter}"),
+        2 => format!("SELECT desk, count(DISTINCT late) AS n FROM {from} {filter} GROUP BY desk ORDER BY 2, 1 LIMIT 3"),
+        3 => format!("SELECT flag, min(late) AS least FROM {from} {filter} GROUP BY flag HAVING count(*) > 2"),
+        _ => {
+            let first = pick(random, &["late", "late", "late", "score", "name", "flag", "desk, late", "late % 10"]);
+            let direction = pick(random, &["", "DESC", "DESC NULLS LAST", "NULLS FIRST"]);
+            let columns = pick(random, &["id, late", "*", "name, late * 2 AS twice"]);
+            let ties = "id, desk, late, score, name, flag";
+            format!("SELECT {columns} FROM {from} {filter} ORDER BY {first} {direction}, {ties} {limit}")
+        }
+    };
+    (from, sql)
+}
+
+/// Numbers as floats, since `-0` ties with `0`.
+fn normal(text: String) -> String {
+    text.parse::<f64>().map_or(text, |number| (number + 0.0).to_string())
+}
+
+fn answer<'a>(rows: impl Iterator<Item = &'a Vec<Value>>) -> Answer {
+    let cell = |value: &Value| match value {
+        Value::Null => None,
+        Value::Bool(flag) => Some(if *flag { "t" } else { "f" }.to_owned()),
+        Value::String(text) => Some(normal(text.clone())),
+        number => Some(normal(number.to_string())),
+    };
+    let mut rows: Vec<Vec<_>> = rows.map(|row| row.iter().map(cell).collect()).collect();
+    rows.sort();
+    Some(rows)
+}
+
+async fn write(client: Client, until: Instant, mut random: SmallRng) -> Vec<Write> {
+    let (mut producer, mut writes) = (Producer::new(client, "writer"), Vec::new());
+    for round in 0.. {
+        if Instant::now() > until {
+            break;
+        }
+        // Now and then most rows go at once, which empties the queries' windows.
+        let (deletes, count) = match round % 40 {
+            0 => (false, 1500),
+            25 => (true, 1500),
+            _ => (random.random_bool(0.2), random.random_range(1..120)),
+        };
+        let or_null = |value: Value, random: &mut SmallRng| if random.random_bool(0.08) { Value::Null } else { value };
+        let mut rows: Vec<Value> = (0..count)
+            .map(|_| {
+                let row = [
+                    ("desk", json!(random.random_range(0..4))),
+                    ("late", json!(random.random_range(-20..300))),
+                    ("score", json!([-1.5, -0.0, 0.0, 2.0, 7.25].choose(&mut random))),
+                    ("name", json!(format!("a long common prefix {}", random.random_range(0..4)))),
+                    ("flag", json!(random.random_bool(0.5))),
+                ];
+                let mut row: Value = row.into_iter().map(|(name, value)| (name, or_null(value, &mut random))).collect();
+                row["id"] = json!(random.random_range(0..IDS));
+                row
+            })
+            .collect();
+        rows.push(json!({"id": 1, "desk": 1, "late": if round % 30 > 25 { 777 } else { 5 }}));
+        let body = rows.iter().map(Value::to_string).collect::<Vec<_>>().join("\n");
+        let epoch =
+            producer.send(&Batch { delete: deletes, ..Batch::new("t", Format::Ndjson, body) }).await.unwrap().epoch;
+        writes.extend(rows.into_iter().map(|row| (epoch, row["id"].as_i64().unwrap(), (!deletes).then_some(row))));
+    }
+    writes
+}
+
+/// Returns what she saw, and how often she resumed with a delta.
+async fn read(client: Client, until: Instant, mut random: SmallRng) -> (Vec<Observation>, usize) {
+    let (mut seen, mut resumed) = (Vec::new(), 0);
+    while Instant::now() < until {
+        // Some readers draw from a few queries only, so that they share them.
+        let mut draw =
+            if random.random_bool(0.4) { SmallRng::seed_from_u64(random.random_range(0..3)) } else { random.clone() };
+        let queries: Vec<_> = (0..random.random_range(1..4)).map(|_| query(&mut draw)).collect();
+        let every = random.random_bool(0.2).then_some(Duration::from_millis(700));
+        let mut subscription = Subscription::new(client.clone(), &[""; 0]).every(every);
+        for (number, (_, sql)) in queries.iter().enumerate() {
+            subscription = subscription.query(&number.to_string(), sql);
+        }
+        let (mut replica, mut has_left) = (Replica::default(), false);
+        for _ in 0..random.random_range(3..25) {
+            let message = timeout(Duration::from_secs(60), subscription.next()).await.expect("a reader is stuck");
+            let message = message.unwrap_or_else(|error| panic!("{queries:?}: {error}"));
+            assert!(!matches!(message, Message::End { .. }), "{queries:?}: {message:?}");
+            replica.apply(&message).unwrap_or_else(|breach| panic!("{queries:?}: {breach}"));
+            resumed += usize::from(std::mem::take(&mut has_left) && matches!(message, Message::Delta { .. }));
+            for (number, (from, sql)) in queries.iter().enumerate() {
+                let view = &replica.views()[&number.to_string()];
+                seen.push((*from, sql.clone(), message.epoch(), answer(view.rows()).filter(|_| view.error.is_none())));
+            }
+            if random.random_bool(0.15) {
+                subscription.interrupt();
+                sleep(Duration::from_millis(*[0, 200, 1500].choose(&mut random).unwrap())).await;
+                has_left = true;
+            }
+        }
+        for _ in 0..4 {
+            let (from, sql) = query(&mut random);
+            if let Ok(Ok(result)) = timeout(Duration::from_secs(5), client.sql(&sql)).await {
+                seen.push((from, sql, result.epoch, answer(result.rows.iter())));
+            }
+        }
+    }
+    (seen, resumed)
+}
+
+/// Returns how many distinct answers it compared.
+fn judge(writes: &[Write], observations: BTreeSet<Observation>) -> usize {
+    let server = freshet_fuzz::postgres::Server::start().unwrap();
+    let mut postgres = server.connect().unwrap();
+    postgres.query(&format!("CREATE TABLE t ({COLUMNS})")).unwrap();
+    for (name, sql) in VIEWS {
+        postgres.query(&format!("CREATE VIEW {name} AS {sql}")).unwrap();
+    }
+    let mut by_epoch = BTreeMap::<Epoch, BTreeSet<_>>::new();
+    for (from, sql, epoch, held) in observations {
+        let written = writes.partition_point(|write| write.0 <= epoch);
+        by_epoch.entry(written as Epoch).or_default().insert((from, sql, held));
+    }
+    let mut compared = 0;
+    for (written, observations) in by_epoch {
+        let writes = &writes[..written as usize];
+        let rows: BTreeMap<_, _> = writes.iter().map(|(_, id, row)| (id, row)).collect();
+        let rows = json!(rows.into_values().flatten().collect::<Vec<_>>());
+        postgres
+            .query(&format!("TRUNCATE t; INSERT INTO t SELECT * FROM json_populate_recordset(NULL::t, '{rows}')"))
+            .unwrap();
+        let is_failing = postgres.query("SELECT sum(late) FROM failing").is_err();
+        for (from, sql, held) in observations {
+            let wanted = match postgres.query(&sql) {
+                // One that can have no rows need not read the view, but a live query of it does.
+                _ if from == "failing" && is_failing && held.is_none() => None,
+                Ok(_) if from == "failing" && is_failing && !sql.contains("1 = 0") && !sql.contains("LIMIT 0") => None,
+                Ok(rows) => {
+                    let mut rows: Vec<Vec<_>> =
+                        rows.into_iter().map(|row| row.into_iter().map(|cell| cell.map(normal)).collect()).collect();
+                    rows.sort();
+                    Some(rows)
+                }
+                Err(refusal) => {
+                    assert_eq!(refusal.sqlstate, "22012", "{sql}: {refusal}");
+                    None
+                }
+            };
+            assert_eq!(held, wanted, "{sql}, after the writes of epoch {:?}", writes.last().map(|write| write.0));
+            compared += 1;
+        }
+    }
+    compared
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn live_queries_give_postgresqls_answers_through_faults_and_reconnections() {
+    let seed: u64 = std::env::var("LIVE_SEED").map_or(1, |seed| seed.parse().unwrap());
+    let (_directory, mut cluster) = cluster(|layout| Layout { workers: 3, threads: 2, gateways: 2, ..layout }).await;
+    let views: String = VIEWS.iter().map(|(name, sql)| format!("CREATE MATERIALIZED VIEW {name} AS {sql};")).collect();
+    let client = cluster.client();
+    client.sql(&format!("CREATE TABLE t ({COLUMNS}, PRIMARY KEY (id)); {views}")).await.unwrap();
+
+    let (until, random) = (Instant::now() + RUN, |number| SmallRng::seed_from_u64(seed << 16 | number));
+    let writer = tokio::spawn(write(client.clone(), until, random(0)));
+    let readers =
+        (1..=READERS).map(|number| tokio::spawn(read(client.preferring(number as usize % 2), until, random(number))));
+    let readers: Vec<_> = readers.collect();
+    let pause = || sleep(RUN / 8);
+    pause().await;
+    client.sql(INDEXES).await.unwrap();
+    pause().await;
+    cluster.kill("w1").unwrap();
+    pause().await;
+    cluster.kill("g1").unwrap();
+    pause().await;
+    cluster.restart("g1").and_then(|()| cluster.add(Role::Worker)).unwrap();
+    pause().await;
+    cluster.kill("g2").and_then(|()| cluster.restart("g2")).unwrap();
+    pause().await;
+    cluster.kill("c1").and_then(|()| cluster.restart("c1")).unwrap();
+
+    let (observations, resumed): (Vec<_>, Vec<_>) = join_all(readers).await.into_iter().map(Result::unwrap).unzip();
+    let (writes, resumed) = (writer.await.unwrap(), resumed.iter().sum::<usize>());
+    let compared = tokio::task::spawn_blocking(move || judge(&writes, observations.into_iter().flatten().collect()));
+    let compared = compared.await.unwrap();
+    println!("{compared} answers were compared, and {resumed} readers resumed with a delta");
+    assert!(compared > 0 && resumed > 0);
+}

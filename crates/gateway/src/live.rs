@@ -1,0 +1,140 @@
+//! Plans a subscriber's live queries for delivery, with her rights and her row filters.
+
+use std::fmt;
+use std::sync::Arc;
+
+use freshet_delivery::{Definition, Interest, LivePlan, Planner, Refusal, Subscription, Version};
+use freshet_live::Query;
+use freshet_plan::{Catalog, Op, Plan, Relation};
+use freshet_protocol::results::Source;
+use freshet_sql::{LiveSelect, Parameter, Statement};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use crate::{Error, Gateway, Grant, Kind, Result};
+
+/// Of one subscription.
+const QUERIES_MAX: usize = 64;
+/// Of one query's SQL and parameters. It is kept for as long as the subscription lasts.
+const QUERY_BYTES_MAX: usize = 64 * 1024;
+
+/// A query that a subscriber brings.
+#[derive(Clone, Debug)]
+pub struct LiveSql {
+    /// What it is called in her messages.
+    pub name: String,
+    pub sql: String,
+    pub parameters: Vec<Parameter>,
+}
+
+struct Subscriber {
+    gateway: Gateway,
+    grant: Grant,
+    queries: Arc<[LiveSql]>,
+}
+
+impl fmt::Debug for Subscriber {
+    fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
+        self.queries.fmt(formatter)
+    }
+}
+
+impl Gateway {
+    /// The caller ends it when the grant is revoked.
+    pub async fn subscribe(
+        &self,
+        grant: &Grant,
+        mut interest: Interest,
+        queries: Vec<LiveSql>,
+    ) -> Result<Subscription> {
+        interest.views.iter().try_for_each(|view| grant.may_read(view))?;
+        check_queries(&queries, &interest.views)?;
+        if !queries.is_empty() || grant.may_administer().is_err() {
+            let subscriber = Subscriber { gateway: self.clone(), grant: grant.clone(), queries: queries.into() };
+            interest.planner = Some(Arc::new(subscriber));
+        }
+        Ok(self.delivery.subscribe(interest).await?)
+    }
+}
+
+fn check_queries(queries: &[LiveSql], views: &[String]) -> Result<()> {
+    let refuse = |message: String| Err(Error::new(Kind::Invalid, "invalid_parameter", message));
+    if queries.len() > QUERIES_MAX {
+        return refuse(format!("a subscription can have at most {QUERIES_MAX} live queries"));
+    }
+    for LiveSql { name, sql, parameters } in queries {
+        let parameter_bytes = parameters.iter().map(|parameter| match parameter {
+            Parameter::Unknown(Some(text)) | Parameter::Typed(freshet_plan::Value::Text(text), _) => text.len(),
+            Parameter::Typed(freshet_plan::Value::Bytes(bytes), _) => bytes.len(),
+            _ => 8,
+        });
+        if name.len() + sql.len() + parameter_bytes.sum::<usize>() > QUERY_BYTES_MAX {
+            return refuse(format!("a live query can have at most {} KiB", QUERY_BYTES_MAX / 1024));
+        }
+        if name.is_empty() || views.contains(name) {
+            return refuse(format!("`query.{name}` needs a name that none of the subscription's views has"));
+        }
+    }
+    Ok(())
+}
+
+impl Planner for Subscriber {
+    fn plan(&self, version: Arc<Version>, views: Vec<String>) -> BoxFuture<'_, Result<Vec<LivePlan>, Refusal>> {
+        let plan = async move {
+            let filtered = views.into_iter().filter_map(|name| match version.find(&name) {
+                Some(Relation::View(id)) if self.grant.has_row_filter(&version.catalog, Source::View(id)) => {
+                    Some((name, id))
+                }
+                _ => None,
+            });
+            let filtered: Vec<_> = filtered.collect();
+            if filtered.is_empty() && self.queries.is_empty() {
+                return Ok(Vec::new());
+            }
+            let (grant, queries) = (self.grant.clone(), self.queries.clone());
+            // All who share a token may come at once, when their gateway has died. They wait rather than being refused.
+            let running = self.gateway.start_statement_in_turn(&self.grant).await;
+            let plan_all = move || {
+                let (catalog, mut plans) = (&version.catalog, Vec::new());
+                for (name, id) in filtered {
+                    plans.extend(
+                        whole_view(catalog, id).map(|select| compile(&grant, catalog, name, select)).transpose()?,
+                    );
+                }
+                for LiveSql { name, sql, parameters } in queries.iter() {
+                    let select = freshet_sql::bind_live(catalog, &only_statement(sql)?, parameters)?;
+                    grant.may_read(catalog.describe(select.source.into()).0)?;
+                    plans.push(compile(&grant, catalog, name.clone(), select)?);
+                }
+                Ok(plans)
+            };
+            running.compute(plan_all).await
+        };
+        let refusal = |error: Error| Refusal::Query {
+            may_pass: matches!(error.kind, Kind::Overloaded | Kind::Unavailable),
+            code: error.code.to_string(),
+            error: error.into(),
+        };
+        plan.map(move |plans| plans.map_err(refusal)).boxed()
+    }
+}
+
+fn only_statement(sql: &str) -> Result<Statement> {
+    let not_one = |_| Error::new(Kind::Invalid, "syntax_error", "a live query is one SELECT");
+    <[Statement; 1]>::try_from(freshet_sql::parse(sql)?).map(|[statement]| statement).map_err(not_one)
+}
+
+/// `SELECT * FROM view`, if it is materialized.
+fn whole_view(catalog: &Catalog, id: freshet_protocol::ViewId) -> Option<LiveSelect> {
+    let view = &catalog.views[&id];
+    let plan = Plan { op: Op::View(id), inputs: Vec::new(), types: view.columns.iter().map(|it| it.ty).collect() };
+    let (key, relations) = (view.materialized.as_ref()?.key.clone(), vec![Relation::View(id)]);
+    Some(LiveSelect { plan, source: Source::View(id), columns: view.columns.clone(), key, relations })
+}
+
+fn compile(grant: &Grant, catalog: &Catalog, name: String, select: LiveSelect) -> Result<LivePlan> {
+    let LiveSelect { plan, source, columns, key, relations } = select;
+    let row_filter = grant.row_filter(catalog, source)?;
+    let query = Query::new(&plan, source, catalog.describe(source.into()).1, row_filter.as_ref());
+    Ok(LivePlan { definition: Definition { name, columns, key, plan, source, row_filter }, query, relations })
+}

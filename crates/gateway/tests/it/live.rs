@@ -1,0 +1,115 @@
+//! Live queries and indexes, case by case. `crates/freshet/tests/it/live.rs` compares random ones with PostgreSQL.
+
+use freshet_client::{Message, Replica, Subscription, Token};
+use serde_json::{Value, json};
+
+use crate::cluster::{Cluster, answer};
+
+const DDL: &str = "CREATE TABLE t (id INT PRIMARY KEY, desk INT, eta TIMESTAMPTZ); CREATE TABLE events (n INT);
+    CREATE MATERIALIZED VIEW v AS SELECT * FROM t; CREATE INDEX by_desk ON v (desk);
+    INSERT INTO t SELECT i, i % 3 FROM generate_series(1, 30) AS s(i)";
+
+fn url(query: &str, more: &str) -> String {
+    format!("/v1/fetch?query.q={}{more}", form_urlencoded::byte_serialize(query.as_bytes()).collect::<String>())
+}
+
+async fn until_rows(subscription: &mut Subscription, replica: &mut Replica, wanted: Value) {
+    let read = async {
+        while replica.views().get("q").is_none_or(|view| json!(view.rows().collect::<Vec<_>>()) != wanted) {
+            replica.apply(&subscription.next().await.unwrap()).unwrap();
+        }
+    };
+    assert!(tokio::time::timeout(std::time::Duration::from_secs(30), read).await.is_ok(), "{replica:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_poller_gets_a_page_beside_a_view_and_resumes_on_another_gateway() {
+    let cluster = Cluster::start(DDL).await;
+    cluster.select("SELECT * FROM v", cluster.sql("INSERT INTO events VALUES (1)").await).await;
+    let page = "SELECT id FROM v WHERE desk = 1 ORDER BY id DESC LIMIT 2 OFFSET 1";
+    let (_, first) = cluster.get(1, &url(page, "&views=v")).await;
+    let views = &first["messages"][0]["views"];
+    assert_eq!((&views["q"]["rows"], &views["q"]["key"]), (&json!([[22], [25]]), &json!([0])), "{first}");
+    assert_eq!(views["v"]["rows"].as_array().unwrap().len(), 30);
+    cluster.sql("DELETE FROM t WHERE id = 28").await;
+    let (_, next) = cluster.get(0, &url(page, &format!("&views=v&after={}", first["epoch"]))).await;
+    assert_eq!(next["messages"][0]["views"], json!({"q": {"put": [[19]], "delete": [[25]]}, "v": {"delete": [[28]]}}));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn what_a_live_query_can_not_do_is_refused_with_a_hint() {
+    let cluster = Cluster::start(DDL).await;
+    for query in [
+        "SELECT * FROM v JOIN t USING (id)",
+        "SELECT * FROM v a JOIN v b USING (id)",
+        "SELECT * FROM v WHERE id IN (SELECT desk FROM v)",
+        "SELECT id FROM v UNION SELECT desk FROM v",
+        "SELECT rank() OVER (ORDER BY id) FROM v",
+        "SELECT * FROM events",
+        "SELECT 1",
+        "DELETE FROM t",
+    ] {
+        let (status, error) = cluster.get(0, &url(query, "")).await;
+        assert!(
+            status == 400 && error["error"]["hint"].as_str().unwrap().contains("materialized view"),
+            "{query}: {error}"
+        );
+    }
+    for query in ["SELECT * FROM by_desk", "SELECT * FROM v; SELECT * FROM v", "SELECT missing FROM v", ""] {
+        assert_eq!(cluster.get(0, &url(query, "")).await.0, 400, "{query}");
+    }
+    let narrow = Token { name: "narrow".into(), subscribe: vec!["v".into()], ..Token::default() };
+    let token = cluster.client(0).create_token(&narrow).await.unwrap();
+    for (query, wanted) in [("SELECT * FROM v", 200), ("SELECT * FROM t", 403), ("SELECT * FROM t WHERE false", 403)] {
+        assert_eq!(answer(cluster.http.get(cluster.url(0, &url(query, ""))).bearer_auth(&token)).await.0, wanted);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_live_query_follows_the_time_outlives_its_index_and_ends_with_its_view() {
+    let cluster = Cluster::start(DDL).await;
+    let query = "SELECT count(*) FROM v WHERE desk = 1 AND eta > now()";
+    let (mut subscription, mut replica) =
+        (Subscription::new(cluster.client(1), &[""; 0]).query("q", query), Replica::default());
+    until_rows(&mut subscription, &mut replica, json!([[0]])).await;
+    cluster.sql("DROP INDEX by_desk; UPDATE t SET eta = now() + INTERVAL '2 seconds'").await;
+    until_rows(&mut subscription, &mut replica, json!([[10]])).await;
+    until_rows(&mut subscription, &mut replica, json!([[0]])).await;
+    cluster.sql("CREATE INDEX ON v (desk, eta)").await;
+    assert_eq!(cluster.get(1, "/v1/catalog").await.1["indexes"][0]["name"], "v_desk_eta_idx");
+    cluster.sql("DROP MATERIALIZED VIEW v; CREATE MATERIALIZED VIEW v AS SELECT * FROM t").await;
+    let end = loop {
+        if let Message::End { reason, .. } = subscription.next().await.unwrap() {
+            break reason;
+        }
+    };
+    assert_eq!(end, "view_dropped");
+    let (_, resumed) = cluster.get(0, &url(query, &format!("&after={}", replica.epoch().unwrap()))).await;
+    assert_eq!(resumed["messages"][0]["reason"], "view_dropped");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_who_resumes_after_her_table_was_made_anew_gets_a_snapshot() {
+    let cluster = Cluster::start("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+    let (_, first) = cluster.get(0, &url("SELECT * FROM t", "")).await;
+    cluster.sql("DROP TABLE t; CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (2)").await;
+    let (_, next) = cluster.get(0, &url("SELECT * FROM t", &format!("&after={}", first["epoch"]))).await;
+    assert_eq!(next["messages"][0]["type"], "snapshot", "{next}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_needs_too_much_is_ended_with_its_reason_and_others_go_on() {
+    let mut cluster = Cluster::start(DDL).await;
+    let gateway = cluster.add_gateway(|options| options.memory_bytes = 256 << 20).await;
+    cluster
+        .client(gateway)
+        .select("SELECT * FROM v", cluster.sql("INSERT INTO events VALUES (1)").await)
+        .await
+        .unwrap();
+    let (_, reply) = cluster
+        .get(gateway, &url("SELECT repeat(repeat('x', 1000), 900) || id, repeat('y', 900000 + id) FROM v", ""))
+        .await;
+    assert_eq!(reply["messages"][0]["error"]["code"], "query_too_costly", "{}", &reply.to_string()[..200]);
+    let (_, reply) = cluster.get(gateway, &url("SELECT max(id) FROM v", "")).await;
+    assert_eq!(reply["messages"][0]["views"]["q"]["rows"], json!([[30]]));
+}

@@ -1,0 +1,240 @@
+//! Splits a plan into a lookup and the rest.
+
+use freshet_plan::{Column, Counting, Expr, ExprKind, Function, Op, Plan, TopN, Type};
+use freshet_protocol::results::Source;
+use freshet_rows::Codec;
+use freshet_rows::lookup::{Condition, Lookup, RowLayout, SortColumn, Test};
+use freshet_scalar::{can_fail, fold, text};
+
+use crate::conditions;
+use crate::page::Paging;
+use crate::stage::Stage;
+
+/// An expression with more nodes than this is not light.
+const LIGHT_NODES_MAX: usize = 100;
+
+/// A plan that reads one view or keyed table, ready to be evaluated.
+pub struct Query {
+    /// Of the source's rows.
+    pub layout: RowLayout,
+    /// Finds the rows to start from. If it has a limit, the query keeps only a window of them.
+    pub lookup: Lookup,
+    /// A few hundred rows take it well under a millisecond, whatever they are.
+    pub is_light: bool,
+    /// It reads `now()`, so it may change in any epoch.
+    pub follows_time: bool,
+    /// What the lookup's rows pass first: the rest of the row filter, and then the plan's first stateless steps.
+    pub(crate) first_stages: Vec<Stage>,
+    pub(crate) body: Body,
+}
+
+pub(crate) enum Body {
+    /// The first stages are all that there is to it.
+    Rows,
+    Page {
+        paging: Paging,
+        last_stages: Vec<Stage>,
+        bound_codec: Codec,
+    },
+    /// Any other plan is run whole by the engine's dataflow.
+    Dataflow {
+        plan: Plan,
+        source: Source,
+        columns: Vec<Column>,
+    },
+}
+
+/// The stateless steps at the top of a plan, lowest first, and what is below them.
+fn stateless_steps(mut plan: &Plan) -> (Vec<&Plan>, &Plan) {
+    let mut steps = Vec::new();
+    while let Op::Filter(_) | Op::Project(_) = plan.op {
+        steps.insert(0, plan);
+        plan = &plan.inputs[0];
+    }
+    (steps, plan)
+}
+
+fn reads(plan: &Plan, source: Source) -> bool {
+    match (&plan.op, source) {
+        (Op::View(id), Source::View(source)) => *id == source,
+        (Op::Table(id), Source::Table(source)) | (Op::Late(id), Source::Late(source)) => *id == source,
+        _ => false,
+    }
+}
+
+/// The conditions that every row of `source` must pass to matter to the plan, given the reader's row filter.
+pub fn common_lookup(plan: &Plan, source: Source, row_filter: Option<&Expr>) -> Lookup {
+    let mut conditions = common_conditions(plan, source).unwrap_or_else(|| vec![conditions::impossible()]);
+    if let Some(row_filter) = row_filter {
+        conditions::split(&fold(row_filter.clone()), &mut conditions);
+    }
+    Lookup { conditions, ..Lookup::default() }
+}
+
+/// `None` if the plan does not read the source.
+fn common_conditions(plan: &Plan, source: Source) -> Option<Vec<Condition>> {
+    let mut conditions = Vec::new();
+    match &plan.op {
+        _ if reads(plan, source) => Some(conditions),
+        Op::Filter(predicate) if reads(&plan.inputs[0], source) => {
+            conditions::split(predicate, &mut conditions);
+            Some(conditions)
+        }
+        _ => plan.inputs.iter().filter_map(|input| common_conditions(input, source)).reduce(|mut common, other| {
+            common.retain(|condition| other.contains(condition));
+            common
+        }),
+    }
+}
+
+impl Query {
+    /// `columns` are those of `source`, the only relation that the plan reads. `row_filter` is a predicate over them.
+    pub fn new(plan: &Plan, source: Source, columns: &[Column], row_filter: Option<&Expr>) -> Query {
+        let types: Vec<Type> = columns.iter().map(|column| column.ty).collect();
+        let mut builder = Builder {
+            conditions: Vec::new(),
+            stages: Vec::new(),
+            names: columns.iter().map(|column| column.name.clone()).collect(),
+            origins: (0..columns.len()).map(Some).collect(),
+            is_light: true,
+            can_fail: false,
+        };
+        if let Some(rest) = row_filter.and_then(|it| conditions::split(&fold(it.clone()), &mut builder.conditions)) {
+            builder.is_light = is_light(&rest);
+            builder.stages.push(Stage::hide(&types, &rest));
+        }
+        let (layout, mut lookup) = (RowLayout::new(&types), Lookup::default());
+        let (last_steps, below) = stateless_steps(plan);
+        let (first_stages, body) = match &below.op {
+            _ if reads(below, source) => (builder.add(&last_steps, source), Body::Rows),
+            Op::TopN(top @ TopN { counting: Counting::Rows, .. })
+                if let (first_steps, leaf) = stateless_steps(&below.inputs[0])
+                    && top.partition.is_empty()
+                    && reads(leaf, source) =>
+            {
+                let first_stages = builder.add(&first_steps, source);
+                let paging = Paging::new(top, &below.types, &builder.names);
+                lookup.order = builder.window_order(top, &below.types);
+                lookup.limit = (!lookup.order.is_empty()).then(|| paging.window_rows());
+                builder.is_light &= top.order.iter().all(|key| is_light(&key.expr));
+                let bound_codec = Codec::new(layout.sort_fields(&lookup.order));
+                (first_stages, Body::Page { paging, last_stages: builder.add(&last_steps, source), bound_codec })
+            }
+            _ => {
+                builder.conditions.extend(common_lookup(plan, source, None).conditions);
+                builder.is_light = false;
+                (builder.add(&[], source), Body::Dataflow { plan: plan.clone(), source, columns: columns.to_vec() })
+            }
+        };
+        lookup.conditions = builder.conditions;
+        Query { layout, lookup, is_light: builder.is_light, follows_time: follows_time(plan), first_stages, body }
+    }
+
+    /// Whether its conditions alone say that it needs no rows.
+    pub fn needs_no_rows(&self) -> bool {
+        self.lookup
+            .conditions
+            .iter()
+            .any(|condition| matches!(&condition.test, Test::OneOf(values) if values.is_empty()))
+    }
+
+    /// Whether it runs without the engine's dataflow, which takes a while to set up.
+    pub fn is_simple(&self) -> bool {
+        !matches!(self.body, Body::Dataflow { .. })
+    }
+}
+
+/// Follows a plan's stateless steps upwards from its source.
+struct Builder {
+    conditions: Vec<Condition>,
+    stages: Vec<Stage>,
+    /// Of the columns at this height.
+    names: Vec<String>,
+    /// For each of them, the source's column that has the same bytes.
+    origins: Vec<Option<usize>>,
+    is_light: bool,
+    /// A step so far may fail on some row.
+    can_fail: bool,
+}
+
+impl Builder {
+    /// Returns the stages since the last call.
+    fn add(&mut self, steps: &[&Plan], source: Source) -> Vec<Stage> {
+        for step in steps {
+            let input = &step.inputs[0];
+            let exprs = match &step.op {
+                Op::Filter(predicate) => {
+                    let is_lowest = reads(input, source);
+                    let rest = if is_lowest {
+                        conditions::split(predicate, &mut self.conditions)
+                    } else {
+                        Some(predicate.clone())
+                    };
+                    self.stages.extend(rest.iter().map(|rest| Stage::filter(&input.types, &self.names, rest)));
+                    Vec::from_iter(rest)
+                }
+                Op::Project(exprs) => {
+                    self.stages.push(Stage::project(&input.types, &self.names, exprs));
+                    self.names =
+                        exprs.iter().map(|expr| text::expression(expr, &|at| self.names[at].clone())).collect();
+                    self.origins = exprs.iter().map(|expr| self.origins[conditions::column(expr)?]).collect();
+                    exprs.clone()
+                }
+                other => unreachable!("{other:?} is not a stateless step"),
+            };
+            self.is_light &= exprs.iter().all(is_light);
+            self.can_fail |= exprs.iter().any(can_fail);
+        }
+        std::mem::take(&mut self.stages)
+    }
+
+    /// The source's columns that a window's entries begin with. There are none if the query needs all its rows, as it
+    /// does when a row beyond the page could put it in error.
+    fn window_order(&self, top: &TopN, input: &[Type]) -> Vec<SortColumn> {
+        if top.limit.is_none() || self.can_fail || top.order.iter().any(|key| can_fail(&key.expr)) {
+            return Vec::new();
+        }
+        let sort_column = |key: &freshet_plan::SortKey| {
+            let column = self.origins[conditions::column(&key.expr)?]?;
+            Some(SortColumn { column, descending: key.descending, nulls_first: key.nulls_first })
+        };
+        let mut order: Vec<SortColumn> = top.order.iter().map_while(sort_column).collect();
+        // Ties break on the row, whose first column is mostly a key. With it, many rows that tie need not all be held.
+        if let (Some(Some(first)), true) = (self.origins.first(), order.len() == top.order.len())
+            && input[0].has_one_form()
+            && order.iter().all(|sort| sort.column != *first)
+        {
+            order.push(SortColumn::ascending(*first));
+        }
+        order
+    }
+}
+
+/// Whether its cost is bounded by the size of the row. Functions of text can take any time, or make any amount of it.
+fn is_light(expr: &Expr) -> bool {
+    fn visit(expr: &Expr, nodes: &mut usize) -> bool {
+        *nodes += 1;
+        let ExprKind::Call(function, args) = &expr.kind else {
+            return !matches!(&expr.kind, ExprKind::Literal(freshet_plan::Value::Text(text)) if text.len() > 1024);
+        };
+        let is_sized = |expr: &Expr| freshet_rows::data_type(expr.ty).is_primitive() || expr.ty == Type::Bool;
+        let is_bounded = !matches!(function, Function::Named(_)) || is_sized(expr) && args.iter().all(is_sized);
+        is_bounded && *nodes <= LIGHT_NODES_MAX && args.iter().all(|arg| visit(arg, nodes))
+    }
+    visit(expr, &mut 0)
+}
+
+fn follows_time(plan: &Plan) -> bool {
+    plan.op == Op::Now || plan.inputs.iter().any(follows_time)
+}
+
+/// Whether [`Query::new`] is certain to be quick. It computes the plan's constants, which can take any time.
+pub fn is_light_plan(plan: &Plan) -> bool {
+    let is_light_step = match &plan.op {
+        Op::Filter(predicate) => is_light(predicate),
+        Op::Project(exprs) => exprs.iter().all(is_light),
+        Op::TopN(top) => top.order.iter().all(|key| is_light(&key.expr)),
+        _ => plan.inputs.is_empty(),
+    };
+    is_light_step && plan.inputs.iter().all(is_light_plan)
+}

@@ -1,0 +1,97 @@
+//! Plans a live query: one `SELECT` from one materialized view or keyed table.
+
+use freshet_plan::{Catalog, Column, Op, Plan, Relation};
+use freshet_protocol::results::Source;
+use sqlparser::keywords::Keyword;
+use sqlparser::tokenizer::Token;
+
+use crate::bind::{Binder, Parameters};
+use crate::limits::on_large_stack;
+use crate::optimize::optimize;
+use crate::rel::{Context, Rel};
+use crate::syntax::{Syntax, parse_statement, tokenize};
+use crate::{Error, Parameter, Result, Statement};
+
+/// A query that a subscriber brings.
+#[derive(Clone, Debug, PartialEq)]
+pub struct LiveSelect {
+    /// It reads nothing but `source`, and not even that if it can have no rows.
+    pub plan: Plan,
+    pub source: Source,
+    pub columns: Vec<Column>,
+    /// As [`freshet_plan::Materialized::key`].
+    pub key: Option<Vec<usize>>,
+    /// The relation that its SQL names, and those that this reads if it is a plain view, down to `source`.
+    pub relations: Vec<Relation>,
+}
+
+/// Anything but one `SELECT` from one materialized view or keyed table is refused.
+pub fn bind_live(catalog: &Catalog, statement: &Statement, parameters: &[Parameter]) -> Result<LiveSelect> {
+    on_large_stack(|| {
+        let Syntax::Query(query) = parse_statement(statement.sql())? else {
+            return Err(refusal(statement.tag()));
+        };
+        let (context, find) = (Context::new(catalog), |name: &str| catalog.find(name));
+        let mut binder = Binder::new(&context, &find, Parameters::Given(parameters));
+        let bound = binder.query(&query)?;
+        check_one_select(statement.sql())?;
+        let source = only_source(catalog, &bound.rel)?;
+        let (columns, mut relations) = (bound.columns(), binder.into_reads());
+        let mut visited = 0;
+        while let Some(&relation) = relations.get(visited) {
+            if let Relation::View(id) = relation
+                && catalog.views[&id].materialized.is_none()
+            {
+                relations.extend(&catalog.views[&id].reads);
+            }
+            visited += 1;
+        }
+        let optimized = optimize(&context, bound.rel, bound.outputs)?;
+        Ok(LiveSelect { plan: optimized.plan, source, columns, key: optimized.key, relations })
+    })
+}
+
+fn refusal(what: &str) -> Error {
+    Error::unsupported(format_args!("{what} in a live query")).hint(
+        "A live query reads one materialized view or keyed table. Make a materialized view of this query, and subscribe to that.",
+    )
+}
+
+fn check_one_select(sql: &str) -> Result<()> {
+    let is_select = |token: &Token| matches!(token, Token::Word(word) if word.keyword == Keyword::SELECT);
+    if tokenize(sql)?.iter().filter(|token| is_select(&token.token)).count() > 1 {
+        return Err(refusal("a subquery or a set operation"));
+    }
+    Ok(())
+}
+
+fn only_source(catalog: &Catalog, rel: &Rel) -> Result<Source> {
+    let mut sources = Vec::new();
+    find_sources(catalog, rel, &mut sources)?;
+    sources.dedup();
+    match sources[..] {
+        [source] => Ok(source),
+        [] => Err(refusal("a SELECT that reads no view or table")),
+        _ => Err(refusal("reading several views or tables")),
+    }
+}
+
+/// A relation is found more than once under grouping sets, which are a union of aggregates.
+fn find_sources(catalog: &Catalog, rel: &Rel, sources: &mut Vec<Source>) -> Result<()> {
+    match rel.op {
+        Op::View(id) => sources.push(Source::View(id)),
+        Op::Table(id) if catalog.tables[&id].key.is_some() => sources.push(Source::Table(id)),
+        Op::Table(_) | Op::Late(_) => return Err(refusal("reading an append-only table")),
+        Op::Window(_) => return Err(refusal("a window function")),
+        Op::Series { .. } => return Err(refusal("a function that returns a set")),
+        _ => {}
+    }
+    let mut reading_inputs = 0;
+    for input in &rel.inputs {
+        let before = sources.len();
+        find_sources(catalog, input, sources)?;
+        reading_inputs += usize::from(sources.len() > before);
+    }
+    // `now()` is joined to the rows too, but reads nothing.
+    if matches!(rel.op, Op::Join(_)) && reading_inputs > 1 { Err(refusal("a join")) } else { Ok(()) }
+}
