@@ -1,18 +1,22 @@
 //! Where rows enter the circuit: slices of input, at level 0.
 
-use arrow::array::{AsArray, BooleanArray};
+use arrow::array::{ArrayRef, AsArray, BooleanArray};
 use arrow::buffer::BooleanBuffer;
+use arrow::compute::concat;
 use arrow::datatypes::TimestampMicrosecondType;
 use bytes::Bytes;
 use freshet_operators::OverBudget;
 use freshet_protocol::Timestamp;
 use freshet_protocol::work::Input;
-use freshet_rows::{Batch, decode_slice};
+use freshet_rows::{BATCH_ROWS_MAX, Batch, decode_slice};
 
 use crate::circuit::{Entrance, Port};
 use crate::keyed;
 use crate::lane::Stop;
 use crate::run::Run;
+
+/// Slices are merged only up to this size as stored, so that merging makes no batch of wide rows much larger.
+const MERGED_BYTES_MAX: usize = 256 * 1024;
 
 pub struct Reading {
     pub input: Input,
@@ -21,26 +25,53 @@ pub struct Reading {
     pub live: bool,
 }
 
+impl Reading {
+    fn decode(&self, entrance: &Entrance) -> Result<Vec<ArrayRef>, Stop> {
+        let columns = decode_slice(self.bytes.clone(), &entrance.types)?;
+        let rows = self.input.slice.rows as usize;
+        if columns.iter().any(|column| column.len() != rows) {
+            return Err(Stop::Malformed(format!("a slice does not have the {rows} rows that the log says")));
+        }
+        Ok(columns)
+    }
+}
+
+/// The columns of several slices of one table, end to end.
+fn concatenate(pieces: &[Vec<ArrayRef>]) -> Vec<ArrayRef> {
+    let column = |index: usize| concat(&pieces.iter().map(|columns| &*columns[index]).collect::<Vec<_>>());
+    (0..pieces[0].len()).map(column).collect::<Result<_, _>>().expect("the slices have the same types, and are small")
+}
+
 impl Run<'_> {
     pub fn read<'r>(&mut self, readings: impl Iterator<Item = &'r Reading>) -> Result<(), Stop> {
-        for Reading { input, bytes, live } in readings {
+        let mut readings: Vec<_> = readings.collect();
+        readings.sort_by_key(|reading| (reading.live, reading.input.table));
+        let mut readings = readings.into_iter().peekable();
+        while let Some(first @ Reading { input, live, .. }) = readings.next() {
             // A table may be dropped in the very epoch that has input for it.
             let Some(entrance) = self.circuit.entrances.get(&input.table) else { continue };
             if !live && entrance.gates.is_empty() {
                 continue;
             }
-            let columns = decode_slice(bytes.clone(), &entrance.types)?;
-            let rows = input.slice.rows as usize;
-            if columns.iter().any(|column| column.len() != rows) {
-                return Err(Stop::Malformed(format!("a slice does not have the {rows} rows that the log says")));
-            }
+            let columns = first.decode(entrance)?;
             if entrance.keyed {
                 let writes = keyed::writes(input, columns);
                 writes
                     .chunks()
                     .try_for_each(|writes| self.push(Port { vertex: entrance.vertex, index: 0 }, &writes))?;
             } else {
-                let rows = Batch::inserts(columns, rows);
+                // Every batch costs something in each operator that reads the table, so small slices go in together.
+                let (mut pieces, mut rows, mut bytes) = (vec![columns], input.slice.rows as usize, first.bytes.len());
+                while let Some(next) = readings.next_if(|next| {
+                    (next.live, next.input.table, next.input.watermark) == (*live, input.table, input.watermark)
+                        && rows + next.input.slice.rows as usize <= BATCH_ROWS_MAX
+                        && bytes + next.bytes.len() <= MERGED_BYTES_MAX
+                }) {
+                    pieces.push(next.decode(entrance)?);
+                    rows += next.input.slice.rows as usize;
+                    bytes += next.bytes.len();
+                }
+                let rows = Batch::inserts(concatenate(&pieces), rows);
                 rows.chunks().try_for_each(|rows| self.append(entrance, rows, input.watermark, *live))?;
             }
         }

@@ -32,6 +32,8 @@ pub(crate) const WORKING_FACTOR: usize = 2;
 const TABLE_CHANGED: &str = "table_changed";
 /// How often such a batch is read again before its client is asked to send it again.
 const REREADS_MAX: usize = 3;
+/// One worker reads a slice whole, and the first stage of an epoch waits for the worker with the most to read.
+const SLICE_ROWS_MAX: usize = 4096;
 const DAY_MICROS: i64 = 24 * 3600 * 1_000_000;
 
 /// Where a batch goes, and as what.
@@ -236,11 +238,17 @@ pub(crate) fn pack(
     id: TableId,
     table: &Table,
     operation: Operation,
-    mut slices: Vec<Vec<ArrayRef>>,
+    pieces: Vec<Vec<ArrayRef>>,
     horizon: Timestamp,
 ) -> UnstoredWrite {
     let rows = |columns: &[ArrayRef]| columns.first().map_or(0, |column| column.len() as u32);
-    slices.retain(|columns| rows(columns) > 0);
+    let mut slices: Vec<Vec<ArrayRef>> = Vec::new();
+    for columns in pieces {
+        let total = rows(&columns) as usize;
+        for start in (0..total).step_by(SLICE_ROWS_MAX) {
+            slices.push(columns.iter().map(|column| column.slice(start, SLICE_ROWS_MAX.min(total - start))).collect());
+        }
+    }
     let newest_of = |column: usize| slices.iter().filter_map(|columns| newest(&columns[column], horizon)).max();
     Write {
         table: id,

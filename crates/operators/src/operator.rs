@@ -69,6 +69,12 @@ pub trait Operator: Send {
     /// Ends a level in which it was pushed to. It may hold rows back until now, but no longer.
     fn flush(&mut self, _outbox: &mut Outbox) {}
 
+    /// Whether the receiving half has left something for [`Operator::flush`] to send. If so, that is called in the next
+    /// epoch that begins on this worker, even if the operator gets no input here.
+    fn has_unsent(&self) -> bool {
+        false
+    }
+
     /// The receiving half: all of an epoch's records for the vnodes owned here, in no defined order.
     ///
     /// It is also called without records: in the node's first epoch, in a generation's first epoch, when the graph has

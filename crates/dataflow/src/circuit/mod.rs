@@ -44,6 +44,8 @@ pub struct Circuit {
     stopped: BTreeSet<ViewId>,
     pub vertices: Vec<Vertex>,
     pub costs: Costs,
+    /// The operators whose receiving halves have left something to send.
+    pub unsent: RefCell<BTreeSet<usize>>,
     pub entrances: BTreeMap<TableId, Entrance>,
     pub gates: Vec<usize>,
     pub sinks: BTreeMap<ViewId, usize>,

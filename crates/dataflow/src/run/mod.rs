@@ -76,6 +76,9 @@ impl<'a> Run<'a> {
             self.timed(vertex, |run| run.receive(vertex, &mut records, state, history, &mut watermarks))?;
             circuit.costs.attribution.charge_records(&records, began.elapsed());
         }
+        if level == 0 {
+            self.flight.unflushed.append(&mut circuit.unsent.borrow_mut());
+        }
         while let Some(vertex) = self.flight.unflushed.pop_first() {
             self.timed(vertex, |run| run.flush(vertex))?;
         }
@@ -113,6 +116,9 @@ impl<'a> Run<'a> {
                 let watermarks = &if wanted { self.input_watermarks(vertex, known) } else { Watermarks::default() };
                 let context = Context { epoch, time, tables, watermarks };
                 let outcome = operator.receive(&context, records, &mut Emitter::new(self, vertex));
+                if operator.has_unsent() {
+                    self.circuit.unsent.borrow_mut().insert(vertex);
+                }
                 if outcome.is_err() && self.flight.bytes() <= self.room.bytes {
                     // There is memory left, so unless a reader made too many rows, this operator did.
                     self.runaway.get_or_insert(vertex);

@@ -129,6 +129,10 @@ impl HotKeys {
         })
     }
 
+    pub fn has_notices(&self) -> bool {
+        !self.notices.is_empty()
+    }
+
     pub fn send_notices(&mut self, outbox: &mut Outbox) {
         for (notice, key, side) in self.notices.drain(..) {
             let mut broadcast =

@@ -134,6 +134,10 @@ impl Operator for Join {
         self.hot.send_notices(outbox);
     }
 
+    fn has_unsent(&self) -> bool {
+        self.hot.has_notices()
+    }
+
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
         let mut inbox = Inbox::new(records);
         for (side, this) in self.shape.sides.iter().enumerate() {
