@@ -22,6 +22,8 @@ pub struct Readings {
     pub samples: Vec<Sample>,
     pub late_rows: u64,
     pub state_bytes: u64,
+    /// The most state that one worker had at the end, over the mean.
+    pub state_imbalance: f64,
     pub rebalances: Vec<Rebalance>,
     /// Every slow epoch of the run that a status has listed.
     pub slow_epochs: BTreeMap<Epoch, SlowEpoch>,
@@ -43,6 +45,10 @@ pub struct Sample {
     pub state: String,
     pub lag_ms: u64,
     pub visible_epoch: Epoch,
+    pub epoch_interval_ms: u64,
+    pub workers_needed: u32,
+    /// The busiest worker's share of busy time, and the mean.
+    pub busy: [f64; 2],
     pub state_bytes: u64,
     pub ingested_rows: u64,
     pub cpu_ms: u64,
@@ -82,18 +88,25 @@ impl Meter {
 
         readings.late_rows = readings.late_rows.max(newest.late_rows.saturating_sub(self.baseline.late_rows));
         readings.state_bytes = newest.workers.iter().map(|worker| worker.state_bytes).sum();
+        let states = newest.workers.iter().filter(|worker| worker.vnodes > 0).map(|worker| worker.state_bytes);
+        readings.state_imbalance =
+            (states.clone().max().unwrap_or(0) * states.count() as u64) as f64 / readings.state_bytes.max(1) as f64;
         for rebalance in newest.rebalances.iter().filter(|rebalance| rebalance.epoch > self.baseline.sealed_epoch) {
             readings.rebalances.retain(|known| (known.epoch, &known.worker) != (rebalance.epoch, &rebalance.worker));
             readings.rebalances.push(rebalance.clone());
         }
         let slow_epochs = newest.slow_epochs.iter().filter(|slow| slow.epoch > self.baseline.sealed_epoch);
         readings.slow_epochs.extend(slow_epochs.map(|slow| (slow.epoch, slow.clone())));
+        let busy = || newest.workers.iter().filter(|worker| worker.vnodes > 0).map(|worker| worker.busy);
         let live_workers = newest.workers.iter().filter(|worker| worker.state != "down");
         readings.samples.push(Sample {
             at_ms,
             state: newest.state.clone(),
             lag_ms: newest.lag_ms,
             visible_epoch: newest.visible_epoch,
+            epoch_interval_ms: newest.epoch_interval_ms,
+            workers_needed: newest.workers_needed,
+            busy: [busy().fold(0.0, f64::max), busy().sum::<f64>() / busy().count().max(1) as f64],
             state_bytes: readings.state_bytes,
             ingested_rows: newest.ingested_rows.saturating_sub(self.baseline.ingested_rows),
             cpu_ms: readings.processes.values().map(|account| account.used.cpu_ms).sum(),

@@ -60,6 +60,8 @@ pub struct Cost {
     pub coordinators: Usage,
     /// The busiest worker's CPU time over the mean.
     pub worker_imbalance: f64,
+    /// The same for their state at the end.
+    pub state_imbalance: f64,
     pub state_bytes: u64,
 }
 
@@ -142,6 +144,7 @@ impl Cost {
             gateways,
             coordinators,
             worker_imbalance: busiest as f64 * of(Role::Worker).count() as f64 / workers.cpu_ms as f64,
+            state_imbalance: readings.state_imbalance,
             state_bytes: readings.state_bytes,
         }
     }

@@ -97,7 +97,8 @@ impl Report {
         let (cpu, state) = (1e6 / cost.events_per_cpu_second, cost.state_bytes_per_event);
         writeln!(f, "an event   {cpu:.2} µs, {state:.0} B of state, {:.0} B written", cost.written_bytes_per_event)?;
         let (imbalance, state) = (cost.worker_imbalance, HumanBytes(cost.state_bytes));
-        writeln!(f, "workers    {state} of state; the busiest used {imbalance:.2} times the mean CPU")?;
+        write!(f, "workers    {state} of state; the busiest used {imbalance:.2} times the mean CPU, ")?;
+        writeln!(f, "and the fullest had {:.2} times the mean state", cost.state_imbalance)?;
         let (writes, reads) = (total.store_writes as f64 / self.seconds, total.store_reads as f64 / self.seconds);
         let written = HumanBytes(total.store_bytes_written);
         writeln!(f, "store      {writes:.0} writes and {reads:.0} reads a second, {written} written")

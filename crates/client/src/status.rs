@@ -17,6 +17,9 @@ pub struct Status {
     pub lag_ms: u64,
     pub late_rows: u64,
     pub ingested_rows: u64,
+    /// How many workers the present load needs.
+    pub workers_needed: u32,
+    pub epoch_interval_ms: u64,
     pub coordinator: Option<String>,
     pub coordinator_usage: Usage,
     /// Of the gateway that answered.

@@ -8,8 +8,11 @@ pub struct Config {
     pub name: Name,
     /// What workers and gateways dial.
     pub address: Address,
-    /// The least time between two epochs. They get longer by themselves while the workers are behind.
+    /// The least time between two epochs.
     pub epoch_interval: Duration,
+    /// Epochs lengthen by themselves up to this, while that relieves busy workers. When the workers are behind, input
+    /// gathers for longer.
+    pub epoch_interval_max: Duration,
     /// A crash costs the replay of about this much. With hundreds of workers it is up to twice as long.
     pub checkpoint_interval: Duration,
     /// A worker that is silent for this long is given up. Being wrong costs a recovery, never an answer.
@@ -33,6 +36,7 @@ impl Config {
             name,
             address,
             epoch_interval: Duration::from_millis(100),
+            epoch_interval_max: Duration::from_millis(500),
             checkpoint_interval: Duration::from_secs(1),
             failure_timeout: Duration::from_secs(1),
             routing: None,

@@ -17,6 +17,9 @@ pub struct Flags {
     /// The least time between two epochs. Shorter is fresher, longer is cheaper [default: 100ms]
     #[arg(long, value_parser = parse_duration, value_name = "TIME")]
     epoch_interval: Option<Duration>,
+    /// Epochs lengthen by themselves up to this, while that relieves busy workers [default: 500ms]
+    #[arg(long, value_parser = parse_duration, value_name = "TIME")]
+    epoch_interval_max: Option<Duration>,
     /// A crash costs the replay of about this much; with hundreds of workers, up to twice that [default: 1s]
     #[arg(long, value_parser = parse_duration, value_name = "TIME")]
     checkpoint_interval: Option<Duration>,
@@ -35,6 +38,7 @@ pub async fn run(flags: Flags) -> Result<()> {
     let usual = Config::new(flags.node.name.into(), address);
     let config = Config {
         epoch_interval: flags.epoch_interval.unwrap_or(usual.epoch_interval),
+        epoch_interval_max: flags.epoch_interval_max.unwrap_or(usual.epoch_interval_max),
         checkpoint_interval: flags.checkpoint_interval.unwrap_or(usual.checkpoint_interval),
         failure_timeout: flags.failure_timeout.unwrap_or(usual.failure_timeout),
         routing: flags.route,

@@ -26,6 +26,8 @@ pub async fn run(flags: Flags) -> Result<()> {
     let (sealed, visible, saved) = (status.sealed_epoch, status.visible_epoch, status.checkpoint_epoch);
     print(format_args!("epochs: {sealed} sealed, {visible} visible, {saved} checkpointed"))?;
     print(format_args!("rows: {} ingested, {} late", status.ingested_rows, status.late_rows))?;
+    let at_work = status.workers.iter().filter(|worker| worker.vnodes > 0).count();
+    print(format_args!("workers: {at_work} at work, and the load needs {}", status.workers_needed))?;
     status.bottleneck.iter().try_for_each(|bottleneck| print(format_args!("bottleneck: {bottleneck}")))?;
     status.problems.iter().try_for_each(|problem| print(format_args!("problem: {problem}")))?;
     for view in &status.failing_views {

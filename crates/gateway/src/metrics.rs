@@ -79,6 +79,10 @@ impl Page {
             self.one("late_rows_total", "Rows diverted for being behind a watermark.", cluster.late_rows as f64);
         }
         self.one("backlog_rows", "Rows acknowledged but not yet computed.", cluster.backlog_rows as f64);
+        let needed = cluster.pools.iter().map(|pool| ([&*pool.name], f64::from(pool.workers_needed)));
+        self.family("workers_needed", "How many workers the pool's load needs, to be 60% busy.", ["pool"], needed);
+        let interval = seconds(cluster.epoch_interval_ms.into());
+        self.one("epoch_interval_seconds", "The time between two epochs that is aimed for now.", interval);
         self.one("problems", "Problems that the status names.", cluster.problems.len() as f64);
         let progress = cluster.build.as_ref().map_or(1.0, |build| build.progress.into());
         self.one("build_progress_ratio", "How far new views are built. 1 if none is being built.", progress);

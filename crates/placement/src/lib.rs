@@ -5,8 +5,12 @@
 //! - Workers of equal weight hold equally many vnodes, give or take one.
 //! - When one worker joins, leaves or changes its weight, vnodes move only to it or only from it.
 //! - The result depends on names, weights and the previous table alone. All arithmetic is on integers.
+//!
+//! That takes all vnodes to cost alike. When measurements say otherwise, [`relieve`] moves some. If the workers are then
+//! given weights in proportion to their numbers of vnodes, [`place`] leaves them as they are.
 
 mod quota;
+mod skew;
 mod straw;
 
 use std::collections::BTreeMap;
@@ -14,13 +18,14 @@ use std::collections::BTreeMap;
 use freshet_protocol::{Name, Rank, VNODES, Vnode};
 
 use crate::quota::Quotas;
+pub use crate::skew::{Cost, Relief, relieve};
 use crate::straw::Drawer;
 
 /// A worker that can be given vnodes.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Candidate {
     pub name: Name,
-    /// In thousandths of a thread. Never zero.
+    /// In any unit that all candidates share. Never zero.
     pub weight: u32,
 }
 

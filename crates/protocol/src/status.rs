@@ -18,6 +18,10 @@ pub struct Status {
     pub ingested_rows: u64,
     /// Rows that are acknowledged but not yet computed.
     pub backlog_rows: u64,
+    /// As [`PoolStatus::workers_needed`].
+    pub workers_needed: u32,
+    /// The time between two epochs that is aimed for now. It grows by itself while that relieves busy workers.
+    pub epoch_interval_ms: u32,
     pub timings: Timings,
     pub coordinator: Name,
     pub coordinator_usage: Usage,
@@ -57,6 +61,8 @@ pub struct PoolStatus {
     pub checkpoint_epoch: Epoch,
     /// Rows that are acknowledged, and that the pool has not computed yet.
     pub backlog_rows: u64,
+    /// How many workers like the present ones its load needs, to be 60% busy.
+    pub workers_needed: u32,
     /// Whether it holds producers back when it falls behind.
     pub backpressure: bool,
     /// The views that are stopped in this pool. Another pool may still compute them.
@@ -150,6 +156,8 @@ pub enum Cause {
     Crash,
     Slow,
     Recovered,
+    /// The worker had more load or state than the others, or much less.
+    Skew,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

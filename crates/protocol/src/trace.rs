@@ -1,6 +1,7 @@
 //! What workers tell the coordinator about where their time goes, and the critical paths that it finds in that.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +44,9 @@ pub struct Span {
     pub began_micros_ago: u64,
     pub ended_micros_ago: u64,
 }
+
+/// How often a worker reports what its vnodes cost.
+pub const LOADS_INTERVAL: Duration = Duration::from_secs(2);
 
 /// What one vnode costs its owner.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

@@ -11,7 +11,7 @@ use freshet_protocol::control::{Echo, Hosting, Identity, Progress, Report, Round
 use freshet_protocol::peer::Envelope;
 use freshet_protocol::results::{Answer, Reply};
 use freshet_protocol::runs::RunError;
-use freshet_protocol::trace::Activity;
+use freshet_protocol::trace::{Activity, LOADS_INTERVAL};
 use freshet_protocol::{Epoch, Generation, Message, Peer};
 use freshet_store::{Store, StoreError};
 use futures::future::FusedFuture;
@@ -31,8 +31,6 @@ use crate::vitals::{Pulse, TICK};
 use crate::{Compute, Config};
 
 const HEARTBEAT: Duration = Duration::from_millis(200);
-/// How often the leader is told what each vnode costs.
-const LOADS_INTERVAL: Duration = Duration::from_secs(2);
 /// A worker that is asked to leave, and finds nobody to hand over to for this long, just goes: the store has it all.
 const LEADERLESS_EXIT: Duration = Duration::from_secs(5);
 /// Messages of a generation that we have not heard of yet. Peers send only their first credit's worth, and pings.

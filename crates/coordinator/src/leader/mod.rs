@@ -6,6 +6,7 @@
 mod cut_off;
 mod gateways;
 mod pools;
+mod sizing;
 mod status;
 mod workers;
 

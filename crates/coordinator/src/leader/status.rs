@@ -11,7 +11,7 @@ use tokio::time::Instant;
 
 use super::Leader;
 use super::workers::Pool;
-use crate::log::PoolLedger;
+use crate::log::{Members, PoolLedger};
 use crate::seal::Restraint;
 use crate::steer::Known;
 
@@ -32,8 +32,11 @@ impl Leader {
         let of_workers = self.connected_workers();
         let of_workers = of_workers.filter_map(|known| known.vitals.problem.clone());
         let problems: BTreeSet<_> = of_workers.chain(self.problem.clone()).chain(self.store_trouble.clone()).collect();
+        let of_default = pools.iter().find(|pool| *pool.name == *DEFAULT_POOL).expect("there is a default pool");
         Status {
-            state: pools.iter().find(|pool| *pool.name == *DEFAULT_POOL).expect("there is a default pool").state,
+            state: of_default.state,
+            workers_needed: of_default.workers_needed,
+            epoch_interval_ms: self.strictest_pool(now).admission.interval.as_millis() as u32,
             sealed_epoch: ledger.sealed().epoch,
             computed_epoch: default.admission.computed(),
             checkpoint_epoch: ledger.checkpoint.epoch,
@@ -72,11 +75,15 @@ impl Leader {
     fn pool_status(&self, now: Instant, pool: &Pool, workers: &[WorkerStatus]) -> PoolStatus {
         let ledger = self.ledger.pool(&pool.name);
         let is_default = *pool.name == *DEFAULT_POOL;
+        let state = self.state(now, pool, workers);
+        let is_overloaded =
+            state == ClusterState::Overloaded && pool.admission.restraint(now) != Some(Restraint::Checkpoint);
         PoolStatus {
             name: pool.name.clone(),
-            state: self.state(now, pool, workers),
             visible_epoch: Epoch(0),
             lag_ms: pool.admission.backlog_age(now).as_millis() as u64,
+            state,
+            workers_needed: pool.sizing.workers_needed(ledger.members.workers.len(), is_overloaded),
             computed_epoch: pool.admission.computed(),
             checkpoint_epoch: ledger.checkpoint.epoch,
             backlog_rows: pool.admission.backlog_rows(),
@@ -131,6 +138,7 @@ impl Pool {
         members.owners.iter().for_each(|rank| counts[rank.index()] += 1);
         let mut owners: BTreeMap<&Name, _> =
             members.workers.iter().zip(counts).map(|(worker, count)| (&worker.name, (worker, count))).collect();
+        let weights: BTreeMap<&Name, _> = members.workers.iter().map(|it| &it.name).zip(&members.weights).collect();
         let known = |known: &Known| {
             let owner = owners.remove(&known.identity.name);
             let state = match known {
@@ -140,13 +148,17 @@ impl Pool {
                 _ if owner.is_some_and(|(member, _)| *member == known.identity) => WorkerState::Active,
                 _ => WorkerState::Joining,
             };
-            let counts = matches!(state, WorkerState::Active | WorkerState::Joining);
+            let weight = match state {
+                WorkerState::Active => f64::from(*weights[&known.identity.name]) / f64::from(Members::THREAD_WEIGHT),
+                WorkerState::Joining => known.identity.threads.into(),
+                WorkerState::Slow | WorkerState::Draining | WorkerState::Down => 0.0,
+            };
             WorkerStatus {
                 name: known.identity.name.clone(),
                 pool: self.name.clone(),
                 state,
                 vnodes: owner.map_or(0, |(_, count)| count),
-                weight: if counts { known.identity.threads.into() } else { 0.0 },
+                weight,
                 busy: known.busy,
                 state_bytes: known.vitals.state_bytes,
                 usage: known.vitals.usage,

@@ -4,9 +4,10 @@ use freshet_protocol::control::{Identity, Order, Report};
 use freshet_protocol::{DEFAULT_POOL, Epoch, Name, Peer, Rank, Term};
 use tokio::time::Instant;
 
+use super::sizing::Sizing;
 use crate::Config;
 use crate::log::{PoolLedger, PoolRecord};
-use crate::seal::Admission;
+use crate::seal::{Activity, Admission, Pacing};
 use crate::steer::{Shares, Steering, assignment};
 use crate::trace::Tracer;
 
@@ -20,6 +21,8 @@ pub struct Pool {
     pub admission: Admission,
     pub steering: Steering,
     pub tracer: Tracer,
+    pacing: Pacing,
+    pub sizing: Sizing,
     /// The entry in flight starts a generation, so the present one gets no more epochs.
     changing_members: bool,
     /// The entry in flight lists a finished rebalance, which the status can't show yet.
@@ -42,6 +45,8 @@ impl Pool {
             tracer: Tracer::new(name.clone(), now),
             name,
             admission,
+            pacing: Pacing::new(config, now),
+            sizing: Sizing::new(now),
             steering: Steering::new(config, now, term, ledger),
             changing_members: false,
             settling: false,
@@ -71,7 +76,12 @@ impl Pool {
                 self.tracer.timeline(now, &known.identity.name, epoch, spans);
                 true
             }
-            Report::Loads(..) => true,
+            Report::Loads(generation, loads) => {
+                if generation == ledger.members.generation {
+                    self.steering.skew.note(&loads);
+                }
+                roster.heard_from(now, peer).is_some()
+            }
         }
     }
 
@@ -180,6 +190,15 @@ impl Pool {
             short_of_memory = short_of_memory.or(known.is_short_of_memory().then(|| known.identity.name.clone()));
         }
         let stalled = self.steering.catch_up.is_some() || self.steering.is_handing_over();
+        let activity = Activity {
+            rows: self.admission.rows_upto(computed),
+            epochs: computed.0.saturating_sub(self.admission.computed().0),
+            mean_busy: mean_just_now,
+            busiest,
+        };
+        self.pacing.observe(now, (!stalled).then_some(activity));
+        self.sizing.observe(now, (!stalled).then_some(f64::from(mean_just_now) * members.workers.len() as f64));
+        self.admission.interval = self.pacing.interval();
         self.admission.short_of_memory = short_of_memory;
         self.admission.observe(now, computed, members.workers.len(), (!stalled).then_some(busiest.max(mean_just_now)));
         if let Some((epoch, age)) = self.tracer.observe(now, computed, members.workers.len()) {

@@ -111,6 +111,8 @@ pub struct Members {
     pub generation: Generation,
     /// By rank.
     pub workers: Vec<Identity>,
+    /// By rank. A worker holds vnodes and reads input in proportion to its weight.
+    pub weights: Vec<u32>,
     pub owners: Owners,
     pub routing: Routing,
     pub topology: Topology,
@@ -122,6 +124,9 @@ pub struct Members {
 }
 
 impl Members {
+    /// A worker begins with this weight for each thread. Moves for load change it.
+    pub const THREAD_WEIGHT: u32 = 100_000;
+
     pub fn has_stopped(&self, view: ViewId) -> bool {
         self.stopped.binary_search_by_key(&view, |failure| failure.view).is_ok()
     }

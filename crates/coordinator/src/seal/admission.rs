@@ -1,6 +1,7 @@
 //! Bounds the rows that are acknowledged but not yet computed, and with them the lag and the workers' buffers.
 //!
 //! The bound is what the workers can do in about a second, as measured: rows differ a thousandfold in what they cost.
+//! It is larger if epochs are long, or if they spend much of their time on the way, where they keep nobody busy.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -33,6 +34,10 @@ const SECONDS_MIN: f64 = 0.1;
 const MEMORY: f64 = 0.6;
 /// An epoch is full with this share of the window. While one waits at a barrier, the workers have others to work on.
 const EPOCH_SHARE: f64 = 0.25;
+/// But an epoch may hold this many times the work that fits between two, or a long interval would idle the workers.
+const EPOCH_INTERVALS: f64 = 1.25;
+/// And never more seconds of work than this, whatever the interval.
+const EPOCH_SECONDS_MAX: f64 = 2.5;
 
 /// Why no batch is admitted.
 #[derive(Clone, Debug, PartialEq)]
@@ -73,7 +78,10 @@ pub struct Admission {
     /// The epochs with rows that are not in a checkpoint yet.
     unsaved: VecDeque<Admitted>,
     computed: Epoch,
+    /// The rows that the workers can do in a second.
     window: f64,
+    /// The time between two epochs that are not full.
+    pub interval: Duration,
     /// The least window, for each member.
     floor: f64,
     observed: Instant,
@@ -93,6 +101,7 @@ impl Admission {
             unsaved: VecDeque::new(),
             computed,
             window: floor,
+            interval: Duration::ZERO,
             floor,
             observed: now,
             measured: now,
@@ -131,8 +140,7 @@ impl Admission {
         let elapsed = (now - std::mem::replace(&mut self.observed, now)).as_secs_f64();
         let is_idle = self.backlog().next().is_none() && now - self.measured > LULL;
         if let Some(busy) = busy.filter(|_| !is_idle) {
-            let finished = self.backlog().take_while(|admitted| admitted.epoch <= computed);
-            self.recent.rows += finished.map(|admitted| admitted.rows as f64).sum::<f64>();
+            self.recent.rows += self.rows_upto(computed) as f64;
             self.recent.seconds += elapsed * f64::from(busy).max(HEADROOM_MAX.recip());
             self.recent.elapsed += elapsed;
         }
@@ -159,10 +167,30 @@ impl Admission {
         self.backlog().next().map_or(Duration::ZERO, |admitted| now - admitted.sealed)
     }
 
+    fn epoch_rows(&self) -> f64 {
+        self.window * (self.interval.as_secs_f64() * EPOCH_INTERVALS).clamp(EPOCH_SHARE, EPOCH_SECONDS_MAX)
+    }
+
+    /// If even the busiest worker works only for a share of the time, epochs wait for the rest of it: for reads, barriers
+    /// and each stage's slowest worker. More of them must then be in flight, but never more than the workers have been
+    /// seen to finish within [`BACKLOG_AGE_MAX`].
+    fn backlog_rows_max(&self) -> f64 {
+        let Effort { rows, seconds, elapsed } = self.earlier;
+        let elapsed = elapsed.max(LULL.as_secs_f64());
+        let in_flight =
+            rows / elapsed * (elapsed / seconds.max(SECONDS_MIN)).powi(2).min(BACKLOG_AGE_MAX.as_secs_f64());
+        self.window.max(2.0 * self.epoch_rows()).max(in_flight)
+    }
+
+    /// The rows of the epochs that would be finished if `computed` were.
+    pub fn rows_upto(&self, computed: Epoch) -> u64 {
+        self.backlog().take_while(|admitted| admitted.epoch <= computed).map(|admitted| admitted.rows).sum()
+    }
+
     pub fn restraint(&self, now: Instant) -> Option<Restraint> {
         if let Some(worker) = &self.short_of_memory {
             Some(Restraint::Memory(worker.clone()))
-        } else if self.backlog_rows() as f64 >= self.window || self.backlog_age(now) > BACKLOG_AGE_MAX {
+        } else if self.backlog_rows() as f64 >= self.backlog_rows_max() || self.backlog_age(now) > BACKLOG_AGE_MAX {
             Some(Restraint::Compute)
         } else {
             self.unsaved.front().filter(|oldest| now - oldest.sealed > UNSAVED_AGE_MAX).map(|_| Restraint::Checkpoint)
@@ -173,7 +201,7 @@ impl Admission {
     pub fn room(&self, now: Instant) -> u64 {
         match self.restraint(now) {
             Some(_) => 0,
-            None => (self.window * EPOCH_SHARE).ceil() as u64,
+            None => self.epoch_rows().ceil() as u64,
         }
     }
 }
@@ -185,6 +213,10 @@ mod tests {
     /// The window after two workers have had these epochs to compute. Each is its rows, and the seconds at which it is
     /// sealed and finished.
     fn window_after(epochs: &[(u64, f64, f64)], busy: f32) -> f64 {
+        admission_after(epochs, busy).window
+    }
+
+    fn admission_after(epochs: &[(u64, f64, f64)], busy: f32) -> Admission {
         let start = Instant::now();
         let at = |seconds| start + Duration::from_secs_f64(seconds);
         let mut admission = Admission::new(start, Epoch(0), 0);
@@ -194,7 +226,7 @@ mod tests {
             let computed = epochs.iter().filter(|(.., finished)| *finished <= elapsed).count();
             admission.observe(at(elapsed), Epoch(computed as u64), 2, Some(busy));
         }
-        admission.window
+        admission
     }
 
     /// Twenty seconds of equal epochs.
@@ -225,6 +257,21 @@ mod tests {
         let window = |count| window_after(&Vec::from_iter([(10, 0.0, 2.0)].into_iter().chain(easy(count))), 0.1);
         assert!(window(1) < 3.0 * MEMBER_ROWS_MIN);
         assert_eq!(window(15), 2.0 * MEMBER_ROWS_PRESUMED);
+    }
+
+    #[test]
+    fn a_long_interval_gets_epochs_that_fill_it() {
+        let mut admission = admission_after(&steady(100_000, 0.1, 0.1), 1.0);
+        for seconds in [0.1, 0.5, 1.0, 2.0] {
+            admission.interval = Duration::from_secs_f64(seconds);
+            assert!(admission.epoch_rows() > 1e6 * seconds && admission.backlog_rows_max() > 2e6 * seconds);
+        }
+    }
+
+    #[test]
+    fn epochs_that_wait_on_the_way_may_be_more_but_hold_no_more_than_three_seconds() {
+        let seconds = |busy| admission_after(&steady(100_000, 0.1, 1.5), busy).backlog_rows_max() / 1e6;
+        assert!((0.9..1.1).contains(&seconds(1.0)) && (2.5..3.0).contains(&seconds(0.6)) && seconds(0.4) < 3.3);
     }
 
     #[test]

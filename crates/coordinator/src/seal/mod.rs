@@ -5,6 +5,7 @@
 mod admission;
 mod build;
 mod fairness;
+mod pacing;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use tokio::time::Instant;
 pub use admission::{Admission, Restraint};
 pub use build::Builder;
 use fairness::{Turn, Turns};
+pub use pacing::{Activity, Pacing};
 
 use crate::Config;
 use crate::log::{Ledger, Seal};
@@ -133,7 +135,7 @@ impl Sealer {
         let is_full = room > 0 && self.offered_rows() >= room;
         let interval = match (wanted, open) {
             _ if is_full => self.epoch_interval,
-            (true, ..OPEN_EPOCHS_BUSY) => self.epoch_interval,
+            (true, ..OPEN_EPOCHS_BUSY) => admission.interval.max(self.epoch_interval),
             (false, ..OPEN_EPOCHS_BUSY) => IDLE_INTERVAL.max(self.epoch_interval),
             (false, OPEN_EPOCHS_MAX..) => Duration::MAX,
             _ => GATHER_MAX.max(self.epoch_interval),

@@ -44,34 +44,41 @@ pub fn assignment(members: &Members, checkpoint: &Checkpoint, me: Rank) -> Assig
     }
 }
 
-/// Divides epochs' inputs among the members, by their threads.
+/// Divides epochs' inputs among the members, by their weights.
 pub struct Shares {
-    /// One for each thread.
-    readers: Vec<Rank>,
-    members: usize,
+    /// The members lie on a circle, each on an arc as long as its weight. These are the arcs' ends, by rank.
+    ends: Vec<u64>,
 }
 
 impl Shares {
     pub fn new(members: &Members) -> Shares {
-        let threads = members.workers.iter().zip(0..).map(|(worker, rank)| (Rank(rank), worker.threads.max(1)));
-        let readers = threads.flat_map(|(rank, threads)| std::iter::repeat_n(rank, threads.into())).collect();
-        Shares { readers, members: members.workers.len() }
+        let ends = members.weights.iter().scan(0, |end, &weight| {
+            *end += u64::from(weight);
+            Some(*end)
+        });
+        Shares { ends: ends.collect() }
     }
 
-    /// Each reader gets a run of neighbouring inputs, which are neighbours in their segments too. Who gets the first
-    /// run changes with each epoch, so that no worker always reads the rest of a small one.
+    /// Lays the inputs along the circle, so that each reader gets neighbours, which are neighbours in their segments
+    /// too. A small epoch covers only part of the circle, and each epoch begins with another member.
     fn deal(&self, inputs: &[Input], epoch: u64) -> Vec<Vec<Input>> {
-        let readers = self.readers.len() as u64;
+        let circle = *self.ends.last().expect("there is a member");
         let total: u64 = inputs.iter().map(|input| u64::from(input.slice.rows)).sum();
-        let span = total.max(readers * READER_ROWS_MIN);
-        let first = epoch.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 32;
-        let (mut hands, mut before) = (vec![Vec::new(); self.members], 0);
+        let rows_in_circle = total.max(circle * READER_ROWS_MIN / u64::from(Members::THREAD_WEIGHT)).max(1);
+        let first_reader = self.owner_of((epoch.wrapping_mul(0x9E37_79B9_7F4A_7C15) >> 16) % circle);
+        let start = first_reader.checked_sub(1).map_or(0, |before| self.ends[before]);
+        let (mut hands, mut before) = (vec![Vec::new(); self.ends.len()], 0);
         for input in inputs {
             let middle = before + u64::from(input.slice.rows) / 2;
-            hands[self.readers[((first + middle * readers / span) % readers) as usize].index()].push(*input);
+            let offset = (u128::from(middle) * u128::from(circle) / u128::from(rows_in_circle)) as u64;
+            hands[self.owner_of((start + offset) % circle)].push(*input);
             before += u64::from(input.slice.rows);
         }
         hands
+    }
+
+    fn owner_of(&self, point: u64) -> usize {
+        self.ends.partition_point(|&end| end <= point)
     }
 
     /// By rank.

@@ -9,6 +9,7 @@ mod failure;
 mod guests;
 mod moving;
 mod roster;
+mod skew;
 mod slow;
 mod storeless;
 mod target;
@@ -34,6 +35,7 @@ use crate::seal::Admission;
 use failure::{Diagnosis, Doctor};
 use guests::Guests;
 use moving::{Move, Preload};
+use skew::Skew;
 use traffic::Traffic;
 
 /// Without input a checkpoint only shortens the replay of empty epochs.
@@ -64,6 +66,7 @@ pub struct Steering {
     pub roster: Roster,
     doctor: Doctor,
     traffic: Traffic,
+    pub skew: Skew,
     moving: Option<Move>,
     /// Since when the members have differed from what they should be.
     unbalanced: Option<Instant>,
@@ -84,6 +87,7 @@ impl Steering {
             roster: Roster::new(config.failure_timeout, now),
             doctor: Doctor::new(now),
             traffic: Traffic::new(config, now, ledger.members),
+            skew: Skew::new(now),
             moving: None,
             unbalanced: None,
             catch_up: None,
@@ -184,7 +188,12 @@ impl Steering {
     }
 
     fn advance_move(&mut self, now: Instant, ledger: &PoolLedger) {
-        if self.moving.take_if(|moving| !moving.target.is_possible(now, &self.roster)).is_some() {
+        let must_yield =
+            |target: &Target| target.is_for_skew() && !Target::is_met(ledger.members, &self.roster.wanted(now));
+        let is_off = |moving: &mut Move| {
+            !moving.target.is_possible(now, &self.roster) || moving.last_epoch.is_none() && must_yield(&moving.target)
+        };
+        if self.moving.take_if(is_off).is_some() {
             self.choose_guests(ledger);
         }
         match &mut self.moving {
@@ -215,17 +224,27 @@ impl Steering {
         let is_well_routed = ledger.members.routing == self.traffic.routing(&target::machines(&wanted));
         if wanted.is_empty() || is_well_routed && Target::is_met(ledger.members, &wanted) {
             self.unbalanced = None;
+            if self.catch_up.is_none()
+                && !wanted.is_empty()
+                && let Some(relief) = self.skew.review(now, &self.roster, ledger.members)
+            {
+                self.begin_move(now, ledger, Target::relieving(ledger.members, relief));
+            }
             return;
         }
         let since = *self.unbalanced.get_or_insert(now);
         if self.catch_up.is_none() && (now - self.roster.changed > SETTLE || now - since > SETTLE_MAX) {
             let cause = |known: &Known| if known.progress.draining { Cause::Leave } else { Cause::Slow };
             let target = Target::new(ledger.members, wanted, Vec::new(), cause, &self.roster);
-            let round = self.guests.next_round();
-            self.roster.take_loaded_bytes();
-            self.moving = Some(Move { target, began: now, round, last_epoch: None, preloaded: None });
-            self.choose_guests(ledger);
+            self.begin_move(now, ledger, target);
         }
+    }
+
+    fn begin_move(&mut self, now: Instant, ledger: &PoolLedger, target: Target) {
+        let round = self.guests.next_round();
+        self.roster.take_loaded_bytes();
+        self.moving = Some(Move { target, began: now, round, last_epoch: None, preloaded: None });
+        self.choose_guests(ledger);
     }
 
     fn order_save(&mut self, now: Instant, ledger: &PoolLedger, has_input: bool) {
@@ -266,6 +285,7 @@ impl Steering {
         (self.moving, self.unbalanced, self.saving) = (None, None, None);
         self.last_save = now;
         self.suspects.clear();
+        self.skew.restart(now);
         self.choose_guests(ledger);
     }
 

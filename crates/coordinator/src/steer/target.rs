@@ -2,11 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_placement::{Candidate, place};
+use freshet_placement::{Candidate, Relief, place};
 use freshet_protocol::control::Identity;
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::{Cause, Rebalance};
-use freshet_protocol::{Generation, Name, Owners, Vnode};
+use freshet_protocol::{Generation, Name, Owners, VNODES, Vnode};
 use tokio::time::Instant;
 
 use super::traffic::Traffic;
@@ -15,13 +15,23 @@ use crate::log::{Checkpoint, Members};
 
 pub struct Target {
     workers: Vec<Identity>,
+    weights: Vec<u32>,
     owners: Owners,
     newly_stopped: Vec<Failure>,
     changes: Vec<(Cause, Name)>,
 }
 
-fn candidates(workers: &[Identity]) -> Vec<Candidate> {
-    let candidate = |it: &Identity| Candidate { name: it.name.clone(), weight: 1000 * u32::from(it.threads.max(1)) };
+fn initial_weight(worker: &Identity) -> u32 {
+    Members::THREAD_WEIGHT.saturating_mul(worker.threads.max(1).into())
+}
+
+/// A worker that stays keeps its weight, so that vnodes move only to those that come and from those that go.
+fn candidates(before: &Members, workers: &[Identity]) -> Vec<Candidate> {
+    let weights: BTreeMap<_, _> = before.workers.iter().map(|it| (&it.name, it.threads)).zip(&before.weights).collect();
+    let candidate = |it: &Identity| {
+        let weight = weights.get(&(&it.name, it.threads)).map_or(initial_weight(it), |weight| **weight);
+        Candidate { name: it.name.clone(), weight }
+    };
     workers.iter().map(candidate).collect()
 }
 
@@ -50,7 +60,9 @@ impl Target {
     ) -> Target {
         let workers = seat(&before.workers, wanted);
         let names: Vec<Name> = before.workers.iter().map(|worker| worker.name.clone()).collect();
-        let owners = place(&names, &before.owners, &candidates(&workers)).into();
+        let candidates = candidates(before, &workers);
+        let owners = place(&names, &before.owners, &candidates).into();
+        let weights = candidates.iter().map(|candidate| candidate.weight).collect();
         let staying: BTreeSet<u64> = workers.iter().map(|worker| worker.incarnation).collect();
         let gone = before.workers.iter().filter(|worker| !staying.contains(&worker.incarnation));
         let gone = gone.map(|worker| (roster.process(worker).map_or(Cause::Crash, &departure), worker.name.clone()));
@@ -60,7 +72,24 @@ impl Target {
             (if recovered { Cause::Recovered } else { Cause::Join }, worker.name.clone())
         });
         let changes = gone.chain(new).collect();
-        Target { workers, owners, newly_stopped, changes }
+        Target { workers, weights, owners, newly_stopped, changes }
+    }
+
+    /// The same members, with their load evened out. Their weights follow their numbers of vnodes.
+    pub fn relieving(before: &Members, Relief { owners, helped }: Relief) -> Target {
+        let total: u64 = before.workers.iter().map(|worker| u64::from(initial_weight(worker))).sum();
+        let vnode_weight = (total.min(u32::MAX.into()) / VNODES as u64) as u32;
+        let mut weights = vec![0; before.workers.len()];
+        owners.iter().for_each(|owner| weights[owner.index()] += vnode_weight);
+        // Among more workers than vnodes, some have none.
+        weights.iter_mut().for_each(|weight| *weight = (*weight).max(1));
+        let changes = vec![(Cause::Skew, before.workers[helped[0].index()].name.clone())];
+        Target { workers: before.workers.clone(), weights, owners: owners.into(), newly_stopped: Vec::new(), changes }
+    }
+
+    /// Whether it only evens out the load, which can wait for any change of members.
+    pub fn is_for_skew(&self) -> bool {
+        self.changes.iter().any(|(cause, _)| *cause == Cause::Skew)
     }
 
     pub fn is_met(members: &Members, wanted: &[Identity]) -> bool {
@@ -109,7 +138,10 @@ impl Target {
             epoch: start.epoch.next(),
             cause: *cause,
             worker: worker.clone(),
-            vnodes_moved: moved.get(worker).copied().unwrap_or(0),
+            vnodes_moved: match cause {
+                Cause::Skew => self.moves(before).count() as u16,
+                _ => moved.get(worker).copied().unwrap_or(0),
+            },
             bytes_moved: 0,
             duration_ms: 0,
         };
@@ -121,6 +153,7 @@ impl Target {
             routing,
             topology: routing.topology(&machines(&self.workers)),
             workers: self.workers,
+            weights: self.weights,
             owners: self.owners,
             stopped: BTreeMap::from_iter(stopped).into_values().collect(),
             start: start.epoch,

@@ -1,4 +1,5 @@
 mod membership;
+mod skew;
 
 use freshet_placement::{Candidate, place};
 use freshet_protocol::{Name, Rank};

@@ -1,0 +1,138 @@
+//! Evens out a placement by what its vnodes cost.
+//!
+//! A worker's *score* is its time or its state for each of its threads, over the mean: whichever is worse. The worker
+//! with the worst score gives one vnode at a time to the one with the most room, choosing the vnode after which the
+//! worse of the two is best off. So a vnode that is too hot for anybody stays where it is, and the others leave it.
+
+use freshet_protocol::{Rank, VNODES};
+
+/// A worker whose score is higher than this, by more than an average vnode, is worth a move.
+const SKEWED: f64 = 1.25;
+/// So is one with less than this share of both the mean time and the mean number of vnodes: a machine that was slow, and
+/// has recovered.
+const UNDERUSED: f64 = 0.7;
+/// A worker gives up vnodes until its score is down to this, or to the mean if the move is also for an underused worker.
+const EVEN: f64 = 1.05;
+/// State may be this much more uneven than time, since every epoch waits for time.
+const STATE_SLACK: f64 = 1.15;
+/// A move must bring one of the workers that it is for this much nearer to the mean.
+const GAIN_MIN: f64 = 0.08;
+/// One move takes at most 5% of the vnodes. The next sees what came of it.
+const MOVED_VNODES_MAX: usize = VNODES / 20;
+
+/// What a vnode costs its present owner, each in any one unit. A resource that is zero for all vnodes is ignored.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Cost {
+    pub time: f64,
+    pub state: f64,
+}
+
+/// A better placement.
+#[derive(Debug)]
+pub struct Relief {
+    pub owners: Vec<Rank>,
+    /// The uneven workers that it helps, the worst off first. There is at least one.
+    pub helped: Vec<Rank>,
+}
+
+struct Worker {
+    vnodes: Vec<usize>,
+    total: Cost,
+    /// Its share of each resource, if all were even.
+    fair: Cost,
+}
+
+impl Worker {
+    /// Its time and its state over their fair shares, if it had `sign` times `cost` more.
+    fn ratios(&self, cost: Cost, sign: f64) -> [f64; 2] {
+        let ratio = |amount: f64, fair: f64| if fair > 0.0 { amount / fair } else { 0.0 };
+        let time = ratio(self.total.time + sign * cost.time, self.fair.time);
+        [time, ratio(self.total.state + sign * cost.state, self.fair.state * STATE_SLACK)]
+    }
+
+    fn score_with(&self, cost: Cost, sign: f64) -> f64 {
+        let [time, state] = self.ratios(cost, sign);
+        time.max(state)
+    }
+
+    fn score(&self) -> f64 {
+        self.score_with(Cost::default(), 0.0)
+    }
+
+    fn ratio(&self, resource: usize) -> f64 {
+        self.ratios(Cost::default(), 0.0)[resource]
+    }
+
+    fn add(&mut self, cost: Cost, sign: f64) {
+        self.total.time += sign * cost.time;
+        self.total.state += sign * cost.state;
+    }
+}
+
+/// `None` if the placement is even enough, or no move would help. `threads` is by rank. Every worker keeps a vnode.
+pub fn relieve(owners: &[Rank], costs: &[Cost], threads: &[u16]) -> Option<Relief> {
+    assert_eq!((owners.len(), costs.len()), (VNODES, VNODES), "there is an owner and a cost for every vnode");
+    let all_threads: f64 = threads.iter().copied().map(f64::from).sum();
+    let (time, state): (f64, f64) = (costs.iter().map(|it| it.time).sum(), costs.iter().map(|it| it.state).sum());
+    let worker = |&threads: &u16| {
+        let share = f64::from(threads) / all_threads;
+        Worker { vnodes: Vec::new(), total: Cost::default(), fair: Cost { time: time * share, state: state * share } }
+    };
+    let mut workers: Vec<Worker> = threads.iter().map(worker).collect();
+    for (vnode, owner) in owners.iter().enumerate() {
+        workers[owner.index()].vnodes.push(vnode);
+        workers[owner.index()].add(costs[vnode], 1.0);
+    }
+    // Those that are worth a move, each with how far it is from the mean, and the measure of that.
+    let excess: fn(&Worker) -> f64 = |worker| worker.score() - 1.0;
+    let shortfall: fn(&Worker) -> f64 = |worker| 1.0 - worker.ratio(0);
+    let (mut uneven, mut even) = (Vec::new(), EVEN);
+    for (rank, worker) in workers.iter().enumerate() {
+        let fair_vnodes = VNODES as f64 * f64::from(threads[rank]) / all_threads;
+        if worker.score() > SKEWED + fair_vnodes.recip() {
+            uneven.push((rank, excess(worker), excess));
+        } else if time > 0.0 && worker.ratio(0).max((worker.vnodes.len() + 1) as f64 / fair_vnodes) < UNDERUSED {
+            even = 1.0;
+            uneven.push((rank, shortfall(worker), shortfall));
+        }
+    }
+    if uneven.is_empty() {
+        return None;
+    }
+
+    let (mut owners, mut givers, mut moved) = (owners.to_vec(), Vec::from_iter(0..workers.len()), 0);
+    while moved < MOVED_VNODES_MAX {
+        let worst = givers.iter().copied().max_by(|&a, &b| workers[a].score().total_cmp(&workers[b].score()));
+        let Some(giver) = worst.filter(|&giver| workers[giver].score() > even) else { break };
+        match give_one(&mut workers, giver, costs) {
+            Some((vnode, taker)) => {
+                owners[vnode] = Rank(taker as u16);
+                moved += 1;
+            }
+            None => givers.retain(|&other| other != giver),
+        }
+    }
+    uneven.retain(|(rank, before, distance)| before - distance(&workers[*rank]) >= GAIN_MIN);
+    uneven.sort_by(|a, b| b.1.total_cmp(&a.1));
+    let helped: Vec<_> = uneven.into_iter().map(|(rank, ..)| Rank(rank as u16)).collect();
+    (!helped.is_empty()).then_some(Relief { owners, helped })
+}
+
+/// Moves the best vnode, if any helps. Returns it and its taker.
+fn give_one(workers: &mut [Worker], giver: usize, costs: &[Cost]) -> Option<(usize, usize)> {
+    let from = &workers[giver];
+    let resource = usize::from(from.ratio(1) > from.ratio(0));
+    let (taker, to) = workers.iter().enumerate().min_by(|a, b| a.1.ratio(resource).total_cmp(&b.1.ratio(resource)))?;
+    let worse_after = |&vnode: &usize| from.score_with(costs[vnode], -1.0).max(to.score_with(costs[vnode], 1.0));
+    let (position, after) = from.vnodes.iter().map(worse_after).enumerate().min_by(|a, b| a.1.total_cmp(&b.1))?;
+    // A vnode must do at least a tenth of what an average one would, or it is not worth its move.
+    let gain_min = 0.1 * workers.len() as f64 / VNODES as f64;
+    if from.vnodes.len() == 1 || after > from.score() - gain_min {
+        return None;
+    }
+    let vnode = workers[giver].vnodes.swap_remove(position);
+    workers[giver].add(costs[vnode], -1.0);
+    workers[taker].vnodes.push(vnode);
+    workers[taker].add(costs[vnode], 1.0);
+    Some((vnode, taker))
+}
