@@ -32,6 +32,8 @@ const GATHER_MAX: Duration = Duration::from_millis(800);
 const OPEN_EPOCHS_BUSY: u64 = 3;
 /// With this many open, no empty epoch is added, or a long outage would leave a long replay of nothing.
 const OPEN_EPOCHS_MAX: u64 = 32;
+/// Once a batch has waited this long, half of the room goes by age.
+const LONG_WAIT: Duration = Duration::from_secs(1);
 /// A batch that has waited this long for room is refused. Gateways' buffers bound how many wait.
 const OFFER_WAIT_MAX: Duration = Duration::from_secs(6);
 
@@ -215,7 +217,9 @@ impl Sealer {
         let overdue = |offer: &Offer| now - offer.since > EARLY_WAIT_MAX;
         let given_up: Vec<Offer> = self.early.extract_if(.., |offer| overdue(offer)).collect();
         given_up.into_iter().for_each(|offer| self.offers.push_front(offer));
-        while let Some(offer) = self.offers.pop_front_if(|_| intake.rows < room) {
+        while intake.rows < room
+            && let Some(offer) = self.next_offer(now)
+        {
             let misplaced = offer.batch.sequence.as_ref().and_then(|sequence| intake.misplaced(sequence, ledger));
             let first = offer.batch.sequence.as_ref().map_or(0, |sequence| sequence.first);
             if matches!(misplaced, Some(Verdict::Gap { expected }) if first > expected) && !overdue(&offer) {
@@ -245,19 +249,36 @@ impl Sealer {
                         self.offers.push_front(self.early.swap_remove(next));
                     }
                     intake.push(batch, ledger);
-                    Verdict::Applied(epoch)
+                    self.verdicts.push((asker, Verdict::Applied(epoch)));
+                    continue;
                 }
             };
+            self.turns.refund(&asker.0, &batch);
             self.verdicts.push((asker, verdict));
         }
         self.note_departures();
         intake
     }
 
+    /// The offer whose turn it is, or the oldest if that has waited long and is owed room.
+    fn next_offer(&mut self, now: Instant) -> Option<Offer> {
+        let mut position = 0;
+        if self.waited(now) > LONG_WAIT
+            && let Some((index, oldest)) = self.offers.iter().enumerate().min_by_key(|(_, offer)| offer.since)
+            && self.turns.prefers_oldest(&self.offers[0].batch, &oldest.batch)
+        {
+            position = index;
+        }
+        self.offers.remove(position)
+    }
+
     fn refuse_overdue(&mut self, now: Instant) {
         self.offers.retain(|offer| {
             let refused = now - offer.since > OFFER_WAIT_MAX;
-            self.verdicts.extend(refused.then(|| (offer.asker.clone(), Verdict::Overloaded)));
+            if refused {
+                self.turns.refund(&offer.asker.0, &offer.batch);
+                self.verdicts.push((offer.asker.clone(), Verdict::Overloaded));
+            }
             !refused
         });
         self.note_departures();
