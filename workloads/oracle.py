@@ -16,6 +16,9 @@ from pathlib import Path
 import duckdb
 import pyarrow.parquet as pq
 
+# The benchmark compares no view of more rows than this, so one more row is enough to show that a view is too large.
+ROWS_MAX = 200_000
+
 
 def files_of(directory, table):
     """TABLE.parquet, or the files in TABLE/ in the order of their names."""
@@ -84,8 +87,8 @@ def main():
         load(db, options.folder, options.events)
         db.execute(re.sub(r"(?i)\bMATERIALIZED\s+VIEW\b", "VIEW", (options.folder / "views.sql").read_text(encoding="utf-8")))
         for view in options.views:
-            rows = db.execute(f'SELECT * FROM "{view}"').fetchall()
-            print(json.dumps([view, [[as_json(value) for value in row] for row in rows]]))
+            rows = db.execute(f'SELECT * FROM "{view}" LIMIT {ROWS_MAX + 1}').fetchall()
+            print(json.dumps([view, [[as_json(value) for value in row] for row in rows]]), flush=True)
 
 
 if __name__ == "__main__":

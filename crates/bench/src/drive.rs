@@ -1,6 +1,10 @@
 //! One shard's run, from the first statement to the final answers.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::Arc,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use anyhow::{Context, Result};
 use freshet_client::{Client, Epoch, Error, Format, Producer, Row};
@@ -120,9 +124,16 @@ pub async fn drive(
         meter.sample(start.elapsed().as_millis() as u64).await;
         progress.set_message("reading the answers");
         let answers = read_answers(client, source.views_to_read(options, checks), source.answer_rows_max(), last).await;
-        cluster = Some(Observed { views: source.view_count(), elapsed_ms, readings: meter.readings, answers });
+        cluster = Some(Observed {
+            views: source.view_count(),
+            sample: source.sample_of_views(checks),
+            elapsed_ms,
+            readings: meter.readings,
+            answers,
+        });
     }
-    Ok(Record { options: options.clone(), shard, sent, audience, cluster, marks: Vec::new() })
+    let started_at_ms = (UNIX_EPOCH.elapsed()? - start.elapsed()).as_millis() as u64;
+    Ok(Record { options: options.clone(), shard, started_at_ms, sent, audience, cluster, marks: Vec::new() })
 }
 
 async fn produce(lanes: Vec<Lane>) -> Result<Vec<Sent>> {

@@ -19,6 +19,8 @@ pub const NEVER: Epoch = Epoch::MAX;
 pub struct Record {
     pub options: Options,
     pub shard: Shard,
+    /// When the run started, in milliseconds since 1970.
+    pub started_at_ms: u64,
     pub(crate) sent: Vec<Sent>,
     pub(crate) audience: Audience,
     /// Only the first shard looks at the cluster itself.
@@ -88,6 +90,8 @@ pub struct Arrival {
 pub struct Observed {
     /// How many views the workload has.
     pub views: usize,
+    /// The views of a folder that an oracle is to recompute.
+    pub sample: Vec<String>,
     /// Until the last event was in the results.
     pub elapsed_ms: u64,
     pub readings: Readings,

@@ -145,13 +145,19 @@ impl Source {
 
     /// The views whose answers are needed after the run: those to recompute, and those that subscribers hold.
     pub fn views_to_read(&self, options: &Options, checks: &Checks) -> Vec<String> {
-        let shown = self.shown_views().into_iter().map(|view| view.name);
-        let Source::Folder(folder) = self else { return shown.collect() };
-        let mut views = BTreeSet::from_iter(folder.sample_of_views(checks.verify_views));
-        if options.subscribers > 0 {
-            views.extend(shown);
+        let mut views = BTreeSet::from_iter(self.sample_of_views(checks));
+        if options.subscribers > 0 || matches!(self, Source::Generated(_)) {
+            views.extend(self.shown_views().into_iter().map(|view| view.name));
         }
         views.into_iter().collect()
+    }
+
+    /// The views for an oracle to recompute. Generated workloads have their own ways.
+    pub fn sample_of_views(&self, checks: &Checks) -> Vec<String> {
+        match self {
+            Source::Generated(_) => Vec::new(),
+            Source::Folder(folder) => folder.sample_of_views(checks.verify_views),
+        }
     }
 
     /// Answers with more rows than this are not kept.

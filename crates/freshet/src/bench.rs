@@ -7,7 +7,7 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, bail, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use freshet_bench::{Checks, Mark, Options, Record, Report, Shard};
 use freshet_client::Client;
 use freshet_launch::{Spawner, Step};
@@ -42,6 +42,9 @@ pub struct Flags {
     /// Run nothing, and report on the records of all shards of a run
     #[arg(long, num_args = 1.., value_name = "FILE", conflicts_with_all = ["shard", "spawn"])]
     merge: Vec<PathBuf>,
+    /// With --merge, also report freshness around something that was done at this many seconds since 1970
+    #[arg(long, value_name = "TIME:LABEL", value_parser = parse_mark, requires = "merge")]
+    mark: Vec<(u64, String)>,
     /// Also write the report, with its series by the second, to this file
     #[arg(long, value_name = "FILE")]
     json: Option<PathBuf>,
@@ -67,6 +70,11 @@ pub async fn run(mut flags: Flags) -> Result<()> {
     for path in &flags.merge {
         records.extend(read_json::<Vec<Record>>(path)?);
     }
+    for record in &mut records {
+        let since_start = |at_ms: u64| at_ms.saturating_sub(record.started_at_ms);
+        let marks = flags.mark.iter().map(|(at_ms, label)| Mark { at_ms: since_start(*at_ms), label: label.clone() });
+        record.marks.extend(marks);
+    }
     if flags.merge.is_empty() {
         flags.options.fit_to_workload()?;
         records = flags.target.run(async |client, started| play(&flags, client, &progress, started).await).await?;
@@ -87,6 +95,12 @@ pub async fn run(mut flags: Flags) -> Result<()> {
     flags.json.iter().try_for_each(|path| write_json(path, &report))?;
     ensure!(report.verdict.failures.is_empty(), "the answers are wrong");
     Ok(())
+}
+
+/// Milliseconds since 1970, and the label.
+fn parse_mark(text: &str) -> Result<(u64, String)> {
+    let (seconds, label) = text.split_once(':').context("expected TIME:LABEL")?;
+    Ok(((seconds.parse::<f64>()? * 1000.0) as u64, label.to_owned()))
 }
 
 /// Returns this process's record first.

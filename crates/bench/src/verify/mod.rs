@@ -108,9 +108,7 @@ pub async fn judge(
         (None, _) => expect(workload::choose(options)?, input, checks.verify_views).await?,
         (Some(_), None) => ("nothing (name an --oracle)", Expected::new()),
         (Some(_), Some(_)) if !is_complete => ("nothing (an oracle needs all events to be sent)", Expected::new()),
-        (Some(folder), Some(program)) => {
-            ("the oracle", oracle::ask(program, folder, options, cluster, checks.verify_views).await?)
-        }
+        (Some(folder), Some(program)) => ("the oracle", oracle::ask(program, folder, options, cluster).await?),
     };
     let mut verdict = Verdict { method, views: expected.len(), ..Verdict::default() };
     for (name, answer) in &cluster.answers {

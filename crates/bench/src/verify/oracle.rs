@@ -10,17 +10,11 @@ use freshet_client::Row;
 use tokio::process::Command;
 
 use super::{Cell, Expected};
-use crate::{Options, folder::Folder, record::Observed, schedule};
+use crate::{Options, record::Observed, schedule};
 
-/// The right rows of at most `views_max` views.
-pub async fn ask(
-    program: &Path,
-    folder: &Path,
-    options: &Options,
-    cluster: &Observed,
-    views_max: Option<usize>,
-) -> Result<Expected> {
-    let mut views = Folder::open(folder)?.sample_of_views(views_max);
+/// The right rows of the views in the run's sample.
+pub async fn ask(program: &Path, folder: &Path, options: &Options, cluster: &Observed) -> Result<Expected> {
+    let mut views = cluster.sample.clone();
     views.retain(|name| cluster.answers.contains_key(name));
     let events = schedule::phases(options).last().map_or(0, |phase| phase.events.end);
     let mut command = Command::new(program);
@@ -35,5 +29,7 @@ pub async fn ask(
         let cells = |row: &Row| row.iter().map(|value| Cell::from_json(value, value.is_f64())).collect();
         expected.insert(name, rows.iter().map(cells).collect());
     }
+    expected.retain(|name, _| views.contains(name));
+    ensure!(expected.len() == views.len(), "{} did not answer for every view", program.display());
     Ok(expected)
 }
