@@ -47,6 +47,11 @@ pub async fn set_up(client: &Client, options: &Options, replace: bool) -> Result
     let began = Instant::now();
     client.sql(&source.create_views()).await.context("can't create the views")?;
     let creation = began.elapsed();
+    if let Some(pool) = &options.pool {
+        let set = |view: &String| format!("ALTER MATERIALIZED VIEW \"{view}\" SET (pool = '{pool}');");
+        let views = crate::folder::names_created(&source.create_views(), &["materialized", "view"])?;
+        client.sql(&views.iter().map(set).collect::<String>()).await.context("can't move the views")?;
+    }
 
     let mut producer = Producer::new(client.clone(), unique_name());
     let mut loaded = 0;

@@ -25,6 +25,9 @@ pub struct Options {
     /// In place of a mix, a folder with schema.sql, views.sql and Parquet files under data/
     #[arg(long, value_name = "DIR", conflicts_with_all = ["mix", "hot_share"])]
     pub workload: Option<PathBuf>,
+    /// Move all views to these pools before the load begins, such as east,west
+    #[arg(long, value_name = "POOLS")]
+    pub pool: Option<String>,
     /// Events a second, on a fixed schedule; or `max`, for as many as the cluster takes
     #[arg(long, default_value = "100k")]
     pub rate: Rate,

@@ -8,10 +8,11 @@
 //! All of this is journaled state: births, stays and lapses in [`Vnode::SHARED`], the errors in [`HOME`].
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use freshet_operators::Record;
 use freshet_plan::NodeId;
-use freshet_protocol::{Epoch, ViewId, Vnode};
+use freshet_protocol::{Epoch, Timestamp, ViewId, Vnode};
 use freshet_state::{Key, Map, State};
 use serde::{Deserialize, Serialize};
 
@@ -24,6 +25,18 @@ pub const NODE: NodeId = NodeId(u32::MAX);
 /// The vnode that keeps the errors of all views. A worker that owns it has it in its first lane.
 pub const HOME: Vnode = Vnode(0);
 
+/// A stay is remembered for at least this long after its end. That is longer than a view's changes are kept.
+const STAY_AGE_MAX: Duration = Duration::from_secs(130);
+
+/// A span of epochs in which a view was exact in this pool.
+#[derive(Serialize, Deserialize)]
+struct Stay {
+    birth: Epoch,
+    /// The first epoch without the view, and that epoch's time.
+    end: Epoch,
+    ended: Timestamp,
+}
+
 pub struct Ledger<'a> {
     epoch: Epoch,
     births: Map<'a>,
@@ -31,7 +44,7 @@ pub struct Ledger<'a> {
     pub timelines: Timelines<'a>,
     sums: Sums<'a>,
     lapsed: Map<'a>,
-    /// For each view that has moved to another pool: its birth here, and the first epoch without it.
+    /// For each view that has moved to another pool, its latest [`Stay`]s here.
     stays: Map<'a>,
 }
 
@@ -51,9 +64,12 @@ impl<'a> Ledger<'a> {
     /// Whether the view was exact here in all of `after ..= upto`, although it may have moved to another pool since.
     /// `upto` has finished.
     pub fn was_exact(&self, view: ViewId, after: Epoch, upto: Epoch) -> bool {
-        let stay: Option<(Epoch, Epoch)> = self.stays.get(Key::new(Vnode::SHARED, &encode(&view))).map(decode);
         self.birth(view).is_some_and(|birth| birth <= after)
-            || stay.is_some_and(|(birth, end)| birth <= after && upto < end)
+            || self.stays_of(view).iter().any(|stay| stay.birth <= after && upto < stay.end)
+    }
+
+    fn stays_of(&self, view: ViewId) -> Vec<Stay> {
+        self.stays.get(Key::new(Vnode::SHARED, &encode(&view))).map(decode).unwrap_or_default()
     }
 
     pub fn lapsed(&self) -> BTreeSet<NodeId> {
@@ -104,8 +120,11 @@ impl<'a> Ledger<'a> {
         for view in gone {
             let key = encode(&view);
             if elsewhere.contains(&view) {
-                let stay = (self.birth(view).expect("it was found among the births"), self.epoch);
-                self.stays.put(Key::new(Vnode::SHARED, &key), &encode(&stay));
+                let mut stays = self.stays_of(view);
+                stays.retain(|stay| flight.time.since(stay.ended) < STAY_AGE_MAX);
+                let birth = self.birth(view).expect("it was found among the births");
+                stays.push(Stay { birth, end: self.epoch, ended: flight.time });
+                self.stays.put(Key::new(Vnode::SHARED, &key), &encode(&stays));
                 self.timelines.set(view, self.epoch, flight.time, None);
             } else {
                 self.stays.remove(Key::new(Vnode::SHARED, &key));

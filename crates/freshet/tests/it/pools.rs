@@ -266,6 +266,27 @@ async fn subscribers_do_not_notice_moves() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn views_keep_their_pools_when_they_are_replaced_renamed_and_indexed() {
+    let it = Loaded::start(&["adhoc"]).await;
+    it.sql(
+        "CREATE MATERIALIZED VIEW v WITH (pool = 'adhoc') AS SELECT * FROM plain WHERE kind = 1;
+         CREATE MATERIALIZED VIEW reader WITH (pool = 'adhoc,default') AS SELECT * FROM v; CREATE INDEX ON v (total)",
+    )
+    .await;
+    it.sql(&format!("CREATE OR REPLACE MATERIALIZED VIEW v AS {QUERY}")).await;
+    it.sql("ALTER MATERIALIZED VIEW v RENAME TO w").await;
+    assert_eq!((it.pools_of("w").await, it.pools_of("reader").await), (json!(["adhoc"]), json!(["adhoc", "default"])));
+    let screen = it.watch(&["w", "reader"]).await;
+    for pool in ["default", "adhoc"] {
+        it.sql(&format!("ALTER MATERIALIZED VIEW w SET (pool = '{pool}')")).await;
+        it.selects("SELECT * FROM w WHERE kind IN (0, 1, 2, 3, 4, 5, 6)").await;
+        assert!(it.client.sql("SELECT * FROM w WHERE total = 0").await.unwrap().rows.is_empty());
+    }
+    it.keeps_up(&screen).await;
+    it.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_pool_that_is_too_far_behind_has_its_views_stopped_and_begins_again() {
     let mut it = Loaded::start(&["adhoc"]).await;
     it.sql(&format!(

@@ -135,7 +135,8 @@ impl<'a> Definer<'a> {
             None => self.claim(&create.name)?,
         }
 
-        let pools = pools::of_new_view(create)?;
+        let predecessor = if let Some(Relation::View(old)) = replaced { self.catalog.views.get(&old) } else { None };
+        let pools = pools::of_new_view(create, predecessor)?;
         let (column_names, next_id) = (create.column_names.clone(), self.catalog.next_id);
         let definition = Definition { column_names, next_id, named: self.catalog.version };
         let Bound { columns, reads, optimized, .. } = self.bind(&create.query, &definition, create.materialized)?;

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use freshet_plan::{Relation, Type, Value, is_pool_name};
+use freshet_plan::{Relation, Type, Value, View, is_pool_name};
 use freshet_protocol::gateway::PoolSettings;
 use freshet_protocol::{DEFAULT_POOL, Name};
 use freshet_scalar as scalar;
@@ -26,10 +26,13 @@ fn unrecognized(option: &SqlOption, hint: &str) -> Error {
         .hint(hint)
 }
 
-/// As [`freshet_plan::Materialized::pools`].
-pub fn of_new_view(create: &CreateView) -> Result<Vec<Name>> {
+/// As [`freshet_plan::Materialized::pools`]. A view that names none stays in those of the view that it replaces.
+pub fn of_new_view(create: &CreateView, replaced: Option<&View>) -> Result<Vec<Name>> {
     INVALID.unless(create.materialized || create.options.is_empty(), "only a materialized view can have options")?;
-    named_pools(&create.options)
+    match replaced.and_then(|view| view.materialized.as_ref()) {
+        Some(replaced) if create.options.is_empty() => Ok(replaced.pools.clone()),
+        _ => named_pools(&create.options),
+    }
 }
 
 fn named_pools(options: &[SqlOption]) -> Result<Vec<Name>> {
