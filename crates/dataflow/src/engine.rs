@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_plan::Catalog;
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step};
-use freshet_protocol::results::{Question, Reply};
+use freshet_protocol::results::{OperatorProfile, Question, Reply};
 use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
 use freshet_protocol::trace::{Hotspot, VnodeLoad};
 use freshet_protocol::work::Work;
@@ -62,6 +62,11 @@ impl Dataflow {
         for lane in &mut self.lanes {
             lane.spill_beyond(share, Arc::clone(&reader));
         }
+    }
+
+    /// What each operator has done here since the dataflow last changed.
+    pub fn profile(&self) -> Vec<OperatorProfile> {
+        meter::profile(&self.lanes)
     }
 
     fn lane_of(&self, vnode: Vnode) -> usize {

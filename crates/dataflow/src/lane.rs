@@ -125,6 +125,7 @@ impl Lane {
         }
         let mut flight = Flight::new(work, &self.payload_bytes);
         (flight.first, flight.watermarks_moved) = (first, watermarks_moved);
+        flight.local_vnode = Vnode::all().find(|vnode| self.owned[vnode.index()]).unwrap_or_default();
         flight.previous_time = previous.map(|previous| previous.time);
         if work.build.as_ref().is_none_or(|step| step.last) {
             flight.births = self.circuit.complete_build(work.epoch);

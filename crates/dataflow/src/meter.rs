@@ -5,6 +5,7 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use freshet_protocol::engine::Meter;
+use freshet_protocol::results::OperatorProfile;
 use freshet_protocol::status::FailingView;
 use freshet_protocol::{Epoch, ViewId};
 
@@ -21,6 +22,8 @@ const COSTLIEST_MAX: usize = 16;
 pub struct Costs {
     /// The time spent in each vertex since the last reading.
     nanos: Vec<Cell<u64>>,
+    /// What each vertex has done since the circuit was compiled.
+    totals: Vec<Cell<Activity>>,
     /// Whether a vertex's state is kept for the sake of views. A table is there whether or not one reads it.
     for_views: Vec<bool>,
     /// A vertex and one of its readers, in order.
@@ -29,9 +32,18 @@ pub struct Costs {
     pub attribution: Attribution,
 }
 
+/// The work of one vertex.
+#[derive(Clone, Copy, Default)]
+struct Activity {
+    nanos: u64,
+    rows_in: u64,
+    rows_out: u64,
+}
+
 impl Costs {
     pub fn new(vertices: &[Vertex]) -> Self {
-        let mut costs = Self { nanos: vec![Cell::new(0); vertices.len()], ..Self::default() };
+        let (nanos, totals) = (vec![Cell::default(); vertices.len()], vec![Cell::default(); vertices.len()]);
+        let mut costs = Self { nanos, totals, ..Self::default() };
         costs.attribution = Attribution::new(vertices.len());
         for (index, vertex) in vertices.iter().enumerate() {
             let readers = vertex.outputs.iter().flat_map(|output| &output.readers);
@@ -44,7 +56,17 @@ impl Costs {
 
     pub fn charge(&self, vertex: usize, time: Duration) {
         self.attribution.charge(vertex, time);
-        self.nanos[vertex].update(|nanos| nanos + time.as_nanos() as u64);
+        let time = time.as_nanos() as u64;
+        self.nanos[vertex].update(|nanos| nanos + time);
+        self.totals[vertex].update(|total| Activity { nanos: total.nanos + time, ..total });
+    }
+
+    pub fn count_input(&self, vertex: usize, rows: usize) {
+        self.totals[vertex].update(|total| Activity { rows_in: total.rows_in + rows as u64, ..total });
+    }
+
+    pub fn count_output(&self, vertex: usize, rows: usize) {
+        self.totals[vertex].update(|total| Activity { rows_out: total.rows_out + rows as u64, ..total });
     }
 
     fn by_view(&self, mut costs: Vec<u64>) -> impl Iterator<Item = (ViewId, u64)> {
@@ -96,6 +118,27 @@ fn costliest(costs: impl Iterator<Item = (ViewId, u64)>) -> Vec<(ViewId, u32)> {
     costliest.sort_unstable_by_key(|(view, cost)| (Reverse(*cost), *view));
     costliest.truncate(COSTLIEST_MAX);
     costliest
+}
+
+/// What each operator has done on this worker since the dataflow last changed, and the state that it holds.
+pub fn profile(lanes: &[Lane]) -> Vec<OperatorProfile> {
+    let vertices = &lanes[0].circuit.vertices;
+    let mut profiles: Vec<_> =
+        vertices.iter().map(|vertex| OperatorProfile { node: vertex.node.0, ..OperatorProfile::default() }).collect();
+    for lane in lanes {
+        for (profile, total) in profiles.iter_mut().zip(&lane.circuit.costs.totals) {
+            let Activity { nanos, rows_in, rows_out } = total.get();
+            profile.cpu_micros += nanos / 1000;
+            profile.rows_in += rows_in;
+            profile.rows_out += rows_out;
+        }
+        for (node, bytes) in lane.state.footprints() {
+            if let Some(vertex) = lane.circuit.find(node) {
+                profiles[vertex].state_bytes += bytes;
+            }
+        }
+    }
+    profiles
 }
 
 fn failing_views(first_lane: &mut Lane) -> Vec<FailingView> {

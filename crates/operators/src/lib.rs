@@ -16,6 +16,7 @@ mod records;
 mod select;
 mod series;
 mod simple;
+mod star;
 mod top;
 mod unnest;
 mod watermark;
@@ -55,12 +56,15 @@ pub fn build(node: &Node, inputs: &[Input]) -> Built {
         Task::Op(Op::TopN(top)) => stateful(top::Top::new(top, &inputs[0])),
         Task::Op(Op::Window(window)) => stateful(window::Window::new(window, &inputs[0])),
         Task::Shortlist(top) => stateful(top::Top::shortlist(top, &inputs[0])),
-        Task::Op(Op::Union) => stateless(simple::Union),
+        Task::Op(Op::Union) | Task::StarRows => stateless(simple::Union),
         Task::Op(Op::Unnest(array)) => stateless(unnest::Unnest::new(array)),
         Task::Op(Op::Series { start, stop, step }) => stateless(series::Series::new(start, stop, step)),
         Task::Select(members) => stateless(select::Select::new(members)),
         Task::Partials(members) => stateless(aggregate::Partials::new(members)),
         Task::Totals(totals) => stateful(aggregate::Totals::new(totals)),
+        Task::FactIndex(index) => stateful(star::FactIndex::new(index, inputs, &node.outputs[0])),
+        Task::DimensionIndex(index) => stateful(star::DimensionIndex::new(&index.0, &inputs[1])),
+        Task::StarJoin(join) => stateful(star::StarJoin::new(&join.lookups, &inputs[0])),
         other => unreachable!("{other:?} over {inputs:?} is not an operator"),
     }
 }

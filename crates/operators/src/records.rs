@@ -61,14 +61,28 @@ impl Payloads {
 pub struct Outbox<'a> {
     node: NodeId,
     owners: &'a [Rank],
+    local: Vnode,
     payloads: &'a mut Payloads,
     errors: &'a mut dyn Errors,
     sent: usize,
 }
 
 impl<'a> Outbox<'a> {
-    pub fn new(node: NodeId, owners: &'a [Rank], payloads: &'a mut Payloads, errors: &'a mut dyn Errors) -> Self {
-        Self { node, owners, payloads, errors, sent: 0 }
+    /// `local` is what [`Outbox::local_vnode`] returns.
+    pub fn new(
+        node: NodeId,
+        owners: &'a [Rank],
+        local: Vnode,
+        payloads: &'a mut Payloads,
+        errors: &'a mut dyn Errors,
+    ) -> Self {
+        Self { node, owners, local, payloads, errors, sent: 0 }
+    }
+
+    /// Where to send records that should stay on this thread. It is the same throughout a generation, and is some other
+    /// thread's vnode only if this one owns none.
+    pub fn local_vnode(&self) -> Vnode {
+        self.local
     }
 
     /// Sends these parts, end to end, as one record. Every worker gets one for [`Vnode::SHARED`].

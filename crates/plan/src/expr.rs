@@ -46,6 +46,8 @@ pub enum Function {
     Named(String),
     /// Its argument, or NULL where that fails. In SQL it is `TRY`.
     OrNull,
+    /// Whether one half of a star join's [`crate::star::Readers`] has any of these bits. SQL has no word for it either.
+    Concerns(i64),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

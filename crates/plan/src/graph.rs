@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use freshet_protocol::ViewId;
 use serde::{Deserialize, Serialize};
 
+use crate::star::{DimensionIndex, FactIndex, StarJoin};
 use crate::{Aggregate, AggregateCall, AggregateFunction, Expr, Op, SortKey, TopN, Type};
 
 /// Names a node and its state for as long as it lives. Never reused.
@@ -58,11 +59,48 @@ pub enum Task {
     /// Yields at least those rows of its input that this top-N needs to see. It spreads each partition over many
     /// vnodes, so that a large one does not fall to a single worker.
     Shortlist(TopN),
+    /// Stores a star join's facts for one lookup.
+    FactIndex(FactIndex),
+    /// The union of a star join's new facts and its replayed ones.
+    StarRows,
+    /// Stores a star join's dimension for one lookup.
+    DimensionIndex(DimensionIndex),
+    /// Joins a star's facts to all of its dimensions.
+    StarJoin(StarJoin),
     /// Keeps a view's rows, recent changes and errors, and yields its net changes.
     Sink(ViewId),
     /// During a build, yields its one input as if all that it ever held arrived only now, a step at a time. The input is
     /// an [`Op::Table`], an [`Op::Late`] or an older view's sink.
     Gate,
+}
+
+impl Task {
+    /// Whether it is one of the nodes of a star join.
+    pub fn is_of_star(&self) -> bool {
+        matches!(self, Self::FactIndex(_) | Self::StarRows | Self::DimensionIndex(_) | Self::StarJoin(_))
+    }
+
+    /// One word for what it does, for profiles.
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Op(Op::Join(join)) if join.keys.is_empty() => "CrossJoin",
+            Self::Op(Op::Join(_)) => "Join",
+            Self::Op(Op::TopN(_)) => "TopN",
+            Self::Op(Op::Window(_)) => "Window",
+            Self::Op(_) | Self::StarRows => "Other",
+            Self::Select(_) => "Select",
+            Self::Partials(_) => "Partials",
+            Self::Totals(totals) if totals.calls.is_empty() => "Distinct",
+            Self::Totals(totals) if !totals.cutoffs.is_empty() => "Ranking",
+            Self::Totals(_) => "Totals",
+            Self::Shortlist(_) => "Shortlist",
+            Self::FactIndex(_) => "FactIndex",
+            Self::DimensionIndex(_) => "DimensionIndex",
+            Self::StarJoin(_) => "StarJoin",
+            Self::Sink(_) => "Sink",
+            Self::Gate => "Gate",
+        }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

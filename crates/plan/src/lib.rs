@@ -10,6 +10,7 @@ mod graph;
 mod op;
 mod pools;
 mod source;
+pub mod star;
 mod token;
 mod types;
 mod visit;

@@ -76,12 +76,14 @@ impl Vnode {
         (0..VNODES as u16).map(Vnode)
     }
 
+    #[inline]
     pub fn index(self) -> usize {
         usize::from(self.0)
     }
 }
 
 impl Rank {
+    #[inline]
     pub fn index(self) -> usize {
         usize::from(self.0)
     }

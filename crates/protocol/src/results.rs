@@ -224,3 +224,25 @@ impl Failure {
         Failure::stopped(view, "out_of_memory", "the view, or one that it reads, was stopped for lack of memory")
     }
 }
+
+/// What one operator has done since the dataflow last changed, and what it holds.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OperatorProfile {
+    /// The operator's node in the catalog's graph.
+    pub node: u32,
+    pub cpu_micros: u64,
+    pub rows_in: u64,
+    pub rows_out: u64,
+    pub state_bytes: u64,
+}
+
+impl OperatorProfile {
+    /// Adds another worker's share of the same operator.
+    pub fn add(&mut self, other: &Self) {
+        self.node = other.node;
+        self.cpu_micros += other.cpu_micros;
+        self.rows_in += other.rows_in;
+        self.rows_out += other.rows_out;
+        self.state_bytes += other.state_bytes;
+    }
+}

@@ -49,6 +49,16 @@ impl Batch {
         self.counts.is_empty()
     }
 
+    /// About how many bytes its own rows take, also if its columns are slices of longer ones.
+    pub fn bytes(&self) -> usize {
+        let variable = |column: &ArrayRef| {
+            let of_text = column.as_string_opt::<i32>().map(|texts| texts.value_offsets());
+            let offsets = of_text.or_else(|| Some(column.as_binary_opt::<i32>()?.value_offsets()))?;
+            Some((offsets.last()? - offsets.first()?) as usize)
+        };
+        8 * self.len() * self.columns.len() + self.columns.iter().filter_map(variable).sum::<usize>()
+    }
+
     /// The bytes that one row has in its columns of variable width.
     pub fn variable_bytes(&self, row: usize) -> usize {
         let bytes_in = |column: &ArrayRef| match column.as_string_opt::<i32>() {
@@ -81,10 +91,27 @@ impl Batch {
 
     /// Its rows in runs of at most [`BATCH_ROWS_MAX`], without copying.
     pub fn chunks(&self) -> impl Iterator<Item = Batch> {
-        (0..self.len()).step_by(BATCH_ROWS_MAX).map(|start| {
-            let len = BATCH_ROWS_MAX.min(self.len() - start);
-            let columns = self.columns.iter().map(|column| column.slice(start, len));
-            Self::new(columns.collect(), self.counts.slice(start, len))
-        })
+        (0..self.len()).step_by(BATCH_ROWS_MAX).map(|start| self.slice(start..self.len().min(start + BATCH_ROWS_MAX)))
+    }
+
+    /// A run of its rows, without copying.
+    #[must_use]
+    pub fn slice(&self, rows: std::ops::Range<usize>) -> Batch {
+        let columns = self.columns.iter().map(|column| column.slice(rows.start, rows.len()));
+        Self::new(columns.collect(), self.counts.slice(rows.start, rows.len()))
+    }
+
+    /// The rows of these batches, end to end. There must be at least one, and all must have the same types.
+    pub fn concat<'a>(batches: impl ExactSizeIterator<Item = &'a Batch> + Clone) -> Batch {
+        let first = batches.clone().next().expect("there is a batch");
+        if batches.len() == 1 {
+            return first.clone();
+        }
+        let column = |index: usize| {
+            let parts: Vec<_> = batches.clone().map(|batch| &*batch.columns[index]).collect();
+            arrow::compute::concat(&parts).expect("columns of one type, under 2 GiB")
+        };
+        let counts = batches.clone().map(|batch| &batch.counts[..]).collect::<Vec<_>>().concat();
+        Batch::new((0..first.columns.len()).map(column).collect(), counts)
     }
 }

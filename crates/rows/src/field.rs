@@ -25,6 +25,13 @@ impl Field {
         Self { ty, descending, nulls_first, canonical: true }
     }
 
+    /// Moves each of these rows past the field at its front.
+    pub fn skip(self, rows: &mut [&[u8]]) {
+        for row in rows {
+            *row = &row[self.len(row)..];
+        }
+    }
+
     /// The one byte that stands for NULL. No value starts with either choice, inverted or not.
     pub(crate) fn null(self) -> u8 {
         if self.nulls_first { 0x00 } else { 0xff }

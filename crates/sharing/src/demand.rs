@@ -1,7 +1,8 @@
 //! Decides what each join keeps: the columns that any reader needs, of the rows that any reader may want.
 //!
-//! With one reader this puts its filters back below the join, where they were. All lookups of a source form one chain,
-//! narrow tables first, and each reader asks nothing of the chain after the last lookup that it needs.
+//! With one reader this puts its filters back below the join, where they were. The lookups of a source with many readers
+//! become one [`Star`]. Those of a source with few form a chain of joins, narrow tables first, in which each join can drop
+//! the rows that nobody wants. A reader asks nothing of the chain after the last lookup that it needs.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -9,56 +10,62 @@ use freshet_plan::{Expr, Fingerprint, JoinKey, JoinKind};
 
 use crate::predicates::{can_fail, implied, is_not_null};
 use crate::sources::{Columns, Conjuncts, Join, Rows, Source, Sources, aliased, columns_of};
+use crate::star::Star;
+
+/// A star join has a fixed cost of three stages, and stores the facts once for each lookup. It pays with so many readers.
+const STAR_READERS_MIN: usize = 4;
 
 /// What someone wants of a source.
 #[derive(Clone, Debug, serde::Serialize)]
 pub struct Read {
     pub rows: Rows,
-    /// Besides those of the filter.
+    /// What it computes of each row, besides the filter. It has no bearing on what a join keeps.
+    #[serde(skip)]
+    pub terms: Vec<Expr>,
+    /// The columns of the terms.
     pub columns: Columns,
     /// As [`freshet_plan::Selection::lenient`].
     pub lenient: bool,
 }
 
 impl Read {
-    pub fn new<'a>(rows: &Rows, exprs: impl IntoIterator<Item = &'a Expr>) -> Self {
-        Self { rows: rows.clone(), columns: columns_of(exprs), lenient: false }
+    pub fn new<'a>(rows: &Rows, terms: impl IntoIterator<Item = &'a Expr>) -> Self {
+        let terms: Vec<Expr> = terms.into_iter().cloned().collect();
+        Self { rows: rows.clone(), columns: columns_of(&terms), terms, lenient: false }
     }
 
-    /// The last lookup that it needs, as a position in [`Sources::lookups`].
-    pub fn last_lookup(&self, sources: &Sources) -> Option<usize> {
-        sources.lookups_for(self.rows.source, &self.all_columns()).pop_last()
+    /// Makes it read these columns as they are.
+    pub fn add_columns(&mut self, columns: Columns) {
+        self.terms.extend(columns.iter().map(|(name, ty)| Expr::column(*name, *ty)));
+        self.columns.extend(columns);
     }
 
-    /// The source, or the alias of the lookup, after which it can first be read.
-    pub fn first_tap(&self, sources: &Sources) -> Fingerprint {
-        let lookup = self.last_lookup(sources).and_then(|index| sources.lookups.get_index(index));
-        lookup.map_or(self.rows.source, |(alias, _)| *alias)
-    }
-
-    /// Likewise the last, if it needs any lookup: later ones may pass on all its rows and columns anyway. Aggregates
-    /// meet there, so that each column is prepared once for all of them, and not again after each lookup.
-    pub fn last_tap(&self, sources: &Sources, shapes: &Shapes) -> Fingerprint {
-        let Some(first) = self.last_lookup(sources) else { return self.rows.source };
-        let (mut tap, columns) = (self.first_tap(sources), self.all_columns());
-        for next in sources.lookups.keys().skip(first + 1).filter_map(|alias| shapes.get(alias)) {
-            if next.kind == JoinKind::Left
-                && next.left.rows.source == self.rows.source
-                && next.left.rows.filter.is_empty()
-                && columns.keys().all(|name| next.left.columns.contains_key(name))
-                && next.left.first_tap(sources) == tap
-            {
-                tap = next.alias;
-            }
-        }
-        tap
-    }
-
-    fn all_columns(&self) -> Columns {
+    /// The lookups that it needs, as positions in [`Sources::lookups`].
+    pub fn lookups(&self, sources: &Sources) -> BTreeSet<usize> {
         let mut columns = columns_of(&self.rows.filter);
         columns.extend(&self.columns);
-        columns
+        sources.lookups_for(self.rows.source, &columns)
     }
+
+    /// Where it is served.
+    pub fn tap(&self, sources: &Sources, shapes: &Shapes) -> Place {
+        let source = self.rows.source;
+        match self.lookups(sources).last().and_then(|last| sources.lookups.get_index(*last)) {
+            None => Place::Source(source),
+            Some(_) if shapes.stars.contains_key(&source) => Place::Star(source),
+            Some((alias, _)) => Place::Lookup(*alias),
+        }
+    }
+}
+
+/// Somewhere that rows can be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Place {
+    Source(Fingerprint),
+    /// After the lookup with this alias, in a chain of joins.
+    Lookup(Fingerprint),
+    /// After the star join of this source.
+    Star(Fingerprint),
 }
 
 /// A join as it will run.
@@ -74,12 +81,17 @@ pub struct Shape {
     pub holds: Conjuncts,
 }
 
-/// The shape of each join, by its fingerprint, and of each lookup that is used, by its alias.
-pub type Shapes = HashMap<Fingerprint, Shape>;
+#[derive(Default)]
+pub struct Shapes {
+    /// Of each join by its fingerprint, and of each lookup in a chain by its alias.
+    pub joins: HashMap<Fingerprint, Shape>,
+    /// By source.
+    pub stars: HashMap<Fingerprint, Star>,
+}
 
 pub fn shapes(sources: &Sources) -> Shapes {
     let mut demand = Demand { sources, reads: HashMap::new() };
-    let mut shapes = HashMap::new();
+    let mut shapes = Shapes::default();
     let mut chains: HashMap<Fingerprint, Vec<usize>> = HashMap::new();
     for (index, lookup) in sources.lookups.values().enumerate() {
         chains.entry(lookup.source).or_default().push(index);
@@ -88,8 +100,12 @@ pub fn shapes(sources: &Sources) -> Shapes {
     let mut ordered: Vec<_> = sources.sources.iter().rev().collect();
     ordered.sort_by_key(|(_, source)| if let Source::Dimension { depth, .. } = source { *depth } else { 0 });
     for (&contents, source) in ordered {
-        for index in chains.remove(&contents).unwrap_or_default().into_iter().rev() {
-            shapes.extend(demand.lookup(index).map(|shape| (shape.alias, shape)));
+        let lookups = chains.remove(&contents).unwrap_or_default();
+        if let Some(star) = demand.star(contents, &lookups) {
+            shapes.stars.insert(contents, star);
+        }
+        for index in lookups.into_iter().rev() {
+            shapes.joins.extend(demand.lookup(index).map(|shape| (shape.alias, shape)));
         }
         match source {
             Source::Dimension { .. } => {}
@@ -102,7 +118,7 @@ pub fn shapes(sources: &Sources) -> Shapes {
             }
             Source::Join(join) => {
                 let readers = demand.reads.remove(&(contents, None)).unwrap_or_default();
-                shapes.insert(contents, demand.shape(join, &readers, Conjuncts::new()));
+                shapes.joins.insert(contents, demand.shape(join, &readers, Conjuncts::new()));
             }
         }
     }
@@ -117,13 +133,33 @@ struct Demand<'a> {
 
 impl Demand<'_> {
     fn add(&mut self, read: Read) {
-        self.reads.entry((read.rows.source, read.last_lookup(self.sources))).or_default().push(read);
+        self.reads.entry((read.rows.source, read.lookups(self.sources).pop_last())).or_default().push(read);
+    }
+
+    /// Takes all reads of these lookups of a source, if a star join is the better way to serve them.
+    fn star(&mut self, source: Fingerprint, lookups: &[usize]) -> Option<Star> {
+        let reads = || lookups.iter().filter_map(|last| self.reads.get(&(source, Some(*last)))).flatten();
+        let used: BTreeSet<usize> = reads().flat_map(|read| read.lookups(self.sources)).collect();
+        let slides = used.iter().any(|index| self.sources.lookups[*index].window.is_some());
+        if !slides && (reads().count() < STAR_READERS_MIN || used.len() < 2) {
+            return None;
+        }
+        let reads: Vec<Read> =
+            lookups.iter().filter_map(|last| self.reads.remove(&(source, Some(*last)))).flatten().collect();
+        let star = Star::plan(self.sources, source, &reads);
+        self.add(star.facts.clone());
+        for arm in &star.arms {
+            self.add(arm.facts.clone());
+            self.add(arm.dimension.clone());
+        }
+        Some(star)
     }
 
     fn lookup(&mut self, index: usize) -> Option<Shape> {
         let (&alias, lookup) = self.sources.lookups.get_index(index)?;
         let readers = self.reads.remove(&(lookup.source, Some(index)))?;
-        let found = is_not_null(lookup.witness.remap(&|inner| aliased(alias, inner)));
+        let found =
+            is_not_null(lookup.witness.as_ref().expect("a window is in a star").remap(&|inner| aliased(alias, inner)));
         let inner = readers.iter().all(|reader| reader.rows.filter.contains(&found));
         let join = Join {
             kind: if inner { JoinKind::Inner } else { JoinKind::Left },
@@ -167,6 +203,10 @@ impl Demand<'_> {
                 Some(inner) => right.columns.insert(inner, ty),
                 None => left.columns.insert(name, ty),
             };
+        }
+        for side in [&mut left, &mut right] {
+            // A join keeps the columns themselves, and not just what its keys make of them.
+            side.add_columns(side.columns.clone());
         }
         self.add(left.clone());
         self.add(right.clone());

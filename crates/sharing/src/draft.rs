@@ -1,29 +1,34 @@
 //! Turns sources into nodes, and the names of columns back into positions.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
+use freshet_plan::star::{DimensionIndex, FactIndex, HEADER, Readers, StarJoin, StarLookup, StoredColumn, Watch};
 use freshet_plan::{
-    Aggregate, Cutoff, Expr, Fingerprint, Join, JoinKey, JoinKind, Op, Partial, Selection, Task, Totals, TotalsCall,
-    Type,
+    Aggregate, Cutoff, Expr, ExprKind, Fingerprint, Function, Join, JoinKey, JoinKind, Op, Partial, Selection, Task,
+    Totals, TotalsCall, Type, Value,
 };
 use indexmap::IndexMap;
 
 use crate::circuit::{Edge, Part, Via};
-use crate::demand::{Read, Shapes, shapes};
+use crate::demand::{Place, Read, Shapes, shapes};
 use crate::leagues::{leagues, merge};
 use crate::predicates::can_fail;
 use crate::sources::{Columns, Conjuncts, Name, Query, Rows, Source, Sources, aliased, fingerprint};
+use crate::star::{Arm, Star};
 
 /// Nodes by their contents, each after its inputs. Two nodes with the same contents have the same state, whatever
 /// their inputs are.
 pub type Draft = IndexMap<Fingerprint, Part<Fingerprint>>;
+
+/// In a tap's columns, for those that no expression names.
+const UNNAMED: Name = Name::MAX >> 1;
 
 /// The nodes that these sources need.
 pub fn draft(sources: &Sources, roots: impl IntoIterator<Item = Fingerprint>) -> Draft {
     let shapes = &shapes(sources);
     let leagues = leagues(sources, shapes);
     let mut drafter = Drafter { sources, shapes, leagues, taps: HashMap::new(), draft: Draft::new() };
-    roots.into_iter().for_each(|root| _ = drafter.tap_of(root));
+    roots.into_iter().for_each(|root| _ = drafter.tap_of(Place::Source(root)));
     drafter.draft
 }
 
@@ -34,6 +39,8 @@ struct Tap {
     columns: Vec<(Name, Type)>,
     /// Conjuncts that its readers need not check.
     holds: Conjuncts,
+    /// Of a star join, the position of its header.
+    header: Option<usize>,
 }
 
 impl Tap {
@@ -44,24 +51,19 @@ impl Tap {
     fn place(&self, expr: &Expr) -> Expr {
         expr.remap(&|name| position(&self.columns, name))
     }
-
-    fn filter(&self, read: &Read) -> Vec<Expr> {
-        read.rows.filter.difference(&self.holds).map(|conjunct| self.place(conjunct)).collect()
-    }
 }
 
 struct Drafter<'a> {
     sources: &'a Sources,
     shapes: &'a Shapes,
     leagues: HashMap<Fingerprint, Vec<Fingerprint>>,
-    taps: HashMap<Fingerprint, Tap>,
+    taps: HashMap<Place, Tap>,
     draft: Draft,
 }
 
 impl Drafter<'_> {
-    /// `contents` name a source, or are the alias of a lookup.
-    fn drafted(&mut self, contents: Fingerprint) -> Tap {
-        let Some(source) = self.sources.sources.get(&contents) else { return self.join(contents) };
+    fn source(&mut self, contents: Fingerprint) -> Tap {
+        let source = &self.sources.sources[&contents];
         let (node, part) = match source {
             Source::Join(_) => return self.join(contents),
             Source::Dimension { table, types, .. } => {
@@ -95,15 +97,15 @@ impl Drafter<'_> {
     /// An output whose columns are named by their positions.
     fn whole(&self, node: Fingerprint, output: usize) -> Tap {
         let columns = self.draft[&node].outputs[output].iter().copied().enumerate().collect();
-        Tap { node, output: output as u32, columns, holds: Conjuncts::new() }
+        Tap { node, output: output as u32, columns, holds: Conjuncts::new(), header: None }
     }
 
     /// Returns it with the edge that it belongs on.
     fn partial(&mut self, rows: &Rows, aggregate: &Aggregate, append_only: bool) -> (Edge<Fingerprint>, Partial) {
         let (read, mut aggregate) = (Read::new(rows, aggregate.exprs()), aggregate.clone());
-        let tap = self.tap_of(read.last_tap(self.sources, self.shapes));
+        let (tap, filter) = self.read(&read);
         aggregate.exprs_mut().for_each(|expr| *expr = tap.place(expr));
-        (tap.edge(Via::Whole), Partial { filter: tap.filter(&read), aggregate, append_only })
+        (tap.edge(Via::Whole), Partial { filter, aggregate, append_only })
     }
 
     fn league(&mut self, member: Fingerprint) -> Tap {
@@ -116,19 +118,22 @@ impl Drafter<'_> {
             (edge, (partial, cutoff.clone()))
         };
         let (edges, placed): (Vec<_>, Vec<_>) = members.iter().map(placed).unzip();
-        let (partial, cutoffs) = merge(placed);
+        let concerns: Vec<Expr> =
+            placed.iter().flat_map(|(partial, _)| &partial.filter).filter(|it| is_concern(it)).cloned().collect();
+        let (mut partial, cutoffs) = merge(placed);
+        partial.filter.extend(any_concern(concerns));
         let part = totals(vec![(edges[0].clone(), partial)], cutoffs);
-        // It also counts rows that no member wants. Which those are depends on what the join before it keeps.
-        let node = fingerprint(&(&members, edges[0].from));
+        // Which of the members' calls are merged depends on what the join before it has already filtered.
+        let node = fingerprint(&(&members, &part.task));
         self.draft.insert(node, part);
         for (output, other) in members.iter().enumerate() {
-            self.taps.insert(*other, self.whole(node, output));
+            self.taps.insert(Place::Source(*other), self.whole(node, output));
         }
-        self.taps.remove(&member).expect("it is a member")
+        self.taps.remove(&Place::Source(member)).expect("it is a member")
     }
 
     fn join(&mut self, name: Fingerprint) -> Tap {
-        let shape = self.shapes.get(&name).expect("each join that is read has a shape");
+        let shape = self.shapes.joins.get(&name).expect("each join that is read has a shape");
         let listed = |columns: &Columns| columns.iter().map(|(name, ty)| (*name, *ty)).collect::<Vec<_>>();
         let (left, right) = (listed(&shape.left.columns), listed(&shape.right.columns));
         let inputs = [(&shape.left, &left), (&shape.right, &right)].map(|(read, columns)| {
@@ -151,7 +156,76 @@ impl Drafter<'_> {
         let task = Task::Op(Op::Join(Join { kind: shape.kind, keys, condition }));
         let outputs = vec![columns.iter().map(|column| column.1).collect()];
         self.draft.insert(node, Part { task, inputs: inputs.into(), outputs });
-        Tap { node, output: 0, columns, holds: shape.holds.clone() }
+        Tap { node, output: 0, columns, holds: shape.holds.clone(), header: None }
+    }
+
+    fn star(&mut self, source: Fingerprint) -> Tap {
+        let star = &self.shapes.stars[&source];
+        let types: Vec<Type> = star.columns.iter().map(|column| column.ty).chain(HEADER).collect();
+        let integer = |value, ty| Expr::literal(Value::Int(value), ty);
+        let header = [star.arms.len() as i64].into_iter().chain(Readers::ALL.halves()).zip(HEADER);
+        let new_facts: Vec<Expr> =
+            star.columns.iter().cloned().chain(header.map(|(value, ty)| integer(value, ty))).collect();
+        let mut rows = vec![self.select(&star.facts, &new_facts)];
+        let mut dimensions = Vec::new();
+        for (arm, cause) in star.arms.iter().zip(0..) {
+            let values = arm.values.iter().map(|(name, ty)| Expr::column(*name, *ty));
+            let dimension =
+                self.select(&arm.dimension, &arm.dimension_key.iter().cloned().chain(values).collect::<Vec<_>>());
+            let stored: Vec<Expr> = arm.stored.keys().cloned().collect();
+            let inputs = vec![self.select(&arm.facts, &stored), dimension.clone()];
+            let contents = ("facts", arm.alias, &arm.facts, &stored, &arm.order, &arm.expiry);
+            let task = Task::FactIndex(fact_index(star, arm, cause));
+            rows.push(self.add(fingerprint(&contents), task, inputs, types.clone()));
+            dimensions.push(dimension);
+        }
+        let rows = self.add(fingerprint(&("star rows", source)), Task::StarRows, rows, types.clone());
+
+        let name = |column: &Expr| (column.as_column().unwrap_or(UNNAMED), column.ty);
+        let mut columns: Vec<_> = star.columns.iter().map(name).chain(HEADER.map(|ty| (UNNAMED, ty))).collect();
+        let (mut inputs, mut lookups) = (vec![rows.clone()], Vec::new());
+        for (arm, dimension) in star.arms.iter().zip(dimensions) {
+            let key = arm.key.iter().map(|key| position_of(&star.columns, key)).collect();
+            let lookup = StarLookup { key, values: arm.values.values().copied().collect(), readers: arm.readers };
+            let (contents, task) =
+                (("dimension", arm.alias, &arm.values), Task::DimensionIndex(DimensionIndex(lookup.clone())));
+            inputs.push(self.add(
+                fingerprint(&contents),
+                task,
+                vec![rows.clone(), dimension],
+                DimensionIndex::TYPES.to_vec(),
+            ));
+            columns.extend(arm.values.iter().map(|(name, ty)| (aliased(arm.alias, *name), *ty)));
+            lookups.push(lookup);
+        }
+        let (task, types) = (Task::StarJoin(StarJoin { lookups }), columns.iter().map(|column| column.1).collect());
+        let node = self.add(fingerprint(&("star join", source)), task, inputs, types).from;
+        Tap { node, output: 0, columns, holds: star.holds.clone(), header: Some(star.columns.len()) }
+    }
+
+    /// Adds a node with one output, and returns an edge from it.
+    fn add(
+        &mut self,
+        node: Fingerprint,
+        task: Task,
+        inputs: Vec<Edge<Fingerprint>>,
+        types: Vec<Type>,
+    ) -> Edge<Fingerprint> {
+        self.draft.insert(node, Part { task, inputs, outputs: vec![types] });
+        Edge { from: node, output: 0, via: Via::Whole }
+    }
+
+    /// Where a read is served, and what is left of its filter there.
+    fn read(&mut self, read: &Read) -> (&Tap, Vec<Expr>) {
+        let (sources, shapes) = (self.sources, self.shapes);
+        let tap = self.tap_of(read.tap(sources, shapes));
+        let mut filter: Vec<Expr> =
+            read.rows.filter.difference(&tap.holds).map(|conjunct| tap.place(conjunct)).collect();
+        if let Some(header) = tap.header {
+            let halves = shapes.stars[&read.rows.source].bit(sources, read).halves().into_iter().zip(header + 1..);
+            filter.extend(halves.filter(|(bits, _)| *bits != 0).map(|(bits, column)| concern(bits, column)));
+        }
+        (tap, filter)
     }
 
     fn query(&mut self, query: &Query) -> Edge<Fingerprint> {
@@ -159,21 +233,67 @@ impl Drafter<'_> {
     }
 
     fn select(&mut self, read: &Read, columns: &[Expr]) -> Edge<Fingerprint> {
-        let tap = self.tap_of(read.first_tap(self.sources));
-        let (filter, columns) = (tap.filter(read), columns.iter().map(|expr| tap.place(expr)).collect());
+        let (tap, filter) = self.read(read);
+        let columns = columns.iter().map(|expr| tap.place(expr)).collect();
         let selection = Selection { lenient: read.lenient && filter.iter().any(can_fail), filter, columns };
         let is_whole = selection.filter.is_empty()
             && selection.columns.iter().map(Expr::as_column).eq((0..tap.columns.len()).map(Some));
         tap.edge(if is_whole { Via::Whole } else { Via::Select(selection) })
     }
 
-    fn tap_of(&mut self, name: Fingerprint) -> &Tap {
-        if !self.taps.contains_key(&name) {
-            let tap = self.drafted(name);
-            self.taps.insert(name, tap);
+    fn tap_of(&mut self, place: Place) -> &Tap {
+        if !self.taps.contains_key(&place) {
+            let tap = match place {
+                Place::Source(contents) => self.source(contents),
+                Place::Lookup(alias) => self.join(alias),
+                Place::Star(source) => self.star(source),
+            };
+            self.taps.insert(place, tap);
         }
-        &self.taps[&name]
+        &self.taps[&place]
     }
+}
+
+fn fact_index(star: &Star, arm: &Arm, cause: u32) -> FactIndex {
+    let stored: Vec<Expr> = arm.stored.keys().cloned().collect();
+    let column = |(expr, readers): (&Expr, &Readers)| StoredColumn {
+        position: position_of(&star.columns, expr),
+        readers: *readers,
+    };
+    let watch = |watch: &Watch| Watch { expr: watch.expr.remap(&|name| arm.values.range(..name).count()), ..*watch };
+    FactIndex {
+        cause,
+        key: arm.key.iter().map(|key| position_of(&stored, key)).collect(),
+        order: arm.order.as_ref().map(|order| position_of(&stored, order)),
+        expiry: arm.expiry.iter().cloned().collect(),
+        columns: arm.stored.iter().map(column).collect(),
+        watches: arm.watches.iter().map(watch).collect(),
+    }
+}
+
+/// The condition that a row of a star join concerns a reader with one of these bits, in this column of its header.
+fn concern(bits: i64, column: usize) -> Expr {
+    Expr::call(Function::Concerns(bits), vec![Expr::column(column, Type::Int8)], Type::Bool)
+}
+
+pub fn is_concern(conjunct: &Expr) -> bool {
+    matches!(conjunct.kind, ExprKind::Call(Function::Concerns(_), _))
+}
+
+/// The condition that one of these [`concern`]s holds, if there are any.
+fn any_concern(concerns: Vec<Expr>) -> Option<Expr> {
+    let mut by_column: BTreeMap<usize, i64> = BTreeMap::new();
+    for Expr { kind, .. } in concerns {
+        if let ExprKind::Call(Function::Concerns(bits), args) = kind {
+            *by_column.entry(args[0].as_column().expect("a column of the header")).or_default() |= bits;
+        }
+    }
+    let mut halves: Vec<Expr> = by_column.into_iter().map(|(column, bits)| concern(bits, column)).collect();
+    if halves.len() > 1 { Some(Expr::call(Function::Or, halves, Type::Bool)) } else { halves.pop() }
+}
+
+fn position_of(exprs: &[Expr], wanted: &Expr) -> usize {
+    exprs.iter().position(|expr| expr == wanted).expect("a star keeps what its readers need")
 }
 
 fn totals(partials: Vec<(Edge<Fingerprint>, Partial)>, cutoffs: Vec<Cutoff>) -> Part<Fingerprint> {

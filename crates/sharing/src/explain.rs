@@ -5,6 +5,8 @@ use std::collections::BTreeMap;
 use freshet_plan::{Catalog, Expr, Graph, NodeId, Op, Partial, Selection, Stream, Task};
 use freshet_protocol::ViewId;
 
+use crate::draft::is_concern;
+
 /// Describes an operator in one line, given how many columns its first input has.
 pub type Describe = fn(&Catalog, &Op, usize) -> String;
 
@@ -48,7 +50,10 @@ impl Explainer<'_> {
         let node = &nodes[&stream.node];
         let width = node.inputs.first().map_or(0, |input| nodes[&input.node].outputs[input.output as usize].len());
         let describe = |op: &Op| (self.describe)(self.catalog, op, width);
-        let filter = |conjuncts: &[Expr]| Expr::all(conjuncts.to_vec()).map(|all| describe(&Op::Filter(all)));
+        let filter = |conjuncts: &[Expr]| {
+            Expr::all(conjuncts.iter().filter(|it| !is_concern(it)).cloned().collect())
+                .map(|all| describe(&Op::Filter(all)))
+        };
         let (title, filter) = match &node.task {
             Task::Op(op) => (describe(op), None),
             Task::Sink(view) => (describe(&Op::View(*view)), None),
@@ -57,6 +62,11 @@ impl Explainer<'_> {
                 Some(cutoff) => (format!("Totals near the top {}", cutoff.rows), None),
                 None => ("Totals".to_owned(), None),
             },
+            Task::StarJoin(join) => (format!("Star join of {} lookups", join.lookups.len()), None),
+            Task::StarRows => ("New and replayed facts".to_owned(), None),
+            Task::FactIndex(index) if index.key.is_empty() => ("Facts by time, for a sliding window".to_owned(), None),
+            Task::FactIndex(index) => (format!("Facts by key {:?}", index.key), None),
+            Task::DimensionIndex(_) => ("Dimension by key".to_owned(), None),
             Task::Gate => unreachable!("only a build has gates"),
             Task::Select(members) => {
                 let Selection { columns, filter: conjuncts, .. } = &members[stream.output as usize];

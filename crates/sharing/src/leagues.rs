@@ -35,7 +35,7 @@ pub fn leagues(sources: &Sources, shapes: &Shapes) -> HashMap<Fingerprint, Vec<F
             && !rows.filter.iter().chain(aggregate.exprs()).any(can_fail)
             && !rows.filter.iter().any(is_pin)
         {
-            let tap = Read::new(rows, aggregate.exprs()).last_tap(sources, shapes);
+            let tap = Read::new(rows, aggregate.exprs()).tap(sources, shapes);
             alike.entry((tap, &aggregate.group, append_only)).or_default().insert(*contents);
             for term in narrowed(&rows.filter) {
                 families

@@ -23,6 +23,7 @@ mod pools;
 mod predicates;
 mod scaffolding;
 mod sources;
+mod star;
 mod update;
 
 use freshet_plan::{Catalog, Graph, NodeId, Plan, Stream};

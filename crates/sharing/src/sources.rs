@@ -89,23 +89,47 @@ pub struct Join {
 }
 
 /// A left join to a keyed table on its whole key. It adds columns and never rows, so it is no source of its own:
-/// whoever names its columns gets it, and whoever does not is not harmed by it.
+/// whoever names its columns gets it, and whoever does not is not harmed by it. Its keys name no other lookup.
+///
+/// The bound of a sliding window is a lookup too, without keys, in a dimension that has at most one row.
 #[derive(Debug, Serialize)]
 pub struct Lookup {
     pub source: Fingerprint,
     pub dimension: Fingerprint,
     pub keys: Vec<JoinKey>,
     /// A right column that is NULL only if nothing matched, by its name in the table.
-    pub witness: Expr,
+    pub witness: Option<Expr>,
+    pub window: Option<Window>,
+}
+
+/// Readers of a sliding window do nothing with its dimension but compare `term` to bounds that they compute from it.
+#[derive(Clone, Debug, Serialize)]
+pub struct Window {
+    pub term: Expr,
+    /// The dimension is `now()`, which never goes back.
+    pub is_clock: bool,
+}
+
+impl Lookup {
+    pub fn window(source: Fingerprint, dimension: Fingerprint, window: Window) -> Self {
+        Self { source, dimension, keys: Vec::new(), witness: None, window: Some(window) }
+    }
+
+    /// The expressions over the source by which the facts of a dimension row are found.
+    pub fn fact_side(&self) -> impl Iterator<Item = &Expr> {
+        self.keys.iter().map(|key| &key.left).chain(self.window.iter().map(|window| &window.term))
+    }
 }
 
 #[derive(Default)]
 pub struct Sources {
     /// Each comes after those that it reads.
     pub sources: IndexMap<Fingerprint, Source>,
-    /// By alias. Each comes after those that its keys name.
+    /// By alias.
     pub lookups: IndexMap<Fingerprint, Lookup>,
     pub crowds: Crowds,
+    /// For the views that have been asked about, whether their readers use their definition in their place.
+    pub inlined_views: HashMap<ViewId, bool>,
     append_only: BTreeSet<Fingerprint>,
     origins: HashMap<Name, (Fingerprint, Name)>,
 }
@@ -161,33 +185,28 @@ impl Sources {
 
     /// The lookups of a source that these columns need, as positions in [`Sources::lookups`].
     pub fn lookups_for(&self, source: Fingerprint, columns: &Columns) -> BTreeSet<usize> {
-        let mut found = BTreeSet::new();
-        for (alias, _) in columns.keys().filter_map(|name| self.looked_up(source, *name)) {
-            let (index, _, lookup) = self.lookups.get_full(&alias).expect("it was just found");
-            if found.insert(index) {
-                found.extend(self.lookups_for(source, &columns_of(lookup.keys.iter().map(|key| &key.left))));
+        let aliases = columns.keys().filter_map(|name| self.looked_up(source, *name));
+        aliases.filter_map(|(alias, _)| self.lookups.get_index_of(&alias)).collect()
+    }
+
+    /// Puts the lookups that add the most columns last. In a chain of joins, each keeps all columns of those before it.
+    pub fn order_lookups(&mut self) {
+        // A dimension's width includes that of its own lookups, whose dimensions are deeper and so are counted first.
+        let (mut widths, mut deepest_first) = (HashMap::<Fingerprint, usize>::new(), Vec::new());
+        for (contents, source) in &self.sources {
+            if let Source::Dimension { types, depth, .. } = source {
+                widths.insert(*contents, types.len());
+                deepest_first.push((std::cmp::Reverse(*depth), *contents));
             }
         }
-        found
-    }
-
-    /// Puts the lookups that add the most columns last, since each lookup keeps all columns of those before it.
-    pub fn order_lookups(&mut self) {
-        let weights: HashMap<_, _> = self.lookups.iter().map(|(alias, lookup)| (*alias, self.weight(lookup))).collect();
-        self.lookups.sort_by_key(|alias, _| weights[alias]);
-    }
-
-    fn weight(&self, lookup: &Lookup) -> usize {
-        let Source::Dimension { types, .. } = &self.sources[&lookup.dimension] else {
-            unreachable!("it is a dimension")
-        };
-        let needed = self.lookups_for(lookup.source, &columns_of(lookup.keys.iter().map(|key| &key.left)));
-        let nested = self.lookups.values().filter(|nested| nested.source == lookup.dimension);
-        types.len()
-            + nested
-                .chain(needed.iter().map(|index| &self.lookups[*index]))
-                .map(|other| self.weight(other))
-                .sum::<usize>()
+        deepest_first.sort_unstable();
+        for (_, dimension) in deepest_first {
+            let nested = self.lookups.values().filter(|lookup| lookup.source == dimension);
+            let width =
+                nested.fold(widths[&dimension], |width, lookup| width.saturating_add(widths[&lookup.dimension]));
+            widths.insert(dimension, width);
+        }
+        self.lookups.sort_by_key(|_, lookup| widths.get(&lookup.dimension).copied());
     }
 
     /// Whether rows with these expressions, once there, are never retracted.

@@ -104,8 +104,10 @@ impl Change {
         // What an older view has seen of a table that forgets could not be built again, so its nodes stay as they are.
         let replanned = materialized(catalog)
             .filter(|(id, plan)| fresh.binary_search(id).is_ok() || !(stopped.contains(id) || forgets(catalog, plan)));
+        let replanned: Vec<ViewId> = replanned.map(|(id, _)| id).collect();
+        self.reserve_stars(catalog, &replanned);
         let mut crowds = Crowds::default();
-        let together = draft_of(catalog, &replanned.map(|(id, _)| id).collect::<Vec<_>>(), &mut crowds);
+        let together = draft_of(catalog, &replanned, &mut crowds);
         let mut ids: HashMap<Fingerprint, NodeId> =
             self.contents.iter().map(|(id, contents)| (*contents, *id)).collect();
         for parted in self.parted(&together, &ids) {
@@ -146,6 +148,16 @@ impl Change {
         readers.into_iter().flat_map(|(from, readers)| readers.into_iter().chain([from])).collect()
     }
 
+    /// A star join's nodes keep their state when they get other readers, but their columns and bits change. So the ones
+    /// that are read by a view which is not planned again must be left to it.
+    fn reserve_stars(&mut self, catalog: &Catalog, replanned: &[ViewId]) {
+        let stays = |task: &Task| matches!(task, Task::Sink(view) if catalog.views.contains_key(view) && replanned.binary_search(view).is_err());
+        let sinks = self.circuit.iter().filter(|(_, part)| stays(&part.task)).map(|(id, _)| *id);
+        for id in upstream(sinks, &self.circuit).into_iter().filter(|id| self.circuit[id].task.is_of_star()) {
+            self.contents.remove(&id);
+        }
+    }
+
     fn forget_stopped(&mut self, stopped: &BTreeSet<ViewId>) {
         let is_running = |part: &Part<_>| matches!(&part.task, Task::Sink(view) if !stopped.contains(view));
         let sinks = self.circuit.iter().filter(|(_, part)| is_running(part)).map(|(id, _)| *id);
@@ -162,13 +174,17 @@ impl Change {
 /// A guess at how much a node keeps for the sake of joining, in a unit of no meaning.
 fn weight(circuit: &Circuit, id: &NodeId) -> usize {
     let part = &circuit[id];
-    let Task::Op(Op::Join(_)) = part.task else { return 0 };
+    let columns = match &part.task {
+        Task::Op(Op::Join(_)) => part.outputs[0].len(),
+        Task::FactIndex(index) => index.columns.len(),
+        _ => return 0,
+    };
     let rows = |edge: &Edge<NodeId>| match (&circuit[&edge.from].task, &edge.via) {
         (Task::Totals(_), _) => 1,
         (_, Via::Select(selection)) => selection.filter.iter().map(alternatives).fold(ALTERNATIVES_MAX, usize::min),
         _ => ALTERNATIVES_MAX,
     };
-    part.outputs[0].len() * part.inputs.iter().map(rows).sum::<usize>()
+    columns * part.inputs.iter().map(rows).sum::<usize>()
 }
 
 fn draft_of(catalog: &Catalog, views: &[ViewId], crowds: &mut Crowds) -> Draft {

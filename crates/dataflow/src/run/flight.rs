@@ -8,7 +8,7 @@ use freshet_operators::{Outbox, Payloads};
 use freshet_plan::NodeId;
 use freshet_protocol::engine::Layout;
 use freshet_protocol::work::Work;
-use freshet_protocol::{Epoch, TableId, Timestamp, ViewId};
+use freshet_protocol::{Epoch, TableId, Timestamp, ViewId, Vnode};
 
 use crate::errors::Raised;
 
@@ -26,6 +26,8 @@ pub struct Flight {
     pub feeding: Range<u16>,
     /// The views that are complete with it.
     pub births: BTreeSet<ViewId>,
+    /// As [`Outbox::local_vnode`].
+    pub local_vnode: Vnode,
     pub late_rows: u64,
     pub(super) raised: Raised,
     /// The vertices that were pushed to and not yet flushed.
@@ -78,7 +80,7 @@ impl Flight {
         let Waiting { payloads, expected_bytes, .. } = &mut self.waiting[level];
         let payloads = payloads.get_or_insert_with(|| Payloads::new(layout.members, *expected_bytes));
         let mut errors = self.raised.by(node, input);
-        let mut outbox = Outbox::new(node, &layout.owners, payloads, &mut errors);
+        let mut outbox = Outbox::new(node, &layout.owners, self.local_vnode, payloads, &mut errors);
         write(&mut outbox);
         outbox.sent() as u64
     }

@@ -141,12 +141,14 @@ impl<'a> Run<'a> {
 
     pub fn emit(&mut self, output: Port, batch: &Batch) -> Result<(), OverBudget> {
         let readers = &self.circuit.vertices[output.vertex].outputs[output.index].readers;
+        self.circuit.costs.count_output(output.vertex, batch.len());
         if batch.is_empty() { Ok(()) } else { readers.iter().try_for_each(|reader| self.push(*reader, batch)) }
     }
 
     pub fn push(&mut self, Port { vertex, index }: Port, batch: &Batch) -> Result<(), OverBudget> {
         freshet_limits::interruption_point();
         self.flight.unflushed.insert(vertex);
+        self.circuit.costs.count_input(vertex, batch.len());
         self.timed(vertex, |run| match &mut *run.circuit.vertices[vertex].role.borrow_mut() {
             Role::Stateless(transform) => transform.push(index, batch, &mut Emitter::new(run, vertex)),
             Role::Stateful(operator) => run.send(vertex, Some(index), |outbox| operator.push(index, batch, outbox)),

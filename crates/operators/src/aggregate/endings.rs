@@ -26,7 +26,7 @@ impl Endings {
     /// `None` if the column is not worth packing, or can't be.
     pub fn new(column: &Column, field: Field, counts: &[i64]) -> Option<Self> {
         let (ordinals, flip) = (column.ordinals()?, -i64::from(field.descending));
-        let nulls = column.array.nulls().filter(|nulls| nulls.null_count() > 0);
+        let nulls = column.array().nulls().filter(|nulls| nulls.null_count() > 0);
         let present = || (0..ordinals.len()).filter(|row| nulls.is_none_or(|nulls| nulls.is_valid(*row)));
         let mut sample: Vec<i64> = present().take(SAMPLE_ROWS).map(|row| ordinals[row]).collect();
         let sampled = sample.len();
@@ -38,7 +38,7 @@ impl Endings {
 
         let rank = |row: &usize| ordinals[*row] ^ flip;
         let ends = [present().min_by_key(rank)?, present().max_by_key(rank)?];
-        let encode = |row| Codec::new([field]).encode(&[column.array.slice(row, 1)], 1);
+        let encode = |row| Codec::new([field]).encode(&[column.array().slice(row, 1)], 1);
         let [least, greatest] = ends.map(encode);
         let stem = Stem::of(least.get(0), greatest.get(0))?;
         // Between values of one length and sign, the bytes count up just as the ordinals do.

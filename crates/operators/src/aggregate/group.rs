@@ -14,12 +14,18 @@ pub struct Schema {
     pub key: Codec,
     pub append_only: bool,
     pub calls: Vec<(TotalsCall, Accumulation)>,
+    /// For each call, whether it counts the rows of an output. If every output has such a call, a group is kept for as long
+    /// as one of them is not zero. The group's own count may then include rows that no output wants, and is ignored.
+    is_presence: Option<Vec<bool>>,
 }
 
 impl Schema {
     pub fn new(totals: &freshet_plan::Totals) -> Self {
         let calls = totals.calls.iter().map(|call| (call.clone(), Accumulation::of(call, totals.append_only)));
-        Self { key: Codec::keys(&totals.group), append_only: totals.append_only, calls: calls.collect() }
+        let presences: Option<Vec<usize>> = totals.cutoffs.iter().map(|cutoff| cutoff.presence).collect();
+        let presences = presences.filter(|presences| !presences.is_empty());
+        let is_presence = presences.map(|presences| (0..calls.len()).map(|call| presences.contains(&call)).collect());
+        Self { key: Codec::keys(&totals.group), append_only: totals.append_only, calls: calls.collect(), is_presence }
     }
 
     /// Makes `new` the sum of a group's state and its records, and returns whether the group has any rows.
@@ -33,9 +39,13 @@ impl Schema {
     ) -> bool {
         new.hidden.clear();
         new.shown.clear();
-        let has_rows = sum(old.as_mut().map(|old| &mut old.hidden), parts, &mut new.hidden);
+        let mut has_rows = sum(old.as_mut().map(|old| &mut old.hidden), parts, &mut new.hidden);
+        has_rows &= self.is_presence.is_none();
         for (index, (call, accumulation)) in self.calls.iter().enumerate() {
             match accumulation {
+                Accumulation::Sums(_) if self.is_presence.as_ref().is_some_and(|is_presence| is_presence[index]) => {
+                    has_rows |= sum(old.as_mut().map(|old| &mut old.shown), parts, &mut new.shown);
+                }
                 Accumulation::Sums(tallies) => {
                     tallies.iter().for_each(|_| _ = sum(old.as_mut().map(|old| &mut old.shown), parts, &mut new.shown));
                 }

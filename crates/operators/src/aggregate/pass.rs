@@ -104,7 +104,7 @@ impl<'a> Pass<'a> {
         } else {
             let column = self.chunk.column(filter);
             column.report_failures(all.rows, self.chunk.counts(), output, errors);
-            let truth = column.array.as_boolean();
+            let truth = column.array().as_boolean();
             all.filter(|row| truth.is_valid(row) & truth.value(row))
         };
         self.subset(rows.into(), groups, all.len)
@@ -137,19 +137,19 @@ impl<'a> Pass<'a> {
         let column = self.chunk.column(arg);
         let flip = -i64::from(field.descending);
         let rows = if let Some(ordinals) = column.ordinals() {
-            by(&column.array, grouped, |row| ordinals[row] ^ flip)
+            by(column.array(), grouped, |row| ordinals[row] ^ flip)
         } else {
             let encoded = column.encoded(field);
-            by(&column.array, grouped, |row| encoded.get(row))
+            by(column.array(), grouped, |row| encoded.get(row))
         };
-        let least = take(&column.array, &rows, None).expect("no more rows than it had");
+        let least = take(column.array(), &rows, None).expect("no more rows than it had");
         Piece::Least(Codec::new([field]).encode(&[least], rows.len()), field)
     }
 
     fn bag(&mut self, call: &Call, fields: &[Field], grouped: Grouped) -> Piece<'a> {
         let columns = call.terms.iter().map(|term| self.chunk.column(*term));
         let arg = columns.clone().next_back().expect("a bag has an argument");
-        let nulls = arg.array.nulls().filter(|nulls| call.skips_nulls && nulls.null_count() > 0);
+        let nulls = arg.array().nulls().filter(|nulls| call.skips_nulls && nulls.null_count() > 0);
         let present = nulls.map(|nulls| grouped.filter(|row| nulls.is_valid(row)));
         let grouped = present.as_ref().map_or(grouped, |(rows, groups)| Grouped { rows, groups, ..grouped });
         if call.is_extreme {

@@ -70,7 +70,7 @@ impl Addends {
     }
 
     pub fn new(column: &Column, tally: Tally, counts: &[i64]) -> Self {
-        let array = &column.array;
+        let array = column.array();
         let weights: &[i64] = match array.nulls().filter(|nulls| nulls.null_count() > 0) {
             Some(nulls) => &counts.iter().zip(nulls).map(|(count, valid)| count * i64::from(valid)).collect::<Vec<_>>(),
             None if tally == Tally::Values => return Self::Counts,

@@ -1,13 +1,14 @@
 //! Rows, and all that any view has had computed from them so far.
 
 use std::cell::{OnceCell, RefCell};
+use std::ops::Range;
 use std::rc::Rc;
 
 use arrow::array::{Array, ArrayRef, AsArray, UInt32Array};
 use arrow::buffer::ScalarBuffer;
 use arrow::compute::take;
 use arrow::datatypes::*;
-use freshet_plan::Expr;
+use freshet_plan::{Expr, ExprKind, Function};
 use freshet_rows::{Batch, Codec, Field, Rows};
 use freshet_scalar::{Program, RowFailure};
 use indexmap::IndexSet;
@@ -28,21 +29,39 @@ impl Terms {
     }
 
     /// The input columns that any of them reads, and each term compiled over just those.
-    pub(super) fn compile(&self) -> (Vec<usize>, Vec<Compiled>) {
+    pub(super) fn compile(&mut self) -> (Vec<usize>, Vec<Compiled>) {
+        let splits: Vec<_> = self.0.clone().iter().map(|expr| self.split(expr)).collect();
         let read: IndexSet<usize> = self.0.iter().flat_map(Expr::columns).collect();
-        let compile = |expr: &Expr| {
+        let compile = |(expr, split): (&Expr, _)| {
             let columns = expr.columns();
             let inputs = columns.iter().filter_map(|column| read.get_index_of(column)).collect();
-            Compiled { program: Program::compile_remapped(expr, &|column| columns.range(..column).count()), inputs }
+            Compiled {
+                program: Program::compile_remapped(expr, &|column| columns.range(..column).count()),
+                inputs,
+                split,
+            }
         };
-        let compiled = self.0.iter().map(compile).collect();
+        let compiled = self.0.iter().zip(splits.into_iter().chain(std::iter::repeat(None))).map(compile).collect();
         (read.into_iter().collect(), compiled)
+    }
+
+    /// Makes terms of the sides of a comparison between columns, such as a time and a sliding window's bound.
+    fn split(&mut self, expr: &Expr) -> Option<(Program, [Term; 2])> {
+        let ExprKind::Call(function @ Function::Compare(_), sides) = &expr.kind else { return None };
+        if sides.iter().any(|side| side.columns().is_empty()) || sides.iter().all(|side| side.as_column().is_some()) {
+            return None;
+        }
+        let columns = sides.iter().enumerate().map(|(position, side)| Expr::column(position, side.ty)).collect();
+        let program = Program::compile(&Expr::call(function.clone(), columns, expr.ty));
+        Some((program, [self.add(&sides[0]), self.add(&sides[1])]))
     }
 }
 
 pub(super) struct Compiled {
     program: Program,
     inputs: Vec<usize>,
+    /// A quicker way to the same result if neither side fails: each side by itself, and then their comparison.
+    split: Option<(Program, [Term; 2])>,
 }
 
 pub struct Chunk<'a> {
@@ -85,29 +104,100 @@ impl<'a> Chunk<'a> {
     }
 
     pub fn column(&self, term: Term) -> &Column {
-        self.columns[term.0].get_or_init(|| {
-            let Compiled { program, inputs } = &self.terms[term.0];
-            let input = |&input: &usize| match &self.rows {
-                Some(rows) => take(&self.inputs[input], rows, None).expect("fewer rows than it had"),
-                None => self.inputs[input].clone(),
-            };
-            let (array, failures) = program.evaluate(&inputs.iter().map(input).collect::<Vec<_>>(), self.len());
-            let (ordinals, encoded, dictionaries) = Default::default();
-            Box::new(Column { array, failures, ordinals, encoded, dictionaries })
-        })
+        self.columns[term.0].get_or_init(|| Box::new(self.evaluate(&self.terms[term.0])))
+    }
+
+    fn evaluate(&self, Compiled { program, inputs, split }: &Compiled) -> Column {
+        if let Some((comparison, sides)) = split {
+            let sides = sides.map(|side| self.column(side));
+            if !sides.iter().any(|side| side.fails()) {
+                return Column::new(comparison.evaluate(&sides.map(|side| side.array().clone()), self.len()));
+            }
+        }
+        let inputs: Vec<&ArrayRef> = inputs.iter().map(|input| &self.inputs[*input]).collect();
+        if let Some((positions, values)) =
+            common_dictionary(&inputs).filter(|(_, values)| values[0].len() <= self.len())
+        {
+            let values = Column::new(program.evaluate(&values, values[0].len()));
+            if !values.fails() {
+                return Column::looked_up(values, self.own_rows(positions).as_primitive().clone());
+            }
+        }
+        let plain = |input: &ArrayRef| match input.as_dictionary_opt::<UInt32Type>() {
+            Some(encoded) => take(encoded.values(), &self.own_rows(encoded.keys()), None).expect("a bounded batch"),
+            None if self.is_whole() => input.clone(),
+            None => self.own_rows(input),
+        };
+        Column::new(program.evaluate(&inputs.into_iter().map(plain).collect::<Vec<_>>(), self.len()))
+    }
+
+    /// This chunk's part of a column of the whole batch.
+    fn own_rows(&self, column: &dyn Array) -> ArrayRef {
+        match &self.rows {
+            Some(rows) => take(column, rows, None).expect("fewer rows than it had"),
+            None => column.slice(0, column.len()),
+        }
     }
 }
 
+/// If all of these columns are dictionary-encoded with the very same positions, as those of one lookup of a star join
+/// are, then those positions and each column's values.
+fn common_dictionary<'a>(columns: &[&'a ArrayRef]) -> Option<(&'a UInt32Array, Vec<ArrayRef>)> {
+    let positions = columns.first()?.as_dictionary_opt::<UInt32Type>()?.keys();
+    let values = |column: &&ArrayRef| {
+        let encoded = column.as_dictionary_opt::<UInt32Type>()?;
+        encoded.keys().values().ptr_eq(positions.values()).then(|| encoded.values().clone())
+    };
+    Some((positions, columns.iter().map(values).collect::<Option<_>>()?))
+}
+
 /// A term's value in every row of a chunk. It is NULL where it fails, and that matters only to whoever wants the row.
+#[derive(Default)]
 pub struct Column {
-    pub array: ArrayRef,
+    array: OnceCell<ArrayRef>,
+    /// If the term was computed for a dimension's rows: that result, and each row's position in it.
+    pub(super) looked_up: Option<(Box<Column>, UInt32Array)>,
     failures: Vec<RowFailure>,
     ordinals: OnceCell<Option<Vec<i64>>>,
+    runs: OnceCell<Vec<Run>>,
     encoded: Memo<Field, Rows>,
     dictionaries: Memo<Field, Dictionary>,
 }
 
+/// Consecutive rows with the same value.
+pub(super) struct Run {
+    pub rows: Range<u32>,
+    pub value: i64,
+}
+
 impl Column {
+    fn new((array, failures): (ArrayRef, Vec<RowFailure>)) -> Self {
+        Self { array: array.into(), failures, ..Self::default() }
+    }
+
+    fn looked_up(values: Column, positions: UInt32Array) -> Self {
+        Self { looked_up: Some((Box::new(values), positions)), ..Self::default() }
+    }
+
+    pub fn array(&self) -> &ArrayRef {
+        self.array.get_or_init(|| {
+            let (values, positions) = self.looked_up.as_ref().expect("a column without an array is looked up");
+            take(values.array(), positions, None).expect("a bounded batch")
+        })
+    }
+
+    /// The column must be of `bigint`s that are not NULL.
+    pub(super) fn runs(&self) -> &[Run] {
+        self.runs.get_or_init(|| {
+            let mut end = 0;
+            let run = |values: &[i64]| {
+                end += values.len() as u32;
+                Run { rows: end - values.len() as u32..end, value: values[0] }
+            };
+            self.array().as_primitive::<Int64Type>().values().chunk_by(i64::eq).map(run).collect()
+        })
+    }
+
     pub fn fails(&self) -> bool {
         !self.failures.is_empty()
     }
@@ -126,11 +216,11 @@ impl Column {
 
     /// Integers that are in the order of the values, and equal only for identical ones. Those of NULLs are arbitrary.
     pub fn ordinals(&self) -> Option<&[i64]> {
-        self.ordinals.get_or_init(|| ordinals(&self.array)).as_deref()
+        self.ordinals.get_or_init(|| ordinals(self.array())).as_deref()
     }
 
     pub fn encoded(&self, field: Field) -> Rc<Rows> {
-        self.encoded.get(field, || Codec::new([field]).encode(std::slice::from_ref(&self.array), self.array.len()))
+        self.encoded.get(field, || Codec::new([field]).encode(std::slice::from_ref(self.array()), self.array().len()))
     }
 
     pub fn dictionary(&self, field: Field) -> Rc<Dictionary> {

@@ -12,7 +12,7 @@ use freshet_plan::{Comparison, Type, Value};
 use freshet_rows::{Codec, Field, array_of};
 use hashbrown::HashMap;
 
-use super::chunk::ordinals;
+use super::chunk::{Column, ordinals};
 use super::{Chunk, Term};
 
 /// Constants that lie closer together than this are looked up in a table, not searched for.
@@ -133,7 +133,14 @@ impl Classifier {
     }
 
     pub fn of_rows(&self, chunk: &Chunk) -> Vec<u32> {
-        let column = chunk.column(self.term);
+        self.of_column(chunk.column(self.term))
+    }
+
+    fn of_column(&self, column: &Column) -> Vec<u32> {
+        if let Some((values, positions)) = &column.looked_up {
+            let of_value = self.of_column(values);
+            return positions.values().iter().map(|position| of_value[*position as usize]).collect();
+        }
         let mut of_row: Vec<u32> = match (column.ordinals(), &self.edges, &self.table) {
             (Some(ordinals), Some(edges), Some(table)) => {
                 let (below, last) = (edges[0] - 1, edges[edges.len() - 1]);
@@ -148,7 +155,7 @@ impl Classifier {
                 dictionary.codes.iter().map(|code| of_code[*code as usize]).collect()
             }
         };
-        if let Some(nulls) = column.array.nulls() {
+        if let Some(nulls) = column.array().nulls() {
             (!nulls.inner()).set_indices().for_each(|row| of_row[row] = self.null_class());
         }
         of_row

@@ -20,6 +20,8 @@ pub enum Condition {
     Is(Term, bool),
     /// A classifier's term is in these classes.
     Among(usize, ClassSet),
+    /// A `bigint` term, which is not NULL and comes in long runs, has one of these bits.
+    HasBit(Term, i64),
     /// Of earlier conditions.
     All(Vec<usize>),
     Any(Vec<usize>),
@@ -58,6 +60,7 @@ impl<'a> Conditions<'a> {
 
     fn condition(&mut self, expr: &Expr, wanted: bool, terms: &mut Terms) -> Condition {
         match &expr.kind {
+            ExprKind::Call(Function::Concerns(bits), args) if wanted => Condition::HasBit(terms.add(&args[0]), *bits),
             ExprKind::Call(Function::Not, args) => self.condition(&args[0], !wanted, terms),
             ExprKind::Call(function @ (Function::And | Function::Or), args) if !args.is_empty() => {
                 let is_all = (*function == Function::And) == wanted;

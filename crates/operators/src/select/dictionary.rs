@@ -23,7 +23,10 @@ pub struct Dictionary {
 
 impl Dictionary {
     pub(super) fn new(column: &Column, field: Field) -> Self {
-        let array = &column.array;
+        if let Some((values, positions)) = &column.looked_up {
+            return Self::new(values, field).of_positions(positions.values());
+        }
+        let array = column.array();
         let is_float = matches!(field.ty, Type::Float4 | Type::Float8);
         let Distinct { codes, examples } = if let Some(ordinals) = column.ordinals() {
             let zero = |ordinal| if is_float && field.canonical && ordinal == -1 { 0 } else { ordinal };
@@ -44,6 +47,14 @@ impl Dictionary {
             framed
         };
         Self { codes, framed: values.iter().map(frame).collect(), values, examples }
+    }
+
+    /// The dictionary of a column that has this one's rows at these positions.
+    fn of_positions(mut self, positions: &[u32]) -> Self {
+        self.codes = positions.iter().map(|position| self.codes[*position as usize]).collect();
+        self.examples.fill(0);
+        self.codes.iter().zip(0..).for_each(|(code, row)| self.examples[*code as usize] = row);
+        self
     }
 
     #[inline]

@@ -4,8 +4,9 @@
 //! them one by one, and otherwise it combines bitmaps, which all filters share.
 
 use std::cell::OnceCell;
+use std::ops::Range;
 
-use arrow::array::{Array, AsArray};
+use arrow::array::{Array, AsArray, BooleanBufferBuilder};
 use arrow::buffer::BooleanBuffer;
 use freshet_plan::{Expr, ExprKind, Type, held_as_bytes};
 use freshet_scalar::can_fail;
@@ -85,7 +86,8 @@ impl Filters {
     /// All that the filters can tell of each row, as codes and how many there may be of each. `None` if they test too
     /// many terms, or any fails.
     pub fn classes(&self, chunk: &Chunk) -> Option<Vec<(Vec<u32>, usize)>> {
-        let tested = (0..self.conditions.len()).filter(|id| matches!(self.conditions[*id], Condition::Is(..)));
+        let tested = (0..self.conditions.len())
+            .filter(|id| matches!(self.conditions[*id], Condition::Is(..) | Condition::HasBit(..)));
         if self.classifiers.len() + tested.clone().count() > CLASSED_TERMS_MAX
             || self.has_too_much_text(chunk)
             || self.filters.iter().flat_map(|filter| &filter.fallible).any(|term| chunk.column(*term).fails())
@@ -121,6 +123,15 @@ impl<'a> Matcher<'a> {
     /// Makes `rows` those that pass, in no particular order.
     pub(super) fn find(&self, filter: &Filter, rows: &mut Vec<u32>, errors: &mut dyn Errors) {
         rows.clear();
+        // Most readers of a star join are not concerned by most of its replayed rows, and must pay nothing for them.
+        let concerned = filter.conditions.iter().find_map(|&id| match self.filters.conditions[id] {
+            Condition::HasBit(term, bits) => Some((id, self.runs_with(term, bits))),
+            _ => None,
+        });
+        let concerned = concerned.map(|(id, runs)| (id, runs.clone().map(|rows| rows.len()).sum::<usize>(), runs));
+        if matches!(concerned, Some((_, 0, _))) {
+            return;
+        }
         if filter.fallible.iter().any(|term| self.chunk.column(*term).fails()) {
             return self.find_carefully(filter, rows, errors);
         }
@@ -134,6 +145,12 @@ impl<'a> Matcher<'a> {
                 self.classes(classifier).rows(set).for_each(|slice| rows.extend_from_slice(slice));
                 filter.conditions.iter().filter(|id| **id != first).for_each(|id| self.narrow(*id, rows));
             }
+            _ if let Some((first, count, runs)) = concerned
+                && (count * SPARSENESS_MIN < self.chunk.len() || filter.conditions.len() == 1) =>
+            {
+                runs.for_each(|run| rows.extend(run));
+                filter.conditions.iter().filter(|id| **id != first).for_each(|id| self.narrow(*id, rows));
+            }
             _ if filter.conditions.is_empty() => rows.extend(0..self.chunk.len() as u32),
             _ => rows.extend(self.combine(&filter.conditions, |a, b| *a &= b).set_indices_u32()),
         }
@@ -143,6 +160,10 @@ impl<'a> Matcher<'a> {
     pub fn passing(&self, test: Term) -> Option<BooleanBuffer> {
         let conditions = self.filters.tests.get(&test).filter(|conditions| !conditions.is_empty())?;
         (!self.filters.has_too_much_text(self.chunk)).then(|| self.combine(conditions, |a, b| *a &= b))
+    }
+
+    fn runs_with(&self, term: Term, bits: i64) -> impl Iterator<Item = Range<u32>> + Clone {
+        self.chunk.column(term).runs().iter().filter(move |run| run.value & bits != 0).map(|run| run.rows.clone())
     }
 
     fn narrow(&self, condition: usize, rows: &mut Vec<u32>) {
@@ -159,7 +180,7 @@ impl<'a> Matcher<'a> {
         let conjuncts: Vec<_> = filter.conjuncts.iter().map(|term| self.chunk.column(*term)).collect();
         rows.extend(0..self.chunk.len() as u32);
         for conjunct in &conjuncts {
-            let truth = conjunct.array.as_boolean();
+            let truth = conjunct.array().as_boolean();
             retain(
                 rows,
                 |row| if truth.is_valid(row) { truth.value(row) } else { conjunct.failure(row as u32).is_some() },
@@ -183,11 +204,18 @@ impl<'a> Matcher<'a> {
     fn bitmap(&self, condition: usize) -> &BooleanBuffer {
         self.bitmaps[condition].get_or_init(|| match &self.filters.conditions[condition] {
             Condition::Is(term, wanted) => {
-                let truth = self.chunk.column(*term).array.as_boolean();
+                let truth = self.chunk.column(*term).array().as_boolean();
                 let values = if *wanted { truth.values().clone() } else { !truth.values() };
                 truth.nulls().map(|nulls| &values & nulls.inner()).unwrap_or(values)
             }
             Condition::Among(classifier, set) => self.classes(*classifier).bitmap(set),
+            Condition::HasBit(term, bits) => {
+                let mut bitmap = BooleanBufferBuilder::new(self.chunk.len());
+                for run in self.chunk.column(*term).runs() {
+                    bitmap.append_n(run.rows.len(), run.value & bits != 0);
+                }
+                bitmap.finish()
+            }
             Condition::All(parts) => self.combine(parts, |a, b| *a &= b),
             Condition::Any(parts) => self.combine(parts, |a, b| *a |= b),
         })

@@ -47,7 +47,7 @@ fn project(terms: &[Term], chunk: &Chunk, rows: &[u32], output: u32, out: &mut d
     out.work(&[output])?;
     let columns = terms.iter().map(|term| chunk.column(*term));
     columns.clone().for_each(|column| column.report_failures(rows, chunk.counts(), output, out));
-    let all = Batch::new(columns.map(|column| column.array.clone()).collect(), chunk.counts().clone());
+    let all = Batch::new(columns.map(|column| column.array().clone()).collect(), chunk.counts().clone());
     let batch = if rows.len() == all.len() { all } else { all.take(rows.to_vec()) };
     if batch.len() <= BATCH_ROWS_MAX {
         return out.emit(output, batch);

@@ -2,8 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::compute::concat;
+use arrow::array::{ArrayRef, AsArray};
 use freshet_plan::Expr;
 use freshet_rows::Batch;
 
@@ -15,7 +14,7 @@ use crate::{Emit, OverBudget};
 /// A full chunk is worked off at once. A larger one would make fewer records of pre-aggregates, but miss the cache.
 const CHUNK_ROWS_MAX: usize = 64 * 1024;
 
-/// Of texts and byteas, far below the 2 GiB that a column can hold.
+/// Far below the 2 GiB that a column can hold.
 const CHUNK_BYTES_MAX: usize = 32 * 1024 * 1024;
 
 /// Computing terms for a filter's rows alone costs about as much as for twice as many rows of the whole, and these.
@@ -69,15 +68,19 @@ impl Selector {
     pub fn gather(&mut self, batch: &Batch) -> bool {
         let columns: Vec<ArrayRef> = self.read.iter().map(|column| batch.columns[*column].clone()).collect();
         self.rows += batch.len();
-        self.bytes += columns.iter().filter_map(|column| variable_bytes(column)).sum::<usize>();
-        self.gathered.push(Batch::new(columns, batch.counts.clone()));
-        self.rows >= CHUNK_ROWS_MAX || self.bytes >= CHUNK_BYTES_MAX
+        // A star join has already gathered its rows, and each of its batches may have dictionaries of its own.
+        let has_dictionary = columns.iter().any(|column| column.as_any_dictionary_opt().is_some());
+        let batch = Batch::new(columns, batch.counts.clone());
+        self.bytes += batch.bytes();
+        self.gathered.push(batch);
+        has_dictionary || self.rows >= CHUNK_ROWS_MAX || self.bytes >= CHUNK_BYTES_MAX
     }
 
     /// All that was gathered, if that is anything.
     pub fn take(&mut self) -> Option<Batch> {
         (self.rows, self.bytes) = (0, 0);
-        joined(std::mem::take(&mut self.gathered))
+        let gathered = std::mem::take(&mut self.gathered);
+        (!gathered.is_empty()).then(|| Batch::concat(gathered.iter()))
     }
 
     /// Of what [`Selector::take`] gave.
@@ -118,22 +121,4 @@ impl Selector {
         }
         out.work(&[])
     }
-}
-
-fn joined(mut batches: Vec<Batch>) -> Option<Batch> {
-    if batches.len() <= 1 {
-        return batches.pop();
-    }
-    let column = |index: usize| {
-        let parts: Vec<&dyn Array> = batches.iter().map(|batch| &*batch.columns[index]).collect();
-        concat(&parts).expect("columns of one type, under 2 GiB")
-    };
-    let counts = batches.iter().map(|batch| &batch.counts[..]).collect::<Vec<_>>().concat();
-    Some(Batch::new((0..batches[0].columns.len()).map(column).collect(), counts))
-}
-
-fn variable_bytes(column: &dyn Array) -> Option<usize> {
-    let of_text = column.as_string_opt::<i32>().map(|texts| texts.value_offsets());
-    let offsets = of_text.or_else(|| Some(column.as_binary_opt::<i32>()?.value_offsets()))?;
-    Some((offsets.last()? - offsets.first()?) as usize)
 }

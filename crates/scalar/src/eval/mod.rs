@@ -16,8 +16,9 @@ pub(crate) mod output;
 
 use std::sync::{Arc, OnceLock};
 
-use arrow::array::{Array, ArrayRef, BinaryArray, BooleanArray, Datum, UInt32Array};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray, Datum, UInt32Array};
 use arrow::compute::{nullif, take};
+use arrow::datatypes::Int64Type;
 use freshet_plan::{Expr, ExprKind, Function, Type, Value};
 use freshet_rows::{Codec, array_of, value_at};
 
@@ -83,6 +84,7 @@ enum Step {
     InConstants(Constants),
     Special(fn(Vec<Operand>, usize) -> Operand),
     Compare(freshet_plan::Comparison),
+    HasBits(i64),
 }
 
 impl Node {
@@ -134,6 +136,10 @@ impl Node {
             Step::Compare(comparison) => {
                 Operand::boolean(compare::compare(*comparison, &args[0], &args[1], len)).inherit(args)
             }
+            Step::HasBits(bits) => {
+                let words = args[0].expanded(len);
+                Operand::boolean(BooleanArray::from_unary(words.as_primitive::<Int64Type>(), |word| word & bits != 0))
+            }
             Step::Special(evaluate) => evaluate(args, len),
         }
     }
@@ -167,6 +173,7 @@ impl Step {
             Function::Named(name) if name == "nullif" => choice::null_if,
             Function::Named(name) if name == "array" => make_array,
             Function::Compare(comparison) => return Self::Compare(*comparison),
+            Function::Concerns(bits) => return Self::HasBits(*bits),
             Function::Cast => return Self::Strict(cast::cast, Memo::new()),
             _ => {
                 let builtin = builtins::find(function, args).unwrap_or_else(|| panic!("no {function:?} of {args:?}"));

@@ -22,6 +22,7 @@ impl Normalizer<'_> {
         let lookups = self.sources.lookups_for(facts, &columns_of(rows.filter.iter().chain(aggregate.exprs())));
         let unfiltered = Rows { source: facts, filter: Conjuncts::new() };
         if lookups.is_empty()
+            || self.slides(rows)
             || aggregate.calls.iter().any(can_overflow)
             || !self.sources.crowds.allow(Rewrite::AggregateBeforeLookups, facts)
             || !self.sources.is_append_only(&unfiltered, [])
@@ -72,6 +73,7 @@ impl Normalizer<'_> {
                 dimension: *dimension,
                 keys,
                 witness: witness.clone(),
+                window: None,
             });
             moved.insert(name, self.sources.rename(alias, &Expr::column(inner, ty)));
         }

@@ -22,27 +22,48 @@ impl Normalizer<'_> {
         let (is_full, is_padded) = (join.kind == JoinKind::Full, matches!(join.kind, JoinKind::Left | JoinKind::Full));
         let is_shared =
             [!is_full, matches!(join.kind, JoinKind::Inner | JoinKind::Semi)].map(|is| is && !join.keys.is_empty());
-        let left = self.feeding_join(is_shared[0], |this| this.side(left, &left_read.collect(), is_full));
-        let right = self.feeding_join(is_shared[1], |this| this.side(right, &right_read.collect(), is_padded));
-        let join = &self.check_apart(join, [&left, &right]);
-        let mut query = self.of_sides(join, left, right);
+        let (left_read, right_read, checks) = (left_read.collect(), right_read.collect(), self.checks.len());
+        let left_query = self.feeding_join(is_shared[0], |this| this.side(left, &left_read, is_full));
+        let right_query = self.feeding_join(is_shared[1], |this| this.side(right, &right_read, is_padded));
+        if let Some(query) = self.sliding_window(join, &left_query, &right_query, right) {
+            return query;
+        }
+        let softened = &self.check_apart(join, [&left_query, &right_query]);
+        let mut query = match self.lookup_either_way(softened, &left_query, &right_query) {
+            Some(query) => query,
+            // A window's bound must not pass through a join, in which each of its moves would change every row.
+            None if self.slides(&left_query.rows) || self.slides(&right_query.rows) => {
+                assert!(self.lifts_windows, "no window is lifted on the second attempt");
+                self.checks.truncate(checks);
+                return self.lifting_windows(false, |this| this.join(join, left, right, needed));
+            }
+            None => self.other_join(softened, left_query, right_query),
+        };
         if matches!(join.kind, JoinKind::Semi | JoinKind::Anti) {
             query.columns.truncate(width);
         }
         query
     }
 
-    fn of_sides(&mut self, join: &freshet_plan::Join, left: Query, right: Query) -> Query {
-        let width = left.columns.len();
-        let mut query = self.lookup(join, &left, &right);
-        if query.is_none() && join.kind == JoinKind::Inner {
-            query = self.lookup(&mirrored(join, width, right.columns.len()), &right, &left);
-            query.iter_mut().for_each(|query| query.columns.rotate_right(width));
+    fn lookup_either_way(&mut self, join: &freshet_plan::Join, left: &Query, right: &Query) -> Option<Query> {
+        if let Some(query) = self.lookup(join, left, right) {
+            return Some(query);
         }
-        query.unwrap_or_else(|| match self.unpin_semi_join(join, &left, &right) {
-            Some((inner, distinct)) => self.of_sides(&inner, left, distinct),
-            None => self.general(join, left, right),
-        })
+        if join.kind != JoinKind::Inner {
+            return None;
+        }
+        let width = left.columns.len();
+        let mut query = self.lookup(&mirrored(join, width, right.columns.len()), right, left)?;
+        query.columns.rotate_right(width);
+        Some(query)
+    }
+
+    /// A join that is no lookup as it is written.
+    fn other_join(&mut self, join: &freshet_plan::Join, left: Query, right: Query) -> Query {
+        let Some((inner, distinct)) = self.unpin_semi_join(join, &left, &right) else {
+            return self.general(join, left, right);
+        };
+        self.lookup_either_way(&inner, &left, &distinct).unwrap_or_else(|| self.general(&inner, left, distinct))
     }
 
     /// An input whose columns are NULL if the join pads it with NULLs.

@@ -25,6 +25,8 @@ impl Normalizer<'_> {
         if join.kind == JoinKind::Full
             || keys.iter().chain(&other_keys).any(|key| can_fail(&key.left) || can_fail(&key.right))
             || (join.kind != JoinKind::Inner && conditions.any(can_fail))
+            || !self.has_one_origin(left.rows.source, &keys)
+            || self.slides(&right.rows)
         {
             return None;
         }
@@ -67,13 +69,26 @@ impl Normalizer<'_> {
         self.catalog.tables.get(&table)?.key.as_ref()?.iter().map(take).collect()
     }
 
-    /// Returns the aliases of the lookups that lead from the source to the table, the last one first.
-    fn add_lookup(&mut self, source: Fingerprint, table: TableId, keys: Vec<JoinKey>) -> Vec<Fingerprint> {
+    /// Whether the keys are all computed from the source's own columns, or are all columns of one table that it looks up.
+    fn has_one_origin(&self, source: Fingerprint, keys: &[JoinKey]) -> bool {
+        match self.within_parent(source, keys) {
+            Some((alias, keys)) => self.has_one_origin(self.sources.lookups[&alias].dimension, &keys),
+            None => self.sources.lookups_for(source, &columns_of(keys.iter().map(|key| &key.left))).is_empty(),
+        }
+    }
+
+    /// If the keys are all columns of one lookup of the source: its alias, and the same keys over its dimension.
+    fn within_parent(&self, source: Fingerprint, keys: &[JoinKey]) -> Option<(Fingerprint, Vec<JoinKey>)> {
         // Only a bare column is NULL, and so matches nothing, when the lookup before it has matched nothing.
         let parent = |key: &JoinKey| Some(self.sources.looked_up(source, widened(&key.left).as_column()?)?.0);
-        if let Some(alias) = parent(&keys[0]).filter(|alias| keys.iter().all(|key| parent(key) == Some(*alias))) {
-            let inner = |name| self.sources.on_the_right(alias, name).expect("a column of the parent");
-            let keys = keys.iter().map(|key| JoinKey { left: key.left.remap(&inner), ..key.clone() }).collect();
+        let alias = parent(keys.first()?).filter(|alias| keys.iter().all(|key| parent(key) == Some(*alias)))?;
+        let inner = |name| self.sources.on_the_right(alias, name).expect("a column of the parent");
+        Some((alias, keys.iter().map(|key| JoinKey { left: key.left.remap(&inner), ..key.clone() }).collect()))
+    }
+
+    /// Returns the aliases of the lookups that lead from the source to the table, the last one first.
+    fn add_lookup(&mut self, source: Fingerprint, table: TableId, keys: Vec<JoinKey>) -> Vec<Fingerprint> {
+        if let Some((alias, keys)) = self.within_parent(source, &keys) {
             let mut path = self.add_lookup(self.sources.lookups[&alias].dimension, table, keys);
             path.push(alias);
             return path;
@@ -81,8 +96,8 @@ impl Normalizer<'_> {
         let depth = if let Source::Dimension { depth, .. } = self.sources.sources[&source] { depth + 1 } else { 1 };
         let types = self.catalog.tables[&table].columns.iter().map(|column| column.ty).collect();
         let dimension = self.sources.add(Source::Dimension { table, types, depth }, false);
-        let witness = widened(&keys[0].right).clone();
-        vec![self.sources.add_lookup(Lookup { source, dimension, keys, witness })]
+        let witness = Some(widened(&keys[0].right).clone());
+        vec![self.sources.add_lookup(Lookup { source, dimension, keys, witness, window: None })]
     }
 
     /// An expression over a table and its lookups, as one over the source that the path starts from.

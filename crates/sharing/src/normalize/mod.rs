@@ -6,9 +6,11 @@
 mod aggregate;
 mod checks;
 mod eager;
+mod inline;
 mod join;
 mod lookup;
 mod pins;
+mod sliding;
 mod step;
 mod top;
 
@@ -45,12 +47,14 @@ struct Normalizer<'a> {
     version: CatalogVersion,
     /// What is being normalized is below a join that filters can rise above.
     feeds_join: bool,
+    /// Sliding windows become lookups. That is switched off below a join that is no lookup.
+    lifts_windows: bool,
     checks: Vec<Rows>,
 }
 
 impl<'a> Normalizer<'a> {
     fn new(sources: &'a mut Sources, catalog: &'a Catalog, version: CatalogVersion) -> Self {
-        Self { sources, catalog, version, feeds_join: false, checks: Vec::new() }
+        Self { sources, catalog, version, feeds_join: false, lifts_windows: true, checks: Vec::new() }
     }
 
     fn whole(&mut self, plan: &Plan) -> Query {
@@ -61,6 +65,7 @@ impl<'a> Normalizer<'a> {
     /// The result has all of the plan's columns, but those that are not needed are NULL.
     fn normalize(&mut self, plan: &Plan, needed: &Needed) -> Query {
         let mut query = match &plan.op {
+            Op::View(view) if self.is_inlined(*view) => self.inline_view(*view, plan, needed),
             Op::Table(_) | Op::Late(_) | Op::View(_) | Op::Values(_) | Op::Now => self.leaf(&plan.op, &plan.types),
             Op::Filter(predicate) => {
                 let mut query = self.normalize(&plan.inputs[0], &(needed | &predicate.columns()));
@@ -74,7 +79,7 @@ impl<'a> Normalizer<'a> {
                 Query { columns: exprs.iter().map(|expr| input.inline(expr)).collect(), rows: input.rows }
             }
             Op::Join(join) => self.join(join, &plan.inputs[0], &plan.inputs[1], needed),
-            Op::Aggregate(aggregate) => self.aggregate(aggregate, plan, needed),
+            Op::Aggregate(aggregate) => self.lifting_windows(true, |this| this.aggregate(aggregate, plan, needed)),
             Op::Window(_) if needed.range(plan.inputs[0].types.len()..).next().is_none() => {
                 let mut query = self.normalize(&plan.inputs[0], needed);
                 query.columns.extend(plan.types[query.columns.len()..].iter().copied().map(null));
@@ -88,6 +93,13 @@ impl<'a> Normalizer<'a> {
             }
         }
         if query.columns.iter().any(|column| size(column) > INLINED_SIZE_MAX) { self.fence(query) } else { query }
+    }
+
+    fn lifting_windows<T>(&mut self, lifts_windows: bool, work: impl FnOnce(&mut Self) -> T) -> T {
+        let outer = std::mem::replace(&mut self.lifts_windows, lifts_windows);
+        let result = work(self);
+        self.lifts_windows = outer;
+        result
     }
 
     fn leaf(&mut self, op: &Op, types: &[Type]) -> Query {

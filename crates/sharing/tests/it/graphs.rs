@@ -33,7 +33,8 @@ fn views_made_one_by_one_share_as_much_as_those_made_together() {
     let together = Cluster::new(1, &(TABLES.to_owned() + &(0..VIEWS.len()).map(create).collect::<String>()));
     let mut one_by_one = Cluster::new(1, TABLES);
     (0..VIEWS.len()).for_each(|index| one_by_one.define(&create(index)));
-    assert_eq!(together.count(is_join), 2);
+    assert_eq!(together.count(is_join), 0);
+    assert_eq!(together.count(|task| matches!(task, Task::FactIndex(_))), 2);
     assert_eq!(one_by_one.count(|_| true), together.count(|_| true));
     for view in ["v0", "v1", "v2", "v3"] {
         assert_eq!(explain(&one_by_one, view), explain(&together, view));
@@ -235,16 +236,4 @@ fn an_error_in_a_league_fails_only_its_own_ranking() {
     assert_eq!(cluster.count(|task| matches!(task, Task::Totals(_))), 1);
     cluster.write("t", Insert, "1,1e308; 1,1e308; 2,0");
     assert_eq!([cluster.read("large"), cluster.read("small")], ["numeric_value_out_of_range", "2,2"]);
-}
-
-#[test]
-fn aggregates_meet_after_the_last_lookup_that_passes_their_rows() {
-    let view = |name, group| {
-        format!(
-            "CREATE MATERIALIZED VIEW {name} AS SELECT {group}, count(*) FROM sales
-             LEFT JOIN items USING (item) LEFT JOIN shops USING (shop) GROUP BY {group};"
-        )
-    };
-    let cluster = Cluster::new(1, &(TABLES.to_owned() + &view("short", "kind") + &view("long", "kind, city")));
-    assert_eq!(cluster.count(|task| matches!(task, Task::Partials(_))), 1);
 }

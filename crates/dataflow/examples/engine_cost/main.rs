@@ -1,22 +1,29 @@
-//! What the engine alone costs on Tidewater: several members in one thread, with no network and no store.
+//! What the engine alone costs on a workload: several members in one thread, with no network and no store.
 //!
-//! `cargo run --release -p freshet-dataflow --example tidewater -- --help`
+//! `cargo run --release -p freshet-dataflow --example engine_cost -- --help`
 
+mod events;
+
+use std::collections::BTreeMap;
+use std::fmt::Write;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use bytes::Bytes;
 use clap::Parser;
 use freshet_dataflow::Dataflow;
-use freshet_plan::{Catalog, Relation};
+use freshet_plan::{Catalog, NodeId, Task};
 use freshet_protocol::engine::{Engine, Layout, Step};
-use freshet_protocol::results::{Question, Reply};
+use freshet_protocol::results::{OperatorProfile, Question, Reply};
 use freshet_protocol::work::{BuildStep, Input, Operation, Slice, Work};
 use freshet_protocol::*;
 use freshet_rows::{Changes, encode_slice, key_hash};
-use freshet_tidewater::{Fleet, Mix, Share, time};
+use freshet_tidewater::{Fleet, Mix, time};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
+
+use crate::events::{Events, TableFile};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -29,6 +36,21 @@ struct Flags {
     /// SQL for views to run over the mix's tables, in place of its own.
     #[arg(long)]
     views: Option<String>,
+    /// A file of SQL that makes tables and views, to run in place of Tidewater.
+    #[arg(long, requires = "data")]
+    sql: Option<PathBuf>,
+    /// A folder with a Parquet file for each of those tables, whose column `_seq` orders all events.
+    #[arg(long)]
+    data: Option<PathBuf>,
+    /// Write a line for each operator to this file: its CPU time, rows and state, and a view that reads it.
+    #[arg(long)]
+    profile: Option<PathBuf>,
+    /// Write a digest of each view's changes to this file. Two plans of one view must give the same.
+    #[arg(long)]
+    digests: Option<PathBuf>,
+    /// Print the plan of this view.
+    #[arg(long)]
+    explain: Vec<String>,
     #[arg(long, default_value_t = 4)]
     members: usize,
     #[arg(long, default_value_t = 50)]
@@ -109,14 +131,19 @@ struct Bench {
     levels: Vec<Cost>,
     answers: Cost,
     saves: Cost,
-    /// Of all changes of all views, whatever their order. Equal runs have equal digests.
-    digest: u64,
+    events: Events,
+    /// Of all changes of each view, whatever their order within an epoch. Equal runs have equal digests.
+    digests: BTreeMap<ViewId, u64>,
 }
 
 impl Bench {
     fn new(flags: Flags) -> Self {
         let mut catalog = Catalog { version: CatalogVersion(1), ..Catalog::default() };
-        let script = flags.views.as_ref().map_or(flags.mix.script(), |views| flags.mix.create_tables() + views);
+        let script = match (&flags.sql, &flags.views) {
+            (Some(file), _) => std::fs::read_to_string(file).unwrap(),
+            (None, Some(views)) => flags.mix.create_tables() + views,
+            (None, None) => flags.mix.script(),
+        };
         freshet_sql::define(&mut catalog, &freshet_sql::parse(&script).unwrap()).unwrap();
         freshet_sharing::update(&Catalog::default(), &mut catalog, false, &[]);
         let (members, encoded) = (flags.members, Bytes::from(catalog.encode()));
@@ -130,14 +157,21 @@ impl Bench {
             engine.set_catalog(encoded.clone()).unwrap();
             engine
         };
-        let (engines, (levels, answers, saves, digest)) =
+        let (engines, (levels, answers, saves, digests)) =
             ((0..members as u16).map(engine).collect(), Default::default());
-        Self { flags, catalog, engines, levels, answers, saves, digest }
+        let events = match &flags.data {
+            Some(folder) => {
+                Events::Files(catalog.tables.values().map(|table| TableFile::open(folder, table)).collect())
+            }
+            None => {
+                Events::Tidewater(flags.mix, Fleet { hot_share: flags.hot_share, ..Fleet::new(flags.seed, 2_000_000) })
+            }
+        };
+        Self { flags, catalog, engines, levels, answers, saves, events, digests }
     }
 
     /// The first epoch builds the views, the second fills the dimensions, and the rest have the events.
-    fn seal(&self, epoch: u64) -> (Work, Vec<Bytes>) {
-        let fleet = Fleet { hot_share: self.flags.hot_share, ..Fleet::new(self.flags.seed, 2_000_000) };
+    fn seal(&mut self, epoch: u64) -> (Work, Vec<Bytes>) {
         let first = epoch.saturating_sub(3) * self.flags.epoch_events;
         let watermark = Timestamp(time::START + first as i64 * (time::MINUTE / 2_000_000) - 16 * time::MINUTE);
         let (mut work, mut slices) = (Work::default(), Vec::new());
@@ -149,21 +183,21 @@ impl Bench {
             }
             _ => work.built = self.catalog.version,
         }
-        for source in self.flags.mix.tables() {
-            let Some(Relation::Table(table)) = self.catalog.find(source.name()) else { unreachable!() };
-            let watermark = self.catalog.tables[&table].watermark.map(|_| watermark);
+        for (index, (&table, definition)) in self.catalog.tables.iter().enumerate() {
+            let watermark = definition.watermark.map(|_| watermark);
             work.watermarks.extend(watermark.map(|watermark| (table, watermark)));
-            let rows = match epoch {
+            let columns = match epoch {
                 1 => None,
-                2 => fleet.initial_rows(*source),
-                _ => Some(fleet.rows(*source, first..first + self.flags.epoch_events, Share::ALL)),
+                2 => self.events.initial_rows(definition),
+                _ => self.events.rows(index, definition, first, first + self.flags.epoch_events),
             };
-            let Some(rows) = rows else { continue };
-            for start in (0..rows.num_rows()).step_by(self.flags.slice_rows) {
-                let rows = rows.slice(start, self.flags.slice_rows.min(rows.num_rows() - start));
+            let Some(columns) = columns else { continue };
+            for start in (0..columns[0].len()).step_by(self.flags.slice_rows) {
+                let rows = self.flags.slice_rows.min(columns[0].len() - start);
+                let columns: Vec<_> = columns.iter().map(|column| column.slice(start, rows)).collect();
                 let extent =
                     Extent { object: ObjectKey { kind: Kind::Segment, born: work.epoch, nonce: 0 }, offset: 0, len: 0 };
-                let slice = Slice { extent, rows: rows.num_rows() as u32 };
+                let slice = Slice { extent, rows: rows as u32 };
                 work.inputs.push(Input {
                     table,
                     operation: Operation::Insert,
@@ -171,7 +205,7 @@ impl Bench {
                     position: start as u64,
                     watermark,
                 });
-                slices.push(encode_slice(rows.columns()).into());
+                slices.push(encode_slice(&columns).into());
             }
         }
         work.quiet = slices.is_empty();
@@ -220,7 +254,8 @@ impl Bench {
             for change in changes {
                 self.answers.bytes += change.rows.len();
                 let hashes = Changes::read(&change.rows).map(|(row, count)| key_hash(row).wrapping_mul(count as u64));
-                self.digest = hashes.fold(self.digest, |sum, hash| sum.wrapping_add(hash.wrapping_mul(epoch.0)));
+                let digest = self.digests.entry(change.view).or_default();
+                *digest = hashes.fold(*digest, |sum, hash| sum.wrapping_add(hash.wrapping_mul(epoch.0)));
             }
             self.answers.time(me, || engine.meter());
             if epoch.0.is_multiple_of(self.flags.checkpoint_epochs) {
@@ -248,7 +283,48 @@ impl Bench {
         }
         let memory = self.engines.iter_mut().map(|engine| engine.meter().bytes).sum::<u64>() as f64 / 1e6;
         let rate = events as f64 / all.seconds();
-        println!("{events} events, {rate:.0} a CPU-second, {memory:.0} MB of state, digest {:016x}", self.digest);
+        let digest = self.digests.values().fold(0u64, |sum, digest| sum.wrapping_add(*digest));
+        println!("{events} events, {rate:.0} a CPU-second, {memory:.0} MB of state, digest {digest:016x}");
+        if let Some(file) = &self.flags.digests {
+            let line = |(view, digest)| format!("{} {digest:016x}\n", self.catalog.views[view].name);
+            std::fs::write(file, self.digests.iter().map(line).collect::<String>()).unwrap();
+        }
+        if let Some(file) = &self.flags.profile {
+            std::fs::write(file, self.profile()).unwrap();
+        }
+        for (id, _) in self.catalog.views.iter().filter(|(_, view)| self.flags.explain.contains(&view.name)) {
+            println!("{}", freshet_sharing::explain(&self.catalog, *id, freshet_sql::describe_operator));
+        }
+    }
+
+    /// A line of values separated by tabs for each operator.
+    fn profile(&self) -> String {
+        let mut sums: BTreeMap<u32, OperatorProfile> = BTreeMap::new();
+        for profile in self.engines.iter().flat_map(Dataflow::profile) {
+            sums.entry(profile.node).or_default().add(&profile);
+        }
+        let nodes = &self.catalog.graph.nodes;
+        let mut readers: BTreeMap<NodeId, Vec<&str>> = BTreeMap::new();
+        for sink in nodes.values() {
+            let Task::Sink(view) = sink.task else { continue };
+            let (name, mut unvisited) = (&*self.catalog.views[&view].name, sink.inputs.clone());
+            while let Some(stream) = unvisited.pop() {
+                let views = readers.entry(stream.node).or_default();
+                if views.last() != Some(&name) {
+                    views.push(name);
+                    unvisited.extend(&nodes[&stream.node].inputs);
+                }
+            }
+        }
+        let mut text = "node\tkind\tcpu_us\trows_in\trows_out\tstate_bytes\tviews\tfirst_view\n".to_owned();
+        for (node, OperatorProfile { cpu_micros, rows_in, rows_out, state_bytes, .. }) in sums {
+            let kind = nodes.get(&NodeId(node)).map_or("Relation", |node| node.task.kind());
+            let views = readers.get(&NodeId(node)).map_or(&[][..], Vec::as_slice);
+            let (count, first) = (views.len(), views.first().unwrap_or(&"-"));
+            writeln!(text, "{node}\t{kind}\t{cpu_micros}\t{rows_in}\t{rows_out}\t{state_bytes}\t{count}\t{first}")
+                .unwrap();
+        }
+        text
     }
 }
 

@@ -1,0 +1,66 @@
+//! The rows of each epoch: Tidewater's, or those of a folder of Parquet files.
+
+use std::fs::File;
+use std::path::Path;
+
+use arrow::array::{ArrayRef, AsArray, RecordBatch};
+use arrow::compute::{cast, concat_batches};
+use arrow::datatypes::Int64Type;
+use freshet_plan::Table;
+use freshet_rows::data_type;
+use freshet_tidewater::{Fleet, Mix, Share};
+use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchReaderBuilder};
+
+pub enum Events {
+    Tidewater(Mix, Fleet),
+    /// One file for each table, in the catalog's order.
+    Files(Vec<TableFile>),
+}
+
+impl Events {
+    /// The columns of the rows that a table starts with, if it has any.
+    pub fn initial_rows(&self, table: &Table) -> Option<Vec<ArrayRef>> {
+        let Self::Tidewater(mix, fleet) = self else { return None };
+        let source = mix.tables().iter().find(|source| source.name() == table.name)?;
+        Some(fleet.initial_rows(*source)?.columns().to_vec())
+    }
+
+    /// The columns of a table's events with sequence numbers in `first..end`. Ranges must be asked for in order.
+    pub fn rows(&mut self, index: usize, table: &Table, first: u64, end: u64) -> Option<Vec<ArrayRef>> {
+        match self {
+            Self::Tidewater(mix, fleet) => {
+                let source = mix.tables().iter().find(|source| source.name() == table.name)?;
+                Some(fleet.rows(*source, first..end, Share::ALL).columns().to_vec())
+            }
+            Self::Files(files) => files[index].take(table, end),
+        }
+    }
+}
+
+/// A table's events, ordered by their sequence number in the column `_seq`.
+pub struct TableFile {
+    reader: ParquetRecordBatchReader,
+    unread: Option<RecordBatch>,
+}
+
+impl TableFile {
+    pub fn open(folder: &Path, table: &Table) -> Self {
+        let file = File::open(folder.join(format!("{}.parquet", table.name))).expect("a file for each table");
+        let reader = ParquetRecordBatchReaderBuilder::try_new(file).unwrap().with_batch_size(8192).build().unwrap();
+        Self { reader, unread: None }
+    }
+
+    fn take(&mut self, table: &Table, end: u64) -> Option<Vec<ArrayRef>> {
+        let mut batches = Vec::new();
+        while let Some(batch) = self.unread.take().or_else(|| self.reader.next().map(Result::unwrap)) {
+            let due = batch["_seq"].as_primitive::<Int64Type>().values().partition_point(|seq| (*seq as u64) < end);
+            batches.push(batch.slice(0, due));
+            if due < batch.num_rows() {
+                self.unread = Some(batch.slice(due, batch.num_rows() - due));
+                break;
+            }
+        }
+        let rows = concat_batches(&batches.first()?.schema(), &batches).unwrap();
+        Some(table.columns.iter().map(|column| cast(&rows[&column.name], &data_type(column.ty)).unwrap()).collect())
+    }
+}

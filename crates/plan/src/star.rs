@@ -1,0 +1,129 @@
+//! A star join: one relation of facts, joined to several dimensions on their keys, for many readers at once.
+//!
+//! It is a *delta join*: no intermediate result is stored. The facts are stored once for each lookup, under that lookup's
+//! key, and each dimension once under its own key. Three kinds of node work together:
+//! 1. A [`FactIndex`] for each lookup stores the facts. When a dimension row changes, it *replays* that row's facts.
+//! 2. A [`DimensionIndex`] for each lookup stores the dimension, and answers requests for the keys of new and replayed facts.
+//! 3. The [`StarJoin`] puts facts and answers together.
+//!
+//! A sliding window is a lookup too. Its dimension has at most one row and no key, and when that row changes, the facts
+//! between the old bound and the new one are replayed.
+//!
+//! Between these nodes a row is the facts' columns and then a [`HEADER`]: the *cause*, and the [`Readers`] that the row
+//! concerns. The cause is the number of the lookup that replayed the row, or the number of lookups for a new fact. A row
+//! is joined to the new version of the dimensions before its cause, and to the old version of those after it. It is
+//! retracted with the old version of its cause and added with the new one. Over all causes, that adds up to exactly the
+//! change of the join, even if several dimensions change in one epoch.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Expr, Type};
+
+/// The cause, and then the two halves of the [`Readers`].
+pub const HEADER: [Type; 3] = [Type::Int4, Type::Int8, Type::Int8];
+
+/// A set of a star join's readers, with one bit for each. Several readers may share a bit.
+///
+/// It only saves work. A replayed fact that does not concern a reader looks the same to it before and after, so the
+/// retraction and the addition cancel if it reads them anyway.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Readers(pub u128);
+
+impl Readers {
+    /// How many bits there are.
+    pub const BITS: usize = 128;
+    pub const ALL: Self = Self(u128::MAX);
+
+    pub fn only(bit: usize) -> Self {
+        Self(1 << bit)
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0 == 0
+    }
+
+    pub fn overlaps(self, other: Self) -> bool {
+        self.0 & other.0 != 0
+    }
+
+    /// As the last two columns of the [`HEADER`].
+    pub fn halves(self) -> [i64; 2] {
+        [self.0 as i64, (self.0 >> 64) as i64]
+    }
+
+    pub fn from_halves([low, high]: [i64; 2]) -> Self {
+        Self(u128::from(low as u64) | u128::from(high as u64) << 64)
+    }
+}
+
+impl std::ops::BitOrAssign for Readers {
+    fn bitor_assign(&mut self, other: Self) {
+        self.0 |= other.0;
+    }
+}
+
+/// Stores the facts for one lookup, and replays those whose dimension row changes.
+///
+/// Its first input is the facts, with the columns that it stores. Its second is the dimension: the key, and then the
+/// values. Its output has the star's fact columns, NULL where no reader concerned needs them, and the [`HEADER`].
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct FactIndex {
+    /// The number of its lookup.
+    pub cause: u32,
+    /// Positions in the first input. A sliding window has no key.
+    pub key: Vec<usize>,
+    /// The position of the column that the facts of a key are ordered by. A sliding window always has one.
+    pub order: Option<usize>,
+    /// Lower bounds on the `order` column, as non-decreasing functions of `now()`. If there are any, the facts below all
+    /// of them will never concern a reader again, and are dropped.
+    pub expiry: Vec<Expr>,
+    /// One for each column of the first input.
+    pub columns: Vec<StoredColumn>,
+    pub watches: Vec<Watch>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StoredColumn {
+    /// Its position among the star's fact columns.
+    pub position: usize,
+    pub readers: Readers,
+}
+
+/// An expression over a dimension's values. A change of the dimension concerns these readers if it changes the
+/// expression. For a sliding window the expression is a bound, and only the facts that it passes are concerned.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Watch {
+    pub expr: Expr,
+    pub readers: Readers,
+}
+
+/// One of a star's lookups, as its rows see it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StarLookup {
+    /// Positions among the fact columns.
+    pub key: Vec<usize>,
+    /// The types of the dimension's values.
+    pub values: Vec<Type>,
+    /// Those that need it.
+    pub readers: Readers,
+}
+
+/// Stores a dimension, and answers with the old and the new row of each key that is asked for.
+///
+/// Its first input is the star's rows, and its second the dimension, as for a [`FactIndex`]. An output row is a record
+/// that only the [`StarJoin`] can read.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct DimensionIndex(pub StarLookup);
+
+impl DimensionIndex {
+    pub const TYPES: [Type; 1] = [Type::Bytea];
+}
+
+/// Adds to the star's rows, which are its first input, the values of each lookup, which the other inputs bring.
+///
+/// The added columns are dictionary-encoded, and batches are large. So only a [`crate::Task::Select`] or a
+/// [`crate::Task::Partials`] may read it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct StarJoin {
+    pub lookups: Vec<StarLookup>,
+}

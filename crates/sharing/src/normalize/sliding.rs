@@ -1,0 +1,145 @@
+//! Turns a sliding window into a lookup and a filter, so that views with any window or none share their other lookups.
+//!
+//! `at > now() - '5 minutes'` and `at > (SELECT max(at) FROM t) - '5 minutes'` arrive here as semi joins with a single
+//! row. Left as they are, each length of window would be a source of its own, with its own copy of the facts and of every
+//! join above it.
+//!
+//! Whether a window is turned depends on its own view alone, since it decides for which rows a bound can fail.
+
+use freshet_plan::{Comparison, Expr, ExprKind, Function, Join, JoinKind, Op, Plan, Task, Value};
+
+use super::Normalizer;
+use crate::predicates::{can_overflow, null};
+use crate::sources::{Lookup, Query, Rows, Source, Window, columns_of};
+
+/// How many rows a relation is known to have.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Cardinality {
+    ExactlyOne,
+    AtMostOne,
+}
+
+impl Normalizer<'_> {
+    /// The left rows that are in the window, if this join is one. `bound` is the plan of its right side.
+    pub(super) fn sliding_window(&mut self, join: &Join, left: &Query, right: &Query, bound: &Plan) -> Option<Query> {
+        if !self.lifts_windows || join.kind != JoinKind::Semi || !join.keys.is_empty() {
+            return None;
+        }
+        let cardinality = self.cardinality(bound)?;
+        let comparisons =
+            join.condition.iter().flat_map(Expr::conjuncts).map(|conjunct| comparison(conjunct, left, right));
+        let comparisons: Vec<(Expr, Comparison, Expr)> = comparisons.collect::<Option<_>>()?;
+        let term = comparisons.first()?.0.clone();
+        let bounds = || comparisons.iter().map(|(.., bound)| bound);
+        let read = columns_of(bounds());
+        // The star join takes a missing row for a row of NULLs.
+        let is_null_without_row =
+            |bound: &Expr| matches!(freshet_scalar::constant(&bound.substitute(&|_, ty| null(ty))), Ok(Value::Null));
+        if comparisons.iter().any(|(other, ..)| *other != term)
+            || bounds().chain([&term]).any(|side| side.columns().is_empty())
+            || freshet_scalar::can_fail(&term)
+            || !self.sources.lookups_for(left.rows.source, &columns_of([&term])).is_empty()
+            || (cardinality == Cardinality::AtMostOne && !bounds().all(is_null_without_row))
+        {
+            return None;
+        }
+        let columns: Vec<Expr> = read.iter().map(|(name, ty)| Expr::column(*name, *ty)).collect();
+        if !self.is_plain(&right.rows, &columns) {
+            return None;
+        }
+
+        let is_now = matches!(self.sources.sources[&right.rows.source], Source::Step { task: Task::Op(Op::Now), .. });
+        let window = Window { term: term.clone(), is_clock: is_now && right.rows.filter.is_empty() };
+        let dimension = self.fence(Query { rows: right.rows.clone(), columns }).rows.source;
+        let alias = self.sources.add_lookup(Lookup::window(left.rows.source, dimension, window));
+        let mut query = left.clone();
+        for (term, comparison, bound) in &comparisons {
+            let bound = self.sources.rename(alias, &bound.remap(&|name| read.range(..name).count()));
+            let sides = vec![term.clone(), bound];
+            query.rows.filter.insert(Expr::call(Function::Compare(*comparison), sides, freshet_plan::Type::Bool));
+        }
+        Some(query)
+    }
+
+    /// Whether a query's filter has a sliding window.
+    pub(super) fn slides(&self, rows: &Rows) -> bool {
+        let lookups = self.sources.lookups_for(rows.source, &columns_of(&rows.filter));
+        lookups.into_iter().any(|index| self.sources.lookups[index].window.is_some())
+    }
+
+    /// `None` if it may have several rows.
+    fn cardinality(&self, plan: &Plan) -> Option<Cardinality> {
+        match &plan.op {
+            Op::Now => Some(Cardinality::ExactlyOne),
+            Op::Aggregate(aggregate) if aggregate.group.is_empty() => Some(Cardinality::ExactlyOne),
+            Op::Project(_) => self.cardinality(&plan.inputs[0]),
+            Op::TopN(top) if top.partition.is_empty() && top.limit == Some(1) => {
+                (top.counting == freshet_plan::Counting::Rows).then_some(Cardinality::AtMostOne)
+            }
+            Op::Filter(condition) => {
+                let is_single =
+                    self.cardinality(&plan.inputs[0]).is_some() || self.picks_one_key(condition, &plan.inputs[0]);
+                is_single.then_some(Cardinality::AtMostOne)
+            }
+            _ => None,
+        }
+    }
+
+    /// Whether the condition equates the whole key of a keyed table to constants.
+    fn picks_one_key(&self, condition: &Expr, input: &Plan) -> bool {
+        let Op::Table(table) = &input.op else { return false };
+        let is_picked = |column: &usize| {
+            condition.conjuncts().into_iter().any(|conjunct| match &conjunct.kind {
+                ExprKind::Call(Function::Compare(Comparison::Eq), sides) => {
+                    sides[0].as_column() == Some(*column) && matches!(sides[1].kind, ExprKind::Literal(_))
+                }
+                _ => false,
+            })
+        };
+        self.catalog.tables.get(table).and_then(|table| table.key.as_ref()).is_some_and(|key| key.iter().all(is_picked))
+    }
+
+    /// Whether these expressions over these rows are computed without any lookup, and without anything that can fail.
+    ///
+    /// A window's dimension feeds a star join that other views share. So it must not read a star join in turn, and it must
+    /// have no errors to pass on to those views.
+    fn is_plain<'e>(&self, rows: &'e Rows, exprs: impl IntoIterator<Item = &'e Expr>) -> bool {
+        let exprs: Vec<&Expr> = rows.filter.iter().chain(exprs).collect();
+        if exprs.iter().any(|expr| freshet_scalar::can_fail(expr))
+            || !self.sources.lookups_for(rows.source, &columns_of(exprs)).is_empty()
+        {
+            return false;
+        }
+        let are_plain = |inputs: &[Query]| inputs.iter().all(|input| self.is_plain(&input.rows, &input.columns));
+        match &self.sources.sources[&rows.source] {
+            Source::Step { task: Task::Op(Op::Table(_) | Op::Values(_) | Op::Now), .. } => true,
+            Source::Step { task: Task::Op(Op::TopN(top)) | Task::Shortlist(top), inputs, .. } => {
+                top.order.iter().all(|key| !freshet_scalar::can_fail(&key.expr))
+                    && top.partition.is_empty()
+                    && are_plain(inputs)
+            }
+            Source::Aggregate { parts, cutoff, .. } => {
+                let is_plain = |(rows, part): &(Rows, freshet_plan::Aggregate)| {
+                    !part.calls.iter().any(can_overflow) && self.is_plain(rows, part.exprs())
+                };
+                cutoff.is_none() && parts.iter().all(is_plain)
+            }
+            _ => false,
+        }
+    }
+}
+
+/// An inequality between the two sides of a join, as the left side's term, the comparison and the right side's bound.
+fn comparison(conjunct: &Expr, left: &Query, right: &Query) -> Option<(Expr, Comparison, Expr)> {
+    let ExprKind::Call(Function::Compare(comparison), sides) = &conjunct.kind else { return None };
+    let width = left.columns.len();
+    if matches!(comparison, Comparison::Eq | Comparison::NotEq) || !super::join::compares_sides(conjunct, width) {
+        return None;
+    }
+    let (term, comparison, bound) = if sides[0].columns().iter().all(|column| *column < width) {
+        (&sides[0], *comparison, &sides[1])
+    } else {
+        (&sides[1], comparison.flipped(), &sides[0])
+    };
+    Some((left.inline(term), comparison, right.inline(&bound.remap(&|column| column - width))))
+}
