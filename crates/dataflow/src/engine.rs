@@ -10,7 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use freshet_plan::Catalog;
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step};
-use freshet_protocol::results::{OperatorProfile, Question, Reply};
+use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
 use freshet_protocol::trace::{Hotspot, VnodeLoad};
 use freshet_protocol::work::Work;
@@ -62,11 +62,6 @@ impl Dataflow {
         for lane in &mut self.lanes {
             lane.spill_beyond(share, Arc::clone(&reader));
         }
-    }
-
-    /// What each operator has done here since the dataflow last changed.
-    pub fn profile(&self) -> Vec<OperatorProfile> {
-        meter::profile(&self.lanes)
     }
 
     fn lane_of(&self, vnode: Vnode) -> usize {
@@ -196,6 +191,12 @@ impl Engine for Dataflow {
             Question::Contents { source, epoch, from } => answer::contents(&mut self.lanes, *source, *epoch, *from),
             Question::Lookups { source, epoch, lookups } => lookup::answer(&mut self.lanes, *source, *epoch, lookups),
             Question::SmallViews { views, epoch } => Reply::small_views(views, *epoch, |page| self.answer(page)),
+            Question::Samples => {
+                let mut samples = BTreeMap::new();
+                self.lanes.iter().for_each(|lane| lane.circuit.samples.borrow().add_to(&mut samples));
+                Reply::Samples(samples)
+            }
+            Question::Profile { .. } => Reply::Profile(meter::profile(&self.lanes)),
         })
         .unwrap_or(Reply::TooOld)
     }

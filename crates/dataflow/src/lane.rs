@@ -111,7 +111,10 @@ impl Lane {
         let first = self.compiled.replace(work.built) != Some(work.built);
         if first {
             assert!(self.flights.is_empty(), "the circuit can change only between epochs");
+            let mut samples = self.circuit.samples.take();
+            samples.retain(|table| self.catalog.tables.contains_key(&table));
             self.circuit = Circuit::compile(&self.catalog, work.built, &self.stopped.keys().copied().collect())?;
+            self.circuit.samples.replace(samples);
             self.state.retain_nodes(work.epoch, |node| node == ledger::NODE || self.circuit.find(node).is_some());
             self.circuit.start(&mut self.state, work.epoch)?;
             self.payload_bytes = vec![0; self.circuit.depth() + 1];

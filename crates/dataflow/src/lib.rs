@@ -22,6 +22,7 @@ mod lookup;
 mod meter;
 mod one_shot;
 mod run;
+mod sampling;
 mod source;
 
 pub use engine::Dataflow;

@@ -8,7 +8,7 @@ use freshet_protocol::version::STORE_VERSION;
 use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, Graph, Plan, Pools, PostgresDatabase, PostgresSource, TableSource, Token};
+use crate::{Column, Graph, Plan, Pools, PostgresDatabase, PostgresSource, Statistics, TableSource, Token};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
@@ -36,6 +36,8 @@ pub struct Catalog {
     /// By name.
     pub tokens: BTreeMap<String, Token>,
     pub pools: Pools,
+    /// What the views were last planned by.
+    pub statistics: Statistics,
     /// The default pool's dataflow once the newest build has ended.
     pub graph: Graph,
     /// The default pool's newest build.

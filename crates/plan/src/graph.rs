@@ -155,6 +155,9 @@ pub struct Cutoff {
     pub presence: Option<usize>,
     pub order: Vec<SortKey>,
     pub rows: u64,
+    /// Over how many vnodes the groups are spread: at most [`Cutoff::SALTS_MAX`], and the same for all outputs. Each of those
+    /// yields its own first rows, so more of them spread a large aggregate more evenly but hold back less.
+    pub salts: u16,
     /// Evaluated for every row, so that no error is left out with it.
     pub checks: Vec<Expr>,
 }
@@ -164,6 +167,10 @@ pub struct TotalsCall {
     pub function: AggregateFunction,
     pub arg: Option<Type>,
     pub ty: Type,
+}
+
+impl Cutoff {
+    pub const SALTS_MAX: u16 = 256;
 }
 
 impl TotalsCall {

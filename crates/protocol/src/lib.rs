@@ -12,6 +12,7 @@ mod objects;
 pub mod peer;
 pub mod results;
 pub mod runs;
+pub mod samples;
 pub mod status;
 mod time;
 pub mod trace;

@@ -4,9 +4,12 @@
 //! answers together cover every vnode. Since epochs are deterministic, a complete set of answers is right even if the
 //! generation has ended meanwhile; answers of different generations are never mixed.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use crate::samples::TableSample;
 use crate::{Epoch, Generation, TableId, ViewId, ViewSet, Vnode};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -28,6 +31,10 @@ pub enum Question {
     /// Some rows at `epoch` of a keyed view, an index or a keyed table. Each is a `freshet_rows::lookup::Lookup` that
     /// names the keys to look under.
     Lookups { source: Source, epoch: Epoch, lookups: Vec<Bytes> },
+    /// What this worker has seen of each table's changes. It is answered at once.
+    Samples,
+    /// What each operator has done here, once `epoch` has finished.
+    Profile { epoch: Epoch },
 }
 
 impl Question {
@@ -35,6 +42,8 @@ impl Question {
     pub fn epoch(&self) -> Epoch {
         match *self {
             Question::Changes { upto, .. } => upto,
+            Question::Samples => Epoch(0),
+            Question::Profile { epoch } => epoch,
             Question::Contents { epoch, .. } | Question::SmallViews { epoch, .. } | Question::Lookups { epoch, .. } => {
                 epoch
             }
@@ -76,17 +85,30 @@ pub struct Answer {
 pub enum Reply {
     /// A view may have several changes for an epoch, which have no row in common. `failures` names the views that
     /// are stopped or dropped. One worker gives the `errors`: those in force at `after`, and every change up to `upto`.
-    Changes { changes: Vec<Change>, failures: Vec<Failure>, errors: Vec<ErrorChange> },
+    Changes {
+        changes: Vec<Change>,
+        failures: Vec<Failure>,
+        errors: Vec<ErrorChange>,
+    },
     /// `next` is where the following page starts. `failure` is set if the view is stopped or dropped.
-    Contents { rows: Bytes, next: Option<Vnode>, failure: Option<Failure> },
+    Contents {
+        rows: Bytes,
+        next: Option<Vnode>,
+        failure: Option<Failure>,
+    },
     /// One worker gives this in place of [`Reply::Contents`] if the view is in error at that epoch. The others' rows are
     /// then no answer to the query.
     InError(ViewError),
     /// Of a view in neither list this worker has no rows. For one that is left out, ask for its contents.
-    SmallViews { rows: Vec<(ViewId, Bytes)>, left_out: Vec<ViewId> },
+    SmallViews {
+        rows: Vec<(ViewId, Bytes)>,
+        left_out: Vec<ViewId>,
+    },
     /// By the lookup's position in the question. Of one that is not listed this worker has no rows. If the relation has
     /// failed or is in error, the reply is the one to [`Question::Contents`].
     Lookups(Vec<(u32, Found)>),
+    Samples(BTreeMap<TableId, TableSample>),
+    Profile(Vec<OperatorProfile>),
     /// That is no longer retained. Ask about a later epoch.
     TooOld,
     /// This worker has left that generation. Ask the members of the next.
@@ -126,6 +148,7 @@ impl Reply {
             Reply::Changes { failures, .. } => failures.iter().map(of).max().unwrap_or(Shortfall::Nothing),
             Reply::Contents { failure, .. } => failure.as_ref().map_or(Shortfall::Nothing, of),
             Reply::InError(_) | Reply::Lookups(_) | Reply::SmallViews { .. } => Shortfall::Nothing,
+            Reply::Samples(_) | Reply::Profile(_) => Shortfall::Nothing,
             Reply::TooOld | Reply::Superseded => Shortfall::TooOld,
         }
     }

@@ -30,13 +30,13 @@ pub fn leagues(sources: &Sources, shapes: &Shapes) -> HashMap<Fingerprint, Vec<F
     let mut alike: BTreeMap<_, BTreeSet<Fingerprint>> = BTreeMap::new();
     let mut families: BTreeMap<_, Vec<Fingerprint>> = BTreeMap::new();
     for (contents, source) in &sources.sources {
-        if let Source::Aggregate { parts, append_only, cutoff: Some(_) } = source
+        if let Source::Aggregate { parts, append_only, cutoff: Some(cutoff) } = source
             && let [(rows, aggregate)] = &parts[..]
             && !rows.filter.iter().chain(aggregate.exprs()).any(can_fail)
             && !rows.filter.iter().any(is_pin)
         {
             let tap = Read::new(rows, aggregate.exprs()).tap(sources, shapes);
-            alike.entry((tap, &aggregate.group, append_only)).or_default().insert(*contents);
+            alike.entry((tap, &aggregate.group, append_only, cutoff.salts)).or_default().insert(*contents);
             for term in narrowed(&rows.filter) {
                 families
                     .entry((fingerprint(&(rows.source, aggregate)), term, rows.filter.len()))

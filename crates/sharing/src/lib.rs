@@ -16,6 +16,7 @@ mod circuit;
 mod crowds;
 mod demand;
 mod draft;
+mod estimates;
 mod explain;
 mod leagues;
 mod normalize;

@@ -28,6 +28,11 @@ pub fn is_not_null(expr: Expr) -> Expr {
     not(Expr::call(Function::IsNull, vec![expr], Type::Bool))
 }
 
+pub fn or_null(expr: Expr) -> Expr {
+    let ty = expr.ty;
+    Expr::call(Function::OrNull, vec![expr], ty)
+}
+
 pub fn all(conjuncts: impl IntoIterator<Item = Expr>) -> Expr {
     Expr::all(conjuncts.into_iter().collect()).unwrap_or_else(|| truth(true))
 }

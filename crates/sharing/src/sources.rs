@@ -175,6 +175,11 @@ impl Sources {
         self.origins.get(&name).filter(|origin| origin.0 == alias).map(|origin| origin.1)
     }
 
+    /// The column's name in the dimension that these lookups lead to, one after another, if it comes from there.
+    pub fn along(&self, aliases: &[Fingerprint], name: Name) -> Option<Name> {
+        aliases.iter().try_fold(name, |name, alias| self.on_the_right(*alias, name))
+    }
+
     /// The lookup of this source that a column comes from, and the column's name in its dimension.
     pub fn looked_up(&self, source: Fingerprint, name: Name) -> Option<(Fingerprint, Name)> {
         self.origins

@@ -228,7 +228,7 @@ fn never_falls(expr: &Expr) -> bool {
             ExprKind::Column(_) => true,
             ExprKind::Literal(_) => false,
             ExprKind::Call(function, args) => match (function, &args[..]) {
-                (Function::Cast, [time]) => never_falls(time),
+                (Function::Cast | Function::OrNull, [time]) => never_falls(time),
                 (Function::Add | Function::Subtract, [time, span]) => is_fixed_span(span) && never_falls(time),
                 (Function::Named(name), [field, time]) => {
                     name == "date_trunc" && is_literal(field) && never_falls(time)

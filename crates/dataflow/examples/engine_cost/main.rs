@@ -12,9 +12,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use clap::Parser;
 use freshet_dataflow::Dataflow;
-use freshet_plan::{Catalog, NodeId, Task};
+use freshet_plan::{Catalog, NodeId, Statistics, Task};
 use freshet_protocol::engine::{Engine, Layout, Step};
 use freshet_protocol::results::{OperatorProfile, Question, Reply};
+use freshet_protocol::samples::TableSample;
 use freshet_protocol::work::{BuildStep, Input, Operation, Slice, Work};
 use freshet_protocol::*;
 use freshet_rows::{Changes, encode_slice, key_hash};
@@ -48,6 +49,12 @@ struct Flags {
     /// Write a digest of each view's changes to this file. Two plans of one view must give the same.
     #[arg(long)]
     digests: Option<PathBuf>,
+    /// Write the statistics that the run has gathered to this file.
+    #[arg(long)]
+    save_statistics: Option<PathBuf>,
+    /// Plan the views by the statistics of an earlier run, as a cluster would once it has learned them.
+    #[arg(long)]
+    statistics: Option<PathBuf>,
     /// Print the plan of this view.
     #[arg(long)]
     explain: Vec<String>,
@@ -145,6 +152,9 @@ impl Bench {
             (None, None) => flags.mix.script(),
         };
         freshet_sql::define(&mut catalog, &freshet_sql::parse(&script).unwrap()).unwrap();
+        if let Some(file) = &flags.statistics {
+            catalog.statistics.learn(&postcard::from_bytes(&std::fs::read(file).unwrap()).unwrap());
+        }
         freshet_sharing::update(&Catalog::default(), &mut catalog, false, &[]);
         let (members, encoded) = (flags.members, Bytes::from(catalog.encode()));
         // Equal shares in no pattern, as in a cluster.
@@ -289,7 +299,15 @@ impl Bench {
             let line = |(view, digest)| format!("{} {digest:016x}\n", self.catalog.views[view].name);
             std::fs::write(file, self.digests.iter().map(line).collect::<String>()).unwrap();
         }
-        if let Some(file) = &self.flags.profile {
+        if let Some(file) = &self.flags.save_statistics {
+            let mut samples: BTreeMap<TableId, TableSample> = BTreeMap::new();
+            for engine in &mut self.engines {
+                let Reply::Samples(own) = engine.answer(&Question::Samples) else { panic!() };
+                own.iter().for_each(|(table, sample)| samples.entry(*table).or_default().merge(sample));
+            }
+            std::fs::write(file, postcard::to_stdvec(&Statistics::of(&samples)).unwrap()).unwrap();
+        }
+        if let Some(file) = self.flags.profile.clone() {
             std::fs::write(file, self.profile()).unwrap();
         }
         for (id, _) in self.catalog.views.iter().filter(|(_, view)| self.flags.explain.contains(&view.name)) {
@@ -298,10 +316,11 @@ impl Bench {
     }
 
     /// A line of values separated by tabs for each operator.
-    fn profile(&self) -> String {
+    fn profile(&mut self) -> String {
         let mut sums: BTreeMap<u32, OperatorProfile> = BTreeMap::new();
-        for profile in self.engines.iter().flat_map(Dataflow::profile) {
-            sums.entry(profile.node).or_default().add(&profile);
+        for engine in &mut self.engines {
+            let Reply::Profile(profiles) = engine.answer(&Question::Profile { epoch: Epoch(0) }) else { panic!() };
+            profiles.iter().for_each(|profile| sums.entry(profile.node).or_default().add(profile));
         }
         let nodes = &self.catalog.graph.nodes;
         let mut readers: BTreeMap<NodeId, Vec<&str>> = BTreeMap::new();

@@ -72,6 +72,7 @@ impl Compiler<'_> {
         };
         let keyed = table.key.is_some();
         let vertex = self.add(node_of(self.catalog, Source::Table(id)), role, keyed.into(), Vec::new(), outputs);
+        self.circuit.vertices[vertex].table = Some(id);
         let late = column.map(|column| {
             let source = self.add(NAMELESS, Role::Source(None), 0, Vec::new(), outputs);
             let bag = Role::Bag(Bag::new(&types, None, None));
@@ -193,6 +194,7 @@ impl Compiler<'_> {
             gated: inputs.iter().any(|input| vertices[input.vertex].gated),
             inputs,
             view: None,
+            table: None,
             history: None,
             role: role.into(),
         });

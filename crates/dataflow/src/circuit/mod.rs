@@ -23,6 +23,7 @@ use crate::bag::Bag;
 use crate::gate::Gate;
 use crate::ledger::Ledger;
 use crate::meter::Costs;
+use crate::sampling::Samples;
 
 /// The code and the message for a view that can't be computed.
 type Reason = (&'static str, &'static str);
@@ -46,6 +47,8 @@ pub struct Circuit {
     pub costs: Costs,
     /// The operators whose receiving halves have left something to send.
     pub unsent: RefCell<BTreeSet<usize>>,
+    /// They are handed on from one circuit to the next.
+    pub samples: RefCell<Samples>,
     pub entrances: BTreeMap<TableId, Entrance>,
     pub gates: Vec<usize>,
     pub sinks: BTreeMap<ViewId, usize>,
@@ -79,6 +82,8 @@ pub struct Vertex {
     /// It is a gate, or reads one.
     pub gated: bool,
     pub view: Option<ViewId>,
+    /// The table whose changes it yields.
+    pub table: Option<TableId>,
     /// The name under which its changes are kept for subscribers. Only views and keyed tables have one, and no index.
     pub history: Option<ViewId>,
     /// A vertex calls only later ones, so this is never borrowed twice.

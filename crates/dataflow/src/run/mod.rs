@@ -142,6 +142,11 @@ impl<'a> Run<'a> {
     pub fn emit(&mut self, output: Port, batch: &Batch) -> Result<(), OverBudget> {
         let readers = &self.circuit.vertices[output.vertex].outputs[output.index].readers;
         self.circuit.costs.count_output(output.vertex, batch.len());
+        if let Some(table) = self.circuit.vertices[output.vertex].table {
+            let (types, key) =
+                (&self.circuit.entrances[&table].types, self.circuit.catalog.tables[&table].key.as_deref());
+            self.circuit.samples.borrow_mut().observe(table, types, key, batch);
+        }
         if batch.is_empty() { Ok(()) } else { readers.iter().try_for_each(|reader| self.push(*reader, batch)) }
     }
 

@@ -216,7 +216,7 @@ impl World {
             Question::SmallViews { views, epoch } if epoch.0 + READABLE >= self.done.0 => {
                 Reply::small_views(views, *epoch, |page| self.reply(peer, &Query { question: page.clone(), ..*query }))
             }
-            Question::Contents { .. } | Question::SmallViews { .. } | Question::Lookups { .. } => Reply::TooOld,
+            _ => Reply::TooOld,
         }
     }
 }

@@ -1,19 +1,19 @@
 //! How far down its order each lane of an aggregate shows its groups, for each [`super::cutoff::Cutoff`].
 
+use freshet_plan::Cutoff;
 use freshet_protocol::{VNODES, Vnode};
 use freshet_rows::varint;
 use freshet_state::{Key, Map, compare};
 
-/// More would spread a large aggregate more evenly over the workers, and show more groups.
-const LANES: usize = 256;
+const LANES: usize = Cutoff::SALTS_MAX as usize;
 /// There can be only so many keys of up to three bytes. In many lanes, nearly all of them would be shown.
 const SHORT_KEY_BYTES: usize = 3;
 const SHORT_KEY_LANES: usize = 32;
 
 /// The lane of a group that would otherwise be in `home`. An aggregate's lanes are the vnodes from `origin` on.
 #[inline]
-pub fn lane(key: &[u8], home: Vnode, origin: Vnode) -> Vnode {
-    let lanes = if key.len() <= SHORT_KEY_BYTES { SHORT_KEY_LANES } else { LANES };
+pub fn lane(key: &[u8], home: Vnode, origin: Vnode, lanes: usize) -> Vnode {
+    let lanes = if key.len() <= SHORT_KEY_BYTES { lanes.min(SHORT_KEY_LANES) } else { lanes };
     Vnode(((origin.index() + home.index() % lanes) % VNODES) as u16)
 }
 

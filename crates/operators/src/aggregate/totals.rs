@@ -24,6 +24,8 @@ pub struct Totals {
     schema: Schema,
     /// One for each output. Without any there is one output, which has all rows.
     cutoffs: Vec<Cutoff>,
+    /// As [`freshet_plan::Cutoff::salts`].
+    salts: usize,
     /// The calls that are finished only for rows near the top.
     put_off: Vec<usize>,
     /// Its output is, which takes an append-only input and no calls.
@@ -39,6 +41,7 @@ impl Totals {
         };
         Self {
             schema: Schema::new(totals),
+            salts: totals.cutoffs.first().map_or(1, |cutoff| cutoff.salts.into()),
             put_off: (0..totals.calls.len()).filter(|call| !cutoffs.is_empty() && can_wait(call)).collect(),
             append_only: totals.append_only && totals.calls.is_empty() && cutoffs.is_empty(),
             cutoffs,
@@ -110,7 +113,7 @@ impl Operator for Totals {
         for record in (0..batch.len()).map(|row| records.value(row)) {
             let key = take_bytes(&mut &*record);
             let home = outbox.own_vnode(key);
-            outbox.send(origin.map_or(home, |origin| bounds::lane(key, home, origin)), &[record]);
+            outbox.send(origin.map_or(home, |origin| bounds::lane(key, home, origin, self.salts)), &[record]);
         }
     }
 

@@ -11,9 +11,10 @@ use freshet_plan::{
 };
 use indexmap::IndexSet;
 
+use super::deferred::Staged;
 use super::{Needed, Normalizer};
 use crate::predicates::{conjuncts, null, truth};
-use crate::sources::{Query, Rows, Source};
+use crate::sources::{Conjuncts, Query, Rows, Source};
 
 impl Normalizer<'_> {
     pub(super) fn aggregate(&mut self, aggregate: &Aggregate, plan: &Plan, needed: &Needed) -> Query {
@@ -25,11 +26,7 @@ impl Normalizer<'_> {
         let labels: Vec<_> = aggregate.group.iter_mut().map(number_labels).collect();
         let pins = self.unpin_aggregate(&mut input.rows, &mut aggregate);
 
-        let types: Vec<Type> =
-            aggregate.group.iter().map(|expr| expr.ty).chain(aggregate.calls.iter().map(|call| call.ty)).collect();
-        let eager = self.eager(&input.rows, &aggregate);
-        let mut totals =
-            eager.unwrap_or_else(|| Query::of(self.totals(&input.rows, aggregate), &types, 0..types.len()));
+        let mut totals = self.totals(&input.rows, aggregate);
         totals.pin_columns(width, pins);
         let mut columns: Vec<Expr> = plan.types.iter().copied().map(null).collect();
         for (position, column) in (0..width).chain(needed.range(width..).copied()).zip(totals.columns) {
@@ -41,41 +38,70 @@ impl Normalizer<'_> {
         Query { rows: totals.rows, columns }
     }
 
-    pub(super) fn totals(&mut self, rows: &Rows, mut aggregate: Aggregate) -> Fingerprint {
+    /// The aggregate's groups, and then its calls.
+    pub(super) fn totals(&mut self, rows: &Rows, mut aggregate: Aggregate) -> Query {
         use AggregateFunction::{BoolAnd, BoolOr, Max, Min};
-        let mut distinct: BTreeMap<(Expr, Option<Expr>), Vec<usize>> = BTreeMap::new();
-        for (index, call) in aggregate.calls.iter_mut().enumerate() {
-            if std::mem::take(&mut call.distinct) && !matches!(call.function, Min | Max | BoolAnd | BoolOr) {
-                let arg = call.arg.clone().expect("DISTINCT has an argument");
-                distinct.entry((arg, call.filter.clone())).or_default().push(index);
-            }
+        let append_only = self.sources.is_append_only(rows, aggregate.exprs());
+        for call in aggregate.calls.iter_mut().filter(|call| matches!(call.function, Min | Max | BoolAnd | BoolOr)) {
+            call.distinct = false;
         }
-        let is_plain = |index: usize| distinct.values().all(|calls| !calls.contains(&index));
-
-        let mut parts = Vec::new();
+        let (distinct, plain): (Vec<_>, Vec<_>) = aggregate.calls.iter().cloned().partition(|call| call.distinct);
         // Some part must see every row, or groups would go missing.
-        if (0..aggregate.calls.len()).any(is_plain) || distinct.keys().all(|(_, filter)| filter.is_some()) {
-            parts.push((rows.clone(), only(&aggregate, is_plain)));
+        let has_plain_part = !plain.is_empty() || distinct.iter().all(|call| call.filter.is_some());
+        let plain = Aggregate { group: aggregate.group.clone(), calls: plain };
+        let staged = if has_plain_part { self.defer_lookups(rows, &plain) } else { None };
+        let Staged { rows: plain_rows, aggregate: mut all, results } =
+            staged.unwrap_or_else(|| Staged::whole(rows, plain));
+
+        // The node has the plain part's calls, and then the distinct ones.
+        let (width, first_distinct) = (all.group.len(), all.calls.len());
+        let mut alike: BTreeMap<(Expr, Option<Expr>), Vec<usize>> = BTreeMap::new();
+        for call in distinct {
+            let arg = call.arg.clone().expect("DISTINCT has an argument");
+            alike.entry((arg, call.filter.clone())).or_default().push(all.calls.len());
+            all.calls.push(AggregateCall { distinct: false, ..call });
         }
-        for ((arg, filter), calls) in &distinct {
+        let mut parts = Vec::new();
+        if has_plain_part {
+            parts.push((plain_rows, only(&all, |index| index < first_distinct)));
+        }
+        for ((arg, filter), calls) in &alike {
             let mut rows = rows.clone();
             rows.filter.extend(filter.iter().flat_map(conjuncts));
-            parts.push(self.distinct_part(&rows, arg, only(&aggregate, |index| calls.contains(&index)), calls));
+            let part = Aggregate { group: aggregate.group.clone(), ..only(&all, |index| calls.contains(&index)) };
+            parts.push(self.distinct_part(&rows, arg, part, calls));
         }
-        if aggregate.group.is_empty() {
+        if width == 0 {
             // A row that no call counts, so that there is a result even for no input.
-            parts.push((self.leaf(&Op::Values(vec![Vec::new()]), &[]).rows, only(&aggregate, |_| false)));
+            parts.push((self.leaf(&Op::Values(vec![Vec::new()]), &[]).rows, only(&all, |_| false)));
         }
+        let source = self
+            .sources
+            .add(Source::Aggregate { parts, append_only, cutoff: None }, append_only && all.calls.is_empty());
 
-        let append_only = self.sources.is_append_only(rows, aggregate.exprs());
-        self.sources
-            .add(Source::Aggregate { parts, append_only, cutoff: None }, append_only && aggregate.calls.is_empty())
+        let (mut results, mut distinct_columns) = (results.into_iter(), width + first_distinct..);
+        let mut columns: Vec<Expr> = all.group.iter().enumerate().map(|(at, expr)| Expr::column(at, expr.ty)).collect();
+        for call in &aggregate.calls {
+            let column = if call.distinct {
+                distinct_columns.next().map(|at| Expr::column(at, call.ty))
+            } else {
+                results.next()
+            };
+            columns.push(column.expect("each call has a result"));
+        }
+        Query { rows: Rows { source, filter: Conjuncts::new() }, columns }
+    }
+
+    /// Adds an aggregate as it is. It must have a group, and no DISTINCT call.
+    pub(super) fn plain_totals(&mut self, rows: Rows, aggregate: Aggregate) -> Fingerprint {
+        let append_only = self.sources.is_append_only(&rows, aggregate.exprs());
+        let only_adds = append_only && aggregate.calls.is_empty();
+        self.sources.add(Source::Aggregate { parts: vec![(rows, aggregate)], append_only, cutoff: None }, only_adds)
     }
 
     fn distinct_part(&mut self, rows: &Rows, arg: &Expr, mut part: Aggregate, calls: &[usize]) -> (Rows, Aggregate) {
         let group: Vec<Expr> = part.group.iter().chain([arg]).cloned().collect();
-        let types: Vec<Type> = group.iter().map(|expr| expr.ty).collect();
-        let mut pairs = Query::of(self.totals(rows, Aggregate { group, calls: Vec::new() }), &types, 0..types.len());
+        let mut pairs = self.totals(rows, Aggregate { group, calls: Vec::new() });
         let value = pairs.columns.pop().expect("the argument");
         part.group = pairs.columns;
         for &index in calls {

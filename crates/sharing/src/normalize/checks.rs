@@ -7,7 +7,7 @@ use freshet_scalar::is_tame;
 
 use super::Normalizer;
 use super::join::compares_sides;
-use crate::predicates::{can_fail, conjuncts, null, truth};
+use crate::predicates::{can_fail, conjuncts, null, or_null, truth};
 use crate::sources::{Query, Source};
 
 impl Normalizer<'_> {
@@ -23,7 +23,7 @@ impl Normalizer<'_> {
         let mut soften = |expr: &mut Expr, side: usize, inlined: Expr| {
             if can_fail(&inlined) {
                 checked[side].push(inlined);
-                *expr = Expr::call(Function::OrNull, vec![expr.clone()], expr.ty);
+                *expr = or_null(expr.clone());
             }
         };
         for key in &mut join.keys {
@@ -70,7 +70,7 @@ impl Normalizer<'_> {
 }
 
 /// False, unless the expression fails.
-fn never(expr: Expr) -> Expr {
+pub(super) fn never(expr: Expr) -> Expr {
     let is_null = Expr::call(Function::IsNull, vec![expr], Type::Bool);
     Expr::call(Function::Case, vec![is_null, truth(false), truth(false)], Type::Bool)
 }

@@ -73,7 +73,7 @@ impl Normalizer<'_> {
         if padded && !query.columns.iter().all(is_bare) { self.fence(query) } else { query }
     }
 
-    fn general(&mut self, join: &freshet_plan::Join, left: Query, right: Query) -> Query {
+    pub(super) fn general(&mut self, join: &freshet_plan::Join, left: Query, right: Query) -> Query {
         // Views that look nothing up must not share a join with those that do: it could not forget by watermark.
         let lookups = |side: &Query| -> BTreeSet<_> {
             let used = self.sources.lookups_for(side.rows.source, &columns_of(side.exprs()));

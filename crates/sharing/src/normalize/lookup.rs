@@ -87,7 +87,7 @@ impl Normalizer<'_> {
     }
 
     /// Returns the aliases of the lookups that lead from the source to the table, the last one first.
-    fn add_lookup(&mut self, source: Fingerprint, table: TableId, keys: Vec<JoinKey>) -> Vec<Fingerprint> {
+    pub(super) fn add_lookup(&mut self, source: Fingerprint, table: TableId, keys: Vec<JoinKey>) -> Vec<Fingerprint> {
         if let Some((alias, keys)) = self.within_parent(source, &keys) {
             let mut path = self.add_lookup(self.sources.lookups[&alias].dimension, table, keys);
             path.push(alias);
@@ -101,7 +101,7 @@ impl Normalizer<'_> {
     }
 
     /// An expression over a table and its lookups, as one over the source that the path starts from.
-    fn rename_along(&mut self, path: &[Fingerprint], table: Fingerprint, expr: &Expr) -> Expr {
+    pub(super) fn rename_along(&mut self, path: &[Fingerprint], table: Fingerprint, expr: &Expr) -> Expr {
         let expr = self.transplant(expr, table, self.sources.lookups[&path[0]].dimension);
         path.iter().fold(expr, |expr, alias| self.sources.rename(*alias, &expr))
     }

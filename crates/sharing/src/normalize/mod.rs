@@ -5,7 +5,7 @@
 
 mod aggregate;
 mod checks;
-mod eager;
+mod deferred;
 mod inline;
 mod join;
 mod lookup;

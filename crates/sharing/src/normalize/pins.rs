@@ -98,9 +98,7 @@ impl Normalizer<'_> {
             return None;
         }
         group.extend(pins.iter().map(|pin| pin.term.clone()));
-        let types: Vec<Type> = group.iter().map(|expr| expr.ty).collect();
-        let mut distinct =
-            Query::of(self.totals(&rows, Aggregate { group, calls: Vec::new() }), &types, 0..types.len());
+        let mut distinct = self.totals(&rows, Aggregate { group, calls: Vec::new() });
         distinct.pin_columns(join.keys.len(), pins);
         let keys =
             join.keys.iter().zip(&distinct.columns).map(|(key, right)| JoinKey { right: right.clone(), ..key.clone() });

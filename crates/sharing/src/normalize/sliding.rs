@@ -6,10 +6,13 @@
 //!
 //! Whether a window is turned depends on its own view alone, since it decides for which rows a bound can fail.
 
-use freshet_plan::{Comparison, Expr, ExprKind, Function, Join, JoinKind, Op, Plan, Task, Value};
+use freshet_plan::{
+    Aggregate, Comparison, Counting, Expr, ExprKind, Function, Join, JoinKind, Op, Plan, Task, Type, Value,
+};
 
 use super::Normalizer;
-use crate::predicates::{can_overflow, null};
+use super::checks::never;
+use crate::predicates::{can_fail, can_overflow, null, or_null};
 use crate::sources::{Lookup, Query, Rows, Source, Window, columns_of};
 
 /// How many rows a relation is known to have.
@@ -54,11 +57,36 @@ impl Normalizer<'_> {
         let alias = self.sources.add_lookup(Lookup::window(left.rows.source, dimension, window));
         let mut query = left.clone();
         for (term, comparison, bound) in &comparisons {
-            let bound = self.sources.rename(alias, &bound.remap(&|name| read.range(..name).count()));
-            let sides = vec![term.clone(), bound];
-            query.rows.filter.insert(Expr::call(Function::Compare(*comparison), sides, freshet_plan::Type::Bool));
+            let mut placed = self.sources.rename(alias, &bound.remap(&|name| read.range(..name).count()));
+            if freshet_scalar::can_fail(bound) {
+                placed = or_null(placed);
+                if !is_now || can_fail(bound) {
+                    self.check_bound(&left.rows, &right.rows, bound);
+                }
+            }
+            query.rows.filter.insert(Expr::call(
+                Function::Compare(*comparison),
+                vec![term.clone(), placed],
+                Type::Bool,
+            ));
         }
         Some(query)
+    }
+
+    /// Makes the view fail while the bound does and there is any fact, since the window itself takes NULL for such a bound.
+    fn check_bound(&mut self, facts: &Rows, dimension: &Rows, bound: &Expr) {
+        let mut facts = facts.clone();
+        if matches!(self.sources.sources[&facts.source], Source::Step { .. }) {
+            // The order of a WHERE clause's conditions is not defined, and so all views of a table can share one check.
+            facts.filter.clear();
+        }
+        let any_fact = self.plain_totals(facts, Aggregate { group: vec![null(bound.ty)], calls: Vec::new() });
+        let left = Query::of(any_fact, &[bound.ty], [0]);
+        let right = Query { rows: dimension.clone(), columns: vec![bound.clone()] };
+        let sides = vec![Expr::column(0, bound.ty), Expr::column(1, bound.ty)];
+        let condition = Some(never(Expr::call(Function::Compare(Comparison::Lt), sides, Type::Bool)));
+        let check = self.general(&Join { kind: JoinKind::Semi, keys: Vec::new(), condition }, left, right);
+        self.checks.push(check.rows);
     }
 
     /// Whether a query's filter has a sliding window.
@@ -74,7 +102,7 @@ impl Normalizer<'_> {
             Op::Aggregate(aggregate) if aggregate.group.is_empty() => Some(Cardinality::ExactlyOne),
             Op::Project(_) => self.cardinality(&plan.inputs[0]),
             Op::TopN(top) if top.partition.is_empty() && top.limit == Some(1) => {
-                (top.counting == freshet_plan::Counting::Rows).then_some(Cardinality::AtMostOne)
+                (top.counting == Counting::Rows).then_some(Cardinality::AtMostOne)
             }
             Op::Filter(condition) => {
                 let is_single =
@@ -119,7 +147,7 @@ impl Normalizer<'_> {
                     && are_plain(inputs)
             }
             Source::Aggregate { parts, cutoff, .. } => {
-                let is_plain = |(rows, part): &(Rows, freshet_plan::Aggregate)| {
+                let is_plain = |(rows, part): &(Rows, Aggregate)| {
                     !part.calls.iter().any(can_overflow) && self.is_plain(rows, part.exprs())
                 };
                 cutoff.is_none() && parts.iter().all(is_plain)

@@ -4,6 +4,7 @@ use freshet_plan::{Counting, Cutoff, SortKey, Task, TopN};
 
 use super::Normalizer;
 use crate::crowds::Rewrite;
+use crate::estimates::Estimator;
 use crate::sources::{Query, Source, columns_of};
 
 impl Normalizer<'_> {
@@ -40,7 +41,9 @@ impl Normalizer<'_> {
         }
         let order = top.order.iter().map(|key| SortKey { expr: input.inline(&key.expr), ..*key }).collect();
         let checks = input.columns.iter().filter(|column| freshet_scalar::can_fail(column)).cloned().collect();
-        let cutoff = Cutoff { calls: (0..parts[0].1.calls.len()).collect(), presence: None, order, rows, checks };
+        let (first_rows, first) = &parts[0];
+        let salts = Estimator::new(self.sources, self.catalog).salts(first_rows.source, &first.group);
+        let cutoff = Cutoff { calls: (0..first.calls.len()).collect(), presence: None, order, rows, salts, checks };
         Some(Source::Aggregate { parts: parts.clone(), append_only: *append_only, cutoff: Some(cutoff) })
     }
 }

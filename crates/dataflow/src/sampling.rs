@@ -1,0 +1,84 @@
+//! Samples the changes of each table, for the statistics by which views are planned.
+//!
+//! Samples are no part of any answer and are not saved. A worker starts with none, and the catalog remembers what was
+//! learned before. Rows that are replayed after a fault are counted twice, which is within the figures' roughness.
+
+use std::collections::BTreeMap;
+
+use arrow::array::{ArrayRef, make_comparator};
+use arrow::compute::SortOptions;
+use freshet_plan::Type;
+use freshet_protocol::TableId;
+use freshet_protocol::samples::{ColumnSample, DistinctSketch, TableSample};
+use freshet_rows::{Batch, Codec, key_hash};
+
+/// A thread samples all of a table's first so many changes, and then one in [`SAMPLED_ONE_IN`].
+const ALWAYS_SAMPLED_ROWS: u64 = 32 * 1024;
+const SAMPLED_ONE_IN: u64 = 128;
+
+#[derive(Default)]
+pub struct Samples(BTreeMap<TableId, Sampler>);
+
+#[derive(Default)]
+struct Sampler {
+    sample: TableSample,
+    /// How many of the changes have been sampled, and how many have been passed over since the last sample.
+    sampled: u64,
+    skipped: u64,
+}
+
+impl Samples {
+    /// Takes note of a table's changes. A keyed table must give the old version of a row just before the new one.
+    pub fn observe(&mut self, table: TableId, types: &[Type], key: Option<&[usize]>, changes: &Batch) {
+        let (sampler, len) = (self.0.entry(table).or_default(), changes.len() as u64);
+        sampler.sample.changes += len;
+        if len == 0 || sampler.sampled >= ALWAYS_SAMPLED_ROWS + sampler.sample.changes / SAMPLED_ONE_IN {
+            sampler.skipped += len;
+            return;
+        }
+        sampler.sampled += len;
+        let weight = 1 + std::mem::take(&mut sampler.skipped) / len;
+        sampler.sample.columns.resize(types.len(), ColumnSample::default());
+        for ((sample, ty), column) in sampler.sample.columns.iter_mut().zip(types).zip(&changes.columns) {
+            sketch(&mut sample.distinct, &[*ty], std::slice::from_ref(column));
+        }
+        let Some(key) = key else { return };
+        let (key_types, keys): (Vec<_>, Vec<_>) =
+            key.iter().map(|at| (types[*at], changes.columns[*at].clone())).unzip();
+        sketch(sampler.sample.keys.get_or_insert_default(), &key_types, &keys);
+
+        let mut replaced: Vec<usize> =
+            (1..changes.len()).filter(|row| changes.counts[row - 1] < 0 && changes.counts[*row] > 0).collect();
+        for column in &keys {
+            let differs = differs_from_previous(column);
+            replaced.retain(|row| !differs(*row));
+        }
+        for (sample, column) in sampler.sample.columns.iter_mut().zip(&changes.columns) {
+            let differs = differs_from_previous(column);
+            sample.edits += weight * replaced.iter().filter(|row| differs(**row)).count() as u64;
+        }
+    }
+
+    /// Forgets the tables that are gone.
+    pub fn retain(&mut self, exists: impl Fn(TableId) -> bool) {
+        self.0.retain(|table, _| exists(*table));
+    }
+
+    pub fn add_to(&self, all: &mut BTreeMap<TableId, TableSample>) {
+        for (table, sampler) in &self.0 {
+            all.entry(*table).or_default().merge(&sampler.sample);
+        }
+    }
+}
+
+fn sketch(sketch: &mut DistinctSketch, types: &[Type], columns: &[ArrayRef]) {
+    for value in Codec::keys(types).encode(columns, columns[0].len()).iter() {
+        sketch.add(key_hash(value));
+    }
+}
+
+fn differs_from_previous(column: &ArrayRef) -> impl Fn(usize) -> bool + use<> {
+    let compare =
+        make_comparator(column, column, SortOptions::default()).expect("all of Freshet's types have an order");
+    move |row| compare(row - 1, row).is_ne()
+}

@@ -1,0 +1,69 @@
+//! What the cluster has learned about its tables, as far as plans depend on it.
+//!
+//! The figures are rough, and they only ever grow. So plans are a pure function of the catalog, and can't flap.
+
+use std::collections::BTreeMap;
+
+use freshet_protocol::TableId;
+use freshet_protocol::samples::{DistinctSketch, TableSample};
+use serde::{Deserialize, Serialize};
+
+/// Nothing is known yet of a table that is not listed.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Statistics(pub BTreeMap<TableId, TableStatistics>);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableStatistics {
+    /// How many rows a keyed table has had, or how many were added to an append-only one.
+    pub rows: u64,
+    /// By position. Columns that were added lately may be missing.
+    pub columns: Vec<ColumnStatistics>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ColumnStatistics {
+    /// How many different values it has had.
+    pub distinct: u64,
+    /// How often a row of a keyed table was replaced by one with another value in this column.
+    pub edits: u64,
+}
+
+impl Statistics {
+    /// From the merged samples of all workers.
+    pub fn of(samples: &BTreeMap<TableId, TableSample>) -> Self {
+        let table = |sample: &TableSample| TableStatistics {
+            rows: sample.keys.as_ref().map_or(sample.changes, DistinctSketch::estimate),
+            columns: sample
+                .columns
+                .iter()
+                .map(|column| ColumnStatistics { distinct: column.distinct.estimate(), edits: column.edits })
+                .collect(),
+        };
+        Self(samples.iter().map(|(id, sample)| (*id, table(sample))).collect())
+    }
+
+    pub fn rows(&self, table: TableId) -> Option<u64> {
+        self.0.get(&table).map(|table| table.rows)
+    }
+
+    pub fn column(&self, table: TableId, column: usize) -> Option<ColumnStatistics> {
+        self.0.get(&table)?.columns.get(column).copied()
+    }
+
+    /// Raises each figure to the observed one, rounded down to a power of two. Returns whether any has grown.
+    pub fn learn(&mut self, observed: &Statistics) -> bool {
+        let before = self.clone();
+        let raise =
+            |known: &mut u64, observed: u64| *known = observed.checked_ilog2().map_or(0, |log| 1 << log).max(*known);
+        for (id, observed) in observed.0.iter().filter(|(_, observed)| observed.rows > 0) {
+            let known = self.0.entry(*id).or_default();
+            raise(&mut known.rows, observed.rows);
+            known.columns.resize(known.columns.len().max(observed.columns.len()), ColumnStatistics::default());
+            for (known, observed) in known.columns.iter_mut().zip(&observed.columns) {
+                raise(&mut known.distinct, observed.distinct);
+                raise(&mut known.edits, observed.edits);
+            }
+        }
+        *self != before
+    }
+}

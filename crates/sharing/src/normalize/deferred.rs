@@ -1,0 +1,223 @@
+//! Defers some of an aggregate's lookups: the facts are first aggregated by those lookups' keys into *cells*, and the
+//! dimensions are joined to the cells. The literature calls this eager aggregation.
+//!
+//! An edit of a dimension row then costs that row's cells, and not all of its facts. The price is that every cell which
+//! changes in an epoch passes through a join. So a lookup is deferred in two cases:
+//! - The statistics say that replaying its facts costs more than that, as `estimates` works out.
+//! - An append-only table has only a few aggregates with lookups. If they defer all, its facts need not be stored at all.
+//!
+//! Only what gives exactly the same answer and the same errors either way is split: nothing that is evaluated before the
+//! deferred lookups can fail, and no sum can overflow or is rounded twice.
+
+use std::collections::BTreeMap;
+
+use freshet_plan::{Aggregate, AggregateCall, Expr, ExprKind, Fingerprint, JoinKey};
+use freshet_scalar::{Stages, can_fail};
+use indexmap::IndexSet;
+
+use super::Normalizer;
+use crate::crowds::Rewrite;
+use crate::estimates::{Estimator, Path};
+use crate::predicates::{can_overflow, conjuncts, or_null};
+use crate::sources::{Conjuncts, Name, Rows, Source, columns_of};
+
+/// The second stage of an aggregate.
+pub(super) struct Staged {
+    /// The cells.
+    pub rows: Rows,
+    pub aggregate: Aggregate,
+    /// The results of the original calls, over the group and then the calls of `aggregate`.
+    pub results: Vec<Expr>,
+}
+
+impl Staged {
+    /// An aggregate that has no first stage.
+    pub fn whole(rows: &Rows, aggregate: Aggregate) -> Self {
+        let results = aggregate.calls.iter().zip(aggregate.group.len()..).map(|(call, at)| Expr::column(at, call.ty));
+        Self { rows: rows.clone(), results: results.collect(), aggregate }
+    }
+}
+
+/// An aggregate cut in two. The second stage names the cells' columns by their positions, and the deferred lookups'
+/// columns as the facts did.
+struct Cut {
+    filter: Conjuncts,
+    first: Aggregate,
+    second_filter: Conjuncts,
+    second: Aggregate,
+    results: Vec<Expr>,
+    /// The keys of each deferred lookup, over the cells.
+    keys: Vec<Vec<JoinKey>>,
+}
+
+impl Normalizer<'_> {
+    /// Adds the first stage of an aggregate without DISTINCT calls, if deferring any of its lookups pays.
+    pub(super) fn defer_lookups(&mut self, rows: &Rows, aggregate: &Aggregate) -> Option<Staged> {
+        let (paths, cut, is_whole) = match self.defer_all(rows, aggregate) {
+            Some((paths, cut)) => (paths, cut, true),
+            None => self.defer_edited(rows, aggregate).map(|(paths, cut)| (paths, cut, false))?,
+        };
+        let Cut { filter, first, second_filter, mut second, results, keys } = cut;
+        let cells = self.plain_totals(Rows { source: rows.source, filter }, first);
+        if is_whole {
+            self.sources.crowds.count(Rewrite::AggregateBeforeLookups, rows.source, cells);
+        }
+        let lookups: Vec<_> = paths.iter().zip(keys).collect();
+        let filter =
+            second_filter.iter().map(|conjunct| self.over_cells(conjunct, rows.source, cells, &lookups)).collect();
+        for expr in second.exprs_mut() {
+            *expr = self.over_cells(expr, rows.source, cells, &lookups);
+        }
+        Some(Staged { rows: Rows { source: cells, filter }, aggregate: second, results })
+    }
+
+    fn defer_all(&mut self, rows: &Rows, aggregate: &Aggregate) -> Option<(Vec<Path>, Cut)> {
+        let lookups = self.sources.lookups_for(rows.source, &columns_of(rows.filter.iter().chain(aggregate.exprs())));
+        let unfiltered = Rows { source: rows.source, filter: Conjuncts::new() };
+        if lookups.is_empty()
+            || self.slides(rows)
+            || !self.sources.crowds.allow(Rewrite::AggregateBeforeLookups, rows.source)
+            || !self.sources.is_append_only(&unfiltered, [])
+        {
+            return None;
+        }
+        let alias = |index: usize| vec![*self.sources.lookups.get_index(index).expect("it was just found").0];
+        let mut paths: Vec<Path> = lookups.into_iter().map(alias).collect();
+        paths.sort_unstable();
+        let cut = self.cut(rows, aggregate, &paths)?;
+        // A column that is grouped by only because it is needed after the lookups may leave one cell for each fact.
+        let keys = cut.keys.iter().flatten().filter_map(|key| key.left.as_column()).collect::<Vec<_>>();
+        let is_coarse = |(position, expr)| keys.contains(&position) || aggregate.group.contains(expr);
+        cut.first.group.iter().enumerate().all(is_coarse).then_some((paths, cut))
+    }
+
+    /// Defers the most edited dimensions, one after another, for as long as that pays.
+    fn defer_edited(&mut self, rows: &Rows, aggregate: &Aggregate) -> Option<(Vec<Path>, Cut)> {
+        let columns = columns_of(rows.filter.iter().chain(aggregate.exprs()));
+        let candidates = Estimator::new(self.sources, self.catalog).edited_dimensions(rows.source, &columns);
+        let (mut best, mut best_saving, mut replays) = (None::<(Vec<Path>, Cut)>, 0.0, 0.0);
+        for (path, more_replays) in candidates {
+            let mut paths = best.as_ref().map_or_else(Vec::new, |(paths, _)| paths.clone());
+            if !paths.iter().any(|outer| path.starts_with(outer)) {
+                paths.retain(|inner| !inner.starts_with(&path));
+                paths.push(path);
+                paths.sort_unstable();
+            }
+            let Some(cut) = self.cut(rows, aggregate, &paths) else { continue };
+            let saving =
+                Estimator::new(self.sources, self.catalog).saving(rows.source, &cut.first, replays + more_replays);
+            if saving > best_saving {
+                (best, best_saving) = (Some((paths, cut)), saving);
+                replays += more_replays;
+            }
+        }
+        best
+    }
+
+    /// `None` if the aggregate can't be cut before these lookups.
+    fn cut(&mut self, rows: &Rows, aggregate: &Aggregate, paths: &[Path]) -> Option<Cut> {
+        let keys: Vec<Vec<JoinKey>> = paths.iter().map(|path| self.keys_over_facts(path)).collect();
+        let is_deferred = |name: Name| paths.iter().any(|path| self.sources.along(path, name).is_some());
+        let is_early = |expr: &Expr| !expr.columns().into_iter().any(is_deferred) && !can_fail(expr);
+        let (filter, second_filter): (Conjuncts, Conjuncts) = rows.filter.iter().cloned().partition(is_early);
+        if self.slides(&Rows { source: rows.source, filter: second_filter.clone() })
+            || !keys.iter().flatten().all(|key| is_early(&key.left))
+        {
+            return None;
+        }
+        let mut group = IndexSet::new();
+        let mut late = |expr: &Expr| grouped_by(expr, &is_early, &mut group);
+        let mut over_cells =
+            |keys: Vec<JoinKey>| keys.into_iter().map(|key| JoinKey { left: late(&key.left), ..key }).collect();
+        let keys = keys.into_iter().map(&mut over_cells).collect();
+        let second_filter = second_filter.iter().map(&mut late).collect();
+        for expr in aggregate.group.iter().filter(|expr| !is_early(expr)) {
+            late(expr);
+        }
+
+        // Each call as its part before the lookups, its filter after them, and its argument if that comes after them.
+        let mut parts = Vec::new();
+        for call in &aggregate.calls {
+            let (early, later): (Vec<_>, Vec<_>) = call.filter.iter().flat_map(conjuncts).partition(is_early);
+            // An error in a later conjunct depends on the earlier ones being in the same conjunction.
+            if can_overflow(call) || !call.function.order().is_empty() || later.iter().any(can_fail) {
+                return None;
+            }
+            let later: Vec<Expr> = later.iter().map(&mut late).collect();
+            let late_arg = call.arg.as_ref().filter(|arg| !is_early(arg)).map(&mut late);
+            parts.push((AggregateCall { filter: Expr::all(early), ..call.clone() }, later, late_arg));
+        }
+        // Grouping takes `-0` for `0`. That is harmless only for what is going to be grouped by anyway.
+        if !group.iter().all(|expr| expr.ty.has_one_form()) {
+            return None;
+        }
+        let second_group: Vec<Expr> =
+            aggregate.group.iter().map(|expr| grouped_by(expr, &is_early, &mut group)).collect();
+        let mut stages = Stages::new([group.len(), second_group.len()]);
+        let stage = |(call, filter, arg): (AggregateCall, Vec<Expr>, Option<Expr>)| match arg {
+            Some(arg) => stages.add_late(&call, arg, filter),
+            None => stages.add_filtered(&call, filter),
+        };
+        let results: Vec<Expr> = parts.into_iter().map(stage).collect::<Option<_>>()?;
+        // An average is now a quotient, which never fails but would be taken for able to.
+        let infallible = |result: Expr| if can_fail(&result) { or_null(result) } else { result };
+        let results = results.into_iter().map(infallible).collect();
+        let [first, second] = stages.calls;
+        Some(Cut {
+            filter,
+            first: Aggregate { group: group.into_iter().collect(), calls: first },
+            second_filter,
+            second: Aggregate { group: second_group, calls: second },
+            results,
+            keys,
+        })
+    }
+
+    /// The keys of the last lookup of a path, with their left sides over the source that the path starts from.
+    fn keys_over_facts(&mut self, path: &Path) -> Vec<JoinKey> {
+        let (last, before) = path.split_last().expect("a path has a lookup");
+        let mut keys = self.sources.lookups[last].keys.clone();
+        for key in &mut keys {
+            key.left = before.iter().rev().fold(key.left.clone(), |expr, alias| self.sources.rename(*alias, &expr));
+        }
+        keys
+    }
+
+    /// Makes the columns of deferred lookups those of the same lookups from the cells.
+    fn over_cells(
+        &mut self,
+        expr: &Expr,
+        facts: Fingerprint,
+        cells: Fingerprint,
+        lookups: &[(&Path, Vec<JoinKey>)],
+    ) -> Expr {
+        let mut moved = BTreeMap::new();
+        for (name, ty) in columns_of([expr]) {
+            if self.sources.looked_up(facts, name).is_none() {
+                continue;
+            }
+            let found =
+                lookups.iter().find_map(|(path, keys)| Some((path.last()?, keys, self.sources.along(path, name)?)));
+            let (alias, keys, inner) = found.expect("other lookups' columns are grouped by");
+            let dimension = self.sources.lookups[alias].dimension;
+            let Source::Dimension { table, .. } = self.sources.sources[&dimension] else {
+                unreachable!("it is a dimension")
+            };
+            let path = self.add_lookup(cells, table, keys.clone());
+            moved.insert(name, self.rename_along(&path, dimension, &Expr::column(inner, ty)));
+        }
+        expr.substitute(&|name, ty| moved.get(&name).cloned().unwrap_or(Expr::column(name, ty)))
+    }
+}
+
+/// The expression over the cells: its largest parts that can be evaluated early are added to the cells' `group`.
+fn grouped_by(expr: &Expr, is_early: &impl Fn(&Expr) -> bool, group: &mut IndexSet<Expr>) -> Expr {
+    match &expr.kind {
+        _ if expr.columns().is_empty() => expr.clone(),
+        _ if is_early(expr) => Expr::column(group.insert_full(expr.clone()).0, expr.ty),
+        ExprKind::Call(function, args) => {
+            Expr::call(function.clone(), args.iter().map(|arg| grouped_by(arg, is_early, group)).collect(), expr.ty)
+        }
+        _ => expr.clone(),
+    }
+}
