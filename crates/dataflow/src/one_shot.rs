@@ -196,7 +196,7 @@ fn catalog_of(plan: &Plan) -> (Catalog, BTreeMap<Source, TableId>) {
         node.task = Task::Op(Op::Table(table));
     }
     let sink = catalog.graph.nodes.keys().next_back().map(|last| freshet_plan::NodeId(last.0 + 1));
-    let node = Node { task: Task::Sink(RESULT), inputs: vec![result], outputs: Vec::new() };
+    let node = Node { task: Task::Sink(RESULT), inputs: vec![result], outputs: Vec::new(), reason: None };
     catalog.graph.nodes.insert(sink.expect("a query has a node"), node);
     let (name, sql, definition, columns, reads, created) = Default::default();
     catalog

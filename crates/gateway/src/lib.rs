@@ -177,6 +177,7 @@ impl Gateway {
             tasks.spawn(gateway.clone().watch_revocations());
             tasks.spawn(gateway.clone().sample_lag());
             tasks.spawn(gateway.clone().finish_moves());
+            tasks.spawn(gateway.clone().replan_views());
             tasks.spawn(gateway.clone().watch_swaps());
             tasks.spawn(gateway.clone().watch_complaints());
             tasks.spawn(source::run(gateway, secrets));

@@ -45,6 +45,8 @@ pub struct Node {
     pub inputs: Vec<Stream>,
     /// The columns of each output.
     pub outputs: Vec<Vec<Type>>,
+    /// Why the planner chose it, where it had a choice. It is only for people.
+    pub reason: Option<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

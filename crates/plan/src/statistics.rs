@@ -50,6 +50,26 @@ impl Statistics {
         self.0.get(&table)?.columns.get(column).copied()
     }
 
+    pub fn all_rows(&self) -> u64 {
+        self.0.values().map(|table| table.rows).sum()
+    }
+
+    /// Whether there are at least `factor` times as many rows as `earlier`, or as many edits of some table's busiest column
+    /// for each of its rows.
+    pub fn has_outgrown(&self, earlier: &Statistics, factor: u64) -> bool {
+        let churn = |statistics: &Statistics| {
+            let edits = |table: &TableStatistics| table.columns.iter().map(|column| column.edits).max().unwrap_or(0);
+            statistics
+                .0
+                .values()
+                .filter(|table| table.rows > 1)
+                .map(|table| edits(table) / table.rows)
+                .max()
+                .unwrap_or(0)
+        };
+        self.all_rows() >= factor * earlier.all_rows().max(1) || churn(self) >= factor * churn(earlier).max(1)
+    }
+
     /// Raises each figure to the observed one, rounded down to a power of two. Returns whether any has grown.
     pub fn learn(&mut self, observed: &Statistics) -> bool {
         let before = self.clone();

@@ -15,6 +15,8 @@ pub struct Part<Id> {
     pub task: Task,
     pub inputs: Vec<Edge<Id>>,
     pub outputs: Vec<Vec<Type>>,
+    /// As [`Node::reason`].
+    pub reason: Option<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -31,6 +33,12 @@ pub enum Via {
     Partial(Partial),
 }
 
+impl<Id> Part<Id> {
+    pub fn new(task: Task, inputs: Vec<Edge<Id>>, outputs: Vec<Vec<Type>>) -> Self {
+        Self { task, inputs, outputs, reason: None }
+    }
+}
+
 impl<Id: Copy> Part<Id> {
     pub fn renamed<New>(&self, mut id: impl FnMut(Id) -> New) -> Part<New> {
         let inputs = self
@@ -38,7 +46,7 @@ impl<Id: Copy> Part<Id> {
             .iter()
             .map(|edge| Edge { from: id(edge.from), output: edge.output, via: edge.via.clone() })
             .collect();
-        Part { task: self.task.clone(), inputs, outputs: self.outputs.clone() }
+        Part { task: self.task.clone(), inputs, outputs: self.outputs.clone(), reason: self.reason.clone() }
     }
 }
 
@@ -74,7 +82,15 @@ pub fn fuse(circuit: &Circuit, next: &mut NodeId) -> Graph {
                 Via::Partial(partial) => partials.add(from, partial, next),
             }
         });
-        nodes.insert(id, Node { task: part.task.clone(), inputs: inputs.collect(), outputs: part.outputs.clone() });
+        nodes.insert(
+            id,
+            Node {
+                task: part.task.clone(),
+                inputs: inputs.collect(),
+                outputs: part.outputs.clone(),
+                reason: part.reason.clone(),
+            },
+        );
     }
     nodes.extend(selects.into_nodes(Task::Select, Selection::types));
     nodes.extend(partials.into_nodes(Task::Partials, |_| Partial::TYPES.to_vec()));
@@ -95,6 +111,7 @@ pub fn split(graph: &Graph) -> Circuit {
         task: node.task.clone(),
         inputs: node.inputs.iter().map(edge).collect(),
         outputs: node.outputs.clone(),
+        reason: node.reason.clone(),
     };
     let parts = graph.nodes.iter().filter(|(_, node)| !matches!(node.task, Task::Select(_) | Task::Partials(_)));
     parts.map(|(id, node)| (*id, part(node))).collect()
@@ -123,7 +140,7 @@ impl<'a, Member: Clone + Eq + std::hash::Hash> Fusion<'a, Member> {
         self.0.into_iter().map(move |(from, (id, members))| {
             let outputs = members.iter().copied().map(types).collect();
             let task = task(members.into_iter().cloned().collect());
-            (id, Node { task, inputs: vec![from], outputs })
+            (id, Node { task, inputs: vec![from], outputs, reason: None })
         })
     }
 }

@@ -68,7 +68,7 @@ impl Drafter<'_> {
             Source::Join(_) => return self.join(contents),
             Source::Dimension { table, types, .. } => {
                 let task = Task::Op(Op::Table(*table));
-                (fingerprint(&(&task, types)), Part { task, inputs: Vec::new(), outputs: vec![types.clone()] })
+                (fingerprint(&(&task, types)), Part::new(task, Vec::new(), vec![types.clone()]))
             }
             Source::Step { task, inputs, types, .. } => {
                 // Views of any age read one node of a table with these columns. It is their own nodes that hold different ranges of it.
@@ -78,19 +78,18 @@ impl Drafter<'_> {
                     contents
                 };
                 let inputs = inputs.iter().map(|input| self.query(input)).collect();
-                (node, Part { task: task.clone(), inputs, outputs: vec![types.clone()] })
+                (node, Part::new(task.clone(), inputs, vec![types.clone()]))
             }
-            Source::Sink(view, input) => (
-                contents,
-                Part { task: Task::Sink(*view), inputs: vec![self.query(input)], outputs: vec![input.types()] },
-            ),
+            Source::Sink(view, input) => {
+                (contents, Part::new(Task::Sink(*view), vec![self.query(input)], vec![input.types()]))
+            }
             Source::Aggregate { .. } if self.leagues.contains_key(&contents) => return self.league(contents),
             Source::Aggregate { parts, append_only, cutoff } => {
                 let partials = parts.iter().map(|(rows, part)| self.partial(rows, part, *append_only)).collect();
                 (contents, totals(partials, cutoff.iter().cloned().collect()))
             }
         };
-        self.draft.insert(node, part);
+        self.draft.insert(node, Part { reason: self.sources.reasons.get(&contents).cloned(), ..part });
         self.whole(node, 0)
     }
 
@@ -155,7 +154,7 @@ impl Drafter<'_> {
         let node = fingerprint(shape);
         let task = Task::Op(Op::Join(Join { kind: shape.kind, keys, condition }));
         let outputs = vec![columns.iter().map(|column| column.1).collect()];
-        self.draft.insert(node, Part { task, inputs: inputs.into(), outputs });
+        self.draft.insert(node, Part::new(task, inputs.into(), outputs));
         Tap { node, output: 0, columns, holds: shape.holds.clone(), header: None }
     }
 
@@ -200,6 +199,7 @@ impl Drafter<'_> {
         }
         let (task, types) = (Task::StarJoin(StarJoin { lookups }), columns.iter().map(|column| column.1).collect());
         let node = self.add(fingerprint(&("star join", source)), task, inputs, types).from;
+        self.draft[&node].reason = Some(star.reason.clone());
         Tap { node, output: 0, columns, holds: star.holds.clone(), header: Some(star.columns.len()) }
     }
 
@@ -211,7 +211,7 @@ impl Drafter<'_> {
         inputs: Vec<Edge<Fingerprint>>,
         types: Vec<Type>,
     ) -> Edge<Fingerprint> {
-        self.draft.insert(node, Part { task, inputs, outputs: vec![types] });
+        self.draft.insert(node, Part::new(task, inputs, vec![types]));
         Edge { from: node, output: 0, via: Via::Whole }
     }
 
@@ -305,7 +305,8 @@ fn totals(partials: Vec<(Edge<Fingerprint>, Partial)>, cutoffs: Vec<Cutoff>) -> 
         cutoffs,
     };
     let inputs = partials.into_iter().map(|(edge, partial)| Edge { via: Via::Partial(partial), ..edge }).collect();
-    Part { outputs: totals.outputs(), task: Task::Totals(totals), inputs }
+    let outputs = totals.outputs();
+    Part::new(Task::Totals(totals), inputs, outputs)
 }
 
 fn position(columns: &[(Name, Type)], name: Name) -> usize {

@@ -24,6 +24,8 @@ const EPOCH_FACTS: f64 = 16_384.0;
 const CELLS_MAX: f64 = 131_072.0;
 /// A dimension with more rows has few facts for each, so its edits are replayed.
 const DEFERRED_ROWS_MAX: u64 = 8192;
+/// See [`share_of_an_edit`].
+const SKEWED_ROWS_MAX: f64 = 512.0;
 /// A time that is truncated has few values in any one epoch, whatever its history has.
 const TIME_BUCKETS: f64 = 4.0;
 
@@ -46,8 +48,6 @@ impl<'a> Estimator<'a> {
 
     /// The small dimensions in which any of these columns is edited, the costliest first. Each comes with how often a fact
     /// that arrives now is going to be replayed for it, if as many edits are still to come as there have been.
-    ///
-    /// Busy rows are edited most. So an edit is taken to concern one in the square root of the rows, and not one in the rows.
     pub fn edited_dimensions(&self, source: Fingerprint, columns: &Columns) -> Vec<(Path, f64)> {
         let (statistics, mut replays) = (&self.catalog.statistics, BTreeMap::<Path, f64>::new());
         for Origin { path, table, column } in columns.keys().filter_map(|name| self.origin(source, *name)) {
@@ -55,12 +55,21 @@ impl<'a> Estimator<'a> {
             let edits = statistics.column(table, column).map(|column| column.edits).filter(|edits| *edits > 0);
             if let Some((rows, edits)) = rows.zip(edits) {
                 let replays = replays.entry(path).or_default();
-                *replays = replays.max(edits as f64 / (rows as f64).sqrt());
+                *replays = replays.max(edits as f64 * share_of_an_edit(rows as f64));
             }
         }
         let mut dimensions = Vec::from_iter(replays);
         dimensions.sort_by(|a, b| b.1.total_cmp(&a.1));
         dimensions
+    }
+
+    /// The table that a path leads to and its statistics, for people.
+    pub fn describe(&self, path: &Path) -> String {
+        let dimension = path.last().map(|alias| &self.sources.sources[&self.sources.lookups[alias].dimension]);
+        let Some(Source::Dimension { table, .. }) = dimension else { unreachable!("a path leads to a dimension") };
+        let known = self.catalog.statistics.0.get(table).cloned().unwrap_or_default();
+        let edits = known.columns.iter().map(|column| column.edits).max().unwrap_or(0);
+        format!("{} (at least {} rows and {edits} edits)", self.catalog.tables[table].name, known.rows)
     }
 
     /// What is saved for each fact by keeping these cells in place of replaying it so many times. It may be negative.
@@ -128,4 +137,12 @@ impl<'a> Estimator<'a> {
             _ => None,
         }
     }
+}
+
+/// The share of the facts that one edit of a dimension with so many rows concerns.
+///
+/// Busy rows are edited most, and in a small dimension a few rows have most facts. So it is taken to be one in the square
+/// root of the rows at first, and approaches one in the rows for larger dimensions.
+fn share_of_an_edit(rows: f64) -> f64 {
+    (1.0 / rows.sqrt() * (SKEWED_ROWS_MAX / rows).min(1.0).powi(2)).max(1.0 / rows)
 }

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use freshet_plan::{Catalog, Expr, Graph, NodeId, Op, Partial, Selection, Stream, Task};
 use freshet_protocol::ViewId;
+use freshet_protocol::results::OperatorProfile;
 
 use crate::draft::is_concern;
 
@@ -12,9 +13,19 @@ pub type Describe = fn(&Catalog, &Op, usize) -> String;
 
 /// One line for each operator, with its inputs indented below it.
 pub fn explain(catalog: &Catalog, view: ViewId, describe: Describe) -> String {
+    explain_with(catalog, view, describe, &BTreeMap::new())
+}
+
+/// As [`explain`], with the figures of each operator that has a profile. Those of a shared operator are for all its views.
+pub fn explain_with(
+    catalog: &Catalog,
+    view: ViewId,
+    describe: Describe,
+    profiles: &BTreeMap<NodeId, OperatorProfile>,
+) -> String {
     let graph = &catalog.graph;
     let Some(sink) = graph.nodes.values().find(|node| node.task == Task::Sink(view)) else { return String::new() };
-    let mut explainer = Explainer { catalog, describe, views: views_by_node(graph), text: String::new() };
+    let mut explainer = Explainer { catalog, describe, profiles, views: views_by_node(graph), text: String::new() };
     explainer.add(sink.inputs[0], 0);
     explainer.text
 }
@@ -39,6 +50,7 @@ fn views_by_node(graph: &Graph) -> BTreeMap<NodeId, usize> {
 struct Explainer<'a> {
     catalog: &'a Catalog,
     describe: Describe,
+    profiles: &'a BTreeMap<NodeId, OperatorProfile>,
     /// A node is taken out when it is shown, and its inputs are not shown a second time.
     views: BTreeMap<NodeId, usize>,
     text: String,
@@ -85,10 +97,22 @@ impl Explainer<'_> {
             None if !matches!(node.task, Task::Sink(_)) => "  (as above)".to_owned(),
             _ => String::new(),
         };
-        for line in [title + &note].into_iter().chain(filter) {
-            self.text += &format!("{}{line}\n", "  ".repeat(depth));
+        let profile = self.profiles.get(&stream.node).filter(|_| views.is_some());
+        self.text += &format!("{}{title}{note}{}\n", "  ".repeat(depth), profile.map(figures).unwrap_or_default());
+        depth += 1;
+        if let Some(reason) = node.reason.as_ref().filter(|_| views.is_some()) {
+            self.text += &format!("{}-- chosen because {reason}\n", "  ".repeat(depth));
+        }
+        if let Some(filter) = filter {
+            self.text += &format!("{}{filter}\n", "  ".repeat(depth));
             depth += 1;
         }
         node.inputs.iter().filter(|_| views.is_some()).for_each(|input| self.add(*input, depth));
     }
+}
+
+fn figures(profile: &OperatorProfile) -> String {
+    let OperatorProfile { rows_in, rows_out, cpu_micros, state_bytes, .. } = profile;
+    let state = if *state_bytes > 0 { format!(", state {} kB", state_bytes.div_ceil(1000)) } else { String::new() };
+    format!("  [rows in {rows_in}, rows out {rows_out}, CPU {:.1} ms{state}]", *cpu_micros as f64 / 1000.0)
 }

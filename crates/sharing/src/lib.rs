@@ -29,9 +29,9 @@ mod update;
 
 use freshet_plan::{Catalog, Graph, NodeId, Plan, Stream};
 
-pub use explain::{Describe, explain};
+pub use explain::{Describe, explain, explain_with};
 pub use pools::{WouldLoseRows, update_pools};
-pub use update::update;
+pub use update::{plans, update};
 
 /// The graph of one query by itself, and the stream of its result. Tables and views stay leaves, for the caller to feed.
 pub fn lower(plan: &Plan) -> (Graph, Stream) {

@@ -50,7 +50,7 @@ impl Scaffolding<'_> {
             let from = self.ids[&contents];
             self.circuit.entry(from).or_insert_with(|| part.renamed(|input| self.ids[&input]));
             let inputs = vec![Edge { from, output: 0, via: Via::Whole }];
-            (next.take(), Part { task: Task::Gate, inputs, outputs: part.outputs })
+            (next.take(), Part::new(Task::Gate, inputs, part.outputs))
         } else {
             (if is_missing { self.ids[&contents] } else { next.take() }, part.renamed(|input| self.build(input, next)))
         };

@@ -128,6 +128,8 @@ pub struct Sources {
     /// By alias.
     pub lookups: IndexMap<Fingerprint, Lookup>,
     pub crowds: Crowds,
+    /// As [`freshet_plan::Node::reason`], by source.
+    pub reasons: HashMap<Fingerprint, String>,
     /// For the views that have been asked about, whether their readers use their definition in their place.
     pub inlined_views: HashMap<ViewId, bool>,
     append_only: BTreeSet<Fingerprint>,

@@ -28,6 +28,8 @@ pub struct Star {
     pub holds: Conjuncts,
     /// Sliding windows come first, so that all other lookups replay their facts against the new bounds.
     pub arms: Vec<Arm>,
+    /// As [`freshet_plan::Node::reason`].
+    pub reason: String,
     /// Readers that watch the same expressions share a bit.
     bits: BTreeMap<Watched, usize>,
 }
@@ -86,7 +88,10 @@ impl Star {
         let columns: BTreeSet<&Expr> = arms.iter().flat_map(|arm| arm.stored.keys()).collect();
         let columns: Vec<Expr> = columns.into_iter().cloned().collect();
         let facts = Read { lenient: true, ..Read::new(&Rows { source, filter }, &columns) };
-        Self { facts, columns, holds, arms, bits }
+        let windows = arms.iter().filter(|arm| arm.key.is_empty()).count();
+        let reason =
+            format!("{} readers share {} lookups by key and {windows} by time", reads.len(), arms.len() - windows);
+        Self { facts, columns, holds, arms, reason, bits }
     }
 
     /// The bit of one of the reads that it was planned for.

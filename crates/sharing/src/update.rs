@@ -4,6 +4,8 @@
 //! its state, and the others are built: those of the new views, but also any join that older views now share with
 //! them. So the order in which views are created makes no difference to the graph.
 //!
+//! New statistics have all views planned afresh in the same way.
+//!
 //! A DROP removes the nodes that no view reads any more. If the joins that are left keep much that only the dropped
 //! views wanted, narrower ones are built in their place.
 
@@ -19,7 +21,7 @@ use crate::draft::{Draft, draft};
 use crate::normalize;
 use crate::predicates::{ALTERNATIVES_MAX, alternatives};
 use crate::scaffolding::{erect, start};
-use crate::sources::Sources;
+use crate::sources::{Sources, fingerprint};
 
 /// Sets `graph` and `build` for the views of `new`. The state of `stopped` views is gone, so nobody shares it.
 pub fn update(old: &Catalog, new: &mut Catalog, old_build_running: bool, stopped: &[ViewId]) -> BuildChange {
@@ -40,7 +42,7 @@ pub fn update(old: &Catalog, new: &mut Catalog, old_build_running: bool, stopped
             (Some((build.version, split(&build.graph))), BuildChange::Keep)
         }
         _ => {
-            let scaffolding = if !fresh.is_empty() {
+            let scaffolding = if !fresh.is_empty() || new.statistics != old.statistics {
                 Some(change.replan(new, &fresh, &old.with_readers(stopped)))
             } else if stopped.is_empty() {
                 change.narrow(new, is_live)
@@ -60,6 +62,13 @@ pub fn update(old: &Catalog, new: &mut Catalog, old_build_running: bool, stopped
     });
     (new.graph, new.build) = (change.graph(&circuit), build);
     verdict
+}
+
+/// A digest of how the views that can be planned again would be, by the catalog's statistics.
+pub fn plans(catalog: &Catalog) -> Fingerprint {
+    let views = materialized(catalog).filter(|(_, plan)| !forgets(catalog, plan)).map(|(id, _)| id);
+    let draft = draft_of(catalog, &views.collect::<Vec<_>>(), &mut Crowds::default());
+    fingerprint(&draft.keys().collect::<BTreeSet<_>>())
 }
 
 #[derive(Clone)]

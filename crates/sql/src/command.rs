@@ -43,6 +43,8 @@ pub enum Explain {
     Text(String),
     /// `EXPLAIN MATERIALIZED VIEW name` asks for the view's part of the shared dataflow.
     View(ViewId),
+    /// `EXPLAIN ANALYZE MATERIALIZED VIEW name` asks for that with each operator's rows, CPU time and state.
+    Analysis(ViewId),
 }
 
 /// The value of a `$n`.

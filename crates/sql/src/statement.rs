@@ -31,9 +31,12 @@ pub fn plan(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<C
         Syntax::Update(update) => write(binder.update(update)?, Operation::Insert),
         Syntax::Delete(delete) => write(binder.delete(delete)?, Operation::Delete),
         Syntax::ExplainQuery(query) => explained(binder.query(query)?),
-        Syntax::ExplainView(name) => match catalog.find(name) {
+        Syntax::ExplainView { name, analyze } => match catalog.find(name) {
             Some(Relation::View(id)) if catalog.views[&id].materialized.is_some() => {
-                Ok(Command::Explain(Explain::View(id)))
+                Ok(Command::Explain(if *analyze { Explain::Analysis(id) } else { Explain::View(id) }))
+            }
+            Some(Relation::View(_)) if *analyze => {
+                Err(Error::unsupported("EXPLAIN ANALYZE of anything but a materialized view"))
             }
             Some(Relation::View(id)) => explained(binder.query(&*parse_query(&catalog.views[&id].sql)?)?),
             _ => Err(Condition::UNDEFINED_TABLE.error(format!("view \"{name}\" does not exist"))),

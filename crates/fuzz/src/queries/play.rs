@@ -6,10 +6,13 @@ use std::fmt;
 use std::time::Duration;
 
 use freshet_dataflow::local::{Local, Unread};
-use freshet_plan::{Catalog, Op, Plan, Relation, Type, Value};
+use freshet_plan::{Catalog, ColumnStatistics, Op, Plan, Relation, Statistics, TableStatistics, Type, Value};
 use freshet_protocol::results::Source;
 use freshet_protocol::{Epoch, ViewId};
 use freshet_rows::Codec;
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use rand::seq::IndexedRandom;
 
 use super::oracle::{Expected, Oracle};
 use super::scenario::{Scenario, Step, View};
@@ -93,6 +96,7 @@ impl Player<'_> {
                 Step::Create(views) => self.create(views)?,
                 Step::Drop(view) => self.drop(view)?,
                 Step::Seal(minutes) => self.seal(*minutes)?,
+                Step::Learn(seed) => self.learn(*seed)?,
                 Step::Shake => self.local.shake(),
                 Step::Compare => self.compare()?,
             }
@@ -145,6 +149,27 @@ impl Player<'_> {
             (trial, script) = (catalog, format!("{script}{view};"));
         }
         Ok(self.local.alter(|catalog| define(catalog, &script))?)
+    }
+
+    /// The statistics have nothing to do with the rows. They are drawn so that every kind of plan is chosen now and then.
+    fn learn(&mut self, seed: u64) -> Result<(), Stop> {
+        self.finish_build()?;
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let mut figure = |choices: &[u64]| *choices.choose(&mut rng).expect("there are choices");
+        let mut statistics = Statistics::default();
+        for (id, table) in &self.local.catalog().tables {
+            let column = |_| ColumnStatistics {
+                distinct: figure(&[1, 2, 4, 4, 8, 5000]),
+                edits: figure(&[0, 1, 1000, 1 << 30]),
+            };
+            let columns = table.columns.iter().map(column).collect();
+            statistics.0.insert(*id, TableStatistics { rows: figure(&[4, 4, 16, 1 << 20]), columns });
+        }
+        self.tally.add("replans", 1);
+        self.local.alter(|catalog| {
+            catalog.statistics = statistics;
+            Ok(())
+        })
     }
 
     fn drop(&mut self, name: &str) -> Result<(), Stop> {

@@ -50,6 +50,8 @@ pub(super) enum Step {
     Seal(u64),
     /// A checkpoint, a move or a crash, in the middle of the sealed epochs.
     Shake,
+    /// Has the views planned again, by statistics that are made up from this seed.
+    Learn(u64),
     /// Runs the sealed epochs to their end, and compares them.
     Compare,
 }
@@ -119,6 +121,7 @@ impl Scenario {
             Step::Create(views) => views.iter().map(|view| format!("{view};")).collect::<Vec<_>>().join(" -- and\n"),
             Step::Drop(view) => format!("-- drop {view}"),
             Step::Seal(minutes) => format!("-- seal, {minutes} minutes later"),
+            Step::Learn(seed) => format!("-- learn statistics {seed}"),
             Step::Shake => "-- shake".to_owned(),
             Step::Compare => "-- compare".to_owned(),
         }

@@ -27,6 +27,8 @@ impl<F: Fn(&mut Catalog) -> Result<bool> + Send + 'static> Change for F {}
 pub(crate) enum Planner<'a> {
     /// On a thread that no statement can hold up. It is for changes without SQL in them, such as revoking a token.
     Own,
+    /// On the thread for replans, which may take seconds and so must not hold up either of the others.
+    Replan,
     /// As part of a statement. `builds` is whether it may make materialized views.
     Statement { running: &'a Running, builds: bool },
 }
@@ -78,6 +80,7 @@ impl Gateway {
             let work = move || draft(&old, change, running, &status);
             let draft = match planner {
                 Planner::Own => self.sql.administration.run(work).await,
+                Planner::Replan => self.sql.replanning.run(work).await,
                 Planner::Statement { running, .. } => running.compute(work).await,
             };
             let draft = match draft {

@@ -1,8 +1,10 @@
 //! Runs SQL: DDL as a change of the catalog, a query over the workers' rows at one epoch, a write as a batch.
 
 mod define;
+mod explain;
 mod order;
 mod pools;
+mod replan;
 mod rights;
 mod rows;
 mod scan;
@@ -36,6 +38,8 @@ pub(crate) struct Limits {
     threads: StatementThreads,
     /// For the changes of the catalog that are no statements.
     administration: Cores,
+    /// For planning the views again by new statistics.
+    replanning: Cores,
     /// The cluster builds for one request at a time, so this gateway's others wait here and not in a race.
     building: Mutex<()>,
 }
@@ -46,6 +50,7 @@ impl Limits {
             queries: Semaphore::new(QUERIES_MAX).into(),
             threads: StatementThreads::new(cores, time_limit, memory.statements.clone()),
             administration: Cores::new(1),
+            replanning: Cores::new(1),
             building: Mutex::default(),
         }
     }
@@ -196,6 +201,10 @@ impl Session {
                 "QUERY PLAN",
                 &freshet_sharing::explain(&version.catalog.as_computed(view), view, freshet_sql::describe_operator),
             ),
+            Command::Explain(Explain::Analysis(view)) => {
+                let text = gateway.analyze_view(&version.catalog, view, epoch).await;
+                Rows::of_text(epoch, "QUERY PLAN", &text)
+            }
             Command::Show(name) => Rows::of_text(epoch, &name, setting(&name)?),
             Command::Define | Command::Nothing => return Ok(Outcome::Done { epoch, rows: 0 }),
         };

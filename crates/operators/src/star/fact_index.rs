@@ -18,12 +18,15 @@ use super::keys::without_nulls;
 use super::salting::{HotKeys, all_salts, salted};
 use super::watch::Watcher;
 use crate::change::{self, Change};
-use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record, counts};
+use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record};
 
 /// The tags of records.
 const FACT: u8 = 0;
 const DIMENSION: u8 = 1;
 const HOT_KEY: u8 = 2;
+
+/// The facts of so many keys are fetched from disk together.
+const FETCHED_KEYS_MAX: usize = 1024;
 
 /// So many appended facts in a row get the same salt, and so find the same part of the state in the cache.
 const SALT_RUN_ROWS: usize = 256;
@@ -151,12 +154,17 @@ impl FactIndex {
             return replay.emit(out);
         }
         let mut bag = tables.bag(0);
-        reads.iter().for_each(|(_, key)| bag.prepare(key.vnode()));
-        let mut replay = Replay::new(&self.facts);
-        for (readers, key) in reads {
-            replay.add(key.bytes(), bag.rows(*key), *readers, out)?;
+        for reads in reads.chunks(FETCHED_KEYS_MAX) {
+            let keys: Vec<Key> = reads.iter().map(|(_, key)| *key).collect();
+            keys.iter().for_each(|key| bag.prepare(key.vnode()));
+            bag.prefetch_rows(&keys);
+            let mut replay = Replay::new(&self.facts);
+            for (readers, key) in reads {
+                replay.add(key.bytes(), bag.rows(*key), *readers, out)?;
+            }
+            replay.emit(out)?;
         }
-        replay.emit(out)
+        Ok(())
     }
 
     fn store(&self, context: &Context, facts: &[Change]) {
@@ -175,9 +183,9 @@ impl FactIndex {
         for facts in facts.chunks(PREFETCH_KEYS) {
             keys.clear();
             keys.extend(facts.iter().map(|fact| fact.key));
-            index.prefetch(&keys);
+            index.prefetch_for_append(&keys);
             for fact in facts.iter().filter(|fact| fact.row >= &horizon[..]) {
-                counts::add_to(&mut index, fact.key, fact.row, fact.count);
+                index.append(fact.key, fact.row, fact.count);
             }
         }
         if !horizon.is_empty() {
@@ -216,6 +224,10 @@ impl Operator for FactIndex {
         for key in self.hot.unannounced.drain(..) {
             change::send(outbox, Vnode::SHARED, HOT_KEY, &key, &[], 0);
         }
+    }
+
+    fn has_unsent(&self) -> bool {
+        !self.hot.unannounced.is_empty()
     }
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {

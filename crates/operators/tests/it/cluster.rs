@@ -83,7 +83,7 @@ pub struct Cluster {
 impl Cluster {
     pub fn new(task: Task, inputs: &[Input], outputs: Vec<Type>, workers: usize, seed: u64) -> Self {
         let mut cluster = Self {
-            node: Node { task, inputs: Vec::new(), outputs: vec![outputs] },
+            node: Node { task, inputs: Vec::new(), outputs: vec![outputs], reason: None },
             inputs: inputs.to_vec(),
             owners: Vec::new(),
             workers: Vec::new(),

@@ -59,9 +59,19 @@ impl Normalizer<'_> {
         };
         let Cut { filter, first, second_filter, mut second, results, keys } = cut;
         let cells = self.plain_totals(Rows { source: rows.source, filter }, first);
-        if is_whole {
+        let reason = if is_whole {
             self.sources.crowds.count(Rewrite::AggregateBeforeLookups, rows.source, cells);
-        }
+            "few views look anything up from these rows, so they aggregate first and the rows need not be stored"
+                .to_owned()
+        } else {
+            let estimator = Estimator::new(self.sources, self.catalog);
+            let dimensions: Vec<String> = paths.iter().map(|path| estimator.describe(path)).collect();
+            format!(
+                "it aggregates before joining {}, so that an edit costs its groups and not its facts",
+                dimensions.join(" and ")
+            )
+        };
+        self.sources.reasons.insert(cells, reason);
         let lookups: Vec<_> = paths.iter().zip(keys).collect();
         let filter =
             second_filter.iter().map(|conjunct| self.over_cells(conjunct, rows.source, cells, &lookups)).collect();

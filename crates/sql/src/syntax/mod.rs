@@ -37,7 +37,10 @@ pub enum Syntax {
     Update(Box<ast::Update>),
     Delete(Box<ast::Delete>),
     ExplainQuery(Box<ast::Query>),
-    ExplainView(String),
+    ExplainView {
+        name: String,
+        analyze: bool,
+    },
     Show(String),
     /// With its command tag.
     Nothing(&'static str),
@@ -82,7 +85,7 @@ impl Syntax {
             Self::Insert(_) => "INSERT",
             Self::Update(_) => "UPDATE",
             Self::Delete(_) => "DELETE",
-            Self::ExplainQuery(_) | Self::ExplainView(_) => "EXPLAIN",
+            Self::ExplainQuery(_) | Self::ExplainView { .. } => "EXPLAIN",
             Self::Show(_) => "SHOW",
             Self::Nothing(tag) => tag,
         }
@@ -161,8 +164,12 @@ fn statement(parser: &mut Parser) -> Result<Syntax> {
 }
 
 fn explain(parser: &mut Parser) -> Result<Syntax> {
+    let analyze = parser.parse_keyword(Keyword::ANALYZE);
     if parser.parse_keywords(&[Keyword::MATERIALIZED, Keyword::VIEW]) || parser.parse_keyword(Keyword::VIEW) {
-        return Ok(Syntax::ExplainView(relation_name(&parser.parse_object_name(false)?)?));
+        return Ok(Syntax::ExplainView { name: relation_name(&parser.parse_object_name(false)?)?, analyze });
+    }
+    if analyze {
+        return Err(Error::unsupported("EXPLAIN ANALYZE of anything but a materialized view"));
     }
     if !parser.parse_keyword(Keyword::CREATE) {
         return Ok(Syntax::ExplainQuery(parser.parse_query()?));

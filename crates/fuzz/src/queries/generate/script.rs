@@ -40,6 +40,7 @@ pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
             steps.push(Step::Create(views.create(&mut rng)));
         }
         steps.extend(rng.random_bool(0.25).then(|| Step::Drop(views.drop(&mut rng))));
+        steps.extend(rng.random_bool(0.2).then(|| Step::Learn(rng.random())));
         let minutes = rng.random_range(0..=8);
         minute += minutes as i64;
         steps.push(Step::Seal(minutes));

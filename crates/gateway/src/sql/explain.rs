@@ -1,0 +1,24 @@
+//! `EXPLAIN [ANALYZE] MATERIALIZED VIEW`: a view's part of the shared dataflow, and what its operators have done.
+
+use std::collections::BTreeMap;
+
+use freshet_plan::{Catalog, NodeId};
+use freshet_protocol::results::{OperatorProfile, Question, Reply};
+use freshet_protocol::{Epoch, ViewId};
+
+use crate::Gateway;
+
+impl Gateway {
+    /// If the view is in several pools, the figures are those of the first.
+    pub(super) async fn analyze_view(&self, catalog: &Catalog, view: ViewId, epoch: Epoch) -> String {
+        let pool = catalog.serving_replicas(view).into_iter().map(|replica| replica.pool).take(1);
+        let mut profiles: BTreeMap<NodeId, OperatorProfile> = BTreeMap::new();
+        for answer in self.uplink.among(pool).ask(Question::Profile { epoch }).await.answers {
+            let Reply::Profile(shares) = answer.reply else { continue };
+            for share in &shares {
+                profiles.entry(NodeId(share.node)).or_default().add(share);
+            }
+        }
+        freshet_sharing::explain_with(&catalog.as_computed(view), view, freshet_sql::describe_operator, &profiles)
+    }
+}

@@ -1,0 +1,116 @@
+//! Plans the live views again as the cluster learns about its tables.
+//!
+//! Views are usually made on empty tables, when nothing is known of their sizes or of what is edited. So gateways ask the
+//! workers for their samples now and then. If the views would be planned differently by those, a gateway stores them in the
+//! catalog, and the new operators are backfilled beside the old ones. No answer changes, and no subscriber notices.
+//!
+//! A backfill reads all history. So there is one only when the history, or the number of edits, has grown by a fixed factor
+//! since the last. All of them together then cost about as much as the last one.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_plan::{Catalog, Fingerprint, Statistics};
+use freshet_protocol::results::{Question, Reply};
+use freshet_protocol::samples::TableSample;
+use freshet_protocol::status::ClusterState;
+use freshet_protocol::{CatalogVersion, TableId};
+use tokio::time::sleep;
+
+use super::define::Planner;
+use crate::{Gateway, Result};
+
+/// Between two requests for samples, at least. Each gateway adds a random time of up to as much, so that they seldom all
+/// work out the same plan.
+const SAMPLING_PAUSE: Duration = Duration::from_secs(1);
+/// The pause grows by this much for each worker, since each has to answer.
+const PAUSE_FOR_EACH_WORKER: Duration = Duration::from_millis(20);
+/// With fewer rows than this in all tables, any plan will do.
+const ROWS_MIN: u64 = 64 * 1024;
+/// By what factor the rows, or the edits of small tables, must have grown since the views were last planned.
+const GROWTH_MIN: u64 = 4;
+
+/// The last statistics by which this gateway found nothing to change.
+#[derive(Default)]
+struct Examined {
+    version: CatalogVersion,
+    statistics: Statistics,
+    /// Of the plans by the catalog's own statistics.
+    plans: Option<Fingerprint>,
+}
+
+impl Gateway {
+    /// Runs for as long as the gateway does.
+    pub(crate) async fn replan_views(self) {
+        let mut examined = Examined::default();
+        loop {
+            let workers = self.uplink.cluster().status().map_or(0, |status| status.workers.len());
+            let pause = SAMPLING_PAUSE + PAUSE_FOR_EACH_WORKER * workers as u32;
+            sleep(pause + pause.mul_f64((self.uplink.store().nonce() % 1000) as f64 / 1000.0)).await;
+            if let Err(error) = self.replan_if_due(&mut examined).await {
+                tracing::warn!(?error, "the views could not be planned again");
+            }
+        }
+    }
+
+    async fn replan_if_due(&self, examined: &mut Examined) -> Result<()> {
+        let version = self.delivery.catalogs().newest().await?;
+        let catalog = &version.catalog;
+        if catalog.views.values().all(|view| view.materialized.is_none()) || !self.can_afford_backfill(catalog) {
+            return Ok(());
+        }
+        if examined.version != catalog.version {
+            *examined = Examined { version: catalog.version, statistics: catalog.statistics.clone(), plans: None };
+        }
+        let mut learned = catalog.statistics.clone();
+        learned.learn(&self.observe_tables().await);
+        if learned.all_rows() < ROWS_MIN
+            || !learned.has_outgrown(&catalog.statistics, GROWTH_MIN)
+            || !learned.has_outgrown(&examined.statistics, 2)
+        {
+            return Ok(());
+        }
+
+        let (base, statistics, known) = (Arc::clone(&version), learned.clone(), examined.plans);
+        let compare = move || {
+            let informed = Catalog { statistics, ..base.catalog.clone() };
+            Ok([known.unwrap_or_else(|| freshet_sharing::plans(&base.catalog)), freshet_sharing::plans(&informed)])
+        };
+        let [old_plans, new_plans] = self.sql.replanning.run(compare).await?;
+        if old_plans == new_plans {
+            *examined = Examined { version: catalog.version, statistics: learned, plans: Some(old_plans) };
+            return Ok(());
+        }
+        tracing::info!(rows = learned.all_rows(), "planning the views again by new statistics");
+        let base = catalog.version;
+        let learn = move |catalog: &mut Catalog| {
+            // If another change has come first, this gateway looks again in its next round.
+            Ok(catalog.version == base.next() && catalog.statistics.learn(&learned))
+        };
+        self.change_catalog(Planner::Replan, learn).await.map(drop)
+    }
+
+    /// A backfill takes memory and CPU time, and only one runs at a time. It must not add to trouble, but a cluster that is
+    /// merely overloaded may need the better plan most.
+    fn can_afford_backfill(&self, catalog: &Catalog) -> bool {
+        let cluster = self.uplink.cluster();
+        let is_building =
+            cluster.newest().is_none_or(|sealed| catalog.newest_build().is_some_and(|build| build > sealed.ready));
+        let is_sound = cluster.status().is_some_and(|status| {
+            matches!(status.state, ClusterState::Healthy | ClusterState::Overloaded) && status.problems.is_empty()
+        });
+        is_sound && !is_building
+    }
+
+    async fn observe_tables(&self) -> Statistics {
+        let mut merged: BTreeMap<TableId, TableSample> = BTreeMap::new();
+        for answer in self.uplink.ask(Question::Samples).await.answers {
+            let Reply::Samples(samples) = answer.reply else { continue };
+            for (table, sample) in &samples {
+                merged.entry(*table).or_default().merge(sample);
+            }
+        }
+        Statistics::of(&merged)
+    }
+}
