@@ -20,7 +20,9 @@ pub use message::{Column, Delta, Heading, Kind, Message, Row, Snapshot, ViewErro
 pub use producer::{Ack, Batch, Format, Producer};
 pub use replica::{Breach, Replica, View};
 pub use reqwest::Url;
-pub use status::{FailingView, PathStep, Placement, PoolStatus, Rebalance, SlowEpoch, Status, Usage, WorkerStatus};
+pub use status::{
+    FailingView, PathStep, Placement, PoolStatus, Rebalance, SlowEpoch, Status, Stop, Usage, WorkerStatus,
+};
 pub use subscription::Subscription;
 pub use token::Token;
 

@@ -31,6 +31,8 @@ pub struct Status {
     pub problems: Vec<String>,
     pub failing_views: Vec<FailingView>,
     pub slow_epochs: Vec<SlowEpoch>,
+    /// The views and tables that the cluster has stopped.
+    pub stops: Vec<Stop>,
     /// The fields that this client has no name for.
     #[serde(flatten)]
     pub others: serde_json::Map<String, serde_json::Value>,
@@ -134,4 +136,15 @@ pub struct PoolStatus {
     /// The fields that this client does not know.
     #[serde(flatten)]
     pub others: serde_json::Map<String, serde_json::Value>,
+}
+
+/// A view or a table that the cluster has stopped, and why.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Stop {
+    pub name: String,
+    /// `view` or `table`.
+    pub kind: String,
+    pub code: String,
+    pub message: String,
 }

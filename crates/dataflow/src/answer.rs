@@ -22,6 +22,10 @@ pub fn changes(lanes: &mut [Lane], views: &ViewSet, after: Epoch, upto: Epoch) -
     let stopped = lanes[0].stopped.keys().copied().filter(|view| views.contains(*view));
     let absent = views.difference(&lanes[0].views).chain(stopped).filter_map(|view| absence(&lanes[0], view));
     let mut absent: BTreeMap<_, _> = absent.map(|failure| (failure.view, failure)).collect();
+    // A stopped table has no changes, which must not look as if nothing had changed.
+    for failure in lanes[0].table_failures().filter(|failure| views.contains(failure.view)) {
+        absent.insert(failure.view, failure);
+    }
     account_for_moves(&mut lanes[0], views, after, upto, &mut absent);
     let running = if absent.is_empty() {
         views.clone()
@@ -67,7 +71,12 @@ pub fn refusal(lanes: &mut [Lane], source: Source, epoch: Epoch) -> Option<Reply
             }
             ledger.birth(view).is_some_and(|birth| birth <= epoch)
         }
-        Source::Table(table) | Source::Late(table) => lanes[0].catalog.tables.contains_key(&table),
+        Source::Table(table) | Source::Late(table) => {
+            if let Some(failure) = lanes[0].table_failures().find(|failure| failure.view.0 == table.0) {
+                return Some(Reply::Contents { rows: Default::default(), next: None, failure: Some(failure) });
+            }
+            lanes[0].catalog.tables.contains_key(&table)
+        }
     };
     (!exists || epoch < lanes[0].oldest).then_some(Reply::TooOld)
 }

@@ -6,10 +6,12 @@
 use std::collections::BTreeMap;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_plan::Catalog;
-use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step};
+use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step, Watchdog};
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
 use freshet_protocol::trace::{Hotspot, VnodeLoad};
@@ -18,12 +20,15 @@ use freshet_protocol::{DEFAULT_POOL, Epoch, Level, Name, Vnode};
 use freshet_state::Unreadable;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use crate::lane::Lane;
+use crate::blame::{LaneWatchdog, Limits};
+use crate::lane::{Lane, room_beside};
 use crate::source::Reading;
 use crate::{answer, lookup, meter};
 
 /// Expressions and chains of stateless nodes are evaluated by recursion.
 const STACK_BYTES: usize = 64 << 20;
+/// A level may allocate this much beyond the budget, so that an ordinary epoch fits even the smallest worker.
+const LEVEL_SLACK_BYTES: u64 = 96 << 20;
 
 pub struct Dataflow {
     /// The pool of workers whose part of the catalog it computes.
@@ -33,6 +38,7 @@ pub struct Dataflow {
     pool: Option<ThreadPool>,
     /// The last reading. Taking one visits every node, which an idle worker need not do.
     meter: Meter,
+    memory_budget: u64,
 }
 
 impl Dataflow {
@@ -46,6 +52,7 @@ impl Dataflow {
             lanes: (0..threads).map(|_| Lane::new(memory_budget / threads as u64)).collect(),
             pool,
             meter: Meter::default(),
+            memory_budget,
         }
     }
 
@@ -62,6 +69,38 @@ impl Dataflow {
         for lane in &mut self.lanes {
             lane.spill_beyond(share, Arc::clone(&reader));
         }
+    }
+
+    /// Has the engine measure what its views really use, and halt for one that takes more than `cpu_limit` in an epoch
+    /// or outgrows the budget. Memory is counted only under a [`freshet_limits::CountingAllocator`], and CPU time only
+    /// while somebody inspects the [`Engine::watchdog`].
+    #[must_use]
+    pub fn supervised(mut self, cpu_limit: Duration) -> Self {
+        let limits = Arc::new(Limits::new(cpu_limit));
+        for lane in &mut self.lanes {
+            lane.limits = Some(limits.clone());
+        }
+        self
+    }
+
+    /// Runs a level on every lane. One that halts interrupts the others.
+    fn run_level(&mut self, task: impl Fn(usize, &mut Lane) -> Result<Step, Halt> + Sync) -> Result<Step, Halt> {
+        let limits = self.lanes[0].limits.clone();
+        if let Some(limits) = &limits {
+            let room = room_beside(self.meter.resident_bytes, self.memory_budget);
+            limits.room.store(room.saturating_add(LEVEL_SLACK_BYTES), Relaxed);
+            limits.allocated.store(0, Relaxed);
+        }
+        let mut steps = self.each(|index, lane| {
+            let step = task(index, lane);
+            if let (Err(_), Some(limits)) = (&step, &limits) {
+                limits.interrupted.store(true, Relaxed);
+            }
+            step
+        });
+        // The first halt is the one that is reported, and it must be the cause of the others.
+        steps.sort_by_key(|step| matches!(step, Err(Halt::Interrupted)));
+        join_steps(steps)
     }
 
     fn lane_of(&self, vnode: Vnode) -> usize {
@@ -112,6 +151,9 @@ fn join_steps(steps: Vec<Result<Step, Halt>>) -> Result<Step, Halt> {
 
 impl Engine for Dataflow {
     fn restart(&mut self, layout: Layout, keep: &[Vnode]) {
+        if let Some(limits) = &self.lanes[0].limits {
+            limits.interrupted.store(false, Relaxed);
+        }
         let lanes = self.lanes.len();
         self.each(|index, lane| {
             let owns = |vnode: Vnode| layout.owners[vnode.index()] == layout.me && vnode.index() % lanes == index;
@@ -133,11 +175,11 @@ impl Engine for Dataflow {
             .map(|(index, (input, bytes))| Reading { input: *input, bytes, live: index < work.inputs.len() })
             .collect();
         let lanes = self.lanes.len();
-        join_steps(self.each(|index, lane| reading(|| lane.begin(work, readings.iter().skip(index).step_by(lanes)))?))
+        self.run_level(|index, lane| reading(|| lane.begin(work, readings.iter().skip(index).step_by(lanes)))?)
     }
 
     fn resume(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) -> Result<Step, Halt> {
-        join_steps(self.each(|_, lane| reading(|| lane.resume(epoch, level.0.into(), &payloads))?))
+        self.run_level(|_, lane| reading(|| lane.resume(epoch, level.0.into(), &payloads))?)
     }
 
     fn save(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode]) -> Vec<(Vnode, Bytes)> {
@@ -221,5 +263,10 @@ impl Engine for Dataflow {
         }
         let (costliest, misses) = (std::mem::take(&mut self.meter.costliest), std::mem::take(&mut self.meter.misses));
         Meter { costliest, misses, ..self.meter.clone() }
+    }
+
+    fn watchdog(&self) -> Option<Box<dyn Watchdog>> {
+        let probes = self.lanes.iter().map(|lane| lane.probe.clone());
+        Some(Box::new(LaneWatchdog::new(self.lanes[0].limits.clone()?, probes)))
     }
 }

@@ -13,6 +13,7 @@ use freshet_state::State;
 
 use crate::answer::scan;
 use crate::bag::Placer;
+use crate::blame::CREDIT_PER_BACKFILLED_ROW;
 use crate::circuit::{Port, Role};
 use crate::run::Run;
 
@@ -40,11 +41,21 @@ impl Run<'_> {
         for &vertex in self.circuit.gates.iter().filter(|_| !feeding.is_empty()) {
             let this = &self.circuit.vertices[vertex];
             let Role::Gate(Gate::Stored { source, .. }) = *this.role.borrow() else { continue };
-            let mut contents = Changes::default();
-            scan(state, &self.circuit.catalog, source, before, Vnode(feeding.start)..Vnode(feeding.end), &mut contents);
-            for rows in contents.batches(&Codec::rows(&this.outputs[0].types)) {
-                self.emit(Port { vertex, index: 0 }, &rows)?;
-            }
+            self.timed(vertex, |run| {
+                let mut contents = Changes::default();
+                scan(
+                    state,
+                    &run.circuit.catalog,
+                    source,
+                    before,
+                    Vnode(feeding.start)..Vnode(feeding.end),
+                    &mut contents,
+                );
+                contents.batches(&Codec::rows(&this.outputs[0].types)).try_for_each(|rows| {
+                    run.probe.earn(rows.len(), CREDIT_PER_BACKFILLED_ROW);
+                    run.emit(Port { vertex, index: 0 }, &rows)
+                })
+            })?;
         }
         Ok(())
     }

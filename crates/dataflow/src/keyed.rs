@@ -93,7 +93,7 @@ impl KeyedTable {
                 }
             }
             pending += 2;
-            if pending >= BATCH_ROWS_MAX {
+            if pending >= BATCH_ROWS_MAX || changes.as_bytes().len() >= BATCH_BYTES_MAX {
                 pending = 0;
                 return out.emit(0, std::mem::take(&mut changes).to_batch(&self.codec));
             }
@@ -241,4 +241,50 @@ pub fn record_changes(tables: Tables, name: ViewId, epoch: Epoch, history: &mut 
         changes.extend(new.map(|row| (vnode, row, 1)));
     });
     history.record(name, epoch, &changes);
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_operators::{Errors, Watermarks};
+    use freshet_plan::{NodeId, Value};
+    use freshet_protocol::{Epoch, Timestamp};
+    use freshet_state::State;
+
+    use super::*;
+
+    /// Notes the most bytes of text in one batch.
+    struct Widest(usize);
+
+    impl Errors for Widest {
+        fn error(&mut self, _: Option<u32>, error: &freshet_scalar::Error, _: i64) {
+            panic!("{error}");
+        }
+    }
+
+    impl Emit for Widest {
+        fn emit(&mut self, _: u32, batch: Batch) -> Result<(), OverBudget> {
+            self.0 = self.0.max((0..batch.len()).map(|row| batch.variable_bytes(row)).sum());
+            Ok(())
+        }
+    }
+
+    /// Two thousand deletes of rows of a megabyte once made a column of over 2 GiB, which Arrow can't hold.
+    #[test]
+    fn small_deletes_of_wide_rows_come_out_in_batches_of_bounded_size() {
+        let (mut table, mut state, mut out) = (KeyedTable::new(&[Type::Text], &[0]), State::default(), Widest(0));
+        let row = Changes::from_batch(
+            &table.codec,
+            &Batch::from_values(&[Type::Text], &[(vec![Value::Text("x".repeat(1 << 20))], 1)]),
+        );
+        let (row, _) = row.iter().next().unwrap();
+        for (epoch, kind) in [(1, INSERT), (2, CLEAR), (3, INSERT), (4, DELETE)] {
+            let write = |key: u8| [&[kind as u8, 1, key][..], if kind == INSERT { row } else { &[] }].concat();
+            let writes: Vec<_> = (0..20).map(write).collect();
+            let mut records: Vec<_> = writes.iter().map(|bytes| Record { vnode: Vnode(0), bytes }).collect();
+            let (epoch, watermarks) = (Epoch(epoch), &Watermarks::default());
+            let context = Context { epoch, time: Timestamp(0), tables: state.tables(NodeId(0), epoch), watermarks };
+            table.receive(&context, &mut records, &mut out).unwrap();
+        }
+        assert!((1 << 20..=BATCH_BYTES_MAX + (1 << 20)).contains(&out.0), "{} bytes in one batch", out.0);
+    }
 }

@@ -14,12 +14,14 @@ use freshet_plan::Catalog;
 use freshet_protocol::engine::{Halt, Layout, Step};
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
+use freshet_protocol::stop::{Culprit, StoppedTable};
 use freshet_protocol::trace::VnodeLoad;
 use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp, ViewId, ViewSet, Vnode};
 use freshet_state::{Memory, State, Unreadable};
 
-use crate::circuit::{BUG, Circuit, TOO_MANY_ROWS, broken};
+use crate::blame::{self, Limits, Probe};
+use crate::circuit::{Circuit, TOO_MANY_ROWS, broken, bug, narrowed};
 use crate::history::History;
 use crate::ledger;
 use crate::run::{Flight, Room, Run};
@@ -52,6 +54,11 @@ pub struct Lane {
     pub held: u64,
     /// Something may have changed since the meter was read.
     pub stirred: bool,
+    /// Where it is working.
+    pub probe: Arc<Probe>,
+    /// In a worker, the limits on the CPU time and the memory that are really used. Without them, as in tests and in
+    /// ad-hoc queries, the rows and records that an epoch makes are counted against the budget instead.
+    pub limits: Option<Arc<Limits>>,
     budget: u64,
     layout: Option<Layout>,
     /// For each vnode, [`Vnode::SHARED`] too.
@@ -81,12 +88,14 @@ impl Lane {
         self.flights.clear();
         self.stirred = true;
         (self.previous, self.compiled, self.oldest) = (None, None, layout.checkpoint);
-        self.stopped = spread(&self.catalog, &layout.stopped);
+        self.stopped = self.catalog.stopped_views(&layout.stopped, &layout.stopped_tables);
         (self.layout, self.owned) = (Some(layout), owned);
     }
 
     pub fn set_catalog(&mut self, catalog: Arc<Catalog>) {
-        self.stopped = spread(&catalog, self.layout.as_ref().map_or(&[], |layout| &layout.stopped));
+        if let Some(layout) = &self.layout {
+            self.stopped = catalog.stopped_views(&layout.stopped, &layout.stopped_tables);
+        }
         // Members may differ in how often they are given one catalog, but must agree on when the circuit changes.
         self.compiled.take_if(|_| catalog.version != self.catalog.version);
         let tables = catalog.tables.keys().filter_map(|table| Source::Table(*table).changes_id());
@@ -111,25 +120,39 @@ impl Lane {
         let first = self.compiled.replace(work.built) != Some(work.built);
         if first {
             assert!(self.flights.is_empty(), "the circuit can change only between epochs");
+            let narrowed = narrowed::read(&mut self.state, work.epoch);
+            let stopped = self.stopped.keys().copied().collect();
             let mut samples = self.circuit.samples.take();
             samples.retain(|table| self.catalog.tables.contains_key(&table));
-            self.circuit = Circuit::compile(&self.catalog, work.built, &self.stopped.keys().copied().collect())?;
+            self.circuit = Circuit::compile(&self.catalog, work.built, &stopped, &narrowed)?;
             self.circuit.samples.replace(samples);
-            self.state.retain_nodes(work.epoch, |node| node == ledger::NODE || self.circuit.find(node).is_some());
+            if self.circuit.narrowings != narrowed {
+                narrowed::write(&mut self.state, work.epoch, &self.circuit.narrowings);
+            }
+            let is_live = |node| [ledger::NODE, narrowed::NODE].contains(&node) || self.circuit.find(node).is_some();
+            self.state.retain_nodes(work.epoch, is_live);
             self.circuit.start(&mut self.state, work.epoch)?;
             self.payload_bytes = vec![0; self.circuit.depth() + 1];
             self.measure();
+            for (node, bytes) in self.state.footprints() {
+                if let Some(vertex) = self.circuit.find(node) {
+                    self.circuit.vertices[vertex].state_bytes.set(bytes);
+                }
+            }
         }
         self.history.note_time(work.epoch, work.time);
         let previous = self.previous.replace(Previous { time: work.time, watermarks: work.watermarks.clone() });
         let watermarks_moved = previous.as_ref().is_none_or(|previous| previous.watermarks != work.watermarks);
-        if work.quiet && work.build.is_none() && !first && !watermarks_moved && !self.circuit.follows_time() {
+        let before = previous.as_ref().map(|previous| previous.time);
+        let follows_time = self.circuit.follows_time()
+            || self.circuit.expiring.iter().any(|(_, retention)| retention.is_due(before, work.time));
+        if work.quiet && work.build.is_none() && !first && !watermarks_moved && !follows_time {
             return Ok(false);
         }
         let mut flight = Flight::new(work, &self.payload_bytes);
         (flight.first, flight.watermarks_moved) = (first, watermarks_moved);
         flight.local_vnode = Vnode::all().find(|vnode| self.owned[vnode.index()]).unwrap_or_default();
-        flight.previous_time = previous.map(|previous| previous.time);
+        flight.previous_time = before;
         if work.build.as_ref().is_none_or(|step| step.last) {
             flight.births = self.circuit.complete_build(work.epoch);
         }
@@ -144,24 +167,46 @@ impl Lane {
         task: impl FnOnce(&mut Run, &mut State, &mut History) -> Result<(), Stop>,
     ) -> Result<(), Halt> {
         self.stirred = true;
-        let bytes = self.budget.saturating_sub(self.held).max(self.budget / OPEN_SHARE_MIN);
-        let room = Room { bytes, rows: self.budget / ROW_BYTES_MIN };
+        let room = match self.limits {
+            Some(_) => Room { bytes: u64::MAX, rows: u64::MAX },
+            None => Room { bytes: room_beside(self.held, self.budget), rows: self.budget / ROW_BYTES_MIN },
+        };
         let layout = self.layout.as_ref().expect("a generation has started");
         let flight = self.flights.get_mut(&epoch).expect("the epoch is open");
-        let mut run = Run::new(&self.circuit, layout, &self.owned, flight, room);
-        match catch_unwind(AssertUnwindSafe(|| task(&mut run, &mut self.state, &mut self.history))) {
+        let account = std::mem::take(&mut flight.account);
+        self.probe.reset();
+        let mut run = Run::new(&self.circuit, layout, &self.owned, flight, room, &self.probe);
+        let work = || catch_unwind(AssertUnwindSafe(|| task(&mut run, &mut self.state, &mut self.history)));
+        let outcome = match &self.limits {
+            Some(limits) => {
+                let (outcome, account) =
+                    blame::supervise(limits, &self.probe, &self.circuit.wiring, epoch, account, work)?;
+                run.flight.account = account;
+                outcome
+            }
+            None => work(),
+        };
+        match outcome {
             Ok(Ok(())) => Ok(()),
-            Ok(Err(Stop::OverBudget)) => Err(Halt::OutOfMemory(run.culprits())),
+            Ok(Err(Stop::OverBudget)) => Err(Halt::OutOfMemory(Culprit::Views(run.culprits()))),
             Ok(Err(Stop::Broken(failures))) => Err(Halt::Broken(failures)),
             Ok(Err(Stop::Malformed(reason))) => Err(Halt::Malformed(reason)),
             // An epoch is deterministic, so a bug in an operator would take down each worker that replays it. The
             // restart undoes the epoch, and the operator's state goes with its views.
-            Err(panic) => match run.running_views() {
-                views if views.is_empty() || panic.is::<Unreadable>() => resume_unwind(panic),
-                views if panic.is::<CountOverflow>() => Err(broken(views, TOO_MANY_ROWS)),
-                views => Err(broken(views, BUG)),
+            Err(panic) if panic.is::<Unreadable>() => resume_unwind(panic),
+            Err(panic) => match self.probe.site().map(|site| self.circuit.wiring.culprit(&site)) {
+                Some(Culprit::Views(views)) if views.is_empty() => resume_unwind(panic),
+                Some(Culprit::Views(views)) if panic.is::<CountOverflow>() => Err(broken(views, TOO_MANY_ROWS)),
+                Some(culprit) => Err(bug(culprit)),
+                None => resume_unwind(panic),
             },
         }
+    }
+
+    /// Why the stopped tables can't be read.
+    pub fn table_failures(&self) -> impl Iterator<Item = Failure> {
+        let stops = self.layout.iter().flat_map(|layout| &layout.stopped_tables);
+        stops.filter(|stop| stop.is_stopped()).map(StoppedTable::failure)
     }
 
     pub fn resume(&mut self, epoch: Epoch, level: usize, payloads: &[Bytes]) -> Result<Step, Halt> {
@@ -300,15 +345,9 @@ fn without_history(job: RunJob) -> RunJob {
     })
 }
 
-/// Gives each failure to the readers of its view too.
-fn spread(catalog: &Catalog, stopped: &[Failure]) -> BTreeMap<ViewId, Failure> {
-    let mut all = BTreeMap::new();
-    for failure in stopped.iter().filter(|failure| catalog.views.contains_key(&failure.view)) {
-        all.extend(
-            catalog.with_readers(&[failure.view]).into_iter().map(|view| (view, Failure { view, ..failure.clone() })),
-        );
-    }
-    all
+/// The bytes that an epoch may take, beside those that are held already.
+pub fn room_beside(held: u64, budget: u64) -> u64 {
+    budget.saturating_sub(held).max(budget / OPEN_SHARE_MIN)
 }
 
 /// Why a run ends early.

@@ -3,12 +3,14 @@
 //! A row's way: `source` reads it from a slice; `run` pushes it through the `circuit` until it meets the sending half
 //! of an operator; the worker exchanges the payloads; the next level receives them; and in the end a `bag` keeps the
 //! view's rows, `history` its recent changes, and the `ledger` its `errors`. `answer` reads those three.
+//! `blame` finds the views or the table that keep an epoch from finishing.
 //!
 //! [`Dataflow`] is the engine of a worker, [`OneShot`] runs a single query, and [`local`] is a cluster for tests.
 
 mod answer;
 mod attribution;
 mod bag;
+mod blame;
 mod circuit;
 mod engine;
 mod errors;
@@ -16,6 +18,7 @@ mod gate;
 mod history;
 mod keyed;
 mod lane;
+mod late;
 mod ledger;
 pub mod local;
 mod lookup;
@@ -25,6 +28,7 @@ mod run;
 mod sampling;
 mod source;
 
+pub use blame::catch_aborts;
 pub use engine::Dataflow;
 pub use errors::describe_error;
 pub use one_shot::{Incremental, OneShot};

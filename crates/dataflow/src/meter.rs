@@ -7,15 +7,19 @@ use std::time::Duration;
 use freshet_protocol::engine::Meter;
 use freshet_protocol::results::OperatorProfile;
 use freshet_protocol::status::FailingView;
-use freshet_protocol::{Epoch, ViewId};
+use freshet_protocol::{Epoch, TableId, ViewId};
 
 use crate::attribution::Attribution;
-use crate::circuit::Vertex;
+use crate::circuit::{Circuit, Entrance, Vertex};
 use crate::lane::Lane;
 use crate::ledger::Ledger;
 
 /// How many views a meter names. Every worker reports one a few times a second.
 const COSTLIEST_MAX: usize = 16;
+/// State that more views share than this is nobody's fault. The tables that feed it are held back instead.
+const HOGS_MAX: usize = 16;
+/// The light tables together feed at most one part in so many of the state.
+const LIGHT_PARTS: u64 = 20;
 
 /// All that a reading needs of a circuit, kept dense: walking the vertices themselves is a cache miss for each.
 #[derive(Default)]
@@ -48,7 +52,7 @@ impl Costs {
         for (index, vertex) in vertices.iter().enumerate() {
             let readers = vertex.outputs.iter().flat_map(|output| &output.readers);
             costs.edges.extend(readers.map(|reader| (index as u32, reader.vertex as u32)));
-            costs.for_views.push(!vertex.inputs.is_empty());
+            costs.for_views.push(vertex.owner.is_none());
             costs.sinks.extend(vertex.view.map(|view| (view, index)));
         }
         costs
@@ -88,8 +92,14 @@ pub fn read(lanes: &mut [Lane]) -> Meter {
         lane.stirred = false;
         let memory = lane.measure();
         for (node, footprint) in lane.state.footprints() {
-            if let Some(vertex) = lane.circuit.find(node).filter(|vertex| lane.circuit.costs.for_views[*vertex]) {
+            if let Some(vertex) = lane.circuit.find(node).filter(|_| footprint > 0) {
                 bytes[vertex] += footprint;
+                lane.circuit.vertices[vertex].state_bytes.set(footprint);
+            }
+        }
+        for (view, footprint) in lane.history.footprints() {
+            if let Some(sink) = lane.circuit.sinks.get(&view) {
+                bytes[*sink] += footprint;
             }
         }
         for (node, reads) in lane.state.take_misses() {
@@ -107,7 +117,8 @@ pub fn read(lanes: &mut [Lane]) -> Meter {
     if misses.iter().any(|reads| *reads > 0) {
         meter.misses = costliest(costs.by_view(misses));
     }
-    meter.largest = costs.by_view(bytes).max_by_key(|(_, bytes)| *bytes);
+    meter.light_tables = light_tables(&lanes[0].circuit, &bytes, meter.bytes);
+    meter.hogs = hogs(&lanes[0].circuit, bytes, meter.bytes);
     meter
 }
 
@@ -139,6 +150,39 @@ pub fn profile(lanes: &[Lane]) -> Vec<OperatorProfile> {
         }
     }
     profiles
+}
+
+/// The view that holds over a third of the state, or else the few views that share an operator which does.
+fn hogs(circuit: &Circuit, mut bytes: Vec<u64>, total: u64) -> Vec<ViewId> {
+    let third = total / 3;
+    for (bytes, _) in bytes.iter_mut().zip(&circuit.costs.for_views).filter(|(_, for_views)| !**for_views) {
+        *bytes = 0;
+    }
+    let operator = (0..bytes.len()).max_by_key(|vertex| bytes[*vertex]).filter(|vertex| bytes[*vertex] > third);
+    if let Some((view, _)) = circuit.costs.by_view(bytes).max_by_key(|(_, bytes)| *bytes).filter(|it| it.1 > third) {
+        return vec![view];
+    }
+    let sharers = operator.map(|vertex| circuit.views_after(vertex, None)).unwrap_or_default();
+    if sharers.len() <= HOGS_MAX { sharers.into_iter().collect() } else { Vec::new() }
+}
+
+/// The tables that together feed only a small part of the state. `bytes` are those of each vertex.
+fn light_tables(circuit: &Circuit, bytes: &[u64], total: u64) -> Vec<TableId> {
+    // State that several paths lead to counts several times, which errs on the side of holding a table back.
+    let mut fed = bytes.to_vec();
+    for &(vertex, reader) in circuit.costs.edges.iter().rev() {
+        fed[vertex as usize] = fed[vertex as usize].saturating_add(fed[reader as usize]);
+    }
+    let weight =
+        |entrance: &Entrance| fed[entrance.vertex].saturating_add(entrance.late.map_or(0, |(_, late)| fed[late]));
+    let mut tables: Vec<_> = circuit.entrances.iter().map(|(table, entrance)| (weight(entrance), *table)).collect();
+    tables.sort_unstable();
+    let mut room = total / LIGHT_PARTS;
+    let fitting = tables.into_iter().map_while(|(weight, table)| {
+        room = room.checked_sub(weight)?;
+        Some(table)
+    });
+    fitting.collect()
 }
 
 fn failing_views(first_lane: &mut Lane) -> Vec<FailingView> {

@@ -47,6 +47,7 @@ impl OneShot {
             owners: vec![Rank(0); VNODES].into(),
             checkpoint: Epoch(0),
             stopped: Vec::new(),
+            stopped_tables: Vec::new(),
             built: catalog.version,
         };
         let mut lane = Lane::new(BUDGET_BYTES);
@@ -104,7 +105,7 @@ impl OneShot {
             Halt::Broken(failures) if failures.iter().any(|it| it.message == TOO_MANY_ROWS.1) => {
                 Code::OutOfRange.error(TOO_MANY_ROWS.1)
             }
-            Halt::Broken(_) => {
+            Halt::Broken(_) | Halt::BrokenTable(_) | Halt::Interrupted => {
                 Code::NotSupported.error("the query is nested too deeply, or met a bug that the gateway has logged")
             }
             Halt::Malformed(reason) => unreachable!("it reads only its own records: {reason}"),

@@ -10,6 +10,7 @@ use freshet_protocol::Timestamp;
 use freshet_protocol::work::Input;
 use freshet_rows::{BATCH_ROWS_MAX, Batch, decode_slice};
 
+use crate::blame::{CREDIT_PER_BACKFILLED_ROW, CREDIT_PER_ROW};
 use crate::circuit::{Entrance, Port};
 use crate::keyed;
 use crate::lane::Stop;
@@ -53,7 +54,7 @@ impl Run<'_> {
             if !live && entrance.gates.is_empty() {
                 continue;
             }
-            let columns = first.decode(entrance)?;
+            let columns = self.decode(first, entrance)?;
             if entrance.keyed {
                 let writes = keyed::writes(input, columns);
                 writes
@@ -67,7 +68,7 @@ impl Run<'_> {
                         && rows + next.input.slice.rows as usize <= BATCH_ROWS_MAX
                         && bytes + next.bytes.len() <= MERGED_BYTES_MAX
                 }) {
-                    pieces.push(next.decode(entrance)?);
+                    pieces.push(self.decode(next, entrance)?);
                     rows += next.input.slice.rows as usize;
                     bytes += next.bytes.len();
                 }
@@ -76,6 +77,12 @@ impl Run<'_> {
             }
         }
         Ok(())
+    }
+
+    fn decode(&mut self, reading: &Reading, entrance: &Entrance) -> Result<Vec<ArrayRef>, Stop> {
+        let credit = if reading.live { CREDIT_PER_ROW } else { CREDIT_PER_BACKFILLED_ROW };
+        self.probe.earn(reading.input.slice.rows as usize, credit);
+        self.timed(entrance.vertex, |_| reading.decode(entrance))
     }
 
     fn append(

@@ -123,6 +123,11 @@ impl Catalogs {
         timeout(CATALOG_WAIT_MAX, self.load()).await.map_err(|_| NoCatalog::Unreachable)?
     }
 
+    /// The newest that has been read, without waiting for the store.
+    pub fn held(&self) -> Arc<Version> {
+        lock(&self.held).clone()
+    }
+
     /// One that has all DDL that was answered before the call, on any gateway. It costs a call to the coordinator.
     pub async fn certain(&self) -> Result<Arc<Version>, NoCatalog> {
         self.uplink.sync().await?;

@@ -34,6 +34,10 @@ pub async fn run(flags: Flags) -> Result<()> {
         print(format_args!("view in error: {}: {}", view.name, view.error))?;
     }
 
+    for stop in &status.stops {
+        print(format_args!("stopped: the {} {} ({}): {}", stop.kind, stop.name, stop.code, stop.message))?;
+    }
+
     if status.pools.len() > 1 {
         let pools = status.pools.iter().map(|pool| {
             vec![pool.name.clone(), pool.state.clone(), pool.visible_epoch.to_string(), format!("{} ms", pool.lag_ms)]

@@ -1,12 +1,15 @@
 //! `freshet worker`
 
 use std::num::NonZeroU16;
+use std::os::unix::process::CommandExt;
+use std::process::Command;
+use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use bytesize::ByteSize;
 use freshet_dataflow::Dataflow;
 use freshet_protocol::Name;
-use freshet_worker::{ComputeThread, Config, DiskCache};
+use freshet_worker::{ComputeThread, Config, DiskCache, Exit};
 
 use crate::node::NodeFlags;
 use crate::process::stop_requested;
@@ -27,6 +30,9 @@ pub struct Flags {
     /// The most to keep under --cache. When that is full, ingestion is held back [default: nearly all free space]
     #[arg(long, value_name = "SIZE")]
     cache_size: Option<ByteSize>,
+    /// A view is stopped if it takes this much CPU time on one thread in one epoch, and far more than the other views
+    #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME", default_value = "3s")]
+    view_cpu_limit: Duration,
 }
 
 fn pool_name(name: &str) -> Result<Name, &'static str> {
@@ -45,7 +51,8 @@ pub async fn run(flags: Flags) -> Result<()> {
     let memory = flags.memory.map_or_else(|| freshet_net::machine_memory() / 2, |size| size.as_u64());
     let cache_bytes = flags.cache_size.map_or(u64::MAX, |size| size.as_u64());
     let cache = DiskCache::open(&flags.node.cache_root(), cache_bytes, store.clone())?;
-    let mut engine = Dataflow::new(threads.into(), memory).in_pool(flags.pool.clone());
+    freshet_dataflow::catch_aborts();
+    let mut engine = Dataflow::new(threads.into(), memory).in_pool(flags.pool.clone()).supervised(flags.view_cpu_limit);
     engine.spill_beyond(memory, cache.clone());
     let compute = ComputeThread::spawn(engine, Some(cache.clone()))?;
     tracing::info!(%address, threads, memory = %ByteSize(memory), "looking for the leader");
@@ -54,7 +61,19 @@ pub async fn run(flags: Flags) -> Result<()> {
         cache: Some(cache),
         ..Config::new(flags.node.name.into(), address, threads, memory)
     };
-    freshet_worker::run(config, store, network, compute, stop).await;
-    tracing::info!("left the cluster");
-    Ok(())
+    match freshet_worker::run(config, store, network, compute, stop).await {
+        Exit::Left => {
+            tracing::info!("left the cluster");
+            Ok(())
+        }
+        Exit::EngineLost => Err(start_afresh()).context("the worker could not start itself afresh"),
+    }
+}
+
+/// Replaces this process by a new run of the same program, under the same process id, so that no supervisor is needed.
+/// It returns only if that fails.
+fn start_afresh() -> std::io::Error {
+    let mut arguments = std::env::args_os();
+    // This path leads to the running program even if an upgrade has replaced its file.
+    Command::new("/proc/self/exe").arg0(arguments.next().unwrap_or_default()).args(arguments).exec()
 }

@@ -114,8 +114,11 @@ impl From<freshet_scalar::Error> for Error {
 
 impl From<Failure> for Error {
     fn from(failure: Failure) -> Error {
+        if failure.code == freshet_protocol::stop::TABLE_STOPPED {
+            return Error::table_stopped(failure.message);
+        }
         Error::new(Kind::Invalid, "view_failed", format!("the view has failed ({}): {}", failure.code, failure.message))
-            .hint("Mend the query or the data, then drop the view and create it again.")
+            .hint("Mend the data or add workers, and then send ALTER MATERIALIZED VIEW name RESUME.")
     }
 }
 

@@ -182,6 +182,7 @@ impl Admission {
                 );
                 Err(self.gateway.unless_replaced(&self.destination, tried, gone).await)
             }
+            Verdict::Stopped(_) => Err(Error::table_stopped(format!("\"{}\" is stopped", self.destination.table))),
             Verdict::Overloaded | Verdict::Conflict => {
                 Err(Error::overloaded("the cluster is too far behind for more input"))
             }

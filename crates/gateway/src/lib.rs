@@ -15,6 +15,7 @@ mod pg;
 mod source;
 mod sql;
 mod status;
+mod stops;
 mod tls;
 mod turns;
 

@@ -137,8 +137,7 @@ impl Page {
     fn views(&self, status: &Status, catalog: &Catalog) {
         let standing = catalog.views.values().filter(|view| view.materialized.is_some());
         self.one("materialized_views", "Standing queries.", standing.count() as f64);
-        let stopped = status.cluster.stopped_views.iter().filter(|id| catalog.views.contains_key(id));
-        self.one("stopped_views", "Views that the cluster has stopped.", stopped.count() as f64);
+        self.one("stopped_views", "Views and tables that the cluster has stopped.", status.stops.len() as f64);
         let failing = &status.cluster.failing_views;
         self.one("failing_views", "Views whose query fails on the present data.", failing.len() as f64);
         let errors = failing.iter().map(|view| ([&view.name, &view.error.code], 1.0));

@@ -6,14 +6,21 @@ use freshet_protocol::status::{self, ClusterState, Usage};
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name};
 
 use crate::Gateway;
+use crate::stops::{Stop, Stopped};
 
 /// How often a gateway without a leader asks the store why there is none.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(1);
+/// A gateway does not call the cluster healthy while an epoch that was sealed this long ago is not visible on it.
+const UNSEEN_MAX: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, serde::Serialize)]
 pub struct Status {
     #[serde(flatten)]
     pub cluster: status::Status,
+    /// The names of the views and tables that are stopped.
+    pub stopped_views: Vec<String>,
+    /// The same, each with its reason.
+    pub stops: Vec<Stop>,
     pub visible_epoch: Epoch,
     /// How long ago `visible_epoch` was sealed.
     pub lag_ms: u64,
@@ -25,12 +32,17 @@ pub struct Status {
     pub watched_views: usize,
     /// Of the batches in this gateway that have no verdict yet.
     pub ingest_buffer_bytes: usize,
+    /// The cluster is healthy, but this gateway's results stand still.
+    #[serde(skip)]
+    pub is_behind_cluster: bool,
 }
 
 impl Gateway {
     pub(crate) async fn watch_complaints(self) {
         loop {
             tokio::time::sleep(COMPLAINT_INTERVAL).await;
+            // The status names what is stopped by the catalog that is held, which no client may have asked for.
+            tokio::time::timeout(COMPLAINT_INTERVAL, self.delivery.catalogs().newest()).await.ok();
             let has_leader = self.uplink.cluster().has_leader();
             self.complaint.send_replace(if has_leader { None } else { self.uplink.store().complaint().await });
         }
@@ -56,6 +68,16 @@ impl Gateway {
                 Some(format!("gateway {}: batches come faster than it can read and store them", self.name));
         }
         cluster.problems.extend(self.source_problems.list());
+        let unseen = self.uplink.cluster().at_or_after(visible.epoch.next());
+        let unseen_for = unseen.map_or(Duration::ZERO, |sealed| self.uplink.now().since(sealed.time));
+        let is_behind_cluster = cluster.state == ClusterState::Healthy && unseen_for > UNSEEN_MAX;
+        if is_behind_cluster {
+            cluster.state = ClusterState::Overloaded;
+            let bottleneck = format!("gateway {}: it is behind, or does not get every worker's results", self.name);
+            cluster.bottleneck.get_or_insert(bottleneck);
+        }
+        let version = self.delivery.catalogs().held();
+        let stops = Stopped::of(&cluster, &version.catalog).list(&version.catalog);
         cluster.problems.extend(self.delivery.disagreements());
         for pool in &mut cluster.pools {
             if let Some(visible) = self.delivery.visible_in(&pool.name) {
@@ -72,6 +94,9 @@ impl Gateway {
         cluster.problems.extend(trouble.map(|error| format!("gateway {} can't use the store: {error}", self.name)));
         Status {
             cluster,
+            stopped_views: stops.iter().map(|stop| stop.name.clone()).collect(),
+            stops,
+            is_behind_cluster,
             visible_epoch: visible.epoch,
             lag_ms: self.uplink.now().since(visible.time).as_millis() as u64,
             catalog_version: visible.catalog.version,

@@ -169,6 +169,11 @@ impl Cluster {
         Ok(())
     }
 
+    /// The process id of a running node.
+    pub fn process_id(&mut self, name: &str) -> Result<u32> {
+        self.process(name).map(|process| process.id())
+    }
+
     /// SIGKILL.
     pub fn kill(&mut self, name: &str) -> Result<()> {
         self.node(name).map(|node| node.process = None)

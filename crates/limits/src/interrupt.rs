@@ -64,7 +64,10 @@ pub fn before_allocating(bytes: usize) {
 
 #[cold]
 fn consult_supervisor(bytes: usize) {
+    // The check may itself run code that has interruption points.
+    SUPERVISED.set(false);
     let may_go_on = SUPERVISOR.with_borrow_mut(|supervisor| supervisor.as_mut().is_none_or(|check| check(bytes)));
+    SUPERVISED.set(true);
     if !may_go_on && !std::thread::panicking() {
         // Unlike `panic!`, this logs nothing.
         resume_unwind(Box::new("the computation was interrupted"));

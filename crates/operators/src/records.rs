@@ -128,6 +128,11 @@ impl Errors for Outbox<'_> {
 pub struct Records<'a>(&'a [u8]);
 
 impl<'a> Records<'a> {
+    /// Their size.
+    pub fn bytes(self) -> usize {
+        self.0.len()
+    }
+
     /// Takes the first run off a payload.
     pub fn take(payload: &mut &'a [u8]) -> Result<(NodeId, Self), Malformed> {
         let mut number = || Some(u32::from_le_bytes(payload.split_off(..4)?.try_into().ok()?));

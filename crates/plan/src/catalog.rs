@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use freshet_protocol::results::Source;
+use freshet_protocol::results::{Failure, Source};
+use freshet_protocol::stop::StoppedTable;
 use freshet_protocol::version::STORE_VERSION;
 use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,8 @@ pub struct Catalog {
     /// The last version that changed what a relation's readers see other than by its rows: a table's making or its
     /// columns, or who may see which rows. Subscribers who are affected plan again and get a snapshot.
     pub redefined: BTreeMap<Relation, CatalogVersion>,
+    /// The version in which each table was last resumed, if it ever was.
+    pub resumed: BTreeMap<TableId, CatalogVersion>,
     /// The next table or view gets this number.
     pub next_id: u32,
     /// By name.
@@ -250,6 +253,30 @@ impl Catalog {
             }
         }
         found
+    }
+
+    /// The views that are stopped, each with the reason: those that the cluster has stopped, those that have missed the
+    /// input of a stopped table, and all that read any of them.
+    pub fn stopped_views(&self, views: &[Failure], tables: &[StoppedTable]) -> BTreeMap<ViewId, Failure> {
+        let mut stopped = BTreeMap::new();
+        for failure in views.iter().filter(|failure| self.views.contains_key(&failure.view)) {
+            for view in self.with_readers(&[failure.view]) {
+                stopped.insert(view, Failure { view, ..failure.clone() });
+            }
+        }
+        for stop in tables {
+            let Some(table) = self.tables.get(&stop.table) else { continue };
+            let message = format!("it reads the table \"{}\", which was stopped", table.name);
+            let readers = self.views.iter().filter(|(_, view)| view.reads.contains(&Relation::Table(stop.table)));
+            let readers = self.with_readers(&readers.map(|(id, _)| *id).collect::<Vec<_>>());
+            let has_missed_input =
+                |view: &ViewId| self.views[view].materialized.is_some() && stop.stops_view_of(self.views[view].created);
+            for view in self.with_readers(&readers.into_iter().filter(has_missed_input).collect::<Vec<_>>()) {
+                stopped.entry(view).or_insert_with(|| Failure::stopped(view, "source_stopped", &message));
+            }
+        }
+        stopped.retain(|view, _| self.views[view].materialized.is_some());
+        stopped
     }
 
     /// The bytes begin with the version of their format.

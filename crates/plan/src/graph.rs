@@ -6,7 +6,7 @@ use freshet_protocol::ViewId;
 use serde::{Deserialize, Serialize};
 
 use crate::star::{DimensionIndex, FactIndex, StarJoin};
-use crate::{Aggregate, AggregateCall, AggregateFunction, Expr, Op, SortKey, TopN, Type};
+use crate::{Aggregate, AggregateCall, AggregateFunction, Expr, Op, SortKey, TopN, Type, Value};
 
 /// Names a node and its state for as long as it lives. Never reused.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -47,6 +47,34 @@ pub struct Node {
     pub outputs: Vec<Vec<Type>>,
     /// Why the planner chose it, where it had a choice. It is only for people.
     pub reason: Option<String>,
+}
+
+impl Node {
+    /// A copy that spends nothing on the outputs that are not read. They keep their numbers and types, and yield no rows.
+    ///
+    /// Stopping one view of a fused operator helps only if the operator then leaves that view's expressions alone.
+    pub fn for_outputs(&self, is_read: impl Fn(u32) -> bool) -> Node {
+        let never = || vec![Expr::literal(Value::Bool(false), Type::Bool)];
+        let mut node = self.clone();
+        match &mut node.task {
+            Task::Select(members) => {
+                for (member, _) in members.iter_mut().zip(0..).filter(|(_, output)| !is_read(*output)) {
+                    member.filter = never();
+                    member.columns =
+                        member.columns.iter().map(|column| Expr::literal(Value::Null, column.ty)).collect();
+                }
+            }
+            Task::Partials(members) => {
+                for (member, _) in members.iter_mut().zip(0..).filter(|(_, output)| !is_read(*output)) {
+                    member.filter = never();
+                    member.aggregate.group.clear();
+                    member.aggregate.calls.clear();
+                }
+            }
+            _ => {}
+        }
+        node
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

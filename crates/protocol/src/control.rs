@@ -10,18 +10,21 @@ use serde::{Deserialize, Serialize};
 use crate::results::Failure;
 use crate::status::FailingView;
 use crate::status::Usage;
+use crate::stop::{Culprit, StoppedTable, Suspect};
 use crate::trace::{Span, VnodeLoad};
 use crate::work::Work;
-use crate::{Address, CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name, Owners, Rank, ViewId, Vnode};
+use crate::{
+    Address, CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name, Owners, Rank, TableId, ViewId, Vnode,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Report {
     /// First on a connection.
-    Hello(Identity, Progress),
+    Hello(Box<Identity>, Progress),
     /// Whenever it changes.
     Progress(Progress),
     /// A few times a second.
-    Heartbeat(Vitals),
+    Heartbeat(Box<Vitals>),
     /// The answer to [`Order::Trace`].
     Timeline(Epoch, Vec<Span>),
     /// Of each vnode that it owns in this generation, every few seconds.
@@ -41,7 +44,7 @@ pub struct Identity {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
-    /// What the fields up to `fault` refer to.
+    /// What the fields up to `suspect` refer to.
     pub generation: Generation,
     /// The newest finished epoch; `None` while the checkpoint is being loaded.
     pub done: Option<Epoch>,
@@ -49,6 +52,8 @@ pub struct Progress {
     pub late_rows: u64,
     pub saved: Option<Saved>,
     pub fault: Option<Fault>,
+    /// What it is busy with, if that might kill it.
+    pub suspect: Option<Suspect>,
     /// The latest [`Hosting`] that is fully loaded.
     pub hosted: Option<Round>,
     /// State read from the store by this process.
@@ -73,9 +78,12 @@ pub enum Fault {
     Severed(Vec<Rank>),
     /// These peers do not answer.
     Unreachable(Vec<Rank>),
-    OutOfMemory(Vec<ViewId>),
+    /// As [`crate::engine::Halt::OutOfMemory`].
+    OutOfMemory(Culprit),
     /// As [`crate::engine::Halt::Broken`].
     Broken(Vec<Failure>),
+    /// As [`crate::engine::Halt::BrokenTable`].
+    BrokenTable(TableId),
     /// It was given bytes that make no sense, and has thrown its state away.
     Malformed(String),
 }
@@ -85,7 +93,7 @@ impl Fault {
     pub fn peers(&self) -> &[Rank] {
         match self {
             Fault::Severed(peers) | Fault::Unreachable(peers) => peers,
-            Fault::OutOfMemory(_) | Fault::Broken(_) | Fault::Malformed(_) => &[],
+            Fault::OutOfMemory(_) | Fault::Broken(_) | Fault::BrokenTable(_) | Fault::Malformed(_) => &[],
         }
     }
 
@@ -117,9 +125,12 @@ pub struct Vitals {
     pub wants_checkpoint: bool,
     /// In blocks of sorted runs read a second.
     pub view_misses: Vec<(ViewId, f32)>,
-    pub largest_view: Option<(ViewId, u64)>,
     /// As [`crate::engine::Meter::failing`].
     pub failing_views: Vec<FailingView>,
+    /// As [`crate::engine::Meter::hogs`].
+    pub hogs: Vec<ViewId>,
+    /// As [`crate::engine::Meter::light_tables`].
+    pub light_tables: Vec<TableId>,
     /// In cores.
     pub view_costs: Vec<(ViewId, f32)>,
     /// How long the store has kept it waiting.
@@ -194,6 +205,7 @@ pub struct Assignment {
     pub peers: Vec<(Rank, Contact)>,
     pub owners: Owners,
     pub stopped: Vec<Failure>,
+    pub stopped_tables: Vec<StoppedTable>,
     /// Where the vnodes that it owns are, [`Vnode::SHARED`] among them.
     pub checkpoint: Sources,
     /// Its own part of that checkpoint, if it wrote one.

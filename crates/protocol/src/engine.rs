@@ -13,9 +13,10 @@ use bytes::Bytes;
 use crate::results::{Failure, Question, Reply};
 use crate::runs::{Capture, RunChange, RunJob};
 use crate::status::FailingView;
+use crate::stop::{Culprit, StoppedTable, Suspect};
 use crate::trace::{Hotspot, VnodeLoad};
 use crate::work::Work;
-use crate::{CatalogVersion, Epoch, Level, Owners, Rank, ViewId, Vnode};
+use crate::{CatalogVersion, Epoch, Level, Owners, Rank, TableId, ViewId, Vnode};
 
 /// An epoch begins only when the one so many before it has finished on this worker. It is enough to hide the barriers'
 /// latency in a replay. Joins rely on it to know when every worker has heard of a hot key.
@@ -83,6 +84,30 @@ pub trait Engine: Send {
     fn take_loads(&mut self) -> Vec<VnodeLoad> {
         Vec::new()
     }
+
+    /// A handle by which another thread can watch and interrupt [`Engine::begin`] and [`Engine::resume`].
+    fn watchdog(&self) -> Option<Box<dyn Watchdog>> {
+        None
+    }
+}
+
+/// Watches an engine from outside, while it runs a level of an epoch.
+pub trait Watchdog: Send {
+    /// Has the running level, and all later ones until the next [`Engine::restart`], end with [`Halt::Interrupted`].
+    fn interrupt(&mut self);
+
+    /// Called about every 10 ms. The engine measures its views' CPU time by these calls.
+    fn inspect(&mut self) -> Inspection;
+}
+
+/// What a [`Watchdog`] has found since it was last asked.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Inspection {
+    /// Whom to suspect if the process dies soon.
+    pub suspect: Option<Suspect>,
+    /// The running level will never return, or not in time, and this is what it would have ended with. The engine is
+    /// lost, and only the end of the process frees its thread and its memory.
+    pub lost: Option<Halt>,
 }
 
 /// Who holds what, in one generation.
@@ -95,6 +120,8 @@ pub struct Layout {
     /// Views that must not be computed in any epoch of this generation, nor those that read them. Their state goes,
     /// and any question about them is answered with this failure.
     pub stopped: Vec<Failure>,
+    /// The tables that are stopped or once were. The views that have missed their input are stopped too.
+    pub stopped_tables: Vec<StoppedTable>,
     /// As [`Work::ready`] of the checkpoint's epoch.
     pub built: CatalogVersion,
 }
@@ -122,10 +149,14 @@ pub enum Step {
 /// The engine can't go on in this generation.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Halt {
-    /// These views would take the worker past its memory budget.
-    OutOfMemory(Vec<ViewId>),
+    /// The culprit would take the worker past its memory budget.
+    OutOfMemory(Culprit),
     /// These views can't be computed by any worker: they are past a limit, or an operator has a bug and panicked.
     Broken(Vec<Failure>),
+    /// Applying this table's input met a bug.
+    BrokenTable(TableId),
+    /// By [`Watchdog::interrupt`].
+    Interrupted,
     /// Bytes that passed their checksum make no sense.
     Malformed(String),
 }
@@ -140,8 +171,10 @@ pub struct Meter {
     pub wants_checkpoint: bool,
     /// The views that read the most blocks of sorted runs since the last call, and how many.
     pub misses: Vec<(ViewId, u32)>,
-    /// The view that holds the most state, and how much. Shared state is divided among its views.
-    pub largest: Option<(ViewId, u64)>,
+    /// The views to stop if the state must shrink: the few that hold a large part of it. There may be none.
+    pub hogs: Vec<ViewId>,
+    /// The tables from which hardly any of the state comes. Their input is harmless even when memory is full.
+    pub light_tables: Vec<TableId>,
     /// The views that took the most time since the last call, in microseconds.
     pub costliest: Vec<(ViewId, u32)>,
     /// The views that are in error at the newest finished epoch. Only one worker knows them.

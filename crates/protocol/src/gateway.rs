@@ -136,6 +136,8 @@ pub struct TableRules {
     pub altered: CatalogVersion,
     /// How far its watermark trails its newest row.
     pub watermark_delay: Option<Duration>,
+    /// The catalog version of the last `ALTER TABLE .. RESUME`. It undoes a stop that came before that version.
+    pub resumed: CatalogVersion,
 }
 
 /// Sent only after a log entry that follows the decision is durable, so a deposed leader can send none.
@@ -152,6 +154,8 @@ pub enum Verdict {
     Conflict,
     /// It waited too long for room in an epoch, and was not applied.
     Overloaded,
+    /// It writes to this table, which is stopped.
+    Stopped(TableId),
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -14,6 +14,7 @@ pub mod results;
 pub mod runs;
 pub mod samples;
 pub mod status;
+pub mod stop;
 mod time;
 pub mod trace;
 pub mod version;

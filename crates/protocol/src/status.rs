@@ -2,7 +2,8 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::results::ViewError;
+use crate::results::{Failure, ViewError};
+use crate::stop::StoppedTable;
 use crate::trace::SlowEpoch;
 use crate::{CatalogVersion, Epoch, Name, TableId, ViewId};
 
@@ -38,10 +39,13 @@ pub struct Status {
     pub bottleneck: Option<String>,
     /// What an operator should look at, such as a damaged object by its name.
     pub problems: Vec<String>,
-    /// The views that are no longer computed, because they outgrew the workers' memory or failed.
-    pub stopped_views: Vec<ViewId>,
     /// The views that are in error. They are still computed, and heal when the cause is gone.
     pub failing_views: Vec<FailingView>,
+    /// The views that the cluster has stopped. Those that read them are stopped too, but only the catalog can tell which
+    /// those are. A gateway shows them all by name, as `stopped_views`.
+    pub view_stops: Vec<Failure>,
+    /// The tables that are stopped in any pool, or once were.
+    pub table_stops: Vec<StoppedTable>,
     /// The costliest views lately, in cores.
     pub view_costs: Vec<(ViewId, f32)>,
     /// Each pool's slowest epochs of the last quarter of an hour under this leader, the slowest first.

@@ -9,8 +9,8 @@
 //! 5. `circuit` fuses the edges that leave one node into one operator, which shares predicates and groupings.
 //!
 //! Sharing never changes an answer, nor whether a view fails: only step 1 moves an expression that can fail, and where
-//! it does so it takes no account of other views. `predicates::can_fail` has the one exception. But a node that
-//! outgrows the workers stops all views that read it.
+//! it does so it takes no account of other views. `predicates::can_fail` has the one exception. A join that
+//! outgrows the workers stops the views that want its rows, and [`narrowing`] keeps it going for the others.
 
 mod circuit;
 mod crowds;
@@ -19,6 +19,7 @@ mod draft;
 mod estimates;
 mod explain;
 mod leagues;
+pub mod narrowing;
 mod normalize;
 mod pools;
 mod predicates;

@@ -18,6 +18,7 @@ use freshet_protocol::gateway::BuildChange;
 use crate::circuit::{Circuit, Edge, Part, Via, fuse, prune, split, upstream};
 use crate::crowds::Crowds;
 use crate::draft::{Draft, draft};
+use crate::narrowing::without_narrowed;
 use crate::normalize;
 use crate::predicates::{ALTERNATIVES_MAX, alternatives};
 use crate::scaffolding::{erect, start};
@@ -25,6 +26,8 @@ use crate::sources::{Sources, fingerprint};
 
 /// Sets `graph` and `build` for the views of `new`. The state of `stopped` views is gone, so nobody shares it.
 pub fn update(old: &Catalog, new: &mut Catalog, old_build_running: bool, stopped: &[ViewId]) -> BuildChange {
+    let unshared = without_narrowed(old, old_build_running, &old.with_readers(stopped));
+    let old = unshared.as_ref().unwrap_or(old);
     let fresh: Vec<ViewId> = materialized(new).map(|(id, _)| id).filter(|id| !old.views.contains_key(id)).collect();
     let running = old.build.as_ref().filter(|_| old_build_running);
     let is_live = |task: &Task| matches!(task, Task::Sink(view) if new.views.contains_key(view));

@@ -54,6 +54,17 @@ impl Statement {
         self.directive.as_deref()
     }
 
+    /// The table or view that it resumes, if it is an `ALTER .. RESUME`.
+    pub fn resumes(&self) -> Option<String> {
+        if !self.tag.starts_with("ALTER") {
+            return None;
+        }
+        match on_large_stack(|| syntax::parse_statement(&self.sql)) {
+            Ok(syntax::Syntax::Resume(_, name)) => Some(name),
+            _ => None,
+        }
+    }
+
     /// Whether it is a query or a write.
     pub fn touches_rows(&self) -> bool {
         matches!(self.tag, "SELECT" | "INSERT" | "UPDATE" | "DELETE")

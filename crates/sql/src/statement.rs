@@ -24,7 +24,7 @@ pub fn plan(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<C
         Syntax::CreateTable(_) | Syntax::CreateView(_) | Syntax::CreateIndex(_) | Syntax::Drop(_) => {
             Ok(Command::Define)
         }
-        Syntax::SetViewOptions(_) | Syntax::AlterPool(_) => Ok(Command::Define),
+        Syntax::SetViewOptions(_) | Syntax::AlterPool(_) | Syntax::Resume(..) => Ok(Command::Define),
         Syntax::Alter(_) | Syntax::Truncate(_) => Ok(Command::Define),
         Syntax::Query(query) => select(context, binder.query(query)?).map(Command::Select),
         Syntax::Insert(insert) => write(binder.insert(insert)?, Operation::Insert),

@@ -1,5 +1,5 @@
 use freshet_protocol::control::Pace;
-use freshet_protocol::engine::Engine;
+use freshet_protocol::engine::{Engine, Inspection};
 use freshet_protocol::status::Usage;
 use freshet_store::Store;
 
@@ -12,6 +12,12 @@ pub trait Compute: Send {
 
     /// Since the last call.
     fn pace(&mut self) -> Pace;
+
+    /// As [`freshet_protocol::engine::Watchdog::interrupt`].
+    fn interrupt(&mut self);
+
+    /// As [`freshet_protocol::engine::Watchdog::inspect`].
+    fn inspect(&mut self) -> Inspection;
 
     fn usage(&self, store: &Store) -> Usage {
         store.usage()

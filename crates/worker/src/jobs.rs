@@ -213,8 +213,7 @@ impl Worker {
             (Outcome::Done(Err(Halt::Malformed(what))) | Outcome::Ran(.., Err(Halt::Malformed(what))), _) => {
                 self.discard_state(what);
             }
-            (Outcome::Ran(.., Err(Halt::OutOfMemory(views))), Some(member)) => member.fail(Fault::OutOfMemory(views)),
-            (Outcome::Ran(.., Err(Halt::Broken(failures))), Some(member)) => member.fail(Fault::Broken(failures)),
+            (Outcome::Ran(.., Err(halt)), Some(member)) => member.halted(halt),
             (Outcome::Captured(captured), Some(member)) if captured.epoch() == member.save_ordered => {
                 member.uploading = Some((Instant::now(), captured.allowance()));
                 let destination = Destination::new(self.store.clone(), &self.config);
@@ -243,8 +242,9 @@ impl Worker {
         self.vitals.wants_checkpoint = meter.wants_checkpoint;
         let per_second = |(view, reads): (ViewId, u32)| (view, reads as f32 * 1e6 / micros);
         self.vitals.view_misses = meter.misses.into_iter().map(per_second).collect();
-        self.vitals.largest_view = meter.largest;
         self.vitals.failing_views = meter.failing;
+        self.vitals.hogs = meter.hogs;
+        self.vitals.light_tables = meter.light_tables;
         self.vitals.view_costs = meter.costliest.into_iter().map(|(view, cost)| (view, cost as f32 / micros)).collect();
     }
 

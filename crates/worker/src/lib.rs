@@ -31,7 +31,7 @@ use freshet_protocol::{Address, DEFAULT_POOL, Name};
 
 pub use cache::DiskCache;
 pub use compute::{Compute, Job};
-pub use node::run;
+pub use node::{Exit, run};
 pub use thread::ComputeThread;
 
 #[derive(Clone, Debug)]

@@ -7,8 +7,10 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_exchange::{Budget, Exchange, Route};
 use freshet_protocol::control::{Assignment, Fault, SaveOrder};
+use freshet_protocol::engine::Halt;
 use freshet_protocol::peer::Envelope;
 use freshet_protocol::runs::RunError;
+use freshet_protocol::stop::{Evidence, Suspect};
 use freshet_protocol::{CatalogRef, Epoch};
 use freshet_store::{Store, StoreError};
 use futures::FutureExt;
@@ -64,6 +66,8 @@ pub struct Member {
     pub save_pending: Option<(SaveOrder, Instant)>,
     pub merging: Option<Merging>,
     pub fault: Option<Fault>,
+    /// Whom the coordinator is to suspect if this process dies.
+    pub suspect: Option<Suspect>,
 }
 
 async fn read_catalog(store: &Store, catalog: Option<CatalogRef>) -> Result<Option<Bytes>, StoreError> {
@@ -92,6 +96,7 @@ impl Member {
             save_pending: None,
             merging: None,
             fault: None,
+            suspect: None,
             assignment,
         };
         let catalog = Fetch { epoch: checkpoint, slices: Vec::new(), catalog: Some(member.assignment.catalog) };
@@ -162,6 +167,29 @@ impl Member {
             tracing::warn!(generation = %self.assignment.generation, ?fault, "can't go on in this generation");
             self.fault = Some(fault);
         }
+    }
+
+    /// The engine has given up a level.
+    pub fn halted(&mut self, halt: Halt) {
+        self.fail(match halt {
+            Halt::OutOfMemory(culprit) => Fault::OutOfMemory(culprit),
+            Halt::Broken(failures) => Fault::Broken(failures),
+            Halt::BrokenTable(table) => Fault::BrokenTable(table),
+            Halt::Malformed(what) => Fault::Malformed(what),
+            // Only the end of a generation interrupts a level, so this is from an engine that is lost without a culprit.
+            Halt::Interrupted => Fault::Broken(Vec::new()),
+        });
+    }
+
+    /// Keeps the strongest suspicion that still holds. One of memory holds until the epoch is in a checkpoint, since
+    /// sending and saving what it has made take more.
+    pub fn review_suspect(&mut self, new: Option<Suspect>) {
+        let (done, saved) = (self.pipeline.done(), self.committed[0]);
+        let holds = |suspect: &Suspect| match suspect.evidence {
+            Evidence::Running => suspect.epoch > done,
+            Evidence::Growing => suspect.epoch > saved,
+        };
+        self.suspect = self.suspect.take().into_iter().chain(new).filter(holds).max_by_key(|it| it.evidence);
     }
 
     pub fn committed(&mut self, checkpoint: Epoch) {

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use freshet_net::{Event, LeaderLink, LinkEvent, Network};
 use freshet_protocol::control::{Echo, Hosting, Identity, Progress, Report, Round, Vitals};
+use freshet_protocol::engine::Inspection;
 use freshet_protocol::peer::Envelope;
 use freshet_protocol::results::{Answer, Reply};
 use freshet_protocol::runs::RunError;
@@ -33,6 +34,8 @@ use crate::{Compute, Config};
 const HEARTBEAT: Duration = Duration::from_millis(200);
 /// A worker that is asked to leave, and finds nobody to hand over to for this long, just goes: the store has it all.
 const LEADERLESS_EXIT: Duration = Duration::from_secs(5);
+/// A worker whose engine is lost stays for this long, so that its report gets out. If that is lost, the replay repeats it.
+const LAST_WORDS: Duration = Duration::from_millis(30);
 /// Messages of a generation that we have not heard of yet. Peers send only their first credit's worth, and pings.
 const EARLY_MESSAGES_MAX: usize = 16 * 1024;
 
@@ -75,6 +78,18 @@ pub(crate) struct Worker {
     /// When the store last gave us something, or we last needed nothing of it.
     pub store_served: Instant,
     pub exit: bool,
+    /// Since when the engine has been lost.
+    lost_since: Option<Instant>,
+}
+
+/// Why [`run`] has returned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Exit {
+    /// The worker has left the cluster.
+    Left,
+    /// An operator can't be interrupted, or has aborted. The coordinator has been told whose it was. The caller should
+    /// start the worker afresh in a new process, which is the only way to be rid of that thread and its memory.
+    EngineLost,
 }
 
 enum Wake {
@@ -99,7 +114,7 @@ pub async fn run(
     network: Network,
     compute: impl Compute + 'static,
     shutdown: impl Future<Output = ()>,
-) {
+) -> Exit {
     let mut leader = LeaderLink::new(store.clone());
     let mut worker = Worker::new(config, store, network, Box::new(compute));
     let (mut pulse, mut leader_heard) = (Pulse::new(Instant::now()), Instant::now());
@@ -117,7 +132,10 @@ pub async fn run(
                 if pulse.window(now) >= HEARTBEAT {
                     worker.note_traffic(pulse.window(now));
                     let vitals = worker.take_vitals(now, pulse.take_frozen(now));
-                    leader.send(&mut worker.network, Message::Report(Report::Heartbeat(vitals)));
+                    leader.send(&mut worker.network, Message::Report(Report::Heartbeat(vitals.into())));
+                }
+                if worker.lost_since.is_some_and(|since| now - since > LAST_WORDS) {
+                    return Exit::EngineLost;
                 }
                 worker.exit |= worker.progress.draining && now - leader_heard > LEADERLESS_EXIT;
             }
@@ -125,7 +143,7 @@ pub async fn run(
             event = leader.recv(network) => match event {
                 LinkEvent::Connecting => {
                     worker.leader_tick = None;
-                    let hello = Report::Hello(worker.identity.clone(), reported.clone());
+                    let hello = Report::Hello(worker.identity.clone().into(), reported.clone());
                     leader.send(&mut worker.network, Message::Report(hello));
                 }
                 LinkEvent::Leader(Message::Order(_, order)) => {
@@ -146,6 +164,7 @@ pub async fn run(
             leader.send(&mut worker.network, Message::Report(Report::Progress(reported.clone())));
         }
     }
+    Exit::Left
 }
 
 fn poll_job(cx: &mut Context<'_>, job: &mut Option<(Generation, oneshot::Receiver<Finished>)>) -> Poll<Wake> {
@@ -205,6 +224,7 @@ impl Worker {
             metered: now,
             store_served: now,
             exit: false,
+            lost_since: None,
         }
     }
 
@@ -297,11 +317,29 @@ impl Worker {
         if answered || !loading && self.member.as_ref().is_none_or(|member| member.io.is_empty()) {
             self.store_served = now;
         }
+        self.watch_engine(now);
         let Some(member) = &mut self.member else { return };
         member.peers.excuse(frozen);
         let waiting_for = if member.pipeline.is_idle() { Vec::new() } else { member.exchange.waiting_for() };
         if let Some(fault) = member.peers.watch(now, &waiting_for) {
             member.fail(fault);
+        }
+    }
+
+    fn watch_engine(&mut self, now: Instant) {
+        let Inspection { suspect, lost } = self.compute.inspect();
+        // What is found in a job of an earlier generation says nothing about this one.
+        let is_current = self.job.as_ref().is_none_or(|(generation, _)| *generation == self.generation);
+        let mut member = self.member.as_mut().filter(|_| is_current);
+        if let Some(member) = &mut member {
+            member.review_suspect(suspect);
+        }
+        if let Some(halt) = lost.filter(|_| self.lost_since.is_none()) {
+            tracing::error!(?halt, "an operator can't be interrupted, or has aborted; this worker must start afresh");
+            self.lost_since = Some(now);
+            if let Some(member) = member {
+                member.halted(halt);
+            }
         }
     }
 
@@ -356,5 +394,6 @@ impl Worker {
         self.progress.late_rows = member.pipeline.late_rows(member.pipeline.done());
         self.progress.saved = self.holdings.saved();
         self.progress.fault.clone_from(&member.fault);
+        self.progress.suspect.clone_from(&member.suspect);
     }
 }

@@ -55,6 +55,7 @@ impl Worker {
             owners: assignment.owners.clone(),
             checkpoint: assignment.checkpoint.epoch,
             stopped: assignment.stopped.clone(),
+            stopped_tables: assignment.stopped_tables.clone(),
             built,
         };
         self.chores = [Chore::Restart(layout, self.holdings.start(&assignment))].into();
@@ -75,6 +76,8 @@ impl Worker {
     }
 
     fn replace_member(&mut self, member: Option<Member>) {
+        // A restart of the engine is the next chore, and a level of the old generation must not keep it waiting.
+        self.compute.interrupt();
         let before = std::mem::replace(&mut self.member, member);
         for contact in before.iter().flat_map(|before| before.peers.contacts()) {
             // A connection that outlived its process, or a cut, would fail the next generation that uses it.
@@ -136,6 +139,7 @@ impl Chore {
             owners: vec![Rank(0); VNODES].into(),
             checkpoint: Epoch(0),
             stopped: Vec::new(),
+            stopped_tables: Vec::new(),
             built: CatalogVersion(0),
         };
         Chore::Restart(layout, Vec::new())

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use freshet_net::{process_cpu_time, process_usage, thread_cpu_time};
 use freshet_protocol::control::Pace;
-use freshet_protocol::engine::Engine;
+use freshet_protocol::engine::{Engine, Inspection, Watchdog};
 use freshet_protocol::status::Usage;
 use freshet_store::Store;
 
@@ -32,6 +32,7 @@ struct Tally {
 
 pub struct ComputeThread {
     jobs: SyncSender<Job>,
+    watchdog: Option<Box<dyn Watchdog>>,
     tally: Arc<Mutex<Tally>>,
     since: Instant,
     /// Wall time over CPU time, of the latest jobs.
@@ -52,6 +53,7 @@ fn probe() -> Duration {
 impl ComputeThread {
     /// `cache` is the one through which the engine reads its sorted runs.
     pub fn spawn(mut engine: impl Engine + 'static, cache: Option<Arc<DiskCache>>) -> std::io::Result<ComputeThread> {
+        let watchdog = engine.watchdog();
         let (jobs, queue) = sync_channel::<Job>(1);
         let shared = Arc::new(Mutex::new(Tally::default()));
         let tally = Arc::clone(&shared);
@@ -79,7 +81,15 @@ impl ComputeThread {
                 tally.cpu += thread_cpu_time() - cpu;
             }
         })?;
-        Ok(ComputeThread { jobs, tally, since: Instant::now(), stretch: 1.0, process_cpu: process_cpu_time(), cache })
+        Ok(ComputeThread {
+            jobs,
+            watchdog,
+            tally,
+            since: Instant::now(),
+            stretch: 1.0,
+            process_cpu: process_cpu_time(),
+            cache,
+        })
     }
 }
 
@@ -104,6 +114,16 @@ impl Compute for ComputeThread {
         }
         let window = now - std::mem::replace(&mut self.since, now);
         Pace { busy: busy.div_duration_f32(window).min(1.0), effort: self.stretch * tally.probe.as_secs_f32() * 1e6 }
+    }
+
+    fn interrupt(&mut self) {
+        if let Some(watchdog) = &mut self.watchdog {
+            watchdog.interrupt();
+        }
+    }
+
+    fn inspect(&mut self) -> Inspection {
+        self.watchdog.as_mut().map(|watchdog| watchdog.inspect()).unwrap_or_default()
     }
 
     fn usage(&self, store: &Store) -> Usage {

@@ -67,7 +67,11 @@ impl Leader {
         let holds_back =
             |pool: &&Pool| self.ledger.has_views(&pool.name) && self.ledger.settings_of(&pool.name).backpressure;
         let pools = std::iter::once(self.default_pool()).chain(self.pools.values().filter(holds_back));
-        pools.min_by_key(|pool| pool.admission.room(now)).expect("there is a default pool")
+        let strictness = |pool: &&Pool| {
+            let room = pool.admission.room(now);
+            (room > 0, pool.admission.short_of_memory.is_none(), room)
+        };
+        pools.min_by_key(strictness).expect("there is a default pool")
     }
 
     /// The pools' records for the next entry. `may_reopen` is false if that entry changes the catalog.
@@ -145,6 +149,8 @@ impl Leader {
             self.hang_ups.extend(before.steering.roster.iter().filter_map(|known| known.peer.clone()));
         }
         if matches!(record, PoolRecord::Members(_)) {
+            // First, so that a client who is told of a stop by the new members finds it in the status too.
+            self.send_status(now);
             self.announce_members(name, &self.gateways.iter().cloned().collect::<Vec<_>>());
         }
     }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use freshet_protocol::results::Failure;
 use freshet_protocol::status::{
     BuildStatus, ClusterState, FailingView, PoolStatus, Status, Timings, WorkerState, WorkerStatus,
 };
@@ -15,7 +16,7 @@ use crate::log::{Members, PoolLedger};
 use crate::seal::Restraint;
 use crate::steer::Known;
 
-/// The cluster counts as overloaded while a batch has waited this long for room.
+/// The cluster counts as overloaded while a batch has waited this long for room, or an epoch for the workers.
 const OVERLOADED_AFTER: Duration = Duration::from_secs(1);
 const PROBLEMS_MAX: usize = 16;
 const VIEW_COSTS_MAX: usize = 200;
@@ -55,7 +56,8 @@ impl Leader {
             }),
             coverage: ledger.coverage.clone(),
             problems: problems.into_iter().take(PROBLEMS_MAX).collect(),
-            stopped_views: self.stopped_views(&pools),
+            view_stops: self.view_stops(&pools),
+            table_stops: self.ledger.pools().flat_map(|pool| &pool.members.stopped_tables).cloned().collect(),
             pools,
             failing_views: self.failing_views(),
             view_costs: self.view_costs(),
@@ -94,13 +96,14 @@ impl Leader {
     }
 
     /// The views that are stopped in some pool, and that no other pool still computes.
-    fn stopped_views(&self, pools: &[PoolStatus]) -> Vec<ViewId> {
+    fn view_stops(&self, pools: &[PoolStatus]) -> Vec<Failure> {
         let computes = |pool: &PoolStatus, view: ViewId| {
             let rules = self.ledger.rules_of(&pool.name);
             rules.is_some_and(|rules| rules.views.contains(view)) && !pool.stopped_views.contains(&view)
         };
-        let stopped: BTreeSet<ViewId> = pools.iter().flat_map(|pool| &pool.stopped_views).copied().collect();
-        stopped.into_iter().filter(|view| !pools.iter().any(|pool| computes(pool, *view))).collect()
+        let stopped = self.ledger.pools().flat_map(|pool| &pool.members.stopped);
+        let stopped: BTreeMap<ViewId, &Failure> = stopped.map(|failure| (failure.view, failure)).collect();
+        stopped.into_values().filter(|it| !pools.iter().any(|pool| computes(pool, it.view))).cloned().collect()
     }
 
     fn state(&self, now: Instant, pool: &Pool, workers: &[WorkerStatus]) -> ClusterState {
@@ -123,7 +126,9 @@ impl Leader {
             ClusterState::Rebalancing
         } else if halted {
             ClusterState::Recovering
-        } else if waited > OVERLOADED_AFTER || pool.admission.short_of_memory.is_some() {
+        } else if waited.max(pool.admission.standstill(now)) > OVERLOADED_AFTER
+            || pool.admission.short_of_memory.is_some()
+        {
             ClusterState::Overloaded
         } else {
             ClusterState::Healthy
@@ -184,11 +189,14 @@ impl Leader {
         if !self.is_sure(now) {
             return Some("store: the log can't be written".to_owned());
         }
-        let queued = self.sealer.waited(now) > OVERLOADED_AFTER / 2;
         let pool = self.strictest_pool(now);
+        let queued =
+            self.sealer.waited(now) > OVERLOADED_AFTER / 2 || pool.admission.standstill(now) > OVERLOADED_AFTER;
         let workers = workers.iter().filter(|worker| worker.pool == pool.name);
         Some(match pool.admission.restraint(now).or(queued.then_some(Restraint::Compute))? {
-            Restraint::Memory(worker) => format!("memory: {worker} is near its budget; add workers or drop views"),
+            Restraint::Memory(worker) => {
+                format!("memory: {worker} is near its budget; add workers, delete rows or drop views")
+            }
             Restraint::Checkpoint => "store: checkpoints are not being written fast enough".to_owned(),
             Restraint::Compute => match workers.max_by(|a, b| a.busy.total_cmp(&b.busy)) {
                 Some(WorkerStatus { name, busy, .. }) if *busy > 0.5 => {

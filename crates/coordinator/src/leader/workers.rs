@@ -63,14 +63,13 @@ impl Pool {
         let roster = &mut self.steering.roster;
         match report {
             Report::Hello(identity, progress) => {
-                let is_welcome = roster.hello(now, peer.clone(), identity.clone(), progress);
+                let is_welcome = roster.hello(now, peer.clone(), (*identity).clone(), progress);
                 if is_welcome {
                     self.brief(ledger, &identity);
                 }
                 is_welcome
             }
             Report::Progress(progress) => roster.heard_from(now, peer).map(|known| known.advance(progress)).is_some(),
-            Report::Heartbeat(vitals) => roster.heartbeat(now, peer, vitals),
             Report::Timeline(epoch, spans) => {
                 let Some(known) = roster.heard_from(now, peer) else { return false };
                 self.tracer.timeline(now, &known.identity.name, epoch, spans);
@@ -82,6 +81,7 @@ impl Pool {
                 }
                 roster.heard_from(now, peer).is_some()
             }
+            Report::Heartbeat(vitals) => roster.heartbeat(now, peer, *vitals),
         }
     }
 
@@ -187,7 +187,14 @@ impl Pool {
         for known in members.workers.iter().filter_map(|worker| roster.process(worker)) {
             busiest = busiest.max(known.busy);
             mean_just_now += known.vitals.pace.busy / members.workers.len() as f32;
-            short_of_memory = short_of_memory.or(known.is_short_of_memory().then(|| known.identity.name.clone()));
+            if known.is_short_of_memory() {
+                let light = &known.vitals.light_tables;
+                if short_of_memory.is_none() {
+                    short_of_memory = Some(known.identity.name.clone());
+                    self.admission.light_tables = light.iter().copied().collect();
+                }
+                self.admission.light_tables.retain(|table| light.contains(table));
+            }
         }
         let stalled = self.steering.catch_up.is_some() || self.steering.is_handing_over();
         let activity = Activity {
@@ -206,5 +213,6 @@ impl Pool {
                 self.steering.roster.order_member(worker, Order::Trace(epoch, age));
             }
         }
+        self.admission.observe_progress(now, self.steering.dispatched);
     }
 }

@@ -200,6 +200,8 @@ impl Ledger {
             pool.forked = renumber(pool.forked);
             pool.emptied = renumber(pool.emptied);
             pool.rebalances.clear();
+            pool.held = pool.held.fork();
+            pool.dropped.clear();
             let Members { workers, owners, topology, .. } = Members::default();
             pool.members = Arc::new(Members { workers, owners, topology, ..Members::clone(&pool.members) });
         }

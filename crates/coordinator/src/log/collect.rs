@@ -89,6 +89,7 @@ impl Collector {
         for work in &ledger.epochs {
             live.extend(work.all_inputs().map(|input| input.slice.extent.object));
         }
+        live.extend(ledger.pools().flat_map(|pool| pool.held.inputs()).map(|input| input.slice.extent.object));
         let mut known = std::mem::take(&mut self.pages);
         for page in &ledger.pages {
             let segments = match known.remove(&page.extent) {

@@ -7,6 +7,7 @@ use freshet_protocol::control::{Identity, Topology};
 use freshet_protocol::gateway::{PoolRules, Sequence, TableRules};
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::Rebalance;
+use freshet_protocol::stop::StoppedTable;
 use freshet_protocol::work::Work;
 use freshet_protocol::{
     CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name, Owners, TableId, Term, Timestamp, ViewId,
@@ -70,6 +71,8 @@ pub struct Seal {
     pub pools: Option<Vec<PoolRules>>,
     /// How far the build has come after it, if it has a step of one.
     pub build: Option<Build>,
+    /// The stopped tables of which it is fed some held input.
+    pub resuming: Vec<TableId>,
     /// The rows that admission then allowed to wait. The next leader starts from it.
     pub window: u64,
 }
@@ -118,6 +121,7 @@ pub struct Members {
     pub topology: Topology,
     /// In the order of their views.
     pub stopped: Vec<Failure>,
+    pub stopped_tables: Vec<StoppedTable>,
     /// The checkpoint that it started from, and the late rows up to it.
     pub start: Epoch,
     pub late_rows: u64,
@@ -129,5 +133,10 @@ impl Members {
 
     pub fn has_stopped(&self, view: ViewId) -> bool {
         self.stopped.binary_search_by_key(&view, |failure| failure.view).is_ok()
+    }
+
+    /// Whether the table is stopped, and has not caught up since.
+    pub fn has_stopped_table(&self, table: TableId) -> bool {
+        self.stopped_tables.iter().any(|stop| stop.table == table && stop.is_stopped())
     }
 }

@@ -114,7 +114,7 @@ impl Ledger {
         }
     }
 
-    fn seal(&mut self, Seal { work, sequences, newest, tables, pools, build, window }: &Seal) {
+    fn seal(&mut self, Seal { work, sequences, newest, tables, pools, build, resuming, window }: &Seal) {
         self.window = *window;
         assert_eq!(work.epoch, self.sealed().epoch.next(), "epochs are sealed in order");
         if let Some(tables) = tables {
@@ -128,6 +128,7 @@ impl Ledger {
         if let Some(pools) = pools {
             self.set_pool_rules(pools, work);
         }
+        self.feed_held(resuming, work.epoch);
         for input in &work.inputs {
             self.ingested_rows += u64::from(input.slice.rows);
             self.tables.entry(input.table).and_modify(|table| table.rows += u64::from(input.slice.rows));

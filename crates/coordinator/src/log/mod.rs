@@ -7,6 +7,7 @@
 mod backup;
 mod collect;
 mod entry;
+mod held;
 mod history;
 mod ledger;
 mod pool;

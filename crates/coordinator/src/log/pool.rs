@@ -6,16 +6,18 @@
 //! - No epoch leaves the ledger before every pool has a checkpoint at or after it.
 
 use std::borrow::Cow;
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::ops::Deref;
 use std::sync::Arc;
 
 use freshet_protocol::gateway::{PoolRules, PoolSettings};
 use freshet_protocol::status::Rebalance;
+use freshet_protocol::stop::StoppedTable;
 use freshet_protocol::work::Work;
-use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name};
+use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
+use super::held::Held;
 use super::{Checkpoint, Ledger, Members, PoolRecord};
 
 /// Listed in the status, for each pool.
@@ -35,6 +37,10 @@ pub struct PoolState {
     pub builds: Vec<CatalogVersion>,
     /// The epoch that took away its last view.
     pub emptied: Epoch,
+    /// The input of its stopped tables.
+    pub held: Held,
+    /// The views that it has lost since its checkpoint, each with the epoch from which it is gone.
+    pub dropped: Vec<(Epoch, ViewId)>,
 }
 
 /// The ledger as one pool sees it: the common epochs, and its own members and checkpoint.
@@ -71,9 +77,10 @@ impl<'a> PoolLedger<'a> {
         self.build.as_ref().is_some_and(|build| self.state.builds.contains(&build.version))
     }
 
-    /// Leaves out the step of a build that only other pools take part in.
+    /// Leaves out the step of a build that only other pools take part in, and the input of stopped tables. Adds the held
+    /// input of tables that are being resumed.
     fn own_part(&self, work: &'a Work) -> Cow<'a, Work> {
-        match &work.build {
+        let mut own = match &work.build {
             Some(step) if !self.state.builds.contains(&step.version) => Cow::Owned(Work {
                 build: None,
                 built: work.catalog.version,
@@ -81,7 +88,17 @@ impl<'a> PoolLedger<'a> {
                 ..work.clone()
             }),
             _ => Cow::Borrowed(work),
+        };
+        if self.members.stopped_tables.iter().any(StoppedTable::is_stopped) {
+            let own = own.to_mut();
+            own.inputs.retain(|input| !self.members.has_stopped_table(input.table));
+            own.inputs.extend(self.state.held.fed_in(work.epoch));
+            own.quiet = own.inputs.is_empty() && own.build.is_none();
+            if let Some(step) = &mut own.build {
+                step.inputs.retain(|input| !self.members.has_stopped_table(input.table));
+            }
         }
+        own
     }
 }
 
@@ -125,6 +142,33 @@ impl Ledger {
         pool == DEFAULT_POOL || self.other_pools.get(pool).is_some_and(|pool| pool.forked < self.sealed().epoch)
     }
 
+    /// Whether any pool has stopped the table. It then takes no batches.
+    pub fn is_stopped(&self, table: TableId) -> bool {
+        self.pools().any(|pool| pool.members.has_stopped_table(table))
+    }
+
+    /// Whether `RESUME` has been said of a table since it was stopped.
+    pub fn is_resuming(&self, stop: &StoppedTable) -> bool {
+        stop.is_stopped() && self.tables.get(&stop.table).is_some_and(|table| table.rules.resumed > stop.version)
+    }
+
+    /// The tables that are being resumed, and have input that no epoch has been fed yet.
+    pub fn tables_to_feed(&self) -> Vec<TableId> {
+        let stops = self.pools().flat_map(|pool| pool.members.stopped_tables.iter().map(move |stop| (pool, stop)));
+        let due = stops.filter(|(pool, stop)| self.is_resuming(stop) && pool.held.is_waiting(stop.table));
+        due.map(|(_, stop)| stop.table).collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    /// Feeds an epoch some held input of these tables, and lets go of that of dropped tables.
+    pub(super) fn feed_held(&mut self, tables: &[TableId], epoch: Epoch) {
+        for pool in std::iter::once(&mut self.default_pool).chain(self.other_pools.values_mut()) {
+            pool.held.retain_tables(|table| self.tables.contains_key(&table));
+            for table in tables {
+                pool.held.feed(*table, epoch);
+            }
+        }
+    }
+
     fn pool_mut(&mut self, name: &str) -> Option<&mut PoolState> {
         if name == DEFAULT_POOL { Some(&mut self.default_pool) } else { self.other_pools.get_mut(name) }
     }
@@ -133,6 +177,9 @@ impl Ledger {
     pub(super) fn set_pool_rules(&mut self, rules: &[PoolRules], work: &Work) {
         let before = std::mem::replace(&mut self.pool_rules, rules.to_vec());
         for old in before.iter().filter(|old| !old.views.is_empty()) {
+            let left = self.rules_of(&old.name).map(|rules| rules.views.clone()).unwrap_or_default();
+            let dropped = old.views.difference(&left).map(|view| (work.epoch, view));
+            self.pool_mut(&old.name).expect("a pool with views is open").dropped.extend(dropped);
             if !self.has_views(&old.name) {
                 self.pool_mut(&old.name).expect("a pool with views is open").emptied = work.epoch;
             }
@@ -148,9 +195,17 @@ impl Ledger {
             PoolRecord::Opened(stopped) => {
                 let checkpoint = Arc::clone(&self.default_pool.checkpoint);
                 let before = self.other_pools.remove(name).unwrap_or_default();
-                let members = Arc::new(Members { stopped: stopped.clone(), ..Members::default() });
-                let pool =
-                    PoolState { opened: self.next_entry, forked: checkpoint.epoch, checkpoint, members, ..before };
+                let stopped_tables = self.default_pool.members.stopped_tables.clone();
+                let members = Arc::new(Members { stopped: stopped.clone(), stopped_tables, ..Members::default() });
+                let held = self.default_pool.held.fork();
+                let pool = PoolState {
+                    opened: self.next_entry,
+                    forked: checkpoint.epoch,
+                    checkpoint,
+                    members,
+                    held,
+                    ..before
+                };
                 self.other_pools.insert(name.clone(), pool);
             }
             PoolRecord::Closed => {
@@ -160,11 +215,16 @@ impl Ledger {
                 let pool = self.pool_mut(name).expect(OPEN);
                 pool.checkpoint.clone_from(checkpoint);
                 pool.builds.retain(|build| *build > checkpoint.built);
+                pool.held.saved(checkpoint.epoch);
+                pool.dropped.retain(|(epoch, _)| *epoch > checkpoint.epoch);
             }
             PoolRecord::Members(members) => {
                 assert!(members.generation > self.generation, "generation {} is not new", members.generation);
                 self.generation = members.generation;
-                self.pool_mut(name).expect(OPEN).members.clone_from(members);
+                let replayed: Vec<Arc<Work>> = self.epochs_after(members.start).cloned().collect();
+                let pool = self.pool_mut(name).expect(OPEN);
+                pool.members.clone_from(members);
+                pool.held.follow(&members.stopped_tables, replayed.iter().map(|work| &**work));
             }
             PoolRecord::Rebalanced(rebalances) => {
                 let listed = &mut self.pool_mut(name).expect(OPEN).rebalances;

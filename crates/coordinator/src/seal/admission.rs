@@ -3,11 +3,12 @@
 //! The bound is what the workers can do in about a second, as measured: rows differ a thousandfold in what they cost.
 //! It is larger if epochs are long, or if they spend much of their time on the way, where they keep nobody busy.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::time::Duration;
 
-use freshet_protocol::work::Work;
-use freshet_protocol::{Epoch, Name};
+use freshet_protocol::gateway::Batch;
+use freshet_protocol::work::{Operation, Work};
+use freshet_protocol::{Epoch, Name, TableId};
 use tokio::time::Instant;
 
 /// The backlog that is allowed for each member unless they have been seen at their limit, and however slow they are.
@@ -39,7 +40,7 @@ const EPOCH_INTERVALS: f64 = 1.25;
 /// And never more seconds of work than this, whatever the interval.
 const EPOCH_SECONDS_MAX: f64 = 2.5;
 
-/// Why no batch is admitted.
+/// Why batches are held back.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Restraint {
     Compute,
@@ -91,6 +92,11 @@ pub struct Admission {
     earlier: Effort,
     /// A worker that is near its memory budget.
     pub short_of_memory: Option<Name>,
+    /// While there is one, the tables that feed hardly any of such workers' state.
+    pub light_tables: BTreeSet<TableId>,
+    /// The newest epoch that was ever computed, and since when a later one has been waiting.
+    furthest: Epoch,
+    waiting_since: Option<Instant>,
 }
 
 impl Admission {
@@ -108,6 +114,9 @@ impl Admission {
             recent: Effort::default(),
             earlier: Effort { rows: window as f64 * seconds, seconds, elapsed: seconds },
             short_of_memory: None,
+            light_tables: BTreeSet::new(),
+            furthest: computed,
+            waiting_since: None,
         }
     }
 
@@ -155,6 +164,29 @@ impl Admission {
         self.window = rate.max(self.floor * members.clamp(2, COUNTED_MEMBERS_MAX) as f64);
     }
 
+    /// Notes whether the pool is getting anywhere. A replay of what had been computed before does not count.
+    pub fn observe_progress(&mut self, now: Instant, dispatched: Epoch) {
+        if self.computed > self.furthest {
+            (self.furthest, self.waiting_since) = (self.computed, None);
+        }
+        if dispatched > self.furthest {
+            self.waiting_since.get_or_insert(now);
+        }
+    }
+
+    /// For how long no new epoch has finished, although one was waiting.
+    pub fn standstill(&self, now: Instant) -> Duration {
+        self.waiting_since.map_or(Duration::ZERO, |since| now - since)
+    }
+
+    /// Whether a batch may go in as far as memory is concerned. When that is short, deletes may, since they are the cure,
+    /// and so may the batches of tables that have nothing to do with it.
+    pub fn has_memory_for(&self, batch: &Batch) -> bool {
+        let frees = |operation| matches!(operation, Operation::Delete | Operation::Clear);
+        self.short_of_memory.is_none()
+            || batch.writes.iter().all(|write| frees(write.operation) || self.light_tables.contains(&write.table))
+    }
+
     fn backlog(&self) -> impl Iterator<Item = &Admitted> {
         self.unsaved.iter().filter(|admitted| admitted.epoch > self.computed)
     }
@@ -188,9 +220,12 @@ impl Admission {
     }
 
     pub fn restraint(&self, now: Instant) -> Option<Restraint> {
-        if let Some(worker) = &self.short_of_memory {
-            Some(Restraint::Memory(worker.clone()))
-        } else if self.backlog_rows() as f64 >= self.backlog_rows_max() || self.backlog_age(now) > BACKLOG_AGE_MAX {
+        self.short_of_memory.clone().map(Restraint::Memory).or_else(|| self.restraint_on_all(now))
+    }
+
+    /// What holds back even the batches that [`Admission::has_memory_for`].
+    fn restraint_on_all(&self, now: Instant) -> Option<Restraint> {
+        if self.backlog_rows() as f64 >= self.backlog_rows_max() || self.backlog_age(now) > BACKLOG_AGE_MAX {
             Some(Restraint::Compute)
         } else {
             self.unsaved.front().filter(|oldest| now - oldest.sealed > UNSAVED_AGE_MAX).map(|_| Restraint::Checkpoint)
@@ -199,7 +234,7 @@ impl Admission {
 
     /// The next epoch takes batches until it has this many rows. So a batch of any size gets in when its turn comes.
     pub fn room(&self, now: Instant) -> u64 {
-        match self.restraint(now) {
+        match self.restraint_on_all(now) {
             Some(_) => 0,
             None => self.epoch_rows().ceil() as u64,
         }

@@ -10,7 +10,7 @@ use tokio::time::Instant;
 
 use crate::log::{Build, Ledger, Page, PageRef, PastEpoch};
 
-const FIRST_STEP_ROWS: u64 = 50_000;
+const FIRST_STEP_ROWS: u64 = 10_000;
 const STEP_ROWS_MIN: u64 = 2_000;
 /// Steps grow until an epoch with one takes about this long.
 const STEP_TIME: Duration = Duration::from_millis(400);

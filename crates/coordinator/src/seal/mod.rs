@@ -7,7 +7,7 @@ mod build;
 mod fairness;
 mod pacing;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -133,8 +133,11 @@ impl Sealer {
         let (epoch, open) = (before.epoch.next(), before.epoch.0 - admission.computed().max(self.replica_computed).0);
         let change = self.next_change(ledger, epoch);
         let room = admission.room(now);
-        let wanted = room > 0 && !self.offers.is_empty() || ledger.build.is_some() && open == 0;
-        let is_full = room > 0 && self.offered_rows() >= room;
+        let has_memory = admission.short_of_memory.is_none();
+        let resuming = if room > 0 && has_memory { ledger.tables_to_feed() } else { Vec::new() };
+        let has_input = !resuming.is_empty() || self.offers.iter().any(|offer| admission.has_memory_for(&offer.batch));
+        let wanted = room > 0 && has_input || ledger.build.is_some() && open == 0;
+        let is_full = room > 0 && has_memory && self.offered_rows() >= room;
         let interval = match (wanted, open) {
             _ if is_full => self.epoch_interval,
             (true, ..OPEN_EPOCHS_BUSY) => admission.interval.max(self.epoch_interval),
@@ -160,7 +163,7 @@ impl Sealer {
             }
         }
         let (tables, pools) = change.map(|change| (change.tables, change.pools)).unzip();
-        let intake = self.take_batches(now, ledger, tables.as_deref(), room);
+        let intake = self.take_batches(now, ledger, tables.as_deref(), room, admission);
         let built = build.as_ref().map_or(catalog.version, |build| CatalogVersion(build.version.0 - 1));
         let changes_retention = tables
             .iter()
@@ -183,6 +186,7 @@ impl Sealer {
         Some(Seal {
             window: admission.window(),
             build,
+            resuming,
             work: Arc::new(work),
             sequences: intake.sequences.into_values().collect(),
             newest: intake.newest.into_iter().collect(),
@@ -212,14 +216,31 @@ impl Sealer {
         }
     }
 
-    fn take_batches(&mut self, now: Instant, ledger: &Ledger, new_tables: Option<&[TableRules]>, room: u64) -> Intake {
+    fn take_batches(
+        &mut self,
+        now: Instant,
+        ledger: &Ledger,
+        new_tables: Option<&[TableRules]>,
+        room: u64,
+        admission: &Admission,
+    ) -> Intake {
         let (mut intake, epoch) = (Intake::default(), ledger.sealed().epoch.next());
         let overdue = |offer: &Offer| now - offer.since > EARLY_WAIT_MAX;
         let given_up: Vec<Offer> = self.early.extract_if(.., |offer| overdue(offer)).collect();
         given_up.into_iter().for_each(|offer| self.offers.push_front(offer));
+        // A producer's batches keep their order, so one that waits for memory keeps the later ones waiting too.
+        let (mut waiting, mut waiting_producers) = (Vec::new(), BTreeSet::new());
         while intake.rows < room
             && let Some(offer) = self.next_offer(now)
         {
+            let producer = offer.batch.sequence.as_ref().map(|sequence| sequence.producer.clone());
+            let stopped = offer.batch.writes.iter().map(|write| write.table).find(|table| ledger.is_stopped(*table));
+            let is_behind = producer.as_ref().is_some_and(|producer| waiting_producers.contains(producer));
+            if is_behind || stopped.is_none() && !admission.has_memory_for(&offer.batch) {
+                waiting_producers.extend(producer);
+                waiting.push(offer);
+                continue;
+            }
             let misplaced = offer.batch.sequence.as_ref().and_then(|sequence| intake.misplaced(sequence, ledger));
             let first = offer.batch.sequence.as_ref().map_or(0, |sequence| sequence.first);
             if matches!(misplaced, Some(Verdict::Gap { expected }) if first > expected) && !overdue(&offer) {
@@ -237,6 +258,7 @@ impl Sealer {
             let verdict = match misplaced {
                 Some(verdict) => verdict,
                 None if !exists => Verdict::Unknown,
+                None if let Some(table) = stopped => Verdict::Stopped(table),
                 None if batch.slices().any(|slice| self.is_too_old(slice.extent.object, ledger)) => Verdict::Overloaded,
                 None => {
                     let follows = |early: &Offer| {
@@ -255,6 +277,9 @@ impl Sealer {
             };
             self.turns.refund(&asker.0, &batch);
             self.verdicts.push((asker, verdict));
+        }
+        for offer in waiting.into_iter().rev() {
+            self.offers.push_front(offer);
         }
         self.note_departures();
         intake

@@ -37,6 +37,7 @@ pub fn assignment(members: &Members, checkpoint: &Checkpoint, me: Rank) -> Assig
         peers: Route::new(&members.topology).peers(me).into_iter().map(contact).collect(),
         owners: members.owners.clone(),
         stopped: members.stopped.clone(),
+        stopped_tables: members.stopped_tables.clone(),
         checkpoint: checkpoint.sources(owned),
         part: checkpoint.parts.iter().find(|(writer, _)| writer == name).map(|(_, part)| *part),
         catalog: checkpoint.catalog,

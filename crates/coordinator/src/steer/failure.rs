@@ -6,13 +6,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_protocol::control::{Fault, Identity};
-use freshet_protocol::results::Failure;
 use freshet_protocol::{Generation, Name, Rank};
 use tokio::time::Instant;
 
 use super::storeless::{STORE_WAIT_MAX, StoreWaits, Wait};
 use super::target::machines;
-use super::warden::Warden;
+use super::warden::{Stops, Warden};
 use super::{Known, Roster};
 use crate::log::{Members, PoolLedger};
 
@@ -39,7 +38,7 @@ pub enum Diagnosis {
     Unclear,
     Restart {
         workers: Vec<Identity>,
-        stopped: Vec<Failure>,
+        stops: Stops,
         since: Instant,
     },
 }
@@ -94,7 +93,14 @@ impl Doctor {
         2 * members.workers.iter().filter(silent).count() > members.workers.len()
     }
 
-    pub fn examine(&mut self, now: Instant, roster: &mut Roster, ledger: &PoolLedger) -> Diagnosis {
+    /// `standstill` is for how long no epoch has finished although one was waiting.
+    pub fn examine(
+        &mut self,
+        now: Instant,
+        roster: &mut Roster,
+        ledger: &PoolLedger,
+        standstill: Duration,
+    ) -> Diagnosis {
         let members = &**ledger.members;
         if self.case.generation != members.generation {
             self.case = Case { generation: members.generation, ..Case::default() };
@@ -111,12 +117,12 @@ impl Doctor {
         let faults: Vec<(Rank, Fault)> = faults.collect();
         let mut storeless = self.store_waits.review(now, &store_waits(roster, members));
         storeless.extend(self.misreader(now, roster, members));
-        let stopped = self.warden.review(now, roster, ledger);
+        let stops = self.warden.review(now, roster, ledger, standstill);
         if !members.workers.is_empty()
             && lost.is_empty()
             && faults.is_empty()
             && storeless.is_empty()
-            && stopped.is_empty()
+            && stops.is_empty()
         {
             self.case.ailing_since = None;
             return Diagnosis::Sound;
@@ -132,7 +138,7 @@ impl Doctor {
             (lost, 1)
         } else if !storeless.is_empty() {
             (storeless, 3)
-        } else if !stopped.is_empty() {
+        } else if !stops.is_empty() {
             (Vec::new(), 0)
         } else if let Some(blamed) = self.judge(now, since, members, &faults) {
             (blamed, 3)
@@ -165,6 +171,8 @@ impl Doctor {
                 return Diagnosis::Unclear;
             }
         }
+        // A worker that a view has killed is not to be kept out for it.
+        let weight = if stops.is_empty() && !self.warden.has_suspect_in(members.generation) { weight } else { 0 };
         for rank in blamed {
             if let Some(known) = roster.get_mut(&members.workers[rank.index()].name) {
                 tracing::warn!(
@@ -181,7 +189,7 @@ impl Doctor {
         if workers.len() < members.workers.len() {
             self.warden.note_loss(now, members.workers.len());
         }
-        Diagnosis::Restart { workers, stopped, since }
+        Diagnosis::Restart { workers, stops, since }
     }
 
     /// Whom to put out, given that every member is alive. `None` to wait.
@@ -199,7 +207,9 @@ impl Doctor {
                     silent |= matches!(fault, Fault::Unreachable(_));
                     cuts.extend(peers.iter().filter(|it| it.index() < members.workers.len()).map(|it| (*rank, *it)));
                 }
-                Fault::OutOfMemory(_) | Fault::Broken(_) | Fault::Malformed(_) => hopeless = true,
+                Fault::OutOfMemory(_) | Fault::Broken(_) | Fault::BrokenTable(_) | Fault::Malformed(_) => {
+                    hopeless = true;
+                }
             }
         }
         if now - since < if hopeless { RETRY } else { HEARING } {

@@ -37,6 +37,7 @@ use guests::Guests;
 use moving::{Move, Preload};
 use skew::Skew;
 use traffic::Traffic;
+use warden::TableChanges;
 
 /// Without input a checkpoint only shortens the replay of empty epochs.
 const IDLE_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
@@ -138,27 +139,33 @@ impl Steering {
         records.extend(checkpoint.clone().map(PoolRecord::Checkpoint));
         let checkpoint = checkpoint.unwrap_or_else(|| Arc::clone(ledger.checkpoint));
 
-        let (target, began, after_failure) = match self.doctor.examine(now, &mut self.roster, ledger) {
-            Diagnosis::Unclear => return records,
-            Diagnosis::Restart { workers, stopped, since } => {
-                (Target::new(ledger.members, workers, stopped, |_| Cause::Crash, &self.roster), since, true)
-            }
-            Diagnosis::Sound => match self.moving.take_if(|moving| moving.is_due(now, checkpoint.epoch, backlog_age)) {
-                Some(Move { target, began, .. }) => (target, began, false),
-                None => {
-                    if self.catch_up.as_ref().is_some_and(|catch_up| admission.computed() >= catch_up.epoch) {
-                        records.extend(self.finish_catch_up(now));
-                    } else if records.is_empty() {
-                        self.advance_move(now, ledger);
-                        self.review_suspects(now, ledger);
-                        self.order_save(now, ledger, admission.has_unsaved());
-                    }
-                    return records;
+        let mut tables = TableChanges::default();
+        let (target, began, after_failure) =
+            match self.doctor.examine(now, &mut self.roster, ledger, admission.standstill(now)) {
+                Diagnosis::Unclear => return records,
+                Diagnosis::Restart { workers, stops, since } => {
+                    tables = stops.tables;
+                    (Target::new(ledger.members, workers, stops.views, |_| Cause::Crash, &self.roster), since, true)
                 }
-            },
-        };
+                Diagnosis::Sound => {
+                    match self.moving.take_if(|moving| moving.is_due(now, checkpoint.epoch, backlog_age)) {
+                        Some(Move { target, began, .. }) => (target, began, false),
+                        None => {
+                            if self.catch_up.as_ref().is_some_and(|catch_up| admission.computed() >= catch_up.epoch) {
+                                records.extend(self.finish_catch_up(now));
+                            } else if records.is_empty() {
+                                self.advance_move(now, ledger);
+                                self.review_suspects(now, ledger);
+                                self.order_save(now, ledger, admission.has_unsaved());
+                            }
+                            return records;
+                        }
+                    }
+                }
+            };
         records.extend(self.finish_catch_up(now));
-        let (members, rebalances) = target.into_members(unused, ledger.members, &checkpoint, &self.traffic);
+        let (mut members, rebalances) = target.into_members(unused, ledger.members, &checkpoint, &self.traffic);
+        tables.apply(&mut members, ledger);
         tracing::info!(
             pool = %members.workers[0].pool,
             generation = %members.generation,

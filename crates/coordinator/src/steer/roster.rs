@@ -29,6 +29,8 @@ pub struct Known {
     /// When the first tick was sent since it last echoed a new one.
     unanswered: Option<Instant>,
     pub progress: Progress,
+    /// The incarnation and the last report of the process that had this name before.
+    predecessor: Option<(u64, Progress)>,
     pub vitals: Vitals,
     pub speed: Speed,
     /// The share of the last second or two that it spent computing.
@@ -106,6 +108,19 @@ impl Roster {
         members.workers.iter().map(move |worker| progress(worker).filter(|it| it.generation == members.generation))
     }
 
+    /// The last reports about this generation of those members whose processes have ended, as far as they are known.
+    pub fn last_words<'a>(&'a self, members: &'a Members) -> impl Iterator<Item = &'a Progress> {
+        let of_member = |worker: &Identity| {
+            let known = self.get(&worker.name)?;
+            if known.identity.incarnation == worker.incarnation {
+                return known.peer.is_none().then_some(&known.progress);
+            }
+            let predecessor = known.predecessor.as_ref().filter(|(incarnation, _)| *incarnation == worker.incarnation);
+            predecessor.map(|(_, progress)| progress)
+        };
+        members.workers.iter().filter_map(of_member).filter(|progress| progress.generation == members.generation)
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &Known> {
         self.workers.values()
     }
@@ -149,6 +164,7 @@ impl Roster {
             heard: now,
             unanswered: None,
             busy: 0.0,
+            predecessor: before.as_ref().filter(|_| !same).map(|it| (it.identity.incarnation, it.progress.clone())),
             vitals: Vitals::default(),
             failures: before.as_ref().and_then(|known| known.failures),
             speed: before.filter(|_| same).map(|known| known.speed).unwrap_or_default(),

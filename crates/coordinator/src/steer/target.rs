@@ -156,6 +156,7 @@ impl Target {
             weights: self.weights,
             owners: self.owners,
             stopped: BTreeMap::from_iter(stopped).into_values().collect(),
+            stopped_tables: before.stopped_tables.clone(),
             start: start.epoch,
             late_rows: start.late_rows,
         };

@@ -163,7 +163,18 @@ impl Bench {
         let owners = Owners::from(owners);
         let engine = |me| {
             let (mut engine, (checkpoint, stopped, built)) = (Dataflow::new(1, u64::MAX), Default::default());
-            engine.restart(Layout { me: Rank(me), members, owners: owners.clone(), checkpoint, stopped, built }, &[]);
+            engine.restart(
+                Layout {
+                    me: Rank(me),
+                    members,
+                    owners: owners.clone(),
+                    checkpoint,
+                    stopped,
+                    stopped_tables: Vec::new(),
+                    built,
+                },
+                &[],
+            );
             engine.set_catalog(encoded.clone()).unwrap();
             engine
         };

@@ -4,18 +4,24 @@ use std::collections::BTreeSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use freshet_operators::{Built, Input};
 use freshet_plan::{Catalog, Expr, Graph, Node, NodeId, Op, Stream, Table, Task, Type};
 use freshet_protocol::engine::Halt;
 use freshet_protocol::results::Source;
 use freshet_protocol::{CatalogVersion, TableId, ViewId};
 use freshet_rows::lookup::IndexLayout;
+use freshet_sharing::narrowing::narrowings;
 
-use super::{BUG, Circuit, Entrance, Operators, Output, Port, Role, TOO_DEEP, Vertex, broken, node_of, select};
+use super::narrowed::Narrowings;
+use super::{
+    BUG, Circuit, Entrance, Operators, Output, Port, Role, STRANDED, TOO_DEEP, Vertex, broken, node_of, select, wanting,
+};
 use crate::bag::{Bag, Placer};
+use crate::blame::Wiring;
 use crate::gate::Gate;
 use crate::keyed::KeyedTable;
+use crate::late::Retention;
 use crate::meter::Costs;
 
 /// The name of a vertex that has no state, gets no records and makes no errors.
@@ -25,6 +31,8 @@ struct Compiler<'a> {
     circuit: Circuit,
     catalog: &'a Catalog,
     graph: &'a Graph,
+    /// The streams that a running node reads.
+    read: HashSet<Stream>,
     /// The nodes that only name a relation, and where its changes appear.
     aliases: HashMap<NodeId, (Source, Port)>,
     /// For the nodes that were planned before their table got more columns: where just their own columns appear.
@@ -32,12 +40,28 @@ struct Compiler<'a> {
 }
 
 impl Circuit {
-    pub fn compile(catalog: &Arc<Catalog>, built: CatalogVersion, stopped: &BTreeSet<ViewId>) -> Result<Circuit, Halt> {
+    /// `narrowed` are the joins that earlier epochs have narrowed.
+    pub fn compile(
+        catalog: &Arc<Catalog>,
+        built: CatalogVersion,
+        stopped: &BTreeSet<ViewId>,
+        narrowed: &Narrowings,
+    ) -> Result<Circuit, Halt> {
         let (graph, nodes) = select::nodes(catalog, built, stopped);
+        let build = catalog.build.as_ref().filter(|build| build.version > built).map(|build| &build.graph);
+        let narrowings = narrowings(&catalog.graph, build, stopped, &narrowed.keys().copied().collect());
+        let has_missed_rows = |node: &&NodeId| {
+            narrowed.get(node).is_some_and(|earlier| !narrowings.get(node).is_some_and(|now| now.is_within(earlier)))
+        };
+        if let Some(join) = nodes.iter().find(has_missed_rows) {
+            return Err(broken(wanting(catalog, built, stopped, *join), STRANDED));
+        }
+        let read = nodes.iter().flat_map(|node| &graph.nodes[node].inputs).copied().collect();
         let left_out = &graph.nodes.keys().copied().collect::<BTreeSet<_>>() - &nodes.iter().copied().collect();
         let circuit = Circuit {
             left_out,
             order: nodes.clone(),
+            narrowings,
             catalog: catalog.clone(),
             built,
             stopped: stopped.clone(),
@@ -45,7 +69,7 @@ impl Circuit {
             ..Circuit::default()
         };
         let mut compiler =
-            Compiler { circuit, catalog, graph, aliases: HashMap::default(), trimmed: HashMap::default() };
+            Compiler { circuit, catalog, graph, read, aliases: HashMap::default(), trimmed: HashMap::default() };
         catalog.tables.iter().for_each(|(id, table)| compiler.add_table(*id, table));
         for id in nodes {
             // Every worker would meet the same bug, in every generation.
@@ -55,6 +79,7 @@ impl Circuit {
 
         let mut circuit = compiler.circuit;
         circuit.costs = Costs::new(&circuit.vertices);
+        circuit.wiring = Arc::new(Wiring::of(&circuit));
         let too_deep = circuit.vertices.iter().filter(|vertex| vertex.level >= u8::MAX.into());
         let too_deep: Vec<_> = too_deep.filter_map(|vertex| vertex.view).collect();
         if too_deep.is_empty() { Ok(circuit) } else { Err(broken(too_deep, TOO_DEEP)) }
@@ -76,10 +101,15 @@ impl Compiler<'_> {
         let late = column.map(|column| {
             let source = self.add(NAMELESS, Role::Source(None), 0, Vec::new(), outputs);
             let bag = Role::Bag(Bag::new(&types, None, None));
-            self.add(node_of(self.catalog, Source::Late(id)), bag, 1, vec![Port { vertex: source, index: 0 }], &[]);
+            let bag =
+                self.add(node_of(self.catalog, Source::Late(id)), bag, 1, vec![Port { vertex: source, index: 0 }], &[]);
+            self.circuit.expiring.extend(table.retention.map(|retention| (bag, Retention(retention))));
             (column, source)
         });
         self.circuit.vertices[vertex].history = Source::Table(id).changes_id().filter(|_| keyed);
+        for own in &mut self.circuit.vertices[vertex..] {
+            own.owner = Some(id);
+        }
         self.circuit.entrances.insert(id, Entrance { types, vertex, keyed, late, gates: Vec::new() });
     }
 
@@ -112,6 +142,9 @@ impl Compiler<'_> {
                 self.trim(id, node);
             }
             _ => {
+                let is_read = |output| self.read.contains(&Stream { node: id, output });
+                let pruned = (!(0..node.outputs.len() as u32).all(is_read)).then(|| node.for_outputs(is_read));
+                let node = pruned.as_ref().unwrap_or(node);
                 let known = node.inputs.iter().zip(&inputs);
                 let known = known.map(|(stream, port)| Input {
                     types: self.types(*port).to_vec(),
@@ -128,13 +161,32 @@ impl Compiler<'_> {
                         (Role::Stateful(operator), deeper, append_only)
                     }
                 };
+                let inputs = self.narrow(id, inputs, &known);
                 let vertex = self.add(id, role, level, inputs, &node.outputs);
+                self.circuit.vertices[vertex].is_join = matches!(node.task, Task::Op(Op::Join(_)));
                 self.circuit.vertices[vertex].append_only = append_only;
                 // Its errors need a deeper level to be added up in, even while it is being built and no sink reads it.
                 let levels = &mut self.circuit.levels;
                 levels.resize(levels.len().max(level + 2), Operators::default());
             }
         }
+    }
+
+    /// Puts a filter before each input of a join that is narrowed, and returns the ports that the join is to read.
+    fn narrow(&mut self, id: NodeId, mut inputs: Vec<Port>, known: &[Input]) -> Vec<Port> {
+        let Some(narrowing) = self.circuit.narrowings.get(&id).cloned() else { return inputs };
+        for (side, input) in inputs.iter_mut().enumerate() {
+            let Some(condition) = narrowing.filter(side) else { continue };
+            let outputs = vec![known[side].types.clone()];
+            let node = Node { task: Task::Op(Op::Filter(condition)), inputs: Vec::new(), outputs, reason: None };
+            let Built::Stateless(filter) = freshet_operators::build(&node, &known[side..=side]) else {
+                unreachable!("a filter has no state")
+            };
+            let level = self.circuit.vertices[input.vertex].level;
+            let vertex = self.add(NAMELESS, Role::Stateless(filter), level, vec![*input], &node.outputs);
+            *input = Port { vertex, index: 0 };
+        }
+        inputs
     }
 
     /// Keeps the columns that were added to a table after this node was planned from the node's readers.
@@ -196,6 +248,9 @@ impl Compiler<'_> {
             view: None,
             table: None,
             history: None,
+            owner: None,
+            is_join: false,
+            state_bytes: Default::default(),
             role: role.into(),
         });
         vertex

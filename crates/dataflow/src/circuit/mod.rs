@@ -5,9 +5,10 @@
 //! - A vertex with state is one level deeper than its deepest input. Any other runs wherever its input appears.
 
 mod compile;
+pub mod narrowed;
 mod select;
 
-use std::cell::{OnceCell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -16,11 +17,15 @@ use freshet_operators::{Operator, Transform, Wake};
 use freshet_plan::{Catalog, Graph, NodeId, Stream, Type};
 use freshet_protocol::engine::Halt;
 use freshet_protocol::results::{Failure, Source};
+use freshet_protocol::stop::Culprit;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, ViewId};
 use freshet_state::State;
 
+use self::narrowed::Narrowings;
 use crate::bag::Bag;
+use crate::blame::Wiring;
 use crate::gate::Gate;
+use crate::late::Retention;
 use crate::ledger::Ledger;
 use crate::meter::Costs;
 use crate::sampling::Samples;
@@ -28,22 +33,58 @@ use crate::sampling::Samples;
 /// The code and the message for a view that can't be computed.
 type Reason = (&'static str, &'static str);
 
-pub const BUG: Reason = ("internal_error", "the view, or one that it reads, met a bug, which a worker has logged");
+const BUG: Reason = ("internal_error", "the view, or one that it reads, met a bug, which a worker has logged");
 pub const TOO_MANY_ROWS: Reason = ("numeric_value_out_of_range", "the query makes more rows than a bigint can count");
+pub const TOO_SLOW: Reason = (
+    "cpu_limit_exceeded",
+    "the view, or one that it reads, took more CPU time in one epoch than the workers' --view-cpu-limit",
+);
 const TOO_DEEP: Reason = ("statement_too_complex", "the view and those that it reads are nested too deeply");
 const STRANDED: Reason =
-    ("object_not_in_prerequisite_state", "the view was to share the state of one that was stopped; create it again");
+    ("object_not_in_prerequisite_state", "the view was to share the state of one that was stopped; resume it");
 
 pub fn broken(views: Vec<ViewId>, (code, message): Reason) -> Halt {
     Halt::Broken(views.into_iter().map(|view| Failure::stopped(view, code, message)).collect())
 }
 
+/// Stops the culprit of a panic or an abort.
+pub fn bug(culprit: Culprit) -> Halt {
+    match culprit {
+        Culprit::Views(views) => broken(views, BUG),
+        Culprit::Table(table) => Halt::BrokenTable(table),
+    }
+}
+
+/// The views to stop so as to be rid of a node of the graph. Scaffolding that no view reads yet is first blamed on
+/// the views being built, and only then on the older ones that would come to share it.
+pub fn wanting(catalog: &Catalog, built: CatalogVersion, stopped: &BTreeSet<ViewId>, node: NodeId) -> Vec<ViewId> {
+    let mut views = Vec::new();
+    if let Some(build) = catalog.build.as_ref().filter(|build| build.version > built) {
+        views = select::dependents(&build.graph, node, stopped);
+        if views.is_empty() {
+            let new = catalog.views.iter().filter(|(_, view)| view.created == build.version);
+            let new = new.filter(|(id, view)| view.materialized.is_some() && !stopped.contains(id));
+            views.extend(new.map(|(id, _)| *id));
+        }
+    }
+    if views.is_empty() {
+        views = select::dependents(&catalog.graph, node, stopped);
+    }
+    views.sort_unstable();
+    views
+}
+
 #[derive(Default)]
 pub struct Circuit {
     pub catalog: Arc<Catalog>,
-    built: CatalogVersion,
-    stopped: BTreeSet<ViewId>,
+    pub built: CatalogVersion,
+    pub stopped: BTreeSet<ViewId>,
     pub vertices: Vec<Vertex>,
+    pub wiring: Arc<Wiring>,
+    /// The joins that turn away the rows which only stopped views wanted.
+    pub narrowings: Narrowings,
+    /// The vertices that keep late rows for a limited time.
+    pub expiring: Vec<(usize, Retention)>,
     pub costs: Costs,
     /// The operators whose receiving halves have left something to send.
     pub unsent: RefCell<BTreeSet<usize>>,
@@ -86,6 +127,12 @@ pub struct Vertex {
     pub table: Option<TableId>,
     /// The name under which its changes are kept for subscribers. Only views and keyed tables have one, and no index.
     pub history: Option<ViewId>,
+    /// The table that it is there for, if it is not there for views.
+    pub owner: Option<TableId>,
+    /// It is a join, and so may make far more rows than it has.
+    pub is_join: bool,
+    /// The size of its state on this lane, when that was last measured.
+    pub state_bytes: Cell<u64>,
     /// A vertex calls only later ones, so this is never borrowed twice.
     pub role: RefCell<Role>,
 }
@@ -185,36 +232,12 @@ impl Circuit {
 
     /// The views that depend on one output of a vertex, or on any.
     pub fn views_after(&self, vertex: usize, output: Option<usize>) -> BTreeSet<ViewId> {
-        let readers = |vertex: usize, only: Option<usize>| {
-            let outputs = self.vertices[vertex].outputs.iter().enumerate();
-            let outputs = outputs.filter(move |(index, _)| only.is_none_or(|only| only == *index));
-            outputs.flat_map(|(_, output)| &output.readers).map(|reader| reader.vertex)
-        };
-        let mut seen = BTreeSet::from([vertex]);
-        let mut next: Vec<_> = readers(vertex, output).collect();
-        while let Some(vertex) = next.pop() {
-            if seen.insert(vertex) {
-                next.extend(readers(vertex, None));
-            }
-        }
-        seen.into_iter().filter_map(|vertex| self.vertices[vertex].view).collect()
+        self.wiring.views_after(vertex, output.map(|output| output as u32).as_slice())
     }
 
-    /// The views to stop so as to be rid of a node of the graph. Scaffolding that no view reads yet is first blamed on
-    /// the views being built, and only then on the older ones that would come to share it.
+    /// As the function [`wanting`].
     pub fn wanting(&self, node: NodeId) -> Vec<ViewId> {
-        let mut views = Vec::new();
-        if let Some(build) = self.catalog.build.as_ref().filter(|build| build.version > self.built) {
-            views = select::dependents(&build.graph, node, &self.stopped);
-            if views.is_empty() {
-                let new = self.catalog.views.iter().filter(|(_, view)| view.created == build.version);
-                views.extend(
-                    new.filter(|(id, view)| view.materialized.is_some() && !self.stopped.contains(id))
-                        .map(|(id, _)| *id),
-                );
-            }
-        }
-        if views.is_empty() { select::dependents(&self.catalog.graph, node, &self.stopped) } else { views }
+        wanting(&self.catalog, self.built, &self.stopped, node)
     }
 
     /// Reads what a new circuit must know of the state. All earlier epochs have finished.

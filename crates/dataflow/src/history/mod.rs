@@ -168,6 +168,11 @@ impl History {
         self.sizes.get(vnode.index()).map_or(0, |size| *size as u64)
     }
 
+    /// The bytes of each view's recent changes.
+    pub fn footprints(&self) -> impl Iterator<Item = (ViewId, u64)> {
+        self.views.iter().map(|(view, log)| (*view, log.bytes as u64))
+    }
+
     pub fn footprint(&self) -> u64 {
         let logs = self.views.values().map(|log| log.bytes + log.epochs.capacity() * size_of::<(Epoch, Box<[u8]>)>());
         logs.chain(self.loaded.values().flatten().map(Vec::len)).sum::<usize>() as u64

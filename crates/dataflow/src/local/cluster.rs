@@ -7,6 +7,7 @@ use bytes::Bytes;
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Step};
 use freshet_protocol::results::Failure;
 use freshet_protocol::runs::{RunChange, RunJob};
+use freshet_protocol::stop::Culprit;
 use freshet_protocol::work::{BuildStep, Input, Work};
 use freshet_protocol::{CatalogVersion, Epoch, Extent, Level, Owners, Rank, VNODES, Vnode};
 use freshet_state::MemoryStore;
@@ -101,7 +102,9 @@ impl Cluster {
             Ok(()) => {}
             // Without a budget no view is ever stopped, so there a broken one is a bug for the test to report.
             Err(Halt::Broken(failures)) if self.budget < u64::MAX => self.stop(log, failures),
-            Err(Halt::OutOfMemory(views)) => self.stop(log, views.into_iter().map(Failure::out_of_memory).collect()),
+            Err(Halt::OutOfMemory(Culprit::Views(views))) => {
+                self.stop(log, views.into_iter().map(Failure::out_of_memory).collect())
+            }
             Err(halt) => panic!("{halt:?}"),
         }
         true
@@ -259,8 +262,18 @@ impl Cluster {
                 engine
             });
             let (owners, stopped, built) = (vec![Rank(0); VNODES].into(), Vec::new(), self.catalog);
-            engine
-                .restart(Layout { me: Rank(1), members: 1, owners, checkpoint: self.checkpoint, stopped, built }, &[]);
+            engine.restart(
+                Layout {
+                    me: Rank(1),
+                    members: 1,
+                    owners,
+                    checkpoint: self.checkpoint,
+                    stopped,
+                    stopped_tables: Vec::new(),
+                    built,
+                },
+                &[],
+            );
             members.push((engine, Vec::new()));
         }
         let mut owners: Vec<_> = (0..VNODES).map(|_| Rank(self.rng.random_range(0..count as u16))).collect();
@@ -283,7 +296,15 @@ impl Cluster {
             let keep: Vec<_> =
                 kept.into_iter().filter(|vnode| mine.contains(vnode) || self.rng.random_bool(0.5)).collect();
             let (owners, stopped) = (self.owners.clone(), self.stopped.clone());
-            let layout = Layout { me, members: count, owners, checkpoint: self.checkpoint, stopped, built: next.built };
+            let layout = Layout {
+                me,
+                members: count,
+                owners,
+                checkpoint: self.checkpoint,
+                stopped,
+                stopped_tables: Vec::new(),
+                built: next.built,
+            };
             engine.restart(layout, &keep);
             let kept = BTreeSet::from_iter(keep);
             missing.push(&mine - &kept);

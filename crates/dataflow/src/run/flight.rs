@@ -10,6 +10,7 @@ use freshet_protocol::engine::Layout;
 use freshet_protocol::work::Work;
 use freshet_protocol::{Epoch, TableId, Timestamp, ViewId, Vnode};
 
+use crate::blame::Account;
 use crate::errors::Raised;
 
 /// An open epoch.
@@ -29,6 +30,8 @@ pub struct Flight {
     /// As [`Outbox::local_vnode`].
     pub local_vnode: Vnode,
     pub late_rows: u64,
+    /// The CPU time that it has taken.
+    pub account: Account,
     pub(super) raised: Raised,
     /// The vertices that were pushed to and not yet flushed.
     pub(super) unflushed: BTreeSet<usize>,

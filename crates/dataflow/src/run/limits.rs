@@ -2,18 +2,19 @@
 
 use freshet_protocol::ViewId;
 use freshet_protocol::results::Failure;
+use freshet_protocol::stop::Culprit;
 use freshet_scalar::Error;
 
 use super::Run;
+use crate::blame::Site;
 use crate::lane::Stop;
 
-/// How much an epoch may make on this lane.
+/// How much an epoch may make on a lane that has no supervisor to measure what it really uses.
 #[derive(Clone, Copy)]
 pub struct Room {
     /// Of records that wait to be sent.
     pub bytes: u64,
-    /// Emitted by one call of an operator. Rows that are counted at once take no memory, but they would hold up the
-    /// epoch, and with it the DROP that could end them.
+    /// Emitted by one call of an operator. It stands in for the limit on CPU time.
     pub rows: u64,
 }
 
@@ -21,12 +22,6 @@ impl Run<'_> {
     /// The views behind the vertex that emitted too much, or else has the most records waiting.
     pub fn culprits(&self) -> Vec<ViewId> {
         self.runaway.or_else(|| self.flight.greediest()).map_or_else(Vec::new, |vertex| self.blame(vertex, None))
-    }
-
-    /// The views behind the vertex that was running when the run was cut short. A table is no view's fault.
-    pub fn running_views(&self) -> Vec<ViewId> {
-        let running = self.running.filter(|(vertex, _)| !self.circuit.vertices[*vertex].inputs.is_empty());
-        running.map_or_else(Vec::new, |(vertex, _)| self.blame(vertex, None))
     }
 
     /// Stops the views that have lost rows with a whole batch. Their state is wrong, and a replay might not fail.
@@ -45,7 +40,10 @@ impl Run<'_> {
 
     /// The views behind one output of a vertex, or any. If none reads it yet, those for which it is being built.
     fn blame(&self, vertex: usize, output: Option<usize>) -> Vec<ViewId> {
-        let views = self.circuit.views_after(vertex, output);
-        if views.is_empty() { self.circuit.wanting(self.circuit.vertices[vertex].node) } else { Vec::from_iter(views) }
+        let outputs = output.iter().map(|output| *output as u32).collect();
+        match self.circuit.wiring.culprit(&Site { vertex, outputs }) {
+            Culprit::Views(views) => views,
+            Culprit::Table(_) => Vec::new(),
+        }
     }
 }

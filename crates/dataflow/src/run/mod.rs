@@ -6,10 +6,13 @@ mod limits;
 mod watermarks;
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::time::Instant;
 
 use bytes::Bytes;
+use freshet_limits::{before_allocating, interruption_point};
 use freshet_operators::{Context, Emit, Errors, Outbox, OverBudget, Record, Records, Wake, Watermarks};
+use freshet_protocol::VNODES;
 use freshet_protocol::engine::Layout;
 use freshet_rows::{Batch, Malformed};
 use freshet_scalar::Error;
@@ -17,10 +20,22 @@ use freshet_state::State;
 
 pub use self::flight::Flight;
 pub use self::limits::Room;
+use crate::blame::{CREDIT_PER_ROW, Probe};
 use crate::circuit::{Circuit, Port, Role};
 use crate::history::History;
 use crate::lane::Stop;
 use crate::ledger::{self, Ledger};
+
+/// A table or a sink takes its records in parts of about this size, since each costs many times its bytes while it does.
+const PART_BYTES: usize = 4 << 20;
+/// Each part takes a pass over all records.
+const PARTS_MAX: usize = 32;
+/// A join is exploding once it has emitted this many rows more than it has received and holds.
+const EXPLOSION_ROWS: u64 = 256 * 1024;
+/// One in so many of its batches is kept as a sample.
+const SAMPLE_INTERVAL: u64 = 61;
+/// About the least that a row takes in state.
+const STORED_ROW_BYTES_MIN: u64 = 16;
 
 pub struct Run<'a> {
     pub circuit: &'a Circuit,
@@ -28,6 +43,7 @@ pub struct Run<'a> {
     layout: &'a Layout,
     owned: &'a [bool],
     room: Room,
+    pub probe: &'a Probe,
     /// The vertex that emitted too many rows.
     runaway: Option<usize>,
     /// The vertex that the time since then is charged to.
@@ -41,8 +57,9 @@ impl<'a> Run<'a> {
         owned: &'a [bool],
         flight: &'a mut Flight,
         room: Room,
+        probe: &'a Probe,
     ) -> Self {
-        Self { circuit, flight, layout, owned, room, runaway: None, running: None }
+        Self { circuit, flight, layout, owned, room, probe, runaway: None, running: None }
     }
 
     pub fn level(
@@ -59,7 +76,7 @@ impl<'a> Run<'a> {
                 let (node, records) = Records::take(&mut payload)?;
                 match circuit.find(node).filter(|vertex| circuit.vertices[*vertex].level == level) {
                     Some(vertex) => runs.push((vertex, Some(records))),
-                    None if node == ledger::NODE => self.read_records(records, &mut errors)?,
+                    None if node == ledger::NODE => self.read_records(records, 0..VNODES + 1, &mut errors)?,
                     None => return Err(Stop::Malformed(format!("level {level} has no {node:?}"))),
                 }
             }
@@ -70,11 +87,37 @@ impl<'a> Run<'a> {
         let (mut records, mut watermarks) = (Vec::new(), BTreeMap::new());
         for runs in runs.chunk_by(|a, b| a.0 == b.0) {
             let vertex = runs[0].0;
-            records.clear();
-            runs.iter().filter_map(|(_, run)| *run).try_for_each(|run| self.read_records(run, &mut records))?;
-            let began = Instant::now();
-            self.timed(vertex, |run| run.receive(vertex, &mut records, state, history, &mut watermarks))?;
-            circuit.costs.attribution.charge_records(&records, began.elapsed());
+            let runs = || runs.iter().filter_map(|(_, run)| *run);
+            let (this, bytes) = (&circuit.vertices[vertex], runs().map(|run| run.bytes()).sum::<usize>());
+            let (node, followed_table) = (this.node, this.history.filter(|_| this.owner.is_some()));
+            let takes_parts = this.owner.is_some() || this.view.is_some();
+            let parts = if takes_parts { bytes.div_ceil(PART_BYTES).clamp(1, PARTS_MAX) } else { 1 };
+            self.timed(vertex, |this| {
+                for part in 0..parts {
+                    let vnodes = part * (VNODES + 1) / parts..(part + 1) * (VNODES + 1) / parts;
+                    records.clear();
+                    runs().try_for_each(|run| this.read_records(run, vnodes.clone(), &mut records))?;
+                    this.probe.earn(records.len(), CREDIT_PER_ROW);
+                    if bytes > PART_BYTES {
+                        // The payloads were allocated by another thread, but they are this vertex's doing.
+                        before_allocating(records.iter().map(|record| record.bytes.len()).sum());
+                    }
+                    let began = Instant::now();
+                    this.receive(vertex, &mut records, state, history, &mut watermarks)?;
+                    circuit.costs.attribution.charge_records(&records, began.elapsed());
+                }
+                if let Some(name) = followed_table {
+                    crate::keyed::record_changes(state.tables(node, epoch), name, epoch, history);
+                }
+                Ok::<_, Stop>(())
+            })?;
+            self.probe.calm();
+        }
+        for &(vertex, retention) in circuit.expiring.iter().filter(|(it, _)| circuit.vertices[*it].level == level) {
+            let time = self.flight.time;
+            if self.flight.first || retention.is_due(self.flight.previous_time, time) {
+                self.timed(vertex, |_| retention.expire(state.tables(circuit.vertices[vertex].node, epoch), time));
+            }
         }
         if level == 0 {
             self.flight.unflushed.append(&mut circuit.unsent.borrow_mut());
@@ -95,9 +138,15 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    /// Only those for this lane.
-    fn read_records<'p>(&self, run: Records<'p>, records: &mut Vec<Record<'p>>) -> Result<(), Malformed> {
-        run.visit(|record| records.extend(self.owned[record.vnode.index()].then_some(record)))
+    /// Only those for this lane, and in this range of vnodes.
+    fn read_records<'p>(
+        &self,
+        run: Records<'p>,
+        vnodes: Range<usize>,
+        records: &mut Vec<Record<'p>>,
+    ) -> Result<(), Malformed> {
+        let is_wanted = |vnode: usize| self.owned[vnode] && vnodes.contains(&vnode);
+        run.visit(|record| records.extend(is_wanted(record.vnode.index()).then_some(record)))
     }
 
     fn receive(
@@ -115,7 +164,9 @@ impl<'a> Run<'a> {
                 let wanted = operator.wake() == Wake::OnWatermark;
                 let watermarks = &if wanted { self.input_watermarks(vertex, known) } else { Watermarks::default() };
                 let context = Context { epoch, time, tables, watermarks };
-                let outcome = operator.receive(&context, records, &mut Emitter::new(self, vertex));
+                let linear_rows = 2 * records.len() as u64 + this.state_bytes.get() / STORED_ROW_BYTES_MIN;
+                let mut out = Emitter { linear_rows, ..Emitter::new(self, vertex) };
+                let outcome = operator.receive(&context, records, &mut out);
                 if operator.has_unsent() {
                     self.circuit.unsent.borrow_mut().insert(vertex);
                 }
@@ -123,10 +174,11 @@ impl<'a> Run<'a> {
                     // There is memory left, so unless a reader made too many rows, this operator did.
                     self.runaway.get_or_insert(vertex);
                 }
-                if let Some(table) = this.history {
-                    crate::keyed::record_changes(tables, table, epoch, history);
-                }
                 outcome
+            }
+            Role::Bag(_) if let Some((_, retention)) = self.circuit.expiring.iter().find(|(it, _)| *it == vertex) => {
+                retention.receive(tables, time, records);
+                Ok(())
             }
             Role::Bag(bag) => {
                 let changes = bag.receive(tables, records);
@@ -151,7 +203,6 @@ impl<'a> Run<'a> {
     }
 
     pub fn push(&mut self, Port { vertex, index }: Port, batch: &Batch) -> Result<(), OverBudget> {
-        freshet_limits::interruption_point();
         self.flight.unflushed.insert(vertex);
         self.circuit.costs.count_input(vertex, batch.len());
         self.timed(vertex, |run| match &mut *run.circuit.vertices[vertex].role.borrow_mut() {
@@ -175,17 +226,21 @@ impl<'a> Run<'a> {
         let this = &self.circuit.vertices[vertex];
         let sent = self.flight.send(self.layout, this.node, input, this.level, write);
         // What goes to a table is bounded by the epoch's input, and no view's fault.
-        if sent > 0 && !this.inputs.is_empty() {
+        if sent > 0 && this.owner.is_none() {
             self.flight.charge(vertex, this.level, sent);
         }
         if self.flight.bytes() > self.room.bytes && !self.culprits().is_empty() { Err(OverBudget) } else { Ok(()) }
     }
 
-    /// Charges a task's time to a vertex, but for what it spends in others.
-    fn timed<T>(&mut self, vertex: usize, task: impl FnOnce(&mut Self) -> T) -> T {
-        let caller = self.switch(Some(vertex));
+    /// Charges a task's time and memory to a vertex, but for what it spends in others.
+    pub fn timed<T>(&mut self, vertex: usize, task: impl FnOnce(&mut Self) -> T) -> T {
+        // The supervisor charges the site that the probe shows, so it is consulted before each change of that.
+        interruption_point();
+        let (caller, mark) = (self.switch(Some(vertex)), self.probe.enter(vertex));
         let result = task(self);
+        interruption_point();
         self.switch(caller);
+        self.probe.restore(mark);
         result
     }
 
@@ -201,11 +256,15 @@ struct Emitter<'r, 'a> {
     run: &'r mut Run<'a>,
     vertex: usize,
     rows: u64,
+    /// As many rows as it could emit by going over its records and its state once. They earn it more CPU time.
+    linear_rows: u64,
+    /// The batches that it has emitted while exploding.
+    excess_batches: u64,
 }
 
 impl<'r, 'a> Emitter<'r, 'a> {
     fn new(run: &'r mut Run<'a>, vertex: usize) -> Self {
-        Self { run, vertex, rows: 0 }
+        Self { run, vertex, rows: 0, linear_rows: 0, excess_batches: 0 }
     }
 }
 
@@ -222,6 +281,19 @@ impl Emit for Emitter<'_, '_> {
             self.run.runaway = Some(self.vertex);
             return Err(OverBudget);
         }
+        if self.rows <= self.linear_rows {
+            self.run.probe.earn(batch.len(), CREDIT_PER_ROW / 4);
+        } else if self.rows > self.linear_rows + EXPLOSION_ROWS && self.run.circuit.vertices[self.vertex].is_join {
+            self.run.probe.explode(self.vertex, self.excess_batches.is_multiple_of(SAMPLE_INTERVAL).then_some(&batch));
+            self.excess_batches += 1;
+        }
+        interruption_point();
         self.run.emit(Port { vertex: self.vertex, index: output as usize }, &batch)
+    }
+
+    fn work(&mut self, outputs: &[u32]) -> Result<(), OverBudget> {
+        interruption_point();
+        self.run.probe.work_for(self.vertex, outputs);
+        Ok(())
     }
 }

@@ -253,3 +253,41 @@ fn a_view_never_takes_over_state_that_has_missed_epochs() {
     local.settle();
     assert_eq!(local.select("again").unwrap(), [[2]]);
 }
+
+const SHARED_JOIN: &str = "CREATE TABLE t (k INT PRIMARY KEY, g INT);
+    CREATE VIEW pairs AS SELECT a.k AS x, b.k AS y FROM t a JOIN t b ON a.g = b.g;
+    CREATE MATERIALIZED VIEW small AS SELECT count(*) FROM pairs WHERE x < 10 AND y < 20";
+
+/// The join must turn away what only `hog` wanted, whether it explodes on live rows or while it is built.
+#[test]
+fn a_join_is_narrowed_for_the_views_that_only_shared_it() {
+    for seed in 0..8 {
+        let mut local = Local::with_budget(2, seed, 4 << 20);
+        local.define(SHARED_JOIN);
+        local.insert("t", &(0..30).map(|k| [k, 0]).collect::<Vec<_>>());
+        local.settle();
+        let rows: Vec<_> = (30..5000).map(|k| [k, 0]).collect();
+        for step in [seed % 2, 1 - seed % 2] {
+            if step == 0 {
+                local.define("CREATE MATERIALIZED VIEW hog AS SELECT x, y FROM pairs");
+            } else {
+                local.insert("t", &rows);
+            }
+            local.settle();
+        }
+        assert_eq!(local.select("hog").unwrap_err().code, "out_of_memory");
+        assert_eq!(local.select("small").unwrap(), [[200]]);
+
+        local.define("DROP MATERIALIZED VIEW hog");
+        local.send("t", Operation::Delete, &rows[10..]);
+        local.send("t", Operation::Delete, &[[0, 0], [25, 0]]);
+        local.settle();
+        local.shake();
+        assert_eq!(local.select("small").unwrap(), [[9 * 19]]);
+        // It would have the contents that the join was planned with, and which it no longer has.
+        local.define("CREATE MATERIALIZED VIEW again AS SELECT x, y FROM pairs");
+        local.settle();
+        assert_eq!(local.select("again").unwrap().len(), 38 * 38);
+        assert_eq!(local.select("small").unwrap(), [[9 * 19]]);
+    }
+}

@@ -98,7 +98,7 @@ fn the_meter_names_the_view_that_holds_the_most() {
     let pairs = local.view("pairs");
     for engine in local.engines() {
         let (busy, idle) = (engine.meter(), engine.meter());
-        assert!(busy.largest.is_some_and(|(view, bytes)| view == pairs && bytes < busy.bytes));
-        assert_eq!((idle.bytes, idle.largest, idle.costliest), (busy.bytes, busy.largest, Vec::new()));
+        assert_eq!(busy.hogs, [pairs]);
+        assert_eq!((idle.bytes, idle.hogs, idle.costliest), (busy.bytes, busy.hogs, Vec::new()));
     }
 }

@@ -58,3 +58,37 @@ fn rows_behind_the_watermark_are_diverted_also_for_a_later_view() {
     assert_eq!(local.select("lost").unwrap(), [[4], [5]]);
     assert_eq!(local.select("t_late").unwrap(), [[0, 5], [4 * MINUTE - 1, 4]]);
 }
+
+#[test]
+fn late_rows_leave_with_the_retention_but_stay_in_the_views() {
+    use std::time::Duration;
+
+    use freshet_plan::Value;
+    use freshet_protocol::results::Source;
+
+    for seed in 0..10 {
+        let mut local = Local::new(3, seed);
+        local.define(
+            "CREATE TABLE t (at TIMESTAMP, WATERMARK FOR at AS at - INTERVAL '1 second') WITH (retention = '10 seconds');
+             CREATE MATERIALIZED VIEW tardy AS SELECT count(*) FROM t_late",
+        );
+        local.settle();
+        let late = Source::Late(local.table("t"));
+        let mut step = |seconds, rows: &[[i64; 1]]| {
+            local.pass_time(Duration::from_secs(seconds));
+            if !rows.is_empty() {
+                local.insert("t", rows);
+            }
+            local.seal();
+            local.shake();
+            local.rows(late).unwrap()
+        };
+        let copies = |at, count| (vec![Value::Int(at)], count);
+        assert_eq!(step(0, &[[100_000_000]]), []);
+        assert_eq!(step(0, &[[1], [1], [2]]), [copies(1, 2), copies(2, 1)]);
+        assert_eq!(step(9, &[[1]]), [copies(1, 3), copies(2, 1)]);
+        assert_eq!(step(2, &[]), [copies(1, 1)]);
+        assert_eq!(step(9, &[]), []);
+        assert_eq!(local.select("tardy").unwrap(), [[4]]);
+    }
+}

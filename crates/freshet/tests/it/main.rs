@@ -17,5 +17,6 @@ mod pools;
 mod readme;
 mod refusals;
 mod replication;
+mod runaways;
 mod s3;
 mod support;

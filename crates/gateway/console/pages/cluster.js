@@ -19,7 +19,7 @@ export function clusterPage() {
   function draw() {
     [glance, map, crew].forEach((part) => part.draw());
     const names = new Map(cluster.catalog.views.map(({ id, name }) => [id, name]));
-    patch(causes, delays(cluster.status, names), costs(names));
+    patch(causes, delays(cluster.status), costs(names));
     patch(stalls, slowEpochs(cluster.status));
     patch(paces, cluster.status.pools.length > 1 && pools(cluster.status));
     paces.hidden = cluster.status.pools.length <= 1;
@@ -30,13 +30,13 @@ export function clusterPage() {
   return { element: h("div.split", left, right), draw };
 }
 
-function delays(status, names) {
-  const { timings, build, problems, stopped_views } = status;
+function delays(status) {
+  const { timings, build, problems, stops } = status;
   const longest = Math.max(LAG_MS_MAX / 4, ...STAGES.map(({ field }) => timings[field]));
   const line = (name, value) => h("tr", h("td", name), h("td.number.barred", value));
   const stage = ({ field, name }) =>
     line(name, bar(timings[field] / longest, duration(timings[field]), timings[field] > LAG_MS_MAX / 2 ? "bad" : ""));
-  const stopped = stopped_views.filter((id) => names.has(id)).map((id) => `${names.get(id)} has been stopped. Select from it to see why.`);
+  const stopped = stops.map(({ name, kind, message }) => `The ${kind} ${name} has been stopped: ${message}.`);
   const failing = status.failing_views.map(({ name, error }) => `${name} is in error: ${error.message}.`);
   const diagnosis = diagnose(status);
   return card(

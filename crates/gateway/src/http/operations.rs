@@ -28,7 +28,7 @@ async fn ready(State(gateway): State<Gateway>) -> Result<&'static str> {
     match status.cluster.state {
         ClusterState::Starting => Err(Error::unavailable("there are no results yet")),
         ClusterState::Unavailable => Err(Error::unavailable("this gateway finds no working cluster")),
-        ClusterState::Healthy if status.lag_ms > READY_LAG_MS_MAX => {
+        _ if status.is_behind_cluster && status.lag_ms > READY_LAG_MS_MAX => {
             Err(Error::unavailable("this gateway is behind the cluster"))
         }
         _ => Ok("ready\n"),

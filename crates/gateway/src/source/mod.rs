@@ -135,6 +135,7 @@ impl Context {
             Verdict::Applied(_) => Ok(true),
             Verdict::Duplicate(_) | Verdict::Gap { .. } => Ok(false),
             Verdict::Unknown => Err(Error::unavailable("a table has been dropped or changed")),
+            Verdict::Stopped(_) => Err(Error::table_stopped("a table that it feeds is stopped")),
             Verdict::Overloaded | Verdict::Conflict => Err(Error::overloaded("the cluster is too far behind")),
         }
     }

@@ -51,18 +51,21 @@ impl Gateway {
             matches!(statement.tag(), "CREATE MATERIALIZED VIEW" | "CREATE INDEX" | "ALTER MATERIALIZED VIEW")
         });
         let staged = Arc::new(Mutex::new(None));
-        let noted = staged.clone();
+        let (noted, gateway) = (staged.clone(), self.clone());
+        let resumed: Vec<String> = statements.iter().filter_map(Statement::resumes).collect();
         let change = move |catalog: &mut Catalog| {
+            let statements = gateway.stopped(catalog).without_needless_resumes(catalog, &statements)?;
             let has_changed = freshet_sql::define_or_stage(catalog, &statements)?;
             *noted.lock().unwrap() = catalog.pending.clone().filter(|pending| pending.version == catalog.version);
             Ok(has_changed)
         };
         let epoch = self.change_catalog(Planner::Statement { running, builds }, change).await?;
         let staged = staged.lock().unwrap().take();
-        match staged {
-            Some(pending) => self.finish_swap(running, &pending).await,
-            None => Ok(epoch),
-        }
+        let epoch = match staged {
+            Some(pending) => self.finish_swap(running, &pending).await?,
+            None => epoch,
+        };
+        if resumed.is_empty() { Ok(epoch) } else { self.until_resumed(&resumed, epoch).await }
     }
 
     /// `change` tells whether it changed anything, and is run again if another change comes first.
@@ -145,6 +148,7 @@ fn draft(
         retention: if table.key.is_some() { Some(Duration::ZERO) } else { table.retention },
         altered: table.alterations.version,
         watermark_delay: table.watermark.map(|watermark| watermark.delay),
+        resumed: new.resumed.get(id).copied().unwrap_or_default(),
     });
     Ok(Some(Draft {
         version: new.version,

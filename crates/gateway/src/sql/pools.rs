@@ -39,7 +39,8 @@ pub(super) fn plan(
     }
     let stopped = |pool: &str| {
         let pool = status.pools.iter().find(|status| *status.name == *pool);
-        pool.map(|pool| pool.stopped_views.clone()).unwrap_or_default()
+        let of_tables = old.stopped_views(&[], &status.table_stops).into_keys();
+        pool.iter().flat_map(|pool| &pool.stopped_views).copied().chain(of_tables).collect()
     };
     freshet_sharing::update_pools(old, new, running, stopped).map_err(|WouldLoseRows { view, table, pool }| {
         let (view, table) = (&new.views[&view].name, &new.tables[&table].name);

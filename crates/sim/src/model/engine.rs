@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step};
 use freshet_protocol::results::{self, Failure, Question, Reply, Source};
+use freshet_protocol::stop::Culprit;
 use freshet_protocol::work::{Operation, Work};
 use freshet_protocol::{Epoch, Level, ViewId, ViewSet, Vnode};
 use serde::{Deserialize, Serialize};
@@ -192,7 +193,7 @@ impl Engine for Model {
         let greedy: Vec<_> =
             self.views().filter(|view| view.greedy && view.stages == 1 && view.created <= work.built).collect();
         if !greedy.is_empty() && self.owns(vnode(epoch.0 as Key)) {
-            return Err(Halt::OutOfMemory(greedy.iter().map(|view| view.id).collect()));
+            return Err(Halt::OutOfMemory(Culprit::Views(greedy.iter().map(|view| view.id).collect())));
         }
         let shared = self.state.entry(Vnode::SHARED).or_default();
         assert_eq!(shared.get(Relation::Epochs, 0) + 1, epoch.0 as i64, "the shared vnode is of another epoch");
@@ -297,6 +298,6 @@ impl Engine for Model {
     fn meter(&mut self) -> Meter {
         let greedy = self.last.as_ref().and_then(|last| self.views().find(|it| it.greedy && it.created <= last.built));
         let bytes = if greedy.is_some() { MEMORY_BUDGET } else { self.state.values().map(VnodeState::size).sum() };
-        Meter { bytes, resident_bytes: bytes, largest: greedy.map(|view| (view.id, bytes)), ..Meter::default() }
+        Meter { bytes, resident_bytes: bytes, hogs: greedy.iter().map(|view| view.id).collect(), ..Meter::default() }
     }
 }

@@ -29,9 +29,27 @@ pub const RETENTION: Duration = Duration::from_secs(3);
 pub const WATERMARK_DELAY: Duration = Duration::from_secs(1);
 
 pub const TABLES: [TableRules; 3] = [
-    TableRules { id: EVENTS, retention: None, altered: CatalogVersion(0), watermark_delay: Some(WATERMARK_DELAY) },
-    TableRules { id: RECENT, retention: Some(RETENTION), altered: CatalogVersion(0), watermark_delay: None },
-    TableRules { id: KEYED, retention: Some(Duration::ZERO), altered: CatalogVersion(0), watermark_delay: None },
+    TableRules {
+        id: EVENTS,
+        retention: None,
+        altered: CatalogVersion(0),
+        resumed: CatalogVersion(0),
+        watermark_delay: Some(WATERMARK_DELAY),
+    },
+    TableRules {
+        id: RECENT,
+        retention: Some(RETENTION),
+        altered: CatalogVersion(0),
+        resumed: CatalogVersion(0),
+        watermark_delay: None,
+    },
+    TableRules {
+        id: KEYED,
+        retention: Some(Duration::ZERO),
+        altered: CatalogVersion(0),
+        resumed: CatalogVersion(0),
+        watermark_delay: None,
+    },
 ];
 
 pub type Key = u32;

@@ -5,6 +5,7 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use freshet_protocol::control::Pace;
+use freshet_protocol::engine::Inspection;
 use freshet_worker::{Compute, Job};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
@@ -55,6 +56,12 @@ impl Core {
 impl Compute for Core {
     fn submit(&mut self, job: Job) {
         assert!(self.jobs.try_send(job).is_ok(), "a job is submitted before the last has run");
+    }
+
+    fn interrupt(&mut self) {}
+
+    fn inspect(&mut self) -> Inspection {
+        Inspection::default()
     }
 
     fn pace(&mut self) -> Pace {

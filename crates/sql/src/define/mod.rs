@@ -4,6 +4,7 @@ mod alter;
 mod index;
 mod pools;
 mod replace;
+mod resume;
 mod source;
 pub mod swap;
 mod table;
@@ -76,6 +77,7 @@ impl<'a> Definer<'a> {
             Syntax::AlterPool(set) => self.alter_pool(&set),
             Syntax::Alter(alter) => self.alter(&alter),
             Syntax::Truncate(names) => self.truncate(&names),
+            Syntax::Resume(kind, name) => self.resume(kind, &name),
             _ => Ok(false),
         }
     }
@@ -243,6 +245,7 @@ impl<'a> Definer<'a> {
                         self.catalog.unused_slots.push(source.database);
                     }
                 }
+                self.catalog.resumed.remove(&id);
             }
             Relation::View(id) => {
                 let View { created, materialized, .. } = self.catalog.views.remove(&id).expect("it has a name");

@@ -6,6 +6,7 @@ mod ddl;
 mod dialect;
 mod directive;
 mod pools;
+mod resume;
 mod tokens;
 
 use sqlparser::ast::{self, Ident, ObjectName};
@@ -32,6 +33,8 @@ pub enum Syntax {
     AlterPool(SetOptions),
     Alter(Alter),
     Truncate(Vec<String>),
+    /// Of the table or materialized view with this name.
+    Resume(RelationKind, String),
     Query(Box<ast::Query>),
     Insert(Box<ast::Insert>),
     Update(Box<ast::Update>),
@@ -81,6 +84,8 @@ impl Syntax {
                 RelationKind::Index => "ALTER INDEX",
             },
             Self::Truncate(_) => "TRUNCATE TABLE",
+            Self::Resume(RelationKind::Table, _) => "ALTER TABLE",
+            Self::Resume(..) => "ALTER MATERIALIZED VIEW",
             Self::Query(_) => "SELECT",
             Self::Insert(_) => "INSERT",
             Self::Update(_) => "UPDATE",
@@ -141,6 +146,9 @@ fn statement(parser: &mut Parser) -> Result<Syntax> {
     }
     if let Some(alter) = pools::alter(parser)? {
         return Ok(alter);
+    }
+    if let Some(resume) = resume::alter(parser)? {
+        return Ok(resume);
     }
     let verbs = [Keyword::CREATE, Keyword::DROP, Keyword::ALTER, Keyword::TRUNCATE, Keyword::EXPLAIN, Keyword::SHOW];
     match parser.parse_one_of_keywords(&verbs) {

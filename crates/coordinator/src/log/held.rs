@@ -1,0 +1,107 @@
+//! The batches of a stopped table. They were acknowledged, so the log holds them until the table is resumed or dropped.
+//!
+//! A stop takes effect at a checkpoint. The table's state stays as it was then, and the pool's workers are given none of
+//! its later input. After `RESUME` that input is fed to them again, in its order and a little with each epoch. Nobody can
+//! read the table meanwhile, so a batch that did not fit into one epoch may be spread over many.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use freshet_protocol::stop::StoppedTable;
+use freshet_protocol::work::{Input, Work};
+use freshet_protocol::{Epoch, Generation, TableId};
+use serde::{Deserialize, Serialize};
+
+/// An epoch is fed slices of one table until it has this many rows, or this many stored bytes.
+const FEED_ROWS: u64 = 64 * 1024;
+const FEED_BYTES: u64 = 256 * 1024;
+
+/// The input of one pool's stopped tables that is not in its checkpoint.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Held(BTreeMap<TableId, Backlog>);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+struct Backlog {
+    /// As [`StoppedTable::generation`].
+    stopped_in: Generation,
+    /// What has been fed again, each with the epoch that it went into. All of it comes before what is waiting.
+    fed: VecDeque<(Epoch, Input)>,
+    waiting: VecDeque<Input>,
+}
+
+impl Held {
+    /// Everything that must be kept in the store.
+    pub fn inputs(&self) -> impl Iterator<Item = &Input> {
+        self.0.values().flat_map(|backlog| backlog.fed.iter().map(|(_, input)| input).chain(&backlog.waiting))
+    }
+
+    /// Whether the pool's checkpoint has all of the table's input.
+    pub fn is_caught_up(&self, table: TableId) -> bool {
+        self.0.get(&table).is_none_or(|backlog| backlog.fed.is_empty() && backlog.waiting.is_empty())
+    }
+
+    /// Whether some of the table's input has yet to be given to an epoch.
+    pub fn is_waiting(&self, table: TableId) -> bool {
+        self.0.get(&table).is_some_and(|backlog| !backlog.waiting.is_empty())
+    }
+
+    /// What is fed in this epoch.
+    pub fn fed_in(&self, epoch: Epoch) -> impl Iterator<Item = Input> {
+        self.0.values().flat_map(|backlog| &backlog.fed).filter(move |(at, _)| *at == epoch).map(|(_, input)| *input)
+    }
+
+    /// A generation begins with these stops. `replayed` are the epochs after its checkpoint.
+    pub(super) fn follow<'a>(&mut self, stops: &[StoppedTable], replayed: impl Iterator<Item = &'a Work> + Clone) {
+        self.0.retain(|table, _| stops.iter().any(|stop| stop.table == *table && stop.is_stopped()));
+        for stop in stops.iter().filter(|stop| stop.is_stopped()) {
+            let backlog = self.0.entry(stop.table).or_insert_with(|| {
+                let inputs = replayed.clone().flat_map(|work| &work.inputs).filter(|input| input.table == stop.table);
+                Backlog { waiting: inputs.copied().collect(), ..Backlog::default() }
+            });
+            // It has been stopped again while it was catching up, so the replay must not feed it either.
+            if std::mem::replace(&mut backlog.stopped_in, stop.generation) != stop.generation {
+                backlog.take_back();
+            }
+        }
+    }
+
+    /// The same, for a pool that begins from this one's checkpoint.
+    pub(super) fn fork(&self) -> Held {
+        let mut held = self.clone();
+        held.0.values_mut().for_each(Backlog::take_back);
+        held
+    }
+
+    /// Gives the next part of a table's input to this epoch.
+    pub(super) fn feed(&mut self, table: TableId, epoch: Epoch) {
+        let Some(backlog) = self.0.get_mut(&table) else { return };
+        let (mut rows, mut bytes) = (0, 0);
+        while let Some(input) = backlog.waiting.pop_front_if(|_| rows < FEED_ROWS && bytes < FEED_BYTES) {
+            backlog.fed.push_back((epoch, Input { position: rows, ..input }));
+            rows += u64::from(input.slice.rows);
+            bytes += u64::from(input.slice.extent.len);
+        }
+    }
+
+    /// Lets go of what has been fed up to a checkpoint.
+    pub(super) fn saved(&mut self, checkpoint: Epoch) {
+        for backlog in self.0.values_mut() {
+            backlog.fed.retain(|(epoch, _)| *epoch > checkpoint);
+        }
+    }
+
+    /// Lets go of what waits for tables that have been dropped. What has been fed stays, since an epoch never changes
+    /// within a generation.
+    pub(super) fn retain_tables(&mut self, exists: impl Fn(TableId) -> bool) {
+        for (_, backlog) in self.0.iter_mut().filter(|(table, _)| !exists(**table)) {
+            backlog.waiting.clear();
+        }
+    }
+}
+
+impl Backlog {
+    fn take_back(&mut self) {
+        for (_, input) in self.fed.drain(..).rev() {
+            self.waiting.push_front(input);
+        }
+    }
+}

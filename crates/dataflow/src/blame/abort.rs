@@ -1,0 +1,43 @@
+//! Keeps the process alive for a moment when an operator aborts, so that the worker can say which one it was.
+//!
+//! A stack overflow, an allocation that fails and a panic within a panic all end in `SIGABRT`, and none can be caught.
+
+use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use super::Probe;
+
+thread_local! {
+    /// [`Probe::aborted`] of the lane that this thread is running, or null.
+    static ABORTED: Cell<*const AtomicBool> = const { Cell::new(std::ptr::null()) };
+}
+
+/// From now on a thread that aborts while it runs a lane sleeps for ever, and the watchdog reports it. The caller must
+/// then end the process. An abort on any other thread ends it at once, as usual.
+pub fn catch_aborts() {
+    extern "C" fn on_abort(_signal: libc::c_int) {
+        // SAFETY: the pointer is set only while `noting` borrows the probe, and that call is further up this stack.
+        if let Some(aborted) = unsafe { ABORTED.get().as_ref() } {
+            aborted.store(true, Relaxed);
+            loop {
+                // SAFETY: `pause` has no preconditions, and may be called in a signal handler.
+                unsafe { libc::pause() };
+            }
+        }
+        // SAFETY: both calls may be made in a signal handler. The signal arrives when the handler returns.
+        unsafe {
+            libc::signal(libc::SIGABRT, libc::SIG_DFL);
+            libc::raise(libc::SIGABRT);
+        }
+    }
+    // SAFETY: the handler does only what is allowed in one.
+    unsafe { libc::signal(libc::SIGABRT, on_abort as *const () as libc::sighandler_t) };
+}
+
+/// Has an abort during `work` shown on the probe. `work` must catch its own panics.
+pub(super) fn noting<T>(probe: &Probe, work: impl FnOnce() -> T) -> T {
+    ABORTED.set(&raw const probe.aborted);
+    let result = work();
+    ABORTED.set(std::ptr::null());
+    result
+}

@@ -1,0 +1,105 @@
+//! Watches the lanes from the worker's own thread.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use freshet_protocol::engine::{Halt, Inspection, Watchdog};
+use freshet_protocol::stop::{Culprit, Evidence, Suspect};
+
+use super::{Limits, Probe, lock};
+use crate::circuit::{TOO_SLOW, broken, bug};
+
+/// A culprit that has taken this much CPU time in one epoch is reported as a suspect.
+pub(super) const SUSPECT_AFTER: Duration = Duration::from_millis(200);
+/// At most this much is charged for the time between two inspections. After a longer gap it is unknown where it went.
+const SAMPLE_MAX: Duration = Duration::from_millis(100);
+/// A lane that was interrupted is given up once it has computed for this long without coming to an interruption point.
+const INTERRUPTION_WAIT_MAX: Duration = Duration::from_secs(3);
+
+pub struct LaneWatchdog {
+    limits: Arc<Limits>,
+    lanes: Vec<Watched>,
+}
+
+struct Watched {
+    probe: Arc<Probe>,
+    /// If the lane was running at the last inspection: its thread's clock, and what that read.
+    last: Option<(libc::clockid_t, Duration)>,
+}
+
+/// The clock that counts the calling thread's CPU time, by a name that other threads can use.
+pub(super) fn own_cpu_clock() -> libc::clockid_t {
+    let mut clock = 0;
+    // SAFETY: the thread is alive, and the call only writes to `clock`.
+    unsafe { libc::pthread_getcpuclockid(libc::pthread_self(), &raw mut clock) };
+    clock
+}
+
+fn read(clock: libc::clockid_t) -> Duration {
+    let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
+    // SAFETY: the call only writes to `time`, and fails without harm if the clock's thread has ended.
+    unsafe { libc::clock_gettime(clock, &raw mut time) };
+    Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
+}
+
+impl LaneWatchdog {
+    pub fn new(limits: Arc<Limits>, probes: impl Iterator<Item = Arc<Probe>>) -> Self {
+        Self { limits, lanes: probes.map(|probe| Watched { probe, last: None }).collect() }
+    }
+}
+
+impl Watched {
+    /// Hands the lane the CPU time that it has used since the last call. Returns how much it has not charged to a site,
+    /// which is for how long it has come to no interruption point.
+    fn sample(&mut self) -> Duration {
+        let clock = self.probe.clock.load(Relaxed);
+        let now = (clock != 0).then(|| (clock, read(clock)));
+        match (std::mem::replace(&mut self.last, now), now) {
+            (Some((earlier_clock, earlier)), Some((clock, now))) if earlier_clock == clock => {
+                let used = now.saturating_sub(earlier).min(SAMPLE_MAX).as_nanos() as u64;
+                Duration::from_nanos(self.probe.uncharged.fetch_add(used, Relaxed) + used)
+            }
+            _ => Duration::ZERO,
+        }
+    }
+}
+
+impl Watchdog for LaneWatchdog {
+    fn interrupt(&mut self) {
+        self.limits.interrupted.store(true, Relaxed);
+    }
+
+    fn inspect(&mut self) -> Inspection {
+        let mut inspection = Inspection { suspect: lock(&self.limits.suspect).take(), lost: None };
+        for lane in &mut self.lanes {
+            let (stuck_for, probe) = (lane.sample(), &lane.probe);
+            let has_aborted = probe.aborted.load(Relaxed);
+            if stuck_for < SUSPECT_AFTER && !has_aborted {
+                continue;
+            }
+            let site = probe.site();
+            let (epoch, wiring) = {
+                let details = lock(&probe.details);
+                (details.epoch, details.wiring.clone())
+            };
+            let culprit = site.map(|site| wiring.culprit(&site));
+            let is_interrupted = self.limits.interrupted.load(Relaxed);
+            match culprit {
+                Some(culprit) if has_aborted => inspection.lost = Some(bug(culprit)),
+                None if has_aborted => inspection.lost = Some(Halt::Interrupted),
+                Some(Culprit::Views(_)) if is_interrupted && stuck_for > INTERRUPTION_WAIT_MAX => {
+                    inspection.lost.get_or_insert(Halt::Interrupted);
+                }
+                Some(Culprit::Views(views)) if stuck_for > probe.allowance(&self.limits) => {
+                    inspection.lost = Some(broken(views, TOO_SLOW));
+                }
+                Some(culprit) => {
+                    inspection.suspect.get_or_insert(Suspect { epoch, culprit, evidence: Evidence::Running });
+                }
+                None => {}
+            }
+        }
+        inspection
+    }
+}

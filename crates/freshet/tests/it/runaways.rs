@@ -1,0 +1,310 @@
+//! No row, view or table can keep the cluster from getting past an epoch, and only the culprit is stopped.
+
+use std::fmt::Write;
+use std::time::Duration;
+
+use freshet_client::{Batch, Client, Error, Format};
+use freshet_launch::{Cluster, Layout, Role};
+use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+
+/// It only keeps a failure from hanging.
+const WAIT_MAX: Duration = Duration::from_secs(120);
+
+/// Takes a long time if `n` is large, and no memory to speak of.
+const SLOW: &str = "length(translate(repeat('a', n), repeat('b', n), ''))";
+
+/// Ten thousand facts that all join one dimension row.
+const DIMENSION: &str = "CREATE TABLE ports (id INT PRIMARY KEY, name TEXT); CREATE TABLE moves (id INT, port INT);
+    CREATE MATERIALIZED VIEW named AS SELECT m.id, p.name FROM moves m JOIN ports p ON p.id = m.port;
+    CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM moves m JOIN ports p ON p.id = m.port WHERE p.name <> ''";
+
+fn resident_mib(process: u32) -> u64 {
+    let status = std::fs::read_to_string(format!("/proc/{process}/status")).unwrap();
+    let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.trim().strip_suffix(" kB")?.parse().ok());
+    kib.unwrap_or(0) >> 10
+}
+
+/// A cluster with a table and a view that have nothing to do with what the test does.
+struct Scene {
+    cluster: Cluster,
+    client: Client,
+    /// The newest epoch that a statement or a batch went into.
+    epoch: u64,
+    beats: u64,
+    batches: u64,
+    _directory: TempDir,
+}
+
+impl Scene {
+    async fn new(workers: usize, memory: &str, cpu_limit: &str) -> Scene {
+        let settings = [("MEMORY", memory), ("CACHE_SIZE", memory), ("VIEW_CPU_LIMIT", cpu_limit)];
+        let environment = settings.map(|(name, value)| (format!("FRESHET_{name}"), value.to_owned())).into();
+        let gateway_flags = vec!["--memory=1GiB".to_owned()];
+        let layout = |layout| Layout { workers, environment, gateway_flags, ..layout };
+        let (_directory, cluster) = crate::support::cluster(layout).await;
+        let mut scene = Scene { client: cluster.client(), cluster, epoch: 0, beats: 0, batches: 0, _directory };
+        scene.run("CREATE TABLE beat (n INT); CREATE MATERIALIZED VIEW beats AS SELECT count(*) FROM beat").await;
+        scene
+    }
+
+    /// A statement's rows, or its error code. It sees all that came before it.
+    async fn ask(&mut self, sql: &str) -> Result<Value, String> {
+        let answer = async {
+            loop {
+                match self.client.select(sql, self.epoch).await {
+                    Ok(answer) => return Ok(answer),
+                    Err(Error::Refused { refusal, .. }) => return Err(refusal.code),
+                    Err(Error::Overloaded { .. }) => sleep(Duration::from_millis(100)).await,
+                    Err(error) => panic!("{sql}: {error}"),
+                }
+            }
+        };
+        let answer = timeout(WAIT_MAX, answer).await.unwrap_or_else(|_| panic!("no answer to {sql}"))?;
+        self.epoch = self.epoch.max(answer.epoch);
+        Ok(json!(answer.rows))
+    }
+
+    async fn run(&mut self, sql: &str) -> Value {
+        self.ask(sql).await.unwrap_or_else(|code| panic!("{sql}: {code}"))
+    }
+
+    async fn send(&mut self, table: &str, csv: String, wait: Duration) -> Result<(), Error> {
+        self.batches += 1;
+        let batch = Batch::new(table, Format::Csv, csv);
+        self.epoch = self.client.ingest(&format!("p{}", self.batches), 1, &batch, wait).await?.epoch;
+        Ok(())
+    }
+
+    /// Shows that the unrelated view is still kept up, and gives what is stopped, each as its name and code.
+    async fn stops(&mut self) -> Vec<String> {
+        self.run("INSERT INTO beat VALUES (1)").await;
+        self.beats += 1;
+        assert_eq!(self.run("SELECT * FROM beats").await, json!([[self.beats]]));
+        let status = self.client.status().await.unwrap();
+        let names: Vec<&str> = status.stops.iter().map(|stop| &*stop.name).collect();
+        assert_eq!(status.others["stopped_views"], json!(names));
+        status.stops.iter().map(|stop| format!("{} {}", stop.name, stop.code)).collect()
+    }
+
+    async fn widen_the_dimension(&mut self) {
+        self.run(DIMENSION).await;
+        self.run("INSERT INTO ports VALUES (1, 'Oslo')").await;
+        self.run("INSERT INTO moves SELECT generate_series(1, 10000), 1").await;
+        self.run("SELECT * FROM counted").await;
+        self.run("INSERT INTO ports VALUES (1, repeat('x', 400000))").await;
+    }
+
+    /// Sends batches of wide rows until the cluster says that memory holds them back.
+    async fn fill(&mut self, table: &str) {
+        for batch in 0..1000u64 {
+            let mut csv = "id,body\n".to_owned();
+            for id in batch * 5000..(batch + 1) * 5000 {
+                let noise =
+                    (1..=12u64).map(|part| format!("{:016x}", (id * 16 + part).wrapping_mul(0x9E37_79B9_7F4A_7C15)));
+                writeln!(csv, "{id},{}", noise.collect::<String>()).unwrap();
+            }
+            if self.send(table, csv, WAIT_MAX).await.is_err() {
+                let bottleneck = self.client.status().await.unwrap().bottleneck.unwrap_or_default();
+                if bottleneck.starts_with("memory") || bottleneck.starts_with("disk") {
+                    return;
+                }
+            }
+        }
+        panic!("a gigabyte did not fill the workers");
+    }
+}
+
+#[tokio::test]
+async fn a_slow_expression_stops_only_its_own_view_until_that_is_resumed() {
+    let mut scene = Scene::new(2, "1GiB", "500ms").await;
+    // Each of the slow views is fused into one operator with a harmless one.
+    scene
+        .run(&format!(
+            "CREATE TABLE t (id INT PRIMARY KEY, n INT);
+             CREATE MATERIALIZED VIEW listed AS SELECT id, n + 1 AS m FROM t;
+             CREATE MATERIALIZED VIEW slow_list AS SELECT id, {SLOW} AS m FROM t;
+             CREATE MATERIALIZED VIEW reader AS SELECT sum(m) FROM slow_list;
+             CREATE MATERIALIZED VIEW summed AS SELECT sum(n) FROM t;
+             CREATE MATERIALIZED VIEW slow_filter AS SELECT count(*) FROM t WHERE {SLOW} > 1"
+        ))
+        .await;
+    scene.run("INSERT INTO t VALUES (1, 5), (2, 900000)").await;
+    let stopped = ["slow_list", "reader", "slow_filter"].map(|name| format!("{name} cpu_limit_exceeded"));
+    assert_eq!(scene.stops().await, stopped);
+    assert_eq!(scene.run("SELECT * FROM listed ORDER BY id").await, json!([[1, 6], [2, 900_001]]));
+    assert_eq!(scene.run("SELECT * FROM summed").await, json!([[900_005]]));
+    assert_eq!(scene.ask("SELECT * FROM slow_list").await.unwrap_err(), "view_failed");
+
+    scene.run("UPDATE t SET n = 7 WHERE id = 2").await;
+    let too_early = scene.ask("ALTER MATERIALIZED VIEW reader RESUME").await;
+    assert_eq!(too_early.unwrap_err(), "object_not_in_prerequisite_state");
+    scene.run("ALTER MATERIALIZED VIEW slow_list RESUME; ALTER MATERIALIZED VIEW listed RESUME").await;
+    assert_eq!(scene.run("SELECT * FROM reader").await, json!([[12]]));
+    assert_eq!(scene.stops().await, ["slow_filter cpu_limit_exceeded"]);
+}
+
+#[tokio::test]
+async fn a_word_count_gets_past_one_long_row() {
+    let mut scene = Scene::new(2, "1GiB", "500ms").await;
+    scene
+        .run(
+            "CREATE TABLE docs (body TEXT); CREATE MATERIALIZED VIEW words AS
+             SELECT word, count(*) FROM docs, regexp_split_to_table(body, ' ') word GROUP BY word",
+        )
+        .await;
+    scene.run("INSERT INTO docs VALUES (repeat('a ', 200000))").await;
+    let is_stopped = !scene.stops().await.is_empty();
+    let expected = if is_stopped { Err("view_failed".to_owned()) } else { Ok(json!([[200_000]])) };
+    assert_eq!(scene.ask("SELECT count FROM words WHERE word = 'a'").await, expected);
+}
+
+#[tokio::test]
+async fn a_view_that_only_shares_an_exploding_join_goes_on_and_keeps_what_it_covers() {
+    let mut scene = Scene::new(2, "1GiB", "1s").await;
+    let pairs = "SELECT count(*), max(a.x * b.x) FROM f a JOIN f b USING (port)";
+    scene
+        .run(&format!(
+            "CREATE TABLE f (id INT, port INT, x FLOAT) WITH (retention = '1 second');
+             CREATE MATERIALIZED VIEW small AS {pairs} WHERE a.id < 10 AND b.id < 10;
+             CREATE MATERIALIZED VIEW near AS {pairs} WHERE (a.x - b.x) * (a.x - b.x) < 0.01 AND a.id <> b.id + 0 * a.port;
+             CREATE MATERIALIZED VIEW hog AS {pairs}"
+        ))
+        .await;
+    scene.run("INSERT INTO f SELECT n, 1, n FROM generate_series(0, 4) n").await;
+    sleep(Duration::from_millis(1500)).await;
+    scene.run("INSERT INTO f SELECT n, 1, n FROM generate_series(5, 100000) n").await;
+    assert_eq!(scene.stops().await, ["near cpu_limit_exceeded", "hog cpu_limit_exceeded"]);
+    assert_eq!(scene.run("SELECT * FROM small").await, json!([[100, 81.0]]));
+
+    // Resuming a view that is running must not build it again from what is retained.
+    scene.run("DROP MATERIALIZED VIEW near, hog; ALTER MATERIALIZED VIEW small RESUME").await;
+    scene.run("INSERT INTO f SELECT n, 1, 0 FROM generate_series(9, 100000) n").await;
+    assert_eq!(scene.stops().await, [""; 0]);
+    assert_eq!(scene.run("SELECT * FROM small").await, json!([[121, 81.0]]));
+}
+
+#[tokio::test]
+async fn a_wide_dimension_row_stops_the_view_that_copies_it() {
+    let mut scene = Scene::new(2, "64MiB", "1h").await;
+    scene.widen_the_dimension().await;
+    assert_eq!(scene.stops().await, ["named out_of_memory"]);
+    assert_eq!(scene.run("SELECT * FROM counted").await, json!([[10_000]]));
+    scene.cluster.check_alive().unwrap();
+}
+
+/// The workers believe that they have far more memory than the kernel lets them have.
+#[tokio::test]
+async fn a_view_that_gets_its_workers_killed_is_found() {
+    let mut scene = Scene::new(2, "64GiB", "1h").await;
+    scene.widen_the_dimension().await;
+    let client = scene.client.clone();
+    let kernel = async {
+        loop {
+            for name in scene.cluster.running(Role::Worker) {
+                if resident_mib(scene.cluster.process_id(&name).unwrap()) > 400 {
+                    scene.cluster.restart(&name).unwrap();
+                }
+            }
+            sleep(Duration::from_millis(5)).await;
+        }
+    };
+    let found = async {
+        while client.status().await.unwrap().stops.is_empty() {
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        () = kernel => {}
+        found = timeout(WAIT_MAX, found) => found.expect("the view is stopped"),
+    }
+    assert_eq!(scene.stops().await, ["named worker_died"]);
+    assert_eq!(scene.run("SELECT * FROM counted").await, json!([[10_000]]));
+}
+
+/// An allocation that fails aborts the process, which no `catch_unwind` sees.
+#[tokio::test]
+async fn a_worker_whose_operator_aborts_names_the_view_and_starts_afresh() {
+    let mut scene = Scene::new(1, "64GiB", "1h").await;
+    let worker = scene.cluster.process_id("w1").unwrap();
+    let limit = Rlimit { current: Some(3 << 30), maximum: None };
+    prlimit(Pid::from_raw(worker as i32), Resource::As, limit).unwrap();
+    scene.widen_the_dimension().await;
+    assert_eq!(scene.stops().await, ["named internal_error"]);
+    scene.cluster.check_alive().unwrap();
+}
+
+#[tokio::test]
+async fn a_drop_takes_effect_while_an_older_epoch_is_stuck() {
+    let mut scene = Scene::new(2, "1GiB", "1h").await;
+    scene.run(&format!("CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW slow AS SELECT sum({SLOW}) FROM t")).await;
+    scene.run("INSERT INTO t SELECT 900000 + n FROM generate_series(1, 20) n").await;
+    // The cluster must not call itself healthy meanwhile.
+    let noticed = async {
+        while scene.client.status().await.unwrap().state == "healthy" {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(WAIT_MAX, noticed).await.expect("the status shows it");
+    scene.epoch = 0;
+    scene.run("DROP TABLE t CASCADE").await;
+    assert_eq!(scene.stops().await, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_batch_that_does_not_fit_stops_its_table_and_is_kept_until_that_is_resumed() {
+    let mut scene = Scene::new(1, "32MiB", "1h").await;
+    scene
+        .run(
+            "CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT, x FLOAT, y FLOAT);
+             CREATE MATERIALIZED VIEW total AS SELECT count(*), sum(n) FROM t",
+        )
+        .await;
+    scene.run("INSERT INTO t VALUES (-1, 1000000, 0, 0)").await;
+    // Each key is written a thousand times, and the last write must win.
+    let mut csv = "id,n,x,y\n".to_owned();
+    for row in 0..5_000_000 {
+        writeln!(csv, "{},{},1,1", row % 5000, row / 5000).unwrap();
+    }
+    scene.send("t", csv, WAIT_MAX).await.unwrap();
+    assert_eq!(scene.stops().await, ["t out_of_memory", "total source_stopped"]);
+    for refused in ["SELECT * FROM t", "INSERT INTO t VALUES (1, 1, 0, 0)"] {
+        assert_eq!(scene.ask(refused).await.unwrap_err(), "table_stopped");
+    }
+
+    for name in scene.cluster.kill_all() {
+        scene.cluster.restart(&name).unwrap();
+    }
+    scene.cluster.settle().await.unwrap();
+    scene.run("ALTER TABLE t RESUME").await;
+    assert_eq!(scene.run("SELECT count(*), min(n), max(n) FROM t").await, json!([[5001, 999, 1_000_000]]));
+    assert_eq!(scene.stops().await, ["total source_stopped"]);
+    scene.run("DELETE FROM t WHERE id >= 2").await;
+    scene.run("ALTER MATERIALIZED VIEW total RESUME").await;
+    assert_eq!(scene.run("SELECT count, sum::bigint FROM total").await, json!([[3, 1_001_998]]));
+}
+
+#[tokio::test]
+async fn a_full_table_holds_up_no_other_and_takes_deletes() {
+    let mut scene = Scene::new(1, "32MiB", "1h").await;
+    scene.run("CREATE TABLE k (id INT PRIMARY KEY, body TEXT)").await;
+    scene.fill("k").await;
+    assert_eq!(scene.stops().await, [""; 0]);
+    for part in 0..4 {
+        scene.run(&format!("DELETE FROM k WHERE id % 4 = {part}")).await;
+    }
+    assert_eq!(scene.run("SELECT count(*) FROM k").await, json!([[0]]));
+}
+
+#[tokio::test]
+async fn views_that_share_the_state_which_fills_a_worker_are_stopped_together() {
+    let mut scene = Scene::new(1, "32MiB", "1h").await;
+    let tops = "(SELECT id, max(body) AS top FROM t GROUP BY id) tops";
+    let view = |n| format!("CREATE MATERIALIZED VIEW v{n} AS SELECT count(*) FROM {tops} WHERE top > '{n}';");
+    scene.run(&format!("CREATE TABLE t (id INT, body TEXT); {}", (0..4).map(view).collect::<String>())).await;
+    scene.fill("t").await;
+    scene.run("INSERT INTO t VALUES (1, 'room again')").await;
+    assert_eq!(scene.stops().await, [0, 1, 2, 3].map(|n| format!("v{n} out_of_memory")));
+}

@@ -1,0 +1,150 @@
+//! The views and tables that the cluster has stopped: their names for the status, and `ALTER .. RESUME`.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use freshet_plan::{Catalog, Relation};
+use freshet_protocol::results::Failure;
+use freshet_protocol::status::Status;
+use freshet_protocol::stop::{StoppedTable, TABLE_STOPPED};
+use freshet_protocol::{CatalogVersion, Epoch, TableId, ViewId};
+use freshet_sql::Statement;
+use tokio::time::timeout;
+
+use crate::{Error, Gateway, Kind, Result};
+
+/// How long `ALTER TABLE .. RESUME` waits for its table to catch up. The table goes on doing so afterwards.
+const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(120);
+
+/// A stopped view or table, as the status shows it.
+#[derive(Clone, Debug, serde::Serialize)]
+pub struct Stop {
+    pub name: String,
+    /// `view` or `table`.
+    pub kind: &'static str,
+    /// An error code, such as `out_of_memory`. Neither it nor the message ever shows a row's value.
+    pub code: String,
+    pub message: String,
+}
+
+/// What is stopped, as far as one catalog has it.
+pub(crate) struct Stopped {
+    pub views: BTreeMap<ViewId, Failure>,
+    tables: BTreeMap<TableId, StoppedTable>,
+}
+
+impl Stopped {
+    pub fn of(status: &Status, catalog: &Catalog) -> Stopped {
+        let tables = status.table_stops.iter().filter(|it| it.is_stopped() && catalog.tables.contains_key(&it.table));
+        Stopped {
+            views: catalog.stopped_views(&status.view_stops, &status.table_stops),
+            tables: tables.map(|stop| (stop.table, stop.clone())).collect(),
+        }
+    }
+
+    /// The tables, and then the views.
+    pub fn list(self, catalog: &Catalog) -> Vec<Stop> {
+        let tables = self.tables.into_values().map(|StoppedTable { table, code, message, .. }| Stop {
+            name: catalog.tables[&table].name.clone(),
+            kind: "table",
+            code,
+            message,
+        });
+        let views = self.views.into_values().map(|Failure { view, code, message, .. }| Stop {
+            name: catalog.views[&view].name.clone(),
+            kind: "view",
+            code,
+            message,
+        });
+        tables.chain(views).collect()
+    }
+
+    /// Leaves out each `RESUME` of something that is running, or that an earlier statement resumes.
+    pub fn without_needless_resumes(mut self, catalog: &Catalog, statements: &[Statement]) -> Result<Vec<Statement>> {
+        let mut needed = Vec::new();
+        for statement in statements {
+            match statement.resumes().and_then(|name| catalog.find(&name)) {
+                Some(relation) if !self.contains(relation) => {
+                    // It must still name the right kind of thing.
+                    freshet_sql::define(&mut catalog.clone(), std::slice::from_ref(statement))?;
+                    continue;
+                }
+                Some(Relation::View(view)) => {
+                    self.check_sources(catalog, view)?;
+                    let renewed = catalog.with_readers(&[view]);
+                    self.views.retain(|view, _| !renewed.contains(view));
+                }
+                _ => {}
+            }
+            needed.push(statement.clone());
+        }
+        Ok(needed)
+    }
+
+    fn contains(&self, relation: Relation) -> bool {
+        match relation {
+            Relation::Table(table) => self.tables.contains_key(&table),
+            Relation::View(view) => self.views.contains_key(&view),
+        }
+    }
+
+    /// A view can't be resumed while something that it reads is stopped.
+    fn check_sources(&self, catalog: &Catalog, view: ViewId) -> Result<()> {
+        let (mut unvisited, mut seen) = (catalog.views[&view].reads.clone(), BTreeSet::new());
+        while let Some(source) = unvisited.pop() {
+            let (name, kind) = match source {
+                Relation::Table(table) => (&catalog.tables[&table].name, "TABLE"),
+                Relation::View(view) => {
+                    unvisited.extend(catalog.views[&view].reads.iter().filter(|read| seen.insert(**read)));
+                    (&catalog.views[&view].name, "MATERIALIZED VIEW")
+                }
+            };
+            if self.contains(source) {
+                let message = format!("\"{}\" reads \"{name}\", which is stopped", catalog.views[&view].name);
+                let error = Error::new(Kind::Invalid, "object_not_in_prerequisite_state", message);
+                let hint = format!("First send ALTER {kind} {name} RESUME, in a request of its own.");
+                return Err(Error { sqlstate: "55000", ..error }.hint(hint));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Error {
+    /// For a write to a stopped table, or a read of it.
+    pub(crate) fn table_stopped(message: impl std::fmt::Display) -> Error {
+        Error { sqlstate: "55000", ..Error::new(Kind::Invalid, TABLE_STOPPED, message) }
+            .hint("Its acknowledged batches are kept. ALTER TABLE name RESUME applies them; or TRUNCATE or DROP it.")
+    }
+}
+
+impl Gateway {
+    /// What is stopped, by the coordinator's last word.
+    pub(crate) fn stopped(&self, catalog: &Catalog) -> Stopped {
+        let status = self.uplink.cluster().status().cloned().unwrap_or_default();
+        Stopped::of(&status, catalog)
+    }
+
+    /// Waits until the tables that have just been resumed have caught up. Gives an epoch at which they can be read.
+    pub(crate) async fn until_resumed(&self, names: &[String], epoch: Epoch) -> Result<Epoch> {
+        let version = self.delivery.catalogs().newest().await?;
+        let mut readable = epoch;
+        for name in names {
+            let Some(Relation::Table(table)) = version.find(name) else { continue };
+            let resumed: CatalogVersion = version.catalog.resumed.get(&table).copied().unwrap_or_default();
+            let outcome = self.uplink.until(|cluster| {
+                let status = cluster.status()?;
+                let mut stops = status.table_stops.iter().filter(|stop| stop.table == table && stop.is_stopped());
+                match stops.clone().find(|stop| stop.version >= resumed) {
+                    Some(again) => {
+                        Some(Err(Error::table_stopped(format!("\"{name}\" was stopped again: {}", again.message))))
+                    }
+                    None => stops.next().is_none().then_some(Ok(status.sealed_epoch)),
+                }
+            });
+            let still = |_| Error::unavailable(format!("\"{name}\" is still catching up, and goes on doing so"));
+            readable = readable.max(timeout(CATCH_UP_WAIT_MAX, outcome).await.map_err(still)??);
+        }
+        Ok(readable)
+    }
+}

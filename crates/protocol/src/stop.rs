@@ -1,0 +1,72 @@
+//! How the cluster gets past an epoch that can't be computed: it stops the views or the table that are to blame.
+//!
+//! A stop is part of a generation. It holds for every epoch after that generation's checkpoint, so the replay leaves out
+//! whatever was in the way.
+
+use serde::{Deserialize, Serialize};
+
+use crate::results::Failure;
+use crate::{CatalogVersion, Epoch, Generation, TableId, ViewId};
+
+/// The error code for a write to a stopped table, or a read of it.
+pub const TABLE_STOPPED: &str = "table_stopped";
+
+/// What some work was done for.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Culprit {
+    /// In ascending order.
+    Views(Vec<ViewId>),
+    /// Keeping the rows of a keyed table, or the late rows of an append-only one.
+    Table(TableId),
+}
+
+/// What a worker tells the coordinator in advance, because a process that is killed has no last words.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suspect {
+    pub epoch: Epoch,
+    pub culprit: Culprit,
+    pub evidence: Evidence,
+}
+
+/// Why a [`Suspect`] is one, from the weakest to the strongest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum Evidence {
+    /// It has been running for long, and the epoch has not finished.
+    Running,
+    /// It has allocated much memory in an epoch that is not in a checkpoint yet.
+    Growing,
+}
+
+/// A table whose input the workers are not given. Its state stays as it was at the checkpoint before the stop, and the
+/// log keeps the batches after that until the table is resumed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct StoppedTable {
+    pub table: TableId,
+    /// The interface's error code, such as `out_of_memory`.
+    pub code: String,
+    pub message: String,
+    /// The generation that stopped it, and the newest catalog version at that time.
+    pub generation: Generation,
+    pub version: CatalogVersion,
+    /// Set once the table has caught up and runs again. The views made up to this catalog version have missed some of
+    /// its input, so they stay stopped.
+    pub resumed: Option<CatalogVersion>,
+}
+
+impl StoppedTable {
+    /// Whether it has not been resumed.
+    pub fn is_stopped(&self) -> bool {
+        self.resumed.is_none()
+    }
+
+    /// The answer to a question about its rows. It bears the table's number, which no view has.
+    pub fn failure(&self) -> Failure {
+        let message = format!("the table was stopped ({}): {}", self.code, self.message);
+        Failure::stopped(ViewId(self.table.0), TABLE_STOPPED, &message)
+    }
+
+    /// Whether a view that reads the table, and was made in this catalog version, is stopped with it.
+    pub fn stops_view_of(&self, created: CatalogVersion) -> bool {
+        self.resumed.is_none_or(|resumed| created <= resumed)
+    }
+}

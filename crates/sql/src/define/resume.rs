@@ -1,0 +1,58 @@
+//! `ALTER .. RESUME`. The catalog does not know what is stopped, so the caller must leave the statement out if its table
+//! or view is running: building a view again would lose what it covers beyond its table's retention.
+
+use std::collections::BTreeMap;
+
+use freshet_plan::{Op, Plan, Relation};
+use freshet_protocol::ViewId;
+
+use super::Definer;
+use crate::syntax::RelationKind;
+use crate::{Condition, Result};
+
+impl Definer<'_> {
+    pub(super) fn resume(&mut self, kind: RelationKind, name: &str) -> Result<bool> {
+        let Some(&relation) = self.names.get(name) else {
+            return Err(Condition::UNDEFINED_TABLE.error(format!("{} \"{name}\" does not exist", kind.name())));
+        };
+        Condition::WRONG_OBJECT_TYPE
+            .unless(self.describe(relation).1 == kind, format_args!("\"{name}\" is not a {}", kind.name()))?;
+        match relation {
+            Relation::Table(table) => {
+                self.catalog.resumed.insert(table, self.catalog.version);
+            }
+            Relation::View(view) => self.renew(view),
+        }
+        Ok(true)
+    }
+
+    /// Gives a view and all its readers new ids, as if they were made now. A stop is by id, so they are built afresh.
+    fn renew(&mut self, view: ViewId) {
+        let old_ids = self.catalog.with_readers(&[view]);
+        let new_ids: BTreeMap<ViewId, ViewId> = old_ids.into_iter().map(|old| (old, ViewId(self.next_id()))).collect();
+        for (old, new) in &new_ids {
+            let mut view = self.catalog.views.remove(old).expect("it was just listed");
+            view.created = self.catalog.version;
+            for read in &mut view.reads {
+                if let Relation::View(id) = read {
+                    *id = *new_ids.get(id).unwrap_or(id);
+                }
+                self.readers.entry(*read).or_default().push(*new);
+            }
+            if let Some(materialized) = &mut view.materialized {
+                renumber(&mut materialized.plan, &new_ids);
+            }
+            self.names.insert(view.name.clone(), Relation::View(*new));
+            self.catalog.views.insert(*new, view);
+        }
+    }
+}
+
+fn renumber(plan: &mut Plan, new_ids: &BTreeMap<ViewId, ViewId>) {
+    if let Op::View(id) = &mut plan.op {
+        *id = *new_ids.get(id).unwrap_or(id);
+    }
+    for input in &mut plan.inputs {
+        renumber(input, new_ids);
+    }
+}
