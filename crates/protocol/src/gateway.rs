@@ -9,7 +9,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::status::Status;
-use crate::work::{Operation, Slice};
+use crate::work::{Operation, PastEpoch, Slice};
 use crate::{Address, CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name, TableId, Timestamp, ViewSet};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -23,6 +23,8 @@ pub enum Request {
     Drain(Ticket, Name),
     /// The verdict is `Applied` with the newest sealed epoch, and follows that epoch's [`Notice::Sealed`].
     Sync(Ticket),
+    /// Asks what an append-only table retains. The answer is a [`Notice::Retained`], and not a verdict.
+    Retained(Ticket, TableId),
 }
 
 /// Pairs a verdict with its request, on one connection.
@@ -140,6 +142,19 @@ pub struct TableRules {
     pub resumed: CatalogVersion,
 }
 
+/// Where the batches of one append-only table are.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Retained {
+    /// The newest epoch that it covers.
+    pub upto: Epoch,
+    /// The epochs up to this time are past the retention, although some may still be listed.
+    pub expired: Option<Timestamp>,
+    /// Each is a [`crate::work::Page`], which also lists other tables' inputs. The oldest comes first.
+    pub pages: Vec<Extent>,
+    /// The epochs since the last page.
+    pub recent: Vec<PastEpoch>,
+}
+
 /// Sent only after a log entry that follows the decision is durable, so a deposed leader can send none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Verdict {
@@ -161,6 +176,8 @@ pub enum Verdict {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Notice {
     Verdicts(Vec<(Ticket, Verdict)>),
+    /// `None` if there is no such table.
+    Retained(Ticket, Option<Arc<Retained>>),
     /// Consecutive sealed epochs. The first notice on a connection goes back a few minutes, and may be empty.
     Sealed(Vec<Sealed>),
     /// Whom to ask for a pool's results: on connecting, and for each new generation.

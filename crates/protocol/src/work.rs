@@ -83,3 +83,20 @@ impl Work {
         self.inputs.iter().chain(self.build.iter().flat_map(|step| &step.inputs))
     }
 }
+
+/// What the log keeps of an epoch once it has been computed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PastEpoch {
+    pub epoch: Epoch,
+    pub time: Timestamp,
+    pub inputs: Vec<Input>,
+}
+
+impl From<&Work> for PastEpoch {
+    fn from(work: &Work) -> PastEpoch {
+        PastEpoch { epoch: work.epoch, time: work.time, inputs: work.inputs.clone() }
+    }
+}
+
+/// Consecutive past epochs, oldest first, as one block in the store. Those without retained inputs are left out.
+pub type Page = Vec<PastEpoch>;

@@ -14,6 +14,7 @@ mod detours;
 mod node;
 mod questions;
 mod requests;
+mod retained;
 mod room;
 mod segments;
 mod time;
@@ -24,7 +25,7 @@ use std::time::Duration;
 use freshet_net::{Clock, Network};
 use freshet_protocol::gateway::{BuildChange, CatalogChange, PoolRules, Request, TableRules, Ticket, Verdict, Write};
 use freshet_protocol::results::{Answer, Question, Shortfall, Source};
-use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Generation, Kind, Name, Rank, Timestamp};
+use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Generation, Kind, Name, Rank, TableId, Timestamp};
 use freshet_store::{Block, Store};
 use futures::StreamExt;
 use futures::future::select_ok;
@@ -34,11 +35,13 @@ use tokio::time::timeout;
 
 pub use cluster::{Cluster, Placement};
 pub use contents::{Contents, Unread};
+pub use retained::RetainedSlices;
 pub use room::Room;
 pub use segments::{UnstoredWrite, Upload};
 
 use node::Command;
 use questions::Audience;
+use requests::Unsent;
 use time::ClusterClock;
 
 /// Longer than a coordinator holds a batch back, so it passes only when the store or the leader hangs.
@@ -227,9 +230,21 @@ impl Uplink {
         answers
     }
 
+    /// Begins to read what an append-only table retains of the epochs up to this one.
+    ///
+    /// `None` if the coordinator has no such table, or does not know of that epoch.
+    pub async fn retained(&self, table: TableId, epoch: Epoch) -> Result<Option<RetainedSlices>, Unanswered> {
+        let ((reply, verdict), (answer, mut retained)) = (oneshot::channel(), oneshot::channel());
+        self.command(Command::Request(Unsent::Retained(table, answer), requests::Waiter { reply, _room: None }));
+        await_verdict(verdict).await?;
+        let retained = retained.try_recv().ok().filter(|retained| retained.upto >= epoch);
+        Ok(retained
+            .map(|retained| RetainedSlices::new(self.store.clone(), table, epoch, Arc::unwrap_or_clone(retained))))
+    }
+
     async fn request(&self, request: impl FnOnce(Ticket) -> Request + Send + 'static) -> Result<Verdict, Unanswered> {
         let (reply, verdict) = oneshot::channel();
-        self.command(Command::Request(Box::new(request), requests::Waiter { reply, _room: None }));
+        self.command(Command::Request(Unsent::Other(Box::new(request)), requests::Waiter { reply, _room: None }));
         await_verdict(verdict).await
     }
 

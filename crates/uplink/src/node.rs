@@ -12,7 +12,7 @@ use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep_until};
 
 use crate::questions::{Action, Audience, Questions};
-use crate::requests::{MakeRequest, Requests, Unsent, Waiter};
+use crate::requests::{Requests, Unsent, Waiter};
 use crate::segments::Segments;
 use crate::time::ClusterClock;
 use crate::{Answers, Cluster, Placement, Upload};
@@ -22,7 +22,7 @@ const TICK: Duration = Duration::from_millis(100);
 
 pub(crate) enum Command {
     Ingest(Upload, Waiter),
-    Request(MakeRequest, Waiter),
+    Request(Unsent, Waiter),
     Ask(Name, Question, Audience, oneshot::Sender<Answers>),
 }
 
@@ -94,7 +94,7 @@ impl Node {
     fn obey(&mut self, command: Command) {
         match command {
             Command::Ingest(upload, waiter) => self.segments.push(upload, waiter, Instant::now()),
-            Command::Request(make, waiter) => self.requests.push(Unsent::Other(make), waiter, Instant::now()),
+            Command::Request(request, waiter) => self.requests.push(request, waiter, Instant::now()),
             Command::Ask(pool, question, audience, reply) => self.questions_of(pool).ask(question, audience, reply),
         }
     }
@@ -143,6 +143,7 @@ impl Node {
             Notice::Verdicts(verdicts) => {
                 verdicts.into_iter().for_each(|(ticket, verdict)| self.requests.settle(ticket, verdict));
             }
+            Notice::Retained(ticket, retained) => self.requests.settle_retained(ticket, retained),
             Notice::Sealed(epochs) => {
                 epochs.last().into_iter().for_each(|newest| self.clock.heard(newest.time));
                 self.cluster.send_modify(|cluster| cluster.add_sealed(epochs));

@@ -4,9 +4,11 @@
 //! failover costs its producer no retry. But the first offer may have applied, so only success is passed on.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_protocol::gateway::{Batch, Request, Ticket, Verdict};
+use freshet_protocol::TableId;
+use freshet_protocol::gateway::{Batch, Request, Retained, Ticket, Verdict};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -28,12 +30,14 @@ impl Waiter {
     }
 }
 
-pub(crate) type MakeRequest = Box<dyn FnOnce(Ticket) -> Request + Send>;
+type MakeRequest = Box<dyn FnOnce(Ticket) -> Request + Send>;
 
 pub(crate) enum Unsent {
     Offer(Batch),
     OfferAgain(Batch),
     Other(MakeRequest),
+    /// Its answer goes to this sender, and then its waiter is told that it has been answered.
+    Retained(TableId, oneshot::Sender<Arc<Retained>>),
 }
 
 struct Sent {
@@ -41,6 +45,7 @@ struct Sent {
     /// If it may be offered again.
     numbered: Option<Batch>,
     is_repeat: bool,
+    retained: Option<oneshot::Sender<Arc<Retained>>>,
 }
 
 #[derive(Default)]
@@ -62,7 +67,7 @@ impl Requests {
             self.last_ticket += 1;
             let ticket = self.last_ticket;
             let is_repeat = matches!(unsent, Unsent::OfferAgain(_));
-            let mut numbered = None;
+            let (mut numbered, mut retained) = (None, None);
             match unsent {
                 Unsent::Offer(batch) | Unsent::OfferAgain(batch) => {
                     numbered = batch.sequence.is_some().then(|| batch.clone());
@@ -72,8 +77,12 @@ impl Requests {
                     }
                 }
                 Unsent::Other(make) => requests.push(make(ticket)),
+                Unsent::Retained(table, answer) => {
+                    requests.push(Request::Retained(ticket, table));
+                    retained = Some(answer);
+                }
             }
-            self.sent.insert(ticket, Sent { waiter, numbered, is_repeat });
+            self.sent.insert(ticket, Sent { waiter, numbered, is_repeat, retained });
         }
         requests
     }
@@ -83,6 +92,15 @@ impl Requests {
         if let Some(sent) = self.sent.remove(&ticket).filter(is_certain) {
             sent.waiter.tell(Ok(verdict));
         }
+    }
+
+    /// Passes on the answer to a [`Request::Retained`].
+    pub fn settle_retained(&mut self, ticket: Ticket, retained: Option<Arc<Retained>>) {
+        let Some(Sent { waiter, retained: Some(answer), .. }) = self.sent.remove(&ticket) else { return };
+        let Some(retained) = retained else { return waiter.tell(Ok(Verdict::Unknown)) };
+        let verdict = Verdict::Applied(retained.upto);
+        answer.send(retained).ok();
+        waiter.tell(Ok(verdict));
     }
 
     /// The connection has ended, and with it any hope of verdicts for what it carried.

@@ -26,6 +26,10 @@ impl Leader {
             }
             Request::Alter(ticket, change) => self.sealer.alter((peer.clone(), ticket), change),
             Request::Sync(ticket) => self.sealer.verdicts.push(((peer.clone(), ticket), Verdict::Applied(sealed))),
+            // The ledger is durable, so even a deposed leader's answer is right for the epochs that it covers.
+            Request::Retained(ticket, table) => {
+                self.notify([peer], &Notice::Retained(ticket, self.ledger.retained(table).map(Arc::new)));
+            }
             Request::Drain(ticket, name) => {
                 let mut running = false;
                 for roster in self.pools.values_mut().map(|pool| &mut pool.steering.roster) {

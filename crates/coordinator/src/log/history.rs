@@ -1,29 +1,16 @@
-//! Old epochs' inputs, which only a build reads again. They are kept in pages in the store, so that the ledger stays
+//! Old epochs' inputs, which only a build or an ad-hoc query reads again. They are kept in pages in the store, so that the ledger stays
 //! small however long the history is.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use freshet_protocol::work::{Input, Work};
+use freshet_protocol::gateway::Retained;
+use freshet_protocol::work::{Page, PastEpoch, Work};
 use freshet_protocol::{Epoch, Extent, Kind, TableId, Timestamp};
 use freshet_store::{Block, Store};
 use serde::{Deserialize, Serialize};
 
 use super::Ledger;
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct PastEpoch {
-    pub epoch: Epoch,
-    pub time: Timestamp,
-    pub inputs: Vec<Input>,
-}
-
-impl From<&Work> for PastEpoch {
-    fn from(work: &Work) -> PastEpoch {
-        PastEpoch { epoch: work.epoch, time: work.time, inputs: work.inputs.clone() }
-    }
-}
-
-pub type Page = Vec<PastEpoch>;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PageRef {
@@ -32,6 +19,24 @@ pub struct PageRef {
     pub last: Epoch,
     pub time: Timestamp,
     pub rows: Vec<(TableId, u64)>,
+}
+
+impl Ledger {
+    /// Where the inputs are that a table retains now. `None` if there is no such table.
+    pub fn retained(&self, id: TableId) -> Option<Retained> {
+        let (table, sealed) = (self.tables.get(&id)?, self.sealed());
+        let expired = table.expired.max(table.rules.retention.map(|retention| sealed.time - retention));
+        let pages = self
+            .pages
+            .iter()
+            .filter(|page| Some(page.time) > expired && page.rows.iter().any(|(table, _)| *table == id));
+        let own_inputs = |work: &Arc<Work>| {
+            let inputs: Vec<_> = work.inputs.iter().filter(|input| input.table == id).copied().collect();
+            (!inputs.is_empty()).then_some(PastEpoch { epoch: work.epoch, time: work.time, inputs })
+        };
+        let recent = self.epochs.iter().filter_map(own_inputs).collect();
+        Some(Retained { upto: sealed.epoch, expired, pages: pages.map(|page| page.extent).collect(), recent })
+    }
 }
 
 /// Stores the retained inputs of the ledger's epochs up to the oldest checkpoint, if there are at least so many epochs.

@@ -18,7 +18,8 @@ use futures::{StreamExt, stream};
 pub use backup::{BackupError, Copied, back_up, extend_backup, restore};
 pub use collect::Collector;
 pub use entry::*;
-pub use history::{Page, PageRef, PastEpoch};
+pub use freshet_protocol::work::{Page, PastEpoch};
+pub use history::PageRef;
 pub use ledger::Ledger;
 pub use pool::{PoolLedger, PoolState};
 
