@@ -2,10 +2,12 @@
 from collections import Counter
 
 from oracle import NEVER, Oracle, decode
+from record import View
 from workload import RETENTION_S
 
 RESUME_S = 60
 LAG_SLACK_S = 1
+BLOWN = View("blown", "SELECT fuse FROM fuses WHERE amps = 0")
 
 
 class Breach(Exception):
@@ -21,10 +23,17 @@ class Panel:
     """What a subscriber holds of one view."""
 
     def __init__(self, snapshot):
-        self.columns, self.key = snapshot["columns"], snapshot["key"]
-        self.rows = Counter(decode(self.columns, row) for row in snapshot["rows"])
+        self.error = snapshot.get("error")
+        require(not self.error or "rows" not in snapshot, "healing", f"rows beside an error: {snapshot}")
+        if not self.error:
+            self.columns, self.key = snapshot["columns"], snapshot["key"]
+            self.rows = Counter(decode(self.columns, row) for row in snapshot["rows"])
 
     def apply(self, change):
+        if self.error or "error" in change:
+            require(set(change) == {"error"}, "healing", f"rows of a view in error: {change}")
+            self.error = change["error"]
+            return
         puts = [decode(self.columns, row) for row in change.get("put", [])]
         if self.key is None:
             deletes = [decode(self.columns, row) for row in change.get("delete", [])]
@@ -53,8 +62,7 @@ class Judge:
         self.oracle = Oracle(record.batches, shifts_seen(record), folder)
         self.batch_of = {batch.epoch: batch for batch in record.batches}
         self.clock = {}  # now() at each epoch, as the first subscriber to that epoch saw it.
-        blown = [b.epoch for b in record.batches if b.table == "fuses" and any(amps == 0 for _, amps in b.rows)]
-        self.blown = min(blown, default=NEVER)
+        self.versions = {}  # The definition of the replaced views at each epoch, as its first subscriber saw it.
 
     def run(self):
         for stream in self.record.streams:
@@ -70,6 +78,9 @@ class Judge:
         self.record.counts["late rows"] += late
         if self.record.late_rows not in (None, late):
             self.record.breach("late rows", f"the status counts {self.record.late_rows}, and there are {late}")
+        versions = [self.versions[epoch] for epoch in sorted(self.versions)]
+        if versions != sorted(versions):
+            self.record.breach("replacing", "an older definition came back")
         times = [self.clock[epoch] for epoch in sorted(self.clock)]
         if times != sorted(times):
             self.record.breach("answers", "now() went backwards")
@@ -125,6 +136,7 @@ class Judge:
             if kind == "snapshot":
                 restarted = any(arrived - RESUME_S < blackout < time for blackout in self.record.blackouts)
                 may = not panels or restarted or time - arrived > RESUME_S
+                may = may or any(self.calls_for_snapshot(view, epoch, message["epoch"]) for view in stream.views)
                 if not may and self.record.clocks_agree:
                     text = f"{stream}: a snapshot of {message['epoch']}, {time - arrived:.0f} s after epoch {epoch}"
                     self.record.breach("resume", text)
@@ -138,14 +150,39 @@ class Judge:
                 # Progress may repeat an epoch, which does not make it any younger.
                 epoch, arrived = message["epoch"], arrived if message["epoch"] == epoch else time
                 self.panels(stream, panels, epoch)
-        require(not any(v.dropped or v.fails or v.explodes for v in stream.views), "end", "no end marker came")
+        require(not any(v.dropped or v.explodes for v in stream.views), "end", "no end marker came")
+
+    def is_in_error(self, view, epoch):
+        return view.fails and bool(self.oracle.rows(BLOWN, epoch))
+
+    def calls_for_snapshot(self, view, held, epoch):
+        """Whether the view was in error at the epoch held, or may have been replaced since."""
+        swaps = (version.swapped for version in view.versions or ())
+        return self.is_in_error(view, held) or any(held < answered and asked < epoch for asked, answered in swaps)
+
+    def version(self, view, panel, epoch):
+        """The definition that a replaced view shows. All subscribers of all such views must be shown the same one."""
+        [number] = {row[0] for row in panel.rows}
+        require(self.versions.setdefault(epoch, number) == number, "replacing", f"epoch {epoch} has two definitions")
+        (asked, _), later = view.versions[number].swapped, view.versions[number + 1 :]
+        is_due = asked < epoch and all(epoch < version.swapped[1] for version in later)
+        require(is_due, "replacing", f"definition {number} of {view.name} at epoch {epoch}")
+        self.record.counts["answers of replaced views"] += 1
+        return view.versions[number]
 
     def panels(self, stream, panels, epoch):
         now = None
         for view in stream.views:
             panel = panels[view.name]
             require(epoch <= (view.dropped or NEVER), "end", f"epoch {epoch} of a view dropped by {view.dropped}")
-            require(not view.fails or epoch < self.blown, "end", f"epoch {epoch} of a view that failed in {self.blown}")
+            is_in_error = self.is_in_error(view, epoch)
+            require(bool(panel.error) == is_in_error, "healing", f"{view.name} has {panel.error} at epoch {epoch}")
+            if is_in_error:
+                require(panel.error["code"] == "division_by_zero", "healing", f"{view.name} has {panel.error}")
+                self.record.counts["answers in error"] += 1
+                continue
+            if view.versions:
+                view = self.version(view, panel, epoch)
             if view.name == "clock":
                 [[now]] = panel.rows
                 require(self.clock.setdefault(epoch, now) == now, "answers", f"epoch {epoch} has two times")
@@ -159,7 +196,7 @@ class Judge:
     def end(self, stream, message):
         self.record.counts[message["reason"]] += 1
         if message["reason"] == "view_failed":
-            due = any(view.explodes or view.fails and message["epoch"] >= self.blown - 1 for view in stream.views)
+            due = any(view.explodes for view in stream.views)
             require(message.get("error"), "end", f"no error in {message}")
         else:
             due = message["reason"] == "view_dropped" and any(view.dropped for view in stream.views)

@@ -12,12 +12,15 @@ class View:
     sql: str
     reads: tuple = ()  # Other views.
     in_duckdb: str | None = None  # The same query, if DuckDB needs other words.
-    fails: bool = False  # From the first epoch in which a fuse is at zero.
+    fails: bool = False  # At exactly the epochs in which a fuse is at zero.
     explodes: bool = False
     asked: float = 0  # When the CREATE was sent.
     covers: dict | None = None  # What the catalog said then: the first epoch of each table with a retention.
     created: float = 0  # When the CREATE was answered.
     dropped: int | None = None  # The epoch of the answer to the DROP.
+    # If it is replaced: each of its definitions. Every row of one has its position in this list as its first column.
+    versions: list | None = None
+    swapped: tuple = (0, 0)  # Of such a definition: an epoch before its request was sent, and the epoch of the answer.
 
 
 @dataclass

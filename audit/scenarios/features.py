@@ -10,12 +10,12 @@ import confluent_kafka
 from record import View
 from workload import RETENTION_S, hospital
 
-from .common import WORKERS, leader, scenario, settled
+from .common import WORKERS, leader, scenario, settled, status
 
 
 @scenario()
 async def failing_view(cluster, traffic, rng):
-    """A division by zero ends a view and its reader for good, and neither their sibling nor their input."""
+    """A division by zero puts a view and its reader in error while it lasts, and neither their sibling nor their input."""
     clients, panel = traffic.clients, traffic.views["panel"]
     load = View("load", "SELECT fuse, 1000 % amps AS spare FROM panel", reads=(panel,), fails=True)
     reader = View("reader", "SELECT sum(spare) AS spare FROM load", reads=(load,), fails=True)
@@ -33,14 +33,25 @@ async def failing_view(cluster, traffic, rng):
     await clients.send("fuses", "fuses", [[3, 9]])
     cluster.start("w1")
     for harm in (lambda: sleep(0), lambda: cluster.crash("g1", "g2", "w2"), cluster.blackout):
-        await harm()
-        for stream in (sleepers.pop(), sleepers.pop()):
-            await clients.follow(stream)
-        code, reply = await clients.sql("SELECT * FROM reader", min_epoch=clients.acknowledged)
-        if code == 200:
-            traffic.record.breach("end", f"a failed view answered {reply}")
-        await sleep(5)
+        for amps in (0, 11):
+            await clients.send("fuses", "fuses", [[rng.randrange(3), 5], [3, amps]])
+            await harm()
+            blown_or_mended = clients.acknowledged
+            for stream in sleepers[-2:]:
+                await clients.follow(stream, until=lambda: stream.epoch >= blown_or_mended)
+            code, reply = await clients.sql("SELECT * FROM reader", min_epoch=clients.acknowledged)
+            if (code, reply.get("error", {}).get("code")) != ((200, None) if amps else (400, "division_by_zero")):
+                traffic.record.breach("healing", f"with a fuse at {amps}, the reader answered {reply}")
+            await sleep(2)
+            listed = {view["name"] for view in (await status(traffic))["failing_views"]}
+            if listed != (set() if amps else {"load", "reader"}):
+                traffic.record.breach("healing", f"with a fuse at {amps}, the status lists {listed}")
+        sleepers = sleepers[-2:] + sleepers[:-2]
+    for _ in range(30):
+        await clients.send("fuses", "fuses", [[rng.randrange(2), rng.choice([0, 3, 7])]])
+    await clients.send("fuses", "fuses", [[0, 3], [1, 3]])
     await clients.drop(load, reader)
+    await asyncio.gather(*map(clients.follow, sleepers))
     again = View("load", load.sql, reads=(panel,))
     await clients.create(again)
     traffic.watch(again)
