@@ -1,4 +1,4 @@
-//! One view's part of a delta as JSON: `"name":{"put":[..],"delete":[..]}`.
+//! One view's part of a delta as JSON: `{"put":[..],"delete":[..]}`.
 //!
 //! It is written row by row. Most deltas have only a few, and making columns of them would cost several times as much.
 
@@ -33,10 +33,9 @@ struct Writer {
 impl Encoded {
     /// `changes` has each row once.
     pub fn new(shape: &Shape, changes: &Changes) -> Encoded {
-        let (fields, bytes) = (shape.codec.fields(), shape.name.len() + 32 + 2 * changes.as_bytes().len());
+        let (fields, bytes) = (shape.codec.fields(), 32 + 2 * changes.as_bytes().len());
         let mut writer = Writer { text: Vec::with_capacity(bytes), repeats: Vec::new() };
-        serde_json::to_writer(&mut writer.text, &shape.name).expect("a vector takes any write");
-        writer.text.extend_from_slice(b":{");
+        writer.text.push(b'{');
         writer.list("put", 1, changes, fields.iter());
         match &shape.key {
             None => writer.list("delete", -1, changes, fields.iter()),
@@ -133,7 +132,7 @@ mod tests {
     fn every_copy_of_a_row_is_given_but_few_are_held() {
         let copies = |row, count| vec![row; count].join(",");
         let wanted =
-            format!(r#""v":{{"put":[{},{}],"delete":[{}]}}"#, copies("[0]", 17), copies("[2]", 2), copies("[1]", 99));
+            format!(r#"{{"put":[{},{}],"delete":[{}]}}"#, copies("[0]", 17), copies("[2]", 2), copies("[1]", 99));
         assert_eq!(bag(&[17, -99, 2]).pieces().flatten().collect::<Vec<_>>(), wanted.as_bytes());
         assert!(bag(&[1 << 40]).text.len() < 100);
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use freshet_protocol::Epoch;
+use freshet_protocol::{Epoch, Name};
 use freshet_protocol::results::{Failure, ViewError};
 use serde_json::json;
 
@@ -21,16 +21,17 @@ pub struct Message {
     pub body: Body,
 }
 
+/// Each view goes by the name that the subscriber asked for, which it may no longer have.
 pub enum Body {
     /// Every view is in one of the two lists, in the order named.
     Snapshot {
-        snapshots: Vec<Snapshot>,
+        snapshots: Vec<(Name, Snapshot)>,
         errors: Vec<InError>,
     },
     /// Of the views that changed, and of those whose error is new. A view that is in error has no delta.
     Delta {
         after: Epoch,
-        deltas: Vec<Arc<Delta>>,
+        deltas: Vec<(Name, Arc<Delta>)>,
         errors: Vec<InError>,
     },
     Progress,
@@ -39,7 +40,7 @@ pub enum Body {
 
 /// A view that has no rows to show, because its query fails at the message's epoch.
 pub struct InError {
-    pub shape: Arc<Shape>,
+    pub name: Name,
     pub error: Arc<ViewError>,
 }
 
@@ -104,14 +105,16 @@ impl Json {
             (Body::Progress | Body::End(_), _) => return false,
             (Body::Delta { deltas, .. }, _) if self.views < deltas.len() => {
                 out.extend_from_slice(comma);
-                let json = deltas[self.views].json().await;
+                let (name, delta) = &deltas[self.views];
+                write_key(name, out);
+                let json = delta.json().await;
                 match json.whole().filter(|whole| out.len() + whole.len() <= limit) {
                     Some(whole) => out.extend_from_slice(whole),
                     None => self.pieces = Some(Box::new(json.pieces())),
                 }
                 self.views += 1;
             }
-            (Body::Snapshot { snapshots, .. }, Some(any)) => match snapshots[self.views - 1].next_json() {
+            (Body::Snapshot { snapshots, .. }, Some(any)) => match snapshots[self.views - 1].1.next_json() {
                 Some(rows) => self.rest = if std::mem::replace(any, true) { rows } else { rows.slice(1..) },
                 None => {
                     out.extend_from_slice(b"]}");
@@ -120,7 +123,9 @@ impl Json {
             },
             (Body::Snapshot { snapshots, .. }, None) if self.views < snapshots.len() => {
                 out.extend_from_slice(comma);
-                snapshots[self.views].shape.write_head(out);
+                let (name, snapshot) = &snapshots[self.views];
+write_key(name, out);
+snapshot.shape.write_head(out);
                 (self.views, self.rows) = (self.views + 1, Some(false));
             }
             _ => {
@@ -130,6 +135,12 @@ impl Json {
         }
         true
     }
+}
+
+/// Begins a member of an object.
+fn write_key(name: &str, out: &mut Vec<u8>) {
+    serde_json::to_writer(&mut *out, name).expect("a vector takes any write");
+    out.push(b':');
 }
 
 impl Message {
@@ -145,9 +156,9 @@ impl Message {
             Body::End(reason) => write!(out, r#"{{"type":"end","epoch":{epoch},"reason":{}}}"#, reason.json()),
         };
         written.expect("a vector takes any write");
-        for (index, InError { shape, error }) in self.body.errors().iter().enumerate() {
+        for (index, InError { name, error }) in self.body.errors().iter().enumerate() {
             let comma = if index > 0 { "," } else { "" };
-            write!(out, r#"{comma}{}:{{"error":{}}}"#, json!(shape.name), json!(**error))
+            write!(out, r#"{comma}{}:{{"error":{}}}"#, json!(**name), json!(**error))
                 .expect("a vector takes any write");
         }
     }
@@ -185,8 +196,8 @@ impl Shape {
     fn write_head(&self, out: &mut Vec<u8>) {
         let column =
             |column: &freshet_plan::Column| json!({"name": column.name, "type": freshet_scalar::type_name(column.ty)});
-        let (name, columns) = (json!(self.name), self.columns.iter().map(column).collect::<serde_json::Value>());
-        write!(out, r#"{name}:{{"columns":{columns},"key":{},"rows":["#, json!(self.key))
+        let columns = self.columns.iter().map(column).collect::<serde_json::Value>();
+        write!(out, r#"{{"columns":{columns},"key":{},"rows":["#, json!(self.key))
             .expect("a vector takes any write");
     }
 }

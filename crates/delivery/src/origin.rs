@@ -3,21 +3,24 @@
 //! A change of a table's columns, or of who may see which rows, makes a subscriber's plans wrong from its first epoch on.
 //! So before each message of an epoch with a newer catalog, her relations are looked at. If one has changed, her request
 //! is resolved again, and she gets a snapshot.
+//!
+//! The same happens when one of her names comes to stand for something else, as when a view is replaced. But if what had
+//! the name was dropped, she gets an `end`, even though the name may have been used again.
 
 use std::sync::Arc;
 
-use freshet_plan::{Catalog, Relation};
+use freshet_plan::{Dropped, Relation};
 use freshet_protocol::results::Failure;
 use freshet_protocol::{CatalogVersion, Epoch, ViewId};
 
 use crate::subscribe::Resolved;
 use crate::subscription::Followed;
-use crate::{Interest, Reason, Refusal, Shared};
+use crate::{Interest, Reason, Refusal, Shared, Version};
 
 pub(crate) struct Origin {
     interest: Interest,
-    /// All that it depends on.
-    relations: Vec<Relation>,
+    /// All that it depends on, by the names that it uses.
+    relations: Vec<(String, Relation)>,
     /// The newest version in which one of them was defined. It can't be followed from an epoch before that.
     pub defined_in: CatalogVersion,
     /// None of them has changed up to this version.
@@ -34,30 +37,36 @@ pub(crate) enum Renewal {
 }
 
 impl Origin {
-    pub fn new(interest: Interest, relations: Vec<Relation>, catalog: &Catalog) -> Origin {
-        let defined_in =
-            relations.iter().filter_map(|relation| catalog.defined_in(*relation)).max().unwrap_or_default();
+    pub fn new(interest: Interest, relations: Vec<(String, Relation)>, version: &Version) -> Origin {
+        let catalog = &version.catalog;
+        let since = |(name, relation): &(String, Relation)| {
+            catalog.defined_in(*relation).max(meaning(version, name).map(|(_, named)| named))
+        };
+        let defined_in = relations.iter().filter_map(since).max().unwrap_or_default();
         Origin { interest, relations, defined_in, checked: catalog.version }
     }
 
     /// Looks at the newest catalog, for a subscriber who holds this epoch. It is safe to cancel.
     pub async fn renew(&mut self, shared: &Arc<Shared>, held: Option<Epoch>) -> Renewal {
         let Ok(version) = shared.catalogs.newest().await else { return Renewal::Unknown };
-        let is_unchanged =
-            |relation: &Relation| version.catalog.defined_in(*relation).is_some_and(|it| it <= self.checked);
+        let is_unchanged = |(name, relation): &(String, Relation)| {
+            version.catalog.defined_in(*relation).is_some_and(|it| it <= self.checked)
+                && meaning(&version, name).is_none_or(|(bearer, _)| bearer == *relation)
+        };
         if self.relations.iter().all(is_unchanged) {
             self.checked = version.catalog.version;
             return Renewal::Unchanged;
         }
-        let is_gone = |relation: &Relation| version.catalog.defined_in(*relation).is_none();
-        let was_dropped = |relation: &Relation| match relation {
-            Relation::Table(_) => is_gone(relation),
-            Relation::View(id) => version.catalog.dropped.iter().any(|dropped| dropped.id == *id),
+        let was_dropped = |(name, relation): &(String, Relation)| {
+            let is_it = |dropped: &Dropped| Relation::View(dropped.id) == *relation && dropped.name == *name;
+            version.catalog.defined_in(*relation).is_none()
+                && (meaning(&version, name).is_none() || version.catalog.dropped.iter().any(is_it))
         };
         if self.relations.iter().any(was_dropped) {
             return Renewal::Ended(Reason::ViewDropped);
         }
-        let interest = Interest { after: held, ..self.interest.clone() };
+        // She may use former names even if she holds nothing yet.
+        let interest = Interest { after: held.or(Some(version.since)), ..self.interest.clone() };
         match shared.resolve(interest, &version).await {
             Ok(Resolved::Following(followed, origin)) => {
                 *self = origin;
@@ -70,5 +79,14 @@ impl Origin {
                 Renewal::Ended(Failure::stopped(ViewId(0), code, &refusal.to_string()).into())
             }
         }
+    }
+}
+
+/// What a name stands for, and since which version. If nothing has the name, that is the view that was renamed from it.
+pub(crate) fn meaning(version: &Version, name: &str) -> Option<(Relation, CatalogVersion)> {
+    match version.find(name) {
+        Some(view @ Relation::View(id)) => Some((view, version.catalog.views[&id].definition.named)),
+        Some(table) => Some((table, CatalogVersion(0))),
+        None => version.catalog.former_names.get(name).map(|former| (Relation::View(former.view), former.named)),
     }
 }

@@ -9,7 +9,7 @@ use freshet_protocol::{Epoch, ViewId};
 
 use crate::delta::Filter;
 use crate::live::LiveQuery;
-use crate::origin::Origin;
+use crate::origin::{Origin, meaning};
 use crate::subscription::Followed;
 use crate::{Delivery, NoCatalog, Planner, Shape, Shared, Subscription, Version};
 
@@ -90,28 +90,31 @@ impl Shared {
         if let Some(last) = dropped(&interest.views.iter().map(String::as_str).collect::<Vec<_>>()) {
             return Ok(Resolved::Dropped(last));
         }
-        let views = interest.views.iter().map(|name| find(version, name)).collect::<Result<Vec<_>, _>>()?;
+        let named = |name: &String| Ok((name.clone(), find(version, name, interest.after.is_some())?));
+        let views = interest.views.iter().map(named).collect::<Result<Vec<_>, Refusal>>()?;
         let mut plans = match &interest.planner {
-            Some(planner) => planner.plan(version.clone(), interest.views.clone()).await?,
+            Some(planner) => planner.plan(version.clone(), views.clone()).await?,
             None => Vec::new(),
         };
-        let mut relations: Vec<Relation> = plans.iter().flat_map(|plan| plan.relations.iter().copied()).collect();
-        if let Some(last) = dropped(&relations.iter().map(|it| version.catalog.describe(*it).0).collect::<Vec<_>>()) {
+        let queries = plans.iter().filter(|plan| !interest.views.contains(&plan.definition.name));
+        let read = queries.flat_map(|plan| &plan.relations).map(|it| (version.catalog.describe(*it).0.to_owned(), *it));
+        let mut relations: Vec<(String, Relation)> = read.collect();
+        if let Some(last) = dropped(&relations.iter().map(|(name, _)| name.as_str()).collect::<Vec<_>>()) {
             return Ok(Resolved::Dropped(last));
         }
-        relations.extend(views.iter().copied().map(Relation::View));
+        relations.extend(views.iter().map(|(name, id)| (name.clone(), Relation::View(*id))));
 
         let mut sources = Vec::new();
-        for (name, id) in interest.views.iter().zip(views) {
-            let filtered = plans.iter().position(|plan| plan.definition.name == *name).map(|at| plans.remove(at));
-            sources.push((Source::View(id), filtered));
+        for (name, id) in views {
+            let filtered = plans.iter().position(|plan| plan.definition.name == name).map(|at| plans.remove(at));
+            sources.push((name, Source::View(id), filtered));
         }
-        sources.extend(plans.into_iter().map(|plan| (plan.definition.source, Some(plan))));
+        sources.extend(plans.into_iter().map(|plan| (plan.definition.name.clone(), plan.definition.source, Some(plan))));
         let mut followed = Vec::with_capacity(sources.len());
-        for (source, plan) in sources {
+        for (name, source, plan) in sources {
             let channel = self.watch(version, source);
             let live = plan.map(|plan| LiveQuery::find_or_create(self, version, plan, &channel));
-            let one = followed.push_mut(Followed { channel, live, filter: Filter::default() });
+            let one = followed.push_mut(Followed { name: name.as_str().into(), channel, live, filter: Filter::default() });
             one.filter = filter(&one.output().shape, &interest.filters)?;
         }
         let is_used =
@@ -119,13 +122,14 @@ impl Shared {
         if let Some((name, _)) = interest.filters.iter().find(|(name, _)| !is_used(name)) {
             return Err(Refusal::NoSuchColumn(name.clone()));
         }
-        Ok(Resolved::Following(followed.into(), Origin::new(interest, relations, &version.catalog)))
+        Ok(Resolved::Following(followed.into(), Origin::new(interest, relations, version)))
     }
 }
 
-fn find(version: &Version, name: &str) -> Result<ViewId, Refusal> {
+/// A former name is only for one who `resumes`.
+fn find(version: &Version, name: &str, resumes: bool) -> Result<ViewId, Refusal> {
     let is_followable = |view: &freshet_plan::View| view.materialized.is_some() && view.index.is_none();
-    match version.find(name) {
+    match if resumes { meaning(version, name).map(|(relation, _)| relation) } else { version.find(name) } {
         Some(Relation::View(id)) if is_followable(&version.catalog.views[&id]) => Ok(id),
         Some(_) => Err(Refusal::NotMaterialized(name.into())),
         None => Err(Refusal::NoSuchView(name.into())),

@@ -10,7 +10,7 @@ use std::time::Duration;
 use freshet_limits::Budget;
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::{Failure, ViewError};
-use freshet_protocol::{CatalogVersion, Epoch};
+use freshet_protocol::{CatalogVersion, Epoch, Name};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
@@ -29,6 +29,8 @@ const QUIET_MAX: Duration = Duration::from_millis(950).saturating_sub(TURN_GAP_M
 const RECALL_WAIT_MAX: Duration = Duration::from_secs(5);
 
 pub(crate) struct Followed {
+    /// As the subscriber asked for it.
+    pub name: Name,
     /// Of the view, or of what the live query reads. It sets the pace.
     pub channel: Arc<Channel>,
     pub live: Option<Arc<LiveQuery>>,
@@ -52,7 +54,7 @@ impl Followed {
     }
 
     fn in_error(&self, error: &Arc<ViewError>) -> InError {
-        InError { shape: self.output().shape.clone(), error: error.clone() }
+        InError { name: self.name.clone(), error: error.clone() }
     }
 }
 
@@ -244,10 +246,10 @@ impl Subscription {
         }
         let step = self.step_as_planned(shown).await?;
         // Workers may drop a view before the epoch that does so is shown, and something may have taken its place.
-        if let Step::Say(_, Body::End(Reason::ViewDropped)) = step
-            && let Some(step) = Box::pin(self.renew()).await
-        {
-            return Some(step);
+        if let (Step::Say(_, Body::End(Reason::ViewDropped)), Some(_)) = (&step, &self.origin) {
+            // They may even know of that version before this gateway does.
+            let Ok(_) = Box::pin(self.shared.catalogs.confirmed()).await else { return Some(Step::Idle) };
+            return Some(Box::pin(self.renew()).await.unwrap_or(step));
         }
         Some(step)
     }
@@ -318,7 +320,7 @@ impl Subscription {
                     (None, None) => found.extend(changes.map(|changes| (followed, changes))),
                     // She has missed the view's rows while it was in error.
                     (Some(_), now) if now.is_none() || matches!(self.position, Position::Resumed(_)) => {
-                        self.position = Position::Empty(upto);
+                        self.position = Position::Stranded(after);
                         return Step::Again;
                     }
                     (before, now) => errors.extend(now.filter(|_| now != before).map(|error| followed.in_error(error))),
@@ -344,7 +346,8 @@ impl Subscription {
         }
         let mut deltas = Vec::new();
         for (followed, changes) in found {
-            deltas.extend(changes.net(followed.output(), &followed.filter).await);
+            let delta = changes.net(followed.output(), &followed.filter).await;
+deltas.extend(delta.map(|delta| (followed.name.clone(), delta)));
         }
         Step::Say(
             upto,
@@ -418,7 +421,8 @@ impl Subscription {
                 Some(changes) => changes.net(channel, filter).await,
                 None => None,
             };
-            snapshots.push(Snapshot::new(&channel.shape, visible.epoch, base, since, filter).await);
+            let snapshot = Snapshot::new(&channel.shape, visible.epoch, base, since, filter).await;
+snapshots.push((followed.name.clone(), snapshot));
         }
         Step::Say(visible.epoch, Body::Snapshot { snapshots, errors })
     }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use freshet_delivery::{Definition, Interest, LivePlan, Planner, Refusal, Subscription, Version};
 use freshet_live::Query;
 use freshet_plan::{Catalog, Op, Plan, Relation};
+use freshet_protocol::ViewId;
 use freshet_protocol::results::Source;
 use freshet_sql::{LiveSelect, Parameter, Statement};
 use futures::FutureExt;
@@ -79,15 +80,10 @@ fn check_queries(queries: &[LiveSql], views: &[String]) -> Result<()> {
 }
 
 impl Planner for Subscriber {
-    fn plan(&self, version: Arc<Version>, views: Vec<String>) -> BoxFuture<'_, Result<Vec<LivePlan>, Refusal>> {
+    fn plan(&self, version: Arc<Version>, views: Vec<(String, ViewId)>) -> BoxFuture<'_, Result<Vec<LivePlan>, Refusal>> {
         let plan = async move {
-            let filtered = views.into_iter().filter_map(|name| match version.find(&name) {
-                Some(Relation::View(id)) if self.grant.has_row_filter(&version.catalog, Source::View(id)) => {
-                    Some((name, id))
-                }
-                _ => None,
-            });
-            let filtered: Vec<_> = filtered.collect();
+            let is_filtered = |(_, id): &(String, ViewId)| self.grant.has_row_filter(&version.catalog, Source::View(*id));
+            let filtered: Vec<_> = views.into_iter().filter(is_filtered).collect();
             if filtered.is_empty() && self.queries.is_empty() {
                 return Ok(Vec::new());
             }
@@ -125,7 +121,7 @@ fn only_statement(sql: &str) -> Result<Statement> {
 }
 
 /// `SELECT * FROM view`, if it is materialized.
-fn whole_view(catalog: &Catalog, id: freshet_protocol::ViewId) -> Option<LiveSelect> {
+fn whole_view(catalog: &Catalog, id: ViewId) -> Option<LiveSelect> {
     let view = &catalog.views[&id];
     let plan = Plan { op: Op::View(id), inputs: Vec::new(), types: view.columns.iter().map(|it| it.ty).collect() };
     let (key, relations) = (view.materialized.as_ref()?.key.clone(), vec![Relation::View(id)]);

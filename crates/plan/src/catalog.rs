@@ -29,7 +29,7 @@ pub struct Catalog {
     pub pending: Option<PendingSwap>,
     /// The first epoch of earlier versions, as far as anything here refers to them. A version can't know its own.
     pub epochs: BTreeMap<CatalogVersion, Epoch>,
-    /// The last version that changed what a relation's readers see other than by its rows: a table's making or its
+    /// The last version that changed what a relation's readers see other than by its rows: a table's making, name or
     /// columns, or who may see which rows. Subscribers who are affected plan again and get a snapshot.
     pub redefined: BTreeMap<Relation, CatalogVersion>,
     /// The version in which each table was last resumed, if it ever was.
@@ -217,7 +217,7 @@ impl Catalog {
     /// Brings [`Catalog::redefined`] up to date with how the tables differ from those of the version before.
     pub fn note_redefinitions(&mut self, old: &Catalog) {
         for (id, table) in &self.tables {
-            if old.tables.get(id).is_none_or(|old| old.columns != table.columns) {
+            if old.tables.get(id).is_none_or(|old| old.columns != table.columns || old.name != table.name) {
                 self.redefined.insert(Relation::Table(*id), self.version);
             }
         }

@@ -21,6 +21,7 @@ use std::time::Duration;
 use foldhash::HashMap;
 use freshet_live::Query;
 use freshet_plan::{Column, Expr, Plan, Relation};
+use freshet_protocol::ViewId;
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::{CatalogVersion, Epoch};
 use futures::future::BoxFuture;
@@ -48,7 +49,7 @@ const HEAVY_THREADS: usize = 4;
 pub trait Planner: Debug + Send + Sync {
     /// Gives her own queries, and one for each of `views` of which she may see only some rows, under that view's name.
     /// It is called again when a relation that she reads has been redefined.
-    fn plan(&self, version: Arc<Version>, views: Vec<String>) -> BoxFuture<'_, Result<Vec<LivePlan>, Refusal>>;
+    fn plan(&self, version: Arc<Version>, views: Vec<(String, ViewId)>) -> BoxFuture<'_, Result<Vec<LivePlan>, Refusal>>;
 }
 
 /// A live query that is ready to run.

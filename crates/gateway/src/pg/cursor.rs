@@ -146,15 +146,20 @@ impl Cursor {
             return self.mark(epoch, "progress", None);
         }
         match body {
+            // The protocol can't change a result's columns on its way.
+            Body::Snapshot { snapshots, .. } if snapshots.iter().any(|(_, it)| feed_columns(&it.shape.columns) != self.columns) => {
+                self.mark(epoch, "end", Some("columns_changed".into()));
+                self.source = Source::Exhausted;
+            }
             Body::Snapshot { mut snapshots, .. } => {
                 if let Source::Feed(feed) = &mut self.source {
-                    feed.message = snapshots.pop().map(|snapshot| (epoch, MessageRows::Snapshot(snapshot)));
+                    feed.message = snapshots.pop().map(|(_, snapshot)| (epoch, MessageRows::Snapshot(snapshot)));
                 }
                 self.mark(epoch, "snapshot", None);
             }
             Body::Delta { mut deltas, .. } => {
                 if let Source::Feed(feed) = &mut self.source {
-                    feed.message = deltas.pop().map(|delta| (epoch, MessageRows::Delta(DeltaRows::new(delta))));
+                    feed.message = deltas.pop().map(|(_, delta)| (epoch, MessageRows::Delta(DeltaRows::new(delta))));
                 }
             }
             Body::Progress => self.mark(epoch, "progress", None),

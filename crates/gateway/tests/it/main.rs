@@ -1,6 +1,7 @@
 //! The HTTP interface, against a whole cluster in this process.
 
 mod access;
+mod changes;
 mod cluster;
 mod connections;
 mod ingest;

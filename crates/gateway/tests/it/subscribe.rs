@@ -14,7 +14,7 @@ const SCHEMA: &str = "CREATE TABLE t (id INT PRIMARY KEY, port INT, n INT);
 const VIEWS: [&str; 3] = ["rows", "bag", "total"];
 
 /// Reads on to an epoch, checking every message against what is held. Gives the number of snapshots.
-async fn follow(subscription: &mut Subscription, replica: &mut Replica, epoch: Epoch) -> usize {
+pub async fn follow(subscription: &mut Subscription, replica: &mut Replica, epoch: Epoch) -> usize {
     let mut snapshots = 0;
     while replica.epoch() < Some(epoch) {
         let message = subscription.next().await.unwrap();
@@ -24,7 +24,7 @@ async fn follow(subscription: &mut Subscription, replica: &mut Replica, epoch: E
     snapshots
 }
 
-async fn news(subscription: &mut Subscription) -> Value {
+pub async fn news(subscription: &mut Subscription) -> Value {
     loop {
         match subscription.next().await.unwrap() {
             Message::Progress { .. } => {}

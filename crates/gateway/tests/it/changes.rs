@@ -1,0 +1,134 @@
+//! Tables and views that are changed under their producers and subscribers.
+
+use std::time::Duration;
+
+use freshet_client::{Replica, Subscription};
+use serde_json::{Value, json};
+
+use crate::cluster::Cluster;
+use crate::subscribe::{follow, news};
+
+const SCHEMA: &str = "CREATE TABLE t (k INT, n INT);
+    CREATE MATERIALIZED VIEW v AS SELECT k, sum(n) AS total FROM t GROUP BY k;
+    CREATE MATERIALIZED VIEW reader AS SELECT max(total) AS most FROM v;
+    CREATE MATERIALIZED VIEW other AS SELECT count(*) FROM t;
+    INSERT INTO t VALUES (1, 10), (1, 20)";
+
+async fn first_polled(cluster: &Cluster, views: &str, after: u64) -> Value {
+    cluster.get(1, &format!("/v1/fetch?views={views}&after={after}")).await.1["messages"][0].clone()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn subscribers_of_a_replaced_view_and_of_its_readers_get_a_snapshot() {
+    let cluster = Cluster::start(SCHEMA).await;
+    let before = cluster.sql("INSERT INTO t VALUES (2, 5)").await;
+    let subscribe = |views: &[&str]| Subscription::new(cluster.client(1), views).after(Some(before));
+    let (mut both, mut reader, mut other) = (subscribe(&["v", "other"]), subscribe(&["reader"]), subscribe(&["other"]));
+    let mut filtered = subscribe(&["v"]).filter("k", "1");
+    for subscription in [&mut both, &mut reader, &mut other, &mut filtered] {
+        subscription.next().await.unwrap();
+    }
+
+    let swapped = cluster.sql("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT count(*) AS total, min(n) FROM t").await;
+    assert_eq!(cluster.select("SELECT * FROM reader", swapped).await, json!([[3]]));
+    for snapshot in [news(&mut both).await, first_polled(&cluster, "v,other", before).await] {
+        let v = &snapshot["views"]["v"];
+        assert_eq!([&v["columns"][1]["name"], &v["rows"], &snapshot["views"]["other"]["rows"]], [&json!("min"), &json!([[3, 5]]), &json!([[3]])]);
+    }
+    assert_eq!(news(&mut reader).await["views"]["reader"]["rows"], json!([[3]]));
+    assert_eq!(news(&mut filtered).await["error"]["code"], "invalid_subscription");
+
+    cluster.sql("INSERT INTO t VALUES (3, 1)").await;
+    assert_eq!(news(&mut both).await["views"]["v"]["put"], json!([[4, 1]]));
+    assert_eq!(news(&mut other).await["type"], "delta");
+    assert_eq!(first_polled(&cluster, "v", swapped).await["type"], "delta");
+    cluster.sql("DROP MATERIALIZED VIEW v CASCADE").await;
+    assert_eq!(news(&mut both).await["reason"], "view_dropped");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_renamed_view_is_followed_under_its_old_name_until_another_takes_that() {
+    let cluster = Cluster::start(SCHEMA).await;
+    let (mut old, mut held) = (Subscription::new(cluster.client(1), &["other"]), Replica::default());
+    follow(&mut old, &mut held, cluster.sql("INSERT INTO t VALUES (2, 5)").await).await;
+    let renamed = cluster.sql("ALTER MATERIALIZED VIEW other RENAME TO counted; ALTER TABLE t RENAME TO u").await;
+    let mut new = Subscription::new(cluster.client(1), &["counted"]);
+    assert_eq!(news(&mut new).await["views"]["counted"]["rows"], json!([[3]]));
+    let written = cluster.sql("INSERT INTO u VALUES (2, 5)").await;
+    assert_eq!(follow(&mut old, &mut held, written).await, 0);
+    assert_eq!(news(&mut new).await["views"]["counted"]["put"], json!([[4]]));
+    for after in [renamed - 1, renamed] {
+        assert_eq!(first_polled(&cluster, "other", after).await["views"], json!({"other": {"put": [[4]]}}));
+    }
+    assert_eq!(cluster.get(0, "/v1/fetch?views=other").await.0, 404);
+
+    // This is how dbt replaces a view.
+    cluster.sql("CREATE MATERIALIZED VIEW next AS SELECT sum(n) FROM u").await;
+    cluster.sql("ALTER MATERIALIZED VIEW next RENAME TO other").await;
+    cluster.sql("DROP MATERIALIZED VIEW counted").await;
+    for snapshot in [news(&mut old).await, first_polled(&cluster, "other", written).await] {
+        assert_eq!(snapshot["views"]["other"]["rows"], json!([[40]]));
+    }
+    assert_eq!(news(&mut new).await["reason"], "view_dropped");
+}
+
+/// Each batch is admitted before the change, and its body comes after the reply to the change.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_is_read_with_the_columns_of_the_epoch_that_it_lands_in() {
+    let cluster = Cluster::start("CREATE TABLE t (k INT PRIMARY KEY, a INT)").await;
+    for (change, row, expected) in [
+        ("ALTER TABLE t ADD COLUMN b INT", r#"{"k":1,"a":2,"b":3}"#, json!([[1, 2, 3]])),
+        ("ALTER TABLE t DROP a, ADD a TEXT", r#"{"k":2,"a":"x"}"#, json!([[1, 3, null], [2, null, "x"]])),
+        ("TRUNCATE t", r#"{"k":3}"#, json!([[3, null, null]])),
+    ] {
+        let (send, body) = tokio::sync::oneshot::channel::<&'static str>();
+        let body = reqwest::Body::wrap_stream(futures::stream::once(body));
+        let ingest = cluster.post(1, "/v1/tables/t/rows", "application/x-ndjson", body);
+        let ((status, ack), ()) = tokio::join!(ingest, async {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            cluster.sql(change).await;
+            send.send(row).unwrap();
+        });
+        assert_eq!(status, 200, "{ack}");
+        assert_eq!(cluster.select("SELECT * FROM t ORDER BY k", ack["epoch"].as_u64().unwrap()).await, expected);
+    }
+    assert_eq!(cluster.get(0, "/v1/catalog").await.1["tables"][0]["columns"].as_array().unwrap().len(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn truncating_keeps_the_order_of_a_request_and_the_producers_places() {
+    let cluster = Cluster::start(SCHEMA).await;
+    let send = || cluster.post(1, "/v1/tables/t/rows?producer=p&seq=1", "application/x-ndjson", r#"{"k":9,"n":9}"#);
+    assert_eq!(send().await.1["duplicate"], false);
+    let mut live = Subscription::new(cluster.client(1), &["other"]);
+    news(&mut live).await;
+    let epoch = cluster.sql("INSERT INTO t VALUES (7, 7); TRUNCATE t; INSERT INTO t VALUES (8, 8)").await;
+    assert_eq!(send().await.1["duplicate"], true);
+    assert_eq!(cluster.select("SELECT * FROM v", epoch).await, json!([[8, 8]]));
+    let mut kinds = Vec::new();
+    while kinds.last() != Some(&json!("snapshot")) {
+        kinds.push(news(&mut live).await["type"].clone());
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_longer_retention_does_not_bring_expired_rows_back_and_a_shorter_one_takes_none_from_a_view() {
+    let cluster = Cluster::start(SCHEMA).await;
+    cluster.sql("ALTER TABLE t SET (retention = '1 millisecond')").await;
+    cluster.sql("ALTER TABLE t SET (retention = '1 day'); INSERT INTO t VALUES (2, 5)").await;
+    let epoch = cluster.sql("CREATE MATERIALIZED VIEW later AS SELECT count(*) FROM t").await;
+    assert_eq!(cluster.select("SELECT * FROM other, later", epoch).await, json!([[3, 1]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replacement_whose_view_is_stopped_changes_nothing() {
+    let cluster = Cluster::start(SCHEMA).await;
+    let epoch = cluster.sql("INSERT INTO t SELECT 0, 0 FROM generate_series(1, 60000)").await;
+    let replace = "CREATE TABLE also (k INT);
+        CREATE OR REPLACE MATERIALIZED VIEW other AS SELECT 0 * (a.k + b.k + c.k + d.k) FROM t a, t b, t c, t d";
+    let (status, reply) = cluster.post(0, "/v1/sql", "text/plain", replace).await;
+    assert_eq!((status, &reply["error"]["code"]), (400, &json!("replacement_failed")), "{reply}");
+    assert_eq!(cluster.select("SELECT * FROM other", epoch).await, json!([[60_002]]));
+    let (_, catalog) = cluster.get(1, "/v1/catalog").await;
+    assert_eq!([&catalog["tables"], &catalog["views"]].map(|list| list.as_array().unwrap().len()), [1, 3]);
+}
