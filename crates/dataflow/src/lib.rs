@@ -32,3 +32,4 @@ pub use blame::catch_aborts;
 pub use engine::Dataflow;
 pub use errors::describe_error;
 pub use one_shot::{Incremental, OneShot};
+pub use source::without_late_rows;

@@ -108,6 +108,11 @@ impl Run<'_> {
     }
 }
 
+/// The rows of an append-only table that its readers get, of a slice that came with this watermark.
+pub fn without_late_rows(rows: &Batch, column: usize, watermark: Timestamp) -> Batch {
+    rows.filter(&BooleanArray::from(!&behind(rows, column, watermark)))
+}
+
 /// NULL is never late.
 fn behind(rows: &Batch, column: usize, watermark: Timestamp) -> BooleanBuffer {
     let times = rows.columns[column].as_primitive::<TimestampMicrosecondType>();

@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, Bytes};
-use freshet_protocol::{Epoch, Name};
 use freshet_protocol::results::{Failure, ViewError};
+use freshet_protocol::{Epoch, Name};
 use serde_json::json;
 
 use crate::{Delta, Shape, Snapshot};
@@ -124,8 +124,8 @@ impl Json {
             (Body::Snapshot { snapshots, .. }, None) if self.views < snapshots.len() => {
                 out.extend_from_slice(comma);
                 let (name, snapshot) = &snapshots[self.views];
-write_key(name, out);
-snapshot.shape.write_head(out);
+                write_key(name, out);
+                snapshot.shape.write_head(out);
                 (self.views, self.rows) = (self.views + 1, Some(false));
             }
             _ => {
@@ -197,7 +197,6 @@ impl Shape {
         let column =
             |column: &freshet_plan::Column| json!({"name": column.name, "type": freshet_scalar::type_name(column.ty)});
         let columns = self.columns.iter().map(column).collect::<serde_json::Value>();
-        write!(out, r#"{{"columns":{columns},"key":{},"rows":["#, json!(self.key))
-            .expect("a vector takes any write");
+        write!(out, r#"{{"columns":{columns},"key":{},"rows":["#, json!(self.key)).expect("a vector takes any write");
     }
 }

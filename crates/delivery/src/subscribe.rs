@@ -109,12 +109,14 @@ impl Shared {
             let filtered = plans.iter().position(|plan| plan.definition.name == name).map(|at| plans.remove(at));
             sources.push((name, Source::View(id), filtered));
         }
-        sources.extend(plans.into_iter().map(|plan| (plan.definition.name.clone(), plan.definition.source, Some(plan))));
+        sources
+            .extend(plans.into_iter().map(|plan| (plan.definition.name.clone(), plan.definition.source, Some(plan))));
         let mut followed = Vec::with_capacity(sources.len());
         for (name, source, plan) in sources {
             let channel = self.watch(version, source);
             let live = plan.map(|plan| LiveQuery::find_or_create(self, version, plan, &channel));
-            let one = followed.push_mut(Followed { name: name.as_str().into(), channel, live, filter: Filter::default() });
+            let one =
+                followed.push_mut(Followed { name: name.as_str().into(), channel, live, filter: Filter::default() });
             one.filter = filter(&one.output().shape, &interest.filters)?;
         }
         let is_used =

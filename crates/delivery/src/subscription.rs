@@ -347,7 +347,7 @@ impl Subscription {
         let mut deltas = Vec::new();
         for (followed, changes) in found {
             let delta = changes.net(followed.output(), &followed.filter).await;
-deltas.extend(delta.map(|delta| (followed.name.clone(), delta)));
+            deltas.extend(delta.map(|delta| (followed.name.clone(), delta)));
         }
         Step::Say(
             upto,
@@ -422,7 +422,7 @@ deltas.extend(delta.map(|delta| (followed.name.clone(), delta)));
                 None => None,
             };
             let snapshot = Snapshot::new(&channel.shape, visible.epoch, base, since, filter).await;
-snapshots.push((followed.name.clone(), snapshot));
+            snapshots.push((followed.name.clone(), snapshot));
         }
         Step::Say(visible.epoch, Body::Snapshot { snapshots, errors })
     }

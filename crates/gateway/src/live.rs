@@ -80,9 +80,14 @@ fn check_queries(queries: &[LiveSql], views: &[String]) -> Result<()> {
 }
 
 impl Planner for Subscriber {
-    fn plan(&self, version: Arc<Version>, views: Vec<(String, ViewId)>) -> BoxFuture<'_, Result<Vec<LivePlan>, Refusal>> {
+    fn plan(
+        &self,
+        version: Arc<Version>,
+        views: Vec<(String, ViewId)>,
+    ) -> BoxFuture<'_, Result<Vec<LivePlan>, Refusal>> {
         let plan = async move {
-            let is_filtered = |(_, id): &(String, ViewId)| self.grant.has_row_filter(&version.catalog, Source::View(*id));
+            let is_filtered =
+                |(_, id): &(String, ViewId)| self.grant.has_row_filter(&version.catalog, Source::View(*id));
             let filtered: Vec<_> = views.into_iter().filter(is_filtered).collect();
             if filtered.is_empty() && self.queries.is_empty() {
                 return Ok(Vec::new());

@@ -17,7 +17,7 @@ pub enum Command {
     Nothing,
 }
 
-/// A query to run once. Its plan reads only materialized views and keyed tables.
+/// A query to run once. Its plan reads only materialized views and tables.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Select {
     /// Yields `columns`, and after them any that are only there for `order`.

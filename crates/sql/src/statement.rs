@@ -1,6 +1,6 @@
 //! Plans the statements that leave the catalog as it is.
 
-use freshet_plan::{Catalog, Expr, Op, Plan, Relation, SortKey};
+use freshet_plan::{Expr, Relation, SortKey};
 use freshet_protocol::work::Operation;
 
 use crate::bind::{Binder, Query};
@@ -15,7 +15,7 @@ pub fn plan(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<C
     let catalog = context.catalog;
     let write = |(table, rel, row), operation| {
         let plan = optimize(context, rel, row)?.plan;
-        check_sources(catalog, &plan).map(|()| Command::Write(Write { table, operation, plan }))
+        Ok(Command::Write(Write { table, operation, plan }))
     };
     let explained = |query: Query| {
         Ok(Command::Explain(Explain::Text(explain(catalog, &optimize(context, query.rel, query.outputs)?.plan))))
@@ -55,16 +55,5 @@ fn select(context: &Context, query: Query) -> Result<Select> {
     };
     let order = order.into_iter().map(as_column).collect();
     let plan = optimize(context, rel, outputs)?.plan;
-    check_sources(context.catalog, &plan)?;
     Ok(Select { plan, columns, order })
-}
-
-/// The rows of an append-only table pass through the workers, and only the store keeps them.
-fn check_sources(catalog: &Catalog, plan: &Plan) -> Result<()> {
-    let name = match &plan.op {
-        Op::Table(id) if catalog.tables[id].key.is_none() => catalog.tables[id].name.clone(),
-        _ => return plan.inputs.iter().try_for_each(|input| check_sources(catalog, input)),
-    };
-    Err(Error::unsupported(format_args!("reading the append-only table \"{name}\" outside a materialized view"))
-        .hint("Put CREATE MATERIALIZED VIEW name AS before the query, and select from that."))
 }

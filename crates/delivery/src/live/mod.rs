@@ -49,7 +49,11 @@ const HEAVY_THREADS: usize = 4;
 pub trait Planner: Debug + Send + Sync {
     /// Gives her own queries, and one for each of `views` of which she may see only some rows, under that view's name.
     /// It is called again when a relation that she reads has been redefined.
-    fn plan(&self, version: Arc<Version>, views: Vec<(String, ViewId)>) -> BoxFuture<'_, Result<Vec<LivePlan>, Refusal>>;
+    fn plan(
+        &self,
+        version: Arc<Version>,
+        views: Vec<(String, ViewId)>,
+    ) -> BoxFuture<'_, Result<Vec<LivePlan>, Refusal>>;
 }
 
 /// A live query that is ready to run.

@@ -147,7 +147,9 @@ impl Cursor {
         }
         match body {
             // The protocol can't change a result's columns on its way.
-            Body::Snapshot { snapshots, .. } if snapshots.iter().any(|(_, it)| feed_columns(&it.shape.columns) != self.columns) => {
+            Body::Snapshot { snapshots, .. }
+                if snapshots.iter().any(|(_, it)| feed_columns(&it.shape.columns) != self.columns) =>
+            {
                 self.mark(epoch, "end", Some("columns_changed".into()));
                 self.source = Source::Exhausted;
             }

@@ -4,6 +4,7 @@ mod define;
 mod explain;
 mod order;
 mod pools;
+mod reader;
 mod replan;
 mod rights;
 mod rows;

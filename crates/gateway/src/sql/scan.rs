@@ -1,22 +1,27 @@
 //! A query that only filters and projects one view or table. Each page is run by itself, and the next ones are asked
 //! for only when it has been taken, so a slow client slows the reading and its rows are never held whole.
+//!
+//! Over an append-only table it may also have a `LIMIT` without an order, and then reads no further than it must. Over
+//! anything else such a query is run whole, so that it picks the same rows as a view would.
 
+use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, OnceLock};
 
 use arrow::array::{ArrayRef, AsArray};
-use bytes::Bytes;
 use freshet_delivery::Route;
 use freshet_limits::Claim;
 use freshet_live::RowFilter;
-use freshet_plan::{Expr, Op};
+use freshet_plan::{Counting, Expr, Op, TopN};
 use freshet_protocol::Epoch;
-use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec};
+use freshet_rows::Batch;
 use freshet_scalar::Program;
 use freshet_sql::Select;
-use freshet_uplink::Contents;
 
 use super::Running;
-use super::select::{Input, Stop, next_pages, source};
+use super::reader::{Decoder, Keeper, Page, Reader, size_of_pages};
+use super::select::{Input, Stop, source};
 use crate::{Error, Result};
 
 /// Small pages are run together up to this size, since each run is a trip to another thread.
@@ -24,14 +29,14 @@ const RUN_BYTES: usize = 128 * 1024;
 
 pub(super) struct Scan {
     running: Running,
-    contents: Contents,
-    pages: Vec<Bytes>,
+    reader: Reader,
+    pages: Vec<Page>,
     pages_memory: Claim,
     pipeline: Arc<Pipeline>,
 }
 
 struct Pipeline {
-    codec: Codec,
+    decoder: Decoder,
     /// Compiled with the first page, since that computes constants, which must be supervised.
     steps: OnceLock<Vec<Step>>,
     select: Arc<Select>,
@@ -42,30 +47,45 @@ enum Step {
     Hide(RowFilter),
     Filter(Program),
     Project(Vec<Program>),
+    /// Lets through the rows at these positions. Each has a count of one.
+    Limit {
+        wanted: Range<u64>,
+        seen: AtomicU64,
+    },
 }
 
 impl Scan {
     /// `None` if the query is of another kind. `routes` are those of what it reads.
-    pub fn of(
+    pub async fn of(
         running: &Running,
         select: &Arc<Select>,
         inputs: &[Input],
         routes: &[Route],
         epoch: Epoch,
-    ) -> Option<Scan> {
-        let mut plan = select.order.is_empty().then_some(&select.plan)?;
-        while let Op::Filter(_) | Op::Project(_) = plan.op {
+    ) -> Result<Option<Scan>, Stop> {
+        let ([input], [route], []) = (inputs, routes, &select.order[..]) else { return Ok(None) };
+        let is_step = |op: &Op| match op {
+            Op::Filter(_) | Op::Project(_) => true,
+            Op::TopN(TopN { partition, order, counting: Counting::Rows, .. }) => {
+                partition.is_empty() && order.is_empty() && input.keeper != Keeper::Workers
+            }
+            _ => false,
+        };
+        let mut plan = &select.plan;
+        while is_step(&plan.op) {
             plan = &plan.inputs[0];
         }
-        let (select, row_filter) = (select.clone(), inputs.first()?.row_filter.clone());
-        let pipeline = Pipeline { select, row_filter, codec: Codec::rows(&plan.types), steps: OnceLock::new() }.into();
-        Some(Scan {
+        if source(plan).is_none() {
+            return Ok(None);
+        }
+        let (select, row_filter) = (select.clone(), input.row_filter.clone());
+        Ok(Some(Scan {
             running: running.clone(),
             pages_memory: running.gateway().memory.statements.claim(),
-            contents: running.gateway().uplink.among(routes.first()?.pools()).contents(source(plan)?, epoch),
+            reader: Reader::open(running.gateway(), input, route, epoch).await?,
             pages: Vec::new(),
-            pipeline,
-        })
+            pipeline: Pipeline { select, row_filter, decoder: Decoder::new(input), steps: OnceLock::new() }.into(),
+        }))
     }
 
     /// An empty claim on the budget that its rows belong to.
@@ -74,15 +94,18 @@ impl Scan {
     }
 
     pub async fn next(&mut self) -> Result<Option<Vec<Batch>>, Stop> {
+        if self.pipeline.steps.get().is_some_and(|steps| steps.iter().any(Step::is_satisfied)) {
+            return Ok(None);
+        }
         while self.pages.is_empty() {
-            let Some(pages) = next_pages(&mut self.contents).await? else { return Ok(None) };
+            let Some(pages) = self.reader.next().await? else { return Ok(None) };
             self.pages = pages;
-            let bytes = self.pages.iter().map(Bytes::len).sum::<usize>().saturating_sub(RUN_BYTES);
+            let bytes = size_of_pages(&self.pages).saturating_sub(RUN_BYTES);
             self.pages_memory.resize_patiently(bytes).await.map_err(Error::from)?;
         }
         let (pipeline, mut pages, mut bytes) = (self.pipeline.clone(), Vec::new(), 0);
         while let Some(page) = self.pages.pop_if(|_| bytes < RUN_BYTES) {
-            bytes += page.len();
+            bytes += page.bytes.len();
             pages.push(page);
         }
         Ok(Some(self.running.compute(move || pipeline.run(&pages)).await?))
@@ -96,6 +119,10 @@ impl Pipeline {
             match &plan.op {
                 Op::Filter(condition) => steps.push(Step::Filter(Program::compile(condition))),
                 Op::Project(exprs) => steps.push(Step::Project(exprs.iter().map(Program::compile).collect())),
+                Op::TopN(TopN { offset, limit, .. }) => {
+                    let wanted = *offset..offset.saturating_add(limit.unwrap_or(u64::MAX));
+                    steps.push(Step::Limit { wanted, seen: AtomicU64::new(0) });
+                }
                 _ => break,
             }
             plan = &plan.inputs[0];
@@ -105,19 +132,24 @@ impl Pipeline {
         steps
     }
 
-    fn run(&self, pages: &[Bytes]) -> Result<Vec<Batch>> {
-        let (mut changes, mut batches) = (pages.iter().flat_map(|page| Changes::read(page)).peekable(), Vec::new());
-        while changes.peek().is_some() {
-            let batch = self.codec.batch(changes.by_ref().take(BATCH_ROWS_MAX));
-            batches.push(
-                self.steps.get_or_init(|| self.compile()).iter().try_fold(batch, |batch, step| step.apply(batch))?,
-            );
-        }
+    fn run(&self, pages: &[Page]) -> Result<Vec<Batch>> {
+        let mut batches = Vec::new();
+        self.decoder.decode(pages, |batch| {
+            let steps = self.steps.get_or_init(|| self.compile());
+            if !steps.iter().any(Step::is_satisfied) {
+                batches.push(steps.iter().try_fold(batch, |batch, step| step.apply(batch))?);
+            }
+            Ok(())
+        })?;
         Ok(batches)
     }
 }
 
 impl Step {
+    fn is_satisfied(&self) -> bool {
+        matches!(self, Step::Limit { wanted, seen } if seen.load(Relaxed) >= wanted.end)
+    }
+
     fn apply(&self, batch: Batch) -> Result<Batch> {
         let evaluate = |program: &Program| -> Result<ArrayRef> {
             let (values, failures) = program.evaluate(&batch.columns, batch.len());
@@ -127,6 +159,10 @@ impl Step {
             Step::Hide(filter) => filter.apply(&batch),
             Step::Filter(condition) => batch.filter(evaluate(condition)?.as_boolean()),
             Step::Project(programs) => Batch::new(programs.iter().map(evaluate).collect::<Result<_>>()?, batch.counts),
+            Step::Limit { wanted, seen } => {
+                let first = seen.fetch_add(batch.len() as u64, Relaxed);
+                batch.take((0..batch.len() as u32).filter(|row| wanted.contains(&(first + u64::from(*row)))).collect())
+            }
         })
     }
 }

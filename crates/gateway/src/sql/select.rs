@@ -1,7 +1,8 @@
-//! A query that runs once, here, over what the workers hold at one published epoch.
+//! A query that runs once, here, over what the workers hold, and what append-only tables retain, at one published epoch.
 //!
 //! Where its conditions give a key or the first column of an index, only those rows are read. Otherwise, one that only
-//! filters and projects is a [`Scan`], and is streamed. Any other needs all its input first, as far as memory allows.
+//! filters and projects is a [`Scan`], and is streamed. Any other needs all that it reads from the workers first,
+//! as far as memory allows, since they soon move on from the epoch. The store does not, so its rows are fed as they come.
 //!
 //! On each of these ways the reader's row filter comes before any expression of hers.
 
@@ -9,7 +10,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use freshet_dataflow::OneShot;
 use freshet_delivery::{Route, Version};
 use freshet_live::{Evaluator, Query, RowFilter, Stall, common_lookup, is_light_plan};
@@ -18,12 +18,14 @@ use freshet_protocol::Epoch;
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::Source;
 use freshet_rows::lookup::{Collected, Lookup};
-use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec};
+use freshet_rows::{Batch, Codec};
 use freshet_sql::Select;
-use freshet_uplink::{Contents, Unread};
+use freshet_uplink::Unread;
+use tokio::sync::mpsc;
 use tokio::time::timeout;
 
 use super::order::sort;
+use super::reader::{Decoder, Keeper, Page, Reader, size_of_pages};
 use super::scan::Scan;
 use super::{Rows, Running};
 use crate::{Error, Gateway, Kind, Result};
@@ -37,7 +39,8 @@ const INLINE_BYTES_MAX: usize = 16 * 1024;
 /// A relation that a query reads.
 pub(super) struct Input {
     pub source: Source,
-    types: Vec<Type>,
+    pub types: Vec<Type>,
+    pub keeper: Keeper,
     /// The rows that the reader may see.
     pub row_filter: Option<Expr>,
     /// What all rows that matter have in common, if a key or an index finds them.
@@ -87,9 +90,10 @@ impl Running {
                     let turn = patiently("a turn", gateway.sql.queries.clone().acquire_owned()).await?;
                     let turn = turn.expect("the semaphore is never closed");
                     at = readable().await?;
-                    match Scan::of(self, &select, &inputs, &routes, at.epoch) {
-                        Some(scan) => Rows::streamed(at.epoch, select.columns.clone(), scan, turn).await,
-                        None => self.run_whole(version, select.clone(), &inputs, &routes, at).await,
+                    match Scan::of(self, &select, &inputs, &routes, at.epoch).await {
+                        Err(stop) => Err(stop),
+                        Ok(Some(scan)) => Rows::streamed(at.epoch, select.columns.clone(), scan, turn).await,
+                        Ok(None) => self.run_whole(version, select.clone(), &inputs, &routes, at).await,
                     }
                 }
             };
@@ -111,7 +115,16 @@ impl Running {
             let row_filter = self.grant().row_filter(&version.catalog, *source)?;
             let lookup =
                 Some(common_lookup(plan, *source, row_filter.as_ref())).filter(|it| version.can_look_up(*source, it));
-            Ok(Input { source: *source, types: types.clone(), row_filter, lookup })
+            let keeper = match source {
+                Source::Table(id)
+                    if let table = &version.catalog.tables[id]
+                        && table.key.is_none() =>
+                {
+                    Keeper::Store { watermark_column: table.watermark.map(|watermark| watermark.column) }
+                }
+                _ => Keeper::Workers,
+            };
+            Ok(Input { source: *source, types: types.clone(), keeper, row_filter, lookup })
         };
         sources.iter().map(input).collect()
     }
@@ -184,36 +197,53 @@ impl Running {
         at: Sealed,
     ) -> Result<Rows, Stop> {
         let (mut read, mut claim) = (Vec::new(), self.gateway().memory.statements.claim());
-        for (Input { source, types, row_filter, lookup }, route) in inputs.iter().zip(routes) {
-            let mut all = Vec::new();
-            if let Some(lookup) = lookup
-                && let Some(found) = self.look_up(version, *source, lookup, at).await?
+        let mut retained = Vec::new();
+        for (position, (input, route)) in inputs.iter().zip(routes).enumerate() {
+            if let Some(lookup) = &input.lookup
+                && let Some(found) = self.look_up(version, input.source, lookup, at).await?
             {
                 claim.force(claim.bytes() + found.rows.as_bytes().len());
-                all.push(found.rows.into_bytes());
-            } else {
-                let mut contents = self.gateway().uplink.among(route.pools()).contents(*source, at.epoch);
-                while let Some(pages) = next_pages(&mut contents).await? {
-                    let bytes = claim.bytes() + pages.iter().map(Bytes::len).sum::<usize>();
-                    claim.resize_patiently(bytes).await.map_err(Error::from)?;
-                    all.extend(pages);
+                read.push((position, vec![Page::from(found.rows.into_bytes())]));
+                continue;
+            }
+            let mut reader = Reader::open(self.gateway(), input, route, at.epoch).await?;
+            if input.keeper != Keeper::Workers {
+                retained.push((position, reader));
+                continue;
+            }
+            let mut all = Vec::new();
+            while let Some(pages) = reader.next().await? {
+                claim.resize_patiently(claim.bytes() + size_of_pages(&pages)).await.map_err(Error::from)?;
+                all.extend(pages);
+            }
+            read.push((position, all));
+        }
+        let (more, mut arrivals) = mpsc::channel(1);
+        let read_retained = async move {
+            for (position, mut reader) in retained {
+                while let Some(pages) = reader.next().await? {
+                    _ = more.send(Some((position, pages))).await;
                 }
             }
-            read.push((*source, Codec::rows(types), row_filter.clone(), all));
-        }
+            _ = more.send(None).await;
+            Ok::<_, Stop>(())
+        };
+        let feeds: Vec<_> = inputs.iter().map(|it| (it.source, Decoder::new(it), it.row_filter.clone())).collect();
         let run = move || {
-            let mut query = OneShot::new(&select.plan, at.time);
-            for (source, codec, row_filter, pages) in read {
+            let (mut query, mut read) = (OneShot::new(&select.plan, at.time), read.into_iter());
+            let mut next = || read.next().map(Some).or_else(|| arrivals.blocking_recv());
+            while let Some((position, pages)) = next().ok_or_else(|| Error::unavailable("the query was abandoned"))? {
+                let (source, decoder, row_filter) = &feeds[position];
                 let row_filter = row_filter.as_ref().map(RowFilter::new);
-                let mut changes = pages.iter().flat_map(|page| Changes::read(page)).peekable();
-                while changes.peek().is_some() {
-                    let batch = codec.batch(changes.by_ref().take(BATCH_ROWS_MAX));
-                    query.feed(source, row_filter.iter().fold(batch, |batch, filter| filter.apply(&batch)));
-                }
+                decoder.decode(&pages, |batch| {
+                    query.feed(*source, row_filter.iter().fold(batch, |batch, filter| filter.apply(&batch)));
+                    Ok(())
+                })?;
             }
             Ok(sorted_rows(&select, query.finish()?, at.epoch))
         };
-        Ok(self.compute(run).await?.claiming(claim))
+        let ((), rows) = tokio::try_join!(biased; read_retained, async { Ok(self.compute(run).await?) })?;
+        Ok(rows.claiming(claim))
     }
 }
 
@@ -236,11 +266,7 @@ impl From<Unread> for Stop {
     }
 }
 
-pub(super) async fn next_pages(contents: &mut Contents) -> Result<Option<Vec<Bytes>>, Stop> {
-    Ok(patiently("the workers", contents.next()).await??)
-}
-
-async fn patiently<T>(what: impl std::fmt::Display, wait: impl Future<Output = T>) -> Result<T> {
+pub(super) async fn patiently<T>(what: impl std::fmt::Display, wait: impl Future<Output = T>) -> Result<T> {
     let waited = |_| Error::unavailable(format!("waited {} s for {what}", WAIT_MAX.as_secs()));
     timeout(WAIT_MAX, wait).await.map_err(waited)
 }

@@ -33,7 +33,10 @@ async fn subscribers_of_a_replaced_view_and_of_its_readers_get_a_snapshot() {
     assert_eq!(cluster.select("SELECT * FROM reader", swapped).await, json!([[3]]));
     for snapshot in [news(&mut both).await, first_polled(&cluster, "v,other", before).await] {
         let v = &snapshot["views"]["v"];
-        assert_eq!([&v["columns"][1]["name"], &v["rows"], &snapshot["views"]["other"]["rows"]], [&json!("min"), &json!([[3, 5]]), &json!([[3]])]);
+        assert_eq!(
+            [&v["columns"][1]["name"], &v["rows"], &snapshot["views"]["other"]["rows"]],
+            [&json!("min"), &json!([[3, 5]]), &json!([[3]])]
+        );
     }
     assert_eq!(news(&mut reader).await["views"]["reader"]["rows"], json!([[3]]));
     assert_eq!(news(&mut filtered).await["error"]["code"], "invalid_subscription");

@@ -8,5 +8,6 @@ mod ingest;
 mod limits;
 mod live;
 mod postgres;
+mod retained;
 mod sql;
 mod subscribe;

@@ -19,4 +19,4 @@ COPY (SELECT * FROM shops ORDER BY id) TO STDOUT (FORMAT csv, HEADER);
 \d shops
 \d+ totals
 \set VERBOSITY verbose
-SELECT * FROM sales;
+DELETE FROM sales;

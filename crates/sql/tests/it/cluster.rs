@@ -13,7 +13,7 @@ use freshet_plan::{Expr, Op, Plan, Relation, SortKey, Type, Value};
 use freshet_protocol::ViewId;
 use freshet_protocol::results::Source;
 use freshet_rows::Batch;
-use freshet_sql::{Command, Condition, Select, Statement, bind, define, describe, parse};
+use freshet_sql::{Command, Select, Statement, bind, define, describe, parse};
 use sqllogictest::DB;
 
 use crate::slt::{Letter, Output, Refusal};
@@ -115,6 +115,11 @@ impl Cluster {
         Ok(expand(shot.finish()?.iter().flat_map(Batch::to_values).collect()))
     }
 
+    fn reads_append_only_table(&self, plan: &Plan) -> bool {
+        matches!(plan.op, Op::Table(id) if self.local.catalog().tables[&id].key.is_none())
+            || plan.inputs.iter().any(|input| self.reads_append_only_table(input))
+    }
+
     fn query(&mut self, statement: &Statement) -> Result<Output, Refusal> {
         self.waiting.retain(|query| query != statement.sql());
         self.define(&self.create("fresh", statement.sql())?)?;
@@ -132,17 +137,18 @@ impl Cluster {
         {
             agree(&rows, &self.view_rows(view)?, "the standing view")?;
         }
-        match bind(self.local.catalog(), statement, &[]) {
-            Ok(Command::Select(Select { plan, order, .. })) => {
-                let mut ordered = self.run_once(&plan)?;
-                ordered.sort_by(|left, right| {
-                    order.iter().map(|key| compare(key, left, right)).fold(Ordering::Equal, Ordering::then)
-                });
-                ordered.iter_mut().for_each(|row| row.truncate(types.len()));
-                agree(&rows, &ordered, "the ad-hoc query")?;
-                rows = ordered;
-            }
-            other => assert_eq!(other.unwrap_err().condition, Condition::UNSUPPORTED, "it reads an append-only table"),
+        let Command::Select(Select { plan, order, .. }) = bind(self.local.catalog(), statement, &[])? else {
+            panic!("it is a SELECT")
+        };
+        // Only a gateway reads from the store.
+        if !self.reads_append_only_table(&plan) {
+            let mut ordered = self.run_once(&plan)?;
+            ordered.sort_by(|left, right| {
+                order.iter().map(|key| compare(key, left, right)).fold(Ordering::Equal, Ordering::then)
+            });
+            ordered.iter_mut().for_each(|row| row.truncate(types.len()));
+            agree(&rows, &ordered, "the ad-hoc query")?;
+            rows = ordered;
         }
         let cell = |(value, ty): (&Value, &Type)| {
             Letter::of(*ty).cell((*value != Value::Null).then(|| freshet_scalar::print(value, *ty)).as_deref())

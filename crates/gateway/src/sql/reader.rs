@@ -1,0 +1,112 @@
+//! Reads all rows of a relation at one epoch: from the workers, or from the store if it is an append-only table.
+//!
+//! A [`Reader`] only waits, and gives pages of bytes. A [`Decoder`] turns them into rows on a statement's thread.
+
+use bytes::Bytes;
+use freshet_dataflow::without_late_rows;
+use freshet_delivery::Route;
+use freshet_plan::Type;
+use freshet_protocol::results::Source;
+use freshet_protocol::{Epoch, Timestamp};
+use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec, decode_slice};
+use freshet_uplink::{Contents, RetainedSlices};
+
+use super::select::{Input, Stop, patiently};
+use crate::{Error, Gateway, Result};
+
+/// Where a relation's rows are kept.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Keeper {
+    Workers,
+    /// As the slices that they came in, with the late rows still among them.
+    Store {
+        watermark_column: Option<usize>,
+    },
+}
+
+pub(super) enum Reader {
+    Workers(Contents),
+    Store(RetainedSlices),
+}
+
+pub(super) struct Page {
+    pub bytes: Bytes,
+    /// The one that a slice was judged by when it came.
+    pub watermark: Option<Timestamp>,
+}
+
+impl From<Bytes> for Page {
+    fn from(bytes: Bytes) -> Page {
+        Page { bytes, watermark: None }
+    }
+}
+
+pub(super) fn size_of_pages(pages: &[Page]) -> usize {
+    pages.iter().map(|page| page.bytes.len()).sum()
+}
+
+impl Reader {
+    pub async fn open(gateway: &Gateway, input: &Input, route: &Route, epoch: Epoch) -> Result<Reader, Stop> {
+        let (Source::Table(table), Keeper::Store { .. }) = (input.source, input.keeper) else {
+            return Ok(Reader::Workers(gateway.uplink.among(route.pools()).contents(input.source, epoch)));
+        };
+        let slices = gateway.uplink.retained(table, epoch).await.map_err(Error::from)?;
+        slices.map(Reader::Store).ok_or(Stop::TooOld)
+    }
+
+    pub async fn next(&mut self) -> Result<Option<Vec<Page>>, Stop> {
+        Ok(match self {
+            Reader::Workers(contents) => {
+                let pages = patiently("the workers", contents.next()).await??;
+                pages.map(|pages| pages.into_iter().map(Page::from).collect())
+            }
+            Reader::Store(slices) => {
+                let unreadable = |error| {
+                    Error::unavailable(format!(
+                        "rows passed their table's retention while they were read, or else {error}"
+                    ))
+                };
+                let slices = patiently("the store", slices.next()).await?.map_err(unreadable)?;
+                slices.map(|slices| slices.into_iter().map(|(bytes, watermark)| Page { bytes, watermark }).collect())
+            }
+        })
+    }
+}
+
+pub(super) enum Decoder {
+    Rows(Codec),
+    Slices { types: Vec<Type>, watermark_column: Option<usize> },
+}
+
+impl Decoder {
+    pub fn new(input: &Input) -> Decoder {
+        match input.keeper {
+            Keeper::Workers => Decoder::Rows(Codec::rows(&input.types)),
+            Keeper::Store { watermark_column } => Decoder::Slices { types: input.types.clone(), watermark_column },
+        }
+    }
+
+    pub fn decode(&self, pages: &[Page], mut take: impl FnMut(Batch) -> Result<()>) -> Result<()> {
+        match self {
+            Decoder::Rows(codec) => {
+                let mut changes = pages.iter().flat_map(|page| Changes::read(&page.bytes)).peekable();
+                while changes.peek().is_some() {
+                    take(codec.batch(changes.by_ref().take(BATCH_ROWS_MAX)))?;
+                }
+            }
+            Decoder::Slices { types, watermark_column } => {
+                for Page { bytes, watermark } in pages {
+                    let columns = decode_slice(bytes.clone(), types).map_err(Error::internal)?;
+                    let len = columns[0].len();
+                    for rows in Batch::inserts(columns, len).chunks() {
+                        take(match watermark_column.zip(*watermark) {
+                            Some((column, watermark)) => without_late_rows(&rows, column, watermark),
+                            None => rows,
+                        })?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+}
