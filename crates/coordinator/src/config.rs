@@ -17,6 +17,8 @@ pub struct Config {
     pub checkpoint_interval: Duration,
     /// A worker that is silent for this long is given up. Being wrong costs a recovery, never an answer.
     pub failure_timeout: Duration,
+    /// What vnodes cost is averaged over this long. A worker must be uneven in two such windows before any move.
+    pub skew_window: Duration,
     /// By default it follows the size of the cluster and its traffic.
     pub routing: Option<Routing>,
     /// More than this is too much for one worker to relay.
@@ -39,6 +41,7 @@ impl Config {
             epoch_interval_max: Duration::from_millis(500),
             checkpoint_interval: Duration::from_secs(1),
             failure_timeout: Duration::from_secs(1),
+            skew_window: Duration::from_secs(6),
             routing: None,
             hub_bytes_per_second_max: 60_000_000,
             log_block_entries: 256,

@@ -31,6 +31,8 @@ pub enum Activity {
     Answer,
     /// Stepping back to a checkpoint, or taking in vnodes.
     Load,
+    /// From the start of a generation until it had all its vnodes. The engine is free for part of that.
+    Restore,
     /// Measuring its state, and dropping what can no longer be undone.
     Housekeeping,
     /// The whole process did not run.
@@ -94,6 +96,8 @@ pub enum Delay {
     NewGeneration,
     /// The worker had not got the epoch yet, or had too many earlier ones open.
     Queue,
+    /// A worker was getting its vnodes from the store.
+    Restore,
     Read,
     Compute,
     /// Records or a barrier were on their way from another worker.

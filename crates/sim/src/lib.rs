@@ -24,6 +24,7 @@ mod world;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Mutex;
 
+use freshet_protocol::status::Cause;
 use freshet_protocol::{Epoch, ViewId};
 use futures::future::{join, join_all};
 use tokio::sync::mpsc;
@@ -41,6 +42,8 @@ pub struct Outcome {
     /// Snapshots and deltas that were compared with a batch computation.
     pub readings: usize,
     pub backups: usize,
+    /// Among the rebalances that the last status listed.
+    pub skew_moves: usize,
     /// Of every delivery of a message, with its time.
     pub digest: u64,
 }
@@ -55,6 +58,14 @@ pub fn run(seed: u64, workers: Option<usize>) -> Result<Outcome, String> {
 pub fn run_with_pools(seed: u64, workers: Option<usize>) -> Result<Outcome, String> {
     let mut dice = Dice::new(seed);
     simulate(Scenario::with_pools(&mut dice, workers), dice, faults::storm, clients::back_up)
+}
+
+/// As [`run`], with vnodes being moved for their load all the while.
+pub fn run_with_skew(seed: u64) -> Result<Outcome, String> {
+    let mut dice = Dice::new(seed);
+    let workers = dice.within(2..10);
+    let scenario = Scenario { uneven: true, ..Scenario::draw(&mut dice, Some(workers)) };
+    simulate(scenario, dice, faults::storm, async |_, _| {})
 }
 
 /// Runs the seeds on this many threads, and reports each as it ends.
@@ -116,6 +127,7 @@ fn simulate(
             batches,
             readings,
             backups: history.backups,
+            skew_moves: status.rebalances.iter().filter(|rebalance| rebalance.cause == Cause::Skew).count(),
             digest,
         }
     };

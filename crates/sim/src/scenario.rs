@@ -22,6 +22,8 @@ pub struct Scenario {
     pub store_latency: Duration,
     pub job_cost: Duration,
     pub clock_skew: Duration,
+    /// The first member claims to hold far more state than the others, and the leader looks for that very often.
+    pub uneven: bool,
 
     /// How long faults and input go on.
     pub storm: Duration,
@@ -70,6 +72,7 @@ impl Scenario {
             network_latency: millis(dice.pick(&[0, 1, 5])),
             store_latency: millis(dice.pick(&[2, 20, 80])),
             job_cost: Duration::from_micros(dice.pick(&[50, 500, 5000])),
+            uneven: false,
             clock_skew: seconds(dice.pick(&[0, 0, 5, 10_000])),
 
             storm: seconds(if workers < 20 { dice.pick(&[10, 20, 40]) } else { 10 }),
@@ -137,7 +140,14 @@ impl Scenario {
     pub fn coordinator(&self, name: Name) -> freshet_coordinator::Config {
         let usual = freshet_coordinator::Config::new(name.clone(), name);
         let Scenario { routing, hub_bytes_per_second_max, checkpoint_interval, .. } = *self;
-        let config = freshet_coordinator::Config { routing, hub_bytes_per_second_max, checkpoint_interval, ..usual };
+        let skew_window = if self.uneven { Duration::from_millis(400) } else { usual.skew_window };
+        let config = freshet_coordinator::Config {
+            skew_window,
+            routing,
+            hub_bytes_per_second_max,
+            checkpoint_interval,
+            ..usual
+        };
         if !self.hasty_collector {
             return config;
         }

@@ -32,6 +32,10 @@ use crate::vitals::{Pulse, TICK};
 use crate::{Compute, Config};
 
 const HEARTBEAT: Duration = Duration::from_millis(200);
+/// Measuring the state visits every operator, however little they have done. A worker that is less busy than this, and far
+/// from its memory budget, does so less often than at each heartbeat.
+const AT_EASE_BUSY: f32 = 0.3;
+const AT_EASE_METER_INTERVAL: Duration = Duration::from_millis(700);
 /// A worker that is asked to leave, and finds nobody to hand over to for this long, just goes: the store has it all.
 const LEADERLESS_EXIT: Duration = Duration::from_secs(5);
 /// A worker whose engine is lost stays for this long, so that its report gets out. If that is lost, the replay repeats it.
@@ -351,7 +355,10 @@ impl Worker {
     }
 
     fn take_vitals(&mut self, now: Instant, frozen: f32) -> Vitals {
-        if !self.chores.iter().any(|chore| matches!(chore, Chore::Meter)) {
+        let pace = self.compute.pace();
+        let is_at_ease = pace.busy < AT_EASE_BUSY && self.vitals.resident_bytes < self.config.memory_budget / 4;
+        let is_due = !is_at_ease || now - self.metered >= AT_EASE_METER_INTERVAL;
+        if is_due && !self.chores.iter().any(|chore| matches!(chore, Chore::Meter)) {
             self.chores.push_back(Chore::Meter);
         }
         if now - self.loads_taken >= LOADS_INTERVAL && !self.chores.iter().any(|chore| matches!(chore, Chore::Loads)) {
@@ -362,7 +369,7 @@ impl Worker {
         let stuck = self.member.as_ref().and_then(|member| member.stuck_since(&self.store));
         let waiting = stuck.map_or(self.store_served, |stuck| stuck.min(self.store_served));
         Vitals {
-            pace: self.compute.pace(),
+            pace,
             frozen,
             echo: self.leader_tick.map(|(stamp, came)| Echo { stamp, age_ms: (now - came).as_millis() as u64 }),
             store_wait_ms: (now - waiting).as_millis() as u32,

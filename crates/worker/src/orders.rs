@@ -2,6 +2,7 @@
 
 use freshet_protocol::control::{Assignment, Order, Report};
 use freshet_protocol::engine::Layout;
+use freshet_protocol::trace::Activity;
 use freshet_protocol::{CatalogVersion, Epoch, Extent, Peer, Rank, VNODES};
 use tokio::time::Instant;
 
@@ -105,6 +106,7 @@ impl Worker {
                 }
                 (None, Some(member)) => {
                     tracing::info!(took = ?member.began.elapsed(), "stepped back and loaded");
+                    self.timeline.note(Activity::Restore, member.began);
                     member.phase = Phase::Running;
                 }
                 (None, None) => unreachable!("only a member loads vnodes of its own"),

@@ -88,7 +88,7 @@ impl Steering {
             roster: Roster::new(config.failure_timeout, now),
             doctor: Doctor::new(now),
             traffic: Traffic::new(config, now, ledger.members),
-            skew: Skew::new(now),
+            skew: Skew::new(config, now),
             moving: None,
             unbalanced: None,
             catch_up: None,

@@ -10,10 +10,9 @@ use freshet_protocol::{Rank, VNODES};
 use tokio::time::Instant;
 
 use super::Roster;
+use crate::Config;
 use crate::log::Members;
 
-/// Costs are averaged over this long.
-const WINDOW: Duration = Duration::from_secs(6);
 const SAMPLE_INTERVAL: Duration = Duration::from_millis(250);
 /// The same worker must be uneven in this many windows in a row.
 const WINDOWS_MIN: u32 = 2;
@@ -76,6 +75,7 @@ impl Window {
 /// Watches one pool for skew.
 pub struct Skew {
     window: Window,
+    window_length: Duration,
     /// By rank: for how many windows in a row a move would have been for it.
     streaks: Vec<u32>,
     /// How many moves there have been in a row, and when the last was.
@@ -83,8 +83,8 @@ pub struct Skew {
 }
 
 impl Skew {
-    pub fn new(now: Instant) -> Skew {
-        Skew { window: Window::new(now), streaks: Vec::new(), moves: None }
+    pub fn new(config: &Config, now: Instant) -> Skew {
+        Skew { window: Window::new(now), window_length: config.skew_window, streaks: Vec::new(), moves: None }
     }
 
     /// Forgets the measurements, since they are of another placement or of a time of trouble.
@@ -106,7 +106,7 @@ impl Skew {
 
     /// To be called often while the members are the right ones and have caught up.
     pub fn review(&mut self, now: Instant, roster: &Roster, members: &Members) -> Option<Relief> {
-        if now - self.window.sampled > WINDOW {
+        if now - self.window.sampled > self.window_length {
             self.restart(now);
         }
         let window = &mut self.window;
@@ -118,11 +118,13 @@ impl Skew {
         for (sum, worker) in window.busy.iter_mut().zip(&members.workers) {
             *sum += roster.process(worker).map_or(0.0, |known| f64::from(known.busy));
         }
-        if now - window.began < WINDOW {
+        if now - window.began < self.window_length {
             return None;
         }
 
-        let costs = std::mem::replace(window, Window::new(now)).costs(members);
+        let costs = window.costs(members);
+        let vnodes = window.vnodes.iter().map(|&(_, _, state_bytes)| (Duration::ZERO, 0, state_bytes)).collect();
+        *window = Window { vnodes, ..Window::new(now) };
         let threads: Vec<u16> = members.workers.iter().map(|worker| worker.threads.max(1)).collect();
         let relief = relieve(&members.owners, &costs, &threads);
         let helped = relief.as_ref().map_or(&[][..], |relief| &relief.helped);

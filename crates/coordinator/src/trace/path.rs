@@ -163,7 +163,7 @@ impl Walk<'_> {
         let mut occupations: BTreeMap<(Delay, &str), Duration> = BTreeMap::new();
         for (activity, time) in &timeline.0 {
             let occupation = match activity {
-                Activity::Read(_) | Activity::Paused => continue,
+                Activity::Read(_) | Activity::Restore | Activity::Paused => continue,
                 Activity::Stage(..) => (Delay::OtherEpoch, "computed other epochs"),
                 Activity::Checkpoint => (Delay::Checkpoint, "prepared a checkpoint"),
                 Activity::Answer => (Delay::Answer, "answered gateways"),
@@ -179,7 +179,21 @@ impl Walk<'_> {
         }
 
         let Some(sender) = sender else {
-            let description = format!("{worker} waited for its order, for its vnodes or for earlier epochs");
+            // Earlier epochs could not finish before the last worker had its vnodes.
+            let restores = self.timelines.iter().filter_map(|(name, timeline)| {
+                let (_, time) = timeline.last(|activity| *activity == Activity::Restore)?;
+                Some((length(&overlap(time, &period)).min(unexplained), time.end, name))
+            });
+            if let Some((took, _, restorer)) = restores.max() {
+                unexplained -= took;
+                self.push(
+                    took,
+                    Delay::Restore,
+                    Some((restorer, level)),
+                    format!("{restorer} got its vnodes from the store"),
+                );
+            }
+            let description = format!("{worker} waited for its order or for earlier epochs");
             return self.push(unexplained, Delay::Queue, Some((worker, level)), description);
         };
         // Any worker may be a relay on the way, so one that stood still for most of the time is taken for the cause.

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step};
 use freshet_protocol::results::{self, Failure, Question, Reply, Source};
 use freshet_protocol::stop::Culprit;
+use freshet_protocol::trace::VnodeLoad;
 use freshet_protocol::work::{Operation, Work};
 use freshet_protocol::{Epoch, Level, ViewId, ViewSet, Vnode};
 use serde::{Deserialize, Serialize};
@@ -29,6 +30,8 @@ struct Record {
 pub struct Model {
     /// Its position among the scenario's pools.
     pool: usize,
+    /// As in the scenario.
+    uneven: bool,
     recorder: Recorder,
     layout: Option<Layout>,
     catalog: Option<Catalog>,
@@ -42,9 +45,9 @@ pub struct Model {
 }
 
 impl Model {
-    pub fn new(pool: usize, recorder: Recorder) -> Model {
+    pub fn new(pool: usize, uneven: bool, recorder: Recorder) -> Model {
         let (layout, catalog, state, open, late_rows, last, begun, forgotten) = Default::default();
-        Model { pool, recorder, layout, catalog, state, open, late_rows, last, begun, forgotten }
+        Model { pool, uneven, recorder, layout, catalog, state, open, late_rows, last, begun, forgotten }
     }
 
     fn layout(&self) -> &Layout {
@@ -293,6 +296,15 @@ impl Engine for Model {
 
     fn size(&self, vnode: Vnode) -> u64 {
         self.state.get(&vnode).map_or(0, VnodeState::size)
+    }
+
+    fn take_loads(&mut self) -> Vec<VnodeLoad> {
+        let Some(layout) = self.layout.as_ref().filter(|_| self.uneven) else { return Vec::new() };
+        let state_bytes = if layout.me.0 == 0 { 100 << 20 } else { 10 << 20 };
+        Vnode::all()
+            .filter(|vnode| self.owns(*vnode))
+            .map(|vnode| VnodeLoad { vnode, micros: 0, state_bytes })
+            .collect()
     }
 
     fn meter(&mut self) -> Meter {

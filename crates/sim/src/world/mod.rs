@@ -162,7 +162,7 @@ impl World {
                 }
                 Role::Worker => {
                     let config = self.scenario.worker(name, machine.pool, machine.threads);
-                    let model = Model::new(machine.pool, self.recorder.clone());
+                    let model = Model::new(machine.pool, self.scenario.uneven, self.recorder.clone());
                     let (core, jobs) = Core::new(model, self.scenario.job_cost, machine.slowdown.clone(), dice);
                     join(freshet_worker::run(config, store, network, core, shutdown), jobs).map(drop).boxed()
                 }

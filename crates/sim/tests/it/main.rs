@@ -1,9 +1,10 @@
 //! To see why a seed fails: `cargo run --release -p freshet-sim -- SEED --log info`, with `--drill` for a drill.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::available_parallelism;
 
-use freshet_sim::{DRILLS, Drill, for_each_seed, run, run_with_pools};
+use freshet_sim::{DRILLS, Drill, for_each_seed, run, run_with_pools, run_with_skew};
 
 fn assert_all_pass<T>(seeds: Range<u64>, run: impl Fn(u64) -> Result<T, String> + Sync) {
     let mut failures = Vec::new();
@@ -26,6 +27,13 @@ fn every_promise_holds_through_faults() {
 #[test]
 fn every_promise_holds_in_each_pool_and_for_backups() {
     assert_all_pass(0..150, |seed| run_with_pools(seed, None));
+}
+
+#[test]
+fn every_promise_holds_while_vnodes_move_for_their_load() {
+    let moves = AtomicUsize::new(0);
+    assert_all_pass(0..100, |seed| run_with_skew(seed).map(|outcome| moves.fetch_add(outcome.skew_moves, Relaxed)));
+    assert!(moves.into_inner() > 100, "there are too few moves to test anything");
 }
 
 #[test]
