@@ -47,7 +47,11 @@ pub struct WorkerStatus {
     pub vnodes: u16,
     pub weight: f64,
     pub busy: f64,
+    /// All of its state, and the parts that are in memory, on its disk and in the store.
     pub state_bytes: u64,
+    pub resident_bytes: u64,
+    pub disk_bytes: u64,
+    pub stored_bytes: u64,
     pub usage: Usage,
 }
 

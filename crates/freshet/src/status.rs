@@ -54,9 +54,11 @@ pub async fn run(flags: Flags) -> Result<()> {
             format!("{:.2}", worker.weight),
             format!("{:.0}%", worker.busy * 100.0),
             HumanBytes(worker.usage.memory_bytes).to_string(),
+            HumanBytes(worker.state_bytes).to_string(),
+            HumanBytes(worker.disk_bytes).to_string(),
         ]
     });
-    let headings = ["worker", "pool", "state", "vnodes", "weight", "busy", "memory"];
+    let headings = ["worker", "pool", "state", "vnodes", "weight", "busy", "memory", "state size", "disk"];
     print(format_args!("\n{}", table::grid(headings, workers, |column| column >= 3)))?;
 
     if status.rebalances.is_empty() {

@@ -3,6 +3,7 @@
 use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, time::Duration};
 
 use anyhow::Result;
+use bytesize::ByteSize;
 use freshet_launch::{Cluster, Layout};
 
 use crate::{
@@ -15,7 +16,7 @@ pub struct Flags {
     /// A directory, or s3://bucket/prefix [default: store under --data]
     #[arg(long)]
     store: Option<String>,
-    /// Where the logs go, and the store unless it is given
+    /// Where the logs and the workers' cache go, and the store unless it is given
     #[arg(long, default_value = "freshet-data")]
     data: PathBuf,
     /// The first gateway's HTTP address
@@ -38,6 +39,9 @@ pub struct Size {
     /// Threads of each worker
     #[arg(long, default_value = "1")]
     threads: NonZeroUsize,
+    /// Each worker's --memory [default: half of the machine's memory, divided among the workers]
+    #[arg(long, value_name = "SIZE")]
+    worker_memory: Option<ByteSize>,
     /// Gateway processes
     #[arg(long, default_value = "1")]
     gateways: NonZeroUsize,
@@ -47,10 +51,17 @@ pub struct Size {
 }
 
 impl Size {
-    /// A cluster of this very binary, with its logs under `directory`, and its store too unless one is given.
+    /// A cluster of this very binary, with its logs and its cache under `directory`, and its store too unless one is given.
     pub fn layout(&self, directory: &std::path::Path, store: Option<String>) -> Result<Layout> {
         let layout = Layout::new(std::env::current_exe()?, directory);
+        // The workers inherit this process's variables, and a flag would override them.
+        let is_unset = |variable| std::env::var_os(variable).is_none();
+        let share = freshet_net::machine_memory() / 2 / self.workers.get() as u64;
+        let memory = self.worker_memory.map(|size| size.as_u64()).or(is_unset("FRESHET_MEMORY").then_some(share));
+        let memory = memory.map(|bytes| format!("--memory={bytes}"));
+        let cache = is_unset("FRESHET_CACHE").then(|| format!("--cache={}", directory.join("cache").display()));
         Ok(Layout {
+            worker_flags: memory.into_iter().chain(cache).collect(),
             store: store.unwrap_or(layout.store),
             coordinators: self.coordinators.get(),
             workers: self.workers.get(),

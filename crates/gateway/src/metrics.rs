@@ -103,7 +103,10 @@ impl Page {
         };
         each("worker_vnodes", "Vnodes that the worker owns.", |worker| worker.vnodes.into());
         each("worker_busy_ratio", "The share of its time that it lately computed.", |worker| worker.busy.into());
-        each("worker_state_bytes", "The size of its state.", |worker| worker.state_bytes as f64);
+        each("worker_state_bytes", "The size of its state, wherever that is.", |worker| worker.state_bytes as f64);
+        each("worker_resident_bytes", "The part of its state that is in memory.", |it| it.resident_bytes as f64);
+        each("worker_disk_bytes", "What it keeps on its local disk.", |worker| worker.disk_bytes as f64);
+        each("worker_stored_bytes", "What its last checkpoint takes in the store.", |it| it.stored_bytes as f64);
     }
 
     fn pools(&self, pools: &[PoolStatus]) {
@@ -142,9 +145,11 @@ impl Page {
         self.one("failing_views", "Views whose query fails on the present data.", failing.len() as f64);
         let errors = failing.iter().map(|view| ([&view.name, &view.error.code], 1.0));
         self.family("view_error", "One for each view that is in error.", ["view", "code"], errors);
-        let costs = status.cluster.view_costs.iter();
-        let costs = costs.filter_map(|(id, cores)| Some(([&catalog.views.get(id)?.name], f64::from(*cores))));
+        let [costs, misses] = [&status.cluster.view_costs, &status.cluster.view_misses].map(|views| {
+            views.iter().filter_map(|(id, value)| Some(([&catalog.views.get(id)?.name], f64::from(*value))))
+        });
         self.family("view_cost_cores", "What the costliest views lately used, over all workers.", ["view"], costs);
+        self.family("view_misses_per_second", "Blocks read from disk for the views that read most.", ["view"], misses);
     }
 
     fn one(&self, name: &str, help: &str, value: f64) {

@@ -54,6 +54,8 @@ pub struct Layout {
     pub environment: Vec<(String, String)>,
     /// More flags for the first gateway.
     pub gateway_flags: Vec<String>,
+    /// More flags for every worker.
+    pub worker_flags: Vec<String>,
 }
 
 impl Layout {
@@ -70,6 +72,7 @@ impl Layout {
             listen: None,
             environment: Vec::new(),
             gateway_flags: Vec::new(),
+            worker_flags: Vec::new(),
         }
     }
 }
@@ -160,6 +163,7 @@ impl Cluster {
         if node.role == Role::Worker {
             command.args(["--threads", &layout.threads.to_string()]);
             command.args(node.pool.iter().flat_map(|pool| ["--pool", pool]));
+            command.args(&layout.worker_flags);
         } else if name == "g1" {
             command.args(&layout.gateway_flags);
         }

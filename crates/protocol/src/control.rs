@@ -123,6 +123,8 @@ pub struct Vitals {
     pub is_cache_full: bool,
     /// As [`crate::engine::Meter::wants_checkpoint`].
     pub wants_checkpoint: bool,
+    /// It has merges of sorted runs that no checkpoint names yet, so checkpoints are of use even without input.
+    pub is_merging: bool,
     /// In blocks of sorted runs read a second.
     pub view_misses: Vec<(ViewId, f32)>,
     /// As [`crate::engine::Meter::failing`].
@@ -172,6 +174,8 @@ pub enum Order {
     /// The log has named this part of yours in a checkpoint.
     Committed(Extent),
     Host(Hosting),
+    /// Keep the sorted runs of exactly these vnodes, which others own, on your disk as far as there is room.
+    Mirror(Sources),
     /// Say what you did since this epoch was sealed, which was so long ago.
     Trace(Epoch, Duration),
     /// Behave as on SIGTERM.

@@ -48,6 +48,8 @@ pub struct Status {
     pub table_stops: Vec<StoppedTable>,
     /// The costliest views lately, in cores.
     pub view_costs: Vec<(ViewId, f32)>,
+    /// The views that lately missed the cache the most, in blocks read from disk a second.
+    pub view_misses: Vec<(ViewId, f32)>,
     /// Each pool's slowest epochs of the last quarter of an hour under this leader, the slowest first.
     pub slow_epochs: Vec<SlowEpoch>,
 }
@@ -117,7 +119,14 @@ pub struct WorkerStatus {
     pub weight: f64,
     /// The share of its time that it lately spent computing.
     pub busy: f32,
+    /// All of its state, wherever that is.
     pub state_bytes: u64,
+    /// The part that is in memory.
+    pub resident_bytes: u64,
+    /// What it keeps on its local disk, with the mirrors of other workers' state.
+    pub disk_bytes: u64,
+    /// What its part of the last checkpoint takes in the store.
+    pub stored_bytes: u64,
     pub usage: Usage,
 }
 

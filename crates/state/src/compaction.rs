@@ -24,8 +24,8 @@ const RUNS_MAX: usize = 24;
 const GARBAGE_PERCENT_MAX: u64 = 40;
 /// A job takes on no further vnode after this many bytes, so that its results come within seconds.
 const JOB_BYTES: u64 = 256 << 20;
-/// One plan looks for dropped and expired tables in about this many runs, and the next goes on from there.
-const INSPECTED_RUNS: usize = 2048;
+/// One plan looks for dropped and expired tables in about this many tables of runs. The next goes on from there.
+const INSPECTED_TABLES: usize = 50_000;
 
 /// The oldest run that is due to be merged with all newer ones, by their sizes.
 fn oldest_due(sizes: &[u64]) -> Option<usize> {
@@ -48,9 +48,9 @@ impl State {
             if runs.is_empty() || !self.vnodes.owned[vnode] {
                 continue;
             }
-            let is_inspected = inspected < INSPECTED_RUNS;
+            let is_inspected = inspected < INSPECTED_TABLES;
             if is_inspected {
-                inspected += runs.len();
+                inspected += runs.iter().map(|run| run.tables().count()).sum::<usize>();
                 self.next_inspected = vnode + 1;
             }
             merges.extend(due(Vnode(vnode as u16), runs, is_inspected.then_some(&live)));

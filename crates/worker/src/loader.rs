@@ -48,7 +48,7 @@ pub struct Loader {
     read: VecDeque<Group>,
 }
 
-async fn read_chains(store: Store, index: Extent, vnodes: Vec<Vnode>) -> Result<Chains, StoreError> {
+pub async fn read_chains(store: Store, index: Extent, vnodes: Vec<Vnode>) -> Result<Chains, StoreError> {
     let chains: Index = store.read_value(index).await?;
     let chain = |vnode| Ok((vnode, chains.chain(vnode).ok_or_else(|| StoreError::senseless(index.object))?));
     vnodes.into_iter().map(chain).collect()

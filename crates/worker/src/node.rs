@@ -126,7 +126,7 @@ pub async fn run(
     let (mut shutdown, mut ticks) = (pin!(shutdown.fuse()), interval(TICK));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     while !worker.exit {
-        let Worker { network, job, member, loader, holdings, .. } = &mut worker;
+        let Worker { network, job, member, loader, holdings, cache_orders, .. } = &mut worker;
         tokio::select! {
             biased;
             () = &mut shutdown, if !shutdown.is_terminated() => worker.progress.draining = true,
@@ -158,6 +158,7 @@ pub async fn run(
                 LinkEvent::Other(event) => worker.receive(event),
             },
             wake = poll_fn(|cx| poll_store(cx, member, loader, holdings)) => worker.wake(wake),
+            () = poll_fn(|cx| cache_orders.poll_mirrored(cx)) => {}
         }
         worker.advance();
         for report in worker.reports.drain(..) {

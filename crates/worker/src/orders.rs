@@ -33,6 +33,7 @@ impl Worker {
             (Order::Trace(epoch, age), _) => {
                 self.reports.push(Report::Timeline(epoch, self.timeline.report(epoch, age)))
             }
+            (Order::Mirror(sources), _) => self.mirror(&sources),
             (Order::Drain, _) => self.progress.draining = true,
             (Order::Exit, _) => self.exit = true,
             (Order::Tick { stamp, .. }, _) => self.leader_tick = Some((stamp, Instant::now())),
@@ -72,6 +73,7 @@ impl Worker {
     fn rest(&mut self) {
         tracing::info!("no longer a member");
         self.holdings.clear();
+        self.cache_orders.stop_mirroring();
         self.chores = [Chore::empty_engine()].into();
         self.replace_member(None);
     }

@@ -4,15 +4,16 @@
 use std::collections::VecDeque;
 use std::task::{Context, Poll, ready};
 
-use freshet_protocol::control::Round;
+use freshet_protocol::control::{Round, Sources};
 use freshet_protocol::runs::{RunChange, RunError, RunJob};
-use freshet_protocol::{Epoch, Generation};
+use freshet_protocol::{Epoch, Extent, Generation};
 use futures::FutureExt;
-use futures::future::BoxFuture;
+use futures::future::{BoxFuture, try_join_all};
 
 use crate::cache::Wanted;
 use crate::checkpoint::Destination;
 use crate::jobs::{Outcome, Task};
+use crate::loader::read_chains;
 use crate::node::Worker;
 
 /// A round of merges, from when it begins until a checkpoint that has its changes is committed.
@@ -37,14 +38,50 @@ impl Merging {
 /// What the cache was last told, and who waits for it.
 #[derive(Default)]
 pub struct CacheOrders {
-    /// The [`crate::holdings::Holdings::version`], and the rest of [`Wanted`] but for its extents.
-    told: (u64, Option<Epoch>, bool),
+    /// The [`crate::holdings::Holdings::version`], and the rest of [`Wanted`] but for its extents. `None` if the
+    /// mirrored runs have changed since.
+    told: Option<(u64, Option<Epoch>, bool)>,
     version: u64,
     /// Rounds of guests that are in memory, each with the version of the cache that has their runs. Oldest first.
     loaded_rounds: VecDeque<(Round, u64)>,
+    /// The runs of the vnodes that this worker would inherit.
+    mirrored: Vec<Extent>,
+    /// Reads the next such list. It gives `None` if the checkpoint has been collected meanwhile.
+    reading_mirrored: Option<BoxFuture<'static, Option<Vec<Extent>>>>,
+}
+
+impl CacheOrders {
+    /// Ready whenever the runs to mirror have been read.
+    pub fn poll_mirrored(&mut self, cx: &mut Context<'_>) -> Poll<()> {
+        let Some(reading) = &mut self.reading_mirrored else { return Poll::Pending };
+        if let Some(mirrored) = ready!(reading.poll_unpin(cx)) {
+            self.mirrored = mirrored;
+            self.told = None;
+        }
+        self.reading_mirrored = None;
+        Poll::Ready(())
+    }
+
+    pub fn stop_mirroring(&mut self) {
+        self.mirrored.clear();
+        self.reading_mirrored = None;
+        self.told = None;
+    }
 }
 
 impl Worker {
+    /// An earlier order is finished first, or with a slow store none would be.
+    pub(crate) fn mirror(&mut self, sources: &Sources) {
+        if self.config.cache.is_none() || self.cache_orders.reading_mirrored.is_some() {
+            return;
+        }
+        let reads =
+            sources.indexes.iter().map(|(index, vnodes)| read_chains(self.store.clone(), *index, vnodes.clone()));
+        let runs = try_join_all(reads)
+            .map(|parts| Some(parts.ok()?.into_iter().flatten().flat_map(|(_, chain)| chain.runs).collect()));
+        self.cache_orders.reading_mirrored = Some(runs.boxed());
+    }
+
     /// After each of our checkpoints: the engine adopts its runs, and may then plan merges.
     pub(crate) fn adopt(&mut self) -> Option<Task> {
         let adoption = self.holdings.adoption.take()?;
@@ -94,16 +131,17 @@ impl Worker {
         let running = self.member.as_ref().filter(|member| member.is_running());
         let writing_since =
             running.map(|member| member.merging.as_ref().map_or(member.committed[0].next(), |merging| merging.since));
-        let told = (self.holdings.version, writing_since, running.is_some());
+        let told = Some((self.holdings.version, writing_since, running.is_some()));
         // While vnodes are being loaded, the holdings change with every job.
         if told != orders.told && self.loader.is_none() {
             orders.told = told;
-            let (own, mirrored) = (self.holdings.runs().collect(), Vec::new());
+            let (own, mirrored) = (self.holdings.runs().collect(), orders.mirrored.clone());
             orders.version = cache.want(Wanted { own, mirrored, writing_since, is_complete: running.is_some() });
         }
     }
 
     pub(crate) fn note_cache(&mut self) {
+        self.vitals.is_merging = self.member.as_ref().is_some_and(|member| member.merging.is_some());
         self.vitals.stored_bytes = self.holdings.stored_bytes;
         let Some(cache) = self.config.cache.clone() else { return };
         self.vitals.disk_bytes = cache.bytes();

@@ -60,7 +60,8 @@ impl Leader {
             table_stops: self.ledger.pools().flat_map(|pool| &pool.members.stopped_tables).cloned().collect(),
             pools,
             failing_views: self.failing_views(),
-            view_costs: self.view_costs(),
+            view_costs: self.costliest(|known| &known.vitals.view_costs),
+            view_misses: self.costliest(|known| &known.vitals.view_misses),
             slow_epochs: self.open_pools().flat_map(|pool| pool.tracer.slowest()).cloned().collect(),
         }
     }
@@ -166,6 +167,9 @@ impl Pool {
                 weight,
                 busy: known.busy,
                 state_bytes: known.vitals.state_bytes,
+                resident_bytes: known.vitals.resident_bytes,
+                disk_bytes: known.vitals.disk_bytes,
+                stored_bytes: known.vitals.stored_bytes,
                 usage: known.vitals.usage,
             }
         };
@@ -178,6 +182,9 @@ impl Pool {
             weight: 0.0,
             busy: 0.0,
             state_bytes: 0,
+            resident_bytes: 0,
+            disk_bytes: 0,
+            stored_bytes: 0,
             usage: Default::default(),
         }));
         statuses
@@ -194,6 +201,11 @@ impl Leader {
             self.sealer.waited(now) > OVERLOADED_AFTER / 2 || pool.admission.standstill(now) > OVERLOADED_AFTER;
         let workers = workers.iter().filter(|worker| worker.pool == pool.name);
         Some(match pool.admission.restraint(now).or(queued.then_some(Restraint::Compute))? {
+            Restraint::Memory(worker)
+                if pool.steering.roster.get(&worker).is_some_and(|it| it.vitals.is_cache_full) =>
+            {
+                format!("disk: {worker} has no room for its state under --cache; add room, delete rows or drop views")
+            }
             Restraint::Memory(worker) => {
                 format!("memory: {worker} is near its budget; add workers, delete rows or drop views")
             }
@@ -218,10 +230,11 @@ impl Leader {
         failing.map(|view| (view.id, view)).collect::<BTreeMap<_, _>>().into_values().cloned().collect()
     }
 
-    fn view_costs(&self) -> Vec<(ViewId, f32)> {
+    /// Adds up one kind of cost over the workers, and gives the views with the most.
+    fn costliest(&self, costs_of: fn(&Known) -> &[(ViewId, f32)]) -> Vec<(ViewId, f32)> {
         let mut costs: BTreeMap<ViewId, f32> = BTreeMap::new();
         for known in self.connected_workers() {
-            known.vitals.view_costs.iter().for_each(|(view, cost)| *costs.entry(*view).or_default() += cost);
+            costs_of(known).iter().for_each(|(view, cost)| *costs.entry(*view).or_default() += cost);
         }
         let mut costs: Vec<_> = costs.into_iter().collect();
         costs.sort_by(|a, b| b.1.total_cmp(&a.1));

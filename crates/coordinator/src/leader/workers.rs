@@ -97,7 +97,7 @@ impl Pool {
             PoolRecord::Checkpoint(checkpoint) => {
                 self.admission.saved(checkpoint.epoch);
                 self.checkpoint_ms = (now - self.steering.last_save).as_millis() as u32;
-                self.steering.committed(ledger);
+                self.steering.committed(now, ledger);
             }
             PoolRecord::Members(_) => {
                 self.changing_members = false;

@@ -7,6 +7,7 @@
 mod assign;
 mod failure;
 mod guests;
+mod mirrors;
 mod moving;
 mod roster;
 mod skew;
@@ -34,6 +35,7 @@ use crate::log::{PoolLedger, PoolRecord};
 use crate::seal::Admission;
 use failure::{Diagnosis, Doctor};
 use guests::Guests;
+use mirrors::Mirrors;
 use moving::{Move, Preload};
 use skew::Skew;
 use traffic::Traffic;
@@ -76,6 +78,7 @@ pub struct Steering {
     saving: Option<SaveOrder>,
     pub last_save: Instant,
     guests: Guests,
+    mirrors: Mirrors,
     suspects: BTreeSet<Name>,
     /// The newest epoch that the members have been sent.
     pub dispatched: Epoch,
@@ -96,6 +99,7 @@ impl Steering {
             // One is due at once, or leaders that keep dying young would never get to order any.
             last_save: now.checked_sub(config.checkpoint_interval).unwrap_or(now),
             guests: Guests::new(term),
+            mirrors: Mirrors::default(),
             suspects: BTreeSet::new(),
             dispatched: ledger.sealed().epoch,
         }
@@ -257,10 +261,11 @@ impl Steering {
     fn order_save(&mut self, now: Instant, ledger: &PoolLedger, has_input: bool) {
         // A checkpoint is a write for each member, so a large cluster takes up to twice as long between two.
         let (uploads, usual) = (UPLOAD_SPACING * ledger.members.workers.len() as u32, self.config.checkpoint_interval);
-        let interval = if has_input { (uploads * 3 / 2).clamp(usual, usual * 2) } else { IDLE_CHECKPOINT_INTERVAL };
-        let mut members = ledger.members.workers.iter().filter_map(|worker| self.roster.process(worker));
+        let members = || ledger.members.workers.iter().filter_map(|worker| self.roster.process(worker));
+        let has_news = has_input || members().any(|known| known.vitals.is_merging);
+        let interval = if has_news { (uploads * 3 / 2).clamp(usual, usual * 2) } else { IDLE_CHECKPOINT_INTERVAL };
         let is_wanted = now - self.last_save >= PRESSED_CHECKPOINT_INTERVAL.max(uploads)
-            && members.any(|known| known.vitals.wants_checkpoint);
+            && members().any(|known| known.vitals.wants_checkpoint);
         let due = now - self.last_save >= interval || is_wanted || self.is_handing_over();
         if due && self.saving.is_none() && self.dispatched > ledger.checkpoint.epoch {
             let save = SaveOrder {
@@ -279,18 +284,20 @@ impl Steering {
     }
 
     /// A checkpoint is in the log.
-    pub fn committed(&mut self, ledger: &PoolLedger) {
+    pub fn committed(&mut self, now: Instant, ledger: &PoolLedger) {
         self.saving = None;
         for (name, part) in &ledger.checkpoint.parts {
             self.roster.order(name, Order::Committed(*part));
         }
         self.guests.follow(&mut self.roster, ledger.checkpoint);
+        self.mirrors.follow(now, &mut self.roster, ledger);
     }
 
     /// A generation is in the log, and its members have been told.
     pub fn started(&mut self, now: Instant, ledger: &PoolLedger) {
         (self.moving, self.unbalanced, self.saving) = (None, None, None);
         self.last_save = now;
+        self.mirrors = Mirrors::default();
         self.suspects.clear();
         self.skew.restart(now);
         self.choose_guests(ledger);

@@ -19,4 +19,5 @@ mod refusals;
 mod replication;
 mod runaways;
 mod s3;
+mod spilling;
 mod support;

@@ -19,7 +19,7 @@ export function clusterPage() {
   function draw() {
     [glance, map, crew].forEach((part) => part.draw());
     const names = new Map(cluster.catalog.views.map(({ id, name }) => [id, name]));
-    patch(causes, delays(cluster.status), costs(names));
+    patch(causes, delays(cluster.status), costs(names), misses(cluster.status, names));
     patch(stalls, slowEpochs(cluster.status));
     patch(paces, cluster.status.pools.length > 1 && pools(cluster.status));
     paces.hidden = cluster.status.pools.length <= 1;
@@ -104,6 +104,19 @@ function costs(names) {
   const body =
     costliest.length > 0 ? h("table", costliest.map(row)) : h("p.faint", "No view has cost anything lately.");
   return card("Costliest views", h("span.faint", "1,000 mCPU is one core"), body);
+}
+
+/** Shown only while some view's state is read from disk. */
+function misses({ view_misses }, names) {
+  const most = view_misses.filter(([id]) => names.has(id)).slice(0, LIST_ROWS);
+  const row = ([id, reads]) =>
+    h(
+      "tr",
+      h("td", h("a", { href: viewLink(names.get(id)) }, names.get(id))),
+      h("td.barred", bar(reads / most[0][1], grouped(Math.round(reads)))),
+    );
+  const aside = h("span.faint", "blocks read from disk a second");
+  return most.length > 0 && card("Views that miss the cache", aside, h("table", most.map(row)));
 }
 
 function rebalances({ rebalances }) {

@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File};
 use std::io;
+use std::ops::Range;
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
@@ -20,6 +21,8 @@ pub const PAGE_BYTES: u64 = 4096;
 /// The cache leaves this share of its file system free, or `RESERVED_BYTES_MAX` if that is less.
 const RESERVED_SHARE: u64 = 20;
 const RESERVED_BYTES_MAX: u64 = 2 << 30;
+/// Less than this is not worth freeing in a file that stays.
+const TRIM_BYTES_MIN: u64 = 128 * 1024;
 /// What the folders of clusters are called, before their ids. Nothing else in a root is ever removed.
 const CLUSTER_PREFIX: &str = "cluster-";
 
@@ -28,6 +31,19 @@ pub fn widen(extent: Extent, alignment: u64) -> Extent {
     let offset = extent.offset - extent.offset % alignment;
     let end = extent.offset.saturating_add(extent.len.into()).div_ceil(alignment).saturating_mul(alignment);
     Extent { offset, len: u32::try_from(end - offset).unwrap_or(u32::MAX), ..extent }
+}
+
+/// The ranges of whole pages that hold these extents, which are in order.
+fn pages_of(extents: &[Extent]) -> Vec<Range<u64>> {
+    let mut pages: Vec<Range<u64>> = Vec::new();
+    for extent in extents.iter().map(|extent| widen(*extent, PAGE_BYTES)) {
+        let end = extent.offset + u64::from(extent.len);
+        match pages.last_mut() {
+            Some(last) if last.end >= extent.offset => last.end = last.end.max(end),
+            _ => pages.push(extent.offset..end),
+        }
+    }
+    pages
 }
 
 pub struct Folder {
@@ -73,7 +89,7 @@ impl Folder {
         }
         let (lock, files, bytes, room) = Default::default();
         let folder = Folder { path, bytes_max, lock, files, bytes, room };
-        folder.survey();
+        folder.survey(&BTreeMap::new(), false);
         folder
     }
 
@@ -137,11 +153,24 @@ impl Folder {
 
     /// Measures the files and the free space. Returns the objects whose files have been removed or failed a read since the
     /// last call, and closes the former.
-    pub fn survey(&self) -> BTreeSet<ObjectKey> {
+    ///
+    /// Of a file that is listed in `wanted`, only those extents count, which must be in order. With `may_trim` the
+    /// rest of it is freed, if that is much and no other node uses the file. Such objects are returned too.
+    pub fn survey(&self, wanted: &BTreeMap<ObjectKey, Vec<Extent>>, may_trim: bool) -> BTreeSet<ObjectKey> {
         let (mut bytes, mut lost, files) = (0, BTreeSet::new(), self.files().clone());
         for (object, file) in files {
             match file.file.metadata() {
-                Ok(metadata) if metadata.nlink() > 0 => bytes += metadata.blocks() * 512,
+                Ok(metadata) if metadata.nlink() > 0 => {
+                    let allocated = metadata.blocks() * 512;
+                    let pages = wanted.get(&object).map(|extents| pages_of(extents));
+                    let needed = pages.as_ref().map_or(allocated, |it| it.iter().map(|it| it.end - it.start).sum());
+                    bytes += allocated.min(needed);
+                    if let Some(pages) = pages.filter(|_| may_trim && allocated > needed + needed / 8 + TRIM_BYTES_MIN)
+                        && file.trim_to(&pages, metadata.len())
+                    {
+                        lost.insert(object);
+                    }
+                }
                 _ => {
                     self.files().remove(&object);
                     lost.insert(object);
@@ -186,6 +215,21 @@ pub fn remove_if_unused(path: &Path) {
 }
 
 impl CachedFile {
+    /// Punches out all but these ranges, unless another node uses the file. Says whether it did.
+    fn trim_to(&self, kept: &[Range<u64>], len: u64) -> bool {
+        let is_alone = cfg!(target_os = "linux") && self.file.try_lock().is_ok();
+        let starts = [0].into_iter().chain(kept.iter().map(|range| range.end));
+        let ends = kept.iter().map(|range| range.start).chain([len.next_multiple_of(PAGE_BYTES)]);
+        #[cfg(target_os = "linux")]
+        for (start, end) in starts.zip(ends).filter(|(start, end)| is_alone && start < end) {
+            use rustix::fs::FallocateFlags as Flags;
+            _ = rustix::fs::fallocate(&self.file, Flags::PUNCH_HOLE | Flags::KEEP_SIZE, start, end - start);
+        }
+        // Even an attempt that fails gives up the shared lock.
+        _ = self.file.lock_shared();
+        is_alone
+    }
+
     /// Whether the extent has been written, rightly or not.
     pub fn has(&self, extent: Extent) -> bool {
         let first_hole = rustix::fs::seek(&self.file, SeekFrom::Hole(extent.offset));

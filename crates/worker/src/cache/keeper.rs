@@ -35,7 +35,14 @@ pub struct Wanted {
     pub is_complete: bool,
 }
 
+impl Wanted {
+    fn is_being_written(&self, object: ObjectKey) -> bool {
+        self.writing_since.is_some_and(|since| object.born >= since)
+    }
+}
+
 struct Keeper {
+    is_mirroring: bool,
     /// The wanted extents that are known to be on the disk.
     present: BTreeMap<ObjectKey, BTreeSet<Extent>>,
     /// As of the last sweep.
@@ -46,7 +53,8 @@ struct Keeper {
 /// Runs until the cache is dropped.
 pub fn run(cache: &Weak<DiskCache>) {
     IS_BACKGROUND.set(true);
-    let mut keeper = Keeper { present: BTreeMap::new(), unused: BTreeSet::new(), swept: Instant::now() };
+    let mut keeper =
+        Keeper { is_mirroring: true, present: BTreeMap::new(), unused: BTreeSet::new(), swept: Instant::now() };
     while let Some(cache) = cache.upgrade() {
         let (wanted, version) = {
             let shared = cache.shared();
@@ -65,16 +73,28 @@ fn bytes_of(extents: &[Extent]) -> u64 {
 impl Keeper {
     /// Says whether there is more to do at once.
     fn round(&mut self, cache: &DiskCache, wanted: &Wanted, version: u64) -> bool {
-        for object in cache.folder.survey() {
+        let mirrored = if self.is_mirroring { &wanted.mirrored[..] } else { &[] };
+        let mut by_object: BTreeMap<ObjectKey, Vec<Extent>> = BTreeMap::new();
+        for extent in wanted.own.iter().chain(mirrored).filter(|extent| !wanted.is_being_written(extent.object)) {
+            by_object.entry(extent.object).or_default().push(*extent);
+        }
+        for extents in by_object.values_mut() {
+            extents.sort_unstable();
+        }
+        self.release(cache, wanted, &by_object);
+        for object in cache.folder.survey(&by_object, wanted.is_complete) {
             self.present.remove(&object);
         }
         let own = self.missing(cache, &wanted.own);
         let capacity = cache.folder.bytes() + cache.folder.room();
         let spare = cache.folder.room().saturating_sub(bytes_of(&own));
-        let mirrored = if spare > capacity / MIRROR_FREE_SHARE / 2 { &wanted.mirrored[..] } else { &[] };
-        if self.release(cache, wanted, mirrored) {
+        let may_mirror_more = spare > capacity / MIRROR_FREE_SHARE;
+        if self.is_mirroring && spare < capacity / MIRROR_FREE_SHARE / 2 {
+            self.is_mirroring = false;
             return true;
         }
+        // Only with room for all mirrors, or they would be downloaded and given up by turns.
+        self.is_mirroring |= spare.saturating_sub(bytes_of(&wanted.mirrored)) > capacity / MIRROR_FREE_SHARE;
 
         let outcome = self.download(cache, &own);
         let is_done = own.is_empty() || outcome.is_err();
@@ -94,7 +114,7 @@ impl Keeper {
             return !is_done;
         }
         let mirrored = self.missing(cache, mirrored);
-        !mirrored.is_empty() && spare > capacity / MIRROR_FREE_SHARE && self.download(cache, &mirrored).is_ok()
+        !mirrored.is_empty() && may_mirror_more && self.download(cache, &mirrored).is_ok()
     }
 
     /// Those of these extents that are not on the disk, newest first.
@@ -115,16 +135,13 @@ impl Keeper {
         missing
     }
 
-    /// Lets go of the files that are not wanted, and says whether there were any.
-    fn release(&mut self, cache: &DiskCache, wanted: &Wanted, mirrored: &[Extent]) -> bool {
-        let objects: BTreeSet<ObjectKey> = wanted.own.iter().chain(mirrored).map(|extent| extent.object).collect();
-        let keep = |object: ObjectKey| {
-            objects.contains(&object) || wanted.writing_since.is_some_and(|since| object.born >= since)
-        };
+    /// Lets go of the files that are not wanted.
+    fn release(&mut self, cache: &DiskCache, wanted: &Wanted, by_object: &BTreeMap<ObjectKey, Vec<Extent>>) {
+        let keep = |object: ObjectKey| by_object.contains_key(&object) || wanted.is_being_written(object);
         self.present.retain(|object, _| keep(*object));
         let released = cache.folder.release(keep);
         if !wanted.is_complete {
-            return false;
+            return;
         }
         for path in &released {
             remove_if_unused(path);
@@ -137,7 +154,6 @@ impl Keeper {
             self.unused = unused;
             self.swept = Instant::now();
         }
-        !released.is_empty()
     }
 
     /// Downloads the first of these extents, as many as one round may.

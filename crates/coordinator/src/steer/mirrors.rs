@@ -1,0 +1,56 @@
+//! Has each vnode's heir, the worker that would get it if its owner were lost, keep the vnode's sorted runs on its disk.
+//!
+//! An heir without them would read every miss from the store, at tens of milliseconds each. Unlike a guest, a mirror
+//! takes no memory and none of the engine's time. It is only a cache, so a wrong guess at the heir costs only time.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshet_protocol::control::Order;
+use freshet_protocol::status::Cause;
+use freshet_protocol::{Name, Vnode};
+use tokio::time::Instant;
+
+use super::{Roster, Target};
+use crate::log::PoolLedger;
+
+/// Heirs are told of a new checkpoint at most this often. Each then reads the index of every owner that it mirrors.
+const FOLLOW_INTERVAL: Duration = Duration::from_secs(2);
+/// Finding one member's heirs takes a whole placement, so only this many are found at each checkpoint.
+const OWNERS_A_CHECKPOINT: usize = 16;
+
+/// For one generation.
+#[derive(Default)]
+pub struct Mirrors {
+    by_heir: BTreeMap<Name, Vec<Vnode>>,
+    /// The heirs of the members below this rank are known.
+    known_ranks: usize,
+    followed: Option<Instant>,
+}
+
+impl Mirrors {
+    /// A checkpoint is in the log. A pool whose state fits in memory has nothing to mirror, and is sent nothing.
+    pub fn follow(&mut self, now: Instant, roster: &mut Roster, ledger: &PoolLedger) {
+        let workers = &ledger.members.workers;
+        let has_runs = workers.iter().filter_map(|it| roster.process(it)).any(|known| known.vitals.disk_bytes > 0);
+        if workers.len() < 2 || !has_runs {
+            return;
+        }
+        for owner in workers.iter().skip(self.known_ranks).take(OWNERS_A_CHECKPOINT) {
+            let others = workers.iter().filter(|other| other.name != owner.name).cloned().collect();
+            let without_owner = Target::new(ledger.members, others, Vec::new(), |_| Cause::Crash, roster);
+            for (heir, vnodes) in without_owner.gains(ledger.members) {
+                self.by_heir.entry(heir).or_default().extend(vnodes);
+            }
+            self.known_ranks += 1;
+        }
+        if self.known_ranks < workers.len() || self.followed.is_some_and(|last| now - last < FOLLOW_INTERVAL) {
+            return;
+        }
+        self.followed = Some(now);
+        for heir in workers {
+            let vnodes = self.by_heir.get(&heir.name).into_iter().flatten().copied();
+            roster.order_member(heir, Order::Mirror(ledger.checkpoint.sources(vnodes)));
+        }
+    }
+}
