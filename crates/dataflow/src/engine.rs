@@ -195,6 +195,7 @@ impl Engine for Dataflow {
             all.flushed.extend(capture.flushed);
             all.jobs.extend(capture.jobs);
             all.job_bytes += capture.job_bytes;
+            all.journal_bytes += capture.journal_bytes;
         }
         all
     }

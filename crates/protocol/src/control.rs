@@ -69,6 +69,8 @@ pub struct Saved {
     pub index: Extent,
     /// Counted from the generation's beginning up to `epoch`.
     pub late_rows: u64,
+    /// As [`crate::runs::Capture::journal_bytes`].
+    pub journal_bytes: u64,
 }
 
 /// Why a worker can't finish this generation's epochs.

@@ -63,4 +63,6 @@ pub struct Capture {
     pub jobs: Vec<RunJob>,
     /// About how much the jobs will write.
     pub job_bytes: u64,
+    /// The size of the undo records of the epochs since the last checkpoint.
+    pub journal_bytes: u64,
 }

@@ -54,6 +54,11 @@ impl Journal {
         epochs.flat_map(|(_, bytes)| changes(bytes))
     }
 
+    /// How much was written in the epochs of `(after, upto]`.
+    pub fn bytes_between(&self, after: Epoch, upto: Epoch) -> usize {
+        self.epochs.iter().filter(|(epoch, _)| after < *epoch && *epoch <= upto).map(|(_, bytes)| bytes.len()).sum()
+    }
+
     pub fn after(&self, epoch: Epoch) -> impl Iterator<Item = Change<'_>> {
         self.epochs_after(epoch).flatten()
     }

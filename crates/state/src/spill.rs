@@ -170,8 +170,10 @@ impl State {
         let flushed = if can_wait { Vec::new() } else { self.plan_flush(&survey) };
         let [sections, set_aside] = self.describe(after, upto, whole, &flushed, &survey.large_tables);
         let sections = sections.into_iter().map(|(vnode, section)| (vnode, section.into())).collect();
+        let tables = self.nodes.values().flat_map(Node::tables);
+        let journal_bytes = tables.map(|table| table.journal.bytes_between(after, upto) as u64).sum();
         if set_aside.is_empty() {
-            return Capture { sections, flushed, ..Capture::default() };
+            return Capture { sections, flushed, journal_bytes, ..Capture::default() };
         }
         let job_bytes = set_aside.iter().map(|(_, section)| section.len() as u64).sum();
         let flush = |(vnode, section): (Vnode, Vec<u8>)| {
@@ -180,7 +182,7 @@ impl State {
         };
         let (flushes, live): (Vec<Flush>, _) = (set_aside.into_iter().map(flush).collect(), self.live_tables());
         let job: RunJob = Box::new(move |out| flushes.into_iter().map(|flush| flush.run(&live, out)).collect());
-        Capture { sections, flushed, jobs: vec![job], job_bytes }
+        Capture { sections, flushed, jobs: vec![job], job_bytes, journal_bytes }
     }
 
     pub(crate) fn live_tables(&self) -> LiveTables {

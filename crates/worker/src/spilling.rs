@@ -12,7 +12,7 @@ use futures::future::{BoxFuture, try_join_all};
 
 use crate::cache::Wanted;
 use crate::checkpoint::Destination;
-use crate::jobs::{Outcome, Task};
+use crate::jobs::{Chore, Outcome, Task};
 use crate::loader::read_chains;
 use crate::node::Worker;
 
@@ -85,6 +85,10 @@ impl Worker {
     /// After each of our checkpoints: the engine adopts its runs, and may then plan merges.
     pub(crate) fn adopt(&mut self) -> Option<Task> {
         let adoption = self.holdings.adoption.take()?;
+        if self.vitals.resident_bytes > self.config.memory_budget / 2 {
+            // The journals can now be cut and the caches may grow, which should not wait for the next heartbeat.
+            self.chores.push_back(Chore::Meter);
+        }
         let mut may_merge = false;
         if let Some(member) = self.member.as_mut().filter(|member| member.is_running() && member.fault.is_none()) {
             if adoption.includes_merges {

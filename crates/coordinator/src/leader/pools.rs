@@ -55,7 +55,9 @@ impl Leader {
         let building = || self.pools.values().filter(|pool| self.ledger.pool(&pool.name).is_building());
         let built = building().map(|pool| pool.admission.computed()).min();
         self.sealer.builder.observe(now, built.unwrap_or(self.ledger.sealed().epoch));
-        self.sealer.builder.short_of_memory = building().any(|pool| pool.admission.short_of_memory.is_some());
+        let is_short = |pool: &Pool| pool.admission.short_of_memory.is_some() || pool.admission.needs_checkpoint();
+        self.sealer.builder.short_of_memory = building().any(is_short);
+        self.sealer.builder.rows_that_fit = building().map(|pool| pool.admission.rows_that_fit() as u64).min();
 
         let replicates = |pool: &&Pool| self.ledger.rules_of(&pool.name).is_some_and(|rules| rules.replicates);
         let replicas = self.pools.values().filter(replicates);

@@ -209,6 +209,10 @@ impl Leader {
             Restraint::Memory(worker) => {
                 format!("memory: {worker} is near its budget; add workers, delete rows or drop views")
             }
+            Restraint::Unsaved => {
+                "memory: input comes faster than checkpoints free the memory of its changes; raise --memory or add workers"
+                    .to_owned()
+            }
             Restraint::Checkpoint => "store: checkpoints are not being written fast enough".to_owned(),
             Restraint::Compute => match workers.max_by(|a, b| a.busy.total_cmp(&b.busy)) {
                 Some(WorkerStatus { name, busy, .. }) if *busy > 0.5 => {

@@ -7,6 +7,7 @@ use tokio::time::Instant;
 use super::sizing::Sizing;
 use crate::Config;
 use crate::log::{PoolLedger, PoolRecord};
+use crate::seal::unsaved::pressure;
 use crate::seal::{Activity, Admission, Pacing};
 use crate::steer::{Shares, Steering, assignment};
 use crate::trace::Tracer;
@@ -95,7 +96,10 @@ impl Pool {
     pub fn committed(&mut self, now: Instant, ledger: &PoolLedger, record: &PoolRecord) {
         match record {
             PoolRecord::Checkpoint(checkpoint) => {
-                self.admission.saved(checkpoint.epoch);
+                let members = ledger.members.workers.iter().filter_map(|worker| self.steering.roster.process(worker));
+                let pressures =
+                    members.filter_map(|known| Some(pressure(&known.identity, known.progress.saved.as_ref()?)));
+                self.admission.saved(checkpoint.epoch, pressures.fold(0.0, f64::max));
                 self.checkpoint_ms = (now - self.steering.last_save).as_millis() as u32;
                 self.steering.committed(now, ledger);
             }

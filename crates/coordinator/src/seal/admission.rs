@@ -11,6 +11,8 @@ use freshet_protocol::work::{Operation, Work};
 use freshet_protocol::{Epoch, Name, TableId};
 use tokio::time::Instant;
 
+use super::unsaved::UnsavedLimit;
+
 /// The backlog that is allowed for each member unless they have been seen at their limit, and however slow they are.
 const MEMBER_ROWS_PRESUMED: f64 = 12_500.0;
 const MEMBER_ROWS_MIN: f64 = 2_000.0;
@@ -39,12 +41,17 @@ const EPOCH_SHARE: f64 = 0.25;
 const EPOCH_INTERVALS: f64 = 1.25;
 /// And never more seconds of work than this, whatever the interval.
 const EPOCH_SECONDS_MAX: f64 = 2.5;
+/// When memory limits the unsaved rows, a checkpoint is ordered at this share of the limit. The rest is for the rows that
+/// come while it is written. An epoch holds no more than this either.
+const CHECKPOINT_SHARE: f64 = 0.35;
 
 /// Why batches are held back.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Restraint {
     Compute,
     Checkpoint,
+    /// The changes since the last checkpoint take as much memory as they may.
+    Unsaved,
     Memory(Name),
 }
 
@@ -78,6 +85,7 @@ impl Effort {
 pub struct Admission {
     /// The epochs with rows that are not in a checkpoint yet.
     unsaved: VecDeque<Admitted>,
+    unsaved_limit: UnsavedLimit,
     computed: Epoch,
     /// The rows that the workers can do in a second.
     window: f64,
@@ -105,6 +113,7 @@ impl Admission {
         let (seconds, floor) = if window > 0 { (SECONDS_MIN, MEMBER_ROWS_MIN) } else { (0.0, MEMBER_ROWS_PRESUMED) };
         Admission {
             unsaved: VecDeque::new(),
+            unsaved_limit: UnsavedLimit::default(),
             computed,
             window: floor,
             interval: Duration::ZERO,
@@ -135,8 +144,25 @@ impl Admission {
         }
     }
 
-    pub fn saved(&mut self, checkpoint: Epoch) {
+    /// `pressure` is the highest [`super::unsaved::pressure`] among the checkpoint's parts.
+    pub fn saved(&mut self, checkpoint: Epoch, pressure: f64) {
+        let before = self.unsaved_rows();
         self.unsaved.retain(|admitted| admitted.epoch > checkpoint);
+        self.unsaved_limit.observe(before - self.unsaved_rows(), pressure);
+    }
+
+    fn unsaved_rows(&self) -> u64 {
+        self.unsaved.iter().map(|admitted| admitted.rows).sum()
+    }
+
+    /// The most rows that one epoch should have, for the sake of the workers' memory.
+    pub fn rows_that_fit(&self) -> f64 {
+        self.unsaved_limit.rows_max() * CHECKPOINT_SHARE
+    }
+
+    /// Whether producers would soon be held back for lack of a checkpoint.
+    pub fn needs_checkpoint(&self) -> bool {
+        self.unsaved_rows() as f64 >= self.rows_that_fit()
     }
 
     pub fn has_unsaved(&self) -> bool {
@@ -227,6 +253,8 @@ impl Admission {
     fn restraint_on_all(&self, now: Instant) -> Option<Restraint> {
         if self.backlog_rows() as f64 >= self.backlog_rows_max() || self.backlog_age(now) > BACKLOG_AGE_MAX {
             Some(Restraint::Compute)
+        } else if self.unsaved_rows() as f64 >= self.unsaved_limit.rows_max() {
+            Some(Restraint::Unsaved)
         } else {
             self.unsaved.front().filter(|oldest| now - oldest.sealed > UNSAVED_AGE_MAX).map(|_| Restraint::Checkpoint)
         }
@@ -236,7 +264,7 @@ impl Admission {
     pub fn room(&self, now: Instant) -> u64 {
         match self.restraint_on_all(now) {
             Some(_) => 0,
-            None => self.epoch_rows().ceil() as u64,
+            None => self.epoch_rows().min(self.rows_that_fit()).ceil() as u64,
         }
     }
 }

@@ -23,6 +23,8 @@ pub struct Builder {
     page: Option<(Extent, Page)>,
     /// Whether a worker of a pool that takes part in the build is near its memory budget.
     pub short_of_memory: bool,
+    /// The most rows whose changes such workers have the memory for in one epoch.
+    pub rows_that_fit: Option<u64>,
 }
 
 impl Build {
@@ -113,6 +115,7 @@ impl Builder {
             if self.step_rows == 0 {
                 self.step_rows = FIRST_STEP_ROWS;
             }
+            self.step_rows = self.step_rows.min(self.rows_that_fit.unwrap_or(u64::MAX));
             let mut room = self.step_rows;
             // Keyed tables go first: a small one fed last would meet all the history that joins it in a single epoch.
             let vnodes = (room * VNODES as u64 / build.scan_rows.max(1)).clamp(1, VNODES as u64) as u16;

@@ -351,3 +351,4 @@ impl Intake {
 
 #[cfg(test)]
 mod tests;
+pub mod unsaved;

@@ -160,7 +160,7 @@ impl Steering {
                             } else if records.is_empty() {
                                 self.advance_move(now, ledger);
                                 self.review_suspects(now, ledger);
-                                self.order_save(now, ledger, admission.has_unsaved());
+                                self.order_save(now, ledger, admission);
                             }
                             return records;
                         }
@@ -258,20 +258,21 @@ impl Steering {
         self.choose_guests(ledger);
     }
 
-    fn order_save(&mut self, now: Instant, ledger: &PoolLedger, has_input: bool) {
+    fn order_save(&mut self, now: Instant, ledger: &PoolLedger, admission: &Admission) {
         // A checkpoint is a write for each member, so a large cluster takes up to twice as long between two.
         let (uploads, usual) = (UPLOAD_SPACING * ledger.members.workers.len() as u32, self.config.checkpoint_interval);
         let members = || ledger.members.workers.iter().filter_map(|worker| self.roster.process(worker));
-        let has_news = has_input || members().any(|known| known.vitals.is_merging);
+        let has_news = admission.has_unsaved() || members().any(|known| known.vitals.is_merging);
         let interval = if has_news { (uploads * 3 / 2).clamp(usual, usual * 2) } else { IDLE_CHECKPOINT_INTERVAL };
         let is_wanted = now - self.last_save >= PRESSED_CHECKPOINT_INTERVAL.max(uploads)
             && members().any(|known| known.vitals.wants_checkpoint);
-        let due = now - self.last_save >= interval || is_wanted || self.is_handing_over();
+        let due =
+            now - self.last_save >= interval || is_wanted || admission.needs_checkpoint() || self.is_handing_over();
         if due && self.saving.is_none() && self.dispatched > ledger.checkpoint.epoch {
             let save = SaveOrder {
                 epoch: self.dispatched,
                 compact: self.moving.is_none(),
-                spread: match self.is_handing_over() {
+                spread: match self.is_handing_over() || admission.needs_checkpoint() {
                     true => Duration::ZERO,
                     false => uploads.min(interval * 2 / 3),
                 },

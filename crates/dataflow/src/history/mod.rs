@@ -21,7 +21,7 @@ use crate::bag::Change;
 /// The interface promises 60 s. The rest is for a subscriber who reconnects just in time.
 const AGE_MAX: Duration = Duration::from_secs(65);
 /// However short memory is, changes stay this long, so that a gateway that is a little behind needs no snapshot.
-const AGE_MIN: Duration = Duration::from_secs(3);
+const AGE_MIN: Duration = Duration::from_secs(1);
 /// For one view, over all workers. Past it the oldest epochs go early, though none that is not yet in a checkpoint.
 const VIEW_BYTES_MAX: usize = 64 << 20;
 /// The least share of that for one worker, since a view's changes may all be in a few vnodes.

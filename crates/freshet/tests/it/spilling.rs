@@ -134,7 +134,8 @@ async fn answers_are_exact_through_crashes_moves_and_bad_disks() {
 
     cluster.client().sql("DROP TABLE items CASCADE; DROP TABLE sales CASCADE").await.unwrap();
     until_status(&cluster, "the space is given back", |status| {
-        status.workers.iter().all(|worker| worker.disk_bytes + worker.stored_bytes < MEMORY / 4)
+        // A vnode's chain is not rewritten for less than 8 KiB of waste.
+        status.workers.iter().all(|it| it.disk_bytes == 0 && it.stored_bytes < u64::from(it.vnodes) * 10 * 1024)
     })
     .await;
 }

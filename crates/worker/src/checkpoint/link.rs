@@ -16,6 +16,8 @@ pub fn pack(epoch: Epoch, section: &[u8]) -> Bytes {
     head.put_u64_le(epoch.0);
     head.put_u32_le(length(section.len()));
     head.put_u32_le(length(packed.len()));
+    // The room for the worst case would stay allocated until the upload ends.
+    link.shrink_to_fit();
     link.into()
 }
 

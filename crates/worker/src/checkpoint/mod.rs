@@ -55,6 +55,7 @@ pub struct Captured {
     sections: BTreeMap<Vnode, Bytes>,
     flushes: Vec<RunJob>,
     flush_bytes: u64,
+    journal_bytes: u64,
 }
 
 /// Our part of a checkpoint that the log may or may not come to name.
@@ -101,7 +102,13 @@ impl Save {
             let chain = self.chains.entry(vnode).or_insert(Chain::EMPTY);
             *chain = Chain { runs: std::mem::take(&mut chain.runs), ..Chain::EMPTY };
         }
-        Captured { save: self, sections, flushes: capture.jobs, flush_bytes: capture.job_bytes }
+        Captured {
+            save: self,
+            sections,
+            flushes: capture.jobs,
+            flush_bytes: capture.job_bytes,
+            journal_bytes: capture.journal_bytes,
+        }
     }
 }
 
@@ -157,7 +164,12 @@ impl Captured {
         tracing::debug!(epoch = %upto, changed_bytes, rewritten_bytes, flush_bytes = self.flush_bytes, includes_merges, object_bytes = object.size(), "saving");
         store.put(object).await;
         let adoption = Adoption { checkpoint: upto, changes, includes_merges, may_compact: chain_links_max.is_some() };
-        Ok(Part { saved: Saved { epoch: upto, index, late_rows }, chains, changed_bytes, adoption })
+        Ok(Part {
+            saved: Saved { epoch: upto, index, late_rows, journal_bytes: self.journal_bytes },
+            chains,
+            changed_bytes,
+            adoption,
+        })
     }
 }
 

@@ -1,0 +1,62 @@
+//! Bounds the rows that are in no checkpoint yet, by the memory that their changes take.
+//!
+//! A worker can spill only what a checkpoint holds. Until then a change is in its table, in the journal and in the
+//! views' recent changes, and a checkpoint makes more copies on their way to the store. Reports of full memory come too
+//! late to bound that, since a second of input is already on its way by then. So each checkpoint measures what a row
+//! costs the worker that it costs the most, and admission keeps to that.
+
+use freshet_protocol::control::{Identity, Saved};
+
+/// A worker's journals of unsaved epochs may take this fraction of its memory budget, and this much more. All that
+/// goes with them is about four times as much.
+const JOURNAL_SHARE: u64 = 8;
+const JOURNAL_BYTES_MIN: u64 = 2 << 20;
+/// Some changes come with time and not with rows. Were they all blamed on a few rows, hardly any could be admitted.
+const ROWS_MIN: f64 = 4_000.0;
+/// The weight that earlier checkpoints keep after each one.
+const MEMORY: f64 = 0.5;
+
+/// The share of its allowance that a worker's journals of one checkpoint took.
+pub fn pressure(worker: &Identity, saved: &Saved) -> f64 {
+    saved.journal_bytes as f64 / (worker.memory_budget / JOURNAL_SHARE + JOURNAL_BYTES_MIN) as f64
+}
+
+#[derive(Default)]
+pub struct UnsavedLimit {
+    /// Over the recent checkpoints.
+    rows: f64,
+    pressure: f64,
+}
+
+impl UnsavedLimit {
+    /// A checkpoint had so many rows, and this was the highest [`pressure`] among its workers.
+    pub fn observe(&mut self, rows: u64, pressure: f64) {
+        if rows > 0 {
+            self.rows = self.rows * MEMORY + rows as f64;
+            self.pressure = self.pressure * MEMORY + pressure;
+        }
+    }
+
+    /// Infinite until a checkpoint has had changes.
+    pub fn rows_max(&self) -> f64 {
+        if self.pressure > 0.0 { (self.rows / self.pressure).max(ROWS_MIN) } else { f64::INFINITY }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_limit_follows_what_rows_lately_cost() {
+        let mut limit = UnsavedLimit::default();
+        assert_eq!(limit.rows_max(), f64::INFINITY);
+        limit.observe(100_000, 0.1);
+        limit.observe(0, 0.5);
+        assert_eq!(limit.rows_max(), 1e6);
+        limit.observe(100_000, 10.0);
+        assert!(limit.rows_max() < 20_000.0);
+        limit.observe(1, 100.0);
+        assert_eq!(limit.rows_max(), ROWS_MIN);
+    }
+}
