@@ -185,7 +185,8 @@ impl Reason {
 
     fn json(&self) -> String {
         let Reason::ViewFailed(failure) = self else { return json!(self.name()).to_string() };
-        let hint = "Mend the query or the data, then drop the view and create it again.";
+        let hint =
+            "The view has been stopped. Drop it and create it again, with a query that avoids what the message names.";
         let error = json!({"code": failure.code, "message": failure.message, "hint": hint});
         format!(r#"{},"error":{error}"#, json!(self.name()))
     }

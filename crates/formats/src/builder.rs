@@ -52,7 +52,7 @@ builders! {
     Float8(Float64Builder) = empty;
     Numeric(Decimal128Builder) = |ty| Decimal128Builder::new().with_data_type(data_type(ty));
     Text(StringBuilder) = empty;
-    Bytea(BinaryBuilder) | Json | Jsonb | Array | Vector | NamedOid = empty;
+    Bytea(BinaryBuilder) | Json | Jsonb | Array | Vector | NamedOid | Oid = empty;
     Uuid(FixedSizeBinaryBuilder) = |_| FixedSizeBinaryBuilder::new(16);
     Date(Date32Builder) = empty;
     Time(Time64MicrosecondBuilder) = empty;

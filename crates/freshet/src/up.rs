@@ -1,6 +1,11 @@
 //! `freshet up`: a whole cluster of processes on this machine, until Ctrl-C.
 
-use std::{net::SocketAddr, num::NonZeroUsize, path::PathBuf, time::Duration};
+use std::{
+    net::{IpAddr, Ipv4Addr, SocketAddr},
+    num::NonZeroUsize,
+    path::PathBuf,
+    time::Duration,
+};
 
 use anyhow::Result;
 use bytesize::ByteSize;
@@ -22,11 +27,31 @@ pub struct Flags {
     /// The first gateway's HTTP address
     #[arg(long, default_value = DEFAULT_ADDRESS)]
     listen: SocketAddr,
-    /// The first gateway's address for PostgreSQL clients
-    #[arg(long)]
-    pg_listen: Option<SocketAddr>,
+    #[command(flatten)]
+    postgres: PostgresPort,
     #[command(flatten)]
     size: Size,
+}
+
+/// Where a cluster on this machine serves `psql` and the drivers.
+#[derive(clap::Args)]
+pub struct PostgresPort {
+    /// The first gateway's address for PostgreSQL clients [default: 127.0.0.1:5433, or a free port if that is taken]
+    #[arg(long)]
+    pg_listen: Option<SocketAddr>,
+}
+
+impl PostgresPort {
+    /// The address that was given, or else one that is free.
+    pub fn choose(&self) -> Result<SocketAddr> {
+        const USUAL: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 5433);
+        self.pg_listen.map_or_else(|| freshet_launch::address_or_free(USUAL), Ok)
+    }
+}
+
+/// The command that connects to a gateway's address for PostgreSQL clients.
+pub fn psql_command(address: SocketAddr) -> String {
+    format!("psql postgresql://freshet@{address}/freshet")
 }
 
 /// How large a cluster on this machine is.
@@ -73,21 +98,23 @@ impl Size {
 }
 
 pub async fn run(flags: Flags) -> Result<()> {
+    let postgres = flags.postgres.choose()?;
     let layout = Layout {
         listen: Some(flags.listen),
-        gateway_flags: flags.pg_listen.iter().map(|address| format!("--pg-listen={address}")).collect(),
+        gateway_flags: vec![format!("--pg-listen={postgres}")],
         ..flags.size.layout(&flags.data, flags.store)?
     };
     tokio::select! {
         () = stop_requested()? => Ok(()),
-        outcome = serve(layout) => outcome,
+        outcome = serve(layout, postgres) => outcome,
     }
 }
 
-async fn serve(layout: Layout) -> Result<()> {
+async fn serve(layout: Layout, postgres: SocketAddr) -> Result<()> {
     let mut cluster = Cluster::start(layout).await?;
     print("Freshet is up. Ctrl-C stops it.")?;
     cluster.client().gateways().iter().try_for_each(|url| print(format_args!("  gateway  {url}")))?;
+    print(format_args!("  sql      {}", psql_command(postgres)))?;
     print(format_args!("  store    {}\n  logs     {}", cluster.layout().store, cluster.layout().logs.display()))?;
     loop {
         // The cluster outlives any one node, and killing one is a fair thing to try.

@@ -94,7 +94,7 @@ impl From<NoCatalog> for Error {
 impl From<RowError> for Error {
     fn from(error: RowError) -> Error {
         Error::new(Kind::Invalid, "bad_row", error)
-            .hint("No row of this batch was stored. Mend it, and send it again with the same seq.")
+            .hint("No row of this batch was stored. Correct the row that the message names, and send the batch again with the same seq.")
     }
 }
 

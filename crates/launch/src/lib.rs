@@ -9,6 +9,6 @@ mod process;
 
 pub use cluster::{Cluster, Layout, Role};
 pub use fault::{Fault, Step};
-pub use ports::free_address;
+pub use ports::{address_or_free, free_address};
 pub use process::{Process, Spawner};
 pub use rustix::process::Signal;

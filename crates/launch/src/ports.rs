@@ -25,6 +25,11 @@ pub fn free_address() -> Result<SocketAddr> {
         .context("no loopback port is free")
 }
 
+/// This address if it is as free as one from [`free_address`], or else such a one.
+pub fn address_or_free(preferred: SocketAddr) -> Result<SocketAddr> {
+    claim(preferred).map(|()| preferred).or_else(|_| free_address())
+}
+
 fn claim(address: SocketAddr) -> io::Result<()> {
     let claim = UdpSocket::bind(address)?;
     // The probe never listens: a child that another thread forks right now would keep the port until its exec.

@@ -45,6 +45,8 @@ pub enum Type {
     Vector(Element),
     /// `Binary`: a `regclass` or the like of the system catalog, as its number in four bytes and then its name.
     NamedOid,
+    /// `Binary`: the number of an object of the system catalog, in four bytes.
+    Oid,
 }
 
 /// Declares [`Element`], with a variant for each type that an array can hold.
@@ -79,7 +81,7 @@ macro_rules! elements {
 
 elements! {
     Bool Int2 Int4 Int8 Float4 Float8 Numeric { precision, scale } Text Bytea Uuid Date Time Timestamp TimestampTz Interval
-    Json Jsonb
+    Json Jsonb Oid
 }
 
 /// A pattern for the types that are held as Arrow's `Binary`, and as [`Value::Bytes`] of any length.
@@ -92,6 +94,7 @@ macro_rules! held_as_bytes {
             | $crate::Type::Array(_)
             | $crate::Type::Vector(_)
             | $crate::Type::NamedOid
+            | $crate::Type::Oid
     };
 }
 

@@ -44,14 +44,14 @@ pub const KNOWN_TYPES: &[KnownType] = &[
     known("varchar", 1043, 1015, -1, Type::Text),
     known("name", 19, 1003, 64, Type::Text),
     known("char", 18, 1002, 1, Type::Text),
-    known("oid", 26, 1028, 4, Type::Int4),
+    known("oid", 26, 1028, 4, Type::Oid),
     known("regclass", 2205, 2210, 4, Type::NamedOid),
     known("regproc", 24, 1008, 4, Type::NamedOid),
     known("regtype", 2206, 2211, 4, Type::NamedOid),
     known("regnamespace", 4089, 4090, 4, Type::NamedOid),
     known("regrole", 4096, 4097, 4, Type::NamedOid),
     known("int2vector", 22, 1006, -1, Type::Vector(Element::Int2)),
-    known("oidvector", 30, 1013, -1, Type::Vector(Element::Int4)),
+    known("oidvector", 30, 1013, -1, Type::Vector(Element::Oid)),
 ];
 
 /// The entry of a type, or of its items if it is an array.
@@ -80,7 +80,34 @@ pub fn named_oid(oid: u32, name: &str) -> Vec<u8> {
     [&oid.to_be_bytes(), name.as_bytes()].concat()
 }
 
-/// The number and the name in a [`Type::NamedOid`].
+/// What `pg_attribute.atttypmod` says of a type: the precision and scale of a numeric, or else -1.
+pub fn modifier_of(ty: Type) -> i32 {
+    match ty {
+        Type::Array(element) => modifier_of(element.ty()),
+        Type::Numeric { precision, scale } if ty != QUOTIENT => (i32::from(precision) << 16 | i32::from(scale)) + 4,
+        _ => -1,
+    }
+}
+
+/// The SQL for a type, from its number and its modifier.
+pub fn format_type(oid: u32, modifier: i32) -> String {
+    let Some(known) = KNOWN_TYPES.iter().find(|known| known.oid == oid || known.array_oid == oid) else {
+        return if oid == 0 { "-" } else { "???" }.to_owned();
+    };
+    let name = match (known.name, modifier.saturating_sub(4)) {
+        ("numeric", digits @ 0..) => format!("numeric({},{})", digits >> 16, digits & 0xffff),
+        ("varchar", length @ 1..) => format!("character varying({length})"),
+        ("varchar", _) => "character varying".to_owned(),
+        ("bpchar", length @ 1..) => format!("character({length})"),
+        ("bpchar", _) => "character".to_owned(),
+        ("char", _) => "\"char\"".to_owned(),
+        (name, _) if known_type(known.ty).oid != known.oid => name.to_owned(),
+        _ => crate::text::family_name(known.ty),
+    };
+    if known.oid == oid { name } else { name + "[]" }
+}
+
+/// The number and the name in a [`Type::NamedOid`]. A [`Type::Oid`] is one without a name.
 pub fn split_named_oid(bytes: &[u8]) -> (u32, &str) {
     let (oid, name) = bytes.split_first_chunk().expect("it begins with its number");
     (u32::from_be_bytes(*oid), str::from_utf8(name).expect("a name is text"))

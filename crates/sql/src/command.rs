@@ -11,9 +11,7 @@ pub enum Command {
     Select(Select),
     Write(Write),
     Explain(Explain),
-    /// `SHOW name`, in lower case.
-    Show(String),
-    /// `SET`, `BEGIN`, `COMMIT` and their like. Drivers send them, and they change nothing.
+    /// `SET`, `BEGIN`, `COMMIT` and their like, which concern only the session.
     Nothing,
 }
 

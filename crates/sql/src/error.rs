@@ -37,7 +37,8 @@ macro_rules! conditions {
 conditions! {
     UNSUPPORTED "0A000" "feature_not_supported",
     INVALID_PARAMETER "22023" "invalid_parameter_value",
-    DEPENDENT_OBJECTS "2BP01" "dependent_objects_still_exist",
+    READ_ONLY "25006" "read_only_sql_transaction",
+DEPENDENT_OBJECTS "2BP01" "dependent_objects_still_exist",
     SYNTAX "42601" "syntax_error",
     DUPLICATE_COLUMN "42701" "duplicate_column",
     AMBIGUOUS_COLUMN "42702" "ambiguous_column",
@@ -95,6 +96,7 @@ impl Condition {
             Self::UNDEFINED_TABLE => {
                 "SHOW TABLES lists the tables and views. A name without quotes is read in lower case."
             }
+            Self::READ_ONLY => "End the transaction, or SET default_transaction_read_only = off.",
             Self::UNDEFINED_COLUMN => "Check the spelling. A name without quotes is read in lower case.",
             Self::DUPLICATE_TABLE => "Choose another name, drop the old one first, or add IF NOT EXISTS.",
             Self::DUPLICATE_COLUMN | Self::DUPLICATE_ALIAS | Self::AMBIGUOUS_COLUMN => {

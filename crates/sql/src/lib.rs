@@ -1,32 +1,35 @@
 //! Turns SQL in PostgreSQL's dialect into plans and changes of the catalog.
 //!
-//! A query passes through `syntax`, `bind` (which makes a `rel`) and `optimize`. Planning reads nothing but the statement
+//! A query passes through `syntax`, `bind` (which makes a `rel`) and `optimize`. Planning a view reads nothing but the statement
 //! and the catalog, so every gateway makes the same plan of it; and `limits` bounds what any statement can cost.
 
 mod bind;
 mod command;
 mod define;
+mod environment;
 mod error;
 mod explain;
 mod limits;
 mod live;
 mod optimize;
 mod rel;
+mod settings;
 mod statement;
 mod syntax;
+mod system;
 
-use freshet_plan::{Catalog, Column, Type};
+use freshet_plan::{Catalog, Type};
 
-use bind::{Binder, Parameters};
 pub use command::*;
 use define::Definer;
 pub use define::swap::{abandon_swap, define_or_stage, swap};
+pub use environment::{Environment, Evaluate};
 pub use error::{Condition, Error, Result};
 pub use explain::describe_operator;
 pub use limits::STACK_BYTES;
 use limits::on_large_stack;
 pub use live::{LiveSelect, bind_live};
-use rel::Context;
+pub use settings::{Assignment, Control, Settings};
 pub use syntax::{CopyFormat, Directive, Subscribe};
 
 /// One statement, known to parse.
@@ -35,6 +38,7 @@ pub struct Statement {
     sql: String,
     tag: &'static str,
     directive: Option<Box<Directive>>,
+    control: Option<Control>,
     /// It says `OR REPLACE`.
     replaces: bool,
 }
@@ -65,6 +69,11 @@ impl Statement {
         }
     }
 
+    /// Such a statement is carried out by [`Settings::apply`].
+    pub fn control(&self) -> Option<&Control> {
+        self.control.as_ref()
+    }
+
     /// Whether it is a query or a write.
     pub fn touches_rows(&self) -> bool {
         matches!(self.tag, "SELECT" | "INSERT" | "UPDATE" | "DELETE")
@@ -93,29 +102,12 @@ pub fn define(catalog: &mut Catalog, statements: &[Statement]) -> Result<bool> {
     Definer::new(catalog).apply_all(statements)
 }
 
+/// [`Environment::bind`], in a new session.
 pub fn bind(catalog: &Catalog, statement: &Statement, parameters: &[Parameter]) -> Result<Command> {
-    plan(catalog, statement, Parameters::Given(parameters)).map(|(command, _)| command)
+    Environment::default().bind(catalog, statement, parameters)
 }
 
-/// `declared` has the types that the client gave for the first parameters; the others are inferred.
+/// [`Environment::describe`], in a new session.
 pub fn describe(catalog: &Catalog, statement: &Statement, declared: &[Option<Type>]) -> Result<Description> {
-    let (command, parameters) = plan(catalog, statement, Parameters::Inferred(declared.to_vec()))?;
-    let columns = match command {
-        Command::Select(select) => select.columns,
-        Command::Explain(_) => vec![Column { name: "QUERY PLAN".to_owned(), ty: Type::Text }],
-        Command::Show(name) => vec![Column { name, ty: Type::Text }],
-        _ => Vec::new(),
-    };
-    Ok(Description { parameters, columns })
-}
-
-/// Also gives the parameters' types, if they were to be inferred.
-fn plan(catalog: &Catalog, statement: &Statement, parameters: Parameters) -> Result<(Command, Vec<Type>)> {
-    on_large_stack(|| {
-        let (context, find) = (Context::new(catalog), |name: &str| catalog.find(name));
-        let mut binder = Binder::new(&context, &find, parameters);
-        let command = statement::plan(&context, &mut binder, &syntax::parse_statement(statement.sql())?)?;
-        let inferred = if let Parameters::Inferred(types) = binder.parameters { types } else { Vec::new() };
-        Ok((command, inferred.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect()))
-    })
+    Environment::default().describe(catalog, statement, declared)
 }

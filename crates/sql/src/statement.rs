@@ -2,6 +2,7 @@
 
 use freshet_plan::{Expr, Relation, SortKey};
 use freshet_protocol::work::Operation;
+use freshet_scalar::text::{quote_identifier, quote_literal};
 
 use crate::bind::{Binder, Query};
 use crate::explain::explain;
@@ -41,9 +42,32 @@ pub fn plan(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<C
             Some(Relation::View(id)) => explained(binder.query(&*parse_query(&catalog.views[&id].sql)?)?),
             _ => Err(Condition::UNDEFINED_TABLE.error(format!("view \"{name}\" does not exist"))),
         },
-        Syntax::Show(name) => Ok(Command::Show(name.clone())),
-        Syntax::Nothing(_) => Ok(Command::Nothing),
+        Syntax::Show(name) => {
+            select(context, binder.query(&*parse_query(&show(context, name)?)?)?).map(Command::Select)
+        }
+        Syntax::Control(..) => Ok(Command::Nothing),
     }
+}
+
+/// The query that `SHOW name` stands for.
+fn show(context: &Context, name: &str) -> Result<String> {
+    let relations = |kinds: &str| {
+        format!(
+            "SELECT table_name AS name, lower(replace(table_type, 'BASE ', '')) AS kind
+             FROM information_schema.tables WHERE table_type LIKE '{kinds}' ORDER BY name"
+        )
+    };
+    Ok(match name {
+        "all" => "SELECT name, setting, short_desc AS description FROM pg_catalog.pg_settings ORDER BY lower(name)"
+            .to_owned(),
+        "tables" => relations("%"),
+        "views" => relations("%VIEW"),
+        _ => {
+            let settings = context.environment.expect("a statement has a session").settings.borrow();
+            let (name, value) = settings.get(name)?;
+            format!("SELECT {} AS {}", quote_literal(value), quote_identifier(name))
+        }
+    })
 }
 
 fn select(context: &Context, query: Query) -> Result<Select> {

@@ -55,6 +55,8 @@ pub struct Flags {
     #[arg(long, default_value = DEFAULT_ADDRESS)]
     listen: SocketAddr,
     #[command(flatten)]
+    postgres: up::PostgresPort,
+    #[command(flatten)]
     size: up::Size,
 }
 
@@ -62,19 +64,20 @@ pub async fn run(flags: Flags) -> Result<()> {
     let directory = tempfile::Builder::new().prefix("freshet-demo-").tempdir()?;
     let socket = directory.path().join("controls");
     let controls = UnixListener::bind(&socket)?;
+    let postgres = flags.postgres.choose()?;
     let layout = Layout {
         listen: Some(flags.listen),
-        gateway_flags: vec![format!("--demo-socket={}", socket.display())],
+        gateway_flags: vec![format!("--demo-socket={}", socket.display()), format!("--pg-listen={postgres}")],
         ..flags.size.layout(directory.path(), None)?
     };
     let options = Options { rate: flags.rate, duration: Some(flags.duration), subscribers: 0, ..Options::default() };
     tokio::select! {
         () = stop_requested()? => Ok(()),
-        outcome = play(layout, options, controls) => outcome,
+        outcome = play(layout, options, controls, postgres) => outcome,
     }
 }
 
-async fn play(layout: Layout, options: Options, controls: UnixListener) -> Result<()> {
+async fn play(layout: Layout, options: Options, controls: UnixListener, postgres: SocketAddr) -> Result<()> {
     print("Starting a cluster, and creating Tidewater's 1,200 views...")?;
     let mut cluster = Cluster::start(layout).await?;
     let (client, progress) = (cluster.client(), ProgressBar::hidden());
@@ -83,7 +86,7 @@ async fn play(layout: Layout, options: Options, controls: UnixListener) -> Resul
     let checks = Checks::default();
     tokio::select! {
         outcome = freshet_bench::drive(&client, &options, Shard::ONLY, &checks, &progress, oneshot::channel().0) => outcome.map(drop),
-        outcome = show_board(&client, status.subscribe()) => outcome,
+        outcome = show_board(&client, status.subscribe(), postgres) => outcome,
         outcome = controls::serve(controls, &mut cluster) => outcome,
         never = poll_status(&client, &status) => match never {},
     }
@@ -98,12 +101,13 @@ async fn poll_status(client: &Client, status: &watch::Sender<Status>) -> std::co
     }
 }
 
-async fn show_board(client: &Client, status: watch::Receiver<Status>) -> Result<()> {
+async fn show_board(client: &Client, status: watch::Receiver<Status>, postgres: SocketAddr) -> Result<()> {
     let terminal = Term::stdout();
     // Frames that can't be written over each other come seldom.
     let every = (!terminal.is_term()).then_some(Duration::from_secs(2));
     let mut subscription = Subscription::new(client.clone(), &BOARD.map(|panel| panel.view)).every(every);
     let (mut replica, console) = (Replica::default(), &client.gateways()[0]);
+    let psql = up::psql_command(postgres);
     loop {
         let message = subscription.next().await?;
         replica.apply(&message)?;
@@ -114,7 +118,7 @@ async fn show_board(client: &Client, status: watch::Receiver<Status>) -> Result<
             panel(view, &replica.views()[view], PANEL_ROWS, if is_league { greatest_last_first } else { ascending })
         });
         let frame = format!(
-            "{}: {} events through 1,200 views. Epoch {}, {} ms behind.\n{}: {}\nThe console is at {console} and Ctrl-C stops it all.\n{}",
+            "{}: {} events through 1,200 views. Epoch {}, {} ms behind.\n{}: {}\nThe console is at {console} and Ctrl-C stops it all.\nFor SQL: {psql}\n{}",
             style("Tidewater").bold(),
             HumanCount(status.ingested_rows),
             message.epoch(),

@@ -1,6 +1,6 @@
 //! One client's messages, in order, and the simple protocol.
 //!
-//! There are no transactions. `BEGIN` and `COMMIT` only say how long cursors live, since drivers count on that.
+//! There are no transactions. `BEGIN` and `COMMIT` only say how long cursors and settings live, since drivers count on that.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -13,6 +13,7 @@ use freshet_sql::Statement;
 use futures::future::select;
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
+use pgwire::messages::startup::ParameterStatus;
 use tokio::sync::Notify;
 use tokio::time::sleep;
 
@@ -20,7 +21,7 @@ use super::execute::{Portal, State, gives_rows};
 use super::extended::Prepared;
 use super::startup::Greeted;
 use super::wire::{Fault, Result, Wire, violation};
-use super::{Front, psql, refusal};
+use super::{Front, refusal};
 use crate::limits::{Memory, hold_text};
 use crate::{Error, Grant, Session};
 
@@ -35,7 +36,8 @@ pub struct Connection {
     pub wire: Wire,
     pub client: String,
     pub grant: Grant,
-    is_psql: bool,
+    /// The values of the reported settings, as the client knows them.
+    reported: Vec<String>,
     pub session: Session,
     pub cancel: Arc<Notify>,
     pub prepared: HashMap<String, Prepared>,
@@ -48,8 +50,10 @@ pub struct Connection {
 
 impl Connection {
     pub fn new(front: Arc<Front>, greeted: Greeted, client: IpAddr, cancel: Arc<Notify>) -> Connection {
-        let (Greeted { wire, grant, is_psql }, client) = (greeted, client.to_string());
-        let session = front.gateway.session(client.clone(), Epoch(0), grant.clone());
+        let (Greeted { wire, grant, settings }, client) = (greeted, client.to_string());
+        let mut session = front.gateway.session(client.clone(), Epoch(0), grant.clone());
+        let reported = settings.reported().map(|(_, value)| value.to_owned()).collect();
+        session.settings = settings;
         let (prepared, portals) = Default::default();
         let text_memory = front.gateway.memory.text.claim();
         Connection {
@@ -58,7 +62,7 @@ impl Connection {
             wire,
             client,
             grant,
-            is_psql,
+            reported,
             session,
             cancel,
             prepared,
@@ -141,6 +145,13 @@ impl Connection {
         if self.transaction.is_none() {
             self.portals.retain(|_, portal| portal.is_held);
         }
+        self.session.settings.end_exchange();
+        for ((name, value), known) in self.session.settings.reported().zip(&mut self.reported) {
+            if value != known {
+                value.clone_into(known);
+                self.wire.send(ParameterStatus::new(name.into(), value.into())).await?;
+            }
+        }
         let status = if self.transaction.is_some() { TransactionStatus::Transaction } else { TransactionStatus::Idle };
         self.wire.send(ReadyForQuery::new(status)).await
     }
@@ -150,16 +161,7 @@ impl Connection {
         let gateway = self.front.gateway.clone();
         let mut claim = gateway.memory.text.claim();
         hold_text(&mut claim, sql.len())?;
-        if self.is_psql && psql::is_about_catalog(&sql) {
-            let version = gateway.delivery.catalogs().certain().await?;
-            let grant = self.grant.clone();
-            let visible = move |name: &str| grant.may_read(name).or_else(|_| grant.may_ingest(name)).is_ok();
-            let running = self.session.start()?;
-            let answer = running.compute(move || Ok(psql::answer(&version.catalog, &sql, visible)));
-            let mut portal = Portal::open("SELECT", answer.await?);
-            self.describe_portal(&mut portal).await?;
-            return self.run_portal(&mut portal, None).await;
-        }
+
         let statements = unless_cancelled(&self.cancel, &mut self.wire, self.session.parse(sql)).await?;
         if statements.is_empty() {
             return self.wire.send(EmptyQueryResponse::new()).await;

@@ -1,9 +1,17 @@
-//! `COPY`'s two formats of text. What comes in is respelled as the CSV that any batch may be sent in.
+//! `COPY`'s formats. What comes in is respelled as the CSV that any batch may be sent in.
 
+use bytes::Buf;
+use freshet_plan::{Column, Element, Type};
+use freshet_scalar::{Zone, parse_in, print};
 use freshet_sql::CopyFormat;
 
-use super::refusal;
+use super::{refusal, values};
 use crate::Result;
+
+/// The binary format begins with a signature, no flags, and an extension of no bytes.
+pub const BINARY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
+/// It stands where the next row's number of fields would.
+pub const BINARY_TRAILER: &[u8] = &[0xff, 0xff];
 
 pub fn line(format: &CopyFormat, fields: impl Iterator<Item = Option<Vec<u8>>>) -> Vec<u8> {
     let mut out = Vec::new();
@@ -36,15 +44,20 @@ fn write_quoted(text: &[u8], out: &mut Vec<u8>) {
     out.push(b'"');
 }
 
-/// CSV with these columns as its header, and every value quoted.
-pub fn to_csv(format: &CopyFormat, columns: &[String], mut rest: &[u8]) -> Result<Vec<u8>> {
+/// CSV with these columns as its header, and every value quoted. A `timestamptz` without a zone is in `zone`.
+pub fn to_csv(format: &CopyFormat, columns: &[Column], zone: &Zone, mut rest: &[u8]) -> Result<Vec<u8>> {
     let (mut csv, mut field) = (Vec::with_capacity(rest.len() * 3 / 2), Vec::new());
-    for name in columns {
-        write_quoted(name.as_bytes(), &mut csv);
+    for column in columns {
+        write_quoted(column.name.as_bytes(), &mut csv);
         csv.push(b',');
     }
     csv.pop();
     csv.push(b'\n');
+    if format.binary {
+        let malformed =
+            || refusal("22P04", "the binary data is malformed, or its fields are not of the columns' types");
+        return append_binary_rows(columns, rest, &mut csv).map(|()| csv).ok_or_else(malformed);
+    }
     let is_end = |rest: &[u8]| matches!(rest, [] | [b'\\', b'.'] | [b'\\', b'.', b'\r' | b'\n', ..]);
     let mut number = u64::from(!format.header);
     while !is_end(rest) {
@@ -56,7 +69,8 @@ pub fn to_csv(format: &CopyFormat, columns: &[String], mut rest: &[u8]) -> Resul
                 return Err(refusal("22P04", format!("row {number} has a quote that is not closed")));
             }
             if before[..before.len() - rest.len()] != *format.null.as_bytes() {
-                write_quoted(&field, &mut csv);
+                let in_utc = columns.get(fields).and_then(|column| in_utc(&field, column.ty, zone));
+                write_quoted(in_utc.as_deref().unwrap_or(&field), &mut csv);
             }
             ends_row = rest.first() != Some(&format.delimiter);
             rest = rest.strip_prefix(b"\r\n").or(rest.get(1..)).unwrap_or_default();
@@ -71,6 +85,30 @@ pub fn to_csv(format: &CopyFormat, columns: &[String], mut rest: &[u8]) -> Resul
         number += 1;
     }
     Ok(csv)
+}
+
+/// The text of a value for a reader in UTC, if that is another.
+fn in_utc(text: &[u8], ty: Type, zone: &Zone) -> Option<Vec<u8>> {
+    if !matches!(ty, Type::TimestampTz | Type::Array(Element::TimestampTz)) || zone.is_utc() {
+        return None;
+    }
+    Some(print(&parse_in(str::from_utf8(text).ok()?, ty, zone).ok()?, ty).into_bytes())
+}
+
+/// `None` if they are malformed.
+fn append_binary_rows(columns: &[Column], data: &[u8], csv: &mut Vec<u8>) -> Option<()> {
+    let mut rest = data.strip_prefix(BINARY_HEADER)?;
+    while !rest.is_empty() && rest != BINARY_TRAILER {
+        rest.try_get_u16().ok().filter(|width| usize::from(*width) == columns.len())?;
+        for column in columns {
+            if let Some(bytes) = values::take_field(&mut rest)? {
+                write_quoted(print(&values::decode(bytes, column.ty)?, column.ty).as_bytes(), csv);
+            }
+            csv.push(b',');
+        }
+        *csv.last_mut()? = b'\n';
+    }
+    Some(())
 }
 
 /// Reads up to a delimiter or the end of a line. False if the input ends inside quotes.

@@ -66,10 +66,6 @@ impl Cursor {
         Cursor { columns, ready: VecDeque::new(), source: Source::Feed(Feed { subscription, message: None }.into()) }
     }
 
-    pub fn of_rows(columns: Vec<Column>, rows: Vec<Row>) -> Cursor {
-        Cursor { columns, ready: rows.into_iter().map(|row| (row, 1)).collect(), source: Source::Exhausted }
-    }
-
     /// Whether it is a query that has not been read for so long.
     pub fn is_idle_for(&self, duration: Duration) -> bool {
         matches!(self.source, Source::Query(_, read) if read.elapsed() >= duration)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use freshet_delivery::Interest;
 use freshet_plan::Column;
 use freshet_protocol::Epoch;
-use freshet_sql::{Directive, Parameter, Statement};
+use freshet_sql::{Control, Directive, Parameter, Statement};
 use pgwire::messages::data::{FieldDescription, NoData, RowDescription};
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, NoticeResponse};
@@ -206,28 +206,33 @@ impl Connection {
 
     /// Gives the number of rows written.
     async fn change(&mut self, statement: &Statement, parameters: &[Parameter]) -> Result<u64> {
-        match statement.tag() {
-            "BEGIN" => _ = self.transaction.get_or_insert(false),
-            "COMMIT" | "ROLLBACK" => {
-                self.portals.retain(|_, portal| portal.is_held);
-                if self.transaction.take() == Some(true) && statement.tag() == "ROLLBACK" {
-                    let warning =
-                        refusal("01000", "nothing was rolled back").hint("Each statement takes effect by itself.");
-                    self.wire.send(NoticeResponse::new(fields("WARNING", &warning))).await?;
-                }
-            }
-            "DISCARD ALL" => (self.portals, self.prepared) = Default::default(),
-            "SET" | "RESET" | "ANALYZE" => {}
-            _ => {
-                self.note_change();
-                if let Outcome::Done { rows, .. } =
-                    unless_cancelled(&self.cancel, &mut self.wire, self.session.run(statement, parameters)).await?
-                {
-                    return Ok(rows);
-                }
-            }
+        if let Some(control) = statement.control() {
+            return self.control(control).await.map(|()| 0);
         }
-        Ok(0)
+        self.note_change();
+        match unless_cancelled(&self.cancel, &mut self.wire, self.session.run(statement, parameters)).await? {
+            Outcome::Done { rows, .. } => Ok(rows),
+            Outcome::Rows(_) => Ok(0),
+        }
+    }
+
+    async fn control(&mut self, control: &Control) -> Result<()> {
+        let mut warning = self.session.settings.apply(control)?;
+        if matches!(control, Control::Rollback | Control::RollbackToSavepoint) && self.transaction == Some(true) {
+            warning = Some("nothing was rolled back");
+        }
+        match control {
+            Control::Begin(_) => _ = self.transaction.get_or_insert(false),
+            Control::Commit | Control::Rollback => {
+                self.portals.retain(|_, portal| portal.is_held);
+                self.transaction = None;
+            }
+            Control::DiscardAll => (self.portals, self.prepared) = Default::default(),
+            _ => {}
+        }
+        let Some(warning) = warning else { return Ok(()) };
+        let warning = refusal("01000", warning).hint("Each statement takes effect by itself.");
+        self.wire.send(NoticeResponse::new(fields("WARNING", &warning))).await
     }
 
     /// Gives the number of rows sent or received.

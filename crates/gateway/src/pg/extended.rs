@@ -70,12 +70,13 @@ impl Connection {
         if (0..bind.parameters.len()).any(|at| binary(at) && prepared.oids.get(at).is_none_or(|oid| *oid == 0)) {
             self.infer(&name).await?;
         }
-        let prepared = &self.prepared[&name];
+        let (prepared, zone) = (&self.prepared[&name], self.session.settings.time_zone());
         let parameter = |(at, bytes): (usize, &Option<bytes::Bytes>)| {
             values::parameter(
                 bytes.as_deref(),
                 prepared.oids.get(at).copied().and_then(freshet_scalar::oid::type_of),
                 binary(at),
+                &zone,
             )
         };
         let parameters = bind.parameters.iter().enumerate().map(parameter).collect::<crate::Result<_>>()?;

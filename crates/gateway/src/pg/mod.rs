@@ -8,7 +8,7 @@ mod copy;
 mod cursor;
 mod execute;
 mod extended;
-mod psql;
+
 mod startup;
 mod transfer;
 mod values;

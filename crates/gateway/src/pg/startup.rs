@@ -2,6 +2,7 @@
 //! ignored.
 
 use freshet_limits::Budget;
+use freshet_sql::Settings;
 use pgwire::messages::startup::{
     Authentication, BackendKeyData, NegotiateProtocolVersion, ParameterStatus, SecretKey, Startup,
 };
@@ -11,13 +12,13 @@ use tokio::sync::OwnedSemaphorePermit;
 
 use super::wire::{Fault, Result, Wire, violation};
 use super::{Front, refusal};
-use crate::sql::SETTINGS;
+
 use crate::{Error, Grant, Kind};
 
 pub struct Greeted {
     pub wire: Wire,
     pub grant: Grant,
-    pub is_psql: bool,
+    pub settings: Settings,
 }
 
 /// `None` if the client was refused, or came only to cancel.
@@ -32,11 +33,12 @@ pub async fn greet(front: &Front, socket: TcpStream, cancel_key: u64) -> Option<
             refusal("53300", "this gateway has too many PostgreSQL clients")
                 .hint("Use another, or raise --max-connections.")
         })?;
-        welcome(&mut wire, cancel_key).await?;
-        Ok((grant, seat, startup.parameters.get("application_name").is_some_and(|name| name == "psql")))
+        let settings = initial_settings(&startup)?;
+        welcome(&mut wire, &settings, cancel_key).await?;
+        Ok((grant, seat, settings))
     };
     match greeting.await {
-        Ok((grant, seat, is_psql)) => Some((Greeted { wire, grant, is_psql }, seat)),
+        Ok((grant, seat, settings)) => Some((Greeted { wire, grant, settings }, seat)),
         Err(Fault::Gone) => None,
         Err(Fault::Refused(error) | Fault::Fatal(error)) => {
             wire.send_error("FATAL", &error).await.ok();
@@ -65,10 +67,27 @@ async fn authenticate(front: &Front, wire: &mut Wire, startup: &Startup, budget:
     })?)
 }
 
-async fn welcome(wire: &mut Wire, cancel_key: u64) -> Result<()> {
+/// Settings come as parameters, and in the parameter `options` as `-c name=value` or `--name=value`.
+fn initial_settings(startup: &Startup) -> crate::Result<Settings> {
+    const ESCAPED_SPACE: &str = "\0";
+    let mut settings = Settings::default();
+    let options = startup.parameters.get("options").map(|options| options.replace("\\ ", ESCAPED_SPACE));
+    for option in options.iter().flat_map(|options| options.split_whitespace()).filter(|word| *word != "-c") {
+        let assignment = option.strip_prefix("--").or(option.strip_prefix("-c")).unwrap_or(option).split_once('=');
+        let (name, value) = assignment.ok_or_else(|| refusal("42601", format!("the option {option} sets nothing")))?;
+        settings.start_with(&name.replace('-', "_"), &value.replace(ESCAPED_SPACE, " "))?;
+    }
+    let is_setting = |name: &str| !["user", "database", "options"].contains(&name) && !name.starts_with("_pq_.");
+    for (name, value) in startup.parameters.iter().filter(|(name, _)| is_setting(name)) {
+        settings.start_with(name, value)?;
+    }
+    Ok(settings)
+}
+
+async fn welcome(wire: &mut Wire, settings: &Settings, cancel_key: u64) -> Result<()> {
     wire.send(Authentication::Ok).await?;
-    for (name, value) in SETTINGS {
-        wire.send(ParameterStatus::new((*name).into(), (*value).into())).await?;
+    for (name, value) in settings.reported() {
+        wire.send(ParameterStatus::new(name.into(), value.into())).await?;
     }
     wire.send(BackendKeyData::new((cancel_key >> 32) as i32, SecretKey::I32(cancel_key as i32))).await
 }

@@ -3,11 +3,12 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use bytes::BytesMut;
+use bytes::{BufMut, BytesMut};
 use freshet_delivery::Reason;
 use freshet_formats::Format;
 use freshet_plan::Column;
 use freshet_protocol::work::Operation;
+use freshet_scalar::Zone;
 use freshet_sql::CopyFormat;
 use futures::FutureExt;
 use pgwire::messages::PgWireFrontendMessage as Request;
@@ -47,9 +48,12 @@ impl Connection {
         let (mut cancel, mut sent) = (pin!(cancel.notified().fuse()), 0);
         let memory = &front.gateway.memory;
         self.wire.holding = Some(if cursor.is_subscription() { &memory.delivery } else { &memory.statements }.clone());
+        let zone = self.session.settings.time_zone();
         while limit.rows != Some(sent) {
             if let Some(row) = cursor.take() {
-                self.send_row(&row, &cursor.columns, encoding).await?;
+                // PostgreSQL sends the header of the binary format with the first row, and clients count on that.
+                let is_first = sent == 0;
+                self.send_row(&row, &cursor.columns, encoding, &zone, is_first).await?;
                 sent += 1;
                 continue;
             }
@@ -72,43 +76,71 @@ impl Connection {
         Ok(sent)
     }
 
-    async fn send_row(&mut self, row: &Row, columns: &[Column], encoding: Encoding<'_>) -> Result<()> {
-        let binary = |at| matches!(encoding, Encoding::Rows(formats) if is_binary(formats, at));
-        let fields = (0..columns.len()).map(|at| values::encode(&row[at], columns[at].ty, binary(at)));
-        if let Encoding::Copy(format) = encoding {
-            let line = copy::line(format, fields);
-            return self.wire.send(CopyData::new(line.into())).await;
-        }
+    async fn send_row(
+        &mut self,
+        row: &Row,
+        columns: &[Column],
+        encoding: Encoding<'_>,
+        zone: &Zone,
+        is_first: bool,
+    ) -> Result<()> {
+        let fields = columns.iter().zip(row).enumerate().map(|(at, (column, value))| match encoding {
+            Encoding::Rows(formats) if is_binary(formats, at) => values::encode(value, column.ty),
+            Encoding::Copy(CopyFormat { binary: true, .. }) => values::encode(value, column.ty),
+            _ => values::encode_text(value, column.ty, zone),
+        });
         let mut data = BytesMut::new();
+        match encoding {
+            Encoding::Rows(_) => {}
+            Encoding::Copy(CopyFormat { binary: true, .. }) => {
+                data.put_slice(if is_first { copy::BINARY_HEADER } else { &[] });
+                data.put_i16(columns.len() as i16);
+            }
+            Encoding::Copy(format) => return self.wire.send(CopyData::new(copy::line(format, fields).into())).await,
+        }
         for field in fields {
             values::put_field(&mut data, field);
         }
-        self.wire.send(DataRow::new(data, columns.len() as i16)).await
+        match encoding {
+            Encoding::Rows(_) => self.wire.send(DataRow::new(data, columns.len() as i16)).await,
+            Encoding::Copy(_) => self.wire.send(CopyData::new(data.freeze())).await,
+        }
     }
 
     pub async fn copy_out(&mut self, mut cursor: Cursor, format: &CopyFormat) -> Result<u64> {
         let width = cursor.columns.len();
-        self.wire.send(CopyOutResponse::new(0, width as i16, vec![0; width])).await?;
+        self.wire
+            .send(CopyOutResponse::new(format.binary.into(), width as i16, vec![format.binary.into(); width]))
+            .await?;
         if format.header {
             let line = copy::line(format, cursor.columns.iter().map(|column| Some(column.name.clone().into_bytes())));
             self.wire.send(CopyData::new(line.into())).await?;
         }
         let sent = self.send_rows(&mut cursor, Encoding::Copy(format), Limit { rows: None, waits: true }).await?;
+        if format.binary {
+            let end = [if sent == 0 { copy::BINARY_HEADER } else { &[] }, copy::BINARY_TRAILER].concat();
+            self.wire.send(CopyData::new(end.into())).await?;
+        }
         self.wire.send(CopyDone::new()).await.map(|()| sent)
     }
 
     pub async fn copy_in(&mut self, table: &str, columns: &[String], format: &CopyFormat) -> Result<u64> {
         self.grant.may_ingest(table)?;
+        self.session.settings.check_writable("COPY FROM")?;
         let (gateway, format) = (self.front.gateway.clone(), format.clone());
         let destination = Destination { table: table.into(), operation: Operation::Insert, sequence: None };
         gateway.delivery.catalogs().confirmed().await.map_err(Error::from)?;
         let mut admission = gateway.admit(destination, &self.client, 0).await?;
-        let all: Vec<String> = admission.table().1.live_columns().map(|(_, column)| column.name.clone()).collect();
-        if let Some(name) = columns.iter().find(|name| !all.contains(name)) {
-            return Err(refusal("42703", format!("column \"{name}\" of relation \"{table}\" does not exist")).into());
-        }
-        let columns = if columns.is_empty() { all } else { columns.to_vec() };
-        self.wire.send(CopyInResponse::new(0, columns.len() as i16, vec![0; columns.len()])).await?;
+        let all: Vec<Column> = admission.table().1.live_columns().map(|(_, column)| column.clone()).collect();
+        let named = |name: &String| {
+            let missing = || refusal("42703", format!("column \"{name}\" of relation \"{table}\" does not exist"));
+            all.iter().find(|column| column.name == *name).cloned().ok_or_else(missing)
+        };
+        let columns = if columns.is_empty() { all } else { columns.iter().map(named).collect::<crate::Result<_>>()? };
+        let (width, zone) = (columns.len(), self.session.settings.time_zone());
+        self.wire
+            .send(CopyInResponse::new(format.binary.into(), width as i16, vec![format.binary.into(); width]))
+            .await?;
 
         let mut body = Vec::new();
         let read = async {
@@ -138,13 +170,15 @@ impl Connection {
         self.grant.is_valid()?;
         self.note_change();
         let written = admission.ingest_each(move |table, take| {
-            let csv = copy::to_csv(&format, &columns, &{ body })?;
+            let csv = copy::to_csv(&format, &columns, &zone, &{ body })?;
             freshet_formats::decode_each(Format::Csv, &csv, table, Operation::Insert, take)
                 .map_err(|error| refusal("22P04", error))
         });
         let written = written.await.map_err(|error| match error.kind {
             Kind::Unavailable => error.hint("The rows may or may not have been written. Look before you try again."),
-            Kind::Invalid => error.hint("No row was stored. Mend the data and copy it again."),
+            Kind::Invalid => {
+                error.hint("No row was stored. Correct the row that the message names, and copy all of the data again.")
+            }
             _ => error,
         })?;
         self.session.follow(written.epoch);

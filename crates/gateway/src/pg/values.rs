@@ -4,7 +4,7 @@ use bytes::{Buf, BufMut};
 use freshet_plan::{Element, Expr, Type, Value};
 use freshet_rows::array::{self, List};
 use freshet_scalar::oid::{known_type, oid_of, split_named_oid, type_of};
-use freshet_scalar::{calendar, parse, print};
+use freshet_scalar::{Zone, calendar, parse, parse_in, print, print_in};
 use freshet_sql::Parameter;
 
 use super::refusal;
@@ -21,11 +21,15 @@ pub fn oid_and_size(ty: Type) -> (u32, i16) {
     (oid_of(ty), if let Type::Array(_) = ty { -1 } else { known_type(ty).size })
 }
 
-/// `None` for NULL.
-pub fn encode(value: &Value, ty: Type, binary: bool) -> Option<Vec<u8>> {
+/// A value's text in a session with this time zone. `None` for NULL.
+pub fn encode_text(value: &Value, ty: Type, zone: &Zone) -> Option<Vec<u8>> {
+    (*value != Value::Null).then(|| print_in(value, ty, zone).into_bytes())
+}
+
+/// A value's binary form. `None` for NULL.
+pub fn encode(value: &Value, ty: Type) -> Option<Vec<u8>> {
     Some(match (value, ty) {
         (Value::Null, _) => return None,
-        _ if !binary => print(value, ty).into_bytes(),
         (Value::Bool(value), _) => vec![u8::from(*value)],
         (Value::Int(value), _) => (value - origin(ty)).to_be_bytes()[8 - oid_and_size(ty).1 as usize..].to_vec(),
         (Value::Float(bits), Type::Float4) => (f64::from_bits(*bits) as f32).to_be_bytes().to_vec(),
@@ -60,7 +64,7 @@ pub fn take_field<'a>(bytes: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
 /// The number of dimensions, whether an item is NULL, and the items' type. Then the length and the first subscript of the
 /// one dimension, which an empty array lacks, and the items.
 fn encode_array(list: List, first: u32) -> Vec<u8> {
-    let items: Vec<_> = list.values().map(|item| encode(&item, list.element.ty(), true)).collect();
+    let items: Vec<_> = list.values().map(|item| encode(&item, list.element.ty())).collect();
     let head = [
         u32::from(!items.is_empty()),
         u32::from(items.contains(&None)),
@@ -127,7 +131,7 @@ fn decode_numeric(bytes: &[u8]) -> Option<String> {
 }
 
 /// A parameter of no known type is text, which the statement reads as it would a quoted literal.
-pub fn parameter(bytes: Option<&[u8]>, ty: Option<Type>, binary: bool) -> Result<Parameter> {
+pub fn parameter(bytes: Option<&[u8]>, ty: Option<Type>, binary: bool, zone: &Zone) -> Result<Parameter> {
     let malformed = || refusal("22P03", "a parameter is malformed, or binary and of a type that Freshet lacks");
     let text = |bytes: &[u8]| match std::str::from_utf8(bytes) {
         Ok(text) if !text.contains('\0') => Ok(text.to_owned()),
@@ -144,7 +148,7 @@ pub fn parameter(bytes: Option<&[u8]>, ty: Option<Type>, binary: bool) -> Result
             Parameter::Typed(freshet_scalar::constant(&number)?, number.ty)
         }
         (Some(bytes), Some(ty)) if binary => Parameter::Typed(decode(bytes, ty).ok_or_else(malformed)?, ty),
-        (Some(bytes), Some(ty)) => Parameter::Typed(freshet_scalar::parse(&text(bytes)?, ty)?, ty),
+        (Some(bytes), Some(ty)) => Parameter::Typed(parse_in(&text(bytes)?, ty, zone)?, ty),
     })
 }
 
@@ -166,7 +170,7 @@ pub fn decode(bytes: &[u8], ty: Type) -> Option<Value> {
         Type::Numeric { .. } => parse(&decode_numeric(bytes)?, ty).ok()?,
         Type::Array(element) => decode_array(bytes, element)?,
         Type::Vector(_) => return None,
-        Type::NamedOid => parse(&signed(bytes).to_string(), ty).ok()?,
+        Type::NamedOid | Type::Oid => parse(&(signed(bytes) as u32).to_string(), ty).ok()?,
         Type::Date => Value::Int(calendar::date(signed(bytes) + origin(ty)).ok()?.into()),
         Type::Time => Value::Int(Some(signed(bytes)).filter(|micros| (0..=calendar::DAY).contains(micros))?),
         Type::Timestamp | Type::TimestampTz => {

@@ -17,10 +17,12 @@ mod write;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_dataflow::OneShot;
 use freshet_delivery::Version;
-use freshet_plan::{Type, Value};
-use freshet_protocol::Epoch;
-use freshet_sql::{Command, Description, Explain, Parameter, Statement};
+use freshet_plan::{Plan, Type, Value};
+use freshet_protocol::{Epoch, Timestamp};
+use freshet_rows::Batch;
+use freshet_sql::{Command, Description, Environment, Explain, Parameter, Settings, Statement};
 use tokio::sync::{Mutex, Semaphore};
 
 pub(crate) use define::Planner;
@@ -64,6 +66,8 @@ pub struct Session {
     client: String,
     min_epoch: Epoch,
     grant: Grant,
+    /// What `SET` has done.
+    pub settings: Settings,
 }
 
 pub enum Outcome {
@@ -77,7 +81,7 @@ pub enum Outcome {
 
 impl Gateway {
     pub fn session(&self, client: String, min_epoch: Epoch, grant: Grant) -> Session {
-        Session { gateway: self.clone(), client, min_epoch, grant }
+        Session { gateway: self.clone(), client, min_epoch, grant, settings: Settings::default() }
     }
 }
 
@@ -124,7 +128,23 @@ impl Session {
         Ok(outcome)
     }
 
+    /// Runs one statement, as far as its first rows.
     pub async fn run(&mut self, statement: &Statement, parameters: &[Parameter]) -> Result<Outcome> {
+        if let Some(control) = statement.control() {
+            self.grant.is_valid()?;
+            self.settings.apply(control)?;
+            return Ok(Outcome::Done { epoch: self.gateway.delivery.visible().epoch, rows: 0 });
+        }
+        let Some(limit) = self.settings.statement_timeout() else {
+            return self.run_unlimited(statement, parameters).await;
+        };
+        tokio::time::timeout(limit, self.run_unlimited(statement, parameters)).await.unwrap_or_else(|_| {
+            let error = Error::new(Kind::Invalid, "query_canceled", "canceling statement due to statement timeout");
+            Err(Error { sqlstate: "57014", ..error.hint("If it was to change something, it may still do so.") })
+        })
+    }
+
+    async fn run_unlimited(&mut self, statement: &Statement, parameters: &[Parameter]) -> Result<Outcome> {
         if statement.is_ddl() {
             return self.define([statement.clone()].into()).await;
         }
@@ -151,13 +171,15 @@ impl Session {
         let running = self.start()?;
         let attempt = |version: Arc<Version>| {
             let (statement, declared, grant) = (statement.clone(), declared.clone(), self.grant.clone());
-            running.compute(move || {
-                let description = freshet_sql::describe(&version.catalog, &statement, &declared)?;
+            let (catalog, settings) = (version.clone(), self.settings.clone());
+            let describe = move |environment: &Environment, grant: &Grant| {
+                let description = environment.describe(&catalog.catalog, &statement, &declared)?;
                 let nulls: Vec<_> =
                     description.parameters.iter().map(|ty| Parameter::Typed(Value::Null, *ty)).collect();
-                permit(&grant, &version.catalog, &freshet_sql::bind(&version.catalog, &statement, &nulls)?)?;
+                permit(grant, &catalog.catalog, &environment.bind(&catalog.catalog, &statement, &nulls)?)?;
                 Ok(description)
-            })
+            };
+            running.compute(move || Ok(in_session(&grant, settings, |environment| describe(environment, &grant))?.0))
         };
         match attempt(self.gateway.delivery.catalogs().newest().await?).await {
             Err(_) => attempt(self.gateway.delivery.catalogs().certain().await?).await,
@@ -171,6 +193,7 @@ impl Session {
     }
 
     async fn define(&mut self, statements: Arc<[Statement]>) -> Result<Outcome> {
+        self.settings.check_writable(statements[0].tag())?;
         self.grant.may_administer()?;
         let epoch = self.gateway.define(&self.start()?, statements).await?;
         self.min_epoch = self.min_epoch.max(epoch);
@@ -186,12 +209,15 @@ impl Session {
     ) -> Result<Outcome> {
         let (gateway, epoch) = (&self.gateway, self.gateway.delivery.visible().epoch);
         let (catalog, statement, parameters) = (version.clone(), statement.clone(), parameters.to_vec());
-        let command =
-            running.compute(move || Ok(freshet_sql::bind(&catalog.catalog, &statement, &parameters)?)).await?;
+        let (grant, settings, tag) = (self.grant.clone(), self.settings.clone(), statement.tag());
+        let bind = move |environment: &Environment| Ok(environment.bind(&catalog.catalog, &statement, &parameters)?);
+        let (command, settings) = running.compute(move || in_session(&grant, settings, bind)).await?;
         permit(&self.grant, &version.catalog, &command)?;
+        self.settings = settings;
         let rows = match command {
             Command::Select(select) => running.select(version, select, self.min_epoch).await?,
             Command::Write(write) => {
+                self.settings.check_writable(tag)?;
                 let written = gateway.write(running, version, write, self.min_epoch, &self.client).await?;
                 self.min_epoch = self.min_epoch.max(written.epoch);
                 return Ok(Outcome::Done { epoch: written.epoch, rows: written.rows });
@@ -206,7 +232,6 @@ impl Session {
                 let text = gateway.analyze_view(&version.catalog, view, epoch).await;
                 Rows::of_text(epoch, "QUERY PLAN", &text)
             }
-            Command::Show(name) => Rows::of_text(epoch, &name, setting(&name)?),
             Command::Define | Command::Nothing => return Ok(Outcome::Done { epoch, rows: 0 }),
         };
         self.min_epoch = self.min_epoch.max(rows.epoch);
@@ -216,15 +241,19 @@ impl Session {
     /// Goes through the statements on a copy of the catalog.
     async fn rehearse(&self, statements: Vec<Statement>) -> Result<()> {
         let version = self.gateway.delivery.catalogs().certain().await?;
-        let grant = self.grant.clone();
+        let (grant, mut settings) = (self.grant.clone(), self.settings.clone());
         let rehearsal = move || {
             let mut catalog = version.catalog.clone();
             catalog.version = catalog.version.next();
             for run in statements.chunk_by(|a, b| a.is_ddl() && b.is_ddl()) {
                 if run[0].is_ddl() {
                     freshet_sql::define(&mut catalog, run)?;
+                } else if let Some(control) = run[0].control() {
+                    settings.apply(control)?;
                 } else {
-                    permit(&grant, &catalog, &freshet_sql::bind(&catalog, &run[0], &[])?)?;
+                    let command;
+                    (command, settings) = in_session(&grant, settings, |it| Ok(it.bind(&catalog, &run[0], &[])?))?;
+                    permit(&grant, &catalog, &command)?;
                 }
             }
             Ok(())
@@ -240,22 +269,19 @@ fn one_change(statements: &[Statement]) -> usize {
         + statements[leading..].iter().take_while(|statement| !statement.is_ddl() || statement.only_creates()).count()
 }
 
-/// The settings that drivers ask for, or expect to be told. None can be changed.
-pub(crate) const SETTINGS: &[(&str, &str)] = &[
-    ("server_version", "15.0"),
-    ("client_encoding", "UTF8"),
-    ("server_encoding", "UTF8"),
-    ("TimeZone", "UTC"),
-    ("DateStyle", "ISO, MDY"),
-    ("IntervalStyle", "postgres"),
-    ("standard_conforming_strings", "on"),
-    ("integer_datetimes", "on"),
-    ("search_path", "public"),
-    ("transaction_isolation", "read committed"),
-];
-
-fn setting(name: &str) -> Result<&'static str> {
-    let name = if name == "transaction isolation level" { "transaction_isolation" } else { name };
-    let found = SETTINGS.iter().find(|(known, _)| known.eq_ignore_ascii_case(name)).map(|(_, value)| *value);
-    found.ok_or_else(|| Error::new(Kind::Invalid, "undefined_object", format!("there is no setting \"{name}\"")))
+/// Plans as a session with this token and these settings. Also gives the settings as the planning left them.
+fn in_session<T>(
+    grant: &Grant,
+    settings: Settings,
+    plan: impl FnOnce(&Environment) -> Result<T>,
+) -> Result<(T, Settings)> {
+    let evaluate =
+        |plan: &Plan| Ok(OneShot::new(plan, Timestamp(0)).finish()?.iter().flat_map(Batch::to_values).collect());
+    let environment = Environment {
+        settings: settings.into(),
+        may_read: &|name| grant.may_read(name).is_ok(),
+        may_write: &|name| grant.may_ingest(name).is_ok(),
+        evaluate: &evaluate,
+    };
+    Ok((plan(&environment)?, environment.settings.into_inner()))
 }

@@ -19,6 +19,6 @@ pub(super) fn permit(grant: &Grant, catalog: &Catalog, command: &Command) -> Res
         Command::Select(select) => may_read(&select.plan),
         Command::Write(write) => grant.may_ingest(&catalog.tables[&write.table].name).and(may_read(&write.plan)),
         Command::Define | Command::Explain(_) => grant.may_administer(),
-        Command::Show(_) | Command::Nothing => Ok(()),
+        Command::Nothing => Ok(()),
     }
 }

@@ -40,6 +40,7 @@ mod math;
 mod number_template;
 mod patterns;
 mod strings;
+mod system;
 mod time_template;
 mod zone;
 
@@ -73,6 +74,7 @@ const TABLES: &[&[Builtin]] = &[
     number_template::FUNCTIONS,
     patterns::FUNCTIONS,
     strings::FUNCTIONS,
+    system::FUNCTIONS,
     time_template::FUNCTIONS,
     zone::FUNCTIONS,
 ];

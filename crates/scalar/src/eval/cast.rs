@@ -14,15 +14,17 @@ use super::magnitude;
 use crate::builtins::{Integer, narrow_float, wrong_kind};
 use crate::calendar::{self, DAY};
 use crate::decimal::{DIGITS_MAX, scale_of};
-use crate::oid::split_named_oid;
+use crate::oid::{named_oid, split_named_oid};
 use crate::text::decimal;
 use crate::text::json::print_jsonb;
-use crate::{Decimal, Result, parse, print};
+use crate::{Code, Decimal, Result, parse, print};
 
 pub(super) fn can_fail(from: Type, to: Type) -> bool {
     match (from, to) {
         (_, Type::Text) | (Type::Bool, _) => false,
         (Type::Array(from), Type::Array(to)) => can_fail(from.ty(), to.ty()),
+        (Type::Oid | Type::NamedOid, _) => false,
+        (Type::Int8, Type::Oid) => true,
         (Type::Text | Type::Json | Type::Jsonb, _) | (Type::Float8, Type::Float4) => true,
         (Type::Numeric { .. } | Type::Float4 | Type::Float8, Type::Int2 | Type::Int4 | Type::Int8) => true,
         (_, Type::Int2 | Type::Int4 | Type::Int8 | Type::Numeric { .. }) => {
@@ -53,7 +55,9 @@ pub(super) fn cast(call: &Call) -> Operand {
         (Type::Jsonb, Type::Json) => each!(|json: Jsonb| print_jsonb(json).into_bytes()),
         (Type::Jsonb, to) => each!(|json: Jsonb| from_jsonb(json, to)?),
         (Type::Vector(_), _) => same(),
-        (Type::NamedOid, _) => each!(|bytes: Bytea| split_named_oid(bytes).0 as i32),
+        (Type::NamedOid | Type::Oid, Type::Int4) => each!(|bytes: Bytea| split_named_oid(bytes).0 as i32),
+        (Type::NamedOid | Type::Oid, Type::Int8) => each!(|bytes: Bytea| i64::from(split_named_oid(bytes).0)),
+        (Type::NamedOid, _) => each!(|bytes: Bytea| named_oid(split_named_oid(bytes).0, "")),
         (Type::Array(_), Type::Array(to)) => each!(|list: AnyArray| cast_items(list, to)?),
         (Type::Int2, _) => from_integer(call, Int2::reader(arg, call.memo)),
         (Type::Int4, _) => from_integer(call, Int4::reader(arg, call.memo)),
@@ -113,6 +117,11 @@ fn from_integer<T: Into<i64>>(call: &Call, read: impl Fn(usize) -> Result<T>) ->
         Type::Int2 => call.rows(|row| i16::narrow(read(row)?)),
         Type::Int4 => call.rows(|row| i32::narrow(read(row)?)),
         Type::Int8 => call.rows(read),
+        Type::Oid => call.rows(|row| {
+            let is_in_range = (i64::from(i32::MIN)..=i64::from(u32::MAX)).contains(&read(row)?);
+            Code::OutOfRange.unless(is_in_range, "OID out of range")?;
+            Ok(named_oid(read(row)? as u32, ""))
+        }),
         Type::Float4 => call.rows(|row| Ok(read(row)? as f32)),
         Type::Float8 => call.rows(|row| Ok(read(row)? as f64)),
         _ => call.rows(|row| read(row).map(Decimal::integer)),

@@ -49,7 +49,9 @@ pub(crate) fn family_name(ty: Type) -> String {
         Type::Time => "time without time zone",
         Type::Timestamp => "timestamp without time zone",
         Type::TimestampTz => "timestamp with time zone",
-        Type::Interval | Type::Json | Type::Jsonb | Type::Vector(_) | Type::NamedOid => oid::known_type(ty).name,
+        Type::Interval | Type::Json | Type::Jsonb | Type::Vector(_) | Type::NamedOid | Type::Oid => {
+            oid::known_type(ty).name
+        }
     };
     name.to_owned()
 }
@@ -102,6 +104,7 @@ pub fn parse_in(text: &str, ty: Type, zone: &Zone) -> Result<Value> {
             let items = text.split_ascii_whitespace().map(|item| parse(item, element.ty()));
             Value::Bytes(freshet_rows::array::of_values(element, items.collect::<Result<Vec<_>>>()?))
         }
+        Type::Oid => Value::Bytes(oid::named_oid(integer(text, ty)?, "")),
         // Only the catalog could tell which number a name has.
         Type::NamedOid => Value::Bytes(oid::named_oid(integer(text, ty)?, text)),
         Type::Interval => {
@@ -148,10 +151,30 @@ pub fn print_in(value: &Value, ty: Type, zone: &Zone) -> String {
         (Value::Bytes(bytes), Type::Vector(element)) => {
             List { bytes, element }.values().map(|item| print(&item, element.ty())).collect::<Vec<_>>().join(" ")
         }
+        (Value::Bytes(bytes), Type::Oid) => oid::split_named_oid(bytes).0.to_string(),
         (Value::Bytes(bytes), Type::NamedOid) => oid::split_named_oid(bytes).1.to_owned(),
         (Value::Bytes(bytes), _) => format!("\\x{}", hex(bytes)),
         (&Value::Interval { months, days, micros }, _) => Interval { months, days, micros }.to_string(),
     }
+}
+
+/// The keywords that are not names everywhere.
+pub fn keywords() -> impl Iterator<Item = &'static str> {
+    include_str!("keywords.txt").split_ascii_whitespace()
+}
+
+/// A name as SQL, in quotes if it needs them.
+pub fn quote_identifier(name: &str) -> String {
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'_')
+        && name.starts_with(|first: char| !first.is_ascii_digit())
+        && keywords().all(|keyword| keyword != name);
+    if is_plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+}
+
+/// Text as an SQL constant.
+pub fn quote_literal(text: &str) -> String {
+    let prefix = if text.contains('\\') { "E" } else { "" };
+    format!("{prefix}'{}'", text.replace('\'', "''").replace('\\', "\\\\"))
 }
 
 fn invalid(text: &str, ty: Type) -> Error {

@@ -2,7 +2,7 @@
 
 use freshet_plan::{Element, Expr, ExprKind, Function, Type, Value};
 
-use super::nested::array_type;
+use super::nested::{array_type, plain};
 use super::zoned::{is_in_utc, zoned_cast};
 
 use crate::decimal::{DIGITS_MAX, numeric, scale_of};
@@ -39,7 +39,8 @@ fn context(from: Type, to: Type) -> Option<Context> {
         _ if from == to => Some(Context::Implicit),
         (Array(from), Array(to)) => context(from.ty(), to.ty()),
         (Vector(from), Array(to)) if from == to => Some(Context::Implicit),
-        (NamedOid, Int4) => Some(Context::Implicit),
+        (NamedOid | Int2 | Int4 | Int8, Oid) => Some(Context::Implicit),
+        (NamedOid | Oid, Int4 | Int8) => Some(Context::Assignment),
         (Json, Jsonb) | (Jsonb, Json) => Some(Context::Assignment),
         (Jsonb, _) if to == Bool || width(to).is_some() => Some(Context::Explicit),
         (Date, Timestamp | TimestampTz) | (Timestamp, TimestampTz) | (Time, Interval) => Some(Context::Implicit),
@@ -172,6 +173,7 @@ pub fn unify(exprs: Vec<Expr>) -> Result<Vec<Expr>> {
 
 /// Converts two values to a type in which they compare. Where there is a choice, a column is left as it is.
 pub fn comparable(left: Expr, right: Expr) -> Result<(Expr, Expr)> {
+    let (left, right) = (plain(left)?, plain(right)?);
     if let Some(right) = exactly_as(&right, left.ty).filter(|_| !is_unknown(&left)) {
         return Ok((left, right));
     }

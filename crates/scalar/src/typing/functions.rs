@@ -3,7 +3,7 @@
 use freshet_plan::{Expr, ExprKind, Function, Type, Value};
 
 use super::coerce::{cast, coerce, common_type, comparable, exactly_as, unify};
-use super::nested::{array_function, json_function};
+use super::nested::{array_function, json_function, plain};
 use super::operators::binary;
 use super::overload;
 use super::zoned::{in_time_zone, zone_argument};
@@ -40,6 +40,13 @@ pub fn resolve(name: &str, mut args: Vec<Expr>) -> Result<Expr> {
         ("format", 1..) => format(args.remove(0), args),
         ("num_nulls", 1..) => count_nulls(args),
         ("num_nonnulls", 1..) => binary("-", integer(args.len() as i64), count_nulls(args)?),
+        ("quote_literal", 1) => overload::call(named(name), vec![cast(args.remove(0), Type::Text)?]),
+        ("quote_nullable", 1) => resolve("coalesce", vec![resolve("quote_literal", args)?, text("NULL")]),
+        ("format_type", 2) => {
+            let oid = cast(coerce(args.remove(0), Type::Oid)?, Type::Int8)?;
+            let modifier = resolve("coalesce", vec![coerce(args.remove(0), Type::Int4)?, integer(-1)])?;
+            resolve("format type", vec![oid, modifier])
+        }
         ("date", 1) => cast(args.remove(0), Type::Date),
         ("to_timestamp", _) => Ok(Expr { ty: Type::TimestampTz, ..overload::call(named(name), args)? }),
         ("to_char", 2) if matches!(args[0].ty, Type::Date | Type::TimestampTz) => {
@@ -87,6 +94,7 @@ pub fn in_list(expr: Expr, mut list: Vec<Expr>) -> Result<Expr> {
     if list.len() == 1 {
         return binary("=", expr, list.remove(0));
     }
+    let (expr, list) = (plain(expr)?, list.into_iter().map(plain).collect::<Result<Vec<_>>>()?);
     let narrowed = list.into_iter().map(|item| exactly_as(&item, expr.ty).unwrap_or(item)).collect();
     Ok(Expr::call(Function::In, unify([vec![expr], narrowed].concat())?, Type::Bool))
 }
@@ -134,15 +142,24 @@ fn count_nulls(args: Vec<Expr>) -> Result<Expr> {
     balanced("+", args.into_iter().map(is_null).collect::<Result<_>>()?)
 }
 
-/// With a constant template of `%s` and `%%`.
+/// With a constant template of `%s`, `%I`, `%L` and `%%`.
 fn format(template: Expr, args: Vec<Expr>) -> Result<Expr> {
-    let unsupported = || Code::NotSupported.error("format takes only a constant template, with %s and %% in it");
+    let unsupported =
+        || Code::NotSupported.error("format takes only a constant template, with %s, %I, %L and %% in it");
     let ExprKind::Literal(Value::Text(template)) = fold(template).kind else { return Err(unsupported()) };
     let (mut parts, mut args, mut rest) = (Vec::new(), args.into_iter(), &*template);
     while let Some((before, after)) = rest.split_once('%') {
+        let mut next = || output(args.next().ok_or(Code::InvalidParameter.error("too few arguments for format()"))?);
         let part = match after.bytes().next() {
             Some(b'%') => text("%"),
-            Some(b's') => output(args.next().ok_or(Code::InvalidParameter.error("too few arguments for format()"))?)?,
+            Some(b's') => next()?,
+            Some(b'L') => resolve("quote_nullable", vec![next()?])?,
+            Some(b'I') => {
+                let name = next()?;
+                let reached = resolve("coalesce", vec![name.clone(), text("")])?;
+                let refusal = resolve("refuse if reached", vec![reached, text("NULL can't be formatted as a name")])?;
+                resolve("coalesce", vec![resolve("quote_ident", vec![name])?, refusal])?
+            }
             _ => return Err(unsupported()),
         };
         parts.extend([text(before), part]);

@@ -43,7 +43,7 @@ fn array_of(element: Element, items: Vec<Expr>) -> Result<Expr> {
 pub fn plain(expr: Expr) -> Result<Expr> {
     match expr.ty {
         Type::Vector(element) => coerce(expr, Type::Array(element)),
-        Type::NamedOid => coerce(expr, Type::Int4),
+        Type::NamedOid => coerce(expr, Type::Oid),
         _ => Ok(expr),
     }
 }
@@ -165,6 +165,10 @@ pub(super) fn array_function(name: &str, args: &[Expr]) -> Result<Option<Expr>> 
 pub fn subscript(container: Expr, index: Expr) -> Result<Expr> {
     if container.ty == Type::Jsonb {
         return resolve("#>", vec![container, array(vec![cast(index, Type::Text)?])?]);
+    }
+    if container.ty == Type::Text && !is_unknown(&container) {
+        // The system catalog's names are text here, and in PostgreSQL arrays of characters that begin at 0.
+        return resolve("substring", vec![container, binary("+", index, integer(1))?, integer(1)]);
     }
     let (list, ty, first) = as_array("subscript", &container)?;
     let index = assign(index, Type::Int4)?;

@@ -160,6 +160,13 @@ impl Binder<'_> {
                     };
                     nested::slice(value, bound(lower_bound)?, bound(upper_bound)?)?
                 }
+                // The two fields of what `information_schema._pg_expandarray` yields.
+                AccessExpr::Dot(ast::Expr::Identifier(field))
+                    if let (Some(at), Type::Array(Element::Int4)) =
+                        (["x", "n"].iter().position(|name| *name == identifier(field)), value.ty) =>
+                {
+                    nested::subscript(value, integer(at as i32 + 1))?
+                }
                 _ => return Err(Error::unsupported(format_args!("the selection {access} from a value"))),
             };
             value = self.charge(value)?;

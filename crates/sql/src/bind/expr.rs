@@ -131,6 +131,10 @@ impl Binder<'_> {
     }
 
     fn cast(&mut self, operand: &ast::Expr, written: &ast::DataType) -> Result<Expr> {
+        if let Some(object) = super::system::Object::of_type(written) {
+            let given = self.expr(operand)?;
+            return self.cast_to_object(object, given);
+        }
         let ty = super::data_type(written)?.unwrap_or(scalar::QUOTIENT);
         if let (ast::Expr::Array(array), Some(item_type)) = (operand, literal::item_type(written)) {
             // The cast gives the items their type, so there need be none.

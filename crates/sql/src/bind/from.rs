@@ -32,9 +32,11 @@ impl Binder<'_> {
     fn joins(&mut self, item: &ast::TableWithJoins, before: &Scope) -> Result<Tables> {
         let mut left = self.factor(&item.relation, before)?;
         for join in &item.joins {
-            let (columns, scalars) =
-                ([&before.columns[..], &left.1.columns].concat(), [&before.scalars[..], &left.1.scalars].concat());
-            let visible = Scope { columns, scalars, ..Scope::default() };
+            let visible = Scope {
+                columns: [&before.columns[..], &left.1.columns].concat(),
+                scalars: [&before.scalars[..], &left.1.scalars].concat(),
+                ..Scope::default()
+            };
             let right = self.factor(&join.relation, &visible)?;
             left = self.join(left, right, &join.join_operator)?;
             check_depth(left.0.depth())?;
@@ -44,6 +46,12 @@ impl Binder<'_> {
 
     fn factor(&mut self, factor: &TableFactor, before: &Scope) -> Result<Tables> {
         let (query, name, alias) = match factor {
+            TableFactor::Table { name, alias, args: None, .. } if let Some(found) = self.find_system_relation(name) => {
+                let query = self.system_relation(found)?;
+                let (rel, mut scope) = self.aliased(query, Some(found.name.to_owned()), alias.as_ref())?;
+                scope.table_oids.extend(scope.columns[0].table.clone().map(|table| (table, found.oid)));
+                return Ok((rel, scope));
+            }
             TableFactor::Table { name, alias, args: None, sample: None, version: None, .. } => {
                 (self.relation(name, alias.is_none())?, Some(relation_name(name)?), alias)
             }

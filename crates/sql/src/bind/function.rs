@@ -135,11 +135,7 @@ impl Binder<'_> {
                 let today = scalar::cast(scalar::cast(self.now()?, Type::Date)?, Type::Timestamp)?;
                 Ok(scalar::resolve(name, vec![today, self.expr(since)?])?)
             }
-            ("version", []) => Ok(text(concat!("PostgreSQL 15.0 (Freshet ", env!("CARGO_PKG_VERSION"), ")"))),
-            ("current_schema", []) => Ok(text("public")),
-            ("current_database" | "current_catalog" | "current_user" | "session_user" | "user", []) => {
-                Ok(text("freshet"))
-            }
+            (_, args) if let Some(answer) = self.system_function(name, args)? => Ok(answer),
             ("pg_typeof", [arg]) => Ok(text(scalar::type_name(self.expr(arg)?.ty))),
 
             (_, [arg]) if let Some(ty) = named_type(name) => Ok(scalar::cast(self.expr(arg)?, ty)?),
@@ -176,7 +172,7 @@ impl Binder<'_> {
     /// A name alone is a column, or else one of the functions that need no parentheses.
     pub(super) fn bare_name(&mut self, name: &ast::Ident) -> Result<Expr> {
         self.column(None, &identifier(name)).or_else(|error| match identifier(name).as_str() {
-            "current_schema" => Ok(text("public")),
+            name @ ("current_schema" | "current_role") => Ok(self.system_function(name, &[])?.expect("it is known")),
             _ => Err(error),
         })
     }

@@ -40,6 +40,8 @@ pub fn data_type(written: &DataType) -> Result<Option<Type>> {
         D::Interval { fields: None, precision: None } => Type::Interval,
         D::Custom(name, modifiers) if modifiers.is_empty() => match builtin_name(name).as_str() {
             "numeric" => return Ok(None),
+            // Rights are always NULL in the system catalog.
+            "aclitem" => Type::Text,
             name => named_type(name).ok_or_else(|| unsupported_type(written))?,
         },
         _ => return Err(unsupported_type(written)),

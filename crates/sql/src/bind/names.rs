@@ -1,9 +1,10 @@
 //! The name that PostgreSQL gives a column without `AS`.
 
+use freshet_scalar::oid::KNOWN_TYPES;
 use sqlparser::ast::{AccessExpr, DataType, Expr, Query, TrimWhereField};
 
 use super::literal::{data_type, item_type};
-use crate::syntax::{identifier, name_parts};
+use crate::syntax::{builtin_name, identifier, name_parts};
 
 /// `subqueries` has the names of the columns of the scalar subqueries in it.
 pub fn column_name(expr: &Expr, subqueries: &[(Query, String)]) -> String {
@@ -66,10 +67,16 @@ fn fallback(expr: &Expr) -> &'static str {
     }
 }
 
-fn internal_name(written: &DataType) -> &'static str {
+pub fn internal_name(written: &DataType) -> &'static str {
     match (written, data_type(written).ok().flatten()) {
         (DataType::Varchar(_) | DataType::CharacterVarying(_) | DataType::CharVarying(_), _) => "varchar",
         (DataType::Char(_) | DataType::Character(_), _) => "bpchar",
+        (DataType::Regclass, _) => "regclass",
+        (DataType::Custom(name, _), _)
+            if let Some(known) = KNOWN_TYPES.iter().find(|known| known.name == builtin_name(name)) =>
+        {
+            known.name
+        }
         _ if let Some(item) = item_type(written) => internal_name(item),
         (_, Some(ty)) => freshet_scalar::oid::known_type(ty).name,
         (_, None) => "numeric",

@@ -34,6 +34,13 @@ pub fn sort_key(expr: Expr, written: &ast::OrderByExpr) -> Result<SortKey> {
     Ok(SortKey { expr, descending, nulls_first: written.options.nulls_first.unwrap_or(descending) })
 }
 
+pub fn unsupported_recursion(name: &str) -> Error {
+    Error::unsupported(format!("the recursion of \"{name}\"")).hint(
+        "Only a query that runs once can recurse, over constants and the system catalog. \
+         Join as many levels as the data can have, or count with generate_series.",
+    )
+}
+
 /// Each row of such a list evaluates all rows' expressions.
 const NUMBERED_ROWS_MAX: usize = 64;
 
@@ -84,21 +91,35 @@ impl Binder<'_> {
             let (defined, start) = (self.ctes.len(), self.context.reserve(0));
             self.context.budget.spend(defined)?;
             self.ctes.extend(with.recursive.then(|| Cte { name: name.clone(), query: None, ids: 0..0 }));
-            let mut query = self.query(&cte.query)?;
+            let (levels, depth) = (self.levels.len(), self.depth);
+            let mut query = match self.query(&cte.query) {
+                Err(error) if with.recursive && error == unsupported_recursion(&name) => {
+                    debug_assert_eq!((levels, depth), (self.levels.len(), self.depth));
+                    self.ctes.truncate(defined + 1);
+                    self.nested(|binder| binder.recursion(&name, cte))?
+                }
+                query => query?,
+            };
             query.rename(&alias_columns(&cte.alias))?;
             self.ctes.truncate(defined);
-            self.ctes.push(Cte { name, query: Some(query), ids: start..self.context.reserve(0) });
+            self.add_cte(&name, query, start);
         }
         Ok(())
+    }
+
+    /// `start` is the first of the variables that the query defines.
+    pub(super) fn add_cte(&mut self, name: &str, query: Query, start: usize) {
+        self.ctes.push(Cte { name: name.to_owned(), query: Some(query), ids: start..self.context.reserve(0) });
+    }
+
+    pub(super) fn has_cte(&self, name: &str) -> bool {
+        self.ctes.iter().any(|cte| cte.name == name)
     }
 
     /// A copy of the CTE of this name, with variables of its own.
     pub(super) fn cte(&self, name: &str) -> Result<Option<Query>> {
         let Some(Cte { query, ids, .. }) = self.ctes.iter().rev().find(|cte| cte.name == name) else { return Ok(None) };
-        let Some(query) = query else {
-            return Err(Error::unsupported(format!("the recursion of \"{name}\""))
-                .hint("Join as many levels as the data can have, or count with generate_series."));
-        };
+        let query = query.as_ref().ok_or_else(|| unsupported_recursion(name))?;
         self.context.budget.spend(ids.len())?;
         let shift = self.context.reserve(ids.len()) - ids.start;
         let new_id = |id: usize| if ids.contains(&id) { id + shift } else { id };

@@ -4,6 +4,7 @@ use freshet_plan::{Expr, SortKey};
 use sqlparser::ast;
 
 use super::{Binder, Query};
+use crate::rel::exprs::{if_else, is_null, null};
 use crate::rel::{Rel, Var};
 use crate::syntax::identifier;
 use crate::{Condition, Error, Result};
@@ -17,6 +18,8 @@ pub struct Scope {
     pub positions: Vec<SortKey>,
     /// The functions in `FROM` that yield one column, for which their name stands.
     pub scalars: Vec<(String, Var)>,
+    /// The system relations in `FROM`, each with the value of its hidden column `tableoid`.
+    pub table_oids: Vec<(String, u32)>,
 }
 
 #[derive(Clone)]
@@ -53,6 +56,13 @@ impl Scope {
         }
     }
 
+    /// The hidden column `tableoid`. Like the others, it is NULL where an outer join found no row.
+    fn table_oid(&self, table: Option<&str>) -> Option<Expr> {
+        let (table, oid) = self.table_oids.iter().find(|(name, _)| table.is_none_or(|table| table == name))?;
+        let is_missing = is_null(self.all(Some(table)).next()?.var.expr());
+        Some(if_else(is_missing, null(freshet_plan::Type::Oid), super::system::oid_literal(*oid)))
+    }
+
     pub fn has(&self, id: usize) -> bool {
         self.columns.iter().any(|column| column.var.id == id)
     }
@@ -74,6 +84,7 @@ impl Scope {
         self.columns.extend(right.columns);
         self.positions.extend(right.positions);
         self.scalars.extend(right.scalars);
+        self.table_oids.extend(right.table_oids);
         Ok(self)
     }
 
@@ -91,6 +102,7 @@ impl Binder<'_> {
         for scope in scopes() {
             match (scope.find(table, name)?, table) {
                 (Some(var), _) => return Ok(var.expr()),
+                (None, _) if let Some(oid) = scope.table_oid(table).filter(|_| name == "tableoid") => return Ok(oid),
                 (None, None) if let Some((_, var)) = scope.scalars.iter().find(|(function, _)| function == name) => {
                     return Ok(var.expr());
                 }

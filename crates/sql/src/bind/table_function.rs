@@ -74,6 +74,7 @@ impl Binder<'_> {
                 Query { names: vec![column; query.outputs.len()], ..query }
             }
             (name, _) if let Some(source) = self.row_source(name, args)? => self.rows_of(&[source], &column)?,
+            (name, _) if let Some(query) = self.system_rows(name, args)? => query,
             ("tumble" | "hop" | "session", [table, time, rest @ ..]) => {
                 refuse(call.with_ordinality, "WITH ORDINALITY on a window")?;
                 return self.time_windows(&call.name, table, time, rest);
@@ -149,7 +150,7 @@ impl Binder<'_> {
     }
 
     /// The rows of these functions side by side, and then their ordinality. `column` names what has no name of its own.
-    fn rows_of(&mut self, sources: &[RowSource], column: &str) -> Result<Query> {
+    pub(super) fn rows_of(&mut self, sources: &[RowSource], column: &str) -> Result<Query> {
         let mut columns = Vec::new();
         for source in sources {
             columns.extend(source.columns(self.unnest(&source.array))?);

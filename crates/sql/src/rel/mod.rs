@@ -44,13 +44,15 @@ pub fn ids(vars: &[Var]) -> Ids {
 /// What all stages of planning one statement share.
 pub struct Context<'a> {
     pub catalog: &'a freshet_plan::Catalog,
+    /// `None` while a view is defined.
+    pub environment: Option<&'a crate::Environment<'a>>,
     pub budget: Budget,
     next_id: Cell<usize>,
 }
 
 impl<'a> Context<'a> {
     pub fn new(catalog: &'a freshet_plan::Catalog) -> Self {
-        Self { catalog, budget: Budget::new(), next_id: Cell::new(0) }
+        Self { catalog, environment: None, budget: Budget::new(), next_id: Cell::new(0) }
     }
 
     pub fn var(&self, ty: Type) -> Var {

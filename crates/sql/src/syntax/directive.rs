@@ -55,6 +55,8 @@ pub struct Subscribe {
 pub struct CopyFormat {
     /// Or else PostgreSQL's text format.
     pub csv: bool,
+    /// PostgreSQL's binary format, to which the other options do not apply.
+    pub binary: bool,
     pub header: bool,
     pub delimiter: u8,
     pub null: String,
@@ -95,7 +97,7 @@ fn name(parser: &mut Parser) -> Result<String> {
 }
 
 /// Takes the next token if it is one of these words.
-fn skip(parser: &mut Parser, words: &[&str]) -> bool {
+pub fn skip(parser: &mut Parser, words: &[&str]) -> bool {
     let found = is_word(Some(parser.peek_token_ref()), words);
     if found {
         parser.advance_token();
@@ -104,7 +106,8 @@ fn skip(parser: &mut Parser, words: &[&str]) -> bool {
 }
 
 /// A constant or a bare word, as text.
-fn value(parser: &mut Parser) -> Result<String> {
+pub fn value(parser: &mut Parser) -> Result<String> {
+    _ = parser.consume_token(&Token::Plus);
     let sign = if parser.consume_token(&Token::Minus) { "-" } else { "" };
     let text = match &parser.peek_token_ref().token {
         Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => text.clone(),
@@ -221,6 +224,7 @@ fn copy(parser: &mut Parser, sql: &str) -> Result<Directive> {
 /// Reads both `WITH (FORMAT csv, HEADER)` and the older `CSV HEADER`.
 fn copy_format(parser: &mut Parser) -> Result<CopyFormat> {
     let (mut csv, mut header, mut delimiter, mut null) = (false, false, None, None);
+    let mut binary = false;
     skip(parser, &["with"]);
     let is_list = parser.consume_token(&Token::LParen);
     while let Token::Word(_) = parser.peek_token_ref().token {
@@ -228,7 +232,9 @@ fn copy_format(parser: &mut Parser) -> Result<CopyFormat> {
         skip(parser, &["as"]);
         match option.as_str() {
             "csv" => csv = true,
+            "binary" => binary = true,
             "format" => match value(parser)?.as_str() {
+                "binary" => binary = true,
                 format @ ("csv" | "text") => csv = format == "csv",
                 other => return Err(Error::unsupported(format_args!("COPY in the format {other}"))),
             },
@@ -246,5 +252,12 @@ fn copy_format(parser: &mut Parser) -> Result<CopyFormat> {
         [byte] if !b"\r\n\"\\".contains(byte) && !byte.is_ascii_alphanumeric() => *byte,
         _ => return Err(Condition::INVALID_PARAMETER.error("COPY's delimiter must be one sign or a tab")),
     };
-    Ok(CopyFormat { csv, header, delimiter, null: null.unwrap_or_else(|| if csv { "" } else { "\\N" }.to_owned()) })
+    Condition::SYNTAX.unless(!(binary && (csv || header)), "COPY's binary format has neither CSV nor a header")?;
+    Ok(CopyFormat {
+        csv,
+        binary,
+        header,
+        delimiter,
+        null: null.unwrap_or_else(|| if csv { "" } else { "\\N" }.to_owned()),
+    })
 }

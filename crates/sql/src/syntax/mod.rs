@@ -2,6 +2,7 @@
 //! are read here, since they have clauses of their own.
 
 mod alter;
+mod control;
 mod ddl;
 mod dialect;
 mod directive;
@@ -22,7 +23,7 @@ pub use pools::SetOptions;
 pub use tokens::{Offsets, tokenize};
 
 use crate::limits::SYNTAX_DEPTH_MAX;
-use crate::{Condition, Error, Result, Statement};
+use crate::{Condition, Control, Error, Result, Statement};
 
 pub enum Syntax {
     CreateTable(Box<CreateTable>),
@@ -46,21 +47,8 @@ pub enum Syntax {
     },
     Show(String),
     /// With its command tag.
-    Nothing(&'static str),
+    Control(&'static str, Control),
 }
-
-/// The first words of the statements that change nothing, and their tags.
-const NOTHING: &[(Keyword, &str)] = &[
-    (Keyword::BEGIN, "BEGIN"),
-    (Keyword::START, "BEGIN"),
-    (Keyword::COMMIT, "COMMIT"),
-    (Keyword::END, "COMMIT"),
-    (Keyword::ROLLBACK, "ROLLBACK"),
-    (Keyword::SET, "SET"),
-    (Keyword::RESET, "RESET"),
-    (Keyword::DISCARD, "DISCARD ALL"),
-    (Keyword::ANALYZE, "ANALYZE"),
-];
 
 impl Syntax {
     fn tag(&self) -> &'static str {
@@ -92,7 +80,7 @@ impl Syntax {
             Self::Delete(_) => "DELETE",
             Self::ExplainQuery(_) | Self::ExplainView { .. } => "EXPLAIN",
             Self::Show(_) => "SHOW",
-            Self::Nothing(tag) => tag,
+            Self::Control(tag, _) => tag,
         }
     }
 }
@@ -104,11 +92,18 @@ pub fn split(script: &str) -> Result<Vec<Statement>> {
     let statement = |tokens: &[TokenWithSpan]| {
         let sql = script[offsets.of(tokens[0].span.start)..offsets.of(tokens[tokens.len() - 1].span.end)].to_owned();
         Ok(match directive::tag(tokens.first()) {
-            Some(tag) => Statement { directive: Some(directive::parse(tag, &sql)?.into()), sql, tag, replaces: false },
+            Some(tag) => Statement {
+                directive: Some(directive::parse(tag, &sql)?.into()),
+                sql,
+                tag,
+                control: None,
+                replaces: false,
+            },
             None => {
                 let syntax = parse_all(tokens, statement)?;
                 let replaces = matches!(&syntax, Syntax::CreateView(view) if view.or_replace);
-                Statement { sql, tag: syntax.tag(), directive: None, replaces }
+                let control = if let Syntax::Control(_, control) = &syntax { Some(control.clone()) } else { None };
+                Statement { sql, tag: syntax.tag(), directive: None, control, replaces }
             }
         })
     };
@@ -121,6 +116,16 @@ pub fn parse_statement(sql: &str) -> Result<Syntax> {
 
 pub fn parse_query(sql: &str) -> Result<Box<ast::Query>> {
     parse_all(&tokenize(sql)?, |parser| Ok(parser.parse_query()?))
+}
+
+/// The parts of a name, as a cast to `regclass` reads it.
+pub fn parse_name(sql: &str) -> Result<Vec<String>> {
+    parse_all(&tokenize(sql)?, |parser| Ok(name_parts(&parser.parse_object_name(false)?)))
+}
+
+/// A type, as a cast to `regtype` reads it.
+pub fn parse_type(sql: &str) -> Result<ast::DataType> {
+    parse_all(&tokenize(sql)?, |parser| Ok(parser.parse_data_type()?))
 }
 
 fn parse_all<T>(tokens: &[TokenWithSpan], rule: impl FnOnce(&mut Parser) -> Result<T>) -> Result<T> {
@@ -140,9 +145,8 @@ fn statement(parser: &mut Parser) -> Result<Syntax> {
         return Err(Error::unsupported(format_args!("{tag} over HTTP"))
             .hint("Connect by PostgreSQL's protocol, or use /v1/subscribe and /v1/tables/TABLE/rows."));
     }
-    if let Some((_, tag)) = NOTHING.iter().find(|(keyword, _)| parser.parse_keyword(*keyword)) {
-        rest(parser);
-        return Ok(Syntax::Nothing(tag));
+    if let Some((tag, control)) = control::control(parser)? {
+        return Ok(Syntax::Control(tag, control));
     }
     if let Some(alter) = pools::alter(parser)? {
         return Ok(alter);
@@ -157,7 +161,7 @@ fn statement(parser: &mut Parser) -> Result<Syntax> {
         Some(Keyword::CREATE) => ddl::create(parser),
         Some(Keyword::DROP) => ddl::drop(parser),
         Some(Keyword::EXPLAIN) => explain(parser),
-        Some(_) => Ok(Syntax::Show(rest(parser).join(" ").to_lowercase())),
+        Some(_) => control::setting(parser).map(Syntax::Show),
         None => {
             let first_word = parser.peek_token_ref().to_string().to_uppercase();
             match parser.parse_statement()? {

@@ -109,10 +109,33 @@ fn join_constants(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
     Ok(joined)
 }
 
+/// Respells a comparison such as `OPERATOR(pg_catalog.=)` as its symbol alone, which the parser lets `ANY` follow.
+fn without_operator_keyword(mut rest: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
+    let mut tokens = Vec::with_capacity(rest.len());
+    while let [first, after @ ..] = rest {
+        let (token, after) = match after {
+            [_, schema, _, symbol, _, after @ ..]
+                if is_word(Some(first), &["operator"])
+                    && is_word(Some(schema), &["pg_catalog"])
+                    && matches!(
+                        symbol.token,
+                        Token::Eq | Token::Neq | Token::Lt | Token::LtEq | Token::Gt | Token::GtEq
+                    ) =>
+            {
+                (symbol, after)
+            }
+            _ => (first, after),
+        };
+        tokens.push(token.clone());
+        rest = after;
+    }
+    tokens
+}
+
 /// Respells what the parser does not know.
 pub fn adapt(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
     let mut adapted: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
-    let mut rest = join_constants(tokens)?.into_iter().peekable();
+    let mut rest = join_constants(&without_operator_keyword(tokens))?.into_iter().peekable();
     while let Some(mut token) = rest.next() {
         let back = |steps: usize| adapted.len().checked_sub(steps).map(|at| &adapted[at]);
         let after_parenthesis = back(1).is_some_and(|token| token.token == Token::LParen);

@@ -175,10 +175,10 @@ fn convert(json: &str, ty: Type, hint: &Hint) -> Result<Option<(Value, Type)>, S
         }
         (Type::Interval, Ok(micros)) => Ok(Some((Value::Interval { months: 0, days: 0, micros }, ty))),
         // Debezium sends a JSON column as a string that holds the document.
-(Type::Json | Type::Jsonb, _) => {
-    string().map(|text| Ok((freshet_scalar::parse(&text, ty).map_err(|error| error.to_string())?, ty))).transpose()
-}
-(Type::Bytea, _) => string().map(|text| Ok((Value::Bytes(bytes(&text)?), ty))).transpose(),
+        (Type::Json | Type::Jsonb, _) => string()
+            .map(|text| Ok((freshet_scalar::parse(&text, ty).map_err(|error| error.to_string())?, ty)))
+            .transpose(),
+        (Type::Bytea, _) => string().map(|text| Ok((Value::Bytes(bytes(&text)?), ty))).transpose(),
         (Type::Numeric { .. } | Type::Float4 | Type::Float8, _) if json.starts_with('{') => {
             let VariableScale { scale, value } = serde_json::from_str(json).map_err(|_| "it is not a number")?;
             decimal(&value, scale)

@@ -1,0 +1,33 @@
+//! The functions that tools use on the system catalog, as far as they follow from their arguments alone.
+
+use super::Builtin;
+use crate::eval::kernel::{Bytea, Int4, Int8, Text};
+use crate::oid::{format_type, named_oid};
+use crate::text::{quote_identifier, quote_literal};
+use crate::{Code, Result};
+
+pub(super) const FUNCTIONS: &[Builtin] = builtins! {
+    total "quote_ident"(name: Text) -> Text = quote_identifier(name);
+    total "quote_literal"(text: Text) -> Text = quote_literal(text);
+    total "format type"(oid: Int8, modifier: Int4) -> Text = format_type(oid as u32, modifier);
+    total "named oid"(oid: Int8, name: Text) -> Bytea = named_oid(oid as u32, name);
+    total "pg_size_pretty"(bytes: Int8) -> Text = pretty_size(bytes);
+    partial "refuse if reached"(_trigger: Text, message: Text) -> Text = refuse(message)?;
+};
+
+fn refuse(message: &str) -> Result<String> {
+    Err(Code::NotSupported.error(message.to_owned()))
+}
+
+/// In the first unit that takes it below ten times 1,024.
+fn pretty_size(bytes: i64) -> String {
+    if bytes.unsigned_abs() < 10 * 1024 {
+        return format!("{bytes} bytes");
+    }
+    let (mut halves, mut units) = (bytes / 512, &["kB", "MB", "GB", "TB", "PB"][..]);
+    while halves.abs() >= 20 * 1024 - 1 && units.len() > 1 {
+        halves /= 1024;
+        units = &units[1..];
+    }
+    format!("{} {}", (halves + halves.signum()) / 2, units[0])
+}

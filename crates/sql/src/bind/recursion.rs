@@ -1,0 +1,124 @@
+//! `WITH RECURSIVE` over constants and the system catalog. Its rows are found while the query is planned.
+//!
+//! The dataflow has no cycles, so a recursion that reads a table or a view is refused.
+
+use std::collections::BTreeSet;
+
+use freshet_plan::{Column, Op, Plan, Value};
+use freshet_scalar as scalar;
+use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
+
+use super::query::{alias_columns, unsupported_recursion};
+use super::{Binder, Query};
+use crate::Result;
+use crate::optimize::optimize;
+use crate::rel::Rel;
+use crate::rel::exprs::reads_any;
+
+impl Binder<'_> {
+    /// Binds `first UNION [ALL] step`, in which the step reads the CTE itself.
+    pub(super) fn recursion(&mut self, name: &str, cte: &ast::Cte) -> Result<Query> {
+        let ast::Query { body, with: None, order_by: None, limit_clause: None, fetch: None, .. } = &*cte.query else {
+            return Err(unsupported_recursion(name));
+        };
+        let SetExpr::SetOperation { op: SetOperator::Union, set_quantifier, left, right: step } = &**body else {
+            return Err(unsupported_recursion(name));
+        };
+        let mut first = self.body(left)?;
+        first.rename(&alias_columns(&cte.alias))?;
+        let (columns, keeps_repeats) = (first.columns(), *set_quantifier == SetQuantifier::All);
+
+        let outer = first.rel.free();
+        if !outer.is_empty() {
+            // Its rows differ with each outer row. It is still known if the step adds nothing to any that it could have.
+            let possible =
+                self.rows_now(name, Query { rel: without_outer_filters(first.rel.clone(), &outer), ..first.clone() })?;
+            let is_done = keeps_repeats && self.step(name, step, &columns, possible)?.is_empty();
+            return if is_done { Ok(first) } else { Err(unsupported_recursion(name)) };
+        }
+
+        // To tell repeats by their bytes, equal values must have one form.
+        if !keeps_repeats && !columns.iter().all(|column| column.ty.has_one_form()) {
+            return Err(unsupported_recursion(name));
+        }
+        let (mut all, mut seen, mut newest) = (Vec::new(), BTreeSet::new(), self.rows_now(name, first)?);
+        loop {
+            newest.retain(|row| keeps_repeats || seen.insert(row.clone()));
+            all.extend_from_slice(&newest);
+            // The step is bound at least once, so that its errors and the types of its parameters are found.
+            newest = self.step(name, step, &columns, newest)?;
+            if newest.iter().all(|row| !keeps_repeats && seen.contains(row)) {
+                return self.source(Op::Values(all), &columns);
+            }
+        }
+    }
+
+    /// What the step yields when the CTE has these rows.
+    fn step(
+        &mut self,
+        name: &str,
+        step: &SetExpr,
+        columns: &[Column],
+        rows: Vec<Vec<Value>>,
+    ) -> Result<Vec<Vec<Value>>> {
+        let (defined, start) = (self.ctes.len(), self.context.reserve(0));
+        let newest = self.source(Op::Values(rows), columns)?;
+        self.add_cte(name, newest.clone(), start);
+        let next = self.body(step);
+        self.ctes.truncate(defined);
+
+        let mut both = [newest, next?];
+        self.align(&mut both, "UNION query")?;
+        let [_, next] = both;
+        let keeps_types = next.outputs.iter().zip(columns).all(|(expr, column)| {
+            expr.ty == column.ty
+                || scalar::oid::oid_of(expr.ty) == scalar::oid::oid_of(column.ty) && keeps_scale(expr, column)
+        });
+        let message =
+            format_args!("the step of \"{name}\" changes a column's type; cast the first query's to that type");
+        crate::Condition::DATATYPE_MISMATCH.unless(keeps_types, message)?;
+        self.rows_now(name, next)
+    }
+
+    fn rows_now(&self, name: &str, query: Query) -> Result<Vec<Vec<Value>>> {
+        let environment = self.context.environment.filter(|_| query.rel.free().is_empty());
+        let environment = environment.ok_or_else(|| unsupported_recursion(name))?;
+        let known = query.rel.ids();
+        if !query.outputs.iter().all(|expr| crate::rel::exprs::reads_only(expr, &known)) {
+            return Err(unsupported_recursion(name));
+        }
+        let plan = optimize(self.context, query.rel, query.outputs)?.plan;
+        if !is_constant(&plan) {
+            return Err(unsupported_recursion(name));
+        }
+        let mut rows = Vec::new();
+        for (row, count) in (environment.evaluate)(&plan)? {
+            let count = usize::try_from(count).unwrap_or(0);
+            self.context.budget.spend(count.saturating_mul(1 + row.len()))?;
+            rows.extend(std::iter::repeat_n(row, count));
+        }
+        Ok(rows)
+    }
+}
+
+/// Numerics of one scale are held alike, whatever their precision.
+fn keeps_scale(expr: &freshet_plan::Expr, column: &Column) -> bool {
+    use freshet_plan::Type::Numeric;
+    matches!((expr.ty, column.ty), (Numeric { scale: a, .. }, Numeric { scale: b, precision: 38 }) if a == b)
+}
+
+fn is_constant(plan: &Plan) -> bool {
+    (!plan.inputs.is_empty() || matches!(plan.op, Op::Values(_))) && plan.inputs.iter().all(is_constant)
+}
+
+/// A relation with all rows that this one has for any values of the outer variables, if only its last filters read those.
+fn without_outer_filters(rel: Rel, outer: &BTreeSet<usize>) -> Rel {
+    match rel.op {
+        Op::Filter(_) => {
+            let kept = rel.conjuncts().into_iter().filter(|conjunct| !reads_any(conjunct, outer)).collect();
+            without_outer_filters(rel.into_input(), outer).filter(kept)
+        }
+        Op::Project(_) => rel.map_inputs(|input| without_outer_filters(input, outer)),
+        _ => rel,
+    }
+}

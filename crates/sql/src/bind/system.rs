@@ -1,0 +1,254 @@
+//! The system catalog's relations in `FROM`, and the casts between the numbers and the names of its objects.
+
+use freshet_plan::{Column, Element, Expr, Function, Op, Type, Value};
+use freshet_rows::array;
+use freshet_scalar::oid::{format_type, named_oid, oid_of};
+use freshet_scalar::text::quote_identifier;
+use freshet_scalar::{self as scalar, nested};
+use sqlparser::ast::{self, DataType};
+
+use super::literal::{data_type, item_type};
+use super::{Binder, Parameters, Query};
+use crate::rel::exprs::{as_literal, coalesce, null, text};
+use crate::syntax::{builtin_name, name_parts, parse_name, parse_query, parse_type};
+use crate::system::{self, Class, SCHEMAS, SystemColumn, SystemRelation};
+use crate::{Condition, Environment, Error, Result};
+
+/// The kinds of object that have a `reg` type, which prints an object's number as its name.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Object {
+    Class,
+    Type,
+    Procedure,
+    Schema,
+    Role,
+}
+
+impl Object {
+    /// By the name of its `reg` type.
+    pub fn named(name: &str) -> Option<Object> {
+        Some(match name {
+            "regclass" => Object::Class,
+            "regtype" => Object::Type,
+            "regproc" | "regprocedure" => Object::Procedure,
+            "regnamespace" => Object::Schema,
+            "regrole" => Object::Role,
+            _ => return None,
+        })
+    }
+
+    /// The kind that a cast to this type is about.
+    pub fn of_type(written: &DataType) -> Option<Object> {
+        match written {
+            DataType::Regclass => Some(Object::Class),
+            DataType::Custom(name, _) => Object::named(&builtin_name(name)),
+            _ => None,
+        }
+    }
+}
+
+pub fn oid_literal(oid: u32) -> Expr {
+    Expr::literal(Value::Bytes(named_oid(oid, "")), Type::Oid)
+}
+
+/// The value that goes with a key, or NULL. Keys and values are of the types of `key` and of `element`.
+pub fn look_up(key: Expr, element: Element, pairs: impl Iterator<Item = (Value, Value)>) -> Result<Expr> {
+    let key = scalar::fold(key);
+    if let Some(wanted) = as_literal(&key) {
+        let found = pairs.into_iter().find(|(key, _)| key == wanted).map_or(Value::Null, |(_, value)| value);
+        return Ok(typed(Expr::literal(found, element.ty())));
+    }
+    let Type::Array(key_element) = nested::array_type(key.ty)? else { unreachable!("it is an array's type") };
+    let list = |element, items| Expr::literal(Value::Bytes(array::of_values(element, items)), Type::Array(element));
+    let (keys, values): (Vec<_>, Vec<_>) = pairs.unzip();
+    let position = scalar::resolve("array_position", vec![list(key_element, keys), key])?;
+    Ok(nested::subscript(list(element, values), position)?)
+}
+
+/// [`look_up`] for the text that goes with an object's number.
+pub fn text_by_oid(oid: Expr, pairs: impl Iterator<Item = (u32, String)>) -> Result<Expr> {
+    let pairs = pairs.map(|(oid, text)| (Value::Bytes(named_oid(oid, "")), Value::Text(text)));
+    look_up(scalar::coerce(oid, Type::Oid)?, Element::Text, pairs)
+}
+
+/// Keeps a literal from taking its type from where it stands.
+pub fn typed(literal: Expr) -> Expr {
+    if literal.ty == Type::Text { Expr::call(Function::Cast, vec![literal], Type::Text) } else { literal }
+}
+
+impl<'a> Binder<'a> {
+    /// Fails in a view, whose rows must be the same for every session and must follow from its tables alone.
+    pub(super) fn environment(&self, what: &str) -> Result<&'a Environment<'a>> {
+        self.context.environment.ok_or_else(|| {
+            Error::unsupported(format_args!("{what} in a view"))
+                .hint("The system catalog and the settings can be read only by a query that runs once.")
+        })
+    }
+
+    pub(super) fn classes(&self, what: &str) -> Result<Vec<Class<'a>>> {
+        Ok(system::classes(self.context.catalog, self.environment(what)?))
+    }
+
+    /// The system relation of this name, unless something of the user's has it.
+    pub(super) fn find_system_relation(&self, written: &ast::ObjectName) -> Option<&'static SystemRelation> {
+        let parts = name_parts(written);
+        let is_hidden = || matches!(&parts[..], [name] if self.has_cte(name) || (self.find)(name).is_some());
+        system::find(&parts).filter(|_| !is_hidden())
+    }
+
+    pub(super) fn system_relation(&mut self, relation: &SystemRelation) -> Result<Query> {
+        let environment = self.environment(relation.name)?;
+        let procedures = system::procedures();
+        let value = |column: &SystemColumn, text: &str| match column.ty {
+            Type::NamedOid => Ok(Value::Bytes(match procedures.iter().find(|(_, name)| name == text) {
+                Some((oid, name)) => named_oid(*oid, name),
+                None => named_oid(0, "-"),
+            })),
+            ty => scalar::parse(text, ty),
+        };
+        let given = if let Some(sql) = relation.query() {
+            // Its names are those of the system catalog, whatever the user's tables are called.
+            let mut binder =
+                Binder { depth: self.depth, ..Binder::new(self.context, &|_| None, Parameters::Given(&[])) };
+            binder.query(&*parse_query(sql)?)?
+        } else {
+            let rows = system::rows(relation.name, &self.classes(relation.name)?, &environment.settings.borrow());
+            let column = |name: &str| relation.columns.iter().find(|column| column.name == name).expect("it is listed");
+            let given: Vec<_> = match rows.first() {
+                Some(row) => row.iter().map(|(name, _)| column(name)).collect(),
+                None => relation.columns.iter().collect(),
+            };
+            let values = |row: system::Row| row.iter().zip(&given).map(|((_, text), it)| value(it, text)).collect();
+            let rows = rows.into_iter().map(values).collect::<scalar::Result<_>>()?;
+            let columns: Vec<_> = given.iter().map(|it| Column { name: it.name.to_owned(), ty: it.ty }).collect();
+            self.source(Op::Values(rows), &columns)?
+        };
+        let output = |column: &SystemColumn| match given.names.iter().position(|name| name == column.name) {
+            Some(at) => scalar::assign(given.outputs[at].clone(), column.ty),
+            None => Ok(Expr::literal(column.default.map_or(Ok(Value::Null), |it| value(column, it))?, column.ty)),
+        };
+        let outputs = relation.columns.iter().map(output).collect::<scalar::Result<_>>()?;
+        Ok(Query { names: relation.columns.iter().map(|column| column.name.to_owned()).collect(), outputs, ..given })
+    }
+
+    /// The name of a table or view as SQL, with its schema if the session's `search_path` lacks that.
+    pub(super) fn printed_name(&self, name: &str) -> String {
+        let is_found = self.context.environment.is_none_or(|it| it.settings.borrow().searches_public());
+        format!("{}{}", if is_found { "" } else { "public." }, quote_identifier(name))
+    }
+
+    /// The number and the printed name of each object of a kind.
+    fn objects(&self, object: Object) -> Result<Vec<(u32, String)>> {
+        Ok(match object {
+            Object::Class => {
+                let own = self.classes("regclass")?.into_iter().map(|it| (it.oid, self.printed_name(&it.name)));
+                let system = system::relations().iter().map(|relation| match relation.schema {
+                    "pg_catalog" => (relation.oid, relation.name.to_owned()),
+                    schema => (relation.oid, format!("{schema}.{}", relation.name)),
+                });
+                own.chain(system).collect()
+            }
+            Object::Type => system::types().map(|oid| (oid, format_type(oid, -1))).collect(),
+            Object::Procedure => system::procedures(),
+            Object::Schema => SCHEMAS.map(|(oid, name)| (oid, name.to_owned())).into(),
+            Object::Role => vec![(system::USER_OID, system::NAME.to_owned())],
+        })
+    }
+
+    /// The number of the object that this SQL names.
+    fn resolve_object(&self, object: Object, sql: &str) -> Result<Option<u32>> {
+        if let Ok(oid) = sql.parse() {
+            return Ok(Some(oid));
+        }
+        if object == Object::Type {
+            return Ok(type_oid(&parse_type(sql)?));
+        }
+        let name = parse_name(sql)?;
+        let printed = match (object, &name[..]) {
+            (Object::Class, _) if let Some(relation) = system::find(&name) => return Ok(Some(relation.oid)),
+            (Object::Class, [name]) => self.printed_name(name),
+            (Object::Class, [.., schema, name]) if schema == "public" => self.printed_name(name),
+            (Object::Procedure, [.., name]) | (_, [name]) => name.clone(),
+            _ => return Ok(None),
+        };
+        Ok(self.objects(object)?.into_iter().find(|(_, name)| *name == printed).map(|(oid, _)| oid))
+    }
+
+    /// The number of an object that is given by number or by name. It is NULL if there is none of that name.
+    pub(super) fn object_oid(&self, object: Object, given: Expr) -> Result<Expr> {
+        let given = scalar::fold(given);
+        if given.ty != Type::Text {
+            return Ok(scalar::coerce(given, Type::Oid)?);
+        }
+        if let Some(Value::Text(sql)) = as_literal(&given) {
+            return Ok(self.resolve_object(object, sql)?.map_or(null(Type::Oid), oid_literal));
+        }
+        // A name that is computed is found in the spellings that tools use.
+        let mut names = self.objects(object)?;
+        for class in if object == Object::Class { self.classes("regclass")? } else { Vec::new() } {
+            for name in [quote_identifier(&class.name), format!("\"{}\"", class.name.replace('"', "\"\""))] {
+                names.extend(["", "public.", "\"public\"."].map(|schema| (class.oid, format!("{schema}{name}"))));
+            }
+        }
+        let pairs = names.into_iter().map(|(oid, name)| (Value::Text(name), Value::Bytes(named_oid(oid, ""))));
+        look_up(given, Element::Oid, pairs)
+    }
+
+    /// `to_regclass(given)` and its kin.
+    pub(super) fn named_object(&self, object: Object, given: Expr) -> Result<Expr> {
+        let oid = self.object_oid(object, given)?;
+        let name = text_by_oid(oid.clone(), self.objects(object)?.into_iter().chain([(0, "-".to_owned())]))?;
+        let args = vec![scalar::cast(oid.clone(), Type::Int8)?, coalesce(name, scalar::cast(oid, Type::Text)?)];
+        Ok(scalar::fold(Expr::call(Function::Named("named oid".to_owned()), args, Type::NamedOid)))
+    }
+
+    /// `given::regclass` and its kin, for which a name that is unknown is an error.
+    pub(super) fn cast_to_object(&self, object: Object, given: Expr) -> Result<Expr> {
+        let named = self.named_object(object, given.clone())?;
+        match (as_literal(&scalar::fold(given)), as_literal(&named), object) {
+            (Some(Value::Text(name)), Some(Value::Null), Object::Class) => {
+                Err(Condition::UNDEFINED_TABLE.error(format!("relation \"{name}\" does not exist")))
+            }
+            (Some(Value::Text(name)), Some(Value::Null), _) => {
+                Err(Condition::UNDEFINED_OBJECT.error(format!("\"{name}\" does not exist")))
+            }
+            _ => Ok(named),
+        }
+    }
+
+    /// The functions in `FROM` that only tools call. Their last column is a NULL ordinality.
+    pub(super) fn system_rows(&mut self, name: &str, args: &[&ast::Expr]) -> Result<Option<Query>> {
+        let texts = |names: &[&str]| -> Vec<_> {
+            names.iter().map(|name| Column { name: (*name).to_owned(), ty: Type::Text }).collect()
+        };
+        let mut query = match (name, args) {
+            ("pg_get_keywords", []) => {
+                let words = scalar::text::keywords().map(|word| vec![Value::Text(word.to_owned())]).collect();
+                self.source(Op::Values(words), &texts(&["word"]))?
+            }
+            ("pg_options_to_table", [_]) => {
+                let source = self.row_source("unnest", args)?;
+                let mut query = self.rows_of(source.as_slice(), name)?;
+                let option = query.outputs[0].clone();
+                let part = |pattern| scalar::resolve("substring", vec![option.clone(), text(pattern)]);
+                query.outputs = vec![part("^[^=]*")?, part("=(.*)")?];
+                Query { names: vec!["option_name".to_owned(), "option_value".to_owned()], ..query }
+            }
+            _ => return Ok(None),
+        };
+        query.names.push(name.to_owned());
+        query.outputs.push(null(Type::Int8));
+        Ok(Some(query))
+    }
+}
+
+fn type_oid(written: &DataType) -> Option<u32> {
+    let ty = data_type(written).ok()?.unwrap_or(scalar::QUOTIENT);
+    let name = super::names::internal_name(written);
+    let known = scalar::oid::KNOWN_TYPES.iter().find(|known| known.name == name);
+    Some(match known {
+        Some(known) if item_type(written).is_some() || matches!(ty, Type::Array(_)) => known.array_oid,
+        Some(known) => known.oid,
+        None => oid_of(ty),
+    })
+}

@@ -1,0 +1,202 @@
+//! The functions that ask about the session and the system catalog.
+
+use freshet_plan::{Element, Expr, Type, Value, View};
+use freshet_scalar::oid::{named_oid, split_named_oid};
+use freshet_scalar::text::quote_identifier;
+use freshet_scalar::{self as scalar, nested};
+use sqlparser::ast;
+
+use super::system::{Object, look_up, text_by_oid, typed};
+use super::{Binder, Clause, Parameters};
+use crate::error::refuse;
+use crate::rel::exprs::{as_literal, boolean, if_else, integer, is_null, null, text};
+use crate::syntax::{Offsets, parse_query};
+use crate::system::{self, Class, Kind};
+use crate::{Assignment, Result};
+
+/// The functions whose answer is the same for any arguments, with its text and its type. Most are about things that Freshet
+/// does not have.
+const CONSTANTS: &[(&[&str], Option<&str>, Type)] = &[
+    (&["current_database", "current_catalog", "pg_get_userbyid"], Some(system::NAME), Type::Text),
+    (&["current_user", "current_role", "session_user", "user"], Some(system::NAME), Type::Text),
+    (&["current_schema"], Some("public"), Type::Text),
+    (&["version"], Some(concat!("PostgreSQL 15.0 (Freshet ", env!("CARGO_PKG_VERSION"), ")")), Type::Text),
+    (&["pg_encoding_to_char", "pg_client_encoding", "getdatabaseencoding"], Some("UTF8"), Type::Text),
+    (&["pg_advisory_unlock_all", "pg_tablespace_location"], Some(""), Type::Text),
+    (&["obj_description", "col_description", "shobj_description"], None, Type::Text),
+    (&["pg_get_expr", "pg_get_triggerdef", "pg_get_ruledef", "pg_get_partkeydef"], None, Type::Text),
+    (&["pg_get_serial_sequence", "pg_get_statisticsobjdef", "pg_get_statisticsobjdef_columns"], None, Type::Text),
+    (&["pg_get_function_result", "pg_get_function_arguments", "pg_get_function_identity_arguments"], None, Type::Text),
+    (&["pg_relation_size", "pg_table_size", "pg_indexes_size", "pg_total_relation_size"], None, Type::Int8),
+    (&["pg_database_size", "pg_stat_get_numscans"], None, Type::Int8),
+    (&["acldefault"], Some("{}"), Type::Array(Element::Text)),
+    (&["pg_my_temp_schema"], Some("0"), Type::Oid),
+    (&["pg_is_in_recovery", "pg_relation_is_publishable", "pg_is_other_temp_schema"], Some("f"), Type::Bool),
+    (&["pg_table_is_visible", "pg_type_is_visible", "pg_function_is_visible"], Some("t"), Type::Bool),
+    (&["pg_collation_is_visible", "pg_opclass_is_visible", "pg_operator_is_visible"], Some("t"), Type::Bool),
+    (&["has_schema_privilege", "has_database_privilege", "pg_has_role"], Some("t"), Type::Bool),
+];
+
+impl<'a> Binder<'a> {
+    /// `None` unless the name is of such a function.
+    pub(super) fn system_function(&mut self, name: &str, args: &[&ast::Expr]) -> Result<Option<Expr>> {
+        if let Some((_, value, ty)) = CONSTANTS.iter().find(|(names, ..)| names.contains(&name)) {
+            args.iter().try_for_each(|arg| self.expr(arg).map(drop))?;
+            let value = value.map_or(Ok(Value::Null), |text| scalar::parse(text, *ty))?;
+            return Ok(Some(typed(Expr::literal(value, *ty))));
+        }
+        Ok(Some(match (name, args) {
+            (_, [given]) if let Some(object) = Object::named(name.strip_prefix("to_").unwrap_or(name)) => {
+                let given = self.expr(given)?;
+                self.named_object(object, given)?
+            }
+            ("current_schemas", [with_implicit]) => {
+                let mut schemas = Vec::new();
+                schemas.extend(self.is_true(with_implicit)?.then_some("pg_catalog"));
+                schemas.extend(self.environment(name)?.settings.borrow().searches_public().then_some("public"));
+                scalar::cast(text(format!("{{{}}}", schemas.join(","))), Type::Array(Element::Text))?
+            }
+            ("current_setting", [setting, missing_is_null @ ..]) if missing_is_null.len() <= 1 => {
+                let missing_is_null = missing_is_null.first().map_or(Ok(false), |arg| self.is_true(arg))?;
+                let Value::Text(setting) = self.constant(setting, Type::Text, "the name of a setting")? else {
+                    return Ok(Some(typed(null(Type::Text))));
+                };
+                typed(match self.environment(name)?.settings.borrow().get(&setting) {
+                    Err(_) if missing_is_null => null(Type::Text),
+                    found => text(found?.1),
+                })
+            }
+            ("set_config", [setting, value, is_local]) => self.set_config(setting, value, is_local)?,
+            ("pg_get_viewdef", [view] | [view, _]) => {
+                args[1..].iter().try_for_each(|pretty| self.expr_near(pretty, Type::Bool).map(drop))?;
+                self.view_definition(view)?
+            }
+            ("pg_get_indexdef", [index] | [index, _, _]) => {
+                let column = args.get(1).map_or(Ok(integer(0)), |column| self.expr_near(column, Type::Int4))?;
+                let is_pretty = args.get(2).map_or(Ok(false), |pretty| self.is_true(pretty))?;
+                self.index_definition(index, column, is_pretty)?
+            }
+            ("pg_get_constraintdef", [oid] | [oid, _]) => {
+                args[1..].iter().try_for_each(|pretty| self.expr_near(pretty, Type::Bool).map(drop))?;
+                let key =
+                    |index: Class| Some((index.constraint_oid()?, format!("PRIMARY KEY ({})", index.column_list())));
+                text_by_oid(self.expr_near(oid, Type::Oid)?, self.classes(name)?.into_iter().filter_map(key))?
+            }
+            ("has_table_privilege" | "has_any_column_privilege", [table, rights] | [_, table, rights])
+            | ("has_column_privilege", [table, _, rights] | [_, table, _, rights]) => self.privilege(table, rights)?,
+            ("information_schema._pg_expandarray", [_]) => {
+                // Its rows have the fields `x` and `n`, which an array of two stands for.
+                let source = self.row_source("unnest", args)?.expect("unnest yields rows");
+                let item = self.output_rows(name, &source)?;
+                let position = self.level().unnesting.as_ref().expect("it was just begun").position.expr();
+                nested::array(vec![scalar::cast(item, Type::Int4)?, scalar::cast(position, Type::Int4)?])?
+            }
+            _ => return Ok(None),
+        }))
+    }
+
+    fn is_true(&mut self, written: &ast::Expr) -> Result<bool> {
+        Ok(self.constant(written, Type::Bool, "an option")? == Value::Bool(true))
+    }
+
+    /// It takes effect while the statement is planned, so it must be certain to be called exactly once.
+    fn set_config(&mut self, setting: &ast::Expr, value: &ast::Expr, is_local: &ast::Expr) -> Result<Expr> {
+        const REFUSAL: &str = "set_config, other than with constants in a SELECT without FROM,";
+        let (setting, environment) = (scalar::fold(self.expr(setting)?), self.environment("set_config")?);
+        let (value, is_local) = (self.constant(value, Type::Text, "the value of a setting")?, self.is_true(is_local)?);
+        let name = match as_literal(&setting) {
+            Some(Value::Text(name)) => name.clone(),
+            Some(_) => return Ok(typed(null(Type::Text))),
+            // pg_dump calls it for each row of pg_settings that has a name which Freshet's lacks.
+            None => {
+                return Ok(scalar::resolve(
+                    "refuse if reached",
+                    vec![setting, text(format!("{REFUSAL} is not supported"))],
+                )?);
+            }
+        };
+        let is_alone =
+            matches!(&self.levels[..], [only] if only.clause == Clause::Output && only.scope.columns.is_empty());
+        refuse(!is_alone, REFUSAL)?;
+        let value = if let Value::Text(value) = value { Some(value) } else { None };
+        let mut settings = environment.settings.borrow_mut();
+        settings.assign(&Assignment { name: name.clone(), value, is_local })?;
+        Ok(typed(text(settings.get(&name)?.1)))
+    }
+
+    /// The number of a table, view or index, and the classes that it may be.
+    fn class_argument(&mut self, written: &ast::Expr) -> Result<(Expr, Vec<Class<'a>>)> {
+        let given = self.expr(written)?;
+        let (oid, mut classes) = (scalar::fold(self.object_oid(Object::Class, given)?), self.classes("this function")?);
+        if let Some(Value::Bytes(oid)) = as_literal(&oid) {
+            classes.retain(|class| class.oid == split_named_oid(oid).0);
+        }
+        Ok((oid, classes))
+    }
+
+    fn view_definition(&mut self, view: &ast::Expr) -> Result<Expr> {
+        let ((oid, classes), mut definitions) = (self.class_argument(view)?, Vec::new());
+        for class in classes {
+            if let Kind::View(view) = class.kind {
+                definitions.push((class.oid, format!(" {};", self.view_sql(view)?)));
+            }
+        }
+        text_by_oid(oid, definitions.into_iter())
+    }
+
+    /// A view's query, such that it means the same under the session's `search_path` and has the view's column names.
+    fn view_sql(&self, view: &View) -> Result<String> {
+        let mut sql = view.sql.clone();
+        if !self.environment("pg_get_viewdef")?.settings.borrow().searches_public() {
+            let context = crate::rel::Context::new(self.context.catalog);
+            let find = |name: &str| context.catalog.find(name);
+            let mut binder = Binder::new(&context, &find, Parameters::Given(&[]));
+            binder.written_at = view.definition.next_id;
+            binder.query(&*parse_query(&view.sql)?)?;
+            let mut spans: Vec<_> = binder.mentions.iter().map(|mention| mention.span).collect();
+            spans.sort();
+            spans.dedup();
+            let mut offsets = Offsets::new(&view.sql);
+            let names: Vec<_> = spans.iter().map(|span| offsets.of(span.start)..offsets.of(span.end)).collect();
+            for name in names.into_iter().rev().filter(|name| !view.sql[name.clone()].contains('.')) {
+                sql.insert_str(name.start, "public.");
+            }
+        }
+        let names: Vec<_> = view.definition.column_names.iter().map(|name| quote_identifier(name)).collect();
+        Ok(if names.is_empty() { sql } else { format!("SELECT * FROM ({sql}) AS query ({})", names.join(", ")) })
+    }
+
+    /// The statement that makes an index or, if `column` is not 0, the name of that column of it.
+    fn index_definition(&mut self, index: &ast::Expr, column: Expr, is_pretty: bool) -> Result<Expr> {
+        let ((oid, classes), mut parts) = (self.class_argument(index)?, Vec::new());
+        for class in classes {
+            let Kind::Index { on: (_, on), is_primary } = class.kind else { continue };
+            let on = if is_pretty { self.printed_name(on) } else { format!("public.{}", quote_identifier(on)) };
+            let (unique, name) = (if is_primary { "UNIQUE " } else { "" }, quote_identifier(&class.name));
+            let whole = format!("CREATE {unique}INDEX {name} ON {on} USING btree ({})", class.column_list());
+            let texts = [whole].into_iter().chain(class.columns.iter().map(|it| quote_identifier(&it.column.name)));
+            parts.extend(
+                texts.enumerate().map(|(at, text)| (Value::Text(format!("{} {at}", class.oid)), Value::Text(text))),
+            );
+        }
+        look_up(scalar::resolve("concat", vec![oid, text(" "), column])?, Element::Text, parts.into_iter())
+    }
+
+    /// Whether the session's token has any of the rights in a list.
+    fn privilege(&mut self, table: &ast::Expr, rights: &ast::Expr) -> Result<Expr> {
+        let (environment, (oid, classes)) = (self.environment("a question about rights")?, self.class_argument(table)?);
+        let Value::Text(rights) = self.constant(rights, Type::Text, "a list of rights")? else {
+            return Ok(null(Type::Bool));
+        };
+        let rights = rights.to_ascii_lowercase();
+        let has_right = |class: &Class, right: &str| match right.trim() {
+            "select" => (environment.may_read)(&class.name),
+            "insert" | "update" | "delete" => matches!(class.kind, Kind::Table) && (environment.may_write)(&class.name),
+            _ => false,
+        };
+        let granted = classes.iter().filter(|class| rights.split(',').any(|right| has_right(class, right)));
+        let granted = granted.map(|class| (Value::Bytes(named_oid(class.oid, "")), Value::Bool(true)));
+        let found = look_up(oid.clone(), Element::Bool, granted)?;
+        Ok(if_else(is_null(oid), null(Type::Bool), crate::rel::exprs::coalesce(found, boolean(false))))
+    }
+}

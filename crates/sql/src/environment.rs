@@ -1,0 +1,69 @@
+//! What a statement can depend on beside the catalog: its session.
+
+use std::cell::RefCell;
+
+use freshet_plan::{Catalog, Column, Plan, Type, Value};
+
+use crate::bind::{Binder, Parameters};
+use crate::limits::on_large_stack;
+use crate::rel::Context;
+use crate::{Command, Description, Error, Parameter, Result, Settings, Statement, statement, syntax};
+
+/// Runs a plan that reads only constants, and gives its rows with their counts.
+pub type Evaluate<'a> = dyn Fn(&Plan) -> Result<Vec<(Vec<Value>, i64)>> + 'a;
+
+/// The session in which a statement is planned.
+pub struct Environment<'a> {
+    /// A query changes them if it calls `set_config`.
+    pub settings: RefCell<Settings>,
+    /// Whether the session may read the table or view of this name. The system catalog lists only what it may read or write.
+    pub may_read: &'a dyn Fn(&str) -> bool,
+    /// Whether it may write to the table of this name.
+    pub may_write: &'a dyn Fn(&str) -> bool,
+    /// For `WITH RECURSIVE`.
+    pub evaluate: &'a Evaluate<'a>,
+}
+
+/// A new session that may see everything, and that can't run a recursion.
+impl Default for Environment<'_> {
+    fn default() -> Self {
+        Self {
+            settings: RefCell::default(),
+            may_read: &|_| true,
+            may_write: &|_| true,
+            evaluate: &|_| Err(Error::unsupported("recursion")),
+        }
+    }
+}
+
+impl Environment<'_> {
+    /// Plans a statement with these values for its parameters.
+    pub fn bind(&self, catalog: &Catalog, statement: &Statement, parameters: &[Parameter]) -> Result<Command> {
+        self.plan(catalog, statement, Parameters::Given(parameters)).map(|(command, _)| command)
+    }
+
+    /// `declared` has the types that the client gave for the first parameters; the others are inferred.
+    pub fn describe(&self, catalog: &Catalog, statement: &Statement, declared: &[Option<Type>]) -> Result<Description> {
+        let (command, parameters) = self.plan(catalog, statement, Parameters::Inferred(declared.to_vec()))?;
+        let columns = match command {
+            Command::Select(select) => select.columns,
+            Command::Explain(_) => vec![Column { name: "QUERY PLAN".to_owned(), ty: Type::Text }],
+            _ => Vec::new(),
+        };
+        Ok(Description { parameters, columns })
+    }
+
+    /// Also gives the parameters' types, if they were to be inferred.
+    fn plan(&self, catalog: &Catalog, statement: &Statement, parameters: Parameters) -> Result<(Command, Vec<Type>)> {
+        let zone = self.settings.borrow().time_zone();
+        let plan = || {
+            let (mut context, find) = (Context::new(catalog), |name: &str| catalog.find(name));
+            context.environment = Some(self);
+            let mut binder = Binder::new(&context, &find, parameters);
+            let command = statement::plan(&context, &mut binder, &syntax::parse_statement(statement.sql())?)?;
+            let inferred = if let Parameters::Inferred(types) = binder.parameters { types } else { Vec::new() };
+            Ok((command, inferred.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect()))
+        };
+        on_large_stack(|| freshet_scalar::in_time_zone(&zone, plan))
+    }
+}

@@ -1,0 +1,296 @@
+//! A session's settings. Each is obeyed, or changes nothing that Freshet does, or is refused.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshet_scalar::Zone;
+
+use crate::{Condition, Error, Result};
+
+/// How a setting takes a new value.
+#[derive(Clone, Copy)]
+enum Rule {
+    /// Only its default, or these other spellings of it, in lower case and without signs.
+    Fixed(&'static [&'static str]),
+    /// Any text.
+    Any,
+    Switch,
+    Milliseconds,
+    TimeZone,
+    Isolation,
+}
+
+/// The settings that a client is told of when it connects, and whenever they change.
+const REPORTED: &[(&str, &str, Rule)] = &[
+    ("application_name", "", Rule::Any),
+    ("client_encoding", "UTF8", Rule::Fixed(&["unicode", "sqlascii"])),
+    ("DateStyle", "ISO, MDY", Rule::Fixed(&["iso", "isous"])),
+    ("default_transaction_read_only", "off", Rule::Switch),
+    ("in_hot_standby", "off", Rule::Fixed(&[])),
+    ("integer_datetimes", "on", Rule::Fixed(&[])),
+    ("IntervalStyle", "postgres", Rule::Fixed(&[])),
+    ("is_superuser", "off", Rule::Fixed(&[])),
+    ("server_encoding", "UTF8", Rule::Fixed(&[])),
+    ("server_version", "15.0", Rule::Fixed(&[])),
+    ("session_authorization", "freshet", Rule::Fixed(&[])),
+    ("standard_conforming_strings", "on", Rule::Fixed(&["true"])),
+    ("TimeZone", "UTC", Rule::TimeZone),
+];
+
+const UNREPORTED: &[(&str, &str, Rule)] = &[
+    ("bytea_output", "hex", Rule::Fixed(&[])),
+    ("default_table_access_method", "heap", Rule::Fixed(&[])),
+    ("default_transaction_isolation", "read committed", Rule::Isolation),
+    ("extra_float_digits", "1", Rule::Fixed(&["2", "3"])),
+    ("lc_collate", "C", Rule::Fixed(&[])),
+    ("lc_ctype", "C", Rule::Fixed(&[])),
+    ("max_identifier_length", "63", Rule::Fixed(&[])),
+    ("max_index_keys", "32", Rule::Fixed(&[])),
+    ("role", "none", Rule::Fixed(&["freshet"])),
+    ("search_path", "\"$user\", public", Rule::Any),
+    ("server_version_num", "150000", Rule::Fixed(&[])),
+    ("statement_timeout", "0", Rule::Milliseconds),
+    ("transaction_isolation", "read committed", Rule::Isolation),
+    ("transaction_read_only", "off", Rule::Switch),
+];
+
+/// These tune a planner, locks, a log or features that Freshet does not have. So does any that begins with `enable_`.
+const HARMLESS: &[(&str, &str, Rule)] = &[
+    ("check_function_bodies", "on", Rule::Switch),
+    ("client_min_messages", "notice", Rule::Any),
+    ("default_tablespace", "", Rule::Any),
+    ("idle_in_transaction_session_timeout", "0", Rule::Milliseconds),
+    ("idle_session_timeout", "0", Rule::Milliseconds),
+    ("jit", "off", Rule::Switch),
+    ("lc_messages", "C", Rule::Any),
+    ("lock_timeout", "0", Rule::Milliseconds),
+    ("maintenance_work_mem", "64MB", Rule::Any),
+    ("max_parallel_workers_per_gather", "0", Rule::Any),
+    ("plan_cache_mode", "auto", Rule::Any),
+    ("random_page_cost", "4", Rule::Any),
+    ("row_security", "on", Rule::Switch),
+    ("synchronize_seqscans", "on", Rule::Switch),
+    ("synchronous_commit", "on", Rule::Any),
+    ("work_mem", "4MB", Rule::Any),
+    ("xmloption", "content", Rule::Any),
+];
+
+/// What a client may keep in the settings of its own, whose names have a dot.
+const SETTINGS_MAX: usize = 128;
+const SETTING_BYTES_MAX: usize = 1024;
+
+fn all_known() -> impl Iterator<Item = &'static (&'static str, &'static str, Rule)> {
+    REPORTED.iter().chain(UNREPORTED).chain(HARMLESS)
+}
+
+fn known(name: &str) -> Option<&'static (&'static str, &'static str, Rule)> {
+    all_known().find(|(known, ..)| known.eq_ignore_ascii_case(name))
+}
+
+/// What `SET` says of one setting.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Assignment {
+    pub name: String,
+    /// `None` is the value that the session began with.
+    pub value: Option<String>,
+    /// It lasts until the transaction ends.
+    pub is_local: bool,
+}
+
+/// A statement that concerns only its session.
+#[derive(Clone, Debug, PartialEq)]
+pub enum Control {
+    Set(Vec<Assignment>),
+    ResetAll,
+    /// With the transaction's modes.
+    Begin(Vec<Assignment>),
+    Commit,
+    Rollback,
+    RollbackToSavepoint,
+    DiscardAll,
+    /// It asks for something that is always so, as `REFRESH MATERIALIZED VIEW` does.
+    Nothing,
+}
+
+type Values = BTreeMap<String, String>;
+
+/// The values of one session's settings, by their names in lower case.
+#[derive(Clone, Debug, Default)]
+pub struct Settings {
+    initial: Values,
+    session: Values,
+    local: Values,
+    /// Inside a transaction, `session` as it was at the start.
+    before_transaction: Option<Values>,
+}
+
+impl Settings {
+    /// Takes a value that the client sent as it connected. `RESET` goes back to it.
+    pub fn start_with(&mut self, name: &str, value: &str) -> Result<()> {
+        self.assign(&Assignment { name: name.to_owned(), value: Some(value.to_owned()), is_local: false })?;
+        self.initial.append(&mut self.session);
+        Ok(())
+    }
+
+    /// Carries out a statement, and gives a warning if it is not obeyed to the letter.
+    pub fn apply(&mut self, control: &Control) -> Result<Option<&'static str>> {
+        let isolation = self.isolation().to_owned();
+        match control {
+            Control::Set(assignments) | Control::Begin(assignments) => {
+                assignments.iter().try_for_each(|assignment| self.assign(assignment))?;
+                if let Control::Begin(_) = control {
+                    self.before_transaction.get_or_insert_with(|| self.session.clone());
+                }
+            }
+            Control::ResetAll | Control::DiscardAll => self.session.clear(),
+            Control::Commit | Control::Rollback => {
+                if let (Some(before), Control::Rollback) = (self.before_transaction.take(), control) {
+                    self.session = before;
+                }
+                self.local.clear();
+            }
+            Control::RollbackToSavepoint | Control::Nothing => {}
+        }
+        let warning = "each statement reads a snapshot of its own, also under REPEATABLE READ";
+        Ok((self.isolation() != isolation && self.isolation() == "repeatable read").then_some(warning))
+    }
+
+    pub(crate) fn assign(&mut self, Assignment { name, value, is_local }: &Assignment) -> Result<()> {
+        let name = name.to_ascii_lowercase();
+        let (default, rule) = match known(&name) {
+            Some((_, default, rule)) => (*default, *rule),
+            None if name.starts_with("request.") => {
+                return Err(Error::unsupported(format_args!("setting \"{name}\"")).hint("It comes from the token."));
+            }
+            None if name.contains('.') || name.starts_with("enable_") => ("", Rule::Any),
+            None => return Err(unrecognized(&name)),
+        };
+        let value = match value {
+            Some(value) => checked(&name, value, default, rule)?,
+            None => self.initial.get(&name).map_or(default, String::as_str).to_owned(),
+        };
+        let is_small = name.len() + value.len() <= SETTING_BYTES_MAX
+            && self.initial.len() + self.session.len() + self.local.len() < SETTINGS_MAX;
+        Condition::INVALID_PARAMETER.unless(is_small, "the session's settings are too many or too long")?;
+        self.local.remove(&name);
+        let is_local = *is_local || name.starts_with("transaction_");
+        if is_local { &mut self.local } else { &mut self.session }.insert(name, value);
+        Ok(())
+    }
+
+    /// Ends what `SET LOCAL` has done, unless a transaction is open.
+    pub fn end_exchange(&mut self) {
+        if self.before_transaction.is_none() {
+            self.local.clear();
+        }
+    }
+
+    /// The value of a setting, and its name as PostgreSQL spells it.
+    pub(crate) fn get<'a>(&'a self, name: &'a str) -> Result<(&'a str, &'a str)> {
+        let lower_case = name.to_ascii_lowercase();
+        let value = [&self.local, &self.session, &self.initial].into_iter().find_map(|values| values.get(&lower_case));
+        match (known(name), value) {
+            (known, Some(value)) => Ok((known.map_or(name, |known| known.0), value)),
+            (Some((name, ..)), None) if name.starts_with("transaction_") => {
+                Ok((name, self.value(known(&format!("default_{name}")).expect("it has a default").0)))
+            }
+            (Some((name, default, _)), None) => Ok((name, default)),
+            (None, None) => Err(unrecognized(name)),
+        }
+    }
+
+    fn value(&self, name: &'static str) -> &str {
+        self.get(name).expect("it is a known setting").1
+    }
+
+    /// The names and values of all but the client's own settings.
+    pub(crate) fn all(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        all_known().map(|(name, ..)| (*name, self.value(name)))
+    }
+
+    /// The names and values that PostgreSQL's protocol keeps a client informed of.
+    pub fn reported(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        self.all().take(REPORTED.len())
+    }
+
+    /// The zone in which the session's own queries read, print and take apart a `timestamptz`.
+    pub fn time_zone(&self) -> Zone {
+        self.value("TimeZone").parse().expect("it was checked when it was set")
+    }
+
+    /// How long a statement may take to its first row.
+    pub fn statement_timeout(&self) -> Option<Duration> {
+        milliseconds(self.value("statement_timeout")).filter(|count| *count > 0).map(Duration::from_millis)
+    }
+
+    /// Fails if the session has promised only to read.
+    pub fn check_writable(&self, tag: &str) -> Result<()> {
+        let is_writable = self.value("transaction_read_only") == "off";
+        Condition::READ_ONLY.unless(is_writable, format_args!("cannot execute {tag} in a read-only transaction"))
+    }
+
+    /// Whether the names of tables and views are printed without their schema.
+    pub(crate) fn searches_public(&self) -> bool {
+        self.value("search_path").split(',').any(|schema| schema.trim().trim_matches('"') == "public")
+    }
+
+    fn isolation(&self) -> &str {
+        self.value("transaction_isolation")
+    }
+}
+
+fn unrecognized(name: &str) -> Error {
+    Condition::UNDEFINED_OBJECT
+        .error(format!("unrecognized configuration parameter \"{name}\""))
+        .hint("SHOW ALL lists the settings.")
+}
+
+/// The value as it is kept and shown.
+fn checked(name: &str, value: &str, default: &str, rule: Rule) -> Result<String> {
+    let invalid = || Condition::INVALID_PARAMETER.error(format!("invalid value for parameter \"{name}\": \"{value}\""));
+    let bare = |text: &str| text.to_ascii_lowercase().replace([' ', ',', '_', '\''], "").replace("utf-8", "utf8");
+    Ok(match rule {
+        Rule::Fixed(others) if bare(value) == bare(default) || others.contains(&bare(value).as_str()) => default.into(),
+        Rule::Fixed(_) => {
+            return Err(Error::unsupported(format_args!("setting {name} to \"{value}\""))
+                .hint(format!("It is always \"{default}\".")));
+        }
+        Rule::Any => value.to_owned(),
+        Rule::Switch => if freshet_scalar::text::boolean(value).map_err(|_| invalid())? { "on" } else { "off" }.into(),
+        Rule::Milliseconds => match milliseconds(value).ok_or_else(invalid)? {
+            0 => "0".to_owned(),
+            count => {
+                let (unit, size) = UNITS.iter().rfind(|(_, size)| count.is_multiple_of(*size)).expect("one is 1");
+                format!("{}{unit}", count / size)
+            }
+        },
+        Rule::TimeZone => match value.parse::<f64>() {
+            // A plain number counts hours east, though an offset in a zone's name counts west.
+            Ok(hours) if hours.abs() < 24.0 => {
+                let minutes = (hours.abs() * 60.0).round() as u32;
+                let clock = format!("{:02}:{:02}", minutes / 60, minutes % 60);
+                let (east, west) = if hours < 0.0 { ('-', '+') } else { ('+', '-') };
+                let offset = clock.strip_suffix(":00").unwrap_or(&clock);
+                format!("<{east}{}>{west}{offset}", offset.replace(':', ""))
+            }
+            Ok(_) => return Err(invalid()),
+            Err(_) => value.parse::<Zone>().map_err(|_| invalid())?.proper_name().to_owned(),
+        },
+        Rule::Isolation => match value.to_ascii_lowercase().as_str() {
+            level @ ("read uncommitted" | "read committed" | "repeatable read") => level.to_owned(),
+            "serializable" => {
+                return Err(Error::unsupported("SERIALIZABLE").hint("Each statement takes effect by itself."));
+            }
+            _ => return Err(invalid()),
+        },
+    })
+}
+
+/// With their lengths in milliseconds.
+const UNITS: [(&str, u64); 5] = [("ms", 1), ("s", 1000), ("min", 60_000), ("h", 3_600_000), ("d", 86_400_000)];
+
+fn milliseconds(text: &str) -> Option<u64> {
+    let (digits, unit) = text.split_at(text.find(|char: char| !char.is_ascii_digit()).unwrap_or(text.len()));
+    let size = if unit.is_empty() { 1 } else { UNITS.iter().find(|(name, _)| *name == unit.trim())?.1 };
+    digits.parse::<u32>().ok().map(|count| u64::from(count) * size)
+}

@@ -1,0 +1,109 @@
+//! The tables, views and indexes that a session may know of, as `pg_class` sees them.
+
+use freshet_plan::{Catalog, Column, Relation, View};
+use freshet_scalar::text::quote_identifier;
+
+use crate::Environment;
+
+/// PostgreSQL gives the first object that a user makes this number.
+const FIRST_OID: u32 = 16384;
+/// A relation has a number for itself, its key's index, its key's constraint, and its rule.
+const OIDS_PER_RELATION: u32 = 4;
+
+/// What a [`Class`] is.
+#[derive(Clone, Copy)]
+pub enum Kind<'a> {
+    Table,
+    View(&'a View),
+    /// With the number and the name of the relation that it is on.
+    Index {
+        on: (u32, &'a str),
+        is_primary: bool,
+    },
+}
+
+/// A table, a view or an index.
+pub struct Class<'a> {
+    pub oid: u32,
+    pub name: String,
+    pub kind: Kind<'a>,
+    pub columns: Vec<Attribute<'a>>,
+}
+
+/// One of its columns.
+#[derive(Clone, Copy)]
+pub struct Attribute<'a> {
+    pub column: &'a Column,
+    /// Counts from 1. For an index, it is the column's number in the relation that the index is on.
+    pub number: usize,
+    pub is_required: bool,
+}
+
+/// The number of a table or a view. It stays the same for as long as that exists.
+pub fn oid_of(relation: Relation) -> u32 {
+    let id = match relation {
+        Relation::Table(id) => id.0,
+        Relation::View(id) => id.0,
+    };
+    FIRST_OID.wrapping_add(id.wrapping_mul(OIDS_PER_RELATION))
+}
+
+/// All that the session may read or write, and their indexes.
+pub fn classes<'a>(catalog: &'a Catalog, environment: &Environment) -> Vec<Class<'a>> {
+    let is_visible = |relation, name| {
+        !catalog.is_staged(relation) && ((environment.may_read)(name) || (environment.may_write)(name))
+    };
+    let mut classes = Vec::new();
+    for (id, table) in catalog.tables.iter().filter(|(id, table)| is_visible(Relation::Table(**id), &table.name)) {
+        let attribute =
+            |((at, column), number)| Attribute { column, number, is_required: table.required.contains(&at) };
+        let (oid, columns) = (oid_of(Relation::Table(*id)), table.live_columns().zip(1..).map(attribute).collect());
+        let class = Class { oid, name: table.name.clone(), kind: Kind::Table, columns };
+        let key = table.key.as_ref().map(|key| Class {
+            oid: oid + 1,
+            name: format!("{}_pkey", table.name),
+            kind: Kind::Index { on: (oid, &table.name), is_primary: true },
+            columns: class.columns_named(key.iter().map(|at| &table.columns[*at].name)),
+        });
+        classes.push(class);
+        classes.extend(key);
+    }
+    for (id, view) in catalog.views.iter().filter(|(id, _)| !catalog.is_staged(Relation::View(**id))) {
+        let (oid, name) = (oid_of(Relation::View(*id)), view.name.clone());
+        if let Some(key) = &view.index {
+            let Some(on) = classes.iter().find(|class| class.oid == oid_of(view.reads[0])) else { continue };
+            let on_name = match view.reads[0] {
+                Relation::Table(id) => &catalog.tables[&id].name,
+                Relation::View(id) => &catalog.views[&id].name,
+            };
+            let kind = Kind::Index { on: (on.oid, on_name), is_primary: false };
+            classes.push(Class { oid, name, kind, columns: on.columns_named(key.iter()) });
+        } else if is_visible(Relation::View(*id), &view.name) {
+            let attribute = |(column, number)| Attribute { column, number, is_required: false };
+            let columns = view.columns.iter().zip(1..).map(attribute).collect();
+            classes.push(Class { oid, name, kind: Kind::View(view), columns });
+        }
+    }
+    classes
+}
+
+impl<'a> Class<'a> {
+    fn columns_named<'n>(&self, names: impl Iterator<Item = &'n String>) -> Vec<Attribute<'a>> {
+        names.filter_map(|name| self.columns.iter().find(|it| it.column.name == *name)).copied().collect()
+    }
+
+    /// The number of the constraint that it upholds, if it is the index of a primary key.
+    pub fn constraint_oid(&self) -> Option<u32> {
+        matches!(self.kind, Kind::Index { is_primary: true, .. }).then_some(self.oid + 1)
+    }
+
+    /// The number of the rule that defines it, if it is a view.
+    pub fn rule_oid(&self) -> Option<u32> {
+        matches!(self.kind, Kind::View(_)).then_some(self.oid + 3)
+    }
+
+    /// The names of its columns, as SQL.
+    pub fn column_list(&self) -> String {
+        self.columns.iter().map(|it| quote_identifier(&it.column.name)).collect::<Vec<_>>().join(", ")
+    }
+}

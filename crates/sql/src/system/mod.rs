@@ -1,0 +1,84 @@
+//! PostgreSQL's system catalog, by which tools learn what there is.
+//!
+//! `pg_catalog` and `information_schema` are ordinary relations to the planner. Their rows are made when a query names
+//! them, from the [`freshet_plan::Catalog`] that it is planned against, and stand in its plan as constants. So they are
+//! of one moment, any SQL works on them, and no view can read them.
+//!
+//! `relations.txt` lists the relations and their columns. `rows` fills some, `views.sql` others, and the rest are empty,
+//! since they describe what Freshet does not have.
+
+mod classes;
+mod rows;
+
+use std::sync::LazyLock;
+
+use freshet_plan::Type;
+
+pub use classes::{Class, Kind, classes};
+pub use rows::{Row, procedures, rows, types};
+
+use crate::bind::named_type;
+
+/// The number and the name of each schema.
+pub const SCHEMAS: [(u32, &str); 3] = [(11, "pg_catalog"), (2200, "public"), (13000, "information_schema")];
+
+/// The number of the one user, who owns everything.
+pub const USER_OID: u32 = 10;
+
+/// The name of that user, and of the one database.
+pub const NAME: &str = "freshet";
+
+/// A table or view of the system catalog.
+pub struct SystemRelation {
+    pub schema: &'static str,
+    pub name: &'static str,
+    pub oid: u32,
+    pub columns: Vec<SystemColumn>,
+}
+
+/// One of its columns.
+pub struct SystemColumn {
+    pub name: &'static str,
+    pub ty: Type,
+    /// Its text in the rows that do not give it. `None` is NULL.
+    pub default: Option<&'static str>,
+}
+
+fn without_comments(text: &'static str, mark: &'static str) -> impl Iterator<Item = &'static str> {
+    text.lines().filter(move |line| !line.starts_with(mark))
+}
+
+/// All system relations.
+pub fn relations() -> &'static [SystemRelation] {
+    static RELATIONS: LazyLock<Vec<SystemRelation>> =
+        LazyLock::new(|| without_comments(include_str!("relations.txt"), "#").map(SystemRelation::parse).collect());
+    &RELATIONS
+}
+
+/// The relation that a name of these parts stands for. Only those of `pg_catalog` need no schema.
+pub fn find(name: &[String]) -> Option<&'static SystemRelation> {
+    let (name, before) = name.split_last()?;
+    let schema = before.last().map_or("pg_catalog", String::as_str);
+    relations().iter().find(|relation| relation.name == name && relation.schema == schema)
+}
+
+impl SystemRelation {
+    fn parse(line: &'static str) -> Self {
+        let [schema, name, oid, columns @ ..] = &line.split(' ').collect::<Vec<_>>()[..] else {
+            unreachable!("{line} is not a relation");
+        };
+        let column = |column: &&'static str| {
+            let (column, default) = column.split_once('=').map_or((*column, None), |(column, it)| (column, Some(it)));
+            let (name, ty) = column.split_once(':').unwrap_or((column, "text"));
+            SystemColumn { name, ty: named_type(ty).expect("the type is known"), default }
+        };
+        Self { schema, name, oid: oid.parse().expect("it is a number"), columns: columns.iter().map(column).collect() }
+    }
+
+    /// The query for its rows, if `views.sql` has one.
+    pub fn query(&self) -> Option<&'static str> {
+        static VIEWS: LazyLock<String> =
+            LazyLock::new(|| without_comments(include_str!("views.sql"), "--").collect::<Vec<_>>().join("\n"));
+        VIEWS.split(';').find_map(|view| view.trim().strip_prefix(self.name)?.strip_prefix(':'))
+    }
+}

@@ -1,0 +1,188 @@
+//! The rows of the system relations that describe Freshet's own tables, views, types and settings.
+
+use std::collections::BTreeSet;
+
+use freshet_plan::Type;
+use freshet_scalar::oid::{KNOWN_TYPES, KnownType, known_type, modifier_of, oid_of};
+
+use super::{Class, Kind, SCHEMAS, classes};
+use crate::Settings;
+
+/// The text of some columns, by their names. All rows of a relation have the same ones.
+pub type Row = Vec<(&'static str, String)>;
+
+macro_rules! row {
+    ($($column:ident: $value:expr),* $(,)?) => { vec![$((stringify!($column), $value.to_string())),*] };
+}
+
+const PG_CLASS: u32 = 1259;
+const PG_CONSTRAINT: u32 = 2606;
+const PG_REWRITE: u32 = 2618;
+const HEAP: u32 = 2;
+const BTREE: u32 = 403;
+const DEFAULT_COLLATION: u32 = 100;
+/// The types' functions are numbered from here. Tools know them only by name.
+const FIRST_PROCEDURE: u32 = 8000;
+
+/// The rows of the relation of this name in `pg_catalog`.
+pub fn rows(relation: &str, classes: &[Class], settings: &Settings) -> Vec<Row> {
+    match relation {
+        "pg_attribute" => classes.iter().flat_map(attributes).collect(),
+        "pg_class" => {
+            let on = |class: &Class| if let Kind::Index { on, .. } = class.kind { Some(on.0) } else { None };
+            let indexed: BTreeSet<u32> = classes.iter().filter_map(on).collect();
+            classes.iter().map(|it| class(it, indexed.contains(&it.oid))).collect()
+        }
+        "pg_constraint" => classes.iter().filter_map(constraint).collect(),
+        "pg_depend" => {
+            let visible = classes.iter().map(|class| class.oid).collect();
+            classes.iter().flat_map(|class| dependencies(class, &visible)).collect()
+        }
+        "pg_index" => classes.iter().filter_map(index).collect(),
+        "pg_namespace" => SCHEMAS.iter().map(|(oid, name)| row![oid: oid, nspname: name]).collect(),
+        "pg_proc" => procedures().into_iter().map(|(oid, name)| row![oid: oid, proname: name, prosrc: name]).collect(),
+        "pg_rewrite" => classes.iter().filter_map(|it| Some(row![oid: it.rule_oid()?, ev_class: it.oid])).collect(),
+        "pg_settings" => settings.all().map(|(name, value)| row![name: name, setting: value]).collect(),
+        "pg_type" => KNOWN_TYPES.iter().flat_map(|known| [false, true].map(|is_array| ty(known, is_array))).collect(),
+        _ => Vec::new(),
+    }
+}
+
+fn class(class: &Class, has_index: bool) -> Row {
+    let (kind, access_method) = match class.kind {
+        Kind::Table => ('r', HEAP),
+        Kind::View(view) if view.materialized.is_some() => ('m', HEAP),
+        Kind::View(_) => ('v', 0),
+        Kind::Index { .. } => ('i', BTREE),
+    };
+    row![
+        oid: class.oid,
+        relname: class.name,
+        relkind: kind,
+        relam: access_method,
+        relnatts: class.columns.len(),
+        relhasindex: has_index,
+        relhasrules: class.rule_oid().is_some(),
+    ]
+}
+
+fn attributes<'a>(class: &'a Class) -> impl Iterator<Item = Row> + 'a {
+    class.columns.iter().zip(1..).map(|(attribute, number)| {
+        let (ty, is_array) = (attribute.column.ty, matches!(attribute.column.ty, Type::Array(_)));
+        let size = if is_array { -1 } else { known_type(ty).size };
+        row![
+            attrelid: class.oid,
+            attname: attribute.column.name,
+            attnum: number,
+            atttypid: oid_of(ty),
+            atttypmod: modifier_of(ty),
+            attlen: size,
+            attndims: u8::from(is_array),
+            attstorage: storage(size),
+            attnotnull: attribute.is_required && !matches!(class.kind, Kind::Index { .. }),
+            attcollation: collation(known_type(ty)),
+        ]
+    })
+}
+
+fn storage(size: i16) -> char {
+    if size < 0 { 'x' } else { 'p' }
+}
+
+fn collation(known: &KnownType) -> u32 {
+    if known.ty == Type::Text { DEFAULT_COLLATION } else { 0 }
+}
+
+fn column_numbers(index: &Class, separator: &str) -> String {
+    index.columns.iter().map(|column| column.number.to_string()).collect::<Vec<_>>().join(separator)
+}
+
+fn index(class: &Class) -> Option<Row> {
+    let Kind::Index { on, is_primary } = class.kind else { return None };
+    let zeros = "0 ".repeat(class.columns.len());
+    Some(row![
+        indexrelid: class.oid,
+        indrelid: on.0,
+        indnatts: class.columns.len(),
+        indnkeyatts: class.columns.len(),
+        indisunique: is_primary,
+        indisprimary: is_primary,
+        indkey: column_numbers(class, " "),
+        indcollation: zeros,
+        indclass: zeros,
+        indoption: zeros,
+    ])
+}
+
+fn constraint(class: &Class) -> Option<Row> {
+    let Kind::Index { on, .. } = class.kind else { return None };
+    let key = format!("{{{}}}", column_numbers(class, ","));
+    Some(row![oid: class.constraint_oid()?, conname: class.name, conrelid: on.0, conindid: class.oid, conkey: key])
+}
+
+/// As in PostgreSQL, it is a view's rule that depends on what the view reads.
+fn dependencies(class: &Class, visible: &BTreeSet<u32>) -> Vec<Row> {
+    let depends = |object: (u32, u32), kind: char, on: (u32, u32)| row![classid: object.0, objid: object.1, deptype: kind, refclassid: on.0, refobjid: on.1];
+    let own = (PG_CLASS, class.oid);
+    match (class.kind, class.rule_oid(), class.constraint_oid()) {
+        (Kind::View(view), Some(rule), _) => {
+            let reads = view.reads.iter().map(|read| classes::oid_of(*read)).filter(|read| visible.contains(read));
+            let reads = reads.map(|read| depends((PG_REWRITE, rule), 'n', (PG_CLASS, read)));
+            reads.chain([depends((PG_REWRITE, rule), 'i', own)]).collect()
+        }
+        (Kind::Index { on, .. }, _, Some(key)) => {
+            vec![depends(own, 'i', (PG_CONSTRAINT, key)), depends((PG_CONSTRAINT, key), 'a', (PG_CLASS, on.0))]
+        }
+        (Kind::Index { on, .. }, ..) => vec![depends(own, 'a', (PG_CLASS, on.0))],
+        _ => Vec::new(),
+    }
+}
+
+/// The names of the functions that read and write a type, as text and in binary. Drivers choose their codecs by them.
+fn conversions(known: &KnownType, is_array: bool) -> [String; 4] {
+    let name = if is_array { "array" } else { known.name };
+    let has_underscore = ["array", "date", "interval", "numeric", "uuid", "json", "time"];
+    let separator = if has_underscore.iter().any(|start| name.starts_with(start)) { "_" } else { "" };
+    ["in", "out", "recv", "send"].map(|direction| format!("{name}{separator}{direction}"))
+}
+
+/// The number and the name of each function in `pg_proc`.
+pub fn procedures() -> Vec<(u32, String)> {
+    let of_types = KNOWN_TYPES.iter().flat_map(|known| conversions(known, false));
+    (FIRST_PROCEDURE..).zip(of_types.chain(conversions(&KNOWN_TYPES[0], true))).collect()
+}
+
+/// The number of each type in `pg_type`.
+pub fn types() -> impl Iterator<Item = u32> {
+    KNOWN_TYPES.iter().flat_map(|known| [known.oid, known.array_oid])
+}
+
+fn ty(known: &KnownType, is_array: bool) -> Row {
+    let [input, output, receive, send] = conversions(known, is_array);
+    let size = if is_array { -1 } else { known.size };
+    let category = match known.ty {
+        _ if is_array => 'A',
+        Type::Vector(_) => 'A',
+        Type::Bool => 'B',
+        Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => 'D',
+        Type::Text => 'S',
+        Type::Interval => 'T',
+        Type::Bytea | Type::Uuid | Type::Json | Type::Jsonb => 'U',
+        _ => 'N',
+    };
+    row![
+        oid: if is_array { known.array_oid } else { known.oid },
+        typname: format!("{}{}", if is_array { "_" } else { "" }, known.name),
+        typlen: size,
+        typbyval: (1..=8).contains(&size),
+        typcategory: category,
+        typelem: if is_array { known.oid } else { 0 },
+        typarray: if is_array { 0 } else { known.array_oid },
+        typinput: input,
+        typoutput: output,
+        typreceive: receive,
+        typsend: send,
+        typstorage: storage(size),
+        typcollation: collation(known),
+    ]
+}
