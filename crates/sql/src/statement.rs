@@ -53,15 +53,15 @@ pub fn plan(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<C
 fn show(context: &Context, name: &str) -> Result<String> {
     let relations = |kinds: &str| {
         format!(
-            "SELECT table_name AS name, lower(replace(table_type, 'BASE ', '')) AS kind
-             FROM information_schema.tables WHERE table_type LIKE '{kinds}' ORDER BY name"
+            "SELECT relname AS name, CASE relkind WHEN 'r' THEN 'table' WHEN 'v' THEN 'view' ELSE 'materialized view' END AS kind
+             FROM pg_catalog.pg_class WHERE relkind IN ({kinds}) ORDER BY name"
         )
     };
     Ok(match name {
         "all" => "SELECT name, setting, short_desc AS description FROM pg_catalog.pg_settings ORDER BY lower(name)"
             .to_owned(),
-        "tables" => relations("%"),
-        "views" => relations("%VIEW"),
+        "tables" => relations("'r', 'v', 'm'"),
+        "views" => relations("'v', 'm'"),
         _ => {
             let settings = context.environment.expect("a statement has a session").settings.borrow();
             let (name, value) = settings.get(name)?;

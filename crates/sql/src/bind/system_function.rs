@@ -10,7 +10,7 @@ use super::system::{Object, look_up, text_by_oid, typed};
 use super::{Binder, Clause, Parameters};
 use crate::error::refuse;
 use crate::rel::exprs::{as_literal, boolean, if_else, integer, is_null, null, text};
-use crate::syntax::{Offsets, parse_query};
+use crate::syntax::{Offsets, parse_name, parse_query};
 use crate::system::{self, Class, Kind};
 use crate::{Assignment, Result};
 
@@ -65,6 +65,12 @@ impl<'a> Binder<'a> {
                     Err(_) if missing_is_null => null(Type::Text),
                     found => text(found?.1),
                 })
+            }
+            ("parse_ident", [qualified]) => {
+                let Value::Text(qualified) = self.constant(qualified, Type::Text, "a name to parse")? else {
+                    return Ok(Some(null(Type::Array(Element::Text))));
+                };
+                nested::array(parse_name(&qualified)?.into_iter().map(text).collect())?
             }
             ("set_config", [setting, value, is_local]) => self.set_config(setting, value, is_local)?,
             ("pg_get_viewdef", [view] | [view, _]) => {

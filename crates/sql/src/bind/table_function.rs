@@ -47,6 +47,12 @@ impl<'a> Call<'a> {
 }
 
 impl Binder<'_> {
+    /// What a function that yields a single value gives in `FROM`, with its ordinality.
+    fn one_row(&mut self, value: Expr, column: String) -> Result<Query> {
+        let mut rel = Rel::unit();
+        self.attach(&mut rel, [&value])?;
+        Ok(Query { rel, names: vec![column; 2], outputs: vec![value, bigint(1)], order: Vec::new() })
+    }
     pub(super) fn table_function(&mut self, call: &Call) -> Result<Query> {
         let args = call.args.as_deref().ok_or_else(|| Error::unsupported("a named argument"))?;
         // The one column of a function that has an alias takes that name.
@@ -75,10 +81,12 @@ impl Binder<'_> {
             }
             (name, _) if let Some(source) = self.row_source(name, args)? => self.rows_of(&[source], &column)?,
             (name, _) if let Some(query) = self.system_rows(name, args)? => query,
+            (name, _) if let Some(value) = self.system_function(name, args)? => self.one_row(value, column)?,
             ("tumble" | "hop" | "session", [table, time, rest @ ..]) => {
                 refuse(call.with_ordinality, "WITH ORDINALITY on a window")?;
                 return self.time_windows(&call.name, table, time, rest);
             }
+            (name, _) if let Ok(value) = self.call(name, args) => self.one_row(value, column)?,
             (name, _) => {
                 return Err(Condition::UNDEFINED_FUNCTION
                     .error(format!("no function {name} with {} arguments yields rows", args.len()))

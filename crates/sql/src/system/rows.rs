@@ -6,7 +6,7 @@ use freshet_plan::Type;
 use freshet_scalar::oid::{KNOWN_TYPES, KnownType, known_type, modifier_of, oid_of};
 
 use super::{Class, Kind, SCHEMAS, classes};
-use crate::Settings;
+use crate::{Control, Settings};
 
 /// The text of some columns, by their names. All rows of a relation have the same ones.
 pub type Row = Vec<(&'static str, String)>;
@@ -42,7 +42,12 @@ pub fn rows(relation: &str, classes: &[Class], settings: &Settings) -> Vec<Row> 
         "pg_namespace" => SCHEMAS.iter().map(|(oid, name)| row![oid: oid, nspname: name]).collect(),
         "pg_proc" => procedures().into_iter().map(|(oid, name)| row![oid: oid, proname: name, prosrc: name]).collect(),
         "pg_rewrite" => classes.iter().filter_map(|it| Some(row![oid: it.rule_oid()?, ev_class: it.oid])).collect(),
-        "pg_settings" => settings.all().map(|(name, value)| row![name: name, setting: value]).collect(),
+        "pg_settings" => {
+            let mut initial = settings.clone();
+            initial.apply(&Control::ResetAll).expect("any session can be reset");
+            let setting = |((name, value), (_, initial)): ((&str, &str), (&str, &str))| row![name: name, setting: value, reset_val: initial];
+            settings.all().zip(initial.all()).map(setting).collect()
+        }
         "pg_type" => KNOWN_TYPES.iter().flat_map(|known| [false, true].map(|is_array| ty(known, is_array))).collect(),
         _ => Vec::new(),
     }

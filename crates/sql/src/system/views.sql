@@ -48,7 +48,7 @@ columns: SELECT current_database() AS table_catalog, 'public' AS table_schema, r
         current_database() AS udt_catalog, 'pg_catalog' AS udt_schema, typname AS udt_name, attnum AS dtd_identifier,
         'NO' AS is_self_referencing, 'NO' AS is_identity, 'NO' AS identity_cycle, 'NEVER' AS is_generated,
         CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable
-    FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_type t ON t.oid = atttypid WHERE relkind <> 'i';
+    FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_type t ON t.oid = atttypid WHERE relkind IN ('r', 'v');
 
 constraint_column_usage: SELECT table_catalog, table_schema, table_name, column_name, constraint_catalog, constraint_schema,
         constraint_name
@@ -66,16 +66,17 @@ table_constraints: SELECT current_database() AS constraint_catalog, 'public' AS 
         'NO' AS is_deferrable, 'NO' AS initially_deferred, 'YES' AS enforced
     FROM pg_constraint JOIN pg_class c ON c.oid = conrelid;
 
--- PostgreSQL leaves materialized views out of information_schema. Here they are what a tool has come for.
+-- PostgreSQL leaves materialized views out of information_schema. Tools know that, and would list their columns twice.
 tables: SELECT current_database() AS table_catalog, 'public' AS table_schema, relname AS table_name,
-        CASE relkind WHEN 'r' THEN 'BASE TABLE' WHEN 'v' THEN 'VIEW' ELSE 'MATERIALIZED VIEW' END AS table_type,
+        CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END AS table_type,
         CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_insertable_into, 'NO' AS is_typed
-    FROM pg_class WHERE relkind <> 'i';
+    FROM pg_class WHERE relkind IN ('r', 'v');
 
 view_table_usage: SELECT current_database() AS view_catalog, 'public' AS view_schema, v.relname AS view_name,
         current_database() AS table_catalog, 'public' AS table_schema, t.relname AS table_name
     FROM pg_rewrite r JOIN pg_depend ON objid = r.oid AND deptype = 'n'
-        JOIN pg_class v ON v.oid = ev_class JOIN pg_class t ON t.oid = refobjid;
+        JOIN pg_class v ON v.oid = ev_class JOIN pg_class t ON t.oid = refobjid
+    WHERE v.relkind = 'v' AND t.relkind <> 'm';
 
 views: SELECT current_database() AS table_catalog, schemaname AS table_schema, viewname AS table_name,
         definition AS view_definition, 'NONE' AS check_option, 'NO' AS is_updatable, 'NO' AS is_insertable_into,
