@@ -20,6 +20,9 @@ pub struct Status {
     /// How many workers the present load needs.
     pub workers_needed: u32,
     pub epoch_interval_ms: u64,
+    /// The format that the cluster stores values in, and the newest that all its running nodes know.
+    pub format: u16,
+    pub common_format: u16,
     pub coordinator: Option<String>,
     pub coordinator_usage: Usage,
     /// Of the gateway that answered.

@@ -114,6 +114,7 @@ impl Node {
                     let now = Instant::now();
                     if leader.tick(now) {
                         (leader.usage, leader.store_trouble) = ((self.usage)(&store), store.trouble());
+                        leader.common_format = self.network.common_format();
                     }
                     if appending.is_terminated() && let Some(entry) = leader.propose(now, self.clock.now()) {
                         let (log, number) = (self.log.clone(), leader.ledger().next_entry);

@@ -19,6 +19,7 @@ mod table;
 mod target;
 mod token;
 mod up;
+mod upgrade;
 mod watch;
 mod worker;
 
@@ -66,6 +67,8 @@ enum Command {
     Backup(backup::BackupFlags),
     /// Make the store of a new cluster from a backup
     Restore(backup::RestoreFlags),
+    /// Put the store into this version's format, once all nodes run this version
+    Upgrade(upgrade::Flags),
     /// Make, list and revoke clients' tokens
     Token(token::Flags),
     /// Load a cluster, measure its freshness and cost, and check its answers
@@ -93,6 +96,7 @@ impl Command {
             Command::Drain(flags) => drain::run(flags).await,
             Command::Backup(flags) => backup::back_up(flags).await,
             Command::Restore(flags) => backup::restore(flags).await,
+            Command::Upgrade(flags) => upgrade::run(flags).await,
             Command::Token(flags) => token::run(flags).await,
             Command::Bench(flags) => bench::run(*flags).await,
             Command::Check(flags) => check::run(flags).await,

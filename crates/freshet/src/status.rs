@@ -28,6 +28,9 @@ pub async fn run(flags: Flags) -> Result<()> {
     print(format_args!("rows: {} ingested, {} late", status.ingested_rows, status.late_rows))?;
     let at_work = status.workers.iter().filter(|worker| worker.vnodes > 0).count();
     print(format_args!("workers: {at_work} at work, and the load needs {}", status.workers_needed))?;
+    if status.common_format > status.format {
+        print(format_args!("all nodes know format {}; `freshet upgrade` puts it in use", status.common_format))?;
+    }
     status.bottleneck.iter().try_for_each(|bottleneck| print(format_args!("bottleneck: {bottleneck}")))?;
     status.problems.iter().try_for_each(|problem| print(format_args!("problem: {problem}")))?;
     for view in &status.failing_views {

@@ -114,6 +114,11 @@ impl Cluster {
         &self.layout
     }
 
+    /// The nodes that are started from now on run this binary.
+    pub fn set_binary(&mut self, binary: impl Into<PathBuf>) {
+        self.layout.binary = binary.into();
+    }
+
     /// Of all gateways, whether they run now or not.
     pub fn client(&self) -> Client {
         let gateways = self.nodes.values().filter(|node| node.role == Role::Gateway);

@@ -12,6 +12,7 @@ mod wire;
 
 use std::task::{Context, Poll};
 
+use freshet_protocol::version::{Format, NEWEST};
 use freshet_protocol::{Message, Peer};
 
 pub use clock::Clock;
@@ -32,6 +33,11 @@ pub trait Transport: Send {
 
     /// Ends the connection, if there is one, without an [`Event::Closed`] on this side.
     fn close(&mut self, peer: &Peer);
+
+    /// The newest format that this node and all that it is connected to know.
+    fn common_format(&self) -> Format {
+        NEWEST
+    }
 
     fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<Event>;
 }
@@ -54,6 +60,11 @@ impl Network {
 
     pub fn close(&mut self, peer: &Peer) {
         self.0.close(peer);
+    }
+
+    /// As [`Transport::common_format`].
+    pub fn common_format(&self) -> Format {
+        self.0.common_format()
     }
 
     /// Safe to cancel.

@@ -2,9 +2,11 @@
 
 use std::collections::HashMap;
 use std::io;
+use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
+use freshet_protocol::version::{Format, NEWEST};
 use freshet_protocol::{Message, Peer};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
@@ -12,7 +14,7 @@ use tokio::task::AbortHandle;
 use tokio::time::timeout;
 use tokio_rustls::TlsStream;
 
-use crate::tls::Tls;
+use crate::tls::{Tls, agreed_format};
 use crate::{Event, Transport, wire};
 
 /// Messages waiting for one peer. Bulk data is bounded by credits or asked for, so only a peer that has long stopped
@@ -38,6 +40,8 @@ enum Incoming {
 struct Connection {
     serial: Serial,
     queue: mpsc::Sender<Message>,
+    /// Set by the handshake.
+    format: Arc<OnceLock<Format>>,
     task: AbortHandle,
 }
 
@@ -71,11 +75,15 @@ impl Tcp {
         let (serial, tls, incoming, other) =
             (self.last_serial, self.tls.clone(), self.to_incoming.clone(), peer.clone());
         let (queue, mut outgoing) = mpsc::channel(OUTGOING_MESSAGES_MAX);
+        let agreed = Arc::new(OnceLock::new());
+        let format = Arc::clone(&agreed);
         let task = tokio::spawn(async move {
             let carry = async {
                 let stream = timeout(CONNECT_TIMEOUT, async { secure(stream.await?, &other, &tls).await }).await??;
+                let format = agreed_format(&stream)?;
+                agreed.get_or_init(|| format);
                 let (reader, writer) = tokio::io::split(stream);
-                let mut reader = wire::Reader::new(reader);
+                let mut reader = wire::Reader::new(reader, format);
                 let read = async {
                     loop {
                         let event = Event::Message(other.clone(), reader.next().await?);
@@ -83,7 +91,7 @@ impl Tcp {
                     }
                 };
                 tokio::select! {
-                    outcome = wire::write_all(writer, &mut outgoing) => outcome,
+                    outcome = wire::write_all(writer, format, &mut outgoing) => outcome,
                     outcome = read => outcome,
                 }
             };
@@ -92,7 +100,7 @@ impl Tcp {
             }
             _ = incoming.send(Incoming::Event(serial, Event::Closed(other))).await;
         });
-        self.connections.insert(peer, Connection { serial, queue, task: task.abort_handle() });
+        self.connections.insert(peer, Connection { serial, queue, format, task: task.abort_handle() });
     }
 }
 
@@ -139,6 +147,10 @@ impl Transport for Tcp {
 
     fn close(&mut self, peer: &Peer) {
         self.connections.remove(peer);
+    }
+
+    fn common_format(&self) -> Format {
+        self.connections.values().filter_map(|connection| connection.format.get().copied()).min().unwrap_or(NEWEST)
     }
 
     fn poll_event(&mut self, cx: &mut Context<'_>) -> Poll<Event> {

@@ -4,10 +4,11 @@
 //! itself. So whoever can read the store is a node, and nobody else can join, listen in or pose as one.
 
 use std::io;
+use std::ops::RangeInclusive;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use freshet_protocol::version::WIRE_VERSION;
+use freshet_protocol::version::{Format, NEWEST, OLDEST};
 use rcgen::{BasicConstraints, CertificateParams, DnType, IsCa, Issuer, KeyPair};
 use tokio::net::TcpStream;
 use tokio_rustls::rustls::pki_types::{PrivateKeyDer, PrivatePkcs8KeyDer, ServerName};
@@ -15,6 +16,8 @@ use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::{self, AlertDescription, ClientConfig, RootCertStore, ServerConfig, crypto, version};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
+/// With the number of a format after it, it names that format in the handshake.
+const PROTOCOL: &str = "freshet-format/";
 /// In every node's certificate. Nodes are told apart by what they say, not by their names.
 const NODE: &str = "node.freshet.invalid";
 /// What makes 32 bytes an Ed25519 private key in PKCS #8 (RFC 8410).
@@ -31,11 +34,11 @@ pub struct Tls {
 
 impl Tls {
     pub fn new(secret: &[u8; 32]) -> Tls {
-        Tls::derive(secret, WIRE_VERSION).expect("any 32 bytes are an Ed25519 key")
+        Tls::derive(secret, OLDEST..=NEWEST).expect("any 32 bytes are an Ed25519 key")
     }
 
     /// The certificates are valid from 1975 to 4096, so a wrong clock does no harm.
-    fn derive(secret: &[u8; 32], version: u16) -> Result<Tls, Box<dyn std::error::Error>> {
+    fn derive(secret: &[u8; 32], formats: RangeInclusive<Format>) -> Result<Tls, Box<dyn std::error::Error>> {
         let seed = PrivatePkcs8KeyDer::from([&ED25519_PREFIX[..], secret].concat());
         let authority_key = KeyPair::from_pkcs8_der_and_sign_algo(&seed, &rcgen::PKCS_ED25519)?;
         let mut authority = CertificateParams::default();
@@ -60,10 +63,9 @@ impl Tls {
             .with_protocol_versions(&[&version::TLS13])?
             .with_root_certificates(roots)
             .with_client_auth_cert(chain, key)?;
-        // Nodes that would misread each other's messages fail the handshake.
-        let protocol = format!("freshet/{version}").into_bytes();
-        server.alpn_protocols = vec![protocol.clone()];
-        client.alpn_protocols = vec![protocol];
+        // The handshake picks the newest format that both nodes know, and fails if there is none.
+        server.alpn_protocols = formats.rev().map(|format| format!("{PROTOCOL}{format}").into_bytes()).collect();
+        client.alpn_protocols = server.alpn_protocols.clone();
         // All nodes have one name, so a ticket would nearly always be offered to a node that did not issue it.
         server.send_tls13_tickets = 0;
         Ok(Tls { connector: Arc::new(client).into(), acceptor: Arc::new(server).into() })
@@ -79,6 +81,13 @@ impl Tls {
     }
 }
 
+/// The format of the messages on a connection.
+pub fn agreed_format(stream: &TlsStream<TcpStream>) -> io::Result<Format> {
+    let protocol = stream.get_ref().1.alpn_protocol().and_then(|protocol| str::from_utf8(protocol).ok());
+    let format = protocol.and_then(|protocol| protocol.strip_prefix(PROTOCOL)?.parse().ok());
+    format.ok_or_else(|| io::Error::other("the peer names no format"))
+}
+
 /// Tells the operator of a handshake that failed because the other node is of another version or another cluster.
 fn report_mismatch(error: &io::Error) {
     static REPORTED: Mutex<Option<Instant>> = Mutex::new(None);
@@ -86,7 +95,7 @@ fn report_mismatch(error: &io::Error) {
     let mut reported = REPORTED.lock().expect("logging does not panic");
     if reported.is_none_or(|reported| reported.elapsed() > REPORT_INTERVAL) {
         *reported = Some(Instant::now());
-        tracing::error!(wire_version = WIRE_VERSION, "refusing to talk to {mismatch}");
+        tracing::error!(formats = ?(OLDEST..=NEWEST), "refusing to talk to {mismatch}");
     }
 }
 
@@ -94,7 +103,7 @@ fn mismatch(error: &io::Error) -> Option<&'static str> {
     match error.get_ref()?.downcast_ref()? {
         rustls::Error::NoApplicationProtocol
         | rustls::Error::AlertReceived(AlertDescription::NoApplicationProtocol) => {
-            Some("a node whose version of Freshet sends other messages than this one")
+            Some("a node whose version of Freshet has no format in common with this one")
         }
         rustls::Error::InvalidCertificate(_) => Some("a node of another cluster"),
         _ => None,
@@ -105,15 +114,26 @@ fn mismatch(error: &io::Error) -> Option<&'static str> {
 mod tests {
     use super::*;
 
-    #[tokio::test]
-    async fn nodes_of_different_versions_refuse_each_other_and_know_why() {
+    async fn shake_hands(dialer: RangeInclusive<Format>, acceptor: RangeInclusive<Format>) -> [io::Result<Format>; 2] {
         let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let (old, new) = (Tls::new(&[1; 32]), Tls::derive(&[1; 32], WIRE_VERSION + 1).unwrap());
+        let [dialer, acceptor] = [dialer, acceptor].map(|formats| Tls::derive(&[1; 32], formats).unwrap());
         let (dialed, accepted) =
-            tokio::join!(async { new.connect(TcpStream::connect(listener.local_addr()?).await?).await }, async {
-                old.accept(listener.accept().await?.0).await
+            tokio::join!(async { dialer.connect(TcpStream::connect(listener.local_addr()?).await?).await }, async {
+                acceptor.accept(listener.accept().await?.0).await
             });
-        for outcome in [dialed, accepted] {
+        [dialed, accepted].map(|stream| agreed_format(&stream?))
+    }
+
+    #[tokio::test]
+    async fn nodes_agree_on_the_newest_format_that_both_know() {
+        for (dialer, acceptor) in [(1..=3, 1..=2), (1..=2, 2..=3), (1..=2, 1..=2)] {
+            assert_eq!(shake_hands(dialer, acceptor).await.map(Result::unwrap), [2, 2]);
+        }
+    }
+
+    #[tokio::test]
+    async fn nodes_without_a_common_format_refuse_each_other_and_know_why() {
+        for outcome in shake_hands(2..=3, 1..=1).await {
             assert!(mismatch(&outcome.unwrap_err()).unwrap().contains("version"));
         }
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::stop::StoppedTable;
-use freshet_protocol::version::STORE_VERSION;
+use freshet_protocol::version::{self, Unreadable};
 use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
@@ -281,29 +281,13 @@ impl Catalog {
 
     /// The bytes begin with the version of their format.
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(STORE_VERSION, self)).expect("a catalog is plain data")
+        version::encode(self)
     }
 
     /// No bytes are the empty catalog.
-    pub fn decode(bytes: &[u8]) -> Result<Catalog, UnreadableCatalog> {
-        if bytes.is_empty() {
-            return Ok(Catalog::default());
-        }
-        let (version, bytes) = postcard::take_from_bytes(bytes)?;
-        if version != STORE_VERSION {
-            return Err(UnreadableCatalog::OtherVersion(version));
-        }
-        Ok(postcard::from_bytes(bytes)?)
+    pub fn decode(bytes: &[u8]) -> Result<Catalog, Unreadable> {
+        if bytes.is_empty() { Ok(Catalog::default()) } else { version::decode(bytes) }
     }
-}
-
-/// Why some bytes are not a catalog.
-#[derive(Debug, PartialEq, thiserror::Error)]
-pub enum UnreadableCatalog {
-    #[error("it is in store format {0}, and this version of Freshet reads only format {STORE_VERSION}")]
-    OtherVersion(u16),
-    #[error(transparent)]
-    Malformed(#[from] postcard::Error),
 }
 
 #[cfg(test)]
@@ -312,7 +296,7 @@ mod tests {
 
     #[test]
     fn a_catalog_of_another_version_is_refused_although_it_would_decode() {
-        let bytes = postcard::to_stdvec(&(STORE_VERSION + 1, Catalog::default())).unwrap();
-        assert_eq!(Catalog::decode(&bytes), Err(UnreadableCatalog::OtherVersion(STORE_VERSION + 1)));
+        let bytes = postcard::to_stdvec(&(version::NEWEST + 1, Catalog::default())).unwrap();
+        assert_eq!(Catalog::decode(&bytes), Err(Unreadable::OtherFormat(version::NEWEST + 1)));
     }
 }

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::results::{Failure, ViewError};
 use crate::stop::StoppedTable;
 use crate::trace::SlowEpoch;
+use crate::version::Format;
 use crate::{CatalogVersion, Epoch, Name, TableId, ViewId};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -24,6 +25,10 @@ pub struct Status {
     /// The time between two epochs that is aimed for now. It grows by itself while that relieves busy workers.
     pub epoch_interval_ms: u32,
     pub timings: Timings,
+    /// The format that the leader stores values in.
+    pub format: Format,
+    /// The newest format that the leader and all nodes connected to it know. `freshet upgrade` raises `format` to it.
+    pub common_format: Format,
     pub coordinator: Name,
     pub coordinator_usage: Usage,
     /// Of all pools.

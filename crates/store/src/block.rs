@@ -35,8 +35,9 @@ impl Block {
         Block(packed)
     }
 
+    /// The value, after the format that it is in.
     pub fn of(value: &impl serde::Serialize) -> Block {
-        Block::pack(&postcard::to_stdvec(value).expect("stored values are plain data"))
+        Block::pack(&freshet_protocol::version::encode(value))
     }
 
     /// As stored.
@@ -45,7 +46,7 @@ impl Block {
     }
 
     /// Ties the checksum to a place, so that an intact block in the wrong place is damage too.
-    pub(crate) fn place(mut self, path: &str, offset: u64) -> Vec<u8> {
+    pub fn place(mut self, path: &str, offset: u64) -> Vec<u8> {
         let place = xxh3_64_with_seed(path.as_bytes(), offset).to_le_bytes();
         self.0[5..HEADER_BYTES].iter_mut().zip(place).for_each(|(byte, mask)| *byte ^= mask);
         self.0

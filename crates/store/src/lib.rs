@@ -19,6 +19,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 
 use freshet_protocol::status::Usage;
+use freshet_protocol::version::{Format, Unreadable};
 use object_store::ObjectStore;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -36,9 +37,18 @@ pub enum StoreError {
     Missing(String),
     #[error("the object {path} is damaged ({reason}); restore it from a backup")]
     Damaged { path: String, reason: &'static str },
+    #[error("the object {path} is in format {format}, which this version of Freshet can't read; run a newer one")]
+    OtherFormat { path: String, format: Format },
 }
 
 impl StoreError {
+    fn unreadable(path: impl ToString, why: Unreadable) -> StoreError {
+        match why {
+            Unreadable::OtherFormat(format) => StoreError::OtherFormat { path: path.to_string(), format },
+            Unreadable::Malformed(_) => StoreError::senseless(path),
+        }
+    }
+
     /// For an object that passed its checksum, but can't be understood.
     pub fn senseless(path: impl ToString) -> StoreError {
         StoreError::Damaged { path: path.to_string(), reason: "its contents make no sense" }

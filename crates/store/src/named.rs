@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use freshet_protocol::{Address, Name, Term};
+use freshet_protocol::{Address, Name, Term, version};
 use futures::{StreamExt, stream};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode, PutPayload};
@@ -29,10 +29,15 @@ fn encode(path: &str, value: &impl Serialize) -> Bytes {
 
 impl Store {
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, StoreError> {
+        let Some(bytes) = self.get_unpacked(path).await? else { return Ok(None) };
+        version::decode(&bytes).map(Some).map_err(|why| StoreError::unreadable(path, why))
+    }
+
+    pub(crate) async fn get_unpacked(&self, path: &str) -> Result<Option<Bytes>, StoreError> {
         let Some(stored) = self.get_bytes(path).await else { return Ok(None) };
-        let damaged = |reason| StoreError::Damaged { path: path.to_owned(), reason };
-        let bytes = Block::unpack(&stored, path, 0).map_err(damaged)?;
-        postcard::from_bytes(&bytes).map(Some).map_err(|_| StoreError::senseless(path))
+        Block::unpack(&stored, path, 0)
+            .map(Some)
+            .map_err(|reason| StoreError::Damaged { path: path.to_owned(), reason })
     }
 
     async fn get_bytes(&self, path: &str) -> Option<Bytes> {

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
 use bytes::Bytes;
-use freshet_protocol::{Epoch, Extent, Kind, ObjectKey};
+use freshet_protocol::{Epoch, Extent, Kind, ObjectKey, version};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStoreExt, PutPayload, PutPayloadMut};
@@ -166,7 +166,7 @@ impl Store {
 
     /// Reads a block that was made by [`Block::of`].
     pub async fn read_value<T: DeserializeOwned>(&self, extent: Extent) -> Result<T, StoreError> {
-        postcard::from_bytes(&self.read_one(extent).await?).map_err(|_| StoreError::senseless(extent.object))
+        version::decode(&self.read_one(extent).await?).map_err(|why| StoreError::unreadable(extent.object, why))
     }
 
     /// Fewer bytes than asked for if the object is too short.

@@ -6,34 +6,28 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_protocol::version::STORE_VERSION;
+use freshet_protocol::version::{self, Format, NEWEST, OLDEST};
 use futures::TryStreamExt;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use object_store::{ObjectStore, RetryConfig};
-use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 
 use crate::listing::Pages;
 use crate::{ClusterId, Identity, Place, Store, StoreError};
 
-/// The first object in every store. It holds a [`Marker`], whose encoding never changes.
+/// The first object in every store. It holds the store's format and then [`MAGIC`], in every format.
 const MARKER: &str = "cluster";
 const MAGIC: [u8; 7] = *b"freshet";
 /// Holds an [`Identity`].
 const IDENTITY: &str = "identity";
+const UPGRADE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const PROBE: &str = "probe";
 /// How often a node that is waiting for its store says so.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 /// Errors that say that the store is there, and that we have asked for it wrongly.
 const REFUSALS: [&str; 5] = ["403 Forbidden", "401 Unauthorized", "NoSuchBucket", "Permission denied", "Read-only"];
-
-#[derive(Serialize, Deserialize)]
-struct Marker {
-    magic: [u8; 7],
-    version: u16,
-}
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -46,10 +40,10 @@ pub enum OpenError {
     #[error("{0} ignores conditional creates (If-None-Match: *), on which Freshet's log depends. Use another service")]
     Unconditional(String),
     #[error(
-        "{location} is in store format {found}, and this version of Freshet reads only format {STORE_VERSION}. \
+        "{location} is in format {found}, and this version of Freshet reads formats {OLDEST} to {NEWEST}. \
          Run the version that wrote it"
     )]
-    OtherVersion { location: String, found: u16 },
+    OtherVersion { location: String, found: Format },
     #[error(
         "{location} is a copy of the store at {home}, and its nodes would join that cluster. \
          Make it a cluster of its own with `freshet restore --from {location} --store NEW_STORE`"
@@ -110,6 +104,8 @@ pub struct Found {
     pub place: Place,
     /// `None` if it has no purpose yet.
     pub identity: Option<Identity>,
+    /// `None` if it is empty.
+    pub format: Option<Format>,
     location: String,
 }
 
@@ -118,8 +114,8 @@ impl Found {
     pub async fn at(location: &str) -> Result<Found, OpenError> {
         let (store, place) = (location.strip_prefix("s3://").map_or_else(|| directory(location), bucket))
             .map_err(|reason| OpenError::Unusable { location: location.to_owned(), reason })?;
-        let identity = store.complaining(location, store.identity(location)).await?;
-        Ok(Found { store, place, identity, location: location.to_owned() })
+        let (format, identity) = store.complaining(location, store.inspect(location)).await?;
+        Ok(Found { store, place, identity, format, location: location.to_owned() })
     }
 
     /// Gives the store this identity unless it has one, perhaps from a rival, and returns the one that it has then.
@@ -131,12 +127,31 @@ impl Found {
             close_to_others(path);
         }
         let claim = async {
-            self.store.create(MARKER, &Marker { magic: MAGIC, version: STORE_VERSION }).await;
-            self.store.check_version(&self.location).await?;
+            self.store.create(MARKER, &MAGIC).await;
+            // A node of another build may have been first.
+            self.put_format_in_use().await?;
             self.store.create(IDENTITY, &identity).await;
             Ok(self.store.get(IDENTITY).await?.ok_or_else(|| StoreError::Missing(IDENTITY.to_owned()))?)
         };
         self.store.complaining(&self.location, claim).await
+    }
+
+    /// Has this process write in the store's format.
+    pub async fn put_format_in_use(&self) -> Result<(), OpenError> {
+        let format = self.store.format(&self.location).await?.ok_or_else(|| StoreError::Missing(MARKER.to_owned()))?;
+        version::put_in_use(format);
+        Ok(())
+    }
+
+    /// Puts the store into this format unless it is in a newer one, and has this process write in it. From then on,
+    /// builds that do not know the format refuse the store.
+    pub async fn raise_format(&self, format: Format) -> Result<(), OpenError> {
+        self.put_format_in_use().await?;
+        if version::in_use() < format {
+            version::put_in_use(format);
+            self.store.set(MARKER, &MAGIC).await;
+        }
+        Ok(())
     }
 
     /// Ends a restore: from now on this is the store of a new cluster.
@@ -149,10 +164,12 @@ impl Store {
     /// Opens a cluster's store for one of its nodes. An empty one becomes a new cluster's.
     pub async fn open(location: &str) -> Result<Store, OpenError> {
         let found = Found::at(location).await?;
+        version::put_in_use(found.format.unwrap_or(NEWEST));
         let location = location.to_owned();
         match found.claim(Identity::of_new_cluster(found.place.clone())).await? {
             Identity::Cluster { id, secret, home } if home.is_same_as(&found.place) => {
                 found.store.0.cluster.get_or_init(|| (id, secret));
+                tokio::spawn(found.store.clone().follow_upgrade(location));
                 Ok(found.store)
             }
             Identity::Cluster { home, .. } => Err(OpenError::Copy { location, home }),
@@ -181,29 +198,47 @@ impl Store {
         }
     }
 
-    async fn identity(&self, location: &str) -> Result<Option<Identity>, OpenError> {
-        if !self.check_version(location).await? {
+    async fn inspect(&self, location: &str) -> Result<(Option<Format>, Option<Identity>), OpenError> {
+        let mut format = self.format(location).await?;
+        if format.is_none() {
             let any = || async { self.0.backend.list(None).try_next().await };
             if self.0.reads.persist(0, any).await.is_none() {
-                return Ok(None);
+                return Ok((None, None));
             }
             // Another node may be starting too. It writes the marker first, so look for that again after the listing.
-            if !self.check_version(location).await? {
-                return Err(OpenError::Foreign(location.to_owned()));
-            }
+            format = Some(self.format(location).await?.ok_or_else(|| OpenError::Foreign(location.to_owned()))?);
         }
-        Ok(self.get(IDENTITY).await?)
+        Ok((format, self.get(IDENTITY).await?))
     }
 
-    /// Whether the store has a marker. It is an error if that is of another version.
-    async fn check_version(&self, location: &str) -> Result<bool, OpenError> {
-        let Some(Marker { magic, version }) = self.get(MARKER).await? else { return Ok(false) };
-        // Before stores had versions, the marker held the secret.
-        let found = if magic == MAGIC { version } else { 0 };
-        if found != STORE_VERSION {
+    /// The format that the store is in, if it has a marker. It is an error if this build does not know it.
+    async fn format(&self, location: &str) -> Result<Option<Format>, OpenError> {
+        let Some(marker) = self.get_unpacked(MARKER).await? else { return Ok(None) };
+        let found = match postcard::from_bytes::<(Format, [u8; 7])>(&marker) {
+            Ok((format, MAGIC)) => format,
+            // Before stores had formats, the marker held the secret.
+            _ => 0,
+        };
+        if !version::is_known(found) {
             return Err(OpenError::OtherVersion { location: location.to_owned(), found });
         }
-        Ok(true)
+        Ok(Some(found))
+    }
+
+    /// While the store is in an older format than this build's, looks now and then whether it has been upgraded. A node
+    /// that has not noticed yet writes the older format, which does no harm.
+    async fn follow_upgrade(self, location: String) {
+        while version::in_use() < NEWEST {
+            tokio::time::sleep(UPGRADE_CHECK_INTERVAL).await;
+            match self.format(&location).await {
+                Ok(Some(format)) if format > version::in_use() => {
+                    tracing::info!(format, "the store has been upgraded");
+                    version::put_in_use(format);
+                }
+                Ok(_) => {}
+                Err(error) => tracing::error!("{error}"),
+            }
+        }
     }
 
     /// Whatever a node keeps outside the store, such as cached files, must be named by this. It is zero unless the

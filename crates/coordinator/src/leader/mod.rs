@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use freshet_protocol::gateway::Verdict;
 use freshet_protocol::status::{Timings, Usage};
+use freshet_protocol::version::{self, Format};
 use freshet_protocol::{DEFAULT_POOL, Epoch, Extent, Message, Name, Peer, Term, Timestamp};
 use tokio::time::Instant;
 
@@ -59,6 +60,8 @@ pub struct Leader {
     timings: Timings,
     /// What the driver knows of this process and its store.
     pub usage: Usage,
+    /// As [`freshet_protocol::status::Status::common_format`].
+    pub common_format: Format,
     pub problem: Option<String>,
     pub store_trouble: Option<String>,
     outbox: Vec<(Peer, Message)>,
@@ -95,6 +98,7 @@ impl Leader {
             committed: now,
             bulletin: now,
             usage: Usage::default(),
+            common_format: version::in_use(),
             problem: None,
             store_trouble: None,
             outbox: Vec::new(),

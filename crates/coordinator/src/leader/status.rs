@@ -7,7 +7,7 @@ use freshet_protocol::results::Failure;
 use freshet_protocol::status::{
     BuildStatus, ClusterState, FailingView, PoolStatus, Status, Timings, WorkerState, WorkerStatus,
 };
-use freshet_protocol::{DEFAULT_POOL, Epoch, Name, ViewId};
+use freshet_protocol::{DEFAULT_POOL, Epoch, Name, ViewId, version};
 use tokio::time::Instant;
 
 use super::Leader;
@@ -45,6 +45,8 @@ impl Leader {
             ingested_rows: ledger.ingested_rows,
             backlog_rows: default.admission.backlog_rows(),
             timings: Timings { checkpoint_ms: default.checkpoint_ms, ..self.timings },
+            format: version::in_use(),
+            common_format: self.common_format,
             coordinator: self.config.name.clone(),
             coordinator_usage: self.usage,
             bottleneck: self.bottleneck(now, &workers),

@@ -54,6 +54,7 @@ pub async fn back_up(from: &str, to: &str) -> Result<Copied, BackupError> {
     if backup.place == source.place || backup.claim(purpose.clone()).await? != purpose {
         return Err(BackupError::Occupied(to.to_owned()));
     }
+    backup.raise_format(source.format.expect("it has an identity")).await?;
     extend_backup(&usual_config(), &source.store, &backup.store).await
 }
 
@@ -88,6 +89,7 @@ pub async fn restore(from: &str, to: &str, now: Timestamp) -> Result<Copied, Bac
     if restored.claim(Identity::Restoring).await? != Identity::Restoring {
         return Err(BackupError::Occupied(to.to_owned()));
     }
+    restored.raise_format(source.format.expect("it has an identity")).await?;
     // An earlier attempt may have got as far as its snapshot.
     let stale = log_of(&config, &restored.store).numbers(SNAPSHOTS).await;
     restored.store.delete(stale.into_iter().map(|number| path(SNAPSHOTS, number)).collect()).await;
@@ -102,7 +104,11 @@ pub async fn restore(from: &str, to: &str, now: Timestamp) -> Result<Copied, Bac
 async fn open_source(location: &str) -> Result<(Found, ClusterId), BackupError> {
     let source = Found::at(location).await?;
     match source.identity {
-        Some(Identity::Cluster { id, .. } | Identity::Backup { of: id }) => Ok((source, id)),
+        Some(Identity::Cluster { id, .. } | Identity::Backup { of: id }) => {
+            // So that the copy is in the same format, and the build that made the original can run on it.
+            source.put_format_in_use().await?;
+            Ok((source, id))
+        }
         Some(Identity::Restoring) | None => Err(BackupError::NothingToCopy),
     }
 }

@@ -80,10 +80,12 @@ async fn other_users_can_not_reach_the_secret() {
 
 #[tokio::test]
 async fn a_store_of_another_version_is_refused() {
-    let (folder, store) = open().await;
+    let (folder, _store) = open().await;
     let reopen = async || Store::open(folder.path().to_str().unwrap()).await.err();
-    store.set("cluster", &(*b"freshet", 999u16)).await;
+    let overwrite =
+        |marker: Vec<u8>| std::fs::write(folder.path().join("cluster"), Block::pack(&marker).place("cluster", 0));
+    overwrite(postcard::to_stdvec(&(999u16, *b"freshet")).unwrap()).unwrap();
     assert!(matches!(reopen().await, Some(OpenError::OtherVersion { found: 999, .. })));
-    store.set("cluster", &[7u8; 32]).await;
+    overwrite(vec![7; 32]).unwrap();
     assert!(matches!(reopen().await, Some(OpenError::OtherVersion { found: 0, .. })));
 }

@@ -1,0 +1,49 @@
+//! `freshet upgrade`: the last step of a rolling upgrade, after which there is no way back to the older build.
+
+use std::time::Duration;
+
+use anyhow::{Result, ensure};
+use freshet_protocol::version::NEWEST;
+use freshet_store::{Found, Identity};
+
+use crate::{gateways, process::print};
+
+const POLL_PAUSE: Duration = Duration::from_millis(200);
+/// The leader looks at its store's format every few seconds.
+const NOTICE_WAIT_MAX: Duration = Duration::from_secs(30);
+
+#[derive(clap::Args)]
+pub struct Flags {
+    /// The cluster's directory, or s3://bucket/prefix
+    #[arg(long)]
+    store: String,
+    #[command(flatten)]
+    gateways: gateways::Flags,
+}
+
+pub async fn run(flags: Flags) -> Result<()> {
+    let (found, client) = (Found::at(&flags.store).await?, flags.gateways.client()?);
+    ensure!(matches!(found.identity, Some(Identity::Cluster { .. })), "{} is not a cluster's store", flags.store);
+    if found.format == Some(NEWEST) {
+        return print(format_args!("the store is in format {NEWEST} already"));
+    }
+    let status = client.status().await?;
+    ensure!(status.state == "healthy", "the cluster is {}; wait until it is healthy", status.state);
+    ensure!(
+        status.common_format >= NEWEST,
+        "some node knows only formats up to {}, and could not read format {NEWEST}; replace it first",
+        status.common_format
+    );
+    found.raise_format(NEWEST).await?;
+    let noticed = async {
+        while !client.status().await.is_ok_and(|status| status.format >= NEWEST) {
+            tokio::time::sleep(POLL_PAUSE).await;
+        }
+    };
+    let has_noticed = tokio::time::timeout(NOTICE_WAIT_MAX, noticed).await.is_ok();
+    ensure!(
+        has_noticed,
+        "the store is in format {NEWEST}, and the leader has not noticed; is it that cluster's store?"
+    );
+    print(format_args!("the store is now in format {NEWEST}"))
+}
