@@ -18,6 +18,9 @@ use crate::log::{PoolRecord, Record};
 /// A pool without views is closed after its last worker has been away for this long.
 const CLOSE_AFTER: Duration = Duration::from_secs(10);
 
+/// A pool that holds producers back does so, replica or not, once an acknowledged row has waited for it this long.
+const STAND_IN_MAX: Duration = Duration::from_secs(3);
+
 impl Leader {
     /// Whether the sender is welcome. The first worker of a pool is not: it calls again, and by then the pool is open.
     pub(super) fn report(&mut self, now: Instant, peer: &Peer, report: Report) -> bool {
@@ -73,7 +76,22 @@ impl Leader {
             let room = pool.admission.room(now);
             (room > 0, pool.admission.short_of_memory.is_none(), room)
         };
-        pools.min_by_key(strictness).expect("there is a default pool")
+        pools
+            .map(|pool| self.stand_in(now, pool).unwrap_or(pool))
+            .min_by_key(strictness)
+            .expect("there is a default pool")
+    }
+
+    /// While a pool with replicated views recovers from the loss of a worker, producers keep the pace of a replica. If they
+    /// were held back, the replica would have nothing fresh to serve.
+    fn stand_in(&self, now: Instant, pool: &Pool) -> Option<&Pool> {
+        let replicates = |pool: &Pool| self.ledger.rules_of(&pool.name).is_some_and(|rules| rules.replicates);
+        let is_recovering = |pool: &Pool| pool.steering.is_recovering(now, &self.ledger.pool(&pool.name));
+        let is_brief = pool.admission.backlog_age(now) < STAND_IN_MAX && pool.admission.short_of_memory.is_none();
+        if !replicates(pool) || !is_brief || !is_recovering(pool) {
+            return None;
+        }
+        self.pools.values().find(|other| replicates(other) && !is_recovering(other) && other.admission.room(now) > 0)
     }
 
     /// The pools' records for the next entry. `may_reopen` is false if that entry changes the catalog.

@@ -109,6 +109,13 @@ impl Steering {
         self.moving.is_some() || self.unbalanced.is_some() || self.catch_up.is_some()
     }
 
+    /// Whether a member is gone or suspected to be, or the pool has not caught up since one was given up.
+    pub fn is_recovering(&self, now: Instant, ledger: &PoolLedger) -> bool {
+        let is_heard = |known: &Known| known.peer.is_some() && !self.roster.is_fading(now, known, SUSPECT_SHARE);
+        self.catch_up.as_ref().is_some_and(|catch_up| catch_up.after_failure)
+            || !ledger.members.workers.iter().all(|worker| self.roster.process(worker).is_some_and(is_heard))
+    }
+
     pub fn is_handing_over(&self) -> bool {
         self.moving.as_ref().is_some_and(|moving| moving.last_epoch.is_some())
     }
