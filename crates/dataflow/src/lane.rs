@@ -151,7 +151,7 @@ impl Lane {
         }
         let mut flight = Flight::new(work, &self.payload_bytes);
         (flight.first, flight.watermarks_moved) = (first, watermarks_moved);
-        flight.local_vnode = Vnode::all().find(|vnode| self.owned[vnode.index()]).unwrap_or_default();
+        flight.local_vnode = Vnode::all().find(|vnode| self.owned[vnode.index()]);
         flight.previous_time = before;
         if work.build.as_ref().is_none_or(|step| step.last) {
             flight.births = self.circuit.complete_build(work.epoch);

@@ -63,7 +63,7 @@ pub fn build(node: &Node, inputs: &[Input]) -> Built {
         Task::Partials(members) => stateless(aggregate::Partials::new(members)),
         Task::Totals(totals) => stateful(aggregate::Totals::new(totals)),
         Task::FactIndex(index) => stateful(star::FactIndex::new(index, inputs, &node.outputs[0])),
-        Task::DimensionIndex(index) => stateful(star::DimensionIndex::new(&index.0, &inputs[1])),
+        Task::DimensionIndex(index) => stateful(star::DimensionIndex::new(index, &inputs[0])),
         Task::StarJoin(join) => stateful(star::StarJoin::new(&join.lookups, &inputs[0])),
         other => unreachable!("{other:?} over {inputs:?} is not an operator"),
     }

@@ -61,18 +61,18 @@ impl Payloads {
 pub struct Outbox<'a> {
     node: NodeId,
     owners: &'a [Rank],
-    local: Vnode,
+    local: Option<Vnode>,
     payloads: &'a mut Payloads,
     errors: &'a mut dyn Errors,
     sent: usize,
 }
 
 impl<'a> Outbox<'a> {
-    /// `local` is what [`Outbox::local_vnode`] returns.
+    /// `local` is a vnode that this thread owns, if there is any.
     pub fn new(
         node: NodeId,
         owners: &'a [Rank],
-        local: Vnode,
+        local: Option<Vnode>,
         payloads: &'a mut Payloads,
         errors: &'a mut dyn Errors,
     ) -> Self {
@@ -82,7 +82,17 @@ impl<'a> Outbox<'a> {
     /// Where to send records that should stay on this thread. It is the same throughout a generation, and is some other
     /// thread's vnode only if this one owns none.
     pub fn local_vnode(&self) -> Vnode {
-        self.local
+        self.local.unwrap_or_default()
+    }
+
+    /// Whether records for [`Outbox::local_vnode`] come back to this very operator.
+    pub fn owns_local_vnode(&self) -> bool {
+        self.local.is_some()
+    }
+
+    /// Counts bytes that the operator keeps in place of a record, until its receiving half runs, as if they had been sent.
+    pub fn hold(&mut self, bytes: usize) {
+        self.sent += bytes;
     }
 
     /// Sends these parts, end to end, as one record. Every worker gets one for [`Vnode::SHARED`].

@@ -46,6 +46,10 @@ impl Readers {
         self.0 & other.0 != 0
     }
 
+    pub fn covers(self, other: Self) -> bool {
+        other.0 & !self.0 == 0
+    }
+
     /// As the last two columns of the [`HEADER`].
     pub fn halves(self) -> [i64; 2] {
         [self.0 as i64, (self.0 >> 64) as i64]
@@ -102,18 +106,22 @@ pub struct Watch {
 pub struct StarLookup {
     /// Positions among the fact columns.
     pub key: Vec<usize>,
-    /// The types of the dimension's values.
-    pub values: Vec<Type>,
+    /// The type of each of the dimension's values, and the readers that need it.
+    pub values: Vec<(Type, Readers)>,
     /// Those that need it.
     pub readers: Readers,
 }
 
 /// Stores a dimension, and answers with the old and the new row of each key that is asked for.
 ///
-/// Its first input is the star's rows, and its second the dimension, as for a [`FactIndex`]. An output row is a record
-/// that only the [`StarJoin`] can read.
+/// It may serve a lookup in each of several stars. Its first input is the dimension, as for a [`FactIndex`] but with the values
+/// that any of them needs. For each lookup it has one more input, which is that star's rows, and an output. A row of that is
+/// a record that only the [`StarJoin`] can read.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct DimensionIndex(pub StarLookup);
+pub struct DimensionIndex {
+    pub key_columns: usize,
+    pub lookups: Vec<StarLookup>,
+}
 
 impl DimensionIndex {
     pub const TYPES: [Type; 1] = [Type::Bytea];

@@ -109,6 +109,9 @@ impl Batch {
         }
         let column = |index: usize| {
             let parts: Vec<_> = batches.clone().map(|batch| &*batch.columns[index]).collect();
+            if parts.iter().all(|part| part.null_count() == part.len()) {
+                return arrow::array::new_null_array(parts[0].data_type(), parts.iter().map(|part| part.len()).sum());
+            }
             arrow::compute::concat(&parts).expect("columns of one type, under 2 GiB")
         };
         let counts = batches.clone().map(|batch| &batch.counts[..]).collect::<Vec<_>>().concat();

@@ -64,9 +64,40 @@ pub fn upstream(roots: impl IntoIterator<Item = NodeId>, circuit: &Circuit) -> B
 
 /// Removes all that the roots do not read.
 pub fn prune(circuit: &mut Circuit, is_root: impl Fn(NodeId, &Task) -> bool) {
-    let roots = circuit.iter().filter(|(id, part)| is_root(**id, &part.task)).map(|(id, _)| *id);
-    let kept = upstream(roots, circuit);
-    circuit.retain(|id, _| kept.contains(id));
+    loop {
+        let roots = circuit.iter().filter(|(id, part)| is_root(**id, &part.task)).map(|(id, _)| *id);
+        let kept = upstream(roots, circuit);
+        circuit.retain(|id, _| kept.contains(id));
+        if !drop_unread_lookups(circuit) {
+            return;
+        }
+    }
+}
+
+/// A dimension that serves several stars reads the rows of each. Takes away those whose responses nobody reads any more,
+/// and returns whether there were any.
+fn drop_unread_lookups(circuit: &mut Circuit) -> bool {
+    let is_index = |part: &Part<_>| matches!(part.task, Task::DimensionIndex(_));
+    let mut read: BTreeMap<NodeId, BTreeSet<u32>> =
+        circuit.iter().filter(|(_, part)| is_index(part)).map(|(id, _)| (*id, BTreeSet::new())).collect();
+    for edge in circuit.values().flat_map(|part| &part.inputs) {
+        read.entry(edge.from).and_modify(|outputs| _ = outputs.insert(edge.output));
+    }
+    read.retain(|id, outputs| outputs.len() < circuit[id].outputs.len());
+    for (id, part) in circuit.iter_mut() {
+        if let (Some(outputs), Task::DimensionIndex(index)) = (read.get(id), &mut part.task) {
+            index.lookups = outputs.iter().map(|output| index.lookups[*output as usize].clone()).collect();
+            let inputs = std::iter::once(0).chain(outputs.iter().map(|output| *output as usize + 1));
+            part.inputs = inputs.map(|input| part.inputs[input].clone()).collect();
+            part.outputs.truncate(outputs.len());
+        }
+        for edge in &mut part.inputs {
+            if let Some(outputs) = read.get(&edge.from) {
+                edge.output = outputs.range(..edge.output).count() as u32;
+            }
+        }
+    }
+    !read.is_empty()
 }
 
 pub fn fuse(circuit: &Circuit, next: &mut NodeId) -> Graph {

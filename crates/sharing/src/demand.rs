@@ -4,13 +4,13 @@
 //! become one [`Star`]. Those of a source with few form a chain of joins, narrow tables first, in which each join can drop
 //! the rows that nobody wants. A reader asks nothing of the chain after the last lookup that it needs.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use freshet_plan::{Expr, Fingerprint, JoinKey, JoinKind};
 
 use crate::predicates::{can_fail, implied, is_not_null};
 use crate::sources::{Columns, Conjuncts, Join, Rows, Source, Sources, aliased, columns_of};
-use crate::star::Star;
+use crate::star::{SharedDimension, Star};
 
 /// A star join has a fixed cost of three stages, and stores the facts once for each lookup. It pays with so many readers.
 const STAR_READERS_MIN: usize = 4;
@@ -87,6 +87,8 @@ pub struct Shapes {
     pub joins: HashMap<Fingerprint, Shape>,
     /// By source.
     pub stars: HashMap<Fingerprint, Star>,
+    /// By [`crate::star::Arm::index`].
+    pub dimensions: BTreeMap<Fingerprint, SharedDimension>,
 }
 
 pub fn shapes(sources: &Sources) -> Shapes {
@@ -101,7 +103,20 @@ pub fn shapes(sources: &Sources) -> Shapes {
     ordered.sort_by_key(|(_, source)| if let Source::Dimension { depth, .. } = source { *depth } else { 0 });
     for (&contents, source) in ordered {
         let lookups = chains.remove(&contents).unwrap_or_default();
+        // All stars that look this source up have been planned by now.
+        for dimension in shapes.dimensions.values_mut().filter(|dimension| dimension.read.rows.source == contents) {
+            dimension.clients.sort_unstable();
+            demand.add(dimension.read.clone());
+        }
         if let Some(star) = demand.star(contents, &lookups) {
+            for (number, arm) in star.arms.iter().enumerate() {
+                let empty =
+                    || SharedDimension { read: arm.dimension.clone(), values: Columns::new(), clients: Vec::new() };
+                let dimension = shapes.dimensions.entry(arm.index).or_insert_with(empty);
+                dimension.read.add_columns(arm.values.clone());
+                dimension.values.extend(&arm.values);
+                dimension.clients.push((contents, number));
+            }
             shapes.stars.insert(contents, star);
         }
         for index in lookups.into_iter().rev() {

@@ -14,7 +14,7 @@ use crate::demand::{Place, Read, Shapes, shapes};
 use crate::leagues::{leagues, merge};
 use crate::predicates::can_fail;
 use crate::sources::{Columns, Conjuncts, Name, Query, Rows, Source, Sources, aliased, fingerprint};
-use crate::star::{Arm, Star};
+use crate::star::{Arm, SharedDimension, Star};
 
 /// Nodes by their contents, each after its inputs. Two nodes with the same contents have the same state, whatever
 /// their inputs are.
@@ -160,47 +160,73 @@ impl Drafter<'_> {
 
     fn star(&mut self, source: Fingerprint) -> Tap {
         let star = &self.shapes.stars[&source];
-        let types: Vec<Type> = star.columns.iter().map(|column| column.ty).chain(HEADER).collect();
-        let integer = |value, ty| Expr::literal(Value::Int(value), ty);
-        let header = [star.arms.len() as i64].into_iter().chain(Readers::ALL.halves()).zip(HEADER);
-        let new_facts: Vec<Expr> =
-            star.columns.iter().cloned().chain(header.map(|(value, ty)| integer(value, ty))).collect();
-        let mut rows = vec![self.select(&star.facts, &new_facts)];
-        let mut dimensions = Vec::new();
-        for (arm, cause) in star.arms.iter().zip(0..) {
-            let values = arm.values.iter().map(|(name, ty)| Expr::column(*name, *ty));
-            let dimension =
-                self.select(&arm.dimension, &arm.dimension_key.iter().cloned().chain(values).collect::<Vec<_>>());
-            let stored: Vec<Expr> = arm.stored.keys().cloned().collect();
-            let inputs = vec![self.select(&arm.facts, &stored), dimension.clone()];
-            let contents = ("facts", arm.alias, &arm.facts, &stored, &arm.order, &arm.expiry);
-            let task = Task::FactIndex(fact_index(star, arm, cause));
-            rows.push(self.add(fingerprint(&contents), task, inputs, types.clone()));
-            dimensions.push(dimension);
-        }
-        let rows = self.add(fingerprint(&("star rows", source)), Task::StarRows, rows, types.clone());
-
         let name = |column: &Expr| (column.as_column().unwrap_or(UNNAMED), column.ty);
         let mut columns: Vec<_> = star.columns.iter().map(name).chain(HEADER.map(|ty| (UNNAMED, ty))).collect();
-        let (mut inputs, mut lookups) = (vec![rows.clone()], Vec::new());
-        for (arm, dimension) in star.arms.iter().zip(dimensions) {
-            let key = arm.key.iter().map(|key| position_of(&star.columns, key)).collect();
-            let lookup = StarLookup { key, values: arm.values.values().copied().collect(), readers: arm.readers };
-            let (contents, task) =
-                (("dimension", arm.alias, &arm.values), Task::DimensionIndex(DimensionIndex(lookup.clone())));
-            inputs.push(self.add(
-                fingerprint(&contents),
-                task,
-                vec![rows.clone(), dimension],
-                DimensionIndex::TYPES.to_vec(),
-            ));
-            columns.extend(arm.values.iter().map(|(name, ty)| (aliased(arm.alias, *name), *ty)));
-            lookups.push(lookup);
+        let (mut inputs, mut lookups) = (vec![self.star_rows(source)], Vec::new());
+        for (number, arm) in star.arms.iter().enumerate() {
+            let dimension = &self.shapes.dimensions[&arm.index];
+            let client = dimension.clients.iter().position(|client| *client == (source, number)).expect("it is listed");
+            inputs.push(Edge { from: self.dimension_index(arm.index), output: client as u32, via: Via::Whole });
+            columns.extend(dimension.values.iter().map(|(name, ty)| (aliased(arm.alias, *name), *ty)));
+            lookups.push(star_lookup(star, arm, dimension));
         }
         let (task, types) = (Task::StarJoin(StarJoin { lookups }), columns.iter().map(|column| column.1).collect());
         let node = self.add(fingerprint(&("star join", source)), task, inputs, types).from;
         self.draft[&node].reason = Some(star.reason.clone());
         Tap { node, output: 0, columns, holds: star.holds.clone(), header: Some(star.columns.len()) }
+    }
+
+    /// A star's new facts and its replayed ones.
+    fn star_rows(&mut self, source: Fingerprint) -> Edge<Fingerprint> {
+        let (star, node) = (&self.shapes.stars[&source], fingerprint(&("star rows", source)));
+        if self.draft.contains_key(&node) {
+            return Edge { from: node, output: 0, via: Via::Whole };
+        }
+        let types: Vec<Type> = star.columns.iter().map(|column| column.ty).chain(HEADER).collect();
+        let header = [star.arms.len() as i64].into_iter().chain(Readers::ALL.halves()).zip(HEADER);
+        let header = header.map(|(value, ty)| Expr::literal(Value::Int(value), ty));
+        let mut rows = vec![self.select(&star.facts, &star.columns.iter().cloned().chain(header).collect::<Vec<_>>())];
+        for (arm, cause) in star.arms.iter().zip(0..) {
+            let stored: Vec<Expr> = arm.stored.keys().cloned().collect();
+            let inputs = vec![self.select(&arm.facts, &stored), self.dimension(&arm.dimension, arm, &arm.values)];
+            let contents = ("facts", arm.alias, &arm.facts, &stored, &arm.order, &arm.expiry);
+            rows.push(self.add(
+                fingerprint(&contents),
+                Task::FactIndex(fact_index(star, arm, cause)),
+                inputs,
+                types.clone(),
+            ));
+        }
+        self.add(node, Task::StarRows, rows, types)
+    }
+
+    /// The key of a lookup's dimension, and then these values.
+    fn dimension(&mut self, read: &Read, arm: &Arm, values: &Columns) -> Edge<Fingerprint> {
+        let values = values.iter().map(|(name, ty)| Expr::column(*name, *ty));
+        self.select(read, &arm.dimension_key.iter().cloned().chain(values).collect::<Vec<_>>())
+    }
+
+    fn dimension_index(&mut self, index: Fingerprint) -> Fingerprint {
+        let (stars, dimension) = (&self.shapes.stars, &self.shapes.dimensions[&index]);
+        let node = fingerprint(&("dimension", index, &dimension.values));
+        if self.draft.contains_key(&node) {
+            return node;
+        }
+        let arms = dimension.clients.iter().map(|(source, number)| (&stars[source], &stars[source].arms[*number]));
+        let lookups: Vec<_> = arms.clone().map(|(star, arm)| star_lookup(star, arm, dimension)).collect();
+        let (_, any_arm) = arms.clone().next().expect("it has a client");
+        let mut inputs = vec![self.dimension(&dimension.read, any_arm, &dimension.values)];
+        inputs.extend(dimension.clients.iter().map(|(source, _)| self.star_rows(*source)));
+        let outputs = vec![DimensionIndex::TYPES.to_vec(); lookups.len()];
+        self.draft.insert(
+            node,
+            Part::new(
+                Task::DimensionIndex(DimensionIndex { key_columns: any_arm.key.len(), lookups }),
+                inputs,
+                outputs,
+            ),
+        );
+        node
     }
 
     /// Adds a node with one output, and returns an edge from it.
@@ -251,6 +277,18 @@ impl Drafter<'_> {
             self.taps.insert(place, tap);
         }
         &self.taps[&place]
+    }
+}
+
+fn star_lookup(star: &Star, arm: &Arm, dimension: &SharedDimension) -> StarLookup {
+    let needed_by = |name: &Name| {
+        let watches = arm.watches.iter().filter(|watch| watch.expr.columns().contains(name));
+        Readers(watches.fold(0, |all, watch| all | watch.readers.0))
+    };
+    StarLookup {
+        key: arm.key.iter().map(|key| position_of(&star.columns, key)).collect(),
+        values: dimension.values.iter().map(|(name, ty)| (*ty, needed_by(name))).collect(),
+        readers: arm.readers,
     }
 }
 

@@ -13,7 +13,7 @@ use crate::sources::{Columns, Name, Source, Sources};
 pub type Path = Vec<Fingerprint>;
 
 /// Of replaying one fact for one aggregate, with its share of the star join's work.
-const REPLAY_MICROS: f64 = 0.15;
+const REPLAY_MICROS: f64 = 0.1;
 /// Of a cell that changes: its record, its update, and its retraction and addition through a join.
 const CHANGED_CELL_MICROS: f64 = 2.5;
 /// Of a fact for cells without calls. Such a cell changes only when it appears or disappears, but there are many.

@@ -196,6 +196,23 @@ impl Sources {
         aliases.filter_map(|(alias, _)| self.lookups.get_index_of(&alias)).collect()
     }
 
+    /// How many lookups lead, one after another, from this source to its furthest dimension.
+    pub fn nesting(&self, source: Fingerprint) -> usize {
+        let (mut reached, mut nesting) = (BTreeSet::from([source]), 0);
+        loop {
+            reached = self
+                .lookups
+                .values()
+                .filter(|lookup| reached.contains(&lookup.source))
+                .map(|lookup| lookup.dimension)
+                .collect();
+            if reached.is_empty() {
+                return nesting;
+            }
+            nesting += 1;
+        }
+    }
+
     /// Puts the lookups that add the most columns last. In a chain of joins, each keeps all columns of those before it.
     pub fn order_lookups(&mut self) {
         // A dimension's width includes that of its own lookups, whose dimensions are deeper and so are counted first.

@@ -7,11 +7,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::star::{Readers, Watch};
-use freshet_plan::{Comparison, Expr, ExprKind, Fingerprint, Function, Type, Value};
+use freshet_plan::{Comparison, Expr, ExprKind, Fingerprint, Function, Op, Task, Type, Value};
 
 use crate::demand::Read;
 use crate::predicates::{can_fail, implied};
-use crate::sources::{Columns, Conjuncts, Lookup, Name, Rows, Sources, columns_of};
+use crate::sources::{Columns, Conjuncts, Lookup, Name, Rows, Source, Sources, columns_of, fingerprint};
 
 /// A column that is in more watched expressions than this is watched itself, which is cheaper and less exact.
 const WATCHES_OF_A_COLUMN_MAX: usize = 12;
@@ -46,7 +46,10 @@ pub struct Arm {
     /// What the facts of a key are ordered by, and as [`freshet_plan::star::FactIndex::expiry`].
     pub order: Option<Expr>,
     pub expiry: BTreeSet<Expr>,
+    /// What it watches of the dimension.
     pub dimension: Read,
+    /// Names the copy of the dimension that answers its requests.
+    pub index: Fingerprint,
     /// The key, over the dimension.
     pub dimension_key: Vec<Expr>,
     /// The dimension's columns that readers need.
@@ -66,6 +69,15 @@ impl Reader<'_> {
     fn uses(&self, alias: Fingerprint) -> bool {
         self.watched.iter().any(|(watched, _)| *watched == alias)
     }
+}
+
+/// A stored copy of a dimension, and the stars that it serves.
+pub struct SharedDimension {
+    /// Of the key and the `values`.
+    pub read: Read,
+    pub values: Columns,
+    /// Each star's source, and the number of its lookup.
+    pub clients: Vec<(Fingerprint, usize)>,
 }
 
 impl Star {
@@ -141,11 +153,26 @@ impl Arm {
             order,
             expiry,
             dimension,
+            index: fingerprint(&(lookup.dimension, &dimension_key, sharers(sources, alias))),
             dimension_key,
             values,
             watches: listed(if lookup.window.is_some() { watches } else { coarsened(watches) }),
             readers: Readers(readers.iter().fold(0, |all, reader| all | reader.bit.0)),
         }
+    }
+}
+
+/// What lookups in one dimension must have in common to share a copy of it.
+///
+/// A shared copy answers only once the last of its stars has replayed its facts. So they share only if their lookups are
+/// nested equally deep, and if their facts are tables. Other facts might be computed from one of the stars.
+fn sharers(sources: &Sources, alias: Fingerprint) -> Result<usize, Fingerprint> {
+    let source = sources.lookups[&alias].source;
+    match sources.sources[&source] {
+        Source::Step { task: Task::Op(Op::Table(_)), .. } if sources.lookups[&alias].window.is_none() => {
+            Ok(sources.nesting(source))
+        }
+        _ => Err(alias),
     }
 }
 

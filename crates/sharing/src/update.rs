@@ -140,7 +140,10 @@ impl Change {
         // If the joins that are there will do, the fresh views are built on narrower ones.
         let alone = draft_of(catalog, fresh, &mut crowds);
         let draft = if missing.iter().all(|contents| alone.contains_key(contents)) { alone } else { together };
-        erect(older, draft, &missing, &ids, &mut self.next)
+        let mut scaffolding = erect(older, draft, &missing, &ids, &mut self.next);
+        // This comes before the gates are counted, so that no table is read for a star that nothing is built on.
+        prune(&mut scaffolding, |id, task| matches!(task, Task::Sink(_)) || self.circuit.contains_key(&id));
+        scaffolding
     }
 
     /// What a cutoff has shown depends on its history. So an aggregate that has any, and the nodes that read it, stay

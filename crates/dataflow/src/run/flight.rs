@@ -27,8 +27,8 @@ pub struct Flight {
     pub feeding: Range<u16>,
     /// The views that are complete with it.
     pub births: BTreeSet<ViewId>,
-    /// As [`Outbox::local_vnode`].
-    pub local_vnode: Vnode,
+    /// A vnode that this thread owns, if there is any.
+    pub local_vnode: Option<Vnode>,
     pub late_rows: u64,
     /// The CPU time that it has taken.
     pub account: Account,

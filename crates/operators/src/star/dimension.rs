@@ -2,9 +2,8 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayBuilder};
-use arrow::array::{ArrayRef, BinaryBuilder, BooleanArray};
-use arrow::compute::{concat, filter};
+use arrow::array::{Array, ArrayBuilder, BinaryBuilder};
+use arrow::buffer::BooleanBuffer;
 use foldhash::fast::FixedState;
 use freshet_plan::Type;
 use freshet_plan::star::StarLookup;
@@ -21,7 +20,7 @@ use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record};
 /// The keys of this many facts are collected before the distinct ones are requested.
 const COLLECTED_ROWS_MAX: usize = 32 * 1024;
 
-/// The tags of records. The row of a request is the vnode to which the answer goes.
+/// The tags of records. The row of a request is the vnode to which the response goes, and the number of the star.
 const CHANGE: u8 = 0;
 const REQUEST: u8 = 1;
 
@@ -110,39 +109,71 @@ pub fn addressed(row: &[u8]) -> (Vnode, &[u8]) {
 }
 
 pub struct DimensionIndex {
-    lookup: StarLookup,
     codec: DimensionCodec,
-    /// For each batch of facts whose keys have not been requested yet, the key's columns.
-    collected: Vec<Vec<ArrayRef>>,
+    clients: Vec<Client>,
+}
+
+/// One star's lookup, and the keys that it has yet to request.
+struct Client {
+    lookup: StarLookup,
+    /// The key's columns, for each batch of facts.
+    collected: Vec<Batch>,
     collected_rows: usize,
+    collected_bytes: usize,
 }
 
 impl DimensionIndex {
-    pub fn new(lookup: &StarLookup, dimension: &Input) -> Self {
-        let codec = DimensionCodec::new(&dimension.types, lookup.key.len());
-        Self { lookup: lookup.clone(), codec, collected: Vec::new(), collected_rows: 0 }
+    pub fn new(plan: &freshet_plan::star::DimensionIndex, dimension: &Input) -> Self {
+        let client = |lookup: &StarLookup| Client {
+            lookup: lookup.clone(),
+            collected: Vec::new(),
+            collected_rows: 0,
+            collected_bytes: 0,
+        };
+        Self {
+            codec: DimensionCodec::new(&dimension.types, plan.key_columns),
+            clients: plan.lookups.iter().map(client).collect(),
+        }
     }
 
-    /// Keeps the keys of those facts that concern a reader of this lookup.
-    fn collect(&mut self, facts: &Batch) {
-        let header = Header::of(facts);
-        if !header.all_readers().overlaps(self.lookup.readers) {
+    fn request(&mut self, client: usize, outbox: &mut Outbox) {
+        let Client { collected, collected_rows, collected_bytes, .. } = &mut self.clients[client];
+        if collected.is_empty() {
             return;
         }
-        let is_wanted = |row| header.readers(row).overlaps(self.lookup.readers);
-        let wanted = BooleanArray::from(arrow::buffer::BooleanBuffer::collect_bool(facts.len(), is_wanted));
-        let column = |position: &usize| filter(&facts.columns[*position], &wanted).expect("one flag a row");
-        self.collected.push(self.lookup.key.iter().map(column).collect());
-        self.collected_rows += wanted.true_count();
+        let keys = Batch::concat(collected.iter());
+        collected.clear();
+        (*collected_rows, *collected_bytes) = (0, 0);
+        let mut address = outbox.local_vnode().0.to_le_bytes().to_vec();
+        varint::put(&mut address, client as u64);
+        for key in DistinctKeys::new(&self.codec.key, &keys.columns, keys.len()).iter().flatten() {
+            change::send(outbox, vnode_of(key), REQUEST, key, &address, 0);
+        }
+    }
+}
+
+impl Client {
+    /// Keeps the keys of those facts that concern a reader of this lookup. Returns whether it is time to request them.
+    fn collect(&mut self, facts: &Batch) -> bool {
+        let header = Header::of(facts);
+        if !header.all_readers().overlaps(self.lookup.readers) {
+            return false;
+        }
+        let wanted = BooleanBuffer::collect_bool(facts.len(), |row| header.readers(row).overlaps(self.lookup.readers));
+        let columns = self.lookup.key.iter().map(|position| facts.columns[*position].clone()).collect();
+        let keys = Batch::new(columns, facts.counts.clone()).filter(&wanted.into());
+        self.collected_rows += keys.len();
+        self.collected_bytes += keys.bytes();
+        self.collected.push(keys);
+        self.collected_rows >= COLLECTED_ROWS_MAX || self.collected_bytes >= BATCH_BYTES_MAX
     }
 }
 
 impl Operator for DimensionIndex {
     fn push(&mut self, input: usize, batch: &Batch, outbox: &mut Outbox) {
-        if input == 0 {
-            self.collect(batch);
-            if self.collected_rows >= COLLECTED_ROWS_MAX {
-                self.flush(outbox);
+        if let Some(client) = input.checked_sub(1) {
+            if self.clients[client].collect(batch) {
+                self.request(client, outbox);
             }
             return;
         }
@@ -153,19 +184,7 @@ impl Operator for DimensionIndex {
     }
 
     fn flush(&mut self, outbox: &mut Outbox) {
-        let (collected, len) = (std::mem::take(&mut self.collected), std::mem::take(&mut self.collected_rows));
-        if len == 0 {
-            return;
-        }
-        let column = |index: usize| {
-            let parts: Vec<&dyn Array> = collected.iter().map(|columns| &*columns[index]).collect();
-            concat(&parts).expect("keys under 2 GiB")
-        };
-        let columns: Vec<_> = (0..self.lookup.key.len()).map(column).collect();
-        let address = outbox.local_vnode().0.to_le_bytes();
-        for key in DistinctKeys::new(&self.codec.key, &columns, len).iter().flatten() {
-            change::send(outbox, vnode_of(key), REQUEST, key, &address, 0);
-        }
+        (0..self.clients.len()).for_each(|client| self.request(client, outbox));
     }
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
@@ -188,7 +207,8 @@ impl Operator for DimensionIndex {
         }
 
         let edited: HashMap<Key, Versions, FixedState> = edits.into_iter().collect();
-        let (mut responses, mut bytes) = (BinaryBuilder::new(), Vec::new());
+        let mut of_client: Vec<_> = self.clients.iter().map(|_| BinaryBuilder::with_capacity(0, 0)).collect();
+        let mut bytes = Vec::new();
         for requests in requests.chunks(PREFETCH_KEYS) {
             keys.clear();
             keys.extend(requests.iter().map(|request| request.key));
@@ -196,21 +216,24 @@ impl Operator for DimensionIndex {
             for request in requests {
                 let stored = || rows.get(request.key).map(|row| Versions { old: Some(row), new: Some(row) });
                 let Some(versions) = edited.get(&request.key).copied().or_else(stored) else { continue };
+                let (vnode, mut client) = request.row.split_at(size_of::<u16>());
+                let client = varint::take(&mut client).expect("a request names its star") as usize;
+                let responses = &mut of_client[client];
                 bytes.clear();
-                bytes.extend_from_slice(request.row);
+                bytes.extend_from_slice(vnode);
                 Response { key: request.key.bytes(), versions }.write(&mut bytes);
                 responses.append_value(&bytes);
                 if responses.len() >= BATCH_ROWS_MAX || responses.values_slice().len() >= BATCH_BYTES_MAX {
-                    emit(&mut responses, out)?;
+                    emit(client, responses, out)?;
                 }
             }
         }
-        emit(&mut responses, out)
+        of_client.iter_mut().enumerate().try_for_each(|(client, responses)| emit(client, responses, out))
     }
 }
 
-fn emit(responses: &mut BinaryBuilder, out: &mut dyn Emit) -> Result<(), OverBudget> {
+fn emit(client: usize, responses: &mut BinaryBuilder, out: &mut dyn Emit) -> Result<(), OverBudget> {
     let responses = responses.finish();
     let len = responses.len();
-    out.emit(0, Batch::inserts(vec![Arc::new(responses)], len))
+    out.emit(client as u32, Batch::inserts(vec![Arc::new(responses)], len))
 }

@@ -1,36 +1,46 @@
 //! Puts a star's facts together with the dimension rows that were requested for them.
 //!
-//! It has no state. Facts wait for their responses as blocks of columns that a worker sends to itself, so that they count
-//! against its memory like any other records of an open epoch.
+//! It has no state. Facts wait for their responses on the thread that has them, and count against its memory like any
+//! records of an open epoch. Up to a limit they wait as they are. Beyond it they are packed, and sent to that same thread.
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, AsArray, DictionaryArray, Int64Array, UInt32Array};
+use arrow::array::{ArrayRef, AsArray, DictionaryArray, Int64Array, UInt32Array, new_null_array};
 use arrow::datatypes::{Int64Type, UInt32Type};
 use bytes::Bytes;
 use foldhash::fast::FixedState;
 use freshet_plan::star::{Readers, StarLookup};
 use freshet_plan::{Type, Value};
-use freshet_rows::{BATCH_BYTES_MAX, Batch, Codec, decode_slice, encode_slice};
+use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Codec, data_type, decode_slice, encode_slice};
 use hashbrown::HashMap;
 
 use super::Header;
-use super::dimension::{Response, addressed};
+use super::dimension::{Response, Versions, addressed};
 use super::keys::DistinctKeys;
 use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record, counts};
 
-/// Blocks are joined and emitted together up to about this many rows. Each reader pays a fixed cost for each batch.
-const JOINED_ROWS_MAX: usize = 32 * 1024;
+/// Facts are joined and emitted together up to about this many. Each reader pays a fixed cost for each batch.
+const JOINED_FACTS_MAX: usize = 32 * 1024;
 /// A batch is cut so that its columns would take no more than this if a reader copied out all its dimension values.
 const JOINED_BYTES_MAX: usize = 8 * BATCH_BYTES_MAX;
+/// Of the facts that wait unpacked, over all open epochs.
+const HELD_BYTES_MAX: usize = 2 * BATCH_BYTES_MAX;
+
+/// A record starts with one of these, or with the number of the lookup that it is a response for.
+const PACKED_FACTS: u32 = u32::MAX;
+const HELD_FACTS: u32 = u32::MAX - 1;
 
 /// The position, among a lookup's values, of the row of NULLs that stands for no match.
 const NO_MATCH: u32 = 0;
 
 pub struct StarJoin {
-    /// Of a block: the star's rows, and then their counts.
-    block_types: Vec<Type>,
+    /// Of packed facts: the star's rows, and then their counts.
+    packed_types: Vec<Type>,
     lookups: Vec<Lookup>,
+    /// By the ticket that was sent in their place.
+    held: HashMap<u64, Batch, FixedState>,
+    held_bytes: usize,
+    next_ticket: u64,
 }
 
 struct Lookup {
@@ -40,160 +50,240 @@ struct Lookup {
     nulls: Vec<u8>,
 }
 
-/// One lookup's responses in an epoch.
-struct Matches<'a> {
-    /// For each key, the positions of its old and its new row among the `values`.
-    positions: HashMap<&'a [u8], [u32; 2], FixedState>,
-    values: Vec<ArrayRef>,
-    /// The encoded size of each row.
-    sizes: Vec<usize>,
+/// One lookup's responses in an epoch, by key.
+type Responses<'a> = HashMap<&'a [u8], Versions<'a>, FixedState>;
+
+/// Facts that are joined together. The replayed ones come first.
+struct Facts {
+    rows: Batch,
+    /// Runs of rows with one cause: that cause, and the run's length.
+    causes: Vec<(usize, usize)>,
+    replayed: usize,
+    /// Those that any row concerns.
+    readers: Readers,
 }
 
-/// Facts with one cause. If they are replayed, this is either their retraction or their addition.
-struct Block {
-    facts: Batch,
-    /// The lookups before this one are joined in their new version, and the others in their old.
-    first_old: usize,
+/// The dimension rows that some facts are joined to.
+struct Matches<'a> {
+    /// For each output row, its position among the `rows`.
+    positions: Vec<u32>,
+    rows: Vec<&'a [u8]>,
 }
 
 impl StarJoin {
     pub fn new(lookups: &[StarLookup], rows: &Input) -> Self {
         let lookup = |plan: &StarLookup| {
             let key: Vec<Type> = plan.key.iter().map(|position| rows.types[*position]).collect();
-            let values = Codec::rows(&plan.values);
+            let values = Codec::rows(&plan.values.iter().map(|(ty, _)| *ty).collect::<Vec<_>>());
             let nulls = values.encode_values(&vec![Value::Null; plan.values.len()]);
             Lookup { plan: plan.clone(), key: Codec::keys(&key), values, nulls }
         };
-        Self { block_types: [&rows.types[..], &[Type::Int8]].concat(), lookups: lookups.iter().map(lookup).collect() }
+        Self {
+            packed_types: [&rows.types[..], &[Type::Int8]].concat(),
+            lookups: lookups.iter().map(lookup).collect(),
+            held: HashMap::default(),
+            held_bytes: 0,
+            next_ticket: 0,
+        }
     }
 
-    fn read_block(&self, bytes: &[u8]) -> Batch {
-        let mut columns = decode_slice(Bytes::copy_from_slice(bytes), &self.block_types).expect("push wrote a block");
-        let counts = columns.pop().expect("a block ends with its counts");
+    fn park(&mut self, facts: &Batch, outbox: &mut Outbox) {
+        let bytes = facts.bytes();
+        if outbox.owns_local_vnode() && self.held_bytes + bytes <= HELD_BYTES_MAX {
+            outbox.send(outbox.local_vnode(), &[&HELD_FACTS.to_le_bytes(), &self.next_ticket.to_le_bytes()]);
+            outbox.hold(bytes);
+            self.held.insert(self.next_ticket, facts.clone());
+            self.held_bytes += bytes;
+            self.next_ticket += 1;
+        } else {
+            let counts: ArrayRef = Arc::new(Int64Array::new(facts.counts.clone(), None));
+            let packed = encode_slice(&[&facts.columns[..], &[counts]].concat());
+            outbox.send(outbox.local_vnode(), &[&PACKED_FACTS.to_le_bytes(), &packed]);
+        }
+    }
+
+    fn unpark(&mut self, tag: u32, bytes: &[u8]) -> Batch {
+        if tag == HELD_FACTS {
+            let ticket = u64::from_le_bytes(bytes.try_into().expect("a ticket was sent"));
+            let facts = self.held.remove(&ticket).expect("a ticket comes back to the thread that holds its facts");
+            self.held_bytes -= facts.bytes();
+            return facts;
+        }
+        let mut columns = decode_slice(Bytes::copy_from_slice(bytes), &self.packed_types).expect("facts were packed");
+        let counts = columns.pop().expect("packed facts end with their counts");
         Batch::new(columns, counts.as_primitive::<Int64Type>().values().clone())
     }
 
-    fn emit(&self, blocks: &[Block], matches: &[Matches], out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let facts = Batch::concat(blocks.iter().map(|block| &block.facts));
-        let readers = Header::of(&facts).all_readers();
-        let lookups = self.lookups.iter().zip(matches).enumerate();
-        let positions: Vec<UInt32Array> =
-            lookups.map(|(number, (lookup, matches))| lookup.find(number, &facts, blocks, readers, matches)).collect();
+    /// Emits each fact as an addition, and then each replayed one again as a retraction.
+    fn join(&self, blocks: &mut [Batch], responses: &[Responses], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        blocks.sort_by_key(|block| Header::of(block).cause);
+        let causes: Vec<_> = blocks.iter().map(|block| (Header::of(block).cause, block.len())).collect();
+        let replayed_blocks = &blocks[..causes.partition_point(|(cause, _)| *cause < self.lookups.len())];
+        let negated = |block: &Batch| {
+            Batch::new(
+                block.columns.clone(),
+                block.counts.iter().map(|count| counts::multiply(*count, -1)).collect::<Vec<_>>(),
+            )
+        };
+        let all: Vec<Batch> = blocks.iter().cloned().chain(replayed_blocks.iter().map(negated)).collect();
+        let mut joined = Batch::concat(all.iter());
+        let replayed = replayed_blocks.iter().map(Batch::len).sum();
+        let rows = joined.slice(0..joined.len() - replayed);
+        let facts = Facts { readers: Header::of(&rows).all_readers(), rows, causes, replayed };
 
-        let mut columns = facts.columns.clone();
-        for (positions, matches) in positions.iter().zip(matches) {
-            let Some(first) = matches.values.first() else { continue };
-            let checked = DictionaryArray::<UInt32Type>::new(positions.clone(), first.clone());
-            columns
-                .extend(matches.values.iter().map(|values| Arc::new(checked.with_values(values.clone())) as ArrayRef));
+        let lookups = self.lookups.iter().zip(responses).enumerate();
+        let matches: Vec<_> =
+            lookups.map(|(number, (lookup, responses))| lookup.find(number, &facts, responses)).collect();
+        let ends = cuts(&matches, joined.len());
+        for (lookup, matches) in self.lookups.iter().zip(matches) {
+            lookup.add_columns(matches, facts.readers, &mut joined.columns);
         }
-        let joined = Batch::new(columns, facts.counts.clone());
-
-        let widest: usize = matches.iter().filter_map(|matches| matches.sizes.iter().max()).sum();
-        if widest * joined.len() <= JOINED_BYTES_MAX {
+        if ends.len() == 1 {
             return out.emit(0, joined);
         }
-        let (mut start, mut bytes) = (0, 0);
-        for row in 0..joined.len() {
-            let sizes =
-                positions.iter().zip(matches).map(|(positions, matches)| matches.sizes[positions.value(row) as usize]);
-            bytes += sizes.sum::<usize>();
-            if bytes >= JOINED_BYTES_MAX || row + 1 == joined.len() {
-                out.emit(0, joined.slice(start..row + 1))?;
-                (start, bytes) = (row + 1, 0);
-            }
-        }
-        Ok(())
+        let starts = std::iter::once(0).chain(ends.iter().copied());
+        starts.zip(&ends).try_for_each(|(start, end)| out.emit(0, joined.slice(start..*end)))
     }
 }
 
-impl Lookup {
-    fn matches<'a>(&self, responses: &[&'a [u8]]) -> Matches<'a> {
-        let mut positions = HashMap::with_capacity_and_hasher(responses.len(), FixedState::default());
-        let mut rows = vec![&self.nulls[..]];
-        for Response { key, versions } in responses.iter().map(|bytes| Response::read(bytes)) {
-            positions.entry(key).or_insert_with(|| {
-                let mut position = |version: Option<&'a [u8]>| {
-                    let Some(row) = version else { return NO_MATCH };
-                    if !std::ptr::eq(row, rows[rows.len() - 1]) {
-                        rows.push(row);
-                    }
-                    (rows.len() - 1) as u32
-                };
-                [position(versions.old), position(versions.new)]
-            });
+/// Where the batches end that `len` rows with these matches are cut into.
+fn cuts(matches: &[Matches], len: usize) -> Vec<usize> {
+    let widest: usize = matches.iter().filter_map(|matches| matches.rows.iter().map(|row| row.len()).max()).sum();
+    let (mut ends, mut bytes) = (Vec::new(), 0);
+    if widest * len > JOINED_BYTES_MAX {
+        for row in 0..len - 1 {
+            bytes += matches.iter().map(|matches| matches.rows[matches.positions[row] as usize].len()).sum::<usize>();
+            if bytes >= JOINED_BYTES_MAX {
+                ends.push(row + 1);
+                bytes = 0;
+            }
         }
-        let sizes = rows.iter().map(|row| row.len()).collect();
-        Matches { positions, values: self.values.take_columns(&mut rows), sizes }
+    }
+    ends.push(len);
+    ends
+}
+
+impl Lookup {
+    /// `number` is this lookup's place in the order of causes.
+    fn find<'a>(&'a self, number: usize, facts: &Facts, responses: &Responses<'a>) -> Matches<'a> {
+        let (len, mut rows) = (facts.rows.len(), vec![&self.nulls[..]]);
+        if responses.is_empty() || !facts.readers.overlaps(self.plan.readers) {
+            return Matches { positions: vec![NO_MATCH; len + facts.replayed], rows };
+        }
+        let columns: Vec<_> = self.plan.key.iter().map(|position| facts.rows.columns[*position].clone()).collect();
+        let keys = DistinctKeys::new(&self.key, &columns, len);
+        let mut position = |version: Option<&'a [u8]>| {
+            let Some(row) = version else { return NO_MATCH };
+            if !std::ptr::eq(row, rows[rows.len() - 1]) {
+                rows.push(row);
+            }
+            (rows.len() - 1) as u32
+        };
+        let versions = keys.iter().map(|key| key.and_then(|key| responses.get(key).copied()).unwrap_or_default());
+        let of_key: Vec<[u32; 2]> = versions.map(|versions| [position(versions.old), position(versions.new)]).collect();
+
+        // An addition has the new version of its cause, and a retraction the old.
+        let mut positions = Vec::with_capacity(len + facts.replayed);
+        for (end, first_old) in [(len, 1), (facts.replayed, 0)] {
+            let mut start = 0;
+            for (cause, run) in &facts.causes {
+                let (numbers, is_new) =
+                    (&keys.of_row[start.min(end)..(start + run).min(end)], number < cause + first_old);
+                positions.extend(numbers.iter().map(|key| of_key[*key as usize][usize::from(is_new)]));
+                start += run;
+            }
+        }
+        Matches { positions, rows }
     }
 
-    /// The position of each fact's match. `facts` are the `blocks` end to end, and concern these `readers`.
-    fn find(&self, number: usize, facts: &Batch, blocks: &[Block], readers: Readers, matches: &Matches) -> UInt32Array {
-        if matches.positions.is_empty() || !readers.overlaps(self.plan.readers) {
-            return vec![NO_MATCH; facts.len()].into();
+    /// Adds the dimension's values as dictionaries. Those that none of these readers needs are NULL.
+    fn add_columns(&self, Matches { positions, mut rows }: Matches, readers: Readers, columns: &mut Vec<ArrayRef>) {
+        let is_needed = |(_, needed_by): &(Type, Readers)| needed_by.overlaps(readers);
+        let decoded = self.plan.values.iter().rposition(is_needed).map_or(0, |last| last + 1);
+        let len = rows.len();
+        let encoded = DictionaryArray::<UInt32Type>::new(
+            UInt32Array::from(positions),
+            Arc::new(arrow::array::NullArray::new(len)),
+        );
+        for (at, (value, field)) in self.plan.values.iter().zip(self.values.fields()).enumerate() {
+            let values = if is_needed(value) {
+                Codec::new([*field]).take_columns(&mut rows).remove(0)
+            } else {
+                if at < decoded {
+                    field.skip(&mut rows);
+                }
+                new_null_array(&data_type(field.ty), len)
+            };
+            columns.push(Arc::new(encoded.with_values(values)));
         }
-        let columns: Vec<_> = self.plan.key.iter().map(|position| facts.columns[*position].clone()).collect();
-        let keys = DistinctKeys::new(&self.key, &columns, facts.len());
-        let of_key: Vec<[u32; 2]> = keys
-            .iter()
-            .map(|key| key.and_then(|key| matches.positions.get(key).copied()).unwrap_or([NO_MATCH; 2]))
-            .collect();
-        let (mut positions, mut start) = (keys.of_row, 0);
-        for block in blocks {
-            let version = usize::from(number < block.first_old);
-            for position in &mut positions[start..][..block.facts.len()] {
-                *position = of_key[*position as usize][version];
-            }
-            start += block.facts.len();
-        }
-        positions.into()
     }
 }
 
 impl Operator for StarJoin {
     fn push(&mut self, input: usize, batch: &Batch, outbox: &mut Outbox) {
-        if input == 0 {
-            let counts: ArrayRef = Arc::new(Int64Array::new(batch.counts.clone(), None));
-            let block = encode_slice(&[&batch.columns[..], &[counts]].concat());
-            return outbox.send(outbox.local_vnode(), &[&0u32.to_le_bytes(), &block]);
-        }
+        let Some(lookup) = input.checked_sub(1) else { return self.park(batch, outbox) };
         for (vnode, response) in batch.columns[0].as_binary::<i32>().iter().flatten().map(addressed) {
-            outbox.send(vnode, &[&(input as u32).to_le_bytes(), response]);
+            outbox.send(vnode, &[&(lookup as u32).to_le_bytes(), response]);
         }
     }
 
     fn receive(&mut self, _context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let mut by_input = vec![Vec::new(); 1 + self.lookups.len()];
+        let (mut parked, mut responses) = (Vec::new(), Vec::from_iter(self.lookups.iter().map(|_| Vec::new())));
         for record in &*records {
-            let (input, bytes) =
-                record.bytes.split_first_chunk().expect("a record starts with the number of its input");
-            by_input[u32::from_le_bytes(*input) as usize].push(bytes);
+            let (tag, bytes) = record.bytes.split_first_chunk().expect("a record starts with its tag");
+            match u32::from_le_bytes(*tag) {
+                tag @ (PACKED_FACTS | HELD_FACTS) => parked.push((tag, bytes)),
+                lookup => responses[lookup as usize].push(Response::read(bytes)),
+            }
         }
-        if by_input[0].is_empty() {
-            return Ok(());
-        }
-        let lookups = self.lookups.iter().zip(&by_input[1..]);
-        let matches: Vec<_> = lookups.map(|(lookup, responses)| lookup.matches(responses)).collect();
+        let by_key =
+            |responses: Vec<_>| responses.into_iter().map(|Response { key, versions }| (key, versions)).collect();
+        let responses: Vec<Responses> = responses.into_iter().map(by_key).collect();
 
-        let (mut blocks, mut rows, mut bytes) = (Vec::new(), 0, 0);
-        for block in &by_input[0] {
-            let facts = self.read_block(block);
-            let (cause, copies) = (Header::of(&facts).cause, blocks.len());
-            if cause < self.lookups.len() {
-                let negated: Vec<i64> = facts.counts.iter().map(|count| counts::multiply(*count, -1)).collect();
-                blocks.push(Block { facts: Batch::new(facts.columns.clone(), negated), first_old: cause });
-            }
-            blocks.push(Block { facts, first_old: cause + 1 });
-            for Block { facts, .. } in &blocks[copies..] {
-                rows += facts.len();
-                bytes += facts.bytes();
-            }
-            if rows >= JOINED_ROWS_MAX || bytes >= JOINED_BYTES_MAX {
-                self.emit(&blocks, &matches, out)?;
-                blocks.clear();
-                (rows, bytes) = (0, 0);
+        // Many facts that concern the same few readers are joined by themselves, so that only those readers' columns are
+        // looked up for them. The rest are joined together.
+        let (mut alike, mut alike_readers, mut others) = (Pile::default(), Readers::default(), Pile::default());
+        for (tag, bytes) in parked {
+            let block = self.unpark(tag, bytes);
+            let readers = Header::of(&block).all_readers();
+            let pile = if readers == Readers::ALL || block.len() < BATCH_ROWS_MAX && readers != alike_readers {
+                &mut others
+            } else {
+                if !alike_readers.covers(readers) && alike.rows >= JOINED_FACTS_MAX / 4 {
+                    self.join(&mut alike.take(), &responses, out)?;
+                }
+                alike_readers = if alike.blocks.is_empty() { readers } else { Readers(alike_readers.0 | readers.0) };
+                &mut alike
+            };
+            if pile.add(block) {
+                self.join(&mut pile.take(), &responses, out)?;
             }
         }
-        if blocks.is_empty() { Ok(()) } else { self.emit(&blocks, &matches, out) }
+        for mut pile in [alike, others].into_iter().filter(|pile| !pile.blocks.is_empty()) {
+            self.join(&mut pile.take(), &responses, out)?;
+        }
+        Ok(())
+    }
+}
+
+/// Blocks of facts that are going to be joined together.
+#[derive(Default)]
+struct Pile {
+    blocks: Vec<Batch>,
+    rows: usize,
+    bytes: usize,
+}
+
+impl Pile {
+    /// Returns whether the pile is full.
+    fn add(&mut self, block: Batch) -> bool {
+        self.rows += block.len();
+        self.bytes += block.bytes();
+        self.blocks.push(block);
+        self.rows >= JOINED_FACTS_MAX || self.bytes >= JOINED_BYTES_MAX / 2
+    }
+
+    fn take(&mut self) -> Vec<Batch> {
+        std::mem::take(self).blocks
     }
 }

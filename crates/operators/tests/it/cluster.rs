@@ -134,7 +134,7 @@ impl Cluster {
     fn send(&mut self, rank: usize, step: &Step) {
         let members = self.workers.len();
         let (worker, mut payloads, mut errors) = (&mut self.workers[rank], Payloads::new(members, 0), Bag::default());
-        let mut outbox = Outbox::new(NODE, &self.owners, Vnode(0), &mut payloads, &mut errors);
+        let mut outbox = Outbox::new(NODE, &self.owners, None, &mut payloads, &mut errors);
         for (input, changes) in step.changes.iter().enumerate() {
             let mut share: Vec<_> = changes.iter().skip(rank).step_by(members).cloned().collect();
             share.shuffle(&mut self.rng);
