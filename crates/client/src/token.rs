@@ -16,6 +16,8 @@ pub struct Token {
     pub max_connections: Option<u32>,
     /// Its running statements, on one gateway. `None` for the default.
     pub max_queries: Option<u32>,
+    /// The seconds from now for which it holds. `None` for as long as it is not revoked.
+    pub expires_in: Option<f64>,
 }
 
 impl Client {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use bytesize::ByteSize;
-use freshet_gateway::{MEMORY_BYTES_MIN, Options};
+use freshet_gateway::{JwtOptions, MEMORY_BYTES_MIN, Options};
 use freshet_net::Network;
 use freshet_store::Store;
 use rustix::process::{Resource, getrlimit};
@@ -28,6 +28,8 @@ pub struct Flags {
     /// An administrator's token, best given in the environment. Every request then needs it, or one from `freshet token`
     #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     token: Option<String>,
+    #[command(flatten)]
+    jwt: JwtFlags,
     /// Let in anybody who can reach the address, although it is not on loopback
     #[arg(long)]
     insecure: bool,
@@ -64,6 +66,20 @@ pub struct Flags {
     demo_socket: Option<PathBuf>,
 }
 
+/// Which JWTs a gateway accepts.
+#[derive(clap::Args)]
+pub struct JwtFlags {
+    /// Accept JWTs that are signed with a key of this JWKS. Their claim `role` names the token whose rights they get
+    #[arg(long, value_name = "FILE_OR_URL")]
+    jwt_keys: Option<String>,
+    /// Accept only JWTs with this `iss`
+    #[arg(long, value_name = "ISSUER", requires = "jwt_keys")]
+    jwt_issuer: Option<String>,
+    /// Accept only JWTs with this `aud`
+    #[arg(long, value_name = "AUDIENCE", requires = "jwt_keys")]
+    jwt_audience: Option<String>,
+}
+
 pub async fn run(flags: Flags) -> Result<()> {
     let mut stop = Box::pin(stop_requested()?);
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::from(u32::MAX));
@@ -79,6 +95,11 @@ pub async fn run(flags: Flags) -> Result<()> {
         listen: address("--listen", &flags.node.listen)?,
         pg_listen: flags.pg_listen.map(|given| address("--pg-listen", &given)).transpose()?,
         token: flags.token,
+        jwt: flags.jwt.jwt_keys.map(|keys| JwtOptions {
+            keys,
+            issuer: flags.jwt.jwt_issuer,
+            audience: flags.jwt.jwt_audience,
+        }),
         insecure: flags.insecure,
         tls: flags
             .tls_cert

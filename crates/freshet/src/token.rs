@@ -1,5 +1,7 @@
 //! `freshet token`: makes, lists and revokes the tokens that clients show.
 
+use std::time::Duration;
+
 use anyhow::Result;
 use freshet_client::Token;
 
@@ -31,6 +33,9 @@ enum Action {
         /// Its running statements, on one gateway [default: 64]
         #[arg(long, value_name = "COUNT", conflicts_with = "admin")]
         max_queries: Option<u32>,
+        /// How long it holds, such as 12h [default: until it is revoked]
+        #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
+        expires_in: Option<Duration>,
         #[command(flatten)]
         gateways: gateways::Flags,
     },
@@ -49,10 +54,18 @@ enum Action {
 
 pub async fn run(flags: Flags) -> Result<()> {
     match flags.action {
-        Action::Create { name, admin, ingest, subscribe, max_connections, max_queries, gateways } => print(
+        Action::Create { name, admin, ingest, subscribe, max_connections, max_queries, expires_in, gateways } => print(
             gateways
                 .client()?
-                .create_token(&Token { name, admin, ingest, subscribe, max_connections, max_queries })
+                .create_token(&Token {
+                    name,
+                    admin,
+                    ingest,
+                    subscribe,
+                    max_connections,
+                    max_queries,
+                    expires_in: expires_in.map(|it| it.as_secs_f64()),
+                })
                 .await?,
         ),
         Action::List { gateways } => {

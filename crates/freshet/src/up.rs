@@ -29,6 +29,9 @@ pub struct Flags {
     listen: SocketAddr,
     #[command(flatten)]
     postgres: PostgresPort,
+    /// An administrator's token, best given in the environment. Every request then needs it, or one from `freshet token`
+    #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
+    token: Option<String>,
     #[command(flatten)]
     size: Size,
 }
@@ -101,6 +104,7 @@ pub async fn run(flags: Flags) -> Result<()> {
     let postgres = flags.postgres.choose()?;
     let layout = Layout {
         listen: Some(flags.listen),
+        token: flags.token,
         gateway_flags: vec![format!("--pg-listen={postgres}")],
         ..flags.size.layout(&flags.data, flags.store)?
     };

@@ -35,7 +35,7 @@ use futures::FutureExt;
 use futures::future::{OptionFuture, join};
 use tokio::sync::{Semaphore, watch};
 
-pub use access::Grant;
+pub use access::{Grant, JwtOptions};
 pub use error::{Error, Kind, Result};
 pub use ingest::{Acknowledgement, Admission, Destination};
 pub use limits::MEMORY_BYTES_MIN;
@@ -56,6 +56,8 @@ pub struct Options {
     pub pg_listen: Option<SocketAddr>,
     /// An administrator's token. With one, every request must carry it or one that was made with it.
     pub token: Option<String>,
+    /// Which JWTs are accepted in place of tokens, if any are.
+    pub jwt: Option<JwtOptions>,
     /// Serve other machines although there is no token.
     pub insecure: bool,
     pub tls: Option<Arc<tokio_rustls::rustls::ServerConfig>>,
@@ -148,7 +150,7 @@ impl Gateway {
         store: Store,
         network: Network,
     ) -> (Gateway, impl Future<Output = ()> + Send + use<>) {
-        let (name, access) = (options.name.clone(), access::Access::new(options.token.as_deref()));
+        let (name, access) = (options.name.clone(), access::Access::new(options.token.as_deref(), options.jwt.clone()));
         let (uplink, linking) = freshet_uplink::connect(name.clone(), store, network, Clock::System);
         let memory = limits::Memory::divide(options.memory_bytes);
         uplink.limit_buffers(memory.ingest_buffer_bytes);
@@ -176,6 +178,7 @@ impl Gateway {
             tasks.spawn(linking);
             tasks.spawn(delivering);
             tasks.spawn(gateway.clone().watch_revocations());
+            tasks.spawn(gateway.clone().watch_jwt_keys());
             tasks.spawn(gateway.clone().sample_lag());
             tasks.spawn(gateway.clone().finish_moves());
             tasks.spawn(gateway.clone().replan_views());

@@ -135,7 +135,7 @@ fn whole_view(catalog: &Catalog, id: ViewId) -> Option<LiveSelect> {
 
 fn compile(grant: &Grant, catalog: &Catalog, name: String, select: LiveSelect) -> Result<LivePlan> {
     let LiveSelect { plan, source, columns, key, relations } = select;
-    let row_filter = grant.row_filter(catalog, source)?;
+    let row_filter = grant.row_filter(catalog, source);
     let query = Query::new(&plan, source, catalog.describe(source.into()).1, row_filter.as_ref());
     Ok(LivePlan { definition: Definition { name, columns, key, plan, source, row_filter }, query, relations })
 }

@@ -67,6 +67,7 @@ impl Gateway {
             cluster.bottleneck =
                 Some(format!("gateway {}: batches come faster than it can read and store them", self.name));
         }
+        cluster.problems.extend(self.access.problem());
         cluster.problems.extend(self.source_problems.list());
         let unseen = self.uplink.cluster().at_or_after(visible.epoch.next());
         let unseen_for = unseen.map_or(Duration::ZERO, |sealed| self.uplink.now().since(sealed.time));

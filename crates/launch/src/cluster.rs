@@ -56,6 +56,8 @@ pub struct Layout {
     pub gateway_flags: Vec<String>,
     /// More flags for every worker.
     pub worker_flags: Vec<String>,
+    /// An administrator's token, which every gateway then asks for.
+    pub token: Option<String>,
 }
 
 impl Layout {
@@ -71,6 +73,7 @@ impl Layout {
             threads: 1,
             listen: None,
             environment: Vec::new(),
+            token: None,
             gateway_flags: Vec::new(),
             worker_flags: Vec::new(),
         }
@@ -123,11 +126,11 @@ impl Cluster {
     pub fn client(&self) -> Client {
         let gateways = self.nodes.values().filter(|node| node.role == Role::Gateway);
         let addresses: Vec<_> = gateways.map(|node| node.address.to_string()).collect();
-        Client::new(&addresses, None).expect("a cluster has a gateway")
+        Client::new(&addresses, self.layout.token.clone()).expect("a cluster has a gateway")
     }
 
     pub fn client_of(&self, gateway: &str) -> Client {
-        Client::new(&[self.nodes[gateway].address.to_string()], None).expect("it has an address")
+        Client::new(&[self.nodes[gateway].address.to_string()], self.layout.token.clone()).expect("it has an address")
     }
 
     /// The nodes that have been started, and neither killed nor asked to leave since.
@@ -165,6 +168,7 @@ impl Cluster {
         let mut command = Command::new(&layout.binary);
         command.arg(node.role.command()).args(["--store", &layout.store, "--name", name]);
         command.args(["--listen", &node.address.to_string()]).envs(layout.environment.iter().cloned());
+        command.envs(layout.token.iter().map(|token| ("FRESHET_TOKEN", token)));
         if node.role == Role::Worker {
             command.args(["--threads", &layout.threads.to_string()]);
             command.args(node.pool.iter().flat_map(|pool| ["--pool", pool]));
@@ -255,7 +259,7 @@ impl Cluster {
     async fn settled(&self) -> Result<Status> {
         let mut last = None;
         for gateway in self.running(Role::Gateway) {
-            let status = Client::new(&[self.nodes[&gateway].address.to_string()], None)?.status().await?;
+            let status = self.client_of(&gateway).status().await?;
             let holders = status.workers.iter().filter(|worker| worker.vnodes > 0 && worker.state == "active");
             let mut holders: Vec<_> = holders.map(|worker| worker.name.clone()).collect();
             holders.sort();

@@ -9,7 +9,7 @@ use freshet_protocol::version::{self, Unreadable};
 use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, Graph, Plan, Pools, PostgresDatabase, PostgresSource, Statistics, TableSource, Token};
+use crate::{Column, Graph, Plan, Policy, Pools, PostgresDatabase, PostgresSource, Statistics, TableSource, Token};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
@@ -38,6 +38,9 @@ pub struct Catalog {
     pub next_id: u32,
     /// By name.
     pub tokens: BTreeMap<String, Token>,
+    /// Of the materialized views and keyed tables that have any, by their names. All but administrators see only the
+    /// rows that one of a relation's policies passes.
+    pub policies: BTreeMap<Relation, BTreeMap<String, Policy>>,
     pub pools: Pools,
     /// What the views were last planned by.
     pub statistics: Statistics,

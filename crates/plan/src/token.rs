@@ -1,5 +1,6 @@
 //! Who may do what. The catalog holds tokens so that they are made and revoked like everything else in it.
 
+use freshet_protocol::Timestamp;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -7,6 +8,8 @@ pub struct Token {
     /// SHA-256 of the secret, which is stored nowhere.
     pub digest: [u8; 32],
     pub rights: Rights,
+    /// `None` if it holds until it is revoked.
+    pub expires: Option<Timestamp>,
 }
 
 /// They go by name, and so outlive a table or view that is made anew. A name that ends in `*` is a prefix.

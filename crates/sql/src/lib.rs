@@ -18,7 +18,7 @@ mod statement;
 mod syntax;
 mod system;
 
-use freshet_plan::{Catalog, Type};
+use freshet_plan::{Catalog, Expr, Reader, Relation, Type};
 
 pub use command::*;
 use define::Definer;
@@ -100,6 +100,13 @@ pub fn parse(sql: &str) -> Result<Vec<Statement>> {
 /// A view that they replace is gone at once. A running cluster uses [`define_or_stage`], so that it is never without one.
 pub fn define(catalog: &mut Catalog, statements: &[Statement]) -> Result<bool> {
     Definer::new(catalog).apply_all(statements)
+}
+
+/// The condition that a row must pass for this reader to see it, or `None` if the relation has no policy. Its columns
+/// are the relation's, by position. Whoever evaluates it must take an error for false, since it would betray a hidden row.
+pub fn row_filter(catalog: &Catalog, relation: Relation, reader: Reader) -> Option<Expr> {
+    let policies = catalog.policies.get(&relation)?.values();
+    Some(on_large_stack(|| bind::any_policy(catalog, relation, policies, reader)))
 }
 
 /// [`Environment::bind`], in a new session.

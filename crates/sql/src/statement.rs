@@ -27,6 +27,7 @@ pub fn plan(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<C
         }
         Syntax::SetViewOptions(_) | Syntax::AlterPool(_) | Syntax::Resume(..) => Ok(Command::Define),
         Syntax::Alter(_) | Syntax::Truncate(_) => Ok(Command::Define),
+        Syntax::Policy(_) => Ok(Command::Define),
         Syntax::Query(query) => select(context, binder.query(query)?).map(Command::Select),
         Syntax::Insert(insert) => write(binder.insert(insert)?, Operation::Insert),
         Syntax::Update(update) => write(binder.update(update)?, Operation::Insert),

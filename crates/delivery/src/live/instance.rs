@@ -83,7 +83,9 @@ impl Instance {
             instance.probe = Probe::new(&lookup, has_bound).into();
             let (error_then, since) = live.source_epochs(epoch, read_at, &instance.probe).await?;
             let Collected { mut rows, bound } = match (found, error_then) {
-                (Err(error), _) if read_at == epoch => return Ok(Instance { error: Some(error.into()), ..instance }),
+                (Err(error), _) if read_at == epoch => {
+                    return Ok(Instance { error: Some(live.shown(&error.into())), ..instance });
+                }
                 (_, Some(error)) => return Ok(Instance { error: Some(error), ..instance }),
                 (Err(_), None) => return Err(Halt::Lost),
                 (Ok(found), None) => found,
@@ -267,6 +269,11 @@ async fn select(query: &Arc<Query>, probe: &Arc<Probe>, bound: Option<&[u8]>, so
 }
 
 impl LiveQuery {
+    /// The source's error as the subscribers may see it. Its value may be of a row that is hidden from them.
+    fn shown(&self, error: &Arc<ViewError>) -> Arc<ViewError> {
+        if self.identity.0.row_filter.is_some() { error.without_value().into() } else { error.clone() }
+    }
+
     /// The source's error at `after`, and its epochs from there up to `upto`. They are recalled if need be.
     async fn source_epochs(
         &self,
@@ -292,9 +299,14 @@ impl LiveQuery {
                             let (changes, memory) = (changes.unwrap_or_default(), &self.shared.memory.main);
                             let arrangement =
                                 probe.key().and_then(|key| arrangements.get(key, epoch, changes.len(), memory));
-                            SourceEpoch { epoch, changes, arrangement, error: ring.error_at(epoch).cloned() }
+                            SourceEpoch {
+                                epoch,
+                                changes,
+                                arrangement,
+                                error: ring.error_at(epoch).map(|error| self.shown(error)),
+                            }
                         });
-                        return Ok((ring.error_at(after).cloned(), epochs.collect()));
+                        return Ok((ring.error_at(after).map(|error| self.shown(error)), epochs.collect()));
                     }
                 }
                 self.source.recalled.subscribe()

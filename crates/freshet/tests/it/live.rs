@@ -1,14 +1,16 @@
 //! Random live queries and lookups give PostgreSQL's answers at every epoch, while nodes fail and readers come and go.
 //!
 //! PostgreSQL is given each row's history afterwards, by the epochs that acknowledged its writes. So it can answer for
-//! any epoch at which a reader held anything.
+//! any epoch at which a reader held anything. In a second run each reader has a JWT, and both sides have the same policies.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use freshet_client::{Batch, Client, Epoch, Format, Message, Producer, Replica, Subscription};
+use freshet_client::{Batch, Client, Epoch, Format, Message, Producer, Replica, Subscription, Token};
 use freshet_launch::{Layout, Role};
 use futures::future::join_all;
+use jsonwebtoken::jwk::Jwk;
+use jsonwebtoken::{Algorithm, EncodingKey, Header, encode};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -34,10 +36,20 @@ const INDEXES: &str =
     "CREATE INDEX ON keyed (desk, late DESC); CREATE INDEX ON bag (desk); CREATE INDEX ON t (name, desk, score);
     CREATE INDEX ON failing (desk, score)";
 
+/// For the run with policies. `failing` has none, and reads all rows of `t` on both sides.
+const POLICIES: &str = "
+    CREATE POLICY own ON t USING (desk = (current_setting('request.jwt.claims', true)::json ->> 'desk')::int);
+    CREATE POLICY own ON keyed USING (desk = (current_setting('request.jwt.claims', true)::json ->> 'desk')::int);
+    CREATE POLICY urgent ON keyed USING (late > (current_setting('request.jwt.claims', true)::json ->> 'above')::int AND flag);
+    CREATE POLICY others ON bag TO reader USING (name <> current_setting('request.jwt.claims', true)::json ->> 'name');
+    CREATE POLICY unused ON bag TO postgres USING (true)";
+
 /// Sorted, or `None` for an error.
 type Answer = Option<Vec<Vec<Option<String>>>>;
 /// A relation, a query of it, an epoch, and what a reader held.
 type Observation = (&'static str, String, Epoch, Answer);
+/// A reader's claims as JSON, unless she is an administrator.
+type Claims = Option<String>;
 /// From an epoch on, a key has this row or none.
 type Write = (Epoch, i64, Option<Value>);
 
@@ -178,17 +190,25 @@ async fn read(client: Client, until: Instant, mut random: SmallRng) -> (Vec<Obse
 }
 
 /// Returns how many distinct answers it compared.
-fn judge(writes: &[Write], observations: BTreeSet<Observation>) -> usize {
+fn judge(writes: &[Write], observations: BTreeSet<(Claims, Observation)>, has_policies: bool) -> usize {
     let server = freshet_fuzz::postgres::Server::start().unwrap();
     let mut postgres = server.connect().unwrap();
     postgres.query(&format!("CREATE TABLE t ({COLUMNS})")).unwrap();
-    for (name, sql) in VIEWS {
-        postgres.query(&format!("CREATE VIEW {name} AS {sql}")).unwrap();
+    // Only tables can have policies there.
+    let copied = if has_policies { &VIEWS[..2] } else { &[] };
+    for view @ (name, sql) in &VIEWS {
+        let kind = if copied.contains(view) { "TABLE" } else { "VIEW" };
+        postgres.query(&format!("CREATE {kind} {name} AS {sql}")).unwrap();
+    }
+    if has_policies {
+        let roles = "CREATE ROLE reader; CREATE ROLE postgres; GRANT SELECT ON t, keyed, bag, failing TO reader";
+        let enable = ["t", "keyed", "bag"].map(|name| format!("ALTER TABLE {name} ENABLE ROW LEVEL SECURITY"));
+        postgres.query(&format!("{roles}; {}; {POLICIES}", enable.join("; "))).unwrap();
     }
     let mut by_epoch = BTreeMap::<Epoch, BTreeSet<_>>::new();
-    for (from, sql, epoch, held) in observations {
+    for (claims, (from, sql, epoch, held)) in observations {
         let written = writes.partition_point(|write| write.0 <= epoch);
-        by_epoch.entry(written as Epoch).or_default().insert((from, sql, held));
+        by_epoch.entry(written as Epoch).or_default().insert((claims, from, sql, held));
     }
     let mut compared = 0;
     for (written, observations) in by_epoch {
@@ -198,8 +218,14 @@ fn judge(writes: &[Write], observations: BTreeSet<Observation>) -> usize {
         postgres
             .query(&format!("TRUNCATE t; INSERT INTO t SELECT * FROM json_populate_recordset(NULL::t, '{rows}')"))
             .unwrap();
+        for (name, sql) in copied {
+            postgres.query(&format!("TRUNCATE {name}; INSERT INTO {name} {sql}")).unwrap();
+        }
         let is_failing = postgres.query("SELECT sum(late) FROM failing").is_err();
-        for (from, sql, held) in observations {
+        for (claims, from, sql, held) in observations {
+            let login =
+                claims.map(|claims| format!("SET LOCAL ROLE reader; SET LOCAL request.jwt.claims = '{claims}';"));
+            let sql = login.unwrap_or_default() + &sql;
             let wanted = match postgres.query(&sql) {
                 // One that can have no rows need not read the view, but a live query of it does.
                 _ if from == "failing" && is_failing && held.is_none() => None,
@@ -224,16 +250,56 @@ fn judge(writes: &[Write], observations: BTreeSet<Observation>) -> usize {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn live_queries_give_postgresqls_answers_through_faults_and_reconnections() {
+    compare(false).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn policies_give_postgresqls_row_level_security_through_faults_and_reconnections() {
+    compare(true).await;
+}
+
+/// Writes a JWKS, and returns the key that signs for it.
+fn publish_key(file: &std::path::Path) -> EncodingKey {
+    let key = EncodingKey::from_ec_der(
+        &rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256).unwrap().serialize_der(),
+    );
+    std::fs::write(file, json!({"keys": [Jwk::from_encoding_key(&key, Algorithm::ES256).unwrap()]}).to_string())
+        .unwrap();
+    key
+}
+
+async fn compare(has_policies: bool) {
+    let keys = tempfile::NamedTempFile::new().unwrap();
+    let key = publish_key(keys.path());
+    let environment = vec![("FRESHET_JWT_KEYS".to_owned(), keys.path().display().to_string())];
     let seed: u64 = std::env::var("LIVE_SEED").map_or(1, |seed| seed.parse().unwrap());
-    let (_directory, mut cluster) = cluster(|layout| Layout { workers: 3, threads: 2, gateways: 2, ..layout }).await;
+    let (_directory, mut cluster) =
+        cluster(|layout| Layout { workers: 3, threads: 2, gateways: 2, environment, ..layout }).await;
     let views: String = VIEWS.iter().map(|(name, sql)| format!("CREATE MATERIALIZED VIEW {name} AS {sql};")).collect();
     let client = cluster.client();
     client.sql(&format!("CREATE TABLE t ({COLUMNS}, PRIMARY KEY (id)); {views}")).await.unwrap();
 
+    if has_policies {
+        client
+            .create_token(&Token { name: "reader".into(), subscribe: vec!["*".into()], ..Token::default() })
+            .await
+            .unwrap();
+        client.sql(POLICIES).await.unwrap();
+    }
+    // One in five has no desk.
+    let claims = |number: u64| {
+        let (desk, name) = (Some(number % 5).filter(|desk| *desk < 4), format!("a long common prefix {}", number % 3));
+        let claims = json!({"role": "reader", "sub": number.to_string(), "exp": u32::MAX, "desk": desk, "above": 100 + number % 2, "name": name});
+        has_policies.then_some(claims)
+    };
+    let client_of = |number: u64| {
+        let token = claims(number).map(|claims| encode(&Header::new(Algorithm::ES256), &claims, &key).unwrap());
+        Client::new(client.gateways(), token).unwrap().preferring(number as usize % 2)
+    };
+
     let (until, random) = (Instant::now() + RUN, |number| SmallRng::seed_from_u64(seed << 16 | number));
     let writer = tokio::spawn(write(client.clone(), until, random(0)));
-    let readers =
-        (1..=READERS).map(|number| tokio::spawn(read(client.preferring(number as usize % 2), until, random(number))));
+    let readers = (1..=READERS).map(|number| tokio::spawn(read(client_of(number), until, random(number))));
     let readers: Vec<_> = readers.collect();
     let pause = || sleep(RUN / 8);
     pause().await;
@@ -251,7 +317,10 @@ async fn live_queries_give_postgresqls_answers_through_faults_and_reconnections(
 
     let (observations, resumed): (Vec<_>, Vec<_>) = join_all(readers).await.into_iter().map(Result::unwrap).unzip();
     let (writes, resumed) = (writer.await.unwrap(), resumed.iter().sum::<usize>());
-    let compared = tokio::task::spawn_blocking(move || judge(&writes, observations.into_iter().flatten().collect()));
+    let by_reader =
+        observations.into_iter().zip(1..).map(|(seen, number)| (claims(number).map(|it| it.to_string()), seen));
+    let observations = by_reader.flat_map(|(claims, seen)| std::iter::repeat(claims).zip(seen)).collect();
+    let compared = tokio::task::spawn_blocking(move || judge(&writes, observations, has_policies));
     let compared = compared.await.unwrap();
     println!("{compared} answers were compared, and {resumed} readers resumed with a delta");
     assert!(compared > 0 && resumed > 0);

@@ -14,6 +14,7 @@ mod live;
 mod loaded;
 mod operations;
 mod parquet;
+mod policies;
 mod pools;
 mod readme;
 mod refusals;

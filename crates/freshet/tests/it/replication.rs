@@ -269,6 +269,11 @@ async fn large_values_truncation_and_changes_of_the_definition_are_followed() {
         postgres.sql(&transaction);
         postgres.until_equal(&cluster, "docs", COLUMNS).await;
     }
+    // No change in the stream gives the earlier rows this column's value.
+    postgres.sql("INSERT INTO docs VALUES (1, 1, ''); ALTER TABLE docs ADD later INT DEFAULT 7");
+    postgres.until_equal(&cluster, "docs", COLUMNS).await;
+    let epoch = client.sql("ALTER TABLE docs ADD COLUMN later INT").await.unwrap().epoch;
+    assert_eq!(json!(client.select("SELECT id, later FROM docs", epoch).await.unwrap().rows), json!([[1, 7]]));
 
     postgres.sql(
         "CREATE TABLE parts (id INT PRIMARY KEY, day DATE, at TIMESTAMPTZ, span INTERVAL, bytes BYTEA) PARTITION BY HASH (id);

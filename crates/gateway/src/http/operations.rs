@@ -7,6 +7,7 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Extension, Json, Router};
+use freshet_plan::Relation;
 use freshet_protocol::status::ClusterState;
 use tokio::time::timeout;
 
@@ -35,12 +36,24 @@ async fn ready(State(gateway): State<Gateway>) -> Result<&'static str> {
     }
 }
 
-/// Any token may read the status, so an error shows its value only to those who may read the view.
+/// Any token may read the status, so an error shows its value only to those who may read all rows of the view.
 pub(super) async fn status(State(gateway): State<Gateway>, Extension(grant): Extension<Grant>) -> Json<Status> {
     let mut status = gateway.status();
-    for failing in &mut status.cluster.failing_views {
-        if grant.may_read(&failing.name).is_err() {
-            failing.error = failing.error.without_value();
+    if grant.reader().is_some() && !status.cluster.failing_views.is_empty() {
+        let version = timeout(CATALOG_WAIT_MAX, gateway.delivery.catalogs().newest()).await.ok().and_then(Result::ok);
+        let has_no_policy = |name: &str| {
+            version.as_ref().is_some_and(|version| {
+                version.find(name).is_some_and(|view| {
+                    // An index has the rows and the error of its relation, and none of its policies.
+                    let is_index = matches!(view, Relation::View(id) if version.catalog.views[&id].index.is_some());
+                    !is_index && !version.catalog.policies.contains_key(&view)
+                })
+            })
+        };
+        for failing in &mut status.cluster.failing_views {
+            if grant.may_read(&failing.name).is_err() || !has_no_policy(&failing.name) {
+                failing.error = failing.error.without_value();
+            }
         }
     }
     Json(status)

@@ -1,5 +1,7 @@
 //! A request's token, and `/v1/tokens`.
 
+use std::time::{Duration, SystemTime};
+
 use axum::body::Body;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, Request, State};
@@ -9,6 +11,7 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use freshet_plan::Rights;
+use freshet_protocol::Timestamp;
 use serde_json::{Map, Value, json};
 
 use super::body::Upload;
@@ -18,6 +21,7 @@ use crate::{Gateway, Grant, Result};
 
 /// Room for a few thousand names. A prefix covers more.
 const DESCRIPTION_BYTES_MAX: usize = 64 * 1024;
+const LIFETIME_MAX: Duration = Duration::from_secs(100 * 366 * 24 * 3600);
 
 /// Lets only those through who have a [`Grant`], and gives it to their handler.
 pub(super) async fn authenticate(
@@ -49,6 +53,22 @@ struct Description {
     name: String,
     #[serde(flatten)]
     rights: Rights,
+    /// Seconds from now, or a text such as `12h`.
+    #[serde(default)]
+    expires_in: Value,
+}
+
+impl Description {
+    fn lifetime(&self) -> Result<Option<Duration>> {
+        let lifetime = match &self.expires_in {
+            Value::Null => return Ok(None),
+            Value::String(text) => humantime::parse_duration(text).ok(),
+            other => other.as_f64().and_then(|seconds| Duration::try_from_secs_f64(seconds).ok()),
+        };
+        let wrong =
+            || invalid("`expires_in` must be a number of seconds, or a text such as \"12h\", of up to 100 years");
+        lifetime.filter(|lifetime| !lifetime.is_zero() && *lifetime <= LIFETIME_MAX).map(Some).ok_or_else(wrong)
+    }
 }
 
 pub(super) async fn create(State(gateway): State<Gateway>, headers: HeaderMap, body: Body) -> Result<Response> {
@@ -68,17 +88,19 @@ pub(super) async fn create(State(gateway): State<Gateway>, headers: HeaderMap, b
     if *admin && max_connections.or(*max_queries).is_some() {
         return Err(invalid("an administrator's token has no limits"));
     }
-    reply["token"] = gateway.create_token(description.name, description.rights).await?.into();
+    let lifetime = description.lifetime()?;
+    reply["token"] = gateway.create_token(description.name, description.rights, lifetime).await?.into();
     Ok(([(CACHE_CONTROL, "no-store")], Json(reply)).into_response())
 }
 
 pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> {
     let version = gateway.delivery.catalogs().certain().await?;
-    let tokens = version
-        .catalog
-        .tokens
-        .iter()
-        .map(|(name, token)| Description { name: name.clone(), rights: token.rights.clone() });
+    let now = Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+    let tokens = version.catalog.tokens.iter().map(|(name, token)| Description {
+        name: name.clone(),
+        rights: token.rights.clone(),
+        expires_in: token.expires.map(|expires| expires.since(now).as_secs()).into(),
+    });
     Ok(Json(json!({"tokens": tokens.collect::<Vec<_>>()})))
 }
 

@@ -50,6 +50,7 @@ impl Gateway {
         let builds = statements.iter().any(|statement| {
             matches!(statement.tag(), "CREATE MATERIALIZED VIEW" | "CREATE INDEX" | "ALTER MATERIALIZED VIEW")
         });
+        let before = self.delivery.catalogs().newest().await?;
         let staged = Arc::new(Mutex::new(None));
         let (noted, gateway) = (staged.clone(), self.clone());
         let resumed: Vec<String> = statements.iter().filter_map(Statement::resumes).collect();
@@ -65,6 +66,7 @@ impl Gateway {
             Some(pending) => self.finish_swap(running, &pending).await?,
             None => epoch,
         };
+        let epoch = self.wait_for_copies(&before.catalog).await.map_or(epoch, |copied| copied.max(epoch));
         if resumed.is_empty() { Ok(epoch) } else { self.until_resumed(&resumed, epoch).await }
     }
 

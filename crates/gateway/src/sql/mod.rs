@@ -26,7 +26,7 @@ use freshet_sql::{Command, Description, Environment, Explain, Parameter, Setting
 use tokio::sync::{Mutex, Semaphore};
 
 pub(crate) use define::Planner;
-use rights::permit;
+use rights::{permit, refuse_blind_insert};
 pub use rows::Rows;
 pub(crate) use threads::{Running, StatementThreads};
 
@@ -213,6 +213,7 @@ impl Session {
         let bind = move |environment: &Environment| Ok(environment.bind(&catalog.catalog, &statement, &parameters)?);
         let (command, settings) = running.compute(move || in_session(&grant, settings, bind)).await?;
         permit(&self.grant, &version.catalog, &command)?;
+        refuse_blind_insert(&self.grant, &version.catalog, &command, tag)?;
         self.settings = settings;
         let rows = match command {
             Command::Select(select) => running.select(version, select, self.min_epoch).await?,

@@ -25,7 +25,7 @@ pub(super) enum Keeper {
 }
 
 pub(super) enum Reader {
-    Workers(Contents),
+    Workers { contents: Contents, has_row_filter: bool },
     Store(RetainedSlices),
 }
 
@@ -48,7 +48,8 @@ pub(super) fn size_of_pages(pages: &[Page]) -> usize {
 impl Reader {
     pub async fn open(gateway: &Gateway, input: &Input, route: &Route, epoch: Epoch) -> Result<Reader, Stop> {
         let (Source::Table(table), Keeper::Store { .. }) = (input.source, input.keeper) else {
-            return Ok(Reader::Workers(gateway.uplink.among(route.pools()).contents(input.source, epoch)));
+            let contents = gateway.uplink.among(route.pools()).contents(input.source, epoch);
+            return Ok(Reader::Workers { contents, has_row_filter: input.row_filter.is_some() });
         };
         let slices = gateway.uplink.retained(table, epoch).await.map_err(Error::from)?;
         slices.map(Reader::Store).ok_or(Stop::TooOld)
@@ -56,8 +57,10 @@ impl Reader {
 
     pub async fn next(&mut self) -> Result<Option<Vec<Page>>, Stop> {
         Ok(match self {
-            Reader::Workers(contents) => {
-                let pages = patiently("the workers", contents.next()).await??;
+            Reader::Workers { contents, has_row_filter } => {
+                let pages = patiently("the workers", contents.next())
+                    .await?
+                    .map_err(|unread| Stop::of(unread, *has_row_filter))?;
                 pages.map(|pages| pages.into_iter().map(Page::from).collect())
             }
             Reader::Store(slices) => {

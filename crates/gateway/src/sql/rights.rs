@@ -5,7 +5,7 @@ use freshet_protocol::results::Source;
 use freshet_sql::Command;
 
 use super::select::sources;
-use crate::{Grant, Result};
+use crate::{Error, Grant, Kind, Result};
 
 pub(super) fn permit(grant: &Grant, catalog: &Catalog, command: &Command) -> Result<()> {
     let may_read = |plan: &Plan| {
@@ -21,4 +21,16 @@ pub(super) fn permit(grant: &Grant, catalog: &Catalog, command: &Command) -> Res
         Command::Define | Command::Explain(_) => grant.may_administer(),
         Command::Nothing => Ok(()),
     }
+}
+
+/// `ON CONFLICT` reads the table that it writes. It would take a hidden row for none, and overwrite it.
+pub(super) fn refuse_blind_insert(grant: &Grant, catalog: &Catalog, command: &Command, tag: &str) -> Result<()> {
+    if let (Command::Write(write), "INSERT") = (command, tag)
+        && grant.has_row_filter(catalog, Source::Table(write.table))
+        && sources(&write.plan).iter().any(|(source, _)| *source == Source::Table(write.table))
+    {
+        let message = "an INSERT can't read its own table, as ON CONFLICT does, while a policy hides rows of it";
+        return Err(Error::new(Kind::Forbidden, "forbidden", message));
+    }
+    Ok(())
 }

@@ -75,7 +75,7 @@ impl Running {
     pub(super) async fn select(&self, version: &Arc<Version>, select: Select, min_epoch: Epoch) -> Result<Rows> {
         let gateway = self.gateway();
         let (sources, select) = (sources(&select.plan), Arc::new(select));
-        let inputs = self.inputs(version, &select.plan, &sources)?;
+        let inputs = self.inputs(version, &select.plan, &sources);
         let query = self.prepare_lookup(version, &select, &inputs).await?;
         let routes_in =
             |version: &Version| sources.iter().map(|(source, _)| Route::of(&version.catalog, *source)).collect();
@@ -84,12 +84,14 @@ impl Running {
         loop {
             let readable = || patiently(format!("epoch {least}"), gateway.delivery.until_readable(&routes, least));
             let mut at = readable().await?;
+            self.check_policies(version, &inputs, at).await?;
             let started = match self.run_by_lookup(version, &select, query.as_ref(), at).await.transpose() {
                 Some(started) => started,
                 None => {
                     let turn = patiently("a turn", gateway.sql.queries.clone().acquire_owned()).await?;
                     let turn = turn.expect("the semaphore is never closed");
                     at = readable().await?;
+                    self.check_policies(version, &inputs, at).await?;
                     match Scan::of(self, &select, &inputs, &routes, at.epoch).await {
                         Err(stop) => Err(stop),
                         Ok(Some(scan)) => Rows::streamed(at.epoch, select.columns.clone(), scan, turn).await,
@@ -110,9 +112,9 @@ impl Running {
         }
     }
 
-    fn inputs(&self, version: &Version, plan: &Plan, sources: &BTreeSet<(Source, Vec<Type>)>) -> Result<Vec<Input>> {
+    fn inputs(&self, version: &Version, plan: &Plan, sources: &BTreeSet<(Source, Vec<Type>)>) -> Vec<Input> {
         let input = |(source, types): &(Source, Vec<Type>)| {
-            let row_filter = self.grant().row_filter(&version.catalog, *source)?;
+            let row_filter = self.grant().row_filter(&version.catalog, *source);
             let lookup =
                 Some(common_lookup(plan, *source, row_filter.as_ref())).filter(|it| version.can_look_up(*source, it));
             let keeper = match source {
@@ -124,9 +126,22 @@ impl Running {
                 }
                 _ => Keeper::Workers,
             };
-            Ok(Input { source: *source, types: types.clone(), keeper, row_filter, lookup })
+            Input { source: *source, types: types.clone(), keeper, row_filter, lookup }
         };
         sources.iter().map(input).collect()
+    }
+
+    /// An epoch must not be read under older policies than its own. The error has the statement bound again.
+    async fn check_policies(&self, bound: &Version, inputs: &[Input], at: Sealed) -> Result<()> {
+        if self.grant().reader().is_none() || at.catalog.version <= bound.catalog.version {
+            return Ok(());
+        }
+        let newest = self.gateway().delivery.catalogs().newest().await?;
+        let differ = |relation| newest.catalog.policies.get(&relation) != bound.catalog.policies.get(&relation);
+        if inputs.iter().any(|input| differ(input.source.into())) {
+            return Err(Error::new(Kind::NotFound, "undefined_object", "a policy has just changed"));
+        }
+        Ok(())
     }
 
     /// For a query that filters, projects and pages what one lookup finds. The workers then apply its limit too.
@@ -185,7 +200,7 @@ impl Running {
         at: Sealed,
     ) -> Result<Option<Collected>, Stop> {
         let found = patiently("the workers", self.gateway().delivery.look_up(version, source, lookup, at)).await?;
-        Ok(found.transpose()?)
+        found.transpose().map_err(|unread| Stop::of(unread, self.grant().has_row_filter(&version.catalog, source)))
     }
 
     async fn run_whole(
@@ -255,12 +270,14 @@ fn sorted_rows(select: &Select, batches: Vec<Batch>, epoch: Epoch) -> Rows {
     Rows::new(epoch, select.columns.clone(), batches)
 }
 
-impl From<Unread> for Stop {
-    fn from(unread: Unread) -> Stop {
+impl Stop {
+    /// If the reader `has_row_filter`, the value in a view's error may be of a row that is hidden from her.
+    pub fn of(unread: Unread, has_row_filter: bool) -> Stop {
         match unread {
             Unread::TooOld => Stop::TooOld,
             Unread::Failed(failure) if failure.code == "view_dropped" => dropped().into(),
             Unread::Failed(failure) => Stop::Error(failure.into()),
+            Unread::InError(error) if has_row_filter => Stop::Error(error.without_value().into()),
             Unread::InError(error) => Stop::Error(error.into()),
         }
     }

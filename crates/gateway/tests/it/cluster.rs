@@ -113,6 +113,7 @@ pub fn options(listen: SocketAddr) -> Options {
         listen,
         pg_listen: None,
         token: None,
+        jwt: None,
         insecure: false,
         tls: None,
         allowed_origins: Vec::new(),

@@ -112,6 +112,9 @@ impl Binder<'_> {
         let is_plain = !call.distinct && call.order.is_empty() && call.filter.is_none();
         Condition::WRONG_OBJECT_TYPE
             .unless(is_plain, format_args!("{name} is not an aggregate function that Freshet has"))?;
+        if let Some(value) = self.reader_function(name, &call.args)? {
+            return Ok(value);
+        }
         match (name, &call.args[..]) {
             ("now" | "transaction_timestamp" | "statement_timestamp" | "current_timestamp", []) => self.now(),
             ("current_timestamp" | "localtimestamp", [places]) => {

@@ -13,6 +13,7 @@ mod grouping;
 mod literal;
 mod names;
 mod parameter;
+mod policy;
 mod query;
 mod recursion;
 mod regression;
@@ -28,13 +29,14 @@ mod write;
 
 use std::collections::BTreeSet;
 
-use freshet_plan::{AggregateCall, Catalog, Column, Expr, Op, Relation, SortKey, Type};
+use freshet_plan::{AggregateCall, Catalog, Column, Expr, Op, Reader, Relation, SortKey, Type};
 use freshet_protocol::TableId;
 use sqlparser::ast;
 use sqlparser::tokenizer::Span;
 
 use array::Unnesting;
 pub use literal::{data_type, literal, named_type};
+pub use policy::{any_policy, policy_condition};
 use query::Cte;
 use scope::Scope;
 use window::WindowUse;
@@ -71,6 +73,8 @@ pub struct Binder<'a> {
     depth: usize,
     /// Whether the current position is inside a `TRY`.
     is_trying: bool,
+    /// Who reads, if a policy is being bound.
+    policy_reader: Option<Reader<'a>>,
 }
 
 /// A place where the SQL names a table or a view.
@@ -163,6 +167,7 @@ impl<'a> Binder<'a> {
             written_at: u32::MAX,
             depth: 0,
             is_trying: false,
+            policy_reader: None,
         }
     }
 

@@ -2,6 +2,7 @@
 
 mod alter;
 mod index;
+mod policy;
 mod pools;
 mod replace;
 mod resume;
@@ -61,7 +62,14 @@ impl<'a> Definer<'a> {
 
     /// Applies statements in order, and tells whether anything changed.
     pub fn apply_all(&mut self, statements: &[Statement]) -> Result<bool> {
-        on_large_stack(|| statements.iter().try_fold(false, |changed, statement| Ok(self.apply(statement)? || changed)))
+        on_large_stack(|| {
+            let mut has_changed = false;
+            for statement in statements {
+                has_changed |= self.apply(statement)?;
+            }
+            policy::check_policies(self.catalog)?;
+            Ok(has_changed)
+        })
     }
 
     fn apply(&mut self, statement: &Statement) -> Result<bool> {
@@ -72,6 +80,7 @@ impl<'a> Definer<'a> {
                 ..error
             }),
             Syntax::CreateIndex(create) => self.create_index(&create),
+            Syntax::Policy(policy) => self.policy(&policy, statement.sql()),
             Syntax::Drop(drop) => self.drop(&drop),
             Syntax::SetViewOptions(set) => self.set_view_options(&set),
             Syntax::AlterPool(set) => self.alter_pool(&set),
@@ -236,6 +245,7 @@ impl<'a> Definer<'a> {
     fn remove(&mut self, relation: Relation) {
         let (name, _) = self.describe(relation);
         self.names.remove(&name);
+        self.catalog.policies.remove(&relation);
         match relation {
             Relation::Table(id) => {
                 self.catalog.tables.remove(&id);

@@ -42,6 +42,7 @@ impl Definer<'_> {
             if let Some(source) = self.catalog.sources.remove(&old) {
                 self.catalog.sources.insert(id, source);
             }
+            self.pass_policies(Relation::Table(old), Relation::Table(id));
             self.add_table(id, table);
         }
         readers.into_iter().try_for_each(|reader| self.make_again(reader))?;
@@ -112,6 +113,7 @@ impl Definer<'_> {
         let has_subscribers = view.materialized.is_some() && self.is_from_before(old);
         self.catalog.views.remove(&old);
         let id = self.add_view(view);
+        self.pass_policies(Relation::View(old), Relation::View(id));
         if has_subscribers {
             self.successors.insert(id);
         }

@@ -44,6 +44,7 @@ impl Definer<'_> {
             }
             self.names.insert(view.name.clone(), Relation::View(*new));
             self.catalog.views.insert(*new, view);
+            self.pass_policies(Relation::View(*old), Relation::View(*new));
         }
     }
 }

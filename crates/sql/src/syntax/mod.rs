@@ -6,6 +6,7 @@ mod control;
 mod ddl;
 mod dialect;
 mod directive;
+mod policy;
 mod pools;
 mod resume;
 mod tokens;
@@ -19,6 +20,7 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 pub use alter::{Action, Alter};
 pub use ddl::{CreateIndex, CreateTable, CreateView, DropRelations, RelationKind};
 pub use directive::{CopyFormat, Directive, Subscribe};
+pub use policy::{PolicyAction, PolicyStatement};
 pub use pools::SetOptions;
 pub use tokens::{Offsets, tokenize};
 
@@ -36,6 +38,7 @@ pub enum Syntax {
     Truncate(Vec<String>),
     /// Of the table or materialized view with this name.
     Resume(RelationKind, String),
+    Policy(PolicyStatement),
     Query(Box<ast::Query>),
     Insert(Box<ast::Insert>),
     Update(Box<ast::Update>),
@@ -74,6 +77,7 @@ impl Syntax {
             Self::Truncate(_) => "TRUNCATE TABLE",
             Self::Resume(RelationKind::Table, _) => "ALTER TABLE",
             Self::Resume(..) => "ALTER MATERIALIZED VIEW",
+            Self::Policy(statement) => statement.tag(),
             Self::Query(_) => "SELECT",
             Self::Insert(_) => "INSERT",
             Self::Update(_) => "UPDATE",
@@ -128,6 +132,10 @@ pub fn parse_type(sql: &str) -> Result<ast::DataType> {
     parse_all(&tokenize(sql)?, |parser| Ok(parser.parse_data_type()?))
 }
 
+pub fn parse_expression(sql: &str) -> Result<ast::Expr> {
+    parse_all(&tokenize(sql)?, |parser| Ok(parser.parse_expr()?))
+}
+
 fn parse_all<T>(tokens: &[TokenWithSpan], rule: impl FnOnce(&mut Parser) -> Result<T>) -> Result<T> {
     tokens::check_size(tokens)?;
     let tokens = tokens::adapt(tokens)?;
@@ -147,6 +155,9 @@ fn statement(parser: &mut Parser) -> Result<Syntax> {
     }
     if let Some((tag, control)) = control::control(parser)? {
         return Ok(Syntax::Control(tag, control));
+    }
+    if let Some(statement) = policy::statement(parser)? {
+        return Ok(Syntax::Policy(statement));
     }
     if let Some(alter) = pools::alter(parser)? {
         return Ok(alter);

@@ -25,8 +25,8 @@ type Row = Vec<Option<String>>;
 /// How to read the stream's rows of one table.
 pub(super) struct Layout {
     pub followed: Arc<Followed>,
-    /// Where each column is in them, or why they can't be used.
-    positions: Result<Vec<usize>, String>,
+    /// Where each column is in them, or why they can't be used. A column without a name is in none.
+    positions: Result<Vec<Option<usize>>, String>,
 }
 
 /// One row of the stream, before and after. An insert has no `old`, and a delete no `new`. An update has `old` only if
@@ -41,18 +41,20 @@ impl Layout {
     pub fn new(followed: Arc<Followed>, columns: &[ColumnInfo]) -> Layout {
         let position = |name: &str| columns.iter().position(|column| *column.name == *name);
         let positions = followed.table.columns.iter().enumerate().map(|(index, column)| match position(&column.name) {
+            None if column.name.is_empty() => Ok(None),
             None => Err(format!("a change has no column \"{}\"", column.name)),
             Some(at) if followed.key().contains(&index) && !columns[at].is_key() => {
                 Err(format!("column \"{}\" has left the replica identity", column.name))
             }
-            Some(at) => Ok(at),
+            Some(at) => Ok(Some(at)),
         });
         Layout { positions: positions.collect(), followed }
     }
 
     /// `None` for a large value that has not changed, which PostgreSQL leaves out ("unchanged TOAST").
     fn value(&self, tuple: &TupleData, column: usize) -> Result<Option<Option<String>>, String> {
-        let value = tuple.get_column(self.positions.as_ref()?[column]).ok_or("a change has too few columns")?;
+        let Some(position) = self.positions.as_ref()?[column] else { return Ok(Some(None)) };
+        let value = tuple.get_column(position).ok_or("a change has too few columns")?;
         if value.is_unchanged() || value.is_null() {
             return Ok(value.is_null().then_some(None));
         }

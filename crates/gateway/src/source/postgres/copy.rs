@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use freshet_formats::decode_values;
-use freshet_plan::PostgresDatabase;
+use freshet_plan::{Column, PostgresDatabase};
 use freshet_protocol::gateway::Write;
 use freshet_protocol::work::Operation;
 use tokio_util::task::AbortOnDropHandle;
@@ -66,7 +66,8 @@ impl Snapshot {
         followed: &Arc<Followed>,
         upstream: &Upstream,
     ) -> Result<Vec<Write>, Stop> {
-        let columns: Vec<_> = followed.table.columns.iter().map(|column| name(&column.name)).collect();
+        let value = |column: &Column| if column.name.is_empty() { "NULL".to_owned() } else { name(&column.name) };
+        let columns: Vec<_> = followed.table.columns.iter().map(value).collect();
         let query = format!("SELECT {} FROM {}", columns.join(", "), relation(followed, upstream));
         self.connection.start(&query).await?;
         let (mut writes, mut staging) = (Vec::new(), None);

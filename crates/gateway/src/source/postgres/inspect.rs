@@ -19,6 +19,14 @@ pub(super) struct Upstream {
     pub fingerprint: u64,
 }
 
+/// These bits of a fingerprint are the number of columns here, which any gateway can compare without asking PostgreSQL.
+const COLUMNS_MASK: u64 = 0xffff;
+
+/// How many columns the table had here when it got this fingerprint.
+pub(super) fn copied_columns(fingerprint: u64) -> usize {
+    (fingerprint & COLUMNS_MASK) as usize
+}
+
 /// Each table as it is there, or why it can't be followed.
 pub(super) type Inspection = BTreeMap<TableId, Result<Upstream, String>>;
 
@@ -61,7 +69,7 @@ fn judge(followed: &Followed, rows: &[[String; 9]]) -> Result<Upstream, String> 
         return Err("the user must be its owner or a member of that role, to publish it".to_owned());
     }
     let mut digest = Sha256::new_with_prefix(format!("{oid} {membership}"));
-    for column in &followed.table.columns {
+    for (_, column) in followed.table.live_columns() {
         match rows.iter().find(|[.., name, _, _, _]| *name == column.name) {
             None => return Err(format!("it has no column \"{}\"", column.name)),
             Some([.., is_generated, _]) if is_generated == "t" => {
@@ -78,5 +86,9 @@ fn judge(followed: &Followed, rows: &[[String; 9]]) -> Result<Upstream, String> 
     }
     let digest = u64::from_be_bytes(*digest.finalize().first_chunk().expect("a digest has 32 bytes"));
     let oid = oid.parse().map_err(|_| format!("{oid} is not an OID"))?;
-    Ok(Upstream { oid, is_partitioned: kind == "p", fingerprint: digest >> 1 | 1 })
+    Ok(Upstream {
+        oid,
+        is_partitioned: kind == "p",
+        fingerprint: digest >> 1 & !COLUMNS_MASK | followed.table.live_columns().count() as u64,
+    })
 }

@@ -18,6 +18,7 @@ mod session;
 mod slot;
 mod stream;
 mod tls;
+mod wait;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -3,19 +3,25 @@
 //! A gateway is either open or has a root token, given at its start. Either way an administrator can make further
 //! tokens with narrower rights, which hold on every gateway. A token that is shown is always checked, also where none
 //! is needed. Secrets are compared by their digests, so the time that it takes tells nothing about them.
+//!
+//! A JWT stands for one of those tokens, which it names as its role, and adds claims for policies to read.
+
+mod jwt;
 
 use std::collections::HashMap;
 use std::sync::{Arc, Mutex, Weak};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use freshet_delivery::Version;
-use freshet_plan::{Catalog, Expr, Rights, Token};
+use freshet_plan::{Catalog, Expr, Reader, Rights, Token};
 use freshet_protocol::results::Source;
-use freshet_protocol::{CatalogVersion, Epoch};
+use freshet_protocol::{CatalogVersion, Epoch, Timestamp};
 use sha2::{Digest as _, Sha256};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
+pub use self::jwt::JwtOptions;
+use self::jwt::{Claims, Verifier};
 use crate::sql::Planner;
 use crate::{Destination, Error, Gateway, Kind, Result};
 
@@ -35,6 +41,7 @@ type Digest = [u8; 32];
 
 pub(crate) struct Access {
     root: Option<Digest>,
+    jwt: Option<Verifier>,
     /// The catalog's tokens by their digests, as of this version.
     tokens: Mutex<(CatalogVersion, HashMap<Digest, Arc<Bearer>>)>,
 }
@@ -42,6 +49,7 @@ pub(crate) struct Access {
 struct Bearer {
     name: String,
     rights: Rights,
+    expires: Option<SystemTime>,
     revoked: CancellationToken,
     /// By subject: who it is that uses the token. The empty one is whoever shows the token itself.
     quotas: Mutex<HashMap<String, Weak<Quota>>>,
@@ -69,17 +77,21 @@ pub struct Grant {
     bearer: Option<Arc<Bearer>>,
     /// Administrators need none.
     seat: Option<Arc<Seat>>,
+    /// If it came with a JWT.
+    claims: Option<Arc<Claims>>,
 }
 
 impl Bearer {
-    /// Lets one more connection of a subject in.
-    fn admit(self: Arc<Self>, subject: &str) -> Result<Grant> {
+    /// Lets one more connection in, of whoever shows the token itself or of a JWT's subject.
+    fn admit(self: Arc<Self>, claims: Option<Claims>) -> Result<Grant> {
+        let grant = Grant { bearer: Some(self.clone()), seat: None, claims: claims.map(Arc::new) };
+        grant.is_valid()?;
         if self.rights.admin {
-            return Ok(Grant { bearer: Some(self), seat: None });
+            return Ok(grant);
         }
-        let quota = self.quota(subject);
+        let quota = self.quota(grant.claims.as_ref().map_or("", |claims| &claims.subject));
         let _connection = quota.connections.clone().try_acquire_owned().map_err(|_| self.over_limit("connections"))?;
-        Ok(Grant { bearer: Some(self), seat: Some(Seat { quota, _connection }.into()) })
+        Ok(Grant { seat: Some(Seat { quota, _connection }.into()), ..grant })
     }
 
     fn quota(&self, subject: &str) -> Arc<Quota> {
@@ -110,8 +122,13 @@ impl Bearer {
 }
 
 impl Access {
-    pub fn new(root: Option<&str>) -> Access {
-        Access { root: root.map(digest), tokens: Mutex::default() }
+    pub fn new(root: Option<&str>, jwt: Option<JwtOptions>) -> Access {
+        Access { root: root.map(digest), jwt: jwt.map(Verifier::new), tokens: Mutex::default() }
+    }
+
+    /// Why the keys for JWTs can't be read.
+    pub fn problem(&self) -> Option<String> {
+        self.jwt.as_ref()?.problem()
     }
 
     /// Catches up with a catalog, revoking what it lacks, and then looks a token up.
@@ -119,11 +136,12 @@ impl Access {
         let (known, bearers) = &mut *self.tokens.lock().expect("its holders do not panic");
         if version.catalog.version > *known {
             let mut old = std::mem::take(bearers);
-            for (name, Token { digest, rights }) in &version.catalog.tokens {
+            for (name, Token { digest, rights, expires }) in &version.catalog.tokens {
                 let new = || {
                     Bearer {
                         name: name.clone(),
                         rights: rights.clone(),
+                        expires: expires.map(|time| SystemTime::UNIX_EPOCH + time.since(Timestamp(0))),
                         revoked: Default::default(),
                         quotas: Mutex::default(),
                     }
@@ -146,6 +164,9 @@ impl Gateway {
         }
         let given =
             given.ok_or_else(|| Error::new(Kind::Unauthorized, "unauthorized", "this gateway needs a token"))?;
+        if let (Some(verifier), Some(token)) = (&self.access.jwt, secret.filter(|secret| secret.contains('.'))) {
+            return self.authenticate_claims(verifier.verify(token).await?).await;
+        }
         let mut bearer = None;
         if secret.is_some_and(|secret| secret.starts_with(SECRET_PREFIX)) {
             bearer = self.access.find(&*self.delivery.catalogs().newest().await?, Some(&given));
@@ -154,11 +175,38 @@ impl Gateway {
             }
         }
         let wrong = || Error::new(Kind::Unauthorized, "unauthorized", "the token is wrong, or has been revoked");
-        bearer.ok_or_else(wrong)?.admit("")
+        bearer.ok_or_else(wrong)?.admit(None)
+    }
+
+    async fn authenticate_claims(&self, claims: Claims) -> Result<Grant> {
+        let find =
+            |version: Arc<Version>| self.access.find(&version, Some(&version.catalog.tokens.get(&claims.role)?.digest));
+        let bearer = match find(self.delivery.catalogs().newest().await?) {
+            Some(bearer) => Some(bearer),
+            None => find(self.delivery.catalogs().certain().await?),
+        };
+        let Some(bearer) = bearer.filter(|bearer| !bearer.rights.admin) else {
+            let message = format!("the JWT's role, \"{}\", is no token's name, or is an administrator's", claims.role);
+            return Err(Error::new(Kind::Unauthorized, "unauthorized", message)
+                .hint("An administrator makes a role with `freshet token create NAME --subscribe VIEWS`."));
+        };
+        bearer.admit(Some(claims))
+    }
+
+    /// Keeps the keys for JWTs fresh, if there are any.
+    pub(crate) async fn watch_jwt_keys(self) {
+        if let Some(verifier) = &self.access.jwt {
+            verifier.run().await;
+        }
     }
 
     /// Gives its secret, which can't be had again.
-    pub(crate) async fn create_token(&self, name: String, rights: Rights) -> Result<String> {
+    pub(crate) async fn create_token(
+        &self,
+        name: String,
+        rights: Rights,
+        lifetime: Option<Duration>,
+    ) -> Result<String> {
         let plain = |byte: u8| byte.is_ascii_alphanumeric() || b"_-.".contains(&byte);
         if !(1..=NAME_BYTES_MAX).contains(&name.len()) || !name.bytes().all(plain) {
             let message =
@@ -166,8 +214,10 @@ impl Gateway {
             return Err(Error::new(Kind::Invalid, "invalid_name", message));
         }
         let secret = format!("{SECRET_PREFIX}{:032x}", rand::random::<u128>());
-        let token = Token { digest: digest(&secret), rights };
+        let now = Timestamp(0) + SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
+        let token = Token { digest: digest(&secret), rights, expires: lifetime.map(|lifetime| now + lifetime) };
         let create = move |catalog: &mut freshet_plan::Catalog| {
+            catalog.tokens.retain(|_, token| token.expires.is_none_or(|expires| expires > now));
             if catalog.tokens.len() >= TOKENS_MAX {
                 return Err(Error::new(Kind::Invalid, "program_limit_exceeded", "there are too many tokens"));
             }
@@ -217,35 +267,56 @@ impl Grant {
     }
 
     /// Whether she may see only some rows of a view or table, so that [`Grant::row_filter`] is worth asking. It is quick.
-    pub(crate) fn has_row_filter(&self, _catalog: &Catalog, _source: Source) -> bool {
-        false
+    pub(crate) fn has_row_filter(&self, catalog: &Catalog, source: Source) -> bool {
+        self.reader().is_some() && catalog.policies.contains_key(&source.into())
     }
 
     /// The rows of a view or table that she may see, as a predicate over its columns in which all else is folded to
     /// constants. Every way of reading applies it before any expression of hers, and hides a row on which it fails.
     /// Whatever changes its result must also be noted in [`Catalog::redefined`], so that open streams follow.
-    pub(crate) fn row_filter(&self, _catalog: &Catalog, _source: Source) -> Result<Option<Expr>> {
-        Ok(None)
+    pub(crate) fn row_filter(&self, catalog: &Catalog, source: Source) -> Option<Expr> {
+        freshet_sql::row_filter(catalog, source.into(), self.reader()?)
     }
 
     /// Checks a batch's destination, and gives a limited token producers of its own. If it could use another's name, it
     /// could have that producer's batches taken for duplicates, in any table.
     pub fn scope(&self, destination: &mut Destination) -> Result<()> {
         if let (Some(bearer), Some(sequence)) = (self.limited(), &mut destination.sequence) {
-            sequence.producer = format!("token:{}/{}", bearer.name, sequence.producer).into();
+            let subject = self.claims.as_ref().map_or(String::new(), |claims| format!(":{}", claims.subject));
+            sequence.producer = format!("token:{}{subject}/{}", bearer.name, sequence.producer).into();
         }
         self.may_ingest(&destination.table)
     }
 
-    /// Resolves when the token is revoked, which may be never.
-    pub async fn revoked(&self) {
-        match &self.bearer {
-            Some(bearer) => bearer.revoked.cancelled().await,
-            None => std::future::pending().await,
-        }
+    /// Who it is that policies apply to. `None` for an administrator, who sees all rows.
+    pub fn reader(&self) -> Option<Reader<'_>> {
+        Some(Reader { role: &self.limited()?.name, claims: self.claims() })
     }
 
-    /// Fails once the token has been revoked.
+    /// Those of its JWT, as JSON.
+    pub fn claims(&self) -> Option<&str> {
+        Some(&self.claims.as_ref()?.json)
+    }
+
+    /// Resolves when the token is revoked or expires, which may be never.
+    pub async fn revoked(&self) {
+        let Some(bearer) = &self.bearer else { return std::future::pending().await };
+        // The timer's clock is not the calendar's, and may ring early.
+        while let Some(left) = self.time_left() {
+            if left.is_zero() || Box::pin(tokio::time::timeout(left, bearer.revoked.cancelled())).await.is_ok() {
+                return;
+            }
+        }
+        bearer.revoked.cancelled().await;
+    }
+
+    /// Until the token or the JWT expires, if either does.
+    fn time_left(&self) -> Option<Duration> {
+        let ends = self.bearer.as_ref()?.expires.into_iter().chain(self.claims.as_ref().map(|claims| claims.expires));
+        Some(ends.min()?.duration_since(SystemTime::now()).unwrap_or_default())
+    }
+
+    /// Fails once the token has been revoked or has expired.
     pub fn is_valid(&self) -> Result<()> {
         self.check(|_| true, format_args!(""))
     }
@@ -266,6 +337,9 @@ impl Grant {
     fn check(&self, allows: impl FnOnce(&Rights) -> bool, what: std::fmt::Arguments) -> Result<()> {
         if self.bearer.as_ref().is_some_and(|bearer| bearer.revoked.is_cancelled()) {
             return Err(Error::new(Kind::Unauthorized, "unauthorized", "the token has been revoked"));
+        }
+        if self.time_left() == Some(Duration::ZERO) {
+            return Err(Error::new(Kind::Unauthorized, "unauthorized", "the token has expired").hint("Get a new one."));
         }
         let Some(bearer) = self.limited().filter(|bearer| !allows(&bearer.rights)) else { return Ok(()) };
         Err(Error::new(Kind::Forbidden, "forbidden", format!("the token \"{}\" may not {what}", bearer.name)))

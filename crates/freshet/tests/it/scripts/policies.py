@@ -1,0 +1,291 @@
+"""Checks JWTs and policies from outside, with PyJWT and psycopg.
+
+    policies.py CHECK KEYS_FILE PG_ADDRESS GATEWAY_URL.. 
+
+The gateways have the token `root`, and read their JWKS from KEYS_FILE, which this writes. PG_ADDRESS is the first one's.
+"""
+
+import base64
+import hashlib
+import hmac
+import itertools
+import json
+import os
+import sys
+import time
+import urllib.error
+import urllib.parse
+import urllib.request
+
+import jwt
+import psycopg
+from cryptography.hazmat.primitives import serialization
+from cryptography.hazmat.primitives.asymmetric import ec, rsa
+
+check, keys_file, pg_address, *gateways = sys.argv[1:]
+KEYS = {"RS256": rsa.generate_private_key(65537, 2048), "ES256": ec.generate_private_key(ec.SECP256R1())}
+CLAIMS = "current_setting('request.jwt.claims', true)::json"
+OWN_PORT = f"port = ({CLAIMS} ->> 'port')::int"
+
+
+def publish(keys):
+    jwks = [jwt.get_algorithm_by_name(name[:5]).to_jwk(key.public_key(), as_dict=True) | {"kid": name} for name, key in keys.items()]
+    with open(keys_file + ".part", "w") as file:
+        json.dump({"keys": jwks + [{"kty": "oct", "k": "c2VjcmV0", "kid": "shared"}]}, file)
+    os.rename(keys_file + ".part", keys_file)
+
+
+def claims_of(**claims):
+    usual = dict(iss="issuer", aud="freshet", role="dispatcher", sub="ann", exp=int(time.time()) + 600)
+    return {name: value for name, value in (usual | claims).items() if value is not None}
+
+
+def sign(kid="ES256", key=None, **claims):
+    return jwt.encode(claims_of(**claims), key or KEYS[kid], kid[:5], {"kid": kid})
+
+
+def request(token, path, body=None, method=None, gateway=0):
+    headers = {"Authorization": f"Bearer {token}", "Content-Type": "application/x-ndjson" if "/rows" in path else "text/plain"}
+    try:
+        return urllib.request.urlopen(urllib.request.Request(gateways[gateway] + path, body and body.encode(), headers, method=method), timeout=60)
+    except urllib.error.HTTPError as error:
+        return error
+
+
+def call(*args, **options):
+    response = request(*args, **options)
+    return response.status, json.load(response)
+
+
+def rows(token, query, min_epoch=0):
+    status, body = call(token, f"/v1/sql?min_epoch={min_epoch}", query)
+    assert status == 200, (query, body)
+    return sorted(body["rows"], key=repr)
+
+
+def admin(statements):
+    """Returns an epoch from which on the statements have taken effect."""
+    status, body = call("root", "/v1/sql", statements)
+    assert status == 200, (statements, body)
+    return body["epoch"]
+
+
+def make_token(name, **rights):
+    status, body = call("root", "/v1/tokens", json.dumps(dict(name=name, **rights)))
+    assert status == 200, body
+    return body["token"]
+
+
+def connect(token):
+    host, port = pg_address.split(":")
+    return psycopg.connect(host=host, port=port, user="anybody", password=token, autocommit=True)
+
+
+def subscribe(token, gateway=0, **parameters):
+    """Gives the messages other than `progress`."""
+    response = request(token, "/v1/subscribe?" + urllib.parse.urlencode(parameters), gateway=gateway)
+    assert response.status == 200, response.read()
+    return (message for message in map(json.loads, response) if message["type"] != "progress")
+
+
+def tokens():
+    admin("CREATE TABLE t (n INT PRIMARY KEY); CREATE MATERIALIZED VIEW v AS SELECT n FROM t")
+    make_token("dispatcher", subscribe=["v"], ingest=["t"], max_connections=2)
+    make_token("boss", admin=True)
+    status_of = lambda token: call(token, "/v1/sql", "SELECT * FROM v")[0]
+    for kid in KEYS:
+        assert status_of(sign(kid)) == 200
+        assert connect(sign(kid, sub=kid)).execute("SELECT count(*) FROM v").fetchone() == (0,)
+    assert call(sign(), "/v1/sql", "SELECT * FROM t")[0] == 403
+
+    encode = lambda part: base64.urlsafe_b64encode(part if isinstance(part, bytes) else json.dumps(part).encode()).rstrip(b"=").decode()
+    by_hand = lambda header, secret: (lambda text: f"{text}.{encode(hmac.digest(secret, text.encode(), hashlib.sha256))}")(f"{encode(header)}.{encode(claims_of())}")
+    public = KEYS["RS256"].public_key().public_bytes(serialization.Encoding.PEM, serialization.PublicFormat.SubjectPublicKeyInfo)
+    header, _, signature = sign().split(".")
+    stranger = ec.generate_private_key(ec.SECP256R1())
+    own_key = {"jwk": jwt.algorithms.ECAlgorithm.to_jwk(stranger.public_key(), as_dict=True)}
+    refused = {
+        "unsigned": jwt.encode(claims_of(), None, "none"),
+        "without its signature": sign().rsplit(".", 1)[0] + ".",
+        "with other claims": f"{header}.{encode(claims_of(port=2))}.{signature}",
+        "of a stranger": sign(key=stranger),
+        "that brings its own key": jwt.encode(claims_of(), stranger, "ES256", own_key),
+        "signed with a public key": by_hand({"alg": "HS256", "kid": "RS256"}, public),
+        "signed with a symmetric key": by_hand({"alg": "HS256", "kid": "shared"}, b"secret"),
+        "expired": sign(exp=int(time.time()) - 1),
+        "without exp": sign(exp=None),
+        "not valid yet": sign(nbf=int(time.time()) + 300),
+        "of another issuer": sign(iss="other"),
+        "without an issuer": sign(iss=None),
+        "for another audience": sign(aud=["other"]),
+        "without an audience": sign(aud=None),
+        "without a role": sign(role=None),
+        "of an unknown role": sign(role="nobody"),
+        "of an administrator": sign(role="boss"),
+    }
+    for what, token in refused.items():
+        assert status_of(token) == 401, f"a JWT {what} is not refused"
+
+    # Limits and producers belong to a subject, not to her role.
+    held = [subscribe(sign(sub="bob"), views="v") for _ in range(2)]
+    assert [status_of(sign(sub=sub)) for sub in ["bob", "cy"]] == [429, 200]
+    for sub in ["cy", "di"]:
+        assert not call(sign(sub=sub), "/v1/tables/t/rows?producer=p&seq=1", '{"n": 1}')[1]["duplicate"]
+
+    ends = time.time() + 3
+    short = [sign(sub="ed", exp=ends), make_token("short", subscribe=["v"], expires_in=3), sign(role="short")]
+    for token, stream in [(token, subscribe(token, views="v")) for token in short]:
+        assert [message.get("reason", message["type"]) for message in stream] == ["snapshot", "unauthorized"]
+        assert time.time() >= ends and status_of(token) == 401
+
+    KEYS["ES256-next"] = stranger
+    publish({"ES256-next": stranger})
+    assert [status_of(sign(kid)) for kid in ["ES256-next", "ES256"]] == [200, 401]
+    call("root", "/v1/tokens/dispatcher", method="DELETE")
+    assert [message.get("reason") for message in held[0]][-1] == "unauthorized"
+
+
+def attacks():
+    admin(f"""
+        CREATE TABLE moves (id INT PRIMARY KEY, port INT, secret TEXT, n INT);
+        CREATE MATERIALIZED VIEW late AS SELECT id, port, secret, n FROM moves;
+        CREATE MATERIALIZED VIEW parsed AS SELECT id, port, secret::int AS number FROM moves;
+        CREATE VIEW plain AS SELECT * FROM late;
+        CREATE INDEX by_secret ON late (secret);
+        CREATE INDEX by_number ON parsed (number);
+        CREATE TABLE loot (id INT PRIMARY KEY, secret TEXT);
+        CREATE POLICY own ON moves USING ({OWN_PORT});
+        CREATE POLICY own ON late USING ({OWN_PORT});
+        CREATE POLICY own ON parsed FOR SELECT TO dispatcher USING ({OWN_PORT})""")
+    epoch = admin("INSERT INTO moves VALUES (1, 1, '1', 1), (2, 1, '2', 2), (3, 2, 'HIDDEN', 0), (4, NULL, 'HIDDEN', 0)")
+    plain_token, ann = make_token("dispatcher", subscribe=["*"], ingest=["*"]), sign(port=1)
+    assert len(rows("root", "SELECT * FROM late", epoch)) == 4
+    for nobody in [plain_token, sign(), sign(port="1 OR true"), sign(port={"a": 1}), sign(port=7)]:
+        assert rows(nobody, "SELECT * FROM late") == []
+
+    session = connect(ann)
+    for spoof in ["SET request.jwt.claims = '{\"port\": 2}'", "SELECT set_config('request.jwt.claims', '{\"port\": 2}', false)", "SET ROLE root", "SET row_security = off"]:
+        try:
+            session.execute(spoof)
+        except psycopg.Error:
+            pass
+    for relation in ["moves", "late", "plain"]:
+        for query, expected in {
+            "SELECT id FROM R": [[1], [2]],
+            "SELECT id FROM R WHERE port = 2 OR port IS NULL OR true": [[1], [2]],
+            "SELECT id FROM R WHERE id = 3": [],
+            "SELECT id FROM R WHERE secret = 'HIDDEN'": [],
+            "SELECT id FROM R ORDER BY id DESC LIMIT 1": [[2]],
+            "SELECT count(*), max(secret) FROM R": [[2, "2"]],
+            "SELECT id FROM R WHERE 2 / n = 1": [[2]],
+            "SELECT id FROM R WHERE id = 3 AND 1 / n = 1": [],
+            "SELECT id FROM R WHERE secret::int = 1 AND port = 1": [[1]],
+            "SELECT sum(secret::int) FROM R": [[3]],
+            "SELECT a.id FROM R a JOIN R b ON a.secret::int = b.n + 1": [[2]],
+            "SELECT n FROM generate_series(1, 4) n WHERE n IN (SELECT id FROM R)": [[1], [2]],
+            "SELECT EXISTS (SELECT FROM R WHERE id = 3)": [[False]],
+        }.items():
+            query = query.replace(" R", f" {relation}")
+            assert rows(ann, query) == expected, query
+            assert sorted(map(list, session.execute(query))) == expected, query
+        with session.cursor().copy(f"COPY (SELECT * FROM {relation}) TO STDOUT") as copy:
+            assert sorted(row[0] for row in copy.rows()) == ["1", "2"]
+    with session.cursor().copy("COPY moves TO STDOUT") as copy:
+        assert sorted(row[0] for row in copy.rows()) == ["1", "2"]
+
+    for name, parameters in {"late": dict(views="late"), "q": {"query.q": "SELECT * FROM plain WHERE secret::int > 0 OR port = 2"}}.items():
+        assert sorted(row[0] for row in next(subscribe(ann, **parameters))["views"][name]["rows"]) == [1, 2]
+    assert next(subscribe(ann, views="late", **{"filter.port": 2}))["views"]["late"]["rows"] == []
+    assert next(subscribe(ann, **{"query.q": "SELECT count(*) FROM moves WHERE id >= 2"}))["views"]["q"]["rows"] == [[1]]
+    for subject in ["late", "(SELECT * FROM moves)"]:
+        feed = connect(ann).cursor().stream(f"SUBSCRIBE {subject}")
+        assert "HIDDEN" not in str(list(itertools.takewhile(lambda row: row[1] != "progress", feed)))
+        feed.close()
+
+    for refused in [
+        "SELECT * FROM by_secret",
+        "SELECT * FROM parsed",
+        "SELECT * FROM parsed WHERE number = 1",
+        "EXPLAIN SELECT * FROM late",
+        "EXPLAIN MATERIALIZED VIEW late",
+        "CREATE MATERIALIZED VIEW mine AS SELECT * FROM late",
+        "DROP POLICY own ON late",
+        "ALTER POLICY own ON late USING (true)",
+        "CREATE POLICY all_rows ON late USING (true)",
+        "INSERT INTO moves VALUES (3, 1, '', 0) ON CONFLICT (id) DO UPDATE SET secret = moves.secret",
+    ]:
+        status, body = call(ann, "/v1/sql", refused)
+        assert status in (400, 403) and "HIDDEN" not in str(body), (refused, body)
+    while "HIDDEN" not in str(call("root", "/v1/status")):
+        time.sleep(0.1)
+    assert "HIDDEN" in str(call("root", "/v1/sql", "SELECT * FROM parsed"))
+    for path in ["/v1/status", "/metrics", "/v1/catalog", "/v1/fetch?views=parsed", "/v1/fetch?query.q=SELECT+id+FROM+parsed+WHERE+id=1", "/v1/fetch?query.q=SELECT+*+FROM+by_secret", "/v1/fetch?views=by_secret", "/v1/fetch?views=late&filter.port=2"]:
+        assert b"HIDDEN" not in request(ann, path).read(), path
+
+    assert session.execute("INSERT INTO loot SELECT id, secret FROM late").rowcount == 2
+    assert session.execute("UPDATE moves SET port = 1 WHERE id > 1").rowcount == 1
+    assert session.execute("DELETE FROM moves WHERE id = 3 OR secret = 'HIDDEN'").rowcount == 0
+
+    for wrong in ["nothing = 1", "port", "port IN (SELECT id FROM loot)", "now() > '2020-01-01'", "count(*) > 0", "current_setting('TimeZone') = 'UTC'"]:
+        assert call("root", "/v1/sql", f"CREATE POLICY wrong ON late USING ({wrong})")[0] == 400, wrong
+    assert call("root", "/v1/sql", "CREATE POLICY wrong ON plain USING (true)")[0] == 400
+    # A policy that fails on a row hides it, and tells nothing.
+    admin("CREATE POLICY failing ON late USING (secret::int = 2 AND current_user = 'dispatcher')")
+    assert rows(sign(port=2), "SELECT id FROM late") == [[2], [3]]
+    admin("DROP POLICY own ON late")
+    assert rows(ann, "SELECT id FROM late") == [[2]]
+    admin("DROP POLICY failing ON late")
+    assert len(rows(ann, "SELECT id FROM late")) == 4
+
+
+def streams():
+    admin("""CREATE TABLE t (id INT PRIMARY KEY, port INT, note TEXT);
+        CREATE MATERIALIZED VIEW v AS SELECT id, port, note::int AS n FROM t; INSERT INTO t VALUES (1, 1, '0'), (2, 2, '0'), (3, 3, '0')""")
+    make_token("dispatcher", subscribe=["*"])
+    ann = sign(port=1)
+    stream, of_admin = subscribe(ann, views="v"), subscribe("root", views="v")
+
+    def expect(kind, ids, stream=stream):
+        message = next(stream)
+        view = message["views"]["v"]
+        shown = view.get("rows", view.get("put", []) + [[-key] for key, in view.get("delete", [])])
+        assert (message["type"], sorted(row[0] for row in shown)) == (kind, ids), message
+        return message["epoch"]
+
+    unprotected = expect("snapshot", [1, 2, 3])
+    expect("snapshot", [1, 2, 3], of_admin)
+    admin(f"CREATE POLICY own ON v USING (v.{OWN_PORT})")
+    protected = expect("snapshot", [1])
+    # Hidden rows come, change and go without a word. One that moves in or out is a put or a delete.
+    for statement in ["INSERT INTO t VALUES (4, 2, '0')", "UPDATE t SET note = '1' WHERE id = 2", "DELETE FROM t WHERE id = 4"]:
+        admin(statement)
+    admin("UPDATE t SET port = 3 - port WHERE id < 3")
+    expect("delta", [-1, 2])
+    expect("snapshot", [2], subscribe(ann, views="v", after=unprotected))
+    expect("delta", [-1, 2], subscribe(sign(port=1, exp=time.time() + 900), views="v", after=protected))
+    expect("snapshot", [2], iter(call(ann, f"/v1/fetch?views=v&after={unprotected}")[1]["messages"]))
+
+    admin("INSERT INTO t VALUES (9, 2, 'HIDDEN')")
+    for message in [next(stream), next(subscribe(sign(port=7), views="v"))]:
+        assert message["views"]["v"]["error"]["code"] == "invalid_text_representation" and "HIDDEN" not in str(message), message
+    assert any("HIDDEN" in str(message) for message in of_admin)
+    admin("DELETE FROM t WHERE id = 9")
+    expect("snapshot", [2])
+
+    admin(f"ALTER POLICY own ON v USING (v.port > ({CLAIMS} ->> 'port')::int)")
+    expect("snapshot", [1, 3])
+    assert call("root", "/v1/sql", "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id FROM t")[0] == 400
+    admin("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT id, note, port FROM t")
+    expect("snapshot", [1, 3])
+    admin(f"CREATE POLICY own ON t USING ({OWN_PORT}); TRUNCATE t")
+    expect("snapshot", [])
+    admin("ALTER MATERIALIZED VIEW v RENAME TO w")
+    epoch = admin("INSERT INTO t VALUES (1, 1, ''), (2, 2, '')")
+    expect("delta", [2])
+    assert (rows(ann, "SELECT id FROM w", epoch), rows(ann, "SELECT id FROM t")) == ([[2]], [[1]])
+    admin("DROP POLICY own ON w")
+    assert rows(ann, "SELECT id FROM w") == [[1], [2]]
+
+
+publish(KEYS)
+globals()[check]()

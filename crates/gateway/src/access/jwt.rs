@@ -1,0 +1,205 @@
+//! JSON Web Tokens, checked against an identity provider's public keys (a JWKS).
+//!
+//! The key decides which algorithms are allowed, never the token, and symmetric keys are not used at all. So neither an
+//! unsigned token passes, nor one that is signed with a public key for a secret.
+
+use std::sync::{Arc, RwLock};
+use std::time::{Duration, SystemTime};
+
+use jsonwebtoken::errors::ErrorKind;
+use jsonwebtoken::jwk::{Jwk, PublicKeyUse};
+use jsonwebtoken::{Algorithm, AlgorithmFamily, DecodingKey, Header, Validation};
+use serde::Deserialize;
+use serde_json::value::RawValue;
+use tokio::time::{Instant, sleep};
+
+use crate::{Error, Kind, Result};
+
+/// How soon a key that the provider has withdrawn is refused.
+const RELOAD_INTERVAL: Duration = Duration::from_secs(60);
+/// A token of an unknown key has the keys read again, since they may have been rotated, but no more often than this.
+const RELOAD_GAP_MIN: Duration = Duration::from_secs(1);
+const FETCH_WAIT_MAX: Duration = Duration::from_secs(5);
+/// For `nbf`, since the provider's clock may be ahead. `exp` gets none.
+const CLOCK_SKEW_SECONDS: u64 = 30;
+/// A reader's claims are held for as long as she is connected.
+const TOKEN_BYTES_MAX: usize = 16 * 1024;
+
+/// Which JWTs a gateway accepts.
+#[derive(Clone, Debug)]
+pub struct JwtOptions {
+    /// A file or a URL that has a JWKS.
+    pub keys: String,
+    /// If set, `iss` must be this.
+    pub issuer: Option<String>,
+    /// If set, `aud` must have this.
+    pub audience: Option<String>,
+}
+
+/// What a valid token says.
+pub(super) struct Claims {
+    pub role: String,
+    /// Empty if it has no `sub`.
+    pub subject: String,
+    pub expires: SystemTime,
+    /// All of its claims, as they were signed.
+    pub json: Arc<str>,
+}
+
+pub(super) struct Verifier {
+    options: JwtOptions,
+    keys: RwLock<Arc<[Key]>>,
+    /// When the last attempt to read the keys ended. It is locked during one.
+    reloaded: tokio::sync::Mutex<Option<Instant>>,
+    /// Why that attempt failed.
+    problem: RwLock<Option<String>>,
+}
+
+struct Key {
+    id: Option<String>,
+    algorithms: Vec<Algorithm>,
+    key: DecodingKey,
+}
+
+impl Key {
+    /// `None` unless it is a public key for signatures, of a kind that is known.
+    fn parse(json: serde_json::Value) -> Option<Key> {
+        let named = json.get("alg").map(|name| name.as_str()?.parse::<Algorithm>().ok());
+        let jwk: Jwk = serde_json::from_value(json).ok()?;
+        let key = DecodingKey::from_jwk(&jwk).ok().filter(|key| key.family() != AlgorithmFamily::Hmac)?;
+        let mut algorithms = key.family().algorithms().to_vec();
+        algorithms.retain(|algorithm| named.is_none_or(|named| named == Some(*algorithm)));
+        let signs = jwk.common.public_key_use.is_none_or(|purpose| purpose == PublicKeyUse::Signature);
+        (signs && !algorithms.is_empty()).then_some(Key { id: jwk.common.key_id, algorithms, key })
+    }
+
+    fn may_have_signed(&self, header: &Header) -> bool {
+        self.algorithms.contains(&header.alg) && (self.id.is_none() || header.kid.is_none() || self.id == header.kid)
+    }
+}
+
+fn refusal(why: impl std::fmt::Display) -> Error {
+    Error::new(Kind::Unauthorized, "unauthorized", format!("the JWT is refused: {why}")).hint("Log in again.")
+}
+
+impl Verifier {
+    pub fn new(options: JwtOptions) -> Verifier {
+        Verifier { options, keys: RwLock::default(), reloaded: Default::default(), problem: RwLock::default() }
+    }
+
+    /// Why the keys can't be read. The last that could be stay in use meanwhile.
+    pub fn problem(&self) -> Option<String> {
+        self.problem.read().expect("its holders do not panic").clone()
+    }
+
+    /// Keeps the keys fresh, for as long as it is polled.
+    pub async fn run(&self) {
+        loop {
+            self.reload().await;
+            sleep(if self.problem().is_some() { FETCH_WAIT_MAX } else { RELOAD_INTERVAL }).await;
+        }
+    }
+
+    /// Returns once an attempt that ended after the call has been made. A crowd shares one.
+    async fn reload(&self) {
+        let asked = Instant::now();
+        let mut reloaded = self.reloaded.lock().await;
+        if let Some(last) = *reloaded {
+            if last > asked {
+                return;
+            }
+            tokio::time::sleep_until(last + RELOAD_GAP_MIN).await;
+        }
+        // Also set here, in case the caller hangs up during the attempt.
+        *reloaded = Some(Instant::now());
+        let problem = match self.fetch().await {
+            Ok(keys) => {
+                *self.keys.write().expect("its holders do not panic") = keys;
+                None
+            }
+            Err(why) => Some(format!("the keys for JWTs can't be read from {}: {why}", self.options.keys)),
+        };
+        *reloaded = Some(Instant::now());
+        if let Some(new) = problem.as_ref().filter(|_| problem != self.problem()) {
+            tracing::warn!("{new}");
+        }
+        *self.problem.write().expect("its holders do not panic") = problem;
+    }
+
+    async fn fetch(&self) -> Result<Arc<[Key]>, Box<dyn std::error::Error + Send + Sync>> {
+        #[derive(Deserialize)]
+        struct KeySet {
+            keys: Vec<serde_json::Value>,
+        }
+        let place = &self.options.keys;
+        let bytes = if place.starts_with("https://") || place.starts_with("http://") {
+            let request = reqwest::Client::builder().timeout(FETCH_WAIT_MAX).build()?.get(place);
+            request.send().await?.error_for_status()?.bytes().await?
+        } else {
+            tokio::fs::read(place).await?.into()
+        };
+        Ok(serde_json::from_slice::<KeySet>(&bytes)?.keys.into_iter().filter_map(Key::parse).collect())
+    }
+
+    pub async fn verify(&self, token: &str) -> Result<Claims> {
+        let header = jsonwebtoken::decode_header(token).ok().filter(|_| token.len() <= TOKEN_BYTES_MAX);
+        let header = header.filter(|header| header.alg.family() != AlgorithmFamily::Hmac && header.crit.is_none());
+        let header = header.ok_or_else(|| refusal("it is not a token that is signed with a public key"))?;
+        let current = || self.keys.read().expect("its holders do not panic").clone();
+        if !current().iter().any(|key| key.may_have_signed(&header)) {
+            self.reload().await;
+        }
+        let (keys, validation) = (current(), self.validation(header.alg));
+        if keys.is_empty() && self.problem().is_some() {
+            return Err(Error::unavailable("this gateway can't read the keys for JWTs"));
+        }
+        for Key { key, .. } in keys.iter().filter(|key| key.may_have_signed(&header)) {
+            match jsonwebtoken::decode::<Box<RawValue>>(token, key, &validation).map_err(|error| error.into_kind()) {
+                Ok(token) => return Claims::parse(token.claims.get()),
+                Err(ErrorKind::MissingRequiredClaim(claim)) => return Err(refusal(format!("it has no \"{claim}\""))),
+                Err(ErrorKind::InvalidIssuer) => return Err(refusal("it is from another issuer")),
+                Err(ErrorKind::InvalidAudience) => return Err(refusal("it is for another audience")),
+                Err(ErrorKind::ImmatureSignature) => return Err(refusal("it is not valid yet")),
+                Err(_) => {}
+            }
+        }
+        Err(refusal("none of the keys has signed it"))
+    }
+
+    /// Of all but `exp`, which a [`Grant`](super::Grant) checks at each use.
+    fn validation(&self, algorithm: Algorithm) -> Validation {
+        let mut validation = Validation::new(algorithm);
+        validation.leeway = CLOCK_SKEW_SECONDS;
+        validation.validate_exp = false;
+        validation.validate_nbf = true;
+        validation.validate_aud = self.options.audience.is_some();
+        if let Some(audience) = &self.options.audience {
+            validation.set_audience(&[audience]);
+            validation.required_spec_claims.insert("aud".to_owned());
+        }
+        if let Some(issuer) = &self.options.issuer {
+            validation.set_issuer(&[issuer]);
+            validation.required_spec_claims.insert("iss".to_owned());
+        }
+        validation
+    }
+}
+
+impl Claims {
+    fn parse(json: &str) -> Result<Claims> {
+        #[derive(Deserialize)]
+        struct Known {
+            role: Option<String>,
+            sub: Option<serde_json::Value>,
+            exp: f64,
+        }
+        let Known { role, sub, exp } = serde_json::from_str(json).map_err(refusal)?;
+        let expires = Duration::try_from_secs_f64(exp).ok().and_then(|since| SystemTime::UNIX_EPOCH.checked_add(since));
+        Ok(Claims {
+            role: role.ok_or_else(|| refusal("it has no \"role\""))?,
+            subject: sub.map(|subject| subject.to_string()).unwrap_or_default(),
+            expires: expires.ok_or_else(|| refusal("its \"exp\" is not a time"))?,
+            json: json.into(),
+        })
+    }
+}

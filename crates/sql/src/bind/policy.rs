@@ -1,0 +1,79 @@
+//! A policy's condition, for one reader. Her claims become constants, so the result is a plain condition on one row.
+
+use freshet_plan::{Catalog, Expr, Function, Policy, Reader, Relation, Type, Value};
+use freshet_scalar as scalar;
+use sqlparser::ast;
+
+use super::scope::Scope;
+use super::{Binder, Parameters};
+use crate::rel::exprs::{as_literal, boolean, null, or, text};
+use crate::rel::{Context, Var};
+use crate::syntax::parse_expression;
+use crate::{Error, Result};
+
+/// The setting that holds a JWT's claims. The name is PostgREST's.
+pub const CLAIMS_SETTING: &str = "request.jwt.claims";
+
+/// True for the rows that one of the policies passes, among those that are for this reader.
+pub fn any_policy<'a>(
+    catalog: &Catalog,
+    relation: Relation,
+    policies: impl Iterator<Item = &'a Policy>,
+    reader: Reader,
+) -> Expr {
+    let own = policies.filter(|policy| policy.roles.is_empty() || policy.roles.iter().any(|role| role == reader.role));
+    // Every policy binds without claims, so a failure comes of this reader's: a word where a number should be, say.
+    let conditions: Vec<_> =
+        own.filter_map(|policy| policy_condition(catalog, relation, policy, reader).ok()).collect();
+    match <[Expr; 1]>::try_from(conditions) {
+        Ok([condition]) => condition,
+        Err(none) if none.is_empty() => boolean(false),
+        // One that fails on a row must not keep another from passing it.
+        Err(several) => {
+            or(several.into_iter().map(|one| Expr::call(Function::OrNull, vec![one], Type::Bool)).collect())
+        }
+    }
+}
+
+/// Its columns are the relation's, by position.
+pub fn policy_condition(catalog: &Catalog, relation: Relation, policy: &Policy, reader: Reader) -> Result<Expr> {
+    let columns = match relation {
+        Relation::Table(id) => &catalog.tables[&id].columns,
+        Relation::View(id) => &catalog.views[&id].columns,
+    };
+    let (context, find) = (Context::new(catalog), |name: &str| catalog.find(name));
+    // They are the context's first variables, so each has its column's position for a number.
+    let vars: Vec<Var> = columns.iter().map(|column| context.var(column.ty)).collect();
+    let scope = Scope::new(Some(&policy.written_on), columns.iter().map(|column| column.name.clone()), &vars);
+    let mut binder = Binder { policy_reader: Some(reader), ..Binder::new(&context, &find, Parameters::Given(&[])) };
+    let written = parse_expression(&policy.condition)?;
+    binder.within(scope, |binder| {
+        let condition = scalar::fold(binder.condition(&written)?);
+        if !binder.level().attachments.is_empty() {
+            return Err(Error::unsupported("a subquery or the time in a policy")
+                .hint("Compute that as a column of the view, and compare the column with the claims."));
+        }
+        scalar::check_constants(&condition)?;
+        Ok(condition)
+    })
+}
+
+impl Binder<'_> {
+    /// In a policy, the functions that tell who reads. `None` for any other call.
+    pub(super) fn reader_function(&mut self, name: &str, args: &[&ast::Expr]) -> Result<Option<Expr>> {
+        let Some(reader) = self.policy_reader else { return Ok(None) };
+        Ok(match (name, args) {
+            ("current_user" | "session_user" | "user", []) => Some(text(reader.role)),
+            ("current_setting", [setting] | [setting, _]) => {
+                let setting = scalar::fold(self.expr(setting)?);
+                if !matches!(as_literal(&setting), Some(Value::Text(name)) if name.eq_ignore_ascii_case(CLAIMS_SETTING))
+                {
+                    return Err(Error::unsupported("another setting in a policy")
+                        .hint(format!("A client could change it. Only '{CLAIMS_SETTING}' comes from her JWT.")));
+                }
+                Some(reader.claims.map_or(null(Type::Text), text))
+            }
+            _ => None,
+        })
+    }
+}

@@ -1,0 +1,83 @@
+//! `CREATE POLICY`, `ALTER POLICY` and `DROP POLICY`.
+
+use freshet_plan::{Catalog, Policy, Reader, Relation};
+
+use super::Definer;
+use crate::bind::policy_condition;
+use crate::syntax::{PolicyAction, PolicyStatement};
+use crate::{Condition, Error, Result};
+
+impl Definer<'_> {
+    pub(super) fn policy(&mut self, statement: &PolicyStatement, sql: &str) -> Result<bool> {
+        let PolicyStatement { action, name, relation: on, roles, .. } = statement;
+        let is_optional = *action == PolicyAction::Drop { if_exists: true };
+        let Some(&relation) = self.names.get(on) else {
+            let missing = format_args!("relation \"{on}\" does not exist");
+            return Condition::UNDEFINED_TABLE.unless(is_optional, missing).map(|()| false);
+        };
+        let old = self.catalog.policies.get(&relation).and_then(|policies| policies.get(name));
+        let condition = statement.condition(sql).map(str::to_owned);
+        let new = match (action, old) {
+            (PolicyAction::Create, None) => {
+                self.check_protectable(relation, on)?;
+                let condition = condition.expect("the grammar requires it");
+                Some(Policy { roles: roles.clone().unwrap_or_default(), condition, written_on: on.clone() })
+            }
+            (PolicyAction::Create, Some(_)) => {
+                return Err(Condition::DUPLICATE_OBJECT.error(format!("policy \"{name}\" for \"{on}\" already exists")));
+            }
+            (PolicyAction::Alter, Some(old)) => Some(Policy {
+                roles: roles.as_ref().unwrap_or(&old.roles).clone(),
+                written_on: if condition.is_some() { on.clone() } else { old.written_on.clone() },
+                condition: condition.unwrap_or_else(|| old.condition.clone()),
+            }),
+            (PolicyAction::Drop { .. }, Some(_)) => None,
+            (_, None) => {
+                let missing = format_args!("policy \"{name}\" for \"{on}\" does not exist");
+                return Condition::UNDEFINED_OBJECT.unless(is_optional, missing).map(|()| false);
+            }
+        };
+        let policies = self.catalog.policies.entry(relation).or_default();
+        match new {
+            Some(policy) => policies.insert(name.clone(), policy),
+            None => policies.remove(name),
+        };
+        self.catalog.policies.retain(|_, policies| !policies.is_empty());
+        self.catalog.redefined.insert(relation, self.catalog.version);
+        Ok(true)
+    }
+
+    /// Gives a relation the policies of the one whose place it takes.
+    pub(super) fn pass_policies(&mut self, old: Relation, new: Relation) {
+        if let Some(policies) = self.catalog.policies.remove(&old) {
+            self.catalog.policies.insert(new, policies);
+        }
+    }
+
+    fn check_protectable(&self, relation: Relation, name: &str) -> Result<()> {
+        let is_protectable = match relation {
+            Relation::Table(id) => self.catalog.tables[&id].key.is_some(),
+            Relation::View(id) => {
+                self.catalog.views[&id].materialized.is_some() && self.catalog.views[&id].index.is_none()
+            }
+        };
+        if is_protectable {
+            return Ok(());
+        }
+        Err(Condition::WRONG_OBJECT_TYPE
+            .error(format!("\"{name}\" is neither a materialized view nor a keyed table"))
+            .hint("Put the policy on what it reads, or on a materialized view of it."))
+    }
+}
+
+/// Fails unless every policy binds. It runs after all DDL, so that none can take a column from under a policy.
+pub fn check_policies(catalog: &Catalog) -> Result<()> {
+    for (relation, policies) in &catalog.policies {
+        assert!(catalog.defined_in(*relation).is_some(), "what takes the place of {relation:?} must get its policies");
+        for (name, policy) in policies {
+            policy_condition(catalog, *relation, policy, Reader { role: "", claims: None })
+                .map_err(|error| Error { message: format!("{} (in policy \"{name}\")", error.message), ..error })?;
+        }
+    }
+    Ok(())
+}
