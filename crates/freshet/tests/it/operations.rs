@@ -4,7 +4,7 @@ use std::{fs, process::Command, time::Duration};
 
 use freshet_launch::{Cluster, Layout};
 use reqwest::Method;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::support::{cluster, in_repository, succeeds};
 
@@ -24,17 +24,35 @@ async fn until_readiness_is(cluster: &Cluster, status: u16) {
 }
 
 #[tokio::test]
-async fn promtool_accepts_the_metrics_and_the_alerts() {
+async fn promtool_accepts_the_metrics_the_alerts_and_the_dashboard() {
     let (directory, cluster) = cluster(|layout| Layout { workers: 2, ..layout }).await;
-    let (_, metrics) = ask(&cluster, Method::GET, "/metrics").await;
+    cluster.client().sql("CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM t").await.unwrap();
+    // A view has a cost only while it has work.
+    let began = std::time::Instant::now();
+    let metrics = loop {
+        cluster.client().sql("INSERT INTO t SELECT generate_series(1, 100000)").await.unwrap();
+        let (_, metrics) = ask(&cluster, Method::GET, "/metrics").await;
+        if metrics.contains("\nfreshet_view_cost_cores") || began.elapsed() > Duration::from_secs(30) {
+            break metrics;
+        }
+    };
     assert!(metrics.contains("freshet_worker_vnodes{worker=\"w2\"} 2048\n"), "{metrics}");
     let (page, rules) = (directory.path().join("metrics"), in_repository("docs/alerts.yml"));
     fs::write(&page, &metrics).unwrap();
     succeeds(Command::new("promtool").args(["check", "metrics"]).stdin(fs::File::open(page).unwrap()));
     succeeds(Command::new("promtool").args(["check", "rules"]).arg(&rules));
 
+    let dashboard = fs::read_to_string(in_repository("deploy/grafana.json")).unwrap();
+    let panels: Value = dashboard.replace("$__rate_interval", "1m").parse().unwrap();
+    let targets = panels["panels"].as_array().unwrap().iter().flat_map(|panel| panel["targets"].as_array().unwrap());
+    let queries: Vec<_> =
+        targets.zip(0..).map(|(it, n)| json!({"record": format!("q{n}"), "expr": it["expr"]})).collect();
+    let as_rules = directory.path().join("dashboard.yml");
+    fs::write(&as_rules, json!({"groups": [{"name": "dashboard", "rules": queries}]}).to_string()).unwrap();
+    succeeds(Command::new("promtool").args(["check", "rules"]).arg(as_rules));
+
     let (rules, guide) = (fs::read_to_string(rules).unwrap(), fs::read_to_string(in_repository("docs/operations.md")));
-    for word in rules.split(|letter: char| !letter.is_alphanumeric() && letter != '_') {
+    for word in format!("{rules} {dashboard}").split(|letter: char| !letter.is_alphanumeric() && letter != '_') {
         assert!(!word.starts_with("freshet_") || metrics.contains(&format!("\n{word}")), "there is no metric {word}");
     }
     for (_, alert) in rules.lines().filter_map(|line| line.split_once("alert: ")) {
