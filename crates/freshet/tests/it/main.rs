@@ -23,4 +23,5 @@ mod runaways;
 mod s3;
 mod spilling;
 mod support;
+mod tutorial;
 mod upgrade;
