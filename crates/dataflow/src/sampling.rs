@@ -42,7 +42,7 @@ impl Samples {
         for ((sample, ty), column) in sampler.sample.columns.iter_mut().zip(types).zip(&changes.columns) {
             sketch(&mut sample.distinct, &[*ty], std::slice::from_ref(column));
         }
-        let Some(key) = key else { return };
+        let Some(key) = key.filter(|key| !key.is_empty()) else { return };
         let (key_types, keys): (Vec<_>, Vec<_>) =
             key.iter().map(|at| (types[*at], changes.columns[*at].clone())).unzip();
         sketch(sampler.sample.keys.get_or_insert_default(), &key_types, &keys);
