@@ -84,9 +84,12 @@ impl From<String> for Stop {
     }
 }
 
-/// Trouble in Freshet's own cluster is in the status already.
+/// Trouble in Freshet's own cluster is in the status already, but not that a stopped table holds up the others.
 impl From<crate::Error> for Stop {
     fn from(error: crate::Error) -> Stop {
+        if error.code == "table_stopped" {
+            return Stop::Problem("one of them is stopped".to_owned());
+        }
         tracing::info!(%error, "following PostgreSQL again from the sealed position");
         Stop::Restart
     }

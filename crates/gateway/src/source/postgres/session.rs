@@ -10,18 +10,22 @@ use std::time::Duration;
 
 use freshet_protocol::TableId;
 use freshet_protocol::gateway::{Sequence, Write};
+use freshet_uplink::Upload;
 use pg_walstream::LogicalReplicationMessage as Change;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::changes::{Changes, Layout, RowChange};
 use super::slot::Slot;
 use super::stream::{Message, Stream};
-use super::{Followed, Stop};
+use super::{Followed, RETRY_INTERVAL, Stop};
+use crate::Kind;
 use crate::source::Context;
 
 /// How often a position is sealed when no followed table changes, so that PostgreSQL can discard its log.
 const IDLE_SEAL_INTERVAL: Duration = Duration::from_secs(2);
+/// The log also refuses a batch whose staged writes have grown too old, and that never passes.
+const OVERLOAD_WAIT_MAX: Duration = Duration::from_secs(600);
 
 /// A batch's last sequence number is its position in PostgreSQL's log, which is always even. A copy may be sealed without
 /// the position moving, and then takes the odd number after it.
@@ -125,12 +129,29 @@ impl Session {
         let (first, last) = (self.sequence + 1, self.position.max(self.sequence + 1));
         assert_eq!(position_of(last), self.position, "a second copy is always sealed at a later position");
         upload.batch.sequence = Some(Sequence { producer: self.slot.producer.clone(), first, last });
-        if !self.context.seal(upload).await? {
+        if !self.offer(upload).await? {
             return Err(Stop::Restart);
         }
         self.sequence = last;
         self.sealed_at = Instant::now();
         Ok(copied)
+    }
+
+    /// A batch with staged writes has been costly to make, so it waits out an overload. Any other is simply read again.
+    async fn offer(&self, upload: Upload) -> crate::Result<bool> {
+        if upload.batch.writes.is_empty() {
+            return self.context.seal(upload).await;
+        }
+        let (mut batch, began) = (upload.batch, Instant::now());
+        batch.writes.extend(self.context.gateway.uplink.stage(upload.writes).await);
+        loop {
+            match self.context.seal(Upload { batch: batch.clone(), writes: Vec::new() }).await {
+                Err(error) if error.kind == Kind::Overloaded && began.elapsed() < OVERLOAD_WAIT_MAX => {
+                    sleep(RETRY_INTERVAL).await;
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     fn read(&mut self, message: Message, bytes: usize) -> Result<(), Stop> {
