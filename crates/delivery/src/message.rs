@@ -185,8 +185,7 @@ impl Reason {
 
     fn json(&self) -> String {
         let Reason::ViewFailed(failure) = self else { return json!(self.name()).to_string() };
-        let hint =
-            "The view has been stopped. Drop it and create it again, with a query that avoids what the message names.";
+        let hint = "Remove the rows that cause it or add workers, and then send ALTER MATERIALIZED VIEW name RESUME.";
         let error = json!({"code": failure.code, "message": failure.message, "hint": hint});
         format!(r#"{},"error":{error}"#, json!(self.name()))
     }

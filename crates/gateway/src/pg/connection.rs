@@ -191,7 +191,8 @@ impl Connection {
     }
 
     pub fn note_change(&mut self) {
-        self.transaction = self.transaction.map(|_| true);
+        let may_change = self.session.settings.check_writable("").is_ok();
+        self.transaction = self.transaction.map(|has_changed| has_changed || may_change);
     }
 }
 

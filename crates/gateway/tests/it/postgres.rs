@@ -1,4 +1,4 @@
-//! PostgreSQL's protocol, with the real `psql` and psycopg. `scripts/test` installs both.
+//! PostgreSQL's protocol, with the real `psql`, `pg_dump` and Python's drivers. `scripts/test` installs them.
 
 use std::net::SocketAddr;
 use std::process::Stdio;
@@ -42,12 +42,12 @@ async fn psql(conninfo: &str, script: &str) -> String {
     String::from_utf8([output.stdout, output.stderr].concat()).unwrap()
 }
 
+fn python(script: &str, check: &str, conninfo: &str) -> Child {
+    spawn(Command::new("python3").args([&format!("{}/tests/it/{script}", env!("CARGO_MANIFEST_DIR")), check, conninfo]))
+}
+
 fn psycopg(check: &str, conninfo: &str) -> Child {
-    spawn(Command::new("python3").args([
-        concat!(env!("CARGO_MANIFEST_DIR"), "/tests/it/psycopg_client.py"),
-        check,
-        conninfo,
-    ]))
+    python("psycopg_client.py", check, conninfo)
 }
 
 async fn succeeds(child: Child) {
@@ -55,12 +55,30 @@ async fn succeeds(child: Child) {
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 }
 
+async fn psql_prints(script: &str, expected: &str) {
+    let mut cluster = Cluster::start("SELECT 1").await;
+    let printed = psql(&conninfo(listen(&mut cluster, |_| {}).await, ""), script).await;
+    let lines = |text: &'_ str| text.lines().map(|line| line.trim_end().to_owned()).collect::<Vec<_>>();
+    assert!(lines(&printed) == lines(expected), "psql printed:\n{printed}");
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn psql_defines_copies_queries_and_describes() {
-    let mut cluster = Cluster::start("SELECT 1").await;
-    let printed = psql(&conninfo(listen(&mut cluster, |_| {}).await, ""), include_str!("psql.sql")).await;
-    let lines = |text: &'_ str| text.lines().map(|line| line.trim_end().to_owned()).collect::<Vec<_>>();
-    assert!(lines(&printed) == lines(include_str!("psql.txt")), "psql printed:\n{printed}");
+    psql_prints(include_str!("psql.sql"), include_str!("psql.txt")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_system_catalog_and_the_settings_answer_as_in_postgresql() {
+    psql_prints(include_str!("catalog.sql"), include_str!("catalog.txt")).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drivers_pools_and_pg_dump_find_what_they_ask_for() {
+    let run = async |check| {
+        let mut cluster = Cluster::start("SELECT 1").await;
+        succeeds(python("tools_client.py", check, &conninfo(listen(&mut cluster, |_| {}).await, ""))).await;
+    };
+    futures::future::join_all(["binary", "settings", "asyncpg", "sqlalchemy", "pg_dump"].map(run)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -92,6 +110,11 @@ async fn the_password_is_a_token_with_its_rights_until_it_is_revoked() {
     assert!(psql(&with("a guess"), "SELECT 1").await.contains("the token is wrong"));
     assert!(psql(&with(ROOT), "\\d").await.contains("(4 rows)"));
     assert!(psql(&with(&secret), "\\d").await.contains("(2 rows)"));
+
+    let rights = "SELECT relname, has_table_privilege(oid, 'select'), has_table_privilege(oid, 'insert'),
+                      pg_get_viewdef('theirs'), (SELECT count(*) FROM pg_attribute) FROM pg_class ORDER BY 1";
+    let printed = psql(&with(&secret), &format!("\\pset format unaligned\n{rights}")).await;
+    assert!(printed.contains("mine|t|f||2\nt|f|t||2\n"), "{printed}");
 
     let mut client = psycopg("rights", &with(&secret));
     BufReader::new(client.stdout.as_mut().unwrap()).read_line(&mut String::new()).await.unwrap();

@@ -58,7 +58,9 @@ impl FromStr for Zone {
         let abbreviated = ABBREVIATIONS.iter().find(|(short, _)| short.eq_ignore_ascii_case(name));
         let zone = match abbreviated {
             Some((_, hours)) => Ok(Offset::constant(*hours).to_time_zone()),
-            None if name.starts_with(|c: char| !c.is_alphabetic()) => TimeZone::posix(&format!("UTC{name}")),
+            None if name.starts_with(|c: char| !c.is_alphabetic() && c != '<') => {
+                TimeZone::posix(&format!("UTC{name}"))
+            }
             None => TimeZone::get(name).or_else(|_| TimeZone::posix(name)),
         };
         zone.map(|rules| Self(rules, name.into()))

@@ -34,6 +34,7 @@ const CONSTANTS: &[(&[&str], Option<&str>, Type)] = &[
     (&["pg_is_in_recovery", "pg_relation_is_publishable", "pg_is_other_temp_schema"], Some("f"), Type::Bool),
     (&["pg_table_is_visible", "pg_type_is_visible", "pg_function_is_visible"], Some("t"), Type::Bool),
     (&["pg_collation_is_visible", "pg_opclass_is_visible", "pg_operator_is_visible"], Some("t"), Type::Bool),
+    (&["pg_opfamily_is_visible", "pg_conversion_is_visible", "pg_ts_config_is_visible"], Some("t"), Type::Bool),
     (&["has_schema_privilege", "has_database_privilege", "pg_has_role"], Some("t"), Type::Bool),
 ];
 

@@ -82,3 +82,17 @@ impl SystemRelation {
         VIEWS.split(';').find_map(|view| view.trim().strip_prefix(self.name)?.strip_prefix(':'))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use freshet_plan::Catalog;
+
+    #[test]
+    fn every_relation_can_be_read_with_the_columns_that_it_lists() {
+        for relation in super::relations() {
+            let query = crate::parse(&format!("SELECT * FROM {}.{}", relation.schema, relation.name)).unwrap();
+            let described = crate::describe(&Catalog::default(), &query[0], &[]).expect(relation.name);
+            assert!(described.columns.iter().map(|it| it.ty).eq(relation.columns.iter().map(|it| it.ty)));
+        }
+    }
+}
