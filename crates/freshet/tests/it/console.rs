@@ -26,3 +26,12 @@ async fn an_operator_signs_in_and_is_shown_which_of_300_workers_is_to_blame() {
     eventually("it listens", || std::net::TcpStream::connect(address).ok());
     browse("guarded.cjs", [address.to_string(), "sesame".into()]);
 }
+
+#[tokio::test]
+async fn a_view_on_the_screen_fails_heals_and_is_replaced() {
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    let schema = "CREATE TABLE t (k INT PRIMARY KEY, n INT); CREATE MATERIALIZED VIEW ratio AS SELECT 600 / n FROM t";
+    cluster.client().sql(&format!("{schema}; INSERT INTO t VALUES (1, 2)")).await.unwrap();
+    let url = cluster.client().gateways()[0].clone();
+    browse("changes.cjs", [url.authority().to_string(), "ratio".into()]);
+}

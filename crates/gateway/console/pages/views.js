@@ -60,7 +60,7 @@ function liveView(name, signal) {
   const totals = chart(compact);
   const trend = card(title, null, totals.element);
   const live = new LiveViews([name], signal, changed);
-  let [order, points] = [null, []];
+  let [order, points, columns] = [null, [], null];
 
   function changed() {
     if (live.errors.has(name)) {
@@ -70,7 +70,8 @@ function liveView(name, signal) {
     if (!live.views.has(name)) return;
     const held = { ...live.views.get(name), rows: live.rows(name) };
     const measure = measureOf(held);
-    if (order?.column >= held.columns.length) order = null;
+    // A view that was replaced may have other columns.
+    if (columns !== JSON.stringify(held.columns)) [order, points, columns] = [null, [], JSON.stringify(held.columns)];
     order ??= measure < 0 ? { column: 0, descending: false } : { column: measure, descending: true };
     const reorder = (wanted) => {
       order = wanted;

@@ -48,6 +48,10 @@ for (const n of [2, 0, 3]) {
   else assert.deepEqual(state.rows("ratio"), [{ q: 6 / n }]);
   assert.deepEqual(state.rows("total"), [{ n: count }]);
 }
+await client.sql("CREATE OR REPLACE MATERIALIZED VIEW ratio AS SELECT k, -n AS negated FROM t");
+await client.sql("ALTER MATERIALIZED VIEW ratio RENAME TO negations");
+const replaced = await stateAt((await producer.send("t", [{ k: 1, n: 5 }])).epoch);
+assert.deepEqual(replaced.rows("ratio"), [{ k: 1, negated: -5 }]);
 await states.return();
 
 const ended = client.live(["parities"]);

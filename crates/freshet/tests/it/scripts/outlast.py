@@ -55,3 +55,10 @@ try:
     raise AssertionError("a dropped view ended silently")
 except freshet.Error as error:
     assert error.code == "view_dropped", error
+
+states = client.live(["ratio"])
+next(states)
+client.sql("CREATE OR REPLACE MATERIALIZED VIEW ratio AS SELECT k, -n AS negated FROM t WHERE k = 1")
+client.sql("ALTER MATERIALIZED VIEW ratio RENAME TO negations")
+epoch = producer.send("t", [{"k": 1, "n": 5}])["epoch"]
+assert next(live for live in states if live.epoch >= epoch).rows("ratio") == [{"k": 1, "negated": -5}]
