@@ -207,7 +207,7 @@ impl Ledger {
             pool.emptied = renumber(pool.emptied);
             pool.rebalances.clear();
             pool.held = pool.held.fork();
-            pool.dropped.clear();
+            pool.dropped.iter_mut().for_each(|(epoch, _)| *epoch = renumber(*epoch));
             let Members { workers, owners, topology, .. } = Members::default();
             pool.members = Arc::new(Members { workers, owners, topology, ..Members::clone(&pool.members) });
         }

@@ -6,11 +6,12 @@
 //! - No epoch leaves the ledger before every pool has a checkpoint at or after it.
 
 use std::borrow::Cow;
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Deref;
 use std::sync::Arc;
 
 use freshet_protocol::gateway::{PoolRules, PoolSettings};
+use freshet_protocol::results::Failure;
 use freshet_protocol::status::Rebalance;
 use freshet_protocol::stop::StoppedTable;
 use freshet_protocol::work::Work;
@@ -196,7 +197,11 @@ impl Ledger {
                 let checkpoint = Arc::clone(&self.default_pool.checkpoint);
                 let before = self.other_pools.remove(name).unwrap_or_default();
                 let stopped_tables = self.default_pool.members.stopped_tables.clone();
-                let members = Arc::new(Members { stopped: stopped.clone(), stopped_tables, ..Members::default() });
+                // The checkpoint has no state for the views that were dropped since, and their epochs are run again.
+                let dropped = before.dropped.iter().map(|&(_, view)| Failure::dropped(view));
+                let stopped = dropped.chain(stopped.iter().cloned()).map(|failure| (failure.view, failure));
+                let stopped = BTreeMap::from_iter(stopped).into_values().collect();
+                let members = Arc::new(Members { stopped, stopped_tables, ..Members::default() });
                 let held = self.default_pool.held.fork();
                 let pool = PoolState {
                     opened: self.next_entry,
@@ -232,5 +237,24 @@ impl Ledger {
                 listed.drain(..listed.len().saturating_sub(REBALANCES_MAX));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_pool_that_begins_again_does_not_compute_a_view_that_was_dropped_since_its_checkpoint() {
+        let (mut ledger, name) = (Ledger::default(), Name::from("west"));
+        ledger.apply_to_pool(&name, &PoolRecord::Opened(Vec::new()));
+        for (epoch, views) in [(5, &[1, 2][..]), (9, &[2])] {
+            let (views, settings) = (views.iter().copied().map(ViewId).collect(), PoolSettings::default());
+            let rules = PoolRules { name: name.clone(), settings, views, replicates: false, builds: false };
+            ledger.set_pool_rules(&[rules], &Work { epoch: Epoch(epoch), ..Work::default() });
+        }
+        ledger.apply_to_pool(&name, &PoolRecord::Opened(vec![Failure::stopped(ViewId(2), "pool_too_far_behind", "")]));
+        let members = ledger.pool(&name).members;
+        assert!(members.has_stopped(ViewId(1)) && members.has_stopped(ViewId(2)));
     }
 }
