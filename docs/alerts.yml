@@ -27,6 +27,12 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "Ingestion is being slowed or refused." }
 
+      - alert: FreshetPoolBehind
+        expr: min by (pool) (freshet_pool_lag_seconds) > 60
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "Pool {{ $labels.pool }} is over a minute behind." }
+
       - alert: FreshetWorkerBusy
         expr: max(avg_over_time(freshet_worker_busy_ratio[10m])) > 0.7
         for: 10m
