@@ -74,6 +74,10 @@ impl Cohort {
     fn flush(&mut self, grouper: &mut Grouper, scratch: &mut Scratch, out: &mut dyn Emit) -> Result<(), OverBudget> {
         let Some(batch) = self.selector.take() else { return Ok(()) };
         let chunk = self.selector.chunk(&batch);
+        if self.is_family {
+            self.selector.prepare_classes(&chunk, out)?;
+            out.work(&self.members.keys().copied().collect::<Vec<_>>())?;
+        }
         let typical = self.members.values().next().filter(|_| self.is_family);
         let condensed = typical.and_then(|member| cells::condense(&chunk, &self.selector, member, grouper));
         let (chunk, prepared) = condensed.unwrap_or((chunk, Prepared::default()));

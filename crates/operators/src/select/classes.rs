@@ -56,7 +56,7 @@ impl ClassSet {
 }
 
 pub struct Classifier {
-    term: Term,
+    pub term: Term,
     field: Field,
     /// The class of each constant.
     classes: HashMap<Value, u32>,

@@ -10,12 +10,12 @@ use arrow::array::{Array, AsArray, BooleanBufferBuilder};
 use arrow::buffer::BooleanBuffer;
 use freshet_plan::{Expr, ExprKind, Type, held_as_bytes};
 use freshet_scalar::can_fail;
-use indexmap::{IndexMap, IndexSet};
+use indexmap::IndexMap;
 
 use super::classes::{Classes, Classifier};
 use super::conditions::{Condition, Conditions, leaves};
 use super::{Chunk, Term, Terms, Wants};
-use crate::Errors;
+use crate::{Emit, Errors, OverBudget};
 
 /// Rows are tested one by one if they are fewer than one in so many.
 const SPARSENESS_MIN: usize = 8;
@@ -25,11 +25,15 @@ const CLASSED_TERMS_MAX: usize = 12;
 
 pub struct Filters {
     pub filters: Vec<Filter>,
-    /// The conditions of some terms that members test their own rows by.
-    tests: IndexMap<Term, Vec<usize>>,
+    /// Some terms that members test their own rows by.
+    tests: IndexMap<Term, Test>,
     conditions: Vec<Condition>,
     classifiers: Vec<Classifier>,
-    /// The terms that make text. Even one that counts as unable to fail does so if there is too much of it.
+}
+
+struct Test {
+    conditions: Vec<usize>,
+    /// Its terms that make text.
     bulky: Vec<Term>,
 }
 
@@ -44,6 +48,7 @@ pub struct Filter {
     lenient: bool,
 }
 
+/// Even a term that counts as unable to fail does so if it makes too much text.
 fn makes_text(expr: &Expr) -> bool {
     let ExprKind::Call(_, args) = &expr.kind else { return false };
     matches!(expr.ty, Type::Text | held_as_bytes!()) || args.iter().any(makes_text)
@@ -57,10 +62,13 @@ impl Filters {
             .for_each(|member| distinct.entry((member.filter, member.lenient)).or_default().push(member.output));
         let tests = tests.iter().copied().filter(|test| !can_fail(test));
         let conjuncts = distinct.keys().flat_map(|(filter, _)| *filter).chain(tests.clone());
-        let bulky: IndexSet<&Expr> = conjuncts.clone().flat_map(leaves).filter(|leaf| makes_text(leaf)).collect();
         let mut conditions = Conditions::new(conjuncts, terms);
-        let tests = tests.map(|test| (terms.add(test), conditions.add(std::slice::from_ref(test), terms))).collect();
-        let may_fail = |leaf: &&Expr| can_fail(leaf) || bulky.contains(leaf);
+        let test = |test: &'a Expr| {
+            let bulky = leaves(test).into_iter().filter(|leaf| makes_text(leaf)).map(|leaf| terms.add(leaf)).collect();
+            (terms.add(test), Test { conditions: conditions.add(std::slice::from_ref(test), terms), bulky })
+        };
+        let tests = tests.map(test).collect();
+        let may_fail = |leaf: &&Expr| can_fail(leaf) || makes_text(leaf);
         let filter = |((filter, lenient), members): ((&[Expr], _), _)| {
             let fallible: Vec<Term> =
                 filter.iter().flat_map(leaves).filter(may_fail).map(|leaf| terms.add(leaf)).collect();
@@ -75,27 +83,51 @@ impl Filters {
             tests,
             conditions: conditions.into_iter().collect(),
             classifiers: classifiers.into_values().collect(),
-            bulky: bulky.iter().map(|term| terms.add(term)).collect(),
         }
     }
 
-    fn has_too_much_text(&self, chunk: &Chunk) -> bool {
-        self.bulky.iter().any(|term| chunk.column(*term).fails())
+    /// The conditions that evaluate a term of their own.
+    fn tested(&self) -> impl Iterator<Item = usize> + Clone {
+        (0..self.conditions.len())
+            .filter(|id| matches!(self.conditions[*id], Condition::Is(..) | Condition::HasBit(..)))
+    }
+
+    fn are_classed(&self) -> bool {
+        self.classifiers.len() + self.tested().count() <= CLASSED_TERMS_MAX
+    }
+
+    /// Evaluates what [`Filters::classes`] needs, one filter at a time, so that a slow term is blamed on its own views.
+    pub fn prepare_classes(&self, chunk: &Chunk, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        if !self.are_classed() {
+            return Ok(());
+        }
+        for filter in &self.filters {
+            out.work(&filter.members)?;
+            filter.fallible.iter().for_each(|term| _ = chunk.column(*term));
+            filter.conditions.iter().for_each(|condition| self.evaluate(*condition, chunk));
+        }
+        Ok(())
+    }
+
+    fn evaluate(&self, condition: usize, chunk: &Chunk) {
+        match &self.conditions[condition] {
+            Condition::Is(term, _) | Condition::HasBit(term, _) => _ = chunk.column(*term),
+            Condition::Among(classifier, _) => _ = chunk.column(self.classifiers[*classifier].term),
+            Condition::All(parts) | Condition::Any(parts) => parts.iter().for_each(|part| self.evaluate(*part, chunk)),
+        }
     }
 
     /// All that the filters can tell of each row, as codes and how many there may be of each. `None` if they test too
     /// many terms, or any fails.
     pub fn classes(&self, chunk: &Chunk) -> Option<Vec<(Vec<u32>, usize)>> {
-        let tested = (0..self.conditions.len())
-            .filter(|id| matches!(self.conditions[*id], Condition::Is(..) | Condition::HasBit(..)));
-        if self.classifiers.len() + tested.clone().count() > CLASSED_TERMS_MAX
-            || self.has_too_much_text(chunk)
+        if !self.are_classed()
+            || self.tests.values().flat_map(|test| &test.bulky).any(|term| chunk.column(*term).fails())
             || self.filters.iter().flat_map(|filter| &filter.fallible).any(|term| chunk.column(*term).fails())
         {
             return None;
         }
         let matcher = Matcher::new(self, chunk);
-        let truths = tested.map(|id| (matcher.bitmap(id).iter().map(u32::from).collect(), 2));
+        let truths = self.tested().map(|id| (matcher.bitmap(id).iter().map(u32::from).collect(), 2));
         Some(
             self.classifiers
                 .iter()
@@ -158,8 +190,9 @@ impl<'a> Matcher<'a> {
 
     /// The rows for which one of the tests is true, unless it can fail or the index can't tell.
     pub fn passing(&self, test: Term) -> Option<BooleanBuffer> {
-        let conditions = self.filters.tests.get(&test).filter(|conditions| !conditions.is_empty())?;
-        (!self.filters.has_too_much_text(self.chunk)).then(|| self.combine(conditions, |a, b| *a &= b))
+        let Test { conditions, bulky } = self.filters.tests.get(&test).filter(|test| !test.conditions.is_empty())?;
+        let has_too_much_text = bulky.iter().any(|term| self.chunk.column(*term).fails());
+        (!has_too_much_text).then(|| self.combine(conditions, |a, b| *a &= b))
     }
 
     fn runs_with(&self, term: Term, bits: i64) -> impl Iterator<Item = Range<u32>> + Clone {

@@ -92,6 +92,11 @@ impl Selector {
         Matcher::new(&self.filters, chunk)
     }
 
+    /// As [`Filters::prepare_classes`].
+    pub fn prepare_classes(&self, chunk: &Chunk, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        self.filters.prepare_classes(chunk, out)
+    }
+
     /// As [`Filters::classes`].
     pub fn classes(&self, chunk: &Chunk) -> Option<Vec<(Vec<u32>, usize)>> {
         self.filters.classes(chunk)
