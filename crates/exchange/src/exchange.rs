@@ -10,7 +10,7 @@ use crate::credit::{Budget, Channel, Ledger};
 use crate::frame::{self, Cargo, FRAME_BYTES_MAX, Header, Label, Rest};
 use crate::parcel::{Allowance, Piece};
 use crate::route::{Link, Route};
-use crate::shuffle::Shuffle;
+use crate::shuffle::{Arrivals, Shuffle};
 
 /// How many epochs a peer may open at one level. Barriers need no credit, so only this bounds them. It is far more
 /// than the coordinator admits, and a frame beyond it is an error.
@@ -128,19 +128,19 @@ impl Exchange {
         }
     }
 
-    /// The non-empty payloads for this worker, in the order of their senders, once all have come.
-    pub fn take(&mut self, epoch: Epoch, level: Level) -> Option<Vec<Bytes>> {
+    /// The payloads for this worker, once all have come.
+    pub fn take(&mut self, epoch: Epoch, level: Level) -> Option<Arrivals> {
         let open = self.levels.get_mut(&level).filter(|open| open.due() == Some(epoch))?;
         let shuffle = open.shuffles.get_mut(&epoch).filter(|shuffle| shuffle.has_all_for(self.route.hops()))?;
-        let payloads = shuffle.take();
-        self.traffic += payloads.iter().map(|payload| payload.len() as u64).sum::<u64>();
+        let arrivals = shuffle.take();
+        self.traffic += arrivals.bytes();
         if shuffle.is_over() {
             open.shuffles.remove(&epoch);
         }
         if let Some(next) = open.due() {
             self.admit(next, level);
         }
-        Some(payloads)
+        Some(arrivals)
     }
 
     /// The bytes that wait to be sent, this worker's own and relayed ones. The epochs that it may have open bound them.

@@ -24,6 +24,7 @@ pub use crate::credit::Budget;
 pub use crate::exchange::Exchange;
 pub use crate::route::Route;
 pub use crate::routing::Routing;
+pub use crate::shuffle::Arrivals;
 
 /// A peer broke the protocol. Its frame had no effect, and the generation can't go on without it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -62,19 +62,37 @@ impl Shuffle {
         }
     }
 
-    /// The payloads, by origin. One that came whole is not copied.
-    pub fn take(&mut self) -> Vec<Bytes> {
+    pub fn take(&mut self) -> Arrivals {
         self.taken = true;
-        let mut arrived = std::mem::take(&mut self.arrived);
-        arrived.sort_by_key(|piece| piece.origin);
-        let join = |pieces: &[Piece]| match pieces {
-            [whole] => whole.bytes.clone(),
-            _ => pieces.iter().map(|piece| &piece.bytes[..]).collect::<Vec<_>>().concat().into(),
-        };
-        arrived.chunk_by(|a, b| a.origin == b.origin).map(join).collect()
+        Arrivals(std::mem::take(&mut self.arrived))
     }
 
     pub fn is_over(&self) -> bool {
         self.taken && self.parcels.is_empty()
+    }
+}
+
+/// All that has come for this worker at one level of one epoch, in pieces.
+pub struct Arrivals(Vec<Piece>);
+
+impl Arrivals {
+    pub fn bytes(&self) -> u64 {
+        self.0.iter().map(Piece::len).sum()
+    }
+
+    /// The non-empty payloads, in the order of their senders. One that came in pieces is copied, which may take seconds, so
+    /// this belongs on the thread that computes.
+    pub fn into_payloads(mut self) -> Vec<Bytes> {
+        self.0.sort_by_key(|piece| piece.origin);
+        let join = |pieces: &mut [Piece]| match pieces {
+            [whole] => whole.bytes.clone(),
+            _ => {
+                let mut payload = Vec::with_capacity(pieces.iter().map(|piece| piece.bytes.len()).sum());
+                // Each frame is freed as soon as it is copied.
+                pieces.iter_mut().for_each(|piece| payload.extend_from_slice(&std::mem::take(&mut piece.bytes)));
+                payload.into()
+            }
+        };
+        self.0.chunk_by_mut(|a, b| a.origin == b.origin).map(join).collect()
     }
 }

@@ -126,6 +126,11 @@ pub async fn run(
     let (mut shutdown, mut ticks) = (pin!(shutdown.fuse()), interval(TICK));
     ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
     while !worker.exit {
+        let has_more_to_send = worker.member.as_ref().is_some_and(|member| member.peers.has_more_to_send);
+        if has_more_to_send {
+            // The connections' tasks share this thread, the one to the leader among them.
+            tokio::task::yield_now().await;
+        }
         let Worker { network, job, member, loader, holdings, cache_orders, .. } = &mut worker;
         tokio::select! {
             biased;
@@ -159,6 +164,7 @@ pub async fn run(
             },
             wake = poll_fn(|cx| poll_store(cx, member, loader, holdings)) => worker.wake(wake),
             () = poll_fn(|cx| cache_orders.poll_mirrored(cx)) => {}
+            () = std::future::ready(()), if has_more_to_send => {}
         }
         worker.advance();
         for report in worker.reports.drain(..) {
@@ -393,9 +399,7 @@ impl Worker {
         while let Some(fetch) = member.pipeline.next_fetch() {
             member.fetch(&self.store, fetch, Duration::ZERO);
         }
-        while let Some((to, frame)) = member.exchange.poll_frame() {
-            member.peers.send(to, frame);
-        }
+        member.peers.send_some(&mut member.exchange);
         member.peers.outbox.drain(..).for_each(|(peer, message)| self.network.send(&peer, message));
         self.progress.generation = self.generation;
         self.progress.done = member.is_running().then(|| member.pipeline.done());

@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
+use freshet_exchange::Exchange;
 use freshet_protocol::control::{Assignment, Contact, Fault};
 use freshet_protocol::peer::{Body, Envelope};
 use freshet_protocol::{Address, Generation, Message, Peer, Rank};
@@ -18,6 +19,8 @@ const UNREACHABLE_AFTER: Duration = Duration::from_millis(1200);
 /// A large cluster makes all its connections at once, which takes a while.
 const FIRST_CONTACT_GRACE_PER_MEMBER: Duration = Duration::from_millis(20);
 const FIRST_CONTACT_GRACE_MAX: Duration = Duration::from_millis(1500);
+/// Framing copies its bytes on the thread that also sends heartbeats, so one turn of the worker's loop frames only this much.
+const TURN_BYTES: usize = 2 * 1024 * 1024;
 
 struct Link {
     contact: Contact,
@@ -35,6 +38,8 @@ pub struct Peers {
     links: BTreeMap<Rank, Link>,
     first_contact_grace: Duration,
     pub outbox: Vec<(Peer, Message)>,
+    /// The last [`Peers::send_some`] may have left frames.
+    pub has_more_to_send: bool,
 }
 
 impl Peers {
@@ -52,6 +57,7 @@ impl Peers {
             links: links.collect(),
             first_contact_grace: grace.min(FIRST_CONTACT_GRACE_MAX),
             outbox: Vec::new(),
+            has_more_to_send: false,
         }
     }
 
@@ -65,7 +71,19 @@ impl Peers {
         self.outbox.push((Peer::Dialed(link.contact.address.clone()), Message::Exchange(envelope)));
     }
 
-    pub fn send(&mut self, to: Rank, bytes: Bytes) {
+    /// Puts one turn's worth of the exchange's frames in the outbox.
+    pub fn send_some(&mut self, exchange: &mut Exchange) {
+        let mut bytes = 0;
+        while bytes < TURN_BYTES
+            && let Some((to, frame)) = exchange.poll_frame()
+        {
+            bytes += frame.len();
+            self.send(to, frame);
+        }
+        self.has_more_to_send = bytes >= TURN_BYTES;
+    }
+
+    fn send(&mut self, to: Rank, bytes: Bytes) {
         self.post(to, |link| {
             link.sent += 1;
             Body::Frame { number: link.sent - 1, bytes }
@@ -117,5 +135,54 @@ impl Peers {
     /// We were frozen ourselves, so the silence says nothing about the others.
     pub fn excuse(&mut self, frozen: Duration) {
         self.links.values_mut().filter_map(|link| link.quiet_since.as_mut()).for_each(|since| *since += frozen);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_exchange::{Budget, Route};
+    use freshet_protocol::control::Topology;
+    use freshet_protocol::{Epoch, Level};
+
+    use super::*;
+
+    fn member(me: Rank, peer: Rank) -> (Peers, Exchange) {
+        let contact = Contact { address: "peer:1".into(), incarnation: 1 };
+        let link = Link { contact, sent: 0, received: 0, quiet_since: None, pinged: None, ever_heard: true };
+        let peers = Peers {
+            generation: Generation(1),
+            me,
+            links: [(peer, link)].into(),
+            first_contact_grace: Duration::ZERO,
+            outbox: Vec::new(),
+            has_more_to_send: false,
+        };
+        let route = Route::new(&Topology { hub_of: vec![Rank(0), Rank(1)], hops: 1 });
+        (peers, Exchange::new(me, route, Budget::default()))
+    }
+
+    /// Between two turns the worker's loop sends its heartbeats.
+    #[test]
+    fn a_large_result_leaves_in_small_turns() {
+        let result = Bytes::from(vec![7; 100 << 20]);
+        let mut members = [member(Rank(0), Rank(1)), member(Rank(1), Rank(0))];
+        members[0].1.send(Epoch(1), Level(1), vec![Bytes::new(), result.clone()]);
+        members[1].1.send(Epoch(1), Level(1), vec![Bytes::new(), Bytes::new()]);
+        let arrivals = (0..1000).find_map(|turn| {
+            let (from, to) = (turn % 2, 1 - turn % 2);
+            let (peers, exchange) = &mut members[from];
+            peers.send_some(exchange);
+            let mut bytes = 0;
+            for (_, message) in std::mem::take(&mut peers.outbox) {
+                let Message::Exchange(Envelope { from, body, .. }) = message else { panic!("not for the exchange") };
+                let frame = members[to].0.receive(from, body).unwrap().unwrap();
+                bytes += frame.len();
+                members[to].1.receive(from, frame).unwrap();
+            }
+            assert!(bytes < 2 * TURN_BYTES, "{bytes} bytes in one turn");
+            assert_eq!(members[from].0.has_more_to_send, bytes >= TURN_BYTES);
+            members[1].1.take(Epoch(1), Level(1))
+        });
+        assert!(arrivals.expect("it arrives").into_payloads() == [result]);
     }
 }

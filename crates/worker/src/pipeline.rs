@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 
 use bytes::Bytes;
+use freshet_exchange::Arrivals;
 use freshet_protocol::engine::BEGUN_EPOCHS_MAX;
 use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Level};
@@ -29,7 +30,7 @@ pub struct Fetched {
 
 pub enum Runnable {
     Begin(Work, Fetched),
-    Resume(Epoch, Level, Vec<Bytes>),
+    Resume(Epoch, Level, Arrivals),
 }
 
 enum Stage {
@@ -126,7 +127,7 @@ impl Pipeline {
     }
 
     /// `take` gives a level's payloads once all have come.
-    pub fn next(&mut self, mut take: impl FnMut(Epoch, Level) -> Option<Vec<Bytes>>) -> Option<Runnable> {
+    pub fn next(&mut self, mut take: impl FnMut(Epoch, Level) -> Option<Arrivals>) -> Option<Runnable> {
         for i in 0..self.open.len().min(BEGUN_EPOCHS_MAX) {
             let in_turn = |level| self.open.range(..i).all(|earlier| earlier.stage.has_passed(level));
             let (epoch, alone) = (self.open[i].work.epoch, self.open[i].alone);

@@ -74,7 +74,10 @@ impl Cluster {
             let (epoch, levels) = self.epochs[index];
             let Some(payloads) = self.exchanges[worker].take(epoch, level) else { continue };
             let expected = (0..self.exchanges.len()).map(|from| self.payload(epoch, level, from, worker));
-            assert!(payloads.into_iter().eq(expected.filter(|payload| !payload.is_empty())), "{epoch} {level}");
+            assert!(
+                payloads.into_payloads().into_iter().eq(expected.filter(|payload| !payload.is_empty())),
+                "{epoch} {level}"
+            );
             self.open[worker].remove(&index);
             if level.0 < levels {
                 self.send(worker, index, level.next());
