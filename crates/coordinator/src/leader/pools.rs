@@ -3,6 +3,7 @@
 //! A pool is opened when its first worker calls, and closed once it has neither workers nor views. One that falls too
 //! far behind begins again with its views stopped, so that the log need not be kept for it.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use freshet_protocol::control::Report;
@@ -17,6 +18,9 @@ use crate::log::{PoolRecord, Record};
 
 /// A pool without views is closed after its last worker has been away for this long.
 const CLOSE_AFTER: Duration = Duration::from_secs(10);
+/// An epoch adds at most this much to a pool's lag. Sealed time jumps when a leader takes over whose clock is ahead, and
+/// that must not get views stopped.
+const EPOCH_LAG_MAX: Duration = Duration::from_secs(5);
 
 /// A pool that holds producers back does so, replica or not, once an acknowledged row has waited for it this long.
 const STAND_IN_MAX: Duration = Duration::from_secs(3);
@@ -134,7 +138,8 @@ impl Leader {
         let has_running_views = views.any(|view| !ledger.members.has_stopped(view));
         let settings = if has_running_views { self.ledger.settings_of(name) } else { PoolSettings::default() };
         let waiting = self.ledger.epochs_after(pool.furthest).next()?;
-        let is_lost = self.ledger.sealed().time.since(waiting.time) > settings.max_lag;
+        let epochs = u32::try_from(self.ledger.sealed().epoch.0 - pool.furthest.0).unwrap_or(u32::MAX);
+        let is_lost = self.ledger.sealed().time.since(waiting.time).min(EPOCH_LAG_MAX * epochs) > settings.max_lag;
         // A new leader must hear from the workers before it can know how far they have come.
         let is_known = now - self.leading_since > CLOSE_AFTER;
         if settings.backpressure || !is_lost || !is_known || fork <= pool.furthest {
@@ -143,7 +148,11 @@ impl Leader {
         tracing::warn!(pool = %name, max_lag = ?settings.max_lag, "a pool is too far behind; stopping its views");
         let message = format!("pool {name} fell further behind than its max_lag of {:?}", settings.max_lag);
         let views = self.ledger.rules_of(name).into_iter().flat_map(|rules| rules.views.iter());
-        Some(PoolRecord::Opened(views.map(|view| Failure::stopped(view, "pool_too_far_behind", &message)).collect()))
+        // The replay still has the views that were dropped since, and the new checkpoint has no state for them either.
+        let views: BTreeSet<_> = views.chain(ledger.state.dropped.iter().map(|(_, view)| *view)).collect();
+        Some(PoolRecord::Opened(
+            views.into_iter().map(|view| Failure::stopped(view, "pool_too_far_behind", &message)).collect(),
+        ))
     }
 
     /// Carries out a pool's record that has become durable.
