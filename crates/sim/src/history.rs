@@ -1,6 +1,6 @@
 //! All that clients sent and saw, and the epochs as the engines were given them. The log itself is never read.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use freshet_protocol::gateway::{Sequence, Verdict};
@@ -8,7 +8,7 @@ use freshet_protocol::results::Source;
 use freshet_protocol::work::{BuildStep, Input, Operation, Work};
 use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp, ViewId};
 
-use crate::model::{Catalog, Map, Rows};
+use crate::model::{Catalog, FRAGILE, Map, Rows};
 use crate::world::Host;
 
 #[derive(Clone, Default)]
@@ -33,6 +33,12 @@ pub struct History {
     pub failures: BTreeMap<ViewId, String>,
     /// How many backups were finished and checked.
     pub backups: usize,
+    /// The fragile table's rows that were acknowledged. Its batches are not among the others: their producer judges them.
+    pub fragile_rows: u64,
+    /// How often that producer found the table stopped.
+    pub table_stops: usize,
+    /// Its batches that have stopped it again while it was catching up.
+    pub relapses: BTreeSet<usize>,
 }
 
 /// A batch as its producer made it.
@@ -74,7 +80,9 @@ impl History {
     pub fn saw(&mut self, pool: usize, work: &Work, catalog: &Catalog, slices: &[Rows]) {
         self.saw_catalog(work.catalog.version, catalog);
         let build = work.build.clone().map(|step| BuildStep { inputs: Vec::new(), ..step });
-        let bare = Work { inputs: Vec::new(), build, ..work.clone() };
+        // A stop takes a table's input out of the epochs that are replayed, and a resume puts it into later ones.
+        let quiet = work.quiet && catalog.fragile.is_none();
+        let bare = Work { inputs: Vec::new(), build, quiet, ..work.clone() };
         let fresh = || Seen {
             work: bare.clone(),
             by_pool: BTreeMap::new(),
@@ -95,6 +103,9 @@ impl History {
         }
         for (index, (&input, slice)) in work.all_inputs().zip(slices).enumerate() {
             let part = (slice.batch, slice.part);
+            if input.table == FRAGILE {
+                continue;
+            }
             if index < work.inputs.len() {
                 let before = *seen.inputs.entry(input.position).or_insert((input, part));
                 assert_eq!(before, (input, part), "epoch {} was decided twice", work.epoch);

@@ -14,14 +14,18 @@ use crate::scenario::Scenario;
 
 /// Panics at the first broken promise. `status` is from when all input had been computed.
 pub fn judge(scenario: &Scenario, history: &History, status: &Status) {
-    let judge = Judge::new(history, status.computed_epoch);
+    let judge = Judge::new(scenario, history, status.computed_epoch);
     judge.check_verdicts();
     judge.check_times();
     judge.check_readings();
     judge.check_failures(scenario);
     let late: u64 = judge.sealed.keys().map(|&(batch, part)| history.batches[batch].slices[part].late()).sum();
     let rows: u64 = judge.sealed.values().map(|(_, input)| u64::from(input.slice.rows)).sum();
-    assert_eq!((status.ingested_rows, status.late_rows), (rows, late), "the status miscounts rows or late rows");
+    assert_eq!(
+        (status.ingested_rows, status.late_rows),
+        (rows + history.fragile_rows, late),
+        "the status miscounts rows or late rows"
+    );
 }
 
 struct Judge<'a> {
@@ -32,15 +36,17 @@ struct Judge<'a> {
 }
 
 impl<'a> Judge<'a> {
-    fn new(history: &'a History, end: Epoch) -> Self {
+    fn new(scenario: &Scenario, history: &'a History, end: Epoch) -> Self {
         let mut sealed = BTreeMap::new();
         assert!(history.epochs.keys().map(|epoch| epoch.0).take(end.0 as usize).eq(1..=end.0), "an epoch was skipped");
         for (&epoch, seen) in history.epochs.range(..=end) {
             assert!(seen.inputs.is_empty() || !seen.work.quiet, "epoch {epoch} has input but is called quiet");
             let mut position = 0;
             for &(input, part) in seen.inputs.values() {
-                assert_eq!(input.position, position, "no worker read a part of epoch {epoch}");
-                position += u64::from(input.slice.rows);
+                // The fragile table's inputs leave gaps.
+                let is_next = input.position == position || scenario.runaways && input.position > position;
+                assert!(is_next, "no worker read a part of epoch {epoch}");
+                position = input.position + u64::from(input.slice.rows);
                 let earlier = sealed.insert(part, (epoch, input));
                 assert_eq!(earlier, None, "batch {} is applied again in epoch {epoch}", part.0);
             }
@@ -174,6 +180,7 @@ impl<'a> Judge<'a> {
         for (id, code) in &self.history.failures {
             let is_true = match code.as_str() {
                 "out_of_memory" => self.view(*id).greedy,
+                "cpu_limit_exceeded" | "worker_died" => self.view(*id).runaway.is_some(),
                 "pool_too_far_behind" => scenario.pools.iter().enumerate().any(|(pool, (_, settings))| {
                     self.view(*id).is_in(pool) && !settings.backpressure && settings.max_lag < scenario.storm * 10
                 }),

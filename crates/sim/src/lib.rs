@@ -44,6 +44,8 @@ pub struct Outcome {
     pub backups: usize,
     /// Among the rebalances that the last status listed.
     pub skew_moves: usize,
+    /// How many views were stopped for running away, and how often a client found a table stopped.
+    pub stops: (usize, usize),
     /// Of every delivery of a message, with its time.
     pub digest: u64,
 }
@@ -66,6 +68,15 @@ pub fn run_with_skew(seed: u64) -> Result<Outcome, String> {
     let workers = dice.within(2..10);
     let scenario = Scenario { uneven: true, ..Scenario::draw(&mut dice, Some(workers)) };
     simulate(scenario, dice, faults::storm, async |_, _| {})
+}
+
+/// As [`run_with_pools`], with views that run away and a table that is sent poison. Most seeds have one pool.
+pub fn run_with_runaways(seed: u64, workers: Option<usize>) -> Result<Outcome, String> {
+    let mut dice = Dice::new(seed);
+    let clients = async |world: &World, mut dice: Dice| {
+        join(clients::poison(world, dice.fork()), clients::back_up(world, dice)).await;
+    };
+    simulate(Scenario::with_runaways(&mut dice, workers), dice, faults::storm, clients)
 }
 
 /// Runs the seeds on this many threads, and reports each as it ends.
@@ -121,6 +132,7 @@ fn simulate(
         let (history, digest) = (world.recorder.history(), world.wires.fabric().digest);
         judge::judge(&world.scenario, &history, &status);
         let (batches, readings) = (history.batches.len(), history.readings.len());
+        let is_runaway = |code: &&String| ["cpu_limit_exceeded", "worker_died"].contains(&code.as_str());
         Outcome {
             workers: world.scenario.workers,
             epochs: status.computed_epoch,
@@ -128,6 +140,7 @@ fn simulate(
             readings,
             backups: history.backups,
             skew_moves: status.rebalances.iter().filter(|rebalance| rebalance.cause == Cause::Skew).count(),
+            stops: (history.failures.values().filter(is_runaway).count(), history.table_stops),
             digest,
         }
     };

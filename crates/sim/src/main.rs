@@ -23,6 +23,9 @@ struct Flags {
     /// Spread the views over several pools, and take backups
     #[arg(long, conflicts_with = "drill")]
     pools: bool,
+    /// Add views that spin, hang or kill their workers, and batches that stop their table
+    #[arg(long, conflicts_with_all = ["drill", "pools"])]
+    runaways: bool,
     /// Start with this many workers, whatever the seed would choose
     #[arg(long)]
     workers: Option<usize>,
@@ -67,7 +70,11 @@ impl Flags {
 
 /// Returns how many failed.
 fn storms(flags: &Flags) -> usize {
-    let passed = flags.run(if flags.pools { freshet_sim::run_with_pools } else { freshet_sim::run });
+    let passed = flags.run(match flags {
+        Flags { pools: true, .. } => freshet_sim::run_with_pools,
+        Flags { runaways: true, .. } => freshet_sim::run_with_runaways,
+        _ => freshet_sim::run,
+    });
     let outcomes = || passed.iter().map(|(_, outcome)| outcome);
     println!(
         "{} epochs, {} batches, {} backups and {} checked readings, on up to {} workers",
@@ -77,6 +84,10 @@ fn storms(flags: &Flags) -> usize {
         outcomes().map(|outcome| outcome.readings).sum::<usize>(),
         outcomes().map(|outcome| outcome.workers).max().unwrap_or(0),
     );
+    if flags.runaways {
+        let (views, tables) = outcomes().fold((0, 0), |sum, it| (sum.0 + it.stops.0, sum.1 + it.stops.1));
+        println!("{views} runaway views were stopped, and a table was found stopped {tables} times");
+    }
     flags.count as usize - passed.len()
 }
 

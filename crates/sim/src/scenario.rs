@@ -37,6 +37,8 @@ pub struct Scenario {
     pub admin_pause: Duration,
     /// Of new views. One that runs out of memory is a fault like any other.
     pub greedy_share: f64,
+    /// Some views spin, hang or kill their workers, and a fragile table is sent poison.
+    pub runaways: bool,
     pub keys: Key,
     /// Each row is declared as this many, so that a few can fill an epoch.
     pub row_weight: u32,
@@ -84,6 +86,7 @@ impl Scenario {
             patience: [150, 1000, 5000, 5000].map(millis).into(),
             admin_pause: seconds(dice.pick(&[3, 20])),
             greedy_share: 0.05,
+            runaways: false,
             keys: dice.pick(&[8, 100, 400]),
             row_weight: dice.pick(&[1, 1, 1000, 20_000]),
 
@@ -106,6 +109,14 @@ impl Scenario {
             scenario.pools.push((name.into(), PoolSettings { backpressure: dice.chance(0.2), max_lag }));
         }
         scenario
+    }
+
+    /// As [`Scenario::draw`] or [`Scenario::with_pools`], with runaway views and a fragile table.
+    pub fn with_runaways(dice: &mut Dice, workers: Option<usize>) -> Scenario {
+        let workers = Some(workers.unwrap_or(dice.within(2..10)));
+        let scenario =
+            if dice.chance(0.3) { Scenario::with_pools(dice, workers) } else { Scenario::draw(dice, workers) };
+        Scenario { runaways: true, ..scenario }
     }
 
     /// A sound cluster with a spare of everything, in its usual configuration, and with no faults of its own.

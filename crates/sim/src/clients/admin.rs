@@ -8,10 +8,12 @@ use freshet_store::Block;
 use freshet_uplink::Uplink;
 use tokio::time::{sleep, timeout};
 
-use crate::model::{Catalog, EVENTS, KEYED, RECENT, TABLES, View, encode};
+use crate::model::{Catalog, EVENTS, KEYED, RECENT, Runaway, View, encode};
 use crate::world::{Dice, World};
 
 const VIEWS_MAX: usize = 5;
+/// Of the new views, in a scenario that has runaways.
+const RUNAWAY_SHARE: f64 = 0.3;
 
 /// Returns once the storm is over and the tables exist.
 pub async fn administer(world: &World, ids: impl Iterator<Item = ViewId>, mut dice: Dice) {
@@ -21,7 +23,7 @@ pub async fn administer(world: &World, ids: impl Iterator<Item = ViewId>, mut di
             return;
         }
         let uplink = world.uplink(&mut dice);
-        let change = |views: &mut Vec<View>, newest| drop_or_create(world, views, newest, id, &mut dice);
+        let change = |catalog: &mut Catalog, newest| drop_or_create(world, &mut catalog.views, newest, id, &mut dice);
         timeout(Duration::from_secs(5), alter(world, &uplink, change)).await.ok();
         sleep(dice.span(if has_tables { world.scenario.admin_pause } else { Duration::from_secs(1) })).await;
     }
@@ -40,8 +42,9 @@ pub async fn explode(world: &World, dice: Dice) {
 async fn insist_on_view(world: &World, greedy: bool, mut dice: Dice) {
     let id = ViewId(0);
     while !world.recorder.history().catalogs.values().flat_map(|catalog| &catalog.views).any(|view| view.id == id) {
-        let create = |views: &mut Vec<View>, newest: Sealed| {
-            views.push(View { id, table: EVENTS, stages: 1, created: newest.catalog.version.next(), greedy, pools: 1 });
+        let create = |catalog: &mut Catalog, newest: Sealed| {
+            let created = newest.catalog.version.next();
+            catalog.views.push(View { id, table: EVENTS, stages: 1, created, greedy, runaway: None, pools: 1 });
             BuildChange::Start { replay: vec![EVENTS], scan: Vec::new() }
         };
         alter(world, &world.uplink(&mut dice), create).await;
@@ -62,6 +65,8 @@ fn drop_or_create(world: &World, views: &mut Vec<View>, newest: Sealed, id: View
             stages,
             created: newest.catalog.version.next(),
             greedy: dice.chance(world.scenario.greedy_share),
+            runaway: (world.scenario.runaways && dice.chance(RUNAWAY_SHARE))
+                .then(|| dice.pick(&[Runaway::Spins, Runaway::Hangs, Runaway::Kills])),
             pools: if world.scenario.pools.len() > 1 { dice.within(1..1 << world.scenario.pools.len()) } else { 1 },
         });
         let (scan, replay) = [table].into_iter().partition(|&table| table == KEYED);
@@ -69,16 +74,16 @@ fn drop_or_create(world: &World, views: &mut Vec<View>, newest: Sealed, id: View
     }
 }
 
-async fn alter(
+pub(super) async fn alter(
     world: &World,
     uplink: &Uplink,
-    change: impl FnOnce(&mut Vec<View>, Sealed) -> BuildChange,
+    change: impl FnOnce(&mut Catalog, Sealed) -> BuildChange,
 ) -> Option<()> {
     let newest = uplink.cluster().newest()?;
     let (base, version) = (newest.catalog.version, newest.catalog.version.next());
-    let mut views = world.recorder.history().catalogs.get(&base)?.views.clone();
-    let build = change(&mut views, newest);
-    let catalog = Catalog { views };
+    let mut catalog = world.recorder.history().catalogs.get(&base)?.clone();
+    catalog.fragile = catalog.fragile.or(world.scenario.runaways.then(Default::default));
+    let build = change(&mut catalog, newest);
     let rules = |(pool, (name, settings)): (usize, &(Name, PoolSettings))| {
         let views = || catalog.views.iter().filter(|view| view.is_in(pool));
         PoolRules {
@@ -90,7 +95,7 @@ async fn alter(
         }
     };
     let pools = world.scenario.pools.iter().enumerate().map(rules).collect();
-    let verdict = uplink.alter(base, Block::pack(&encode(&catalog)), TABLES.into(), build.clone(), pools).await;
+    let verdict = uplink.alter(base, Block::pack(&encode(&catalog)), catalog.tables(), build.clone(), pools).await;
     tracing::debug!(%version, ?catalog, ?build, ?verdict);
     matches!(verdict, Ok(Verdict::Applied(_))).then(|| world.recorder.history().saw_catalog(version, &catalog))
 }

@@ -2,10 +2,12 @@
 
 mod admin;
 mod backup;
+mod poisoner;
 mod producer;
 mod reader;
 
 pub use admin::{administer, audit, explode};
 pub use backup::back_up;
+pub use poisoner::poison;
 pub use producer::{probe, produce};
 pub use reader::read;

@@ -62,6 +62,14 @@ fn merge(into: &mut Map, rows: &[u8]) {
     decode::<Map>(rows).into_iter().for_each(|(key, amount)| add(into, key, amount));
 }
 
+pub(super) async fn read_whole(uplink: &Uplink, source: Source, epoch: Epoch) -> Result<Map, Unread> {
+    let (mut contents, mut rows) = (uplink.contents(source, epoch), Map::new());
+    while let Some(pages) = contents.next().await? {
+        pages.iter().for_each(|page| merge(&mut rows, page));
+    }
+    Ok(rows)
+}
+
 impl Reader {
     fn unfollowed(&self, sealed: Sealed) -> Vec<ViewId> {
         let history = self.recorder.history();
@@ -103,22 +111,16 @@ impl Reader {
 
     /// Whether it could be read to the end.
     async fn snapshot(&mut self, source: Source, epoch: Epoch) -> bool {
-        let (mut contents, mut rows) = (self.among_holders(source).contents(source, epoch), Map::new());
-        loop {
-            match contents.next().await {
-                Ok(Some(pages)) => pages.iter().for_each(|page| merge(&mut rows, page)),
-                Ok(None) => {
-                    self.recorder.history().readings.push(Reading::Contents { source, epoch, rows });
-                    return true;
-                }
-                Err(Unread::TooOld) => return false,
-                Err(Unread::InError(error)) => panic!("the model raises no errors, but gave {error:?}"),
-                Err(Unread::Failed(failure)) => {
-                    self.fail(failure);
-                    return false;
-                }
+        match read_whole(&self.among_holders(source), source, epoch).await {
+            Ok(rows) => {
+                self.recorder.history().readings.push(Reading::Contents { source, epoch, rows });
+                return true;
             }
+            Err(Unread::TooOld) => {}
+            Err(Unread::InError(error)) => panic!("the model raises no errors, but gave {error:?}"),
+            Err(Unread::Failed(failure)) => self.fail(failure),
         }
+        false
     }
 
     fn fail(&mut self, failure: Failure) {

@@ -5,14 +5,17 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step};
 use freshet_protocol::results::{self, Failure, Question, Reply, Source};
-use freshet_protocol::stop::Culprit;
+use freshet_protocol::stop::{Culprit, StoppedTable};
 use freshet_protocol::trace::VnodeLoad;
 use freshet_protocol::work::{Operation, Work};
 use freshet_protocol::{Epoch, Level, ViewId, ViewSet, Vnode};
 use serde::{Deserialize, Serialize};
 
 use super::state::{Change, Relation, VnodeState};
-use super::{Catalog, KEYED, Key, MEMORY_BUDGET, Map, Rows, View, add, decode, encode, regroup, vnode};
+use super::{
+    Catalog, FRAGILE, KEYED, Key, MEMORY_BUDGET, Map, POISON, Rows, Runaway, STRONG_POISON, View, add, decode, encode,
+    regroup, vnode,
+};
 use crate::history::Recorder;
 
 /// Small, so that contents take several pages.
@@ -42,12 +45,30 @@ pub struct Model {
     last: Option<Work>,
     begun: Epoch,
     forgotten: Epoch,
+    /// The view that runs away before the next job, and the epoch in which it does.
+    pub runaway: Option<(Epoch, ViewId, Runaway)>,
+    /// What every level ends with, until the next restart.
+    pub halt: Option<Halt>,
 }
 
 impl Model {
     pub fn new(pool: usize, uneven: bool, recorder: Recorder) -> Model {
         let (layout, catalog, state, open, late_rows, last, begun, forgotten) = Default::default();
-        Model { pool, uneven, recorder, layout, catalog, state, open, late_rows, last, begun, forgotten }
+        Model {
+            pool,
+            uneven,
+            recorder,
+            layout,
+            catalog,
+            state,
+            open,
+            late_rows,
+            last,
+            begun,
+            forgotten,
+            runaway: None,
+            halt: None,
+        }
     }
 
     fn layout(&self) -> &Layout {
@@ -69,6 +90,23 @@ impl Model {
 
     fn stop(&self, view: ViewId) -> Option<&Failure> {
         self.layout().stopped.iter().find(|failure| failure.view == view)
+    }
+
+    fn fragile_stop(&self) -> Option<&StoppedTable> {
+        self.layout().stopped_tables.iter().find(|stop| stop.table == FRAGILE && stop.is_stopped())
+    }
+
+    /// Halts on a slice of the fragile table, if that is poisoned.
+    fn taste(&self, slice: &Rows) -> Result<(), Halt> {
+        let has = |poison| slice.rows.iter().any(|(_, value)| *value == poison);
+        match self.fragile_stop() {
+            None if has(POISON) => Err(Halt::OutOfMemory(Culprit::Table(FRAGILE))),
+            None if has(STRONG_POISON) => Err(Halt::BrokenTable(FRAGILE)),
+            Some(_) if has(STRONG_POISON) && self.recorder.history().relapses.insert(slice.batch) => {
+                Err(Halt::BrokenTable(FRAGILE))
+            }
+            _ => Ok(()),
+        }
     }
 
     fn finished(&self) -> Epoch {
@@ -101,7 +139,7 @@ impl Model {
         assert!(self.owns(vnode(key)), "a record for vnode {} came to the wrong worker", vnode(key));
         let state = self.state.entry(vnode(key)).or_default();
         let old = state.get(relation, key);
-        let new = if relation == Relation::Keyed { value } else { old + value };
+        let new = if relation.is_keyed() { value } else { old + value };
         if old == new {
             return Vec::new();
         }
@@ -174,6 +212,7 @@ impl Engine for Model {
         self.state.retain(|vnode, _| keep.contains(vnode));
         self.state.values_mut().for_each(|state| state.undo_after(layout.checkpoint));
         self.open.clear();
+        (self.runaway, self.halt) = (None, None);
         (self.begun, self.forgotten) = (layout.checkpoint, layout.checkpoint);
         (self.layout, self.catalog, self.last) = (Some(layout), None, None);
     }
@@ -185,6 +224,7 @@ impl Engine for Model {
     }
 
     fn begin(&mut self, work: &Work, slices: Vec<Bytes>) -> Result<Step, Halt> {
+        self.halt.clone().map_or(Ok(()), Err)?;
         let epoch = work.epoch;
         assert_eq!(epoch, self.begun.next(), "epochs begin in order");
         let is_alike = self.last.as_ref().is_none_or(|last| (last.catalog, last.built) == (work.catalog, work.built));
@@ -206,11 +246,22 @@ impl Engine for Model {
             return Ok(Step::Done { late_rows: 0 });
         }
 
-        let mut records = Vec::new();
+        let runaway =
+            self.views().find_map(|view| Some((epoch, view.id, view.runaway.filter(|_| view.created <= work.built)?)));
+        self.runaway = self.runaway.or(runaway.filter(|_| self.owns(vnode(epoch.0 as Key))));
+
+        let (mut records, mut late_rows) = (Vec::new(), 0);
         for (index, (input, slice)) in work.all_inputs().zip(&slices).enumerate() {
             let is_live = index < work.inputs.len();
+            if input.table == FRAGILE {
+                self.taste(slice)?;
+            } else if is_live {
+                late_rows += slice.late();
+            }
             for (&(key, value), position) in slice.rows.iter().zip(input.position..) {
-                if input.table == KEYED {
+                if input.table == FRAGILE {
+                    records.push(Record { relation: Relation::Fragile, key, value, position });
+                } else if input.table == KEYED {
                     let value = if input.operation == Operation::Delete { 0 } else { value };
                     records.push(Record { relation: Relation::Keyed, key, value, position });
                 } else {
@@ -219,12 +270,13 @@ impl Engine for Model {
                 }
             }
         }
-        self.late_rows.insert(epoch, slices[..work.inputs.len()].iter().map(Rows::late).sum());
+        self.late_rows.insert(epoch, late_rows);
         self.open.insert(epoch, (work.clone(), Level(0)));
         Ok(self.pass(epoch, Level(0), records).expect("there is always a shuffle"))
     }
 
     fn resume(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) -> Result<Step, Halt> {
+        self.halt.clone().map_or(Ok(()), Err)?;
         let (work, next) = self.open.get(&epoch).expect("only an open epoch resumes").clone();
         assert_eq!(level, next, "epoch {epoch} runs its levels in order");
         assert!(self.open.range(..epoch).all(|(_, (_, next))| *next > level), "level {level} sees epochs in order");
@@ -234,7 +286,7 @@ impl Engine for Model {
         let mut net: BTreeMap<(Relation, Key), i64> = BTreeMap::new();
         for Record { relation, key, value, .. } in arrived {
             let sum = net.entry((relation, key)).or_default();
-            *sum = if relation == Relation::Keyed { value } else { *sum + value };
+            *sum = if relation.is_keyed() { value } else { *sum + value };
         }
         let updates = net.into_iter().flat_map(|((relation, key), value)| self.update(&work, relation, key, value));
         let mut records: Vec<Record> = updates.collect();
@@ -286,7 +338,14 @@ impl Engine for Model {
             Question::SmallViews { ref views, epoch } => Reply::small_views(views, epoch, |page| self.answer(page)),
             Question::Contents { source, epoch, from } => {
                 self.assert_readable(epoch);
-                match if let Source::View(view) = source { self.sink(view) } else { Ok(Relation::Keyed) } {
+                let relation = match source {
+                    Source::View(view) => self.sink(view),
+                    Source::Table(FRAGILE) => {
+                        self.fragile_stop().map_or(Ok(Relation::Fragile), |stop| Err(stop.failure()))
+                    }
+                    _ => Ok(Relation::Keyed),
+                };
+                match relation {
                     Ok(relation) => self.page(relation, epoch, from),
                     Err(failure) => Reply::Contents { rows: Bytes::new(), next: None, failure: Some(failure) },
                 }

@@ -23,12 +23,19 @@ pub const EVENTS: TableId = TableId(1);
 /// Append-only, and soon forgotten.
 pub const RECENT: TableId = TableId(2);
 pub const KEYED: TableId = TableId(3);
+/// Keyed, and read by no view. Only scenarios with runaways have it, and some of its batches get it stopped.
+pub const FRAGILE: TableId = TableId(4);
+
+/// A value of the fragile table that no epoch fits in memory with, until the table has been stopped and resumed.
+pub const POISON: i64 = -1;
+/// As [`POISON`], but it meets a bug, and meets it once more while the table catches up.
+pub const STRONG_POISON: i64 = -2;
 
 pub const MEMORY_BUDGET: u64 = 1 << 30;
 pub const RETENTION: Duration = Duration::from_secs(3);
 pub const WATERMARK_DELAY: Duration = Duration::from_secs(1);
 
-pub const TABLES: [TableRules; 3] = [
+const TABLES: [TableRules; 3] = [
     TableRules {
         id: EVENTS,
         retention: None,
@@ -83,6 +90,8 @@ impl Rows {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
     pub views: Vec<View>,
+    /// If there is a fragile table, the version in which it was last resumed.
+    pub fragile: Option<CatalogVersion>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -93,8 +102,20 @@ pub struct View {
     pub created: CatalogVersion,
     /// Once it is built it takes all its workers' memory: a little too much if it has one stage, or else just enough.
     pub greedy: bool,
+    /// What it does to a worker in every epoch with input, once it is built.
+    pub runaway: Option<Runaway>,
     /// A bit for each of the scenario's pools that computes it.
     pub pools: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Runaway {
+    /// It computes until it is interrupted, or passes the limit on CPU time.
+    Spins,
+    /// It computes for ever, and can't be interrupted.
+    Hangs,
+    /// It allocates until the kernel kills the worker.
+    Kills,
 }
 
 impl View {
@@ -108,6 +129,11 @@ impl Catalog {
     /// Empty bytes are the empty catalog.
     pub fn decode(bytes: &[u8]) -> Catalog {
         if bytes.is_empty() { Catalog::default() } else { decode(bytes) }
+    }
+
+    pub fn tables(&self) -> Vec<TableRules> {
+        let fragile = self.fragile.map(|resumed| TableRules { id: FRAGILE, resumed, ..TABLES[2] });
+        TABLES.into_iter().chain(fragile).collect()
     }
 }
 

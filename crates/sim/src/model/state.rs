@@ -13,10 +13,18 @@ use super::{Key, decode, encode};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Relation {
     Keyed,
+    Fragile,
     /// Counted from 1.
     Stage(ViewId, u8),
     /// How many epochs there have been. It is what the shared vnode holds.
     Epochs,
+}
+
+impl Relation {
+    /// Whether a record replaces its key's value, instead of adding to it.
+    pub fn is_keyed(self) -> bool {
+        matches!(self, Relation::Keyed | Relation::Fragile)
+    }
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

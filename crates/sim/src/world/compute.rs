@@ -1,22 +1,73 @@
 //! A worker's engine thread, on the simulated clock.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use freshet_protocol::control::Pace;
-use freshet_protocol::engine::Inspection;
+use freshet_protocol::engine::{Halt, Inspection};
+use freshet_protocol::results::Failure;
+use freshet_protocol::stop::{Culprit, Evidence, Suspect};
+use freshet_protocol::{Epoch, ViewId};
 use freshet_worker::{Compute, Job};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep};
 
 use super::Dice;
-use crate::model::Model;
+use crate::model::{Model, Runaway};
+
+/// When a runaway view becomes a suspect, and when it passes the limit on CPU time.
+const SUSPECT_AFTER: Duration = Duration::from_millis(200);
+const CPU_LIMIT: Duration = Duration::from_secs(3);
 
 /// How many times longer than usual a machine's jobs take.
 pub type Slowdown = Arc<AtomicU32>;
 
+/// What the engine's thread and its watchdog tell each other.
+#[derive(Default)]
+struct Signals {
+    inspection: Inspection,
+    interrupted: bool,
+}
+
+#[derive(Clone, Default)]
+struct Watch(Arc<Mutex<Signals>>);
+
+impl Watch {
+    fn signals(&self) -> MutexGuard<'_, Signals> {
+        self.0.lock().expect("signalling does not panic")
+    }
+
+    /// Plays a runaway view to its end. `None` is the death of the process.
+    async fn run_away(&self, (epoch, view, runaway): (Epoch, ViewId, Runaway), dice: &mut Dice) -> Option<Halt> {
+        let (evidence, lasts) = match runaway {
+            Runaway::Spins | Runaway::Hangs => (Evidence::Running, CPU_LIMIT),
+            Runaway::Kills => (Evidence::Growing, SUSPECT_AFTER + dice.millis(0..=500)),
+        };
+        let began = Instant::now();
+        while began.elapsed() < lasts {
+            sleep(Duration::from_millis(10)).await;
+            let mut signals = self.signals();
+            if signals.interrupted && runaway != Runaway::Hangs {
+                return Some(Halt::Interrupted);
+            }
+            let suspect = Suspect { epoch, culprit: Culprit::Views(vec![view]), evidence };
+            signals.inspection.suspect = (began.elapsed() >= SUSPECT_AFTER).then_some(suspect);
+        }
+        let too_slow = Halt::Broken(vec![Failure::stopped(view, "cpu_limit_exceeded", "")]);
+        match runaway {
+            Runaway::Spins => Some(too_slow),
+            Runaway::Kills => None,
+            Runaway::Hangs => {
+                self.signals().inspection.lost = Some(too_slow);
+                std::future::pending().await
+            }
+        }
+    }
+}
+
 pub struct Core {
+    watch: Watch,
     jobs: mpsc::Sender<Job>,
     slowdown: Slowdown,
     busy_millis: Arc<AtomicU64>,
@@ -25,7 +76,7 @@ pub struct Core {
 }
 
 impl Core {
-    /// The future runs the jobs, each of which takes up to `job_cost`.
+    /// The future runs the jobs, each of which takes up to `job_cost`. The process dies when it ends.
     pub fn new(
         mut model: Model,
         job_cost: Duration,
@@ -35,7 +86,15 @@ impl Core {
         let (jobs, mut queue) = mpsc::channel::<Job>(1);
         let busy_millis = Arc::<AtomicU64>::default();
         let (since, noise) = (Instant::now(), dice.fork());
-        let core = Core { jobs, slowdown: slowdown.clone(), busy_millis: busy_millis.clone(), since, dice: noise };
+        let watch = Watch::default();
+        let core = Core {
+            watch: watch.clone(),
+            jobs,
+            slowdown: slowdown.clone(),
+            busy_millis: busy_millis.clone(),
+            since,
+            dice: noise,
+        };
         let run = async move {
             while let Some(job) = queue.recv().await {
                 let micros = dice.within(0..=job_cost.as_micros() as u64) * u64::from(slowdown.load(Relaxed));
@@ -46,7 +105,12 @@ impl Core {
                     sleep(Duration::from_millis(slice)).await;
                     busy_millis.fetch_add(slice, Relaxed);
                 }
+                if let Some(runaway) = model.runaway.take() {
+                    let Some(halt) = watch.run_away(runaway, &mut dice).await else { return };
+                    model.halt = Some(halt);
+                }
                 job(&mut model);
+                watch.signals().interrupted &= model.runaway.is_some();
             }
         };
         (core, run)
@@ -58,10 +122,12 @@ impl Compute for Core {
         assert!(self.jobs.try_send(job).is_ok(), "a job is submitted before the last has run");
     }
 
-    fn interrupt(&mut self) {}
+    fn interrupt(&mut self) {
+        self.watch.signals().interrupted = true;
+    }
 
     fn inspect(&mut self) -> Inspection {
-        Inspection::default()
+        std::mem::take(&mut self.watch.signals().inspection)
     }
 
     fn pace(&mut self) -> Pace {

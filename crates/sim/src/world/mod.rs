@@ -16,7 +16,7 @@ use freshet_protocol::{Name, Timestamp};
 use freshet_store::Store;
 use freshet_uplink::Uplink;
 use futures::FutureExt;
-use futures::future::join;
+use futures::future::{join, select};
 use tokio::sync::mpsc;
 use tokio::time::Instant;
 use tracing::Instrument;
@@ -164,7 +164,10 @@ impl World {
                     let config = self.scenario.worker(name, machine.pool, machine.threads);
                     let model = Model::new(machine.pool, self.scenario.uneven, self.recorder.clone());
                     let (core, jobs) = Core::new(model, self.scenario.job_cost, machine.slowdown.clone(), dice);
-                    join(freshet_worker::run(config, store, network, core, shutdown), jobs).map(drop).boxed()
+                    machine.may_exit |= self.scenario.runaways;
+                    select(freshet_worker::run(config, store, network, core, shutdown).boxed(), jobs.boxed())
+                        .map(drop)
+                        .boxed()
                 }
                 Role::Gateway => {
                     let (uplink, node) = freshet_uplink::connect(name, store, network, clock);

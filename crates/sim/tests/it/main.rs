@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::available_parallelism;
 
-use freshet_sim::{DRILLS, Drill, for_each_seed, run, run_with_pools, run_with_skew};
+use freshet_sim::{DRILLS, Drill, for_each_seed, run, run_with_pools, run_with_runaways, run_with_skew};
 
 fn assert_all_pass<T>(seeds: Range<u64>, run: impl Fn(u64) -> Result<T, String> + Sync) {
     let mut failures = Vec::new();
@@ -34,6 +34,13 @@ fn every_promise_holds_while_vnodes_move_for_their_load() {
     let moves = AtomicUsize::new(0);
     assert_all_pass(0..100, |seed| run_with_skew(seed).map(|outcome| moves.fetch_add(outcome.skew_moves, Relaxed)));
     assert!(moves.into_inner() > 100, "there are too few moves to test anything");
+}
+
+#[test]
+fn every_promise_holds_beside_runaway_views_and_poison() {
+    assert_all_pass(0..100, |seed| run_with_runaways(seed, None));
+    // A leader whose clock is hours ahead takes over while a pool is behind.
+    run_with_runaways(473, None).unwrap();
 }
 
 #[test]
