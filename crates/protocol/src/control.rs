@@ -117,6 +117,8 @@ pub struct Vitals {
     pub state_bytes: u64,
     /// The part that is in memory.
     pub resident_bytes: u64,
+    /// As [`crate::engine::Meter::essential_bytes`].
+    pub essential_bytes: u64,
     /// The sorted runs on its local disk, mirrors included.
     pub disk_bytes: u64,
     /// What its part of the last checkpoint refers to in the store.

@@ -167,6 +167,8 @@ pub struct Meter {
     pub bytes: u64,
     /// The part of `bytes` that is in memory, and the cache of sorted runs. It is what the memory budget limits.
     pub resident_bytes: u64,
+    /// The part of `resident_bytes` that another worker must have in memory to take the state over.
+    pub essential_bytes: u64,
     /// Memory is filling with what only a checkpoint can free, so the next should come early.
     pub wants_checkpoint: bool,
     /// The views that read the most blocks of sorted runs since the last call, and how many.

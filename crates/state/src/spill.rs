@@ -37,6 +37,10 @@ const UNFLUSHED_PERCENT_MIN: u64 = 10;
 /// One checkpoint flushes at most this much, since a copy of it is in memory meanwhile.
 const FLUSH_PERCENT_MAX: u64 = 20;
 
+/// A vnode is flushed without need of memory once its newer entries hide this share of its runs, in percent. Only then can
+/// a merge drop what they hide, so this is how deletes give back disk.
+const SUPERSEDED_PERCENT_MAX: u64 = 50;
+
 /// Nor does it flush more than the journals hold, or this if they hold less. So the time that it takes from the epochs
 /// follows the input and not the state.
 const FLUSH_BYTES_ALLOWED: u64 = 32 << 20;
@@ -50,6 +54,8 @@ const CACHE_TABLE_BYTES_MAX: u64 = 256 << 20;
 pub struct Memory {
     /// Tables, journals, the descriptions of sorted runs, and caches.
     pub resident_bytes: u64,
+    /// The part of those that another worker must have in memory to take the state over.
+    pub essential_bytes: u64,
     /// The records in sorted runs, before compression.
     pub stored_bytes: u64,
     /// It is near its budget, and a checkpoint would free much.
@@ -65,6 +71,8 @@ struct Survey {
     /// The tables that a flush takes, and the memory of their shards.
     large_tables: BTreeSet<TableName>,
     large_bytes: u64,
+    /// The tables that have records in sorted runs.
+    spilled_tables: BTreeSet<TableName>,
 }
 
 impl State {
@@ -91,6 +99,7 @@ impl State {
             stored_bytes += table.stored_bytes();
             tables.push((table.stored_bytes(), table.flushable_bytes() as u64, table.name));
         }
+        let spilled_tables = tables.iter().filter(|(stored, ..)| *stored > 0).map(|(.., name)| *name).collect();
         let (mut large_tables, mut large_bytes, mut small_bytes) = (BTreeSet::new(), 0, 0);
         if pinned_bytes > self.share(STEADY_FLUSH_PERCENT) {
             tables.sort_unstable_by_key(|&(stored, resident, name)| (stored + resident, name));
@@ -102,7 +111,7 @@ impl State {
                 }
             }
         }
-        Survey { pinned_bytes, journal_bytes, stored_bytes, large_tables, large_bytes }
+        Survey { spilled_tables, pinned_bytes, journal_bytes, stored_bytes, large_tables, large_bytes }
     }
 
     /// How much of the large tables should be flushed.
@@ -121,6 +130,7 @@ impl State {
         let can_be_freed = self.excess(&survey) + survey.journal_bytes;
         Memory {
             resident_bytes: survey.pinned_bytes - other_bytes + self.vnodes.disk.cache_bytes() as u64,
+            essential_bytes: (survey.pinned_bytes - other_bytes).saturating_sub(survey.journal_bytes),
             stored_bytes: survey.stored_bytes,
             wants_checkpoint: survey.pinned_bytes > self.share(URGENT_PERCENT)
                 && can_be_freed > self.share(UNFLUSHED_PERCENT_MIN),
@@ -154,6 +164,16 @@ impl State {
         vnodes
     }
 
+    /// The vnodes whose runs are largely hidden by what is in memory, in order.
+    fn superseded_vnodes(&self) -> Vec<Vnode> {
+        let is_superseded = |vnode: &Vnode| {
+            let Some(stack) = self.vnodes.disk.stacks.get(vnode.index()) else { return false };
+            let (hidden, all) = (stack.superseded_bytes.get(), stack.runs.iter().map(|run| run.bytes).sum::<u64>());
+            self.vnodes.owned[vnode.index()] && hidden > 0 && hidden * 100 >= all * SUPERSEDED_PERCENT_MAX
+        };
+        Vnode::all().filter(is_superseded).collect()
+    }
+
     /// As [`State::save`], and flushes some vnodes if memory is short. The owner holds `other_bytes` of the budget.
     ///
     /// Nothing leaves memory before [`State::adopt`], so the checkpoint may be abandoned.
@@ -167,8 +187,12 @@ impl State {
     ) -> Capture {
         let survey = self.survey(other_bytes);
         let can_wait = only_if_urgent && survey.pinned_bytes <= self.share(URGENT_PERCENT);
-        let flushed = if can_wait { Vec::new() } else { self.plan_flush(&survey) };
-        let [sections, set_aside] = self.describe(after, upto, whole, &flushed, &survey.large_tables);
+        let (flushed, tables) = match self.plan_flush(&survey) {
+            _ if can_wait => (Vec::new(), &survey.large_tables),
+            largest if largest.is_empty() => (self.superseded_vnodes(), &survey.spilled_tables),
+            largest => (largest, &survey.large_tables),
+        };
+        let [sections, set_aside] = self.describe(after, upto, whole, &flushed, tables);
         let sections = sections.into_iter().map(|(vnode, section)| (vnode, section.into())).collect();
         let tables = self.nodes.values().flat_map(Node::tables);
         let journal_bytes = tables.map(|table| table.journal.bytes_between(after, upto) as u64).sum();

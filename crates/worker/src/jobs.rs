@@ -175,9 +175,9 @@ impl Worker {
                 let ready = fetched.catalog.map_or(Ok(()), |catalog| engine.set_catalog(catalog));
                 Outcome::Ran(work.epoch, Level(0), ready.and_then(|()| engine.begin(&work, fetched.slices)))
             }),
-            Runnable::Resume(epoch, level, payloads) => task(move |engine| {
+            Runnable::Resume(epoch, level, arrivals) => task(move |engine| {
                 let _span = tracing::info_span!("stage", %epoch, stage = level.0).entered();
-                Outcome::Ran(epoch, level, engine.resume(epoch, level, payloads))
+                Outcome::Ran(epoch, level, engine.resume(epoch, level, arrivals.into_payloads()))
             }),
         }
     }
@@ -239,6 +239,7 @@ impl Worker {
         let micros = (now - std::mem::replace(&mut self.metered, now)).as_micros().max(1) as f32;
         self.vitals.state_bytes = meter.bytes;
         self.vitals.resident_bytes = meter.resident_bytes;
+        self.vitals.essential_bytes = meter.essential_bytes;
         self.vitals.wants_checkpoint = meter.wants_checkpoint;
         let per_second = |(view, reads): (ViewId, u32)| (view, reads as f32 * 1e6 / micros);
         self.vitals.view_misses = meter.misses.into_iter().map(per_second).collect();

@@ -21,6 +21,13 @@ const RECONNECT_GRACE: Duration = Duration::from_millis(1500);
 /// this long, or the wait has lasted the longer time.
 const GATHER: Duration = Duration::from_millis(400);
 const GATHER_MAX: Duration = Duration::from_secs(5);
+/// Once two members are lost, others may be about to follow. The next generation waits until none has for this long, or
+/// the wait has lasted the longer time. Otherwise heirs load state only to die, or to be given more.
+const DYING: Duration = Duration::from_millis(100);
+const DYING_MAX: Duration = Duration::from_secs(1);
+/// Survivors are given state that needs at most this multiple of their memory budgets. They move the excess to disk within
+/// a few checkpoints. With more they would be killed, or views would be stopped that have done nothing wrong.
+const OVERCOMMIT_MAX: f64 = 1.25;
 /// Complaints about peers are collected for this long, so that the one whom most of them name can be told.
 const HEARING: Duration = Duration::from_millis(250);
 /// A lost connection is put down to chance, unless the same worker was involved in one this recently.
@@ -49,6 +56,8 @@ struct Case {
     generation: Generation,
     ailing_since: Option<Instant>,
     misreading: Option<Misreading>,
+    /// How many members are lost, and when that last rose.
+    losses: Option<(usize, Instant)>,
 }
 
 /// A run of complaints about damage, all by one member.
@@ -69,6 +78,10 @@ pub struct Doctor {
     warden: Warden,
     /// When a member last found damage that another has taken over reading.
     second_opinion: Option<Instant>,
+    /// The memory that the pool's state takes at the least, as last reported by a generation that had loaded all of it.
+    essential_bytes: u64,
+    /// Why no generation can begin although there are workers.
+    pub shortage: Option<String>,
 }
 
 impl Doctor {
@@ -81,6 +94,8 @@ impl Doctor {
             quarrels: Vec::new(),
             warden: Warden::default(),
             second_opinion: None,
+            essential_bytes: 0,
+            shortage: None,
         }
     }
 
@@ -124,12 +139,22 @@ impl Doctor {
             && storeless.is_empty()
             && stops.is_empty()
         {
-            self.case.ailing_since = None;
+            (self.case.ailing_since, self.case.losses, self.shortage) = (None, None, None);
+            if roster.progress(members).all(|progress| progress.is_some_and(|progress| progress.done.is_some())) {
+                let known = members.workers.iter().filter_map(|worker| roster.process(worker));
+                self.essential_bytes = known.map(|known| known.vitals.essential_bytes).sum();
+            }
             return Diagnosis::Sound;
         }
         let since = *self.case.ailing_since.get_or_insert(now);
         let awaited = |rank: &Rank| roster.get(&members.workers[rank.index()].name).is_none();
         if lost.iter().any(awaited) && now - self.leading_since < RECONNECT_GRACE {
+            return Diagnosis::Unclear;
+        }
+        self.case.losses.take_if(|(before, _)| *before < lost.len());
+        let (_, last_loss) = *self.case.losses.get_or_insert((lost.len(), now));
+        let may_go_on = (2..members.workers.len()).contains(&lost.len());
+        if may_go_on && now - last_loss < DYING && now - since < DYING_MAX {
             return Diagnosis::Unclear;
         }
 
@@ -154,7 +179,7 @@ impl Doctor {
         let mut workers: Vec<Identity> = ranks(members).filter_map(stays).collect();
         let survivors = workers.iter().filter(|worker| members.workers.contains(worker)).count();
         let out_of_memory = faults.iter().any(|(_, fault)| matches!(fault, Fault::OutOfMemory(_)));
-        if 2 * survivors < members.workers.len().max(1) || out_of_memory {
+        if 2 * survivors < members.workers.len().max(1) || out_of_memory || !self.fits(&workers, members) {
             // Most state must be loaded anyway, or no checkpoint can come at which newcomers could join.
             let newcomers = roster.wanted(now).into_iter().filter(|worker| !members.workers.contains(worker));
             let newcomers: Vec<_> = newcomers.filter(|worker| !workers.contains(worker)).collect();
@@ -166,7 +191,14 @@ impl Doctor {
             if workers.is_empty() {
                 self.case.ailing_since = None;
             }
-            if workers.is_empty() || now - roster.changed < GATHER && now - since < GATHER_MAX {
+            self.shortage = (!workers.is_empty() && !self.fits(&workers, members)).then(|| {
+                let (needed, left) = (self.essential_bytes >> 20, budget(&workers) >> 20);
+                format!(
+                    "the state needs {needed} MiB of memory, and the workers that are left have {left} MiB; add workers"
+                )
+            });
+            let is_gathering = now - roster.changed < GATHER && now - since < GATHER_MAX;
+            if workers.is_empty() || is_gathering || self.shortage.is_some() {
                 roster.dismiss(members, roster.wanted(now).is_empty());
                 return Diagnosis::Unclear;
             }
@@ -190,6 +222,12 @@ impl Doctor {
             self.warden.note_loss(now, members.workers.len());
         }
         Diagnosis::Restart { workers, stops, since }
+    }
+
+    /// Whether these workers can take the state over from the members.
+    fn fits(&self, workers: &[Identity], members: &Members) -> bool {
+        budget(workers) >= budget(&members.workers)
+            || self.essential_bytes as f64 <= budget(workers) as f64 * OVERCOMMIT_MAX
     }
 
     /// Whom to put out, given that every member is alive. `None` to wait.
@@ -253,6 +291,10 @@ impl Doctor {
         self.second_opinion = is_lasting.then_some(now);
         is_lasting.then_some(rank)
     }
+}
+
+fn budget(workers: &[Identity]) -> u64 {
+    workers.iter().fold(0, |sum, worker| sum.saturating_add(worker.memory_budget))
 }
 
 fn store_waits<'a>(roster: &Roster, members: &'a Members) -> Vec<Wait<'a>> {

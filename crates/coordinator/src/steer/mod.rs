@@ -120,6 +120,11 @@ impl Steering {
         self.moving.as_ref().is_some_and(|moving| moving.last_epoch.is_some())
     }
 
+    /// Why the workers that are left are not given the state, if they are not.
+    pub fn shortage(&self) -> Option<&String> {
+        self.doctor.shortage.as_ref()
+    }
+
     /// Whether most members are out of reach, which may well be this coordinator's own fault.
     pub fn is_cut_off(&self, now: Instant, ledger: &PoolLedger) -> bool {
         self.doctor.is_cut_off(now, &self.roster, ledger.members)

@@ -27,6 +27,10 @@ const OUTLIER_FACTOR: u64 = 4;
 /// A level that does not fit is blamed on a culprit that has allocated at least one part in so many. Without one, the
 /// epoch is too large for all views together, and admission makes the next ones smaller.
 const MEMORY_PARTS: u64 = 16;
+/// An operator that more views than this share, such as a star join, may take a multiple of the room. Stopping them all
+/// costs more than going past the budget for one epoch, which the default budget of half a machine leaves room for.
+const WIDELY_SHARED_VIEWS: usize = 8;
+const WIDELY_SHARED_ROOMS: u64 = 3;
 
 /// Nanoseconds or bytes, by the exploding join that caused them if there was one, and by site.
 type Charges = BTreeMap<(Option<usize>, Site), i64>;
@@ -128,7 +132,10 @@ impl Supervisor {
         }
         self.reviewed_bytes = self.allocated;
         let Some(leader) = self.leader(&self.memory, |_| true) else { return Ok(()) };
-        if total > self.limits.room.load(Relaxed) && leader.amount >= total / MEMORY_PARTS {
+        let is_widely_shared = leader.join.is_none()
+            && matches!(&leader.culprit, Culprit::Views(views) if views.len() > WIDELY_SHARED_VIEWS);
+        let rooms = if is_widely_shared { WIDELY_SHARED_ROOMS } else { 1 };
+        if total / rooms > self.limits.room.load(Relaxed) && leader.amount >= total / MEMORY_PARTS {
             return Err(Halt::OutOfMemory(self.without_bystanders(leader, &self.memory)));
         }
         if 2 * leader.amount >= self.allocated as u64 {

@@ -127,7 +127,7 @@ async fn a_slow_expression_stops_only_its_own_view_until_that_is_resumed() {
              CREATE MATERIALIZED VIEW listed AS SELECT id, n + 1 AS m FROM t;
              CREATE MATERIALIZED VIEW slow_list AS SELECT id, {SLOW} AS m FROM t;
              CREATE MATERIALIZED VIEW reader AS SELECT sum(m) FROM slow_list;
-             CREATE MATERIALIZED VIEW summed AS SELECT sum(n) FROM t;
+             CREATE MATERIALIZED VIEW summed AS SELECT sum(n) FILTER (WHERE id > 0) FROM t;
              CREATE MATERIALIZED VIEW slow_filter AS SELECT count(*) FROM t WHERE {SLOW} > 1"
         ))
         .await;
@@ -144,6 +144,18 @@ async fn a_slow_expression_stops_only_its_own_view_until_that_is_resumed() {
     scene.run("ALTER MATERIALIZED VIEW slow_list RESUME; ALTER MATERIALIZED VIEW listed RESUME").await;
     assert_eq!(scene.run("SELECT * FROM reader").await, json!([[12]]));
     assert_eq!(scene.stops().await, ["slow_filter cpu_limit_exceeded"]);
+}
+
+#[tokio::test]
+async fn a_slow_filter_in_a_family_of_views_stops_no_other_member() {
+    let mut scene = Scene::new(1, "1GiB", "500ms").await;
+    let view =
+        |name: &str, filter: &str| format!("CREATE MATERIALIZED VIEW {name} AS SELECT count(*) FROM t WHERE {filter};");
+    let family: String = (0..40).map(|n| view(&format!("v{n}"), &format!("n > {n}"))).collect();
+    scene.run(&format!("CREATE TABLE t (n INT); {family} {}", view("slow", &format!("{SLOW} > 1")))).await;
+    scene.run("INSERT INTO t VALUES (5), (900000)").await;
+    assert_eq!(scene.stops().await, ["slow cpu_limit_exceeded"]);
+    assert_eq!(scene.run("SELECT * FROM v4").await, json!([[2]]));
 }
 
 #[tokio::test]
@@ -295,7 +307,31 @@ async fn a_full_table_holds_up_no_other_and_takes_deletes() {
     for part in 0..4 {
         scene.run(&format!("DELETE FROM k WHERE id % 4 = {part}")).await;
     }
-    assert_eq!(scene.run("SELECT count(*) FROM k").await, json!([[0]]));
+    scene.run("INSERT INTO k VALUES (1, 'room again')").await;
+    assert_eq!(scene.run("SELECT count(*) FROM k").await, json!([[1]]));
+}
+
+#[tokio::test]
+async fn a_lone_survivor_is_not_given_more_than_it_can_hold() {
+    let mut scene = Scene::new(8, "64MiB", "1h").await;
+    scene.run("CREATE TABLE k (id INT PRIMARY KEY, body TEXT)").await;
+    for part in 0..10 {
+        let ids = format!("generate_series({part} * 10000, {part} * 10000 + 9999) id");
+        scene.run(&format!("INSERT INTO k SELECT id, repeat(md5(id::text), 35) FROM {ids}")).await;
+    }
+    scene.run("SELECT id FROM k WHERE id = 0").await;
+    sleep(Duration::from_secs(1)).await;
+    let victims = scene.cluster.running(Role::Worker).split_off(1);
+    victims.iter().for_each(|name| scene.cluster.kill(name).unwrap());
+    let told = async {
+        while !scene.client.status().await.unwrap().problems.concat().contains("add workers") {
+            sleep(Duration::from_millis(50)).await;
+        }
+    };
+    timeout(WAIT_MAX, told).await.expect("the status says what is lacking");
+    victims.iter().for_each(|name| scene.cluster.restart(name).unwrap());
+    assert_eq!(scene.stops().await, [""; 0]);
+    assert_eq!(scene.run("SELECT count(*) FROM k").await, json!([[100_000]]));
 }
 
 #[tokio::test]
