@@ -24,7 +24,7 @@ The merge can't help when the key changes too, since the old row is in another v
 **One remedy.** A new column, a rewritten table, a truncated partition, a value that does not fit and a slot that was made anew all have
 the same cure: `Operation::Clear` and all rows, in one batch, at a position that the stream has reached. The keyed table emits only what
 differs. A table that has rows holds the others back during its copy, and a new one does not. The price is that a copy is one epoch, which
-the workers must have the memory for. Loading a hidden table over many epochs and swapping it in would lift that, but every view of it would
+the workers must have the memory for: 3,000,000 accounts fitted two workers of 1 GiB, and had their table stopped with 256 MiB. Loading a hidden table over many epochs and swapping it in would lift that, but every view of it would
 have to be built twice.
 
 **A temporary slot for each copy.** Replaying whole rows over a copy converges, so we first thought that a plain snapshot would do. It does

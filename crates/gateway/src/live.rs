@@ -103,7 +103,12 @@ impl Planner for Subscriber {
                     );
                 }
                 for LiveSql { name, sql, parameters } in queries.iter() {
-                    let select = freshet_sql::bind_live(catalog, &only_statement(sql)?, parameters)?;
+                    let select = freshet_sql::bind_live(
+                        catalog,
+                        &only_statement(sql)?,
+                        parameters,
+                        grant.reader().unwrap_or_default(),
+                    )?;
                     grant.may_read(catalog.describe(select.source.into()).0)?;
                     plans.push(compile(&grant, catalog, name.clone(), select)?);
                 }

@@ -13,8 +13,8 @@ pub struct Policy {
     pub written_on: String,
 }
 
-/// Somebody whom policies apply to.
-#[derive(Clone, Copy, Debug)]
+/// Who it is that reads. The default has neither a role nor claims.
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Reader<'a> {
     /// The name of her token, or of the one that her JWT names.
     pub role: &'a str,

@@ -2,7 +2,7 @@
 
 use std::cell::RefCell;
 
-use freshet_plan::{Catalog, Column, Plan, Type, Value};
+use freshet_plan::{Catalog, Column, Plan, Reader, Type, Value};
 
 use crate::bind::{Binder, Parameters};
 use crate::limits::on_large_stack;
@@ -20,6 +20,8 @@ pub struct Environment<'a> {
     pub may_read: &'a dyn Fn(&str) -> bool,
     /// Whether it may write to the table of this name.
     pub may_write: &'a dyn Fn(&str) -> bool,
+    /// Its client, whose claims a query may ask for.
+    pub reader: Reader<'a>,
     /// For `WITH RECURSIVE`.
     pub evaluate: &'a Evaluate<'a>,
 }
@@ -31,6 +33,7 @@ impl Default for Environment<'_> {
             settings: RefCell::default(),
             may_read: &|_| true,
             may_write: &|_| true,
+            reader: Reader::default(),
             evaluate: &|_| Err(Error::unsupported("recursion")),
         }
     }
@@ -59,6 +62,7 @@ impl Environment<'_> {
         let plan = || {
             let (mut context, find) = (Context::new(catalog), |name: &str| catalog.find(name));
             context.environment = Some(self);
+            context.reader = Some(self.reader);
             let mut binder = Binder::new(&context, &find, parameters);
             let command = statement::plan(&context, &mut binder, &syntax::parse_statement(statement.sql())?)?;
             let inferred = if let Parameters::Inferred(types) = binder.parameters { types } else { Vec::new() };

@@ -1,6 +1,6 @@
 //! Plans a live query: one `SELECT` from one materialized view or keyed table.
 
-use freshet_plan::{Catalog, Column, Op, Plan, Relation};
+use freshet_plan::{Catalog, Column, Op, Plan, Reader, Relation};
 use freshet_protocol::results::Source;
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
@@ -26,12 +26,18 @@ pub struct LiveSelect {
 }
 
 /// Anything but one `SELECT` from one materialized view or keyed table is refused.
-pub fn bind_live(catalog: &Catalog, statement: &Statement, parameters: &[Parameter]) -> Result<LiveSelect> {
+pub fn bind_live(
+    catalog: &Catalog,
+    statement: &Statement,
+    parameters: &[Parameter],
+    reader: Reader,
+) -> Result<LiveSelect> {
     on_large_stack(|| {
         let Syntax::Query(query) = parse_statement(statement.sql())? else {
             return Err(refusal(statement.tag()));
         };
-        let (context, find) = (Context::new(catalog), |name: &str| catalog.find(name));
+        let (mut context, find) = (Context::new(catalog), |name: &str| catalog.find(name));
+        context.reader = Some(reader);
         let mut binder = Binder::new(&context, &find, Parameters::Given(parameters));
         let bound = binder.query(&query)?;
         check_one_select(statement.sql())?;

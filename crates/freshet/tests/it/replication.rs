@@ -12,7 +12,7 @@ use tempfile::TempDir;
 use tokio::sync::watch;
 use tokio::time::sleep;
 
-use crate::support::{cluster, eventually, spawn, succeeds, until_problem, until_rows};
+use crate::support::{cluster, eventually, freshet, spawn, succeeds, until_problem, until_rows};
 
 /// PostgreSQL refuses to run as root.
 const NOBODY: u32 = 65_534;
@@ -298,6 +298,27 @@ async fn large_values_truncation_and_changes_of_the_definition_are_followed() {
     assert_eq!(postgres.sql(own), "2");
     client.sql("DROP TABLE parts").await.unwrap();
     eventually("the slot and the publication are dropped", || (postgres.sql(own) == "0").then_some(()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restored_cluster_makes_a_slot_of_its_own_and_copies_again() {
+    let postgres = Postgres::start();
+    postgres.sql("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1), (2)");
+    let (directory, original) = cluster(|layout| layout).await;
+    original.client().sql(&postgres.follow("t", "id INT PRIMARY KEY")).await.unwrap();
+    let [backup, store] = ["backup", "restored"].map(|name| directory.path().join(name).display().to_string());
+    succeeds(&mut freshet(&format!("backup --store {} --to {backup}", original.layout().store)));
+    postgres.sql("DELETE FROM t WHERE id = 1; INSERT INTO t VALUES (3)");
+    succeeds(&mut freshet(&format!("restore --from {backup} --store {store}")));
+    let (_directory, restored) = cluster(|layout| Layout { store, ..layout }).await;
+    postgres.until_equal(&restored, "t", "id").await;
+
+    let slots = |count: &str| (postgres.sql("SELECT count(*) FROM pg_replication_slots") == count).then_some(());
+    eventually("each has a slot", || slots("2"));
+    restored.client().sql("DROP TABLE t").await.unwrap();
+    eventually("the original's slot is left", || slots("1"));
+    postgres.sql("INSERT INTO t VALUES (4)");
+    postgres.until_equal(&original, "t", "id").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]

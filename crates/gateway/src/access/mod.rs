@@ -290,12 +290,7 @@ impl Grant {
 
     /// Who it is that policies apply to. `None` for an administrator, who sees all rows.
     pub fn reader(&self) -> Option<Reader<'_>> {
-        Some(Reader { role: &self.limited()?.name, claims: self.claims() })
-    }
-
-    /// Those of its JWT, as JSON.
-    pub fn claims(&self) -> Option<&str> {
-        Some(&self.claims.as_ref()?.json)
+        Some(Reader { role: &self.limited()?.name, claims: self.claims.as_ref().map(|claims| &*claims.json) })
     }
 
     /// Resolves when the token is revoked or expires, which may be never.

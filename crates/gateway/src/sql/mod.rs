@@ -282,6 +282,7 @@ fn in_session<T>(
         settings: settings.into(),
         may_read: &|name| grant.may_read(name).is_ok(),
         may_write: &|name| grant.may_ingest(name).is_ok(),
+        reader: grant.reader().unwrap_or_default(),
         evaluate: &evaluate,
     };
     Ok((plan(&environment)?, environment.settings.into_inner()))

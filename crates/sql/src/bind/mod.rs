@@ -29,7 +29,7 @@ mod write;
 
 use std::collections::BTreeSet;
 
-use freshet_plan::{AggregateCall, Catalog, Column, Expr, Op, Reader, Relation, SortKey, Type};
+use freshet_plan::{AggregateCall, Catalog, Column, Expr, Op, Relation, SortKey, Type};
 use freshet_protocol::TableId;
 use sqlparser::ast;
 use sqlparser::tokenizer::Span;
@@ -73,8 +73,8 @@ pub struct Binder<'a> {
     depth: usize,
     /// Whether the current position is inside a `TRY`.
     is_trying: bool,
-    /// Who reads, if a policy is being bound.
-    policy_reader: Option<Reader<'a>>,
+    /// Whether a policy's condition is being bound.
+    is_policy: bool,
 }
 
 /// A place where the SQL names a table or a view.
@@ -167,7 +167,7 @@ impl<'a> Binder<'a> {
             written_at: u32::MAX,
             depth: 0,
             is_trying: false,
-            policy_reader: None,
+            is_policy: false,
         }
     }
 

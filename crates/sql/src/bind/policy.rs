@@ -5,14 +5,14 @@ use freshet_scalar as scalar;
 use sqlparser::ast;
 
 use super::scope::Scope;
-use super::{Binder, Parameters};
+use super::{Binder, Parameters, literal};
 use crate::rel::exprs::{as_literal, boolean, null, or, text};
 use crate::rel::{Context, Var};
 use crate::syntax::parse_expression;
 use crate::{Error, Result};
 
 /// The setting that holds a JWT's claims. The name is PostgREST's.
-pub const CLAIMS_SETTING: &str = "request.jwt.claims";
+const CLAIMS_SETTING: &str = "request.jwt.claims";
 
 /// True for the rows that one of the policies passes, among those that are for this reader.
 pub fn any_policy<'a>(
@@ -41,11 +41,12 @@ pub fn policy_condition(catalog: &Catalog, relation: Relation, policy: &Policy, 
         Relation::Table(id) => &catalog.tables[&id].columns,
         Relation::View(id) => &catalog.views[&id].columns,
     };
-    let (context, find) = (Context::new(catalog), |name: &str| catalog.find(name));
+    let (mut context, find) = (Context::new(catalog), |name: &str| catalog.find(name));
+    context.reader = Some(reader);
     // They are the context's first variables, so each has its column's position for a number.
     let vars: Vec<Var> = columns.iter().map(|column| context.var(column.ty)).collect();
     let scope = Scope::new(Some(&policy.written_on), columns.iter().map(|column| column.name.clone()), &vars);
-    let mut binder = Binder { policy_reader: Some(reader), ..Binder::new(&context, &find, Parameters::Given(&[])) };
+    let mut binder = Binder { is_policy: true, ..Binder::new(&context, &find, Parameters::Given(&[])) };
     let written = parse_expression(&policy.condition)?;
     binder.within(scope, |binder| {
         let condition = scalar::fold(binder.condition(&written)?);
@@ -59,21 +60,29 @@ pub fn policy_condition(catalog: &Catalog, relation: Relation, policy: &Policy, 
 }
 
 impl Binder<'_> {
-    /// In a policy, the functions that tell who reads. `None` for any other call.
+    /// The functions that tell who reads. `None` for any other call.
     pub(super) fn reader_function(&mut self, name: &str, args: &[&ast::Expr]) -> Result<Option<Expr>> {
-        let Some(reader) = self.policy_reader else { return Ok(None) };
-        Ok(match (name, args) {
-            ("current_user" | "session_user" | "user", []) => Some(text(reader.role)),
-            ("current_setting", [setting] | [setting, _]) => {
-                let setting = scalar::fold(self.expr(setting)?);
-                if !matches!(as_literal(&setting), Some(Value::Text(name)) if name.eq_ignore_ascii_case(CLAIMS_SETTING))
-                {
-                    return Err(Error::unsupported("another setting in a policy")
-                        .hint(format!("A client could change it. Only '{CLAIMS_SETTING}' comes from her JWT.")));
-                }
-                Some(reader.claims.map_or(null(Type::Text), text))
+        let Some(reader) = self.context.reader else { return Ok(None) };
+        match (name, args) {
+            ("current_user" | "session_user" | "user" | "current_role", []) if self.is_policy => {
+                Ok(Some(text(reader.role)))
             }
-            _ => None,
-        })
+            ("current_setting", [setting] | [setting, _]) if is_claims_setting(setting) => {
+                Ok(Some(reader.claims.map_or(null(Type::Text), text)))
+            }
+            ("current_setting", _) if self.is_policy => Err(Error::unsupported("another setting in a policy")
+                .hint(format!("A client could change it. Only '{CLAIMS_SETTING}' comes from her JWT."))),
+            _ => Ok(None),
+        }
+    }
+}
+
+fn is_claims_setting(name: &ast::Expr) -> bool {
+    match name {
+        // As pg_dump writes it: with a cast to text.
+        ast::Expr::Cast { expr, .. } => is_claims_setting(expr),
+        _ => {
+            matches!(literal(name).ok().as_ref().and_then(as_literal), Some(Value::Text(name)) if name.eq_ignore_ascii_case(CLAIMS_SETTING))
+        }
     }
 }

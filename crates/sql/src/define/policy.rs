@@ -75,7 +75,7 @@ pub fn check_policies(catalog: &Catalog) -> Result<()> {
     for (relation, policies) in &catalog.policies {
         assert!(catalog.defined_in(*relation).is_some(), "what takes the place of {relation:?} must get its policies");
         for (name, policy) in policies {
-            policy_condition(catalog, *relation, policy, Reader { role: "", claims: None })
+            policy_condition(catalog, *relation, policy, Reader::default())
                 .map_err(|error| Error { message: format!("{} (in policy \"{name}\")", error.message), ..error })?;
         }
     }

@@ -46,13 +46,15 @@ pub struct Context<'a> {
     pub catalog: &'a freshet_plan::Catalog,
     /// `None` while a view is defined.
     pub environment: Option<&'a crate::Environment<'a>>,
+    /// Who reads, unless a view is defined, which is the same for everybody.
+    pub reader: Option<freshet_plan::Reader<'a>>,
     pub budget: Budget,
     next_id: Cell<usize>,
 }
 
 impl<'a> Context<'a> {
     pub fn new(catalog: &'a freshet_plan::Catalog) -> Self {
-        Self { catalog, environment: None, budget: Budget::new(), next_id: Cell::new(0) }
+        Self { catalog, environment: None, reader: None, budget: Budget::new(), next_id: Cell::new(0) }
     }
 
     pub fn var(&self, ty: Type) -> Var {

@@ -163,6 +163,9 @@ def attacks():
     for nobody in [plain_token, sign(), sign(port="1 OR true"), sign(port={"a": 1}), sign(port=7)]:
         assert rows(nobody, "SELECT * FROM late") == []
 
+    own = f"SELECT {CLAIMS} ->> 'sub' AS sub FROM late WHERE id = 1"
+    assert rows(ann, own) == next(subscribe(ann, **{"query.q": own}))["views"]["q"]["rows"] == [["ann"]]
+
     session = connect(ann)
     for spoof in ["SET request.jwt.claims = '{\"port\": 2}'", "SELECT set_config('request.jwt.claims', '{\"port\": 2}', false)", "SET ROLE root", "SET row_security = off"]:
         try:
@@ -183,6 +186,7 @@ def attacks():
             "SELECT sum(secret::int) FROM R": [[3]],
             "SELECT a.id FROM R a JOIN R b ON a.secret::int = b.n + 1": [[2]],
             "SELECT n FROM generate_series(1, 4) n WHERE n IN (SELECT id FROM R)": [[1], [2]],
+            "WITH a AS (SELECT id FROM R) SELECT id FROM a UNION SELECT id FROM R": [[1], [2]],
             "SELECT EXISTS (SELECT FROM R WHERE id = 3)": [[False]],
         }.items():
             query = query.replace(" R", f" {relation}")
@@ -205,6 +209,7 @@ def attacks():
     for refused in [
         "SELECT * FROM by_secret",
         "SELECT * FROM parsed",
+        "SELECT count(*) FROM parsed",
         "SELECT * FROM parsed WHERE number = 1",
         "EXPLAIN SELECT * FROM late",
         "EXPLAIN MATERIALIZED VIEW late",
@@ -221,6 +226,14 @@ def attacks():
     assert "HIDDEN" in str(call("root", "/v1/sql", "SELECT * FROM parsed"))
     for path in ["/v1/status", "/metrics", "/v1/catalog", "/v1/fetch?views=parsed", "/v1/fetch?query.q=SELECT+id+FROM+parsed+WHERE+id=1", "/v1/fetch?query.q=SELECT+*+FROM+by_secret", "/v1/fetch?views=by_secret", "/v1/fetch?views=late&filter.port=2"]:
         assert b"HIDDEN" not in request(ann, path).read(), path
+
+    # Nor do a recursion, the planner's statistics or the session's time zone.
+    for query in ["WITH RECURSIVE r AS (SELECT secret FROM late UNION SELECT secret FROM r) SELECT * FROM r", "SELECT * FROM pg_stats"]:
+        assert "HIDDEN" not in str(call(ann, "/v1/sql", query)), query
+    admin("""CREATE TABLE timed (at TIMESTAMPTZ PRIMARY KEY); INSERT INTO timed VALUES ('2024-01-01 23:00Z');
+        CREATE POLICY second_day ON timed USING (at::date = '2024-01-02')""")
+    session.execute("SET timezone = 'Asia/Tokyo'")
+    assert session.execute("SELECT * FROM timed").fetchall() == []
 
     assert session.execute("INSERT INTO loot SELECT id, secret FROM late").rowcount == 2
     assert session.execute("UPDATE moves SET port = 1 WHERE id > 1").rowcount == 1
