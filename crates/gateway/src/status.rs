@@ -78,7 +78,9 @@ impl Gateway {
             cluster.bottleneck.get_or_insert(bottleneck);
         }
         let version = self.delivery.catalogs().held();
-        let stops = Stopped::of(&cluster, &version.catalog).list(&version.catalog);
+        let stopped = Stopped::of(&cluster, &version.catalog);
+        cluster.problems.extend(stopped.problems(&version.catalog));
+        let stops = stopped.list(&version.catalog);
         cluster.problems.extend(self.delivery.disagreements());
         for pool in &mut cluster.pools {
             if let Some(visible) = self.delivery.visible_in(&pool.name) {

@@ -3,11 +3,11 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use freshet_plan::{Catalog, Relation};
+use freshet_plan::{Catalog, Purpose, Relation};
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::Status;
 use freshet_protocol::stop::{StoppedTable, TABLE_STOPPED};
-use freshet_protocol::{CatalogVersion, Epoch, TableId, ViewId};
+use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
 use freshet_sql::Statement;
 use tokio::time::timeout;
 
@@ -31,15 +31,29 @@ pub struct Stop {
 pub(crate) struct Stopped {
     pub views: BTreeMap<ViewId, Failure>,
     tables: BTreeMap<TableId, StoppedTable>,
+    /// The views that one of their pools has stopped while another goes on serving them, each with such a pool.
+    replicas: BTreeMap<ViewId, Name>,
 }
 
 impl Stopped {
     pub fn of(status: &Status, catalog: &Catalog) -> Stopped {
         let tables = status.table_stops.iter().filter(|it| it.is_stopped() && catalog.tables.contains_key(&it.table));
-        Stopped {
-            views: catalog.stopped_views(&status.view_stops, &status.table_stops),
-            tables: tables.map(|stop| (stop.table, stop.clone())).collect(),
+        let views = catalog.stopped_views(&status.view_stops, &status.table_stops);
+        let mut replicas = BTreeMap::new();
+        for pool in &status.pools {
+            for view in pool.stopped_views.iter().filter(|view| !views.contains_key(view)) {
+                let mut known = catalog.pools.replicas.get(view).into_iter().flatten();
+                if known.any(|replica| replica.pool == pool.name && replica.purpose == Purpose::Serving) {
+                    replicas.insert(*view, pool.name.clone());
+                }
+            }
         }
+        Stopped { views, tables: tables.map(|stop| (stop.table, stop.clone())).collect(), replicas }
+    }
+
+    /// Names the views that are computed in fewer pools than they should be.
+    pub fn problems(&self, catalog: &Catalog) -> Vec<String> {
+        self.replicas.iter().map(|(view, pool)| stopped_replica(&catalog.views[view].name, pool)).collect()
     }
 
     /// The tables, and then the views.
@@ -64,6 +78,13 @@ impl Stopped {
         let mut needed = Vec::new();
         for statement in statements {
             match statement.resumes().and_then(|name| catalog.find(&name)) {
+                // Resuming gives a view a new id, which would end the subscriptions that the other pools still serve.
+                Some(Relation::View(view)) if self.replicas.contains_key(&view) => {
+                    let message = stopped_replica(&catalog.views[&view].name, &self.replicas[&view]);
+                    let error = Error::new(Kind::Invalid, "object_not_in_prerequisite_state", message);
+                    let hint = "CREATE OR REPLACE builds it again in all its pools, and keeps its subscribers.";
+                    return Err(Error { sqlstate: "55000", ..error }.hint(hint));
+                }
                 Some(relation) if !self.contains(relation) => {
                     // It must still name the right kind of thing.
                     freshet_sql::define(&mut catalog.clone(), std::slice::from_ref(statement))?;
@@ -108,6 +129,10 @@ impl Stopped {
         }
         Ok(())
     }
+}
+
+fn stopped_replica(view: &str, pool: &str) -> String {
+    format!("the pool \"{pool}\" has stopped \"{view}\", which another pool still serves")
 }
 
 impl Error {

@@ -153,6 +153,39 @@ async fn a_pool_that_is_too_far_behind_has_its_views_stopped_and_begins_again() 
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn views_that_a_pool_has_stopped_can_be_built_again() {
+    let mut it = Loaded::start(&["adhoc"]).await;
+    it.sql(&format!(
+        "ALTER POOL adhoc SET (max_lag = '3 seconds');
+         CREATE MATERIALIZED VIEW once WITH (pool = 'adhoc') AS {QUERY};
+         CREATE MATERIALIZED VIEW twice WITH (pool = 'adhoc,default') AS {QUERY}"
+    ))
+    .await;
+    let screen = it.watch(&["twice"]).await;
+    it.cluster.pause("w3").unwrap();
+    let is_reported = async |it: &Loaded| {
+        it.client.status().await.unwrap().problems.iter().any(|problem| problem.contains("has stopped \"twice\""))
+    };
+    until("the stop", async || is_reported(&it).await).await;
+    it.cluster.resume("w3").unwrap();
+    it.sql("ALTER POOL adhoc SET (max_lag = '1 hour')").await;
+    it.cluster.settle().await.unwrap();
+    it.keeps_up(&screen).await;
+
+    it.sql("ALTER MATERIALIZED VIEW once RESUME").await;
+    assert_eq!(it.pools_of("once").await, json!(["adhoc"]));
+    it.selects("SELECT * FROM once").await;
+
+    let refusal = it.client.sql("ALTER MATERIALIZED VIEW twice RESUME").await.unwrap_err().to_string();
+    assert!(refusal.contains("another pool still serves"), "{refusal}");
+    it.sql(&format!("CREATE OR REPLACE MATERIALIZED VIEW twice AS {QUERY}")).await;
+    assert!(!is_reported(&it).await);
+    it.sql("ALTER MATERIALIZED VIEW twice SET (pool = 'adhoc')").await;
+    it.keeps_up(&screen).await;
+    it.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_pool_holds_producers_back_only_if_it_is_told_to() {
     let mut it = Loaded::start(&["adhoc"]).await;
     it.sql(&format!(
