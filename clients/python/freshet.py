@@ -37,17 +37,31 @@ class Unavailable(Error):
     pause_seconds = RETRY_PAUSE_SECONDS
 
 
+class Query:
+    """SQL with the values of its `$1`, `$2` and so on. They travel apart from it, so no value can change its meaning."""
+
+    def __init__(self, text: str, *values):
+        self.text, self.params = text, json.dumps([_parameter(value) for value in values])
+
+
+def identifier(name: str) -> str:
+    """A name as SQL, for what can't be a value: the column to sort by, say."""
+    return '"' + name.replace('"', '""') + '"'
+
+
 class Client:
     def __init__(self, gateways: Sequence[str] = ("127.0.0.1:7878",), token: str | None = None):
         self._gateways = [url.rstrip("/") if "://" in url else f"http://{url}" for url in gateways]
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._current = 0
 
-    def sql(self, text: str, min_epoch: int = 0) -> list[dict]:
+    def sql(self, text: str | Query, min_epoch: int = 0) -> list[dict]:
         """Runs statements, and gives the last one's rows."""
+        query = _as_query(text)
         for untried in reversed(range(len(self._gateways))):
             try:
-                reply = self._post("sql", {"min_epoch": min_epoch}, text.encode(), "text/plain", None)
+                parameters = {"min_epoch": min_epoch, "params": query.params}
+                reply = self._post("sql", parameters, query.text.encode(), "text/plain", None)
                 return _named(reply["columns"], reply["rows"])
             except Unavailable as error:
                 if error.code != "connection_refused" or not untried:
@@ -57,10 +71,20 @@ class Client:
         return Producer(self, name or uuid.uuid4().hex, seq)
 
     def subscribe(
-        self, views: Sequence[str], after: int | None = None, every_ms: int = 0, filters: Mapping | None = None
+        self,
+        views: Sequence[str] = (),
+        after: int | None = None,
+        every_ms: int = 0,
+        filters: Mapping | None = None,
+        queries: Mapping[str, str | Query] | None = None,
     ) -> Iterator[dict]:
-        """Gives every message, across any interruption. When the cluster ends it, raises `Error` with the reason."""
+        """Gives every message, across any interruption. When the cluster ends it, raises `Error` with the reason.
+
+        Each of `queries` is a live query, which appears under its name as a view does.
+        """
         query = {"views": ",".join(views), "every_ms": every_ms}
+        for name, text in (queries or {}).items():
+            query |= {f"query.{name}": _as_query(text).text, f"params.{name}": _as_query(text).params}
         query.update((f"filter.{column}", value) for column, value in (filters or {}).items())
         while True:
             resume = {} if after is None else {"after": after}
@@ -81,10 +105,16 @@ class Client:
                 time.sleep(error.pause_seconds)
             time.sleep(random.uniform(0, RECONNECT_SPREAD_SECONDS))
 
-    def live(self, views: Sequence[str], every_ms: int = 0, filters: Mapping | None = None) -> Iterator[Live]:
+    def live(
+        self,
+        views: Sequence[str] = (),
+        every_ms: int = 0,
+        filters: Mapping | None = None,
+        queries: Mapping[str, str | Query] | None = None,
+    ) -> Iterator[Live]:
         """Gives one and the same collection after each message, so at least every second."""
         live = Live()
-        for message in self.subscribe(views, None, every_ms, filters):
+        for message in self.subscribe(views, None, every_ms, filters, queries):
             live.apply(message)
             yield live
 
@@ -175,6 +205,19 @@ class Live:
                 else:
                     held[json.dumps([row[column] for column in key])] = [row]
         self.epoch, self.lag_ms = max(self.epoch, message["epoch"]), message["lag_ms"]
+
+
+def _as_query(text: str | Query) -> Query:
+    return text if isinstance(text, Query) else Query(text)
+
+
+def _parameter(value) -> str | None:
+    """As PostgreSQL would write it, without quotes."""
+    if isinstance(value, (bytes, bytearray)):
+        return "\\x" + value.hex()
+    if isinstance(value, (bool, dict, list)):
+        return json.dumps(value, default=str)
+    return None if value is None else str(value)
 
 
 def _named(columns, rows):

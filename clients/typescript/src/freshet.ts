@@ -25,7 +25,13 @@ export type Message = { epoch: number; lag_ms: number } & (
   | { type: "progress" }
 );
 
-export type Interest = { everyMs?: number; filters?: Record<string, string | number>; signal?: AbortSignal };
+export type Interest = {
+  everyMs?: number;
+  filters?: Record<string, string | number>;
+  /** Live queries, each of which appears under its name as a view does. */
+  queries?: Record<string, string | Query>;
+  signal?: AbortSignal;
+};
 type Attempt = { body?: string; type?: string; silenceMs?: number; signal?: AbortSignal };
 
 /** The cluster refused a request, or ended a subscription. Trying again will not help. */
@@ -45,6 +51,41 @@ export class Unavailable extends FreshetError {
   pauseMs = RETRY_PAUSE_MS;
 }
 
+/** SQL with values in it. They travel apart from it, so no value can change its meaning. Make one with `sql`. */
+export class Query {
+  /** There is a value between any two pieces of text. */
+  constructor(
+    readonly pieces: readonly string[],
+    readonly values: readonly unknown[] = [],
+  ) {}
+
+  /** The SQL with `$1`, `$2` and so on, and their values as a JSON array. */
+  encode(): { text: string; params: string } {
+    const params: unknown[] = [];
+    const spell = (value: unknown): string => {
+      if (value instanceof Query) return value.pieces.reduce((text, piece, at) => text + spell(value.values[at - 1]) + piece);
+      if (Array.isArray(value)) return value.map(spell).join(", ") || "NULL";
+      return `$${params.push(value ?? null)}`;
+    };
+    return { text: spell(this), params: stringify(params) };
+  }
+}
+
+/** sql`SELECT * FROM late WHERE desk = ${desk}`. An array becomes a list for `IN (..)`, and a `Query` is spliced in. */
+export function sql(pieces: TemplateStringsArray, ...values: unknown[]): Query {
+  return new Query(pieces, values);
+}
+
+/** A name as SQL, for what can't be a value: the column to sort by, say. */
+export function identifier(name: string): Query {
+  return new Query([`"${name.replaceAll('"', '""')}"`]);
+}
+
+/** As `Query.encode`, of plain SQL too. */
+export function encode(query: string | Query): { text: string; params: string } {
+  return (typeof query === "string" ? new Query([query]) : query).encode();
+}
+
 export class Client {
   readonly #gateways: Gateways;
 
@@ -53,10 +94,12 @@ export class Client {
   }
 
   /** Runs statements, and gives the last one's rows. */
-  async sql(text: string, minEpoch = 0): Promise<Row[]> {
+  async sql(query: string | Query, minEpoch = 0): Promise<Row[]> {
+    const { text, params } = encode(query);
+    const path = `sql?${new URLSearchParams({ min_epoch: `${minEpoch}`, params })}`;
     for (let untried = this.#gateways.urls.length - 1; ; untried--) {
       try {
-        const { columns, rows } = await this.#gateways.json<Snapshot>(`sql?min_epoch=${minEpoch}`, { body: text });
+        const { columns, rows } = await this.#gateways.json<Snapshot>(path, { body: text });
         return named(columns, rows);
       } catch (error) {
         if (!(error instanceof Unavailable && error.code === "connection_refused" && untried > 0)) throw error;
@@ -70,9 +113,14 @@ export class Client {
 
   /** Gives every message, across any interruption. When the cluster ends it, throws with the reason as the code. */
   async *subscribe(views: string[], interest: Interest & { after?: number } = {}): AsyncGenerator<Message> {
-    let { after, everyMs = 0, filters = {}, signal } = interest;
+    let { after, everyMs = 0, filters = {}, queries = {}, signal } = interest;
     const query = new URLSearchParams({ views: views.join(), every_ms: `${everyMs}` });
     for (const [column, value] of Object.entries(filters)) query.set(`filter.${column}`, `${value}`);
+    for (const [name, live] of Object.entries(queries)) {
+      const { text, params } = encode(live);
+      query.set(`query.${name}`, text);
+      query.set(`params.${name}`, params);
+    }
     while (!signal?.aborted) {
       if (after !== undefined) query.set("after", `${after}`);
       try {

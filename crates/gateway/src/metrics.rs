@@ -89,6 +89,7 @@ impl Page {
 
         self.one("gateway_subscribers", "Open subscriptions.", status.subscribers as f64);
         self.one("gateway_watched_views", "Views that this gateway follows.", status.watched_views as f64);
+        self.one("gateway_live_queries", "Different live queries that this gateway keeps.", status.live_queries as f64);
         self.one("gateway_ingest_buffer_bytes", "Batches that await a verdict.", status.ingest_buffer_bytes as f64);
     }
 

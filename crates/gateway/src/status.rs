@@ -30,6 +30,8 @@ pub struct Status {
     pub gateway_usage: Usage,
     pub subscribers: usize,
     pub watched_views: usize,
+    /// Equal ones count once.
+    pub live_queries: usize,
     /// Of the batches in this gateway that have no verdict yet.
     pub ingest_buffer_bytes: usize,
     /// The cluster is healthy, but this gateway's results stand still.
@@ -107,6 +109,7 @@ impl Gateway {
             gateway_usage: freshet_net::process_usage(self.uplink.store()),
             subscribers: self.delivery.subscribers(),
             watched_views: self.delivery.watched_views(),
+            live_queries: self.delivery.live_queries(),
             ingest_buffer_bytes: self.uplink.buffered_bytes(),
         }
     }

@@ -82,6 +82,8 @@ async fn play(layout: Layout, options: Options, controls: UnixListener, postgres
     let mut cluster = Cluster::start(layout).await?;
     let (client, progress) = (cluster.client(), ProgressBar::hidden());
     freshet_bench::set_up(&client, &options, false).await?;
+    // For the console's grid.
+    client.sql("CREATE INDEX ON shipments (dest_port)").await?;
     let status = watch::Sender::new(client.status().await?);
     let checks = Checks::default();
     tokio::select! {

@@ -32,11 +32,22 @@ async fn typescript_outlasts_its_gateways() {
     exercise(example, script).await;
 }
 
+#[tokio::test]
+async fn a_react_component_follows_its_queries() {
+    let (built, (_directory, cluster)) = (tempfile::tempdir().unwrap(), cluster(|layout| layout).await);
+    compile(built.path());
+    // It is copied so that it finds React where the hooks do.
+    let script = built.path().join("hooks.mjs");
+    std::fs::copy(in_repository("crates/freshet/tests/it/scripts/hooks.mjs"), &script).unwrap();
+    succeeds(Command::new("node").arg(script).arg(cluster.client().gateways()[0].as_str()));
+}
+
 fn compile(into: &Path) {
     let modules = std::env::var("NODE_PATH").expect("scripts/test installs TypeScript, and sets NODE_PATH");
     let mut tsc = Command::new("tsc");
     tsc.current_dir(in_repository("clients/typescript")).args(["--typeRoots", &format!("{modules}/@types")]);
     succeeds(tsc.arg("--outDir").arg(into));
+    std::os::unix::fs::symlink(modules, into.join("node_modules")).unwrap();
     std::fs::write(into.join("package.json"), r#"{"type": "module"}"#).unwrap();
 }
 

@@ -26,8 +26,11 @@ export class LiveViews {
   /** Why the gateway refused or ended it. That may pass, as when a view is made again. */
   ended = null;
 
-  constructor(names, signal, changed) {
-    this.#follow(names, signal, changed);
+  /** `queries` has the SQL of live queries, by the names under which they are to appear among the views. */
+  constructor(names, signal, changed, queries = {}) {
+    const query = new URLSearchParams({ views: names, every_ms: EVERY_MS });
+    for (const [name, sql] of Object.entries(queries)) query.set(`query.${name}`, sql);
+    this.#follow(query, signal, changed);
   }
 
   rows(name) {
@@ -49,8 +52,7 @@ export class LiveViews {
     return h("span.pill.good", { "data-epoch": this.epoch }, `live at epoch ${grouped(this.epoch)}`);
   }
 
-  async #follow(names, signal, changed) {
-    const query = new URLSearchParams({ views: names, every_ms: EVERY_MS });
+  async #follow(query, signal, changed) {
     while (!signal.aborted && this.ended !== TOO_LARGE.message) {
       try {
         for await (const line of lines(`v1/subscribe?${query}`, signal)) {

@@ -3,6 +3,7 @@
 import { cluster } from "../lib/cluster.js";
 import { card, h, patch } from "../lib/dom.js";
 import { LiveViews } from "../lib/live.js";
+import { shipmentGrid } from "../parts/grid.js";
 import { history } from "../parts/history.js";
 import { table } from "../parts/table.js";
 import { vnodeMap } from "../parts/vnodes.js";
@@ -14,7 +15,7 @@ const PANEL_ROWS = 6;
 export function boardPage({ signal }) {
   const { board } = cluster.demo;
   const [panels, badge] = [h("div.columns", { id: "board" }), h("p")];
-  const [glance, map] = [history(), vnodeMap()];
+  const [glance, map, grid] = [history(), vnodeMap(), shipmentGrid(signal)];
   const crew = workers({ point: map.point, brief: true });
   let live = null;
 
@@ -33,11 +34,15 @@ export function boardPage({ signal }) {
   function draw() {
     const names = board.map(({ view }) => view);
     const exist = () => names.every((name) => cluster.catalog.views.some((view) => view.name === name));
-    if (!live && exist()) live = new LiveViews(names, signal, drawPanels);
+    if (!live && exist()) {
+      live = new LiveViews(names, signal, drawPanels);
+      grid.start();
+    }
     [glance, map, crew].forEach((part) => part.draw());
     drawPanels();
   }
 
-  const [left, right] = [h("div.stack", glance.element, panels), h("div.stack", map.element, crew.element, badge)];
+  const left = h("div.stack", glance.element, panels, grid.element);
+  const right = h("div.stack", map.element, crew.element, badge);
   return { element: h("div.split", left, right), draw };
 }

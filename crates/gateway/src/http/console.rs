@@ -38,6 +38,7 @@ const FILES: &[(&str, &str)] = &embed![
     "pages/sql.js",
     "pages/views.js",
     "parts/chart.js",
+    "parts/grid.js",
     "parts/header.js",
     "parts/history.js",
     "parts/table.js",

@@ -8,15 +8,18 @@ use axum::http::request::Parts;
 use axum::middleware::Next;
 use axum::response::Response;
 
+use freshet_sql::Parameter;
+use serde_json::value::RawValue;
+
 use super::invalid;
 use crate::{Error, Result};
 
 /// The parameters of each route that takes any. A name that ends in a dot is a prefix.
 const KNOWN: &[(&str, &[&str])] = &[
-    ("/v1/sql", &["min_epoch"]),
+    ("/v1/sql", &["min_epoch", "params"]),
     ("/v1/tables/{table}/rows", &["producer", "seq", "op"]),
-    ("/v1/subscribe", &["views", "after", "every_ms", "filter.", "query."]),
-    ("/v1/fetch", &["views", "after", "every_ms", "wait_ms", "filter.", "query."]),
+    ("/v1/subscribe", &["views", "after", "every_ms", "filter.", "query.", "params."]),
+    ("/v1/fetch", &["views", "after", "every_ms", "wait_ms", "filter.", "query.", "params."]),
     ("/v1/placement", &["pool"]),
     ("/v1/demo", &["fault"]),
 ];
@@ -40,6 +43,16 @@ impl Parameters {
 
     pub fn number(&self, name: &str) -> Result<Option<u64>> {
         self.text(name).map(|text| number(name, text)).transpose()
+    }
+
+    /// The values of a statement's `$1`, `$2` and so on, from a JSON array. Each is read as a quoted literal would be.
+    pub fn values(&self, name: &str) -> Result<Vec<Parameter>> {
+        let not_a_list = |error| invalid(format!("`{name}` needs a JSON array: {error}"));
+        let values: Vec<&RawValue> = serde_json::from_str(self.text(name).unwrap_or("[]")).map_err(not_a_list)?;
+        // A number keeps all its digits, and an array or an object is its own text.
+        let text =
+            |value: &RawValue| serde_json::from_str(value.get()).unwrap_or_else(|_| Some(value.get().to_owned()));
+        Ok(values.into_iter().map(|value| Parameter::Unknown(text(value))).collect())
     }
 
     /// Those with this prefix, by the rest of their names.

@@ -40,7 +40,12 @@ pub(super) async fn run(
     if statements.is_empty() {
         return Err(Error::new(Kind::Invalid, "syntax_error", "the body holds no statement"));
     }
-    let rows = match session.run_script(statements).await? {
+    let outcome = match (&statements[..], parameters.values("params")?) {
+        (_, values) if values.is_empty() => session.run_script(statements).await?,
+        ([statement], values) if !statement.is_ddl() => session.run(statement, &values).await?,
+        _ => return Err(super::invalid("`params` is for one statement, which is no DDL")),
+    };
+    let rows = match outcome {
         Outcome::Rows(rows) => rows,
         Outcome::Done { epoch, rows } => {
             return Ok(Json(json!({"epoch": epoch, "columns": [], "rows": [], "written": rows})).into_response());

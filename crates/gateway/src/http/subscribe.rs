@@ -57,7 +57,7 @@ pub(super) async fn subscribe(
         )
     };
     response.extensions_mut().insert(Takeover::new(
-        gateway.subscribe(&grant, interest, queries(&parameters)).await?,
+        gateway.subscribe(&grant, interest, queries(&parameters)?).await?,
         grant,
         framing,
     ));
@@ -70,7 +70,7 @@ pub(super) async fn fetch(
     parameters: Parameters,
 ) -> Result<Response> {
     let wait = parameters.number("wait_ms")?.map_or(WAIT_DEFAULT, Duration::from_millis).min(WAIT_MAX);
-    let mut subscription = gateway.subscribe(&grant, interest(&parameters)?, queries(&parameters)).await?;
+    let mut subscription = gateway.subscribe(&grant, interest(&parameters)?, queries(&parameters)?).await?;
     let message = tokio::select! {
         biased;
         () = grant.revoked() => Some(subscription.end(Reason::Unauthorized)),
@@ -103,8 +103,12 @@ async fn piece(message: Option<Json>, out: &mut Vec<u8>) -> Option<Json> {
     None
 }
 
-fn queries(parameters: &Parameters) -> Vec<LiveSql> {
-    let query = |(name, sql)| LiveSql { name, sql, parameters: Vec::new() };
+fn queries(parameters: &Parameters) -> Result<Vec<LiveSql>> {
+    let is_stray = |(name, _): &(String, String)| parameters.text(&format!("query.{name}")).is_none();
+    if let Some((name, _)) = parameters.with_prefix("params.").into_iter().find(is_stray) {
+        return Err(invalid(format!("there is no `query.{name}` for `params.{name}`")));
+    }
+    let query = |(name, sql)| Ok(LiveSql { parameters: parameters.values(&format!("params.{name}"))?, name, sql });
     parameters.with_prefix("query.").into_iter().map(query).collect()
 }
 
@@ -112,7 +116,7 @@ fn interest(parameters: &Parameters) -> Result<Interest> {
     let lists = parameters.0.iter().filter(|(key, _)| key == "views").map(|(_, names)| names);
     let views: Vec<String> =
         lists.flat_map(|names| names.split(',')).filter(|name| !name.is_empty()).map(Into::into).collect();
-    if views.is_empty() && queries(parameters).is_empty() {
+    if views.is_empty() && parameters.with_prefix("query.").is_empty() {
         return Err(invalid(
             "`views` needs the names of one or more materialized views, separated by commas, unless there is a `query.NAME`",
         ));

@@ -1,5 +1,6 @@
 // Uses the demo's console as a visitor would, and at last stops the demo under it. See console.rs.
 
+const assert = require("node:assert/strict");
 const { visit } = require("./browser.cjs");
 
 async function changes(locator) {
@@ -28,6 +29,20 @@ async function upsetTheWorkers(page) {
   await press("Cure w3");
 }
 
+async function sortAndPage(page) {
+  const grid = page.locator("#grid");
+  const ids = async () => (await grid.locator("tbody td:first-child").allInnerTexts()).map(Number);
+  await grid.getByRole("button", { name: "shipment_id" }).click();
+  await grid.getByRole("button", { name: "shipment_id ↓" }).click();
+  await grid.getByRole("button", { name: "shipment_id ↑" }).waitFor();
+  await grid.getByRole("button", { name: "Next" }).click();
+  await grid.getByText(/^9 to 16 of/).waitFor();
+  const shown = await ids();
+  assert.deepEqual([shown.length, shown], [8, shown.toSorted((a, b) => a - b)]);
+  await changes(grid.locator("span.faint"));
+  if (process.env.SCREENSHOT) await page.screenshot({ path: process.env.SCREENSHOT, fullPage: true });
+}
+
 async function createAndWatchAView(page) {
   const run = async (sql) => {
     await page.getByRole("link", { name: "SQL", exact: true }).first().click();
@@ -50,6 +65,7 @@ async function createAndWatchAView(page) {
 
 visit(async (page) => {
   await upsetTheWorkers(page);
+  await sortAndPage(page);
   await page.getByRole("link", { name: "Cluster" }).click();
   await page.locator("tr", { hasText: "crash w2" }).waitFor();
   await createAndWatchAView(page);

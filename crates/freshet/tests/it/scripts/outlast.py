@@ -47,6 +47,16 @@ for n, expected in [(2, [{"q": 3}]), (0, "division_by_zero"), (3, [{"q": 2}])]:
     assert (live.errors["ratio"]["code"] if live.errors else live.rows("ratio")) == expected
     assert live.rows("total") == [{"n": count}]
 
+hostile = "x' OR '1' = '1"
+assert client.sql(freshet.Query("SELECT $1::text AS a, $2::bool AS b, $3::bytea AS c", hostile, True, None)) == [
+    {"a": hostile, "b": True, "c": None}
+]
+page = freshet.Query(f"SELECT k FROM t WHERE n > $1 ORDER BY {freshet.identifier('k')} DESC LIMIT $2", 2, 1)
+states = client.live(queries={"page": page})
+assert next(states).rows("page") == [{"k": 1}]
+epoch = producer.send("t", [{"k": 2, "n": 3}, {"k": 3, "n": 1}])["epoch"]
+assert next(live for live in states if live.epoch >= epoch).rows("page") == [{"k": 2}]
+
 ended = client.live(["parities"])
 next(ended)
 client.sql("DROP MATERIALIZED VIEW parities")

@@ -1,0 +1,42 @@
+// A paged grid with a total, as a React component. See clients.rs.
+
+import assert from "node:assert/strict";
+
+import { createElement } from "react";
+import renderer from "react-test-renderer";
+
+import { Client, identifier, sql } from "./freshet.js";
+import { useLiveQueries } from "./react.js";
+
+const HOSTILE = "x' OR '1' = '1";
+const client = new Client([process.argv[2]]);
+await client.sql('CREATE TABLE t (id INT PRIMARY KEY, desk TEXT, "la""te" INT)');
+await client.sql(sql`INSERT INTO t VALUES (1, 'a', 30), (2, 'a', 20), (3, 'a', 10), (4, ${HOSTILE}, 5)`);
+assert.deepEqual(await client.sql(sql`SELECT count(*) AS n FROM t WHERE id IN (${[]}) OR id IN (${[9n, null]})`), [{ n: 0 }]);
+
+function Grid({ desk, column, page }) {
+  const mine = sql`FROM t WHERE desk = ${desk}`;
+  const { rows, total } = useLiveQueries(client, {
+    rows: sql`SELECT id ${mine} ORDER BY ${identifier(column)} LIMIT 2 OFFSET ${2 * page}`,
+    total: sql`SELECT count(*) AS n ${mine}`,
+  });
+  if (rows.loading) return "loading";
+  return rows.error?.code ?? `${rows.rows.map(({ id }) => id).sort()} of ${total.rows[0].n}`;
+}
+
+const screen = renderer.create(createElement(Grid, { desk: "a", column: 'la"te', page: 0 }));
+async function shows(text, props) {
+  if (props) screen.update(createElement(Grid, { desk: "a", column: "id", page: 0, ...props }));
+  for (const began = Date.now(); screen.toJSON() !== text; await new Promise((resolve) => setTimeout(resolve, 20))) {
+    assert.ok(Date.now() < began + 60_000, `it shows ${screen.toJSON()}, not ${text}`);
+  }
+}
+
+await shows("2,3 of 3");
+await client.sql("INSERT INTO t VALUES (5, 'a', 1)");
+await shows("3,5 of 4");
+await shows("1,2 of 4", { column: 'la"te', page: 1 });
+await shows("4 of 1", { desk: HOSTILE });
+await shows("undefined_column", { column: "id; DROP TABLE t" });
+// The process ends only if this hangs up.
+screen.unmount();
