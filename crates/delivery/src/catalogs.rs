@@ -1,5 +1,6 @@
 //! The newest catalog, read from the store once for each version.
 
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::Duration;
 
@@ -10,7 +11,8 @@ use freshet_protocol::{CatalogRef, CatalogVersion, Epoch};
 use freshet_rows::lookup::{IndexLayout, Lookup};
 use freshet_store::StoreError;
 use freshet_uplink::{Unanswered, Uplink};
-use tokio::time::{Instant, timeout};
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
 
 use crate::{Route, compute, lock};
 
@@ -18,6 +20,7 @@ use crate::{Route, compute, lock};
 const CATALOG_WAIT_MAX: Duration = Duration::from_secs(5);
 /// A check that is only a precaution is given up after this, so that reading still works without a leader.
 const CONFIRM_WAIT_MAX: Duration = Duration::from_secs(1);
+const CHECK_RETRY_PAUSE: Duration = Duration::from_millis(10);
 
 #[derive(Debug, thiserror::Error)]
 pub enum NoCatalog {
@@ -109,13 +112,16 @@ pub struct Catalogs {
     uplink: Uplink,
     held: Mutex<Arc<Version>>,
     loading: tokio::sync::Mutex<()>,
-    /// When the last successful check began.
-    confirmed: tokio::sync::Mutex<Option<Instant>>,
+    /// How many checks with the coordinator have begun, and the number of the last that succeeded. One is under way at a time.
+    checks_begun: AtomicU64,
+    checks_ended: watch::Sender<u64>,
+    check_wanted: Notify,
 }
 
 impl Catalogs {
     pub(crate) fn new(uplink: Uplink) -> Catalogs {
-        Catalogs { uplink, held: Mutex::default(), loading: Default::default(), confirmed: Default::default() }
+        let (held, loading, checks_begun, checks_ended, check_wanted) = Default::default();
+        Catalogs { uplink, held, loading, checks_begun, checks_ended, check_wanted }
     }
 
     /// The newest that this gateway has heard of.
@@ -136,16 +142,29 @@ impl Catalogs {
 
     /// As [`Catalogs::certain`] if the coordinator answers soon, and else the newest. A crowd shares one call.
     pub async fn confirmed(&self) -> Result<Arc<Version>, NoCatalog> {
-        let asked = Some(Instant::now());
-        let confirm = async {
-            let mut confirmed = self.confirmed.lock().await;
-            let began = Instant::now();
-            if *confirmed <= asked && self.uplink.sync().await.is_ok() {
-                *confirmed = Some(began);
-            }
-        };
-        _ = timeout(CONFIRM_WAIT_MAX, confirm).await;
+        let next_check = self.checks_begun.load(SeqCst) + 1;
+        self.check_wanted.notify_one();
+        _ = timeout(CONFIRM_WAIT_MAX, self.checks_ended.subscribe().wait_for(|ended| *ended >= next_check))
+            .await
+            .map(drop);
         self.newest().await
+    }
+
+    /// Makes the checks that [`Catalogs::confirmed`] waits for.
+    pub(crate) async fn serve_checks(&self) {
+        loop {
+            self.check_wanted.notified().await;
+            let check = self.checks_begun.fetch_add(1, SeqCst) + 1;
+            match timeout(CONFIRM_WAIT_MAX, self.uplink.sync()).await {
+                Ok(Ok(())) => _ = self.checks_ended.send_replace(check),
+                // Another attempt is made for as long as somebody waits.
+                _ if self.checks_ended.receiver_count() > 0 => {
+                    tokio::time::sleep(CHECK_RETRY_PAUSE).await;
+                    self.check_wanted.notify_one();
+                }
+                _ => {}
+            }
+        }
     }
 
     async fn load(&self) -> Result<Arc<Version>, NoCatalog> {

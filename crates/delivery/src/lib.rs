@@ -97,6 +97,7 @@ pub fn start(uplink: Uplink, message_rate: NonZeroU32, memory: Budget) -> (Deliv
             pools::end_orphans(&shared),
             shared.pacer.run(shared.visible.subscribe(), message_rate),
             shared.live.sweep(&shared),
+            shared.catalogs.serve_checks(),
             wants.serve(&shared)
         );
     })

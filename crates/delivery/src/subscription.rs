@@ -64,6 +64,9 @@ pub struct Subscription {
     /// `None` if it only has to tell of a drop.
     origin: Option<Box<Origin>>,
     position: Position,
+    /// The epoch that its live queries are being brought to. If it went for the newest whenever it woke, a subscriber who
+    /// takes longer than an epoch to get her turn would never find them there.
+    target: Option<Sealed>,
     every: Duration,
     /// When the last message was handed out, or else when the subscription began.
     spoke: Instant,
@@ -109,7 +112,17 @@ impl Subscription {
         shared.subscribers.fetch_add(1, Relaxed);
         let position = after.map_or(Position::Empty(Epoch(1)), Position::Resuming);
         let ticket = shared.pacer.line_up();
-        Subscription { shared, followed, origin, position, every, spoke: Instant::now(), resting: false, ticket }
+        Subscription {
+            shared,
+            followed,
+            origin,
+            position,
+            target: None,
+            every,
+            spoke: Instant::now(),
+            resting: false,
+            ticket,
+        }
     }
 
     pub(crate) fn dropped(shared: Arc<Shared>, last: Epoch) -> Self {
@@ -150,7 +163,7 @@ impl Subscription {
             self.resting = false;
         }
         loop {
-            let shown = self.shown();
+            let shown = self.target.unwrap_or_else(|| self.shown());
             let recalled = match self.step(shown).await? {
                 Step::Say(epoch, body) => return Some(self.say(epoch, body, &shown)),
                 Step::Again => continue,
@@ -174,7 +187,7 @@ impl Subscription {
             self.shared.live.keep_for_poller(live);
         }
         loop {
-            let shown = self.shown();
+            let shown = self.target.unwrap_or_else(|| self.shown());
             let (wait, recalled) = match self.step(shown).await? {
                 Step::Say(epoch, body) => match self.say(epoch, body, &shown) {
                     Message { body: Body::Progress, .. } => continue,
@@ -240,6 +253,7 @@ impl Subscription {
     }
 
     async fn step(&mut self, shown: Sealed) -> Option<Step> {
+        self.target = None;
         let is_unchecked = self.origin.as_ref().is_some_and(|origin| origin.checked < shown.catalog.version);
         if is_unchecked && let Some(step) = Box::pin(self.renew()).await {
             return Some(step);
@@ -250,6 +264,9 @@ impl Subscription {
             // They may even know of that version before this gateway does.
             let Ok(_) = Box::pin(self.shared.catalogs.confirmed()).await else { return Some(Step::Idle) };
             return Some(Box::pin(self.renew()).await.unwrap_or(step));
+        }
+        if matches!(step, Step::Lacking(_)) && self.followed.iter().any(|followed| followed.live.is_some()) {
+            self.target = Some(shown);
         }
         Some(step)
     }

@@ -16,7 +16,7 @@ use crate::stage::ErrorCounts;
 /// A window has room for at least this many rows beyond its page, and for half as many as there are up to its end.
 const SPARE_ROWS_MIN: u64 = 16;
 /// What an entry costs beside its bytes: its place in the tree, and the rounding of its allocation.
-const ENTRY_BYTES: usize = 48;
+const ENTRY_BYTES: usize = 56;
 
 /// Which page of which order.
 pub struct Paging {
@@ -56,8 +56,8 @@ impl Paging {
 
 #[derive(Default)]
 pub struct Window {
-    /// Each is a sort key and then its row.
-    entries: BTreeMap<Box<[u8]>, i64>,
+    /// Each is a sort key and then its row, with its count and the length of the key.
+    entries: BTreeMap<Box<[u8]>, (i64, usize)>,
     entry_bytes: usize,
     /// It has all rows whose entries begin with no more than these bytes. Without a bound it has all rows.
     pub bound: Option<Vec<u8>>,
@@ -83,7 +83,7 @@ impl Window {
                     entry.clear();
                     layout.write_sort_key(row, order, &mut entry);
                     entry.extend_from_slice(row);
-                    self.add(&entry, count);
+                    self.add(&entry, row.len(), count);
                 }
             }
             SortKeys::Computed(keys, codec, names) => {
@@ -93,22 +93,19 @@ impl Window {
                     let (keys, rows) =
                         (paging.key_codec.encode(keys, extended.len()), codec.encode(columns, extended.len()));
                     for ((key, row), count) in keys.iter().zip(rows.iter()).zip(&extended.counts) {
-                        self.add(&[key, row].concat(), *count);
+                        self.add(&[key, row].concat(), row.len(), *count);
                     }
                 }
             }
         }
         let page = self.read_page(paging)?;
         let old = std::mem::replace(&mut self.page, page);
-        if old == self.page {
-            return Some(Changes::default());
-        }
-        Some(Changes::net(self.page.iter().chain(old.iter().map(|(row, count)| (row, -count)))))
+        Some(difference(&old, &self.page))
     }
 
-    fn add(&mut self, entry: &[u8], count: i64) {
-        let Some(total) = self.entries.get_mut(entry) else {
-            self.entries.insert(entry.into(), count);
+    fn add(&mut self, entry: &[u8], row_len: usize, count: i64) {
+        let Some((total, _)) = self.entries.get_mut(entry) else {
+            self.entries.insert(entry.into(), (count, entry.len() - row_len));
             self.entry_bytes += entry.len() + ENTRY_BYTES;
             freshet_limits::interruption_point();
             return;
@@ -123,7 +120,7 @@ impl Window {
     fn read_page(&self, paging: &Paging) -> Option<Changes> {
         let mut page = Changes::with_capacity(self.page.as_bytes().len() + 16);
         let (mut to_skip, mut to_show) = (paging.offset, paging.limit);
-        for (entry, count) in &self.entries {
+        for (entry, (count, key_len)) in &self.entries {
             if to_show == 0 {
                 break;
             }
@@ -133,7 +130,7 @@ impl Window {
             to_skip -= skipped;
             to_show -= shown;
             if shown > 0 {
-                page.push(paging.key_codec.split(entry).1, shown as i64);
+                page.push(&entry[*key_len..], shown as i64);
             }
         }
         (to_show == 0 || self.bound.is_none()).then_some(page)
@@ -152,4 +149,17 @@ impl Window {
         }
         self.bound = Some(bound);
     }
+}
+
+/// The net change between two pages. They are mostly alike, so what they begin and end with is left out of the sorting.
+fn difference(old: &Changes, new: &Changes) -> Changes {
+    if old == new {
+        return Changes::default();
+    }
+    let (old, new): (Vec<_>, Vec<_>) = (old.iter().collect(), new.iter().collect());
+    let same = old.iter().zip(&new).take_while(|(old, new)| old == new).count();
+    let (old, new) = (&old[same..], &new[same..]);
+    let same = old.iter().rev().zip(new.iter().rev()).take_while(|(old, new)| old == new).count();
+    let (old, new) = (&old[..old.len() - same], &new[..new.len() - same]);
+    Changes::net(new.iter().copied().chain(old.iter().map(|(row, count)| (*row, -count))))
 }

@@ -181,18 +181,23 @@ async fn load(client: &Client, data: Data) -> Result<()> {
 
 /// Sends each batch when it is due, without waiting for the one before. Returns [`History::batches`].
 async fn produce(client: Client, data: Data, stopped: watch::Receiver<bool>) -> Result<Vec<(u64, u64)>> {
-    let (start, start_ms, client) = (Instant::now(), now_ms(), &client);
+    let (start, start_ms, client, sent) = (Instant::now(), now_ms(), &client, &watch::Sender::new(0));
     let send = |number: u64| async move {
         let batch = Batch::new("shipments", Format::Csv, data.csv(data.updated_by(number), number));
         let due_ms = number * 1000 / BATCHES_A_SECOND;
         sleep_until(start + Duration::from_millis(due_ms)).await;
-        let mut ack = client.ingest("updates", number, &batch, Duration::from_secs(30)).await;
-        while ack.is_err() {
-            sleep(Duration::from_millis(100)).await;
-            ack = client.ingest("updates", number, &batch, Duration::from_secs(30)).await;
-        }
-        ensure!(!ack.as_ref().is_ok_and(|ack| ack.duplicate), "the epoch of batch {number} is not known");
-        Ok((start_ms + due_ms, ack?.epoch))
+        let ack = loop {
+            match client.ingest("updates", number, &batch, Duration::from_secs(30)).await {
+                Ok(ack) => break ack,
+                Err(error) => eprintln!("batch {number} is sent again: {error}"),
+            }
+            // Those behind a refused batch are refused too. They follow it closely, so that they catch up.
+            sleep(Duration::from_millis(10)).await;
+            sent.subscribe().wait_for(|sent| sent + 1 >= number).await?;
+        };
+        sent.send_modify(|sent| *sent = number.max(*sent));
+        ensure!(!ack.duplicate, "the epoch of batch {number} is not known");
+        Ok((start_ms + due_ms, ack.epoch))
     };
     stream::iter((1..).take_while(|_| !*stopped.borrow())).map(send).buffered(BATCHES_IN_FLIGHT_MAX).try_collect().await
 }

@@ -1,7 +1,7 @@
 //! One source's recent epochs, each sorted once for every kind of live query that reads it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use foldhash::HashMap;
@@ -18,7 +18,9 @@ const UNUSED_MAX: Duration = Duration::from_secs(1);
 
 /// Filled by the first who needs it.
 pub struct SharedArrangement {
-    pub cell: OnceCell<Arc<Arrangement>>,
+    pub cell: OnceLock<Arrangement>,
+    /// Those who need a large one wait here, and not on their threads.
+    pub filled: OnceCell<()>,
     _memory: Claim,
 }
 
@@ -53,7 +55,8 @@ impl Arrangements {
             // An entry is about as large as a narrow row.
             let mut _memory = memory.claim();
             _memory.resize(bytes).ok()?;
-            entry.arrangement = Some(SharedArrangement { cell: OnceCell::new(), _memory }.into());
+            entry.arrangement =
+                Some(SharedArrangement { cell: OnceLock::new(), filled: OnceCell::new(), _memory }.into());
         }
         entry.arrangement.clone()
     }

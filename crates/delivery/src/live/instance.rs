@@ -24,6 +24,9 @@ use crate::ring::{Coverage, Run};
 
 /// A light query takes this many bytes of rows on the thread that asks, in under a millisecond.
 const INLINE_BYTES_MAX: usize = 32 * 1024;
+/// An epoch with up to so many bytes of changes is sorted, or looked through, on the thread that asks. That takes a few
+/// milliseconds once, and spares thousands of queries from being woken twice.
+const INLINE_EPOCH_BYTES_MAX: usize = 1 << 20;
 /// For loading a query, or for one epoch's changes.
 const STEP_TIME_MAX: Duration = Duration::from_secs(10);
 /// A query may use half of a thread. It is ended when it has used this much more than that.
@@ -243,18 +246,15 @@ impl Instance {
 /// An epoch's changes of the rows that pass a query's lookup and are within a bound.
 async fn select(query: &Arc<Query>, probe: &Arc<Probe>, bound: Option<&[u8]>, source: &SourceEpoch) -> Changes {
     let (mut selected, bytes) = (Changes::default(), source.changes.len());
-    if let Some((shared, key)) = source.arrangement.as_ref().zip(probe.key()) {
-        let arrangement = match shared.cell.get() {
-            Some(arrangement) => arrangement,
-            None => {
-                let (query, rows, key) = (query.clone(), source.changes.clone(), key.clone());
-                let arrange = || compute(bytes, move || Arrangement::new(rows, &query.layout, &key).into());
-                Box::pin(shared.cell.get_or_init(arrange)).await
-            }
+    let is_large = bytes > INLINE_EPOCH_BYTES_MAX;
+    let arranged = source.arrangement.as_ref().zip(probe.key());
+    if is_large && let Some((shared, key)) = arranged {
+        let arrange = || {
+            let (shared, query, rows, key) = (shared.clone(), query.clone(), source.changes.clone(), key.clone());
+            compute(bytes, move || _ = shared.cell.get_or_init(|| Arrangement::new(rows, &query.layout, &key)))
         };
-        let rows = (&source.changes[..], Some(&**arrangement));
-        probe.select((&query.lookup, &query.layout), bound, rows, |row, count| selected.push(row, count));
-    } else if bytes > 0 {
+        Box::pin(shared.filled.get_or_init(arrange)).await;
+    } else if is_large {
         let (query, probe, bound, rows) =
             (query.clone(), probe.clone(), bound.map(<[u8]>::to_vec), source.changes.clone());
         let look_through = move || {
@@ -265,6 +265,9 @@ async fn select(query: &Arc<Query>, probe: &Arc<Probe>, bound: Option<&[u8]>, so
         };
         return Box::pin(compute(bytes, look_through)).await;
     }
+    let arrangement = arranged
+        .map(|(shared, key)| shared.cell.get_or_init(|| Arrangement::new(source.changes.clone(), &query.layout, key)));
+    probe.select((&query.lookup, &query.layout), bound, (&source.changes, arrangement), |row, n| selected.push(row, n));
     selected
 }
 

@@ -96,6 +96,19 @@ fn query(random: &mut SmallRng) -> (&'static str, String) {
     (from, sql)
 }
 
+/// Of a few shapes, so that most share a plan with an earlier one.
+fn point_query(random: &mut SmallRng) -> (&'static str, String) {
+    let (from, id, desk) =
+        (pick(random, &["t", "keyed", "bag"]), random.random_range(0..IDS), random.random_range(0..5));
+    let page = "ORDER BY late DESC, id LIMIT 3 OFFSET 1";
+    let sql = match random.random_range(0..3) {
+        0 => format!("SELECT * FROM {from} WHERE id = {id}"),
+        1 => format!("SELECT late, id FROM {from} WHERE desk = '{desk}' {page}"),
+        _ => format!("SELECT id FROM {from} WHERE name = 'a long common prefix {}' AND desk = {desk} {page}", id % 4),
+    };
+    (from, sql)
+}
+
 /// Numbers as floats, since `-0` ties with `0`.
 fn normal(text: String) -> String {
     text.parse::<f64>().map_or(text, |number| (number + 0.0).to_string())
@@ -180,7 +193,7 @@ async fn read(client: Client, until: Instant, mut random: SmallRng) -> (Vec<Obse
             }
         }
         for _ in 0..4 {
-            let (from, sql) = query(&mut random);
+            let (from, sql) = if random.random() { query(&mut random) } else { point_query(&mut random) };
             if let Ok(Ok(result)) = timeout(Duration::from_secs(5), client.sql(&sql)).await {
                 seen.push((from, sql, result.epoch, answer(result.rows.iter())));
             }

@@ -36,14 +36,19 @@ pub(super) async fn run(
     let sql = Upload::new(&headers, body, SQL_BYTES_MAX)?.read(&gateway, |bytes| hold_text(&mut claim, bytes)).await?;
     let not_text = |_| Error::new(Kind::Invalid, "character_not_in_repertoire", "the SQL is not UTF-8");
     let mut session = gateway.session(client.to_string(), Epoch(parameters.number("min_epoch")?.unwrap_or(0)), grant);
-    let statements = session.parse(String::from_utf8(sql.into()).map_err(not_text)?).await?;
-    if statements.is_empty() {
-        return Err(Error::new(Kind::Invalid, "syntax_error", "the body holds no statement"));
-    }
-    let outcome = match (&statements[..], parameters.values("params")?) {
-        (_, values) if values.is_empty() => session.run_script(statements).await?,
-        ([statement], values) if !statement.is_ddl() => session.run(statement, &values).await?,
-        _ => return Err(super::invalid("`params` is for one statement, which is no DDL")),
+    let (sql, values) = (String::from_utf8(sql.into()).map_err(not_text)?, parameters.values("params")?);
+    let outcome = match session.point_query(&sql, &values).await {
+        Some(rows) => Outcome::Rows(rows.into()),
+        None => match session.parse(sql).await? {
+            none if none.is_empty() => {
+                return Err(Error::new(Kind::Invalid, "syntax_error", "the body holds no statement"));
+            }
+            statements if values.is_empty() => session.run_script(statements).await?,
+            statements => match &statements[..] {
+                [statement] if !statement.is_ddl() => session.run(statement, &values).await?,
+                _ => return Err(super::invalid("`params` is for one statement, which is no DDL")),
+            },
+        },
     };
     let rows = match outcome {
         Outcome::Rows(rows) => rows,

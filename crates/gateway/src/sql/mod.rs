@@ -3,6 +3,7 @@
 mod define;
 mod explain;
 mod order;
+mod point;
 mod pools;
 mod reader;
 mod replan;
@@ -39,6 +40,7 @@ const QUERIES_MAX: usize = 64;
 pub(crate) struct Limits {
     queries: Arc<Semaphore>,
     threads: StatementThreads,
+    templates: point::Templates,
     /// For the changes of the catalog that are no statements.
     administration: Cores,
     /// For planning the views again by new statistics.
@@ -53,6 +55,7 @@ impl Limits {
             queries: Semaphore::new(QUERIES_MAX).into(),
             threads: StatementThreads::new(cores, time_limit, memory.statements.clone()),
             administration: Cores::new(1),
+            templates: point::Templates::default(),
             replanning: Cores::new(1),
             building: Mutex::default(),
         }
@@ -147,6 +150,9 @@ impl Session {
     async fn run_unlimited(&mut self, statement: &Statement, parameters: &[Parameter]) -> Result<Outcome> {
         if statement.is_ddl() {
             return self.define([statement.clone()].into()).await;
+        }
+        if let Some(rows) = self.point_query(statement.sql(), parameters).await {
+            return Ok(Outcome::Rows(rows.into()));
         }
         let running = self.start()?;
         let mut version = match statement.touches_rows() {

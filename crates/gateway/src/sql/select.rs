@@ -34,7 +34,7 @@ use crate::{Error, Gateway, Kind, Result};
 const WAIT_MAX: Duration = Duration::from_secs(60);
 
 /// A light query is run on so many bytes of rows without a trip to another thread.
-const INLINE_BYTES_MAX: usize = 16 * 1024;
+pub(super) const INLINE_BYTES_MAX: usize = 16 * 1024;
 
 /// A relation that a query reads.
 pub(super) struct Input {
@@ -262,7 +262,7 @@ impl Running {
     }
 }
 
-fn sorted_rows(select: &Select, batches: Vec<Batch>, epoch: Epoch) -> Rows {
+pub(super) fn sorted_rows(select: &Select, batches: Vec<Batch>, epoch: Epoch) -> Rows {
     let mut batches = sort(batches, select);
     for batch in &mut batches {
         batch.columns.truncate(select.columns.len());
