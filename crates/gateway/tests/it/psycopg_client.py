@@ -123,6 +123,13 @@ def subscriptions():
     refused(errors.QueryCanceled, list, resumed)
     assert streamer.execute("SELECT 1").fetchall() == [(1,)]
 
+    page = streamer.cursor().stream(
+        f"SUBSCRIBE (SELECT upper(k), count FROM v WHERE k < %s ORDER BY k DESC LIMIT 1) WITH (after = {held})", ["z"]
+    )
+    assert until_change(page)[1] == [("delete", "A", 1), ("insert", "B", 1)]
+    threading.Timer(0.1, streamer.cancel).start()
+    refused(errors.QueryCanceled, list, page)
+
     with streamer.cursor().copy("COPY (SUBSCRIBE v WHERE k = 'b') TO STDOUT") as copy:
         assert until_change(copy.rows())[1] == [("snapshot", None), ("insert", "b", "1")]
         db.execute("DROP MATERIALIZED VIEW v")
