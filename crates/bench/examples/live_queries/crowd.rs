@@ -13,6 +13,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::data::{Data, Page, digest};
+use crate::login::Login;
 use crate::{Latencies, now_ms};
 
 /// Each subscriber's rows are checked at her first message, at the first after she resumed, at her last, and at one in
@@ -165,15 +166,15 @@ impl Follower {
 pub async fn run(
     data: Data,
     gateways: Vec<SocketAddr>,
-    token: String,
+    login: &Login,
     numbers: std::ops::Range<u64>,
     ramp: Duration,
 ) -> Result<()> {
     let (stop, stopped) = watch::channel(());
     let follow = |number: u64| {
-        let (gateways, token, mut stopped) = (gateways.clone(), token.clone(), stopped.clone());
+        let (gateways, token, mut stopped) = (gateways.clone(), login.jwt(number, data.page(number))?, stopped.clone());
         let arrival = ramp.mul_f64((number - numbers.start) as f64 / (numbers.end - numbers.start) as f64);
-        tokio::spawn(async move {
+        anyhow::Ok(tokio::spawn(async move {
             let (mut follower, mut gateway) = (Follower::default(), number as usize);
             let follow = async {
                 sleep(arrival).await;
@@ -186,9 +187,9 @@ pub async fn run(
             let outcome: Result<()> = tokio::select! { failed = follow => failed, _ = stopped.changed() => Ok(()) };
             follower.sample();
             outcome.map(|()| (data.page(number), follower))
-        })
+        }))
     };
-    let followers: Vec<_> = numbers.clone().map(follow).collect();
+    let followers: Vec<_> = numbers.clone().map(follow).collect::<Result<_>>()?;
     let mut history = Vec::new();
     tokio::io::stdin().read_to_end(&mut history).await?;
     stop.send_replace(());

@@ -5,7 +5,8 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 pub const BATCHES_A_SECOND: u64 = 20;
 pub const DDL: &str = "CREATE TABLE shipments (id BIGINT PRIMARY KEY, desk INT, late_s INT, batch INT, status TEXT);
     CREATE MATERIALIZED VIEW late AS SELECT * FROM shipments WHERE late_s >= 0;
-    CREATE INDEX ON late (desk, late_s)";
+    CREATE INDEX ON late (desk, late_s);
+    CREATE POLICY own_desk ON late USING (desk = (current_setting('request.jwt.claims', true)::json ->> 'desk')::int)";
 const LATE_S_MAX: u64 = 100_000;
 const PAGE_ROWS: usize = 50;
 /// A prime. Rows are updated in the order of their ids times this, so that each batch touches desks at random.
@@ -26,7 +27,7 @@ pub struct Data {
 /// One subscriber's query.
 #[derive(Clone, Copy)]
 pub struct Page {
-    desk: u64,
+    pub desk: u64,
     late_s_above: u64,
     descending: bool,
 }

@@ -1,4 +1,4 @@
-//! A crowd of subscribers, each with a live query of her own over one large view that keeps changing.
+//! A crowd of subscribers, each with a JWT and a live query of her own, over one large view that keeps changing.
 //!
 //! It starts a cluster and measures, in turn: a steady state with newcomers, lookups over HTTP, lookups over PostgreSQL's
 //! protocol, and the death of a gateway. Freshness is measured throughout, and answers are checked. `scripts/bench-live`
@@ -6,11 +6,12 @@
 
 mod crowd;
 mod data;
+mod login;
 mod lookups;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::{Duration, SystemTime};
 
@@ -28,6 +29,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crowd::{Follower, History, Verdict};
 use data::{BATCHES_A_SECOND, DDL, Data, Page};
+use login::Login;
 
 /// Each is an open file.
 const SUBSCRIBERS_A_PROCESS: u64 = 10_000;
@@ -58,8 +60,8 @@ struct Flags {
     first_subscriber: Option<u64>,
     #[arg(long, hide = true)]
     address: Vec<SocketAddr>,
-    #[arg(long, hide = true, default_value = "")]
-    token: String,
+    #[arg(long, hide = true, default_value = ".")]
+    keys: PathBuf,
 }
 
 /// How often each value occurred.
@@ -104,12 +106,13 @@ async fn main() -> Result<()> {
     let flags = Flags::parse();
     if let Some(first) = flags.first_subscriber {
         let numbers = first..flags.subscribers.min(first + SUBSCRIBERS_A_PROCESS);
-        return crowd::run(flags.data, flags.address, flags.token, numbers, flags.phase).await;
+        return crowd::run(flags.data, flags.address, &Login::open(&flags.keys)?, numbers, flags.phase).await;
     }
     let (directory, postgres, data) = (tempfile::tempdir()?, free_address()?, flags.data);
     let layout = Layout {
         workers: flags.workers,
         gateways: flags.gateways,
+        environment: vec![("FRESHET_JWT_KEYS".into(), Login::create(directory.path())?.display().to_string())],
         gateway_flags: vec![format!("--pg-listen={postgres}")],
         ..Layout::new(&flags.binary, directory.path())
     };
@@ -118,18 +121,19 @@ async fn main() -> Result<()> {
     let began = Instant::now();
     load(&client, data).await?;
     println!("{} rows were loaded in {:.0?}", data.rows, began.elapsed());
-    let dispatchers = Token { name: "dispatchers".into(), subscribe: vec!["late".into()], ..Token::default() };
-    let token = client.create_token(&dispatchers).await?;
+    let dispatchers = Token { name: login::ROLE.into(), subscribe: vec!["late".into()], ..Token::default() };
+    client.create_token(&dispatchers).await?;
     let gateways: Vec<SocketAddr> =
         client.gateways().iter().map(|url| url.authority().parse()).collect::<Result<_, _>>()?;
 
     let (stop, stopped) = watch::channel(false);
     let producer = tokio::spawn(produce(client.clone(), data, stopped));
-    let mut crowd = spawn_crowd(&flags, &gateways, &token)?;
+    let mut crowd = spawn_crowd(&flags, &gateways, directory.path())?;
     sleep(flags.phase + Duration::from_secs(3)).await;
 
     let mut phases = Phases { client: &client, done: Vec::new() };
-    let (first_rows, newcomers) = phases.run("steady", newcomers(&flags, &gateways, &token)).await?;
+    let login = Login::open(directory.path())?;
+    let (first_rows, newcomers) = phases.run("steady", newcomers(&flags, &gateways, &login)).await?;
     println!("first rows of {} new queries: {}", first_rows.count(), first_rows.describe(10.0));
     for (name, address) in [("lookups over HTTP", gateways[0]), ("lookups over PostgreSQL's protocol", postgres)] {
         let made =
@@ -202,12 +206,12 @@ async fn produce(client: Client, data: Data, stopped: watch::Receiver<bool>) -> 
     stream::iter((1..).take_while(|_| !*stopped.borrow())).map(send).buffered(BATCHES_IN_FLIGHT_MAX).try_collect().await
 }
 
-fn spawn_crowd(flags: &Flags, gateways: &[SocketAddr], token: &str) -> Result<Vec<Child>> {
+fn spawn_crowd(flags: &Flags, gateways: &[SocketAddr], keys: &Path) -> Result<Vec<Child>> {
     let spawn = |first: u64| {
         let mut command = Command::new(std::env::current_exe()?);
         command
             .args(std::env::args().skip(1))
-            .args([format!("--first-subscriber={first}"), format!("--token={token}")]);
+            .args([format!("--first-subscriber={first}"), format!("--keys={}", keys.display())]);
         command.args(gateways.iter().map(|address| format!("--address={address}")));
         Ok(command.stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true).spawn()?)
     };
@@ -233,13 +237,19 @@ async fn judge(crowd: &mut Vec<Child>, history: &History) -> Result<Verdict> {
 }
 
 /// Opens queries that nobody has, for one phase. The times to their first rows are in tenths of a millisecond.
-async fn newcomers(flags: &Flags, gateways: &[SocketAddr], token: &str) -> Result<(Latencies, Vec<(Page, Follower)>)> {
+async fn newcomers(
+    flags: &Flags,
+    gateways: &[SocketAddr],
+    login: &Login,
+) -> Result<(Latencies, Vec<(Page, Follower)>)> {
     let start = Instant::now();
     let open = async |turn: u32| {
-        let (due, page) = (start + NEWCOMER_GAP * turn, flags.data.page(flags.subscribers + 7 * u64::from(turn)));
+        let number = flags.subscribers + 7 * u64::from(turn);
+        let (due, page) = (start + NEWCOMER_GAP * turn, flags.data.page(number));
+        let jwt = login.jwt(number, page)?;
         sleep_until(due).await;
         let mut follower = Follower::default();
-        follower.read(gateways[turn as usize % gateways.len()], token, page, true).await?;
+        follower.read(gateways[turn as usize % gateways.len()], &jwt, page, true).await?;
         ensure!(!follower.samples.is_empty(), "a new query could not connect");
         Ok((due.elapsed(), (page, follower)))
     };
