@@ -46,16 +46,11 @@ pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
 }
 
 fn read_rows(file: Bytes, target: &mut Target) -> Result<(), RowError> {
-    // Arrow's own schema in the footer would only ask for dictionaries and the like, which are of no use here.
-    let options = ArrowReaderOptions::new().with_skip_arrow_metadata(true);
+    // Arrow's own schema, which many files have in their footer, is all that tells a duration's unit.
+    let options = ArrowReaderOptions::new();
     let metadata = ArrowReaderMetadata::load(&file, options.clone()).map_err(malformed)?;
-    // As views, strings that many rows share take no memory until they have been accounted for.
-    let as_view = |field: &Arc<Field>| match field.data_type() {
-        DataType::Utf8 => Field::clone(field).with_data_type(DataType::Utf8View),
-        DataType::Binary => Field::clone(field).with_data_type(DataType::BinaryView),
-        _ => Field::clone(field),
-    };
-    let schema = Arc::new(Schema::new(metadata.schema().fields().iter().map(as_view).collect::<Vec<_>>()));
+    let viewed = |field: &Arc<Field>| Field::clone(field).with_data_type(as_view(field.data_type()).clone());
+    let schema = Arc::new(Schema::new(metadata.schema().fields().iter().map(viewed).collect::<Vec<_>>()));
     let fields = Fields::new(&schema, target)?;
     let metadata = ArrowReaderMetadata::try_new(metadata.metadata().clone(), options.with_schema(schema));
     let pages = Pages { file, declared_bytes: AtomicUsize::new(0) };
@@ -67,6 +62,16 @@ fn read_rows(file: Bytes, target: &mut Target) -> Result<(), RowError> {
         fields.append(&batch, target)?;
     }
     Ok(())
+}
+
+/// As views, strings that many rows share take no memory until they have been accounted for.
+fn as_view(ty: &DataType) -> &DataType {
+    match ty {
+        DataType::Dictionary(_, values) => as_view(values),
+        DataType::Utf8 | DataType::LargeUtf8 => &DataType::Utf8View,
+        DataType::Binary | DataType::LargeBinary => &DataType::BinaryView,
+        other => other,
+    }
 }
 
 /// The footer starts with a version, and then the list of the schema's fields.

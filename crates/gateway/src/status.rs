@@ -51,6 +51,16 @@ impl Gateway {
     }
 
     pub fn status(&self) -> Status {
+        self.status_with(self.source_problems.list())
+    }
+
+    /// For those who are no administrators. A source's problem says what it concerns, but not why, which may quote a value.
+    pub(crate) fn status_without_reasons(&self) -> Status {
+        let concern = |problem: String| problem.split(": ").next().unwrap_or_default().to_owned();
+        self.status_with(self.source_problems.list().into_iter().map(concern).collect())
+    }
+
+    fn status_with(&self, source_problems: Vec<String>) -> Status {
         let visible = self.delivery.visible();
         let (heard, has_leader, sealed) = {
             let cluster = self.uplink.cluster();
@@ -70,7 +80,7 @@ impl Gateway {
                 Some(format!("gateway {}: batches come faster than it can read and store them", self.name));
         }
         cluster.problems.extend(self.access.problem());
-        cluster.problems.extend(self.source_problems.list());
+        cluster.problems.extend(source_problems);
         let unseen = self.uplink.cluster().at_or_after(visible.epoch.next());
         let unseen_for = unseen.map_or(Duration::ZERO, |sealed| self.uplink.now().since(sealed.time));
         let is_behind_cluster = cluster.state == ClusterState::Healthy && unseen_for > UNSEEN_MAX;

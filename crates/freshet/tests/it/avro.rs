@@ -72,10 +72,11 @@ async fn debezium_in_avro_arrives_once_through_crashes() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn debezium_in_json_is_read_with_and_without_its_schema() {
+    const UNAVAILABLE: &str = "__debezium_unavailable_value";
     let broker = Broker::start(None);
     broker.create_topic(1);
     let (_directory, cluster) = cluster(|layout| layout).await;
-    let table = "CREATE TABLE events (id INT PRIMARY KEY, price NUMERIC(9, 2), day DATE, at TIMESTAMP, bytes BYTEA)";
+    let table = "CREATE TABLE events (id INT PRIMARY KEY, price NUMERIC(9, 2), day DATE, at TIMESTAMP, bytes BYTEA, doc JSONB, list INT[])";
     let options = format!("kafka_brokers = '{}', kafka_topic = 'events', envelope = 'debezium'", broker.address);
     cluster.client().sql(&format!("{table} WITH ({options})")).await.unwrap();
 
@@ -83,8 +84,7 @@ async fn debezium_in_json_is_read_with_and_without_its_schema() {
         {"field": "price", "type": "bytes", "name": "org.apache.kafka.connect.data.Decimal", "parameters": {"scale": "2"}},
         {"field": "at", "type": "int64", "name": "io.debezium.time.Timestamp"},
     ]}]});
-    let row =
-        |id: i32, price: Value, at: i64| json!({"id": id, "price": price, "day": 19_756, "at": at, "bytes": "AP8="});
+    let row = |id: i32, price: Value, at: i64| json!({"id": id, "price": price, "day": 19_756, "at": at, "bytes": "AP8=", "doc": "{\"a\": 1}"});
     let events = [
         (1, Some(json!({"schema": schema, "payload": {"op": "r", "after": row(1, json!("+y4="), 1_706_933_106_007)}}))),
         (2, Some(json!({"op": "c", "after": row(2, json!("-12.34"), 1_706_933_106_007_000)}))),
@@ -93,14 +93,19 @@ async fn debezium_in_json_is_read_with_and_without_its_schema() {
         (4, Some(json!({"op": "d", "before": {"id": 4, "price": "no matter"}, "after": null}))),
         (5, Some(json!({"op": "c", "after": {"id": 5}}))),
         (5, None),
+        (
+            1,
+            Some(json!({"op": "u", "after": {"id": 1, "price": "-12.34", "day": 19_756, "at": 1_706_933_106_007_i64,
+            "bytes": "X19kZWJleml1bV91bmF2YWlsYWJsZV92YWx1ZQ==", "doc": UNAVAILABLE, "list": UNAVAILABLE.as_bytes()}})),
+        ),
         (6, Some(json!({"id": 6}))),
         (7, Some(json!({"op": "t"}))),
     ];
     let record =
         |(id, event): (i32, Option<Value>)| (0, json!({ "id": id }).to_string(), event.map(|event| event.to_string()));
     Producer::new(broker.address, &[]).send(events.map(record)).await;
-    until_rows(&cluster, r#"SELECT "offset" FROM events_errors ORDER BY 1"#, json!([[7], [8]])).await;
-    let same = "price = -12.34 AND day = '2024-02-03' AND at = '2024-02-03 04:05:06.007' AND bytes = '\\x00ff'";
+    until_rows(&cluster, r#"SELECT "offset" FROM events_errors ORDER BY 1"#, json!([[8], [9]])).await;
+    let same = "price = -12.34 AND day = '2024-02-03' AND at = '2024-02-03 04:05:06.007' AND bytes = '\\x00ff' AND doc ->> 'a' = '1' AND list IS NULL";
     until_rows(
         &cluster,
         &format!("SELECT id, {same} FROM events ORDER BY id"),

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array, RecordBatch, StringArray, TimestampMillisecondArray};
+use arrow::array::{
+    ArrayRef, DurationMillisecondArray, Int64Array, RecordBatch, StringArray, TimestampMillisecondArray,
+};
 use freshet_client::{Batch, Format, Producer};
 use object_store::{ObjectStoreExt, aws::AmazonS3Builder};
 use parquet::{arrow::ArrowWriter, basic::Compression, file::properties::WriterProperties};
@@ -13,7 +15,8 @@ use crate::support::{cluster, fails, freshet, succeeds, until_rows};
 
 fn file(ids: std::ops::Range<i64>, note: &str) -> Vec<u8> {
     let rows = ids.clone().count();
-    let columns: [(_, ArrayRef); 4] = [
+    let columns: [(_, ArrayRef); 5] = [
+        ("span", Arc::new(DurationMillisecondArray::from_value(90_000, rows))),
         ("extra", Arc::new(Int64Array::from_value(0, rows))),
         ("note", Arc::new(StringArray::new_repeated(note, rows))),
         ("at", Arc::new(TimestampMillisecondArray::from_value(1500, rows).with_timezone("UTC"))),
@@ -30,9 +33,9 @@ fn file(ids: std::ops::Range<i64>, note: &str) -> Vec<u8> {
 async fn parquet_is_loaded_from_a_request_a_folder_and_s3() {
     let s3 = S3::start();
     let (directory, cluster) = cluster(|layout| layout).await;
-    let ddl = "CREATE TABLE t (id INT, note TEXT, at TIMESTAMPTZ, port TEXT);
+    let ddl = "CREATE TABLE t (id INT, note TEXT, at TIMESTAMPTZ, span INTERVAL, port TEXT);
         CREATE MATERIALIZED VIEW v AS SELECT left(note, 6) AS note, port, count(*) AS n, count(DISTINCT id) AS ids FROM t
-        WHERE at = '1970-01-01 00:00:01.5Z' GROUP BY 1, 2";
+        WHERE at = '1970-01-01 00:00:01.5Z' AND span = '90 seconds' GROUP BY 1, 2";
     cluster.client().sql(ddl).await.unwrap();
     let mut producer = Producer::new(cluster.client(), "whole");
     let mut send = async |body: Vec<u8>| producer.send(&Batch::new("t", Format::Parquet, body)).await;

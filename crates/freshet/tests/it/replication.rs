@@ -5,7 +5,7 @@ use std::os::unix::process::CommandExt;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
-use freshet_client::{Replica, Subscription};
+use freshet_client::{Client, Replica, Subscription, Token};
 use freshet_launch::{Cluster, Layout, Process, Signal, free_address};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -276,16 +276,18 @@ async fn large_values_truncation_and_changes_of_the_definition_are_followed() {
     assert_eq!(json!(client.select("SELECT id, later FROM docs", epoch).await.unwrap().rows), json!([[1, 7]]));
 
     postgres.sql(
-        "CREATE TABLE parts (id INT PRIMARY KEY, day DATE, at TIMESTAMPTZ, span INTERVAL, bytes BYTEA) PARTITION BY HASH (id);
+        "CREATE TABLE parts (id INT PRIMARY KEY, day DATE, at TIMESTAMPTZ, span INTERVAL, bytes BYTEA, doc JSONB, tags TEXT[])
+         PARTITION BY HASH (id);
          CREATE TABLE one PARTITION OF parts FOR VALUES WITH (MODULUS 2, REMAINDER 0);
          CREATE TABLE two PARTITION OF parts FOR VALUES WITH (MODULUS 2, REMAINDER 1);
          INSERT INTO parts SELECT generate_series(2, 20)",
     );
-    let columns = "id INT PRIMARY KEY, day DATE, at TIMESTAMPTZ, span INTERVAL, bytes BYTEA";
+    let columns = "id INT PRIMARY KEY, day DATE, at TIMESTAMPTZ, span INTERVAL, bytes BYTEA, doc JSONB, tags TEXT[]";
     client.sql(&postgres.follow("parts", columns)).await.unwrap();
     postgres.until_equal(&cluster, "parts", "id").await;
-    postgres.sql("INSERT INTO parts VALUES (1, '2024-02-03', '2024-02-03 04:05:06.7+02', '1 day 2 hours', '\\x00ff')");
-    let same = "day = '2024-02-03' AND at = '2024-02-03 02:05:06.7Z' AND span = '26 hours' AND bytes = '\\x00ff'";
+    postgres.sql("INSERT INTO parts VALUES (1, '2024-02-03', '2024-02-03 04:05:06.7+02', '1 day 2 hours', '\\x00ff', '[7]', '{a b,NULL}')");
+    let same = "day = '2024-02-03' AND at = '2024-02-03 02:05:06.7Z' AND span = '26 hours' AND bytes = '\\x00ff'
+        AND doc ->> 0 = '7' AND tags[1] = 'a b' AND tags[2] IS NULL";
     until_rows(&cluster, &format!("SELECT id FROM parts WHERE {same}"), json!([[1]])).await;
     postgres.sql("TRUNCATE one");
     postgres.until_equal(&cluster, "parts", "id").await;
@@ -359,6 +361,13 @@ async fn what_can_not_be_followed_is_a_named_problem_and_never_a_gap() {
     postgres.sql("INSERT INTO t VALUES (2, '2'), (3, 'three')");
     until_problem(&cluster, &["\"t\"", "column \"v\"", "three"]).await;
     until_t(&cluster, json!([[1, 2]])).await;
+    let token =
+        client.create_token(&Token { name: "any".into(), ingest: vec!["other".into()], ..Token::default() }).await;
+    let problems = Client::new(client.gateways(), token.ok()).unwrap().status().await.unwrap().problems;
+    assert!(
+        !problems.is_empty() && !problems.concat().contains("three"),
+        "only administrators see values: {problems:?}"
+    );
     postgres.sql("UPDATE t SET v = '3' WHERE id = 3");
     until_t(&cluster, json!([[1, 2], [2, 2], [3, 3]])).await;
     until_no_problem(&cluster).await;

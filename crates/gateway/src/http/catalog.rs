@@ -39,8 +39,13 @@ pub(super) async fn list(State(gateway): State<Gateway>) -> Result<Json<Value>> 
         Some(json!({"id": id, "name": index.name, "on": on, "columns": index.index.as_ref()?}))
     });
     let indexes: Value = indexes.collect();
+    let policies = catalog.policies.iter().flat_map(|(relation, policies)| {
+        let (on, _) = catalog.describe(*relation);
+        policies.iter().map(move |(name, it)| json!({"name": name, "on": on, "roles": it.roles, "using": it.condition}))
+    });
+    let (views, policies): (Value, Value) = (views.collect(), policies.collect());
     Ok(Json(
-        json!({"version": catalog.version, "tables": tables, "views": views.collect::<Value>(), "indexes": indexes}),
+        json!({"version": catalog.version, "tables": tables, "views": views, "indexes": indexes, "policies": policies}),
     ))
 }
 

@@ -38,7 +38,7 @@ async fn ready(State(gateway): State<Gateway>) -> Result<&'static str> {
 
 /// Any token may read the status, so an error shows its value only to those who may read all rows of the view.
 pub(super) async fn status(State(gateway): State<Gateway>, Extension(grant): Extension<Grant>) -> Json<Status> {
-    let mut status = gateway.status();
+    let mut status = if grant.reader().is_some() { gateway.status_without_reasons() } else { gateway.status() };
     if grant.reader().is_some() && !status.cluster.failing_views.is_empty() {
         let version = timeout(CATALOG_WAIT_MAX, gateway.delivery.catalogs().newest()).await.ok().and_then(Result::ok);
         let has_no_policy = |name: &str| {

@@ -296,6 +296,7 @@ def streams():
     epoch = admin("INSERT INTO t VALUES (1, 1, ''), (2, 2, '')")
     expect("delta", [2])
     assert (rows(ann, "SELECT id FROM w", epoch), rows(ann, "SELECT id FROM t")) == ([[2]], [[1]])
+    assert sorted(policy["on"] for policy in call("root", "/v1/catalog")[1]["policies"]) == ["t", "w"]
     admin("DROP POLICY own ON w")
     assert rows(ann, "SELECT id FROM w") == [[1], [2]]
 

@@ -20,9 +20,12 @@ use super::avro::{decimal_text, temporal};
 
 /// Stands for a large value that an update did not change.
 const UNAVAILABLE: &str = "__debezium_unavailable_value";
+/// The same, as the one element of an array of UUIDs.
+const UNAVAILABLE_UUIDS: &str = r#"["b68a35a7-17ad-35b3-af2a-ae46edb4545a"]"#;
 /// Without a schema, a timestamp below this is taken for milliseconds (up to the year 5138) and any other for
 /// microseconds (from March 1973).
 const MILLISECONDS_MAX: u64 = 100_000_000_000_000;
+const DAY_MILLISECONDS: i64 = 86_400_000;
 
 type Fields<'a> = BTreeMap<Cow<'a, str>, &'a RawValue>;
 
@@ -130,11 +133,11 @@ fn row(fields: &Fields, hints: &Hints, table: &Table, only_key: bool) -> Result<
         let in_column = |why| format!("column \"{}\": {why}", column.name);
         let converted =
             convert(json, column.ty, hints.0.get(&column.name).unwrap_or(&Hint::default())).map_err(in_column)?;
-        let is_unavailable = match &converted {
-            Some((Value::Bytes(bytes), _)) => bytes == UNAVAILABLE.as_bytes(),
-            _ => json.trim_matches(['"', '[', ']']) == UNAVAILABLE,
+        let is_kept = match &converted {
+            Some((Value::Bytes(bytes), Type::Bytea)) => bytes == UNAVAILABLE.as_bytes(),
+            _ => is_unavailable(json),
         };
-        if is_unavailable {
+        if is_kept {
             if is_key || index >= 64 {
                 return Err(in_column("its value is unavailable; set the table's REPLICA IDENTITY to FULL".to_owned()));
             }
@@ -151,6 +154,14 @@ fn row(fields: &Fields, hints: &Hints, table: &Table, only_key: bool) -> Result<
     }
     out.push(b'}');
     Ok((out, kept))
+}
+
+/// The placeholder is a string, an array of that string, an array of its bytes as integers, or [`UNAVAILABLE_UUIDS`].
+fn is_unavailable(json: &str) -> bool {
+    let has_its_bytes = || serde_json::from_str::<Vec<u8>>(json).is_ok_and(|bytes| bytes == UNAVAILABLE.as_bytes());
+    json.trim_matches(['"', '[', ']']) == UNAVAILABLE
+        || json == UNAVAILABLE_UUIDS
+        || json.starts_with("[95") && has_its_bytes()
 }
 
 /// `None` if Freshet reads the JSON as it is.
@@ -170,14 +181,17 @@ fn convert(json: &str, ty: Type, hint: &Hint) -> Result<Option<(Value, Type)>, S
     }
     match (ty, json.parse::<i64>()) {
         (Type::Date, Ok(days)) => temporal(days, ty).map(Some),
+        (Type::Time, Ok(1..DAY_MILLISECONDS)) if hint.name.is_empty() => {
+            Err("without the event's schema, this time may be in milliseconds or in microseconds".to_owned())
+        }
         (Type::Time | Type::Timestamp | Type::TimestampTz, Ok(count)) => {
             temporal(micros(count, ty, hint), ty).map(Some)
         }
         (Type::Interval, Ok(micros)) => Ok(Some((Value::Interval { months: 0, days: 0, micros }, ty))),
         // Debezium sends a JSON column as a string that holds the document.
-        (Type::Json | Type::Jsonb, _) => string()
-            .map(|text| Ok((freshet_scalar::parse(&text, ty).map_err(|error| error.to_string())?, ty)))
-            .transpose(),
+        (Type::Json | Type::Jsonb, _) if let Some(text) = string().filter(|text| text != UNAVAILABLE) => {
+            Ok(Some((freshet_scalar::parse(&text, ty).map_err(|error| error.to_string())?, ty)))
+        }
         (Type::Bytea, _) => string().map(|text| Ok((Value::Bytes(bytes(&text)?), ty))).transpose(),
         (Type::Numeric { .. } | Type::Float4 | Type::Float8, _) if json.starts_with('{') => {
             let VariableScale { scale, value } = serde_json::from_str(json).map_err(|_| "it is not a number")?;

@@ -22,6 +22,8 @@ use crate::source::{Context, Source};
 const COPY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
 /// After an interruption that is no problem. It keeps a cluster that refuses batches from being asked in a tight loop.
 const RESTART_PAUSE: Duration = Duration::from_millis(100);
+/// How often a gateway looks whether the slot has come free.
+const SLOT_POLL_INTERVAL: Duration = Duration::from_millis(100);
 /// A snapshot that takes longer is reported.
 const SNAPSHOT_WAIT_QUIET: Duration = Duration::from_secs(5);
 
@@ -116,7 +118,15 @@ impl Follower {
                     }
                     // Whoever has the slot has tried these copies since, and reports them if they still fail.
                     self.failures.retain(|_, (_, at)| at.elapsed() < 2 * COPY_RETRY_INTERVAL);
-                    sleep(RETRY_INTERVAL).await;
+                    let next_inspection = Instant::now() + RETRY_INTERVAL;
+                    loop {
+                        sleep(SLOT_POLL_INTERVAL).await;
+                        if Instant::now() > next_inspection
+                            || !slot.state(control).await?.is_some_and(|it| it.is_active)
+                        {
+                            break;
+                        }
+                    }
                 }
             }
         }

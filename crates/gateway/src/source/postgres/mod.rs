@@ -33,7 +33,7 @@ use self::slot::Slot;
 use super::{Context, Source};
 use crate::sql::Planner;
 
-/// Between attempts, and between looks at a slot that another gateway holds.
+/// Between attempts, and between looks at the tables' definitions there.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long to try to drop a slot from which nothing was ever read. Most likely its address was wrong.
 const UNREAD_SLOT_PATIENCE: Duration = Duration::from_secs(60);
