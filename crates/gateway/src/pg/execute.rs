@@ -126,7 +126,16 @@ impl Connection {
     pub async fn send_columns(&mut self, columns: &[Column], formats: &[i16]) -> Result<()> {
         let field = |(at, column): (usize, &Column)| {
             let (oid, size) = values::oid_and_size(column.ty);
-            FieldDescription::new(column.name.replace('\0', ""), 0, 0, oid, size, -1, is_binary(formats, at).into())
+            let modifier = freshet_scalar::oid::modifier_of(column.ty);
+            FieldDescription::new(
+                column.name.replace('\0', ""),
+                0,
+                0,
+                oid,
+                size,
+                modifier,
+                is_binary(formats, at).into(),
+            )
         };
         self.wire.send(RowDescription::new(columns.iter().enumerate().map(field).collect())).await
     }

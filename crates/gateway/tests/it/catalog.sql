@@ -17,6 +17,7 @@ CREATE INDEX counts_by_n ON counts (n);
 \d large
 \d counts
 \d counts_by_n
+SELECT shop, id, amount, tags FROM orders \gdesc
 \dx nothing
 \df
 \dT
@@ -74,8 +75,14 @@ SELECT (key).x, (key).n FROM (
 SELECT typname, oid, typlen, typelem, typarray, typinput, typreceive, format_type(oid, NULL) FROM pg_type
 WHERE oid = ANY ('{16, 20, 25, 26, 114, 1009, 1043, 1184, 1700, 2950, 3802}') ORDER BY oid;
 SELECT to_regclass('nothing'), to_regclass('public."order"'), to_regtype('varchar[]'), to_regtype('hstore'), 'int'::regtype::oid;
+SELECT '{23, 1009}'::oid[]::regtype[]::text[], 26::oid > 25, '4294967295'::oid::bigint;
 SELECT 'nothing'::regclass;
+SELECT format('"%s"."%s"', udt_schema, udt_name)::regtype, 'trigger'::regtype::oid FROM information_schema.columns
+WHERE table_name = 'orders' ORDER BY ordinal_position;
+SELECT name, current_setting(name) FROM pg_settings WHERE name IN ('DateStyle', 'bytea_output') ORDER BY setting;
 SELECT quote_literal('it''s \'), quote_nullable(NULL), format('%L, %I', 1.5, 'select'), pg_size_pretty(123456789::bigint);
+
+SELECT n + 1 FROM (VALUES (3), (1), (2)) AS listed (n);
 
 -- Recursion over the catalog and over constants.
 WITH RECURSIVE readers (oid, depth) AS (
@@ -105,6 +112,8 @@ SELECT id FROM orders WHERE "When" < '2027-03-29' ORDER BY id;
 SET TIME ZONE -5;
 SELECT min("When") FROM orders;
 SET TIME ZONE 'GMT+03:30';
+SELECT min("When") FROM orders;
+SET TIME ZONE INTERVAL '+05:30' HOUR TO MINUTE;
 SELECT min("When") FROM orders;
 SET timezone = 'Nowhere';
 RESET timezone;

@@ -1,8 +1,11 @@
 //! The functions that tools use on the system catalog, as far as they follow from their arguments alone.
 
+use freshet_plan::{Element, Value};
+use freshet_rows::array::{self, List};
+
 use super::Builtin;
-use crate::eval::kernel::{Bytea, Int4, Int8, Text};
-use crate::oid::{format_type, named_oid};
+use crate::eval::kernel::{AnyArray, Bytea, Int4, Int8, Text};
+use crate::oid::{format_type, named_oid, split_named_oid};
 use crate::text::{quote_identifier, quote_literal};
 use crate::{Code, Result};
 
@@ -10,10 +13,19 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     total "quote_ident"(name: Text) -> Text = quote_identifier(name);
     total "quote_literal"(text: Text) -> Text = quote_literal(text);
     total "format type"(oid: Int8, modifier: Int4) -> Text = format_type(oid as u32, modifier);
-    total "named oid"(oid: Int8, name: Text) -> Bytea = named_oid(oid as u32, name);
+    total "type names"(oids: AnyArray) -> Bytea = type_names(oids);
+total "named oid"(oid: Int8, name: Text) -> Bytea = named_oid(oid as u32, name);
     total "pg_size_pretty"(bytes: Int8) -> Text = pretty_size(bytes);
     partial "refuse if reached"(_trigger: Text, message: Text) -> Text = refuse(message)?;
 };
+
+fn type_names(oids: List) -> Vec<u8> {
+    let name = |oid| match oid {
+        Value::Bytes(oid) => Value::Text(format_type(split_named_oid(&oid).0, -1)),
+        null => null,
+    };
+    array::of_values(Element::Text, oids.values().map(name))
+}
 
 fn refuse(message: &str) -> Result<String> {
     Err(Code::NotSupported.error(message.to_owned()))

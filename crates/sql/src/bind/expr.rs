@@ -1,6 +1,6 @@
 //! Expressions. Their syntax is taken apart here; which operator a symbol means for which types is `freshet_scalar`'s.
 
-use freshet_plan::{Comparison, Expr, Function, Type, Value};
+use freshet_plan::{Comparison, Element, Expr, Function, Type, Value};
 use freshet_scalar::{self as scalar, binary, nested};
 use sqlparser::ast::{self, BinaryOperator, FunctionArguments, UnaryOperator};
 
@@ -8,6 +8,7 @@ use super::Binder;
 use super::function::positional;
 use super::literal::{self, cast, literal};
 use super::parameter::parameter_index;
+use super::system::Object;
 use crate::error::refuse;
 use crate::limits::check_depth;
 use crate::rel::exprs::{self, and, boolean, coalesce, compare, is_null, not, or};
@@ -131,7 +132,12 @@ impl Binder<'_> {
     }
 
     fn cast(&mut self, operand: &ast::Expr, written: &ast::DataType) -> Result<Expr> {
-        if let Some(object) = super::system::Object::of_type(written) {
+        if literal::item_type(written).and_then(Object::of_type) == Some(Object::Type) {
+            // No array holds a `regtype`. One of the types' names prints the same.
+            let oids = scalar::coerce(self.expr(operand)?, Type::Array(Element::Oid))?;
+            return Ok(Expr::call(Function::Named("type names".to_owned()), vec![oids], Type::Array(Element::Text)));
+        }
+        if let Some(object) = Object::of_type(written) {
             let given = self.expr(operand)?;
             return self.cast_to_object(object, given);
         }

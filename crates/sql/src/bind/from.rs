@@ -56,7 +56,12 @@ impl Binder<'_> {
                 (self.relation(name, alias.is_none())?, Some(relation_name(name)?), alias)
             }
             TableFactor::Derived { lateral: false, subquery, alias, sample: None } => {
-                (self.query(subquery)?, None, alias)
+                let query = self.query(subquery)?;
+                (
+                    if let ast::SetExpr::Values(_) = *subquery.body { self.in_listed_order(query) } else { query },
+                    None,
+                    alias,
+                )
             }
             TableFactor::Derived { subquery, alias, sample: None, .. } => {
                 (self.within(before.clone(), |binder| binder.query(subquery))?, None, alias)

@@ -10,7 +10,7 @@ use super::scope::Scope;
 use super::{Binder, Query};
 use crate::error::refuse;
 use crate::limits::check_depth;
-use crate::rel::exprs::{as_literal, bigint, compare, integer, null};
+use crate::rel::exprs::{as_literal, ascending, bigint, compare, integer, null};
 use crate::rel::{Rel, Var};
 use crate::syntax::identifier;
 use crate::{Condition, Error, Result};
@@ -222,6 +222,20 @@ impl Binder<'_> {
             None => Rel::union(vars.clone(), rows.into_iter().map(|row| (row.rel, row.outputs)).collect()),
         };
         Ok(Scope::new(None, (1..=vars.len()).map(|number| format!("column{number}")), &vars).into_query(rel))
+    }
+
+    /// Gives a list of constant rows the order that they stand in. SQL does not promise it, but tools rely on it.
+    pub(super) fn in_listed_order(&self, mut query: Query) -> Query {
+        if let (Op::Values(rows), Some(_)) = (&mut query.rel.op, self.context.environment)
+            && rows.len() > 1
+            && query.order.is_empty()
+        {
+            let position = self.context.var(Type::Int8);
+            rows.iter_mut().zip(0..).for_each(|(row, at)| row.push(Value::Int(at)));
+            query.rel.defines.push(position);
+            query.order.push(ascending(position.expr()));
+        }
+        query
     }
 
     /// Rows as a series and a choice by its number. Under `LATERAL` that needs no state, which a union would.

@@ -2,7 +2,7 @@
 
 use freshet_plan::{Column, Element, Expr, Function, Op, Type, Value};
 use freshet_rows::array;
-use freshet_scalar::oid::{format_type, named_oid, oid_of};
+use freshet_scalar::oid::{KNOWN_TYPES, format_type, named_oid, oid_of};
 use freshet_scalar::text::quote_identifier;
 use freshet_scalar::{self as scalar, nested};
 use sqlparser::ast::{self, DataType};
@@ -13,6 +13,16 @@ use crate::rel::exprs::{as_literal, coalesce, null, text};
 use crate::syntax::{builtin_name, name_parts, parse_name, parse_query, parse_type};
 use crate::system::{self, Class, SCHEMAS, SystemColumn, SystemRelation};
 use crate::{Condition, Environment, Error, Result};
+
+/// No value has these types, but tools name them to leave out the functions that take or give them.
+const PSEUDO_TYPES: [(u32, &str); 6] = [
+    (2249, "record"),
+    (2275, "cstring"),
+    (2278, "void"),
+    (2279, "trigger"),
+    (2281, "internal"),
+    (3838, "event_trigger"),
+];
 
 /// The kinds of object that have a `reg` type, which prints an object's number as its name.
 #[derive(Clone, Copy, PartialEq)]
@@ -71,6 +81,13 @@ pub fn text_by_oid(oid: Expr, pairs: impl Iterator<Item = (u32, String)>) -> Res
     look_up(scalar::coerce(oid, Type::Oid)?, Element::Text, pairs)
 }
 
+/// What a lookup by name found. It fails for a row in which that is NULL and the name is not.
+pub fn or_refusal(found: Expr, name: Expr, message: &str) -> Result<Expr> {
+    let refusal = scalar::resolve("refuse if reached", vec![name, text(message)])?;
+    let refusal = Expr::call(Function::Cast, vec![refusal], found.ty);
+    Ok(coalesce(found, refusal))
+}
+
 /// Keeps a literal from taking its type from where it stands.
 pub fn typed(literal: Expr) -> Expr {
     if literal.ty == Type::Text { Expr::call(Function::Cast, vec![literal], Type::Text) } else { literal }
@@ -121,7 +138,7 @@ impl<'a> Binder<'a> {
             let values = |row: system::Row| row.iter().zip(&given).map(|((_, text), it)| value(it, text)).collect();
             let rows = rows.into_iter().map(values).collect::<scalar::Result<_>>()?;
             let columns: Vec<_> = given.iter().map(|it| Column { name: it.name.to_owned(), ty: it.ty }).collect();
-            self.source(Op::Values(rows), &columns)?
+            self.in_listed_order(self.source(Op::Values(rows), &columns)?)
         };
         let output = |column: &SystemColumn| match given.names.iter().position(|name| name == column.name) {
             Some(at) => scalar::assign(given.outputs[at].clone(), column.ty),
@@ -148,7 +165,10 @@ impl<'a> Binder<'a> {
                 });
                 own.chain(system).collect()
             }
-            Object::Type => system::types().map(|oid| (oid, format_type(oid, -1))).collect(),
+            Object::Type => {
+                let pseudo = PSEUDO_TYPES.map(|(oid, name)| (oid, name.to_owned()));
+                system::types().map(|oid| (oid, format_type(oid, -1))).chain(pseudo).collect()
+            }
             Object::Procedure => system::procedures(),
             Object::Schema => SCHEMAS.map(|(oid, name)| (oid, name.to_owned())).into(),
             Object::Role => vec![(system::USER_OID, system::NAME.to_owned())],
@@ -161,7 +181,8 @@ impl<'a> Binder<'a> {
             return Ok(Some(oid));
         }
         if object == Object::Type {
-            return Ok(type_oid(&parse_type(sql)?));
+            let pseudo = PSEUDO_TYPES.iter().find(|(_, name)| *name == sql.trim_start_matches("pg_catalog."));
+            return Ok(type_oid(&parse_type(sql)?).or(pseudo.map(|(oid, _)| *oid)));
         }
         let name = parse_name(sql)?;
         let printed = match (object, &name[..]) {
@@ -190,6 +211,13 @@ impl<'a> Binder<'a> {
                 names.extend(["", "public.", "\"public\"."].map(|schema| (class.oid, format!("{schema}{name}"))));
             }
         }
+        for known in KNOWN_TYPES.iter().filter(|_| object == Object::Type) {
+            for (oid, name) in [(known.oid, known.name.to_owned()), (known.array_oid, format!("_{}", known.name))] {
+                names.extend(
+                    [format!("\"pg_catalog\".\"{name}\""), format!("pg_catalog.{name}"), name].map(|it| (oid, it)),
+                );
+            }
+        }
         let pairs = names.into_iter().map(|(oid, name)| (Value::Text(name), Value::Bytes(named_oid(oid, ""))));
         look_up(given, Element::Oid, pairs)
     }
@@ -205,12 +233,15 @@ impl<'a> Binder<'a> {
     /// `given::regclass` and its kin, for which a name that is unknown is an error.
     pub(super) fn cast_to_object(&self, object: Object, given: Expr) -> Result<Expr> {
         let named = self.named_object(object, given.clone())?;
-        match (as_literal(&scalar::fold(given)), as_literal(&named), object) {
+        match (as_literal(&scalar::fold(given.clone())), as_literal(&named), object) {
             (Some(Value::Text(name)), Some(Value::Null), Object::Class) => {
                 Err(Condition::UNDEFINED_TABLE.error(format!("relation \"{name}\" does not exist")))
             }
             (Some(Value::Text(name)), Some(Value::Null), _) => {
                 Err(Condition::UNDEFINED_OBJECT.error(format!("\"{name}\" does not exist")))
+            }
+            _ if given.ty == Type::Text => {
+                or_refusal(named, given, "no object has this name, as far as Freshet can tell")
             }
             _ => Ok(named),
         }
@@ -245,7 +276,7 @@ impl<'a> Binder<'a> {
 fn type_oid(written: &DataType) -> Option<u32> {
     let ty = data_type(written).ok()?.unwrap_or(scalar::QUOTIENT);
     let name = super::names::internal_name(written);
-    let known = scalar::oid::KNOWN_TYPES.iter().find(|known| known.name == name);
+    let known = KNOWN_TYPES.iter().find(|known| known.name == name);
     Some(match known {
         Some(known) if item_type(written).is_some() || matches!(ty, Type::Array(_)) => known.array_oid,
         Some(known) => known.oid,

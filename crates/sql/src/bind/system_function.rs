@@ -6,7 +6,7 @@ use freshet_scalar::text::quote_identifier;
 use freshet_scalar::{self as scalar, nested};
 use sqlparser::ast;
 
-use super::system::{Object, look_up, text_by_oid, typed};
+use super::system::{Object, look_up, or_refusal, text_by_oid, typed};
 use super::{Binder, Clause, Parameters};
 use crate::error::refuse;
 use crate::rel::exprs::{as_literal, boolean, if_else, integer, is_null, null, text};
@@ -32,9 +32,8 @@ const CONSTANTS: &[(&[&str], Option<&str>, Type)] = &[
     (&["acldefault"], Some("{}"), Type::Array(Element::Text)),
     (&["pg_my_temp_schema"], Some("0"), Type::Oid),
     (&["pg_is_in_recovery", "pg_relation_is_publishable", "pg_is_other_temp_schema"], Some("f"), Type::Bool),
-    (&["pg_table_is_visible", "pg_type_is_visible", "pg_function_is_visible"], Some("t"), Type::Bool),
-    (&["pg_collation_is_visible", "pg_opclass_is_visible", "pg_operator_is_visible"], Some("t"), Type::Bool),
-    (&["pg_opfamily_is_visible", "pg_conversion_is_visible", "pg_ts_config_is_visible"], Some("t"), Type::Bool),
+    (&["pg_char_to_encoding"], Some("6"), Type::Int4),
+    (&["pg_get_functiondef", "pg_get_function_sqlbody"], None, Type::Text),
     (&["has_schema_privilege", "has_database_privilege", "pg_has_role"], Some("t"), Type::Bool),
 ];
 
@@ -51,6 +50,9 @@ impl<'a> Binder<'a> {
                 let given = self.expr(given)?;
                 self.named_object(object, given)?
             }
+            (_, [oid]) if name.starts_with("pg_") && name.ends_with("_is_visible") => {
+                if_else(is_null(self.expr_near(oid, Type::Oid)?), null(Type::Bool), boolean(true))
+            }
             ("current_schemas", [with_implicit]) => {
                 let mut schemas = Vec::new();
                 schemas.extend(self.is_true(with_implicit)?.then_some("pg_catalog"));
@@ -59,13 +61,7 @@ impl<'a> Binder<'a> {
             }
             ("current_setting", [setting, missing_is_null @ ..]) if missing_is_null.len() <= 1 => {
                 let missing_is_null = missing_is_null.first().map_or(Ok(false), |arg| self.is_true(arg))?;
-                let Value::Text(setting) = self.constant(setting, Type::Text, "the name of a setting")? else {
-                    return Ok(Some(typed(null(Type::Text))));
-                };
-                typed(match self.environment(name)?.settings.borrow().get(&setting) {
-                    Err(_) if missing_is_null => null(Type::Text),
-                    found => text(found?.1),
-                })
+                self.current_setting(setting, missing_is_null)?
             }
             ("parse_ident", [qualified]) => {
                 let Value::Text(qualified) = self.constant(qualified, Type::Text, "a name to parse")? else {
@@ -104,6 +100,20 @@ impl<'a> Binder<'a> {
 
     fn is_true(&mut self, written: &ast::Expr) -> Result<bool> {
         Ok(self.constant(written, Type::Bool, "an option")? == Value::Bool(true))
+    }
+
+    fn current_setting(&mut self, setting: &ast::Expr, missing_is_null: bool) -> Result<Expr> {
+        let setting = scalar::fold(scalar::coerce(self.expr(setting)?, Type::Text)?);
+        let settings = self.environment("current_setting")?.settings.borrow();
+        if let Some(Value::Text(name)) = as_literal(&setting) {
+            return Ok(typed(match settings.get(name) {
+                Err(_) if missing_is_null => null(Type::Text),
+                found => text(found?.1),
+            }));
+        }
+        let pairs = settings.all().map(|(name, value)| (Value::Text(name.to_lowercase()), Value::Text(value.into())));
+        let found = look_up(scalar::resolve("lower", vec![setting.clone()])?, Element::Text, pairs)?;
+        or_refusal(found, setting, "a setting whose name is computed must be one that SHOW ALL lists")
     }
 
     /// It takes effect while the statement is planned, so it must be certain to be called exactly once.

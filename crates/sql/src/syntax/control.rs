@@ -84,6 +84,14 @@ fn set(parser: &mut Parser) -> Result<Vec<Assignment>> {
     if skip(parser, &["default"]) || name == "timezone" && skip(parser, &["local"]) {
         return Ok(vec![Assignment { name, value: None, is_local }]);
     }
+    if name == "timezone" && skip(parser, &["interval"]) {
+        let offset = freshet_scalar::text::interval(&super::directive::value(parser)?)?;
+        refuse(
+            !["", "hour to minute"].contains(&words(parser).as_str()) || offset.months != 0 || offset.days != 0,
+            "this offset",
+        )?;
+        return Ok(vec![Assignment { name, value: Some((offset.micros as f64 / 3.6e9).to_string()), is_local }]);
+    }
     let mut values = vec![super::directive::value(parser)?];
     while parser.consume_token(&Token::Comma) {
         values.push(super::directive::value(parser)?);

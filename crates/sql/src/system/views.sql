@@ -22,6 +22,8 @@ pg_stat_all_tables: SELECT oid AS relid, 'public' AS schemaname, relname FROM pg
 
 pg_stat_user_tables: TABLE pg_stat_all_tables;
 
+pg_statio_all_tables: SELECT relid, schemaname, relname FROM pg_stat_all_tables;
+
 pg_tables: SELECT 'public' AS schemaname, relname AS tablename, current_user AS tableowner, relhasindex AS hasindexes,
         false AS hasrules, false AS hastriggers, relrowsecurity AS rowsecurity
     FROM pg_class WHERE relkind = 'r';
@@ -48,7 +50,8 @@ columns: SELECT current_database() AS table_catalog, 'public' AS table_schema, r
         current_database() AS udt_catalog, 'pg_catalog' AS udt_schema, typname AS udt_name, attnum AS dtd_identifier,
         'NO' AS is_self_referencing, 'NO' AS is_identity, 'NO' AS identity_cycle, 'NEVER' AS is_generated,
         CASE relkind WHEN 'r' THEN 'YES' ELSE 'NO' END AS is_updatable
-    FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_type t ON t.oid = atttypid WHERE relkind IN ('r', 'v');
+    FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_type t ON t.oid = atttypid WHERE relkind IN ('r', 'v')
+    ORDER BY c.oid, attnum;
 
 constraint_column_usage: SELECT table_catalog, table_schema, table_name, column_name, constraint_catalog, constraint_schema,
         constraint_name
