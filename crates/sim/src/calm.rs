@@ -53,6 +53,16 @@ pub async fn outlast(world: &World, storm: impl Future<Output = ()>, clients: im
     }
 }
 
+/// Runs the storm, and then restarts whatever is down. Returns when the cluster has had all the time that it may take.
+pub async fn restart_after(world: &World, storm: impl Future<Output = ()>) {
+    storm.await;
+    let calm_since = Instant::now();
+    while world.is_stormy() || calm_since.elapsed() < RECOVERY_MAX {
+        world.hosts(None).into_iter().for_each(|host| world.start(host));
+        sleep(CHECK_INTERVAL).await;
+    }
+}
+
 fn examine(world: &World, clients_are_done: bool) -> Result<Arc<Status>, String> {
     let status = world.status().ok_or("there is no leader")?;
     let is_fresh = |epoch: u64| epoch + LAG_EPOCHS_MAX >= status.sealed_epoch.0;

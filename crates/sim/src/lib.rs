@@ -9,7 +9,8 @@
 //!
 //! A `drill` is a run with one long fault, which also times how soon the cluster works around it.
 //!
-//! The same seed gives the same run, down to the last message.
+//! The same seed gives the same run, down to the last message. That does not hold with the real engine (`sql`), which
+//! measures real time.
 
 mod calm;
 mod clients;
@@ -19,6 +20,7 @@ mod history;
 mod judge;
 mod model;
 mod scenario;
+mod sql;
 mod world;
 
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
@@ -77,6 +79,24 @@ pub fn run_with_runaways(seed: u64, workers: Option<usize>) -> Result<Outcome, S
         join(clients::poison(world, dice.fork()), clients::back_up(world, dice)).await;
     };
     simulate(Scenario::with_runaways(&mut dice, workers), dice, faults::storm, clients)
+}
+
+/// Runs one seed's faults with the real engine in place of the model. Gives the number of answers that were checked.
+pub fn run_with_sql(seed: u64, workers: Option<usize>) -> Result<usize, String> {
+    let mut dice = Dice::new(seed);
+    let workers = Some(workers.unwrap_or(dice.within(1..6)));
+    let scenario = Scenario { real_engine: true, ..Scenario::draw(&mut dice, workers) };
+    on_simulated_clock(async {
+        tracing::info!(?scenario);
+        let (panics, mut panicked) = mpsc::channel(1);
+        let world = &World::new(scenario, dice.fork(), panics);
+        tokio::select! {
+            biased;
+            Some(panic) = panicked.recv() => resume_unwind(panic),
+            () = calm::restart_after(world, faults::storm(world, dice.fork())) => panic!("the cluster does not recover"),
+            checked = sql::use_cluster(world, dice.fork()) => checked,
+        }
+    })
 }
 
 /// Runs the seeds on this many threads, and reports each as it ends.
@@ -144,6 +164,11 @@ fn simulate(
             digest,
         }
     };
+    on_simulated_clock(simulation)
+}
+
+/// The error is the message of a panic.
+fn on_simulated_clock<T>(simulation: impl Future<Output = T>) -> Result<T, String> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build();
     let runtime = runtime.expect("a runtime without I/O needs nothing of the system");
     catch_unwind(AssertUnwindSafe(|| runtime.block_on(simulation))).map_err(|panic| {

@@ -26,6 +26,9 @@ struct Flags {
     /// Add views that spin, hang or kill their workers, and batches that stop their table
     #[arg(long, conflicts_with_all = ["drill", "pools"])]
     runaways: bool,
+    /// Run SQL views on the real engine, in place of the model
+    #[arg(long, conflicts_with_all = ["drill", "pools", "runaways"])]
+    sql: bool,
     /// Start with this many workers, whatever the seed would choose
     #[arg(long)]
     workers: Option<usize>,
@@ -50,7 +53,11 @@ fn main() -> ExitCode {
     } else {
         std::panic::set_hook(Box::new(|_| {}));
     }
-    let failed = if flags.drill { drills(&flags) } else { storms(&flags) };
+    let failed = match &flags {
+        Flags { drill: true, .. } => drills(&flags),
+        Flags { sql: true, .. } => storms_with_sql(&flags),
+        _ => storms(&flags),
+    };
     println!("{failed} of {} seeds failed", flags.count);
     if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }
@@ -88,6 +95,13 @@ fn storms(flags: &Flags) -> usize {
         let (views, tables) = outcomes().fold((0, 0), |sum, it| (sum.0 + it.stops.0, sum.1 + it.stops.1));
         println!("{views} runaway views were stopped, and a table was found stopped {tables} times");
     }
+    flags.count as usize - passed.len()
+}
+
+/// Returns how many failed.
+fn storms_with_sql(flags: &Flags) -> usize {
+    let passed = flags.run(freshet_sim::run_with_sql);
+    println!("{} checked answers", passed.iter().map(|(_, checked)| checked).sum::<usize>());
     flags.count as usize - passed.len()
 }
 

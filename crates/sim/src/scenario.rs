@@ -39,6 +39,8 @@ pub struct Scenario {
     pub greedy_share: f64,
     /// Some views spin, hang or kill their workers, and a fragile table is sent poison.
     pub runaways: bool,
+    /// The workers run the real engine, and the gateways follow no views.
+    pub real_engine: bool,
     pub keys: Key,
     /// Each row is declared as this many, so that a few can fill an epoch.
     pub row_weight: u32,
@@ -87,6 +89,7 @@ impl Scenario {
             admin_pause: seconds(dice.pick(&[3, 20])),
             greedy_share: 0.05,
             runaways: false,
+            real_engine: false,
             keys: dice.pick(&[8, 100, 400]),
             row_weight: dice.pick(&[1, 1, 1000, 20_000]),
 

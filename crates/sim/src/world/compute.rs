@@ -4,8 +4,9 @@ use std::sync::atomic::{AtomicU32, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
+use freshet_dataflow::Dataflow;
 use freshet_protocol::control::Pace;
-use freshet_protocol::engine::{Halt, Inspection};
+use freshet_protocol::engine::{Engine, Halt, Inspection};
 use freshet_protocol::results::Failure;
 use freshet_protocol::stop::{Culprit, Evidence, Suspect};
 use freshet_protocol::{Epoch, ViewId};
@@ -22,6 +23,21 @@ const CPU_LIMIT: Duration = Duration::from_secs(3);
 
 /// How many times longer than usual a machine's jobs take.
 pub type Slowdown = Arc<AtomicU32>;
+
+/// An engine that a [`Core`] can run. Only the model has views that run away.
+pub trait Simulated: Engine {
+    fn as_model(&mut self) -> Option<&mut Model> {
+        None
+    }
+}
+
+impl Simulated for Dataflow {}
+
+impl Simulated for Model {
+    fn as_model(&mut self) -> Option<&mut Model> {
+        Some(self)
+    }
+}
 
 /// What the engine's thread and its watchdog tell each other.
 #[derive(Default)]
@@ -78,7 +94,7 @@ pub struct Core {
 impl Core {
     /// The future runs the jobs, each of which takes up to `job_cost`. The process dies when it ends.
     pub fn new(
-        mut model: Model,
+        mut engine: Box<dyn Simulated>,
         job_cost: Duration,
         slowdown: Slowdown,
         mut dice: Dice,
@@ -105,12 +121,14 @@ impl Core {
                     sleep(Duration::from_millis(slice)).await;
                     busy_millis.fetch_add(slice, Relaxed);
                 }
-                if let Some(runaway) = model.runaway.take() {
+                if let Some(model) = engine.as_model()
+                    && let Some(runaway) = model.runaway.take()
+                {
                     let Some(halt) = watch.run_away(runaway, &mut dice).await else { return };
                     model.halt = Some(halt);
                 }
-                job(&mut model);
-                watch.signals().interrupted &= model.runaway.is_some();
+                job(&mut *engine);
+                watch.signals().interrupted &= engine.as_model().is_some_and(|model| model.runaway.is_some());
             }
         };
         (core, run)

@@ -10,6 +10,7 @@ use std::cell::RefCell;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use freshet_dataflow::Dataflow;
 use freshet_net::Clock;
 use freshet_protocol::status::Status;
 use freshet_protocol::{Name, Timestamp};
@@ -22,7 +23,7 @@ use tokio::time::Instant;
 use tracing::Instrument;
 
 pub use bucket::{Ailment, Bucket, Symptom};
-use compute::{Core, Slowdown};
+use compute::{Core, Simulated, Slowdown};
 pub use dice::Dice;
 pub use process::Panic;
 use process::{Pause, Process};
@@ -162,8 +163,11 @@ impl World {
                 }
                 Role::Worker => {
                     let config = self.scenario.worker(name, machine.pool, machine.threads);
-                    let model = Model::new(machine.pool, self.scenario.uneven, self.recorder.clone());
-                    let (core, jobs) = Core::new(model, self.scenario.job_cost, machine.slowdown.clone(), dice);
+                    let engine: Box<dyn Simulated> = match self.scenario.real_engine {
+                        true => Box::new(Dataflow::new(1, config.memory_budget)),
+                        false => Box::new(Model::new(machine.pool, self.scenario.uneven, self.recorder.clone())),
+                    };
+                    let (core, jobs) = Core::new(engine, self.scenario.job_cost, machine.slowdown.clone(), dice);
                     machine.may_exit |= self.scenario.runaways;
                     select(freshet_worker::run(config, store, network, core, shutdown).boxed(), jobs.boxed())
                         .map(drop)
@@ -173,6 +177,9 @@ impl World {
                     let (uplink, node) = freshet_uplink::connect(name, store, network, clock);
                     let pools = self.scenario.pools.iter().map(|(name, _)| name.clone()).collect();
                     machine.uplink = Some(uplink.clone());
+                    if self.scenario.real_engine {
+                        return node.map(drop).boxed().instrument(span);
+                    }
                     join(node, clients::read(host, uplink, pools, self.recorder.clone(), dice)).map(drop).boxed()
                 }
             };

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::available_parallelism;
 
-use freshet_sim::{DRILLS, Drill, for_each_seed, run, run_with_pools, run_with_runaways, run_with_skew};
+use freshet_sim::{DRILLS, Drill, for_each_seed, run, run_with_pools, run_with_runaways, run_with_skew, run_with_sql};
 
 fn assert_all_pass<T>(seeds: Range<u64>, run: impl Fn(u64) -> Result<T, String> + Sync) {
     let mut failures = Vec::new();
@@ -41,6 +41,11 @@ fn every_promise_holds_beside_runaway_views_and_poison() {
     assert_all_pass(0..100, |seed| run_with_runaways(seed, None));
     // A leader whose clock is hours ahead takes over while a pool is behind.
     run_with_runaways(473, None).unwrap();
+}
+
+#[test]
+fn the_real_engine_is_right_through_faults() {
+    assert_all_pass(0..12, |seed| run_with_sql(seed, None));
 }
 
 #[test]
