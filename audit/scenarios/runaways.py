@@ -47,14 +47,14 @@ async def runaway_views(cluster, traffic, rng):
         await expect_rows(traffic, "SELECT n FROM harmless", epoch, [[6]])
 
 
-@scenario(memory="128MiB")
+@scenario(memory="48MiB")
 async def poison_batches(cluster, traffic, rng):
-    """A batch writes one key millions of times, which no worker has room for. Its last write survives a stop and a crash."""
+    """A batch writes ten keys millions of times, which no worker has room for. Its last write survives a stop and a crash."""
     clients = traffic.clients
     await clients.must("CREATE TABLE tallies (id BIGINT PRIMARY KEY, n BIGINT, x FLOAT, y FLOAT, z FLOAT)")
     for turn in (1, 2):
         await settled(cluster, traffic)
-        data = "id,n,x,y,z\n" + f"{turn},0,1,1,1\n" * 6_000_000 + f"{turn},7,1,1,1\n"
+        data = "id,n,x,y,z\n" + "".join(f"{key},0,1,1,1\n" for key in range(10)) * 600_000 + f"0,{turn},1,1,1\n"
         request = {"params": {"producer": "poisoner", "seq": turn}, "headers": {"Content-Type": "text/csv"}}
         code, reply = await clients.call("POST", "/v1/tables/tallies/rows", data=data, **request)
         assert code == 200, reply
@@ -68,4 +68,4 @@ async def poison_batches(cluster, traffic, rng):
             crash = asyncio.create_task(cluster.crash(rng.choice(WORKERS), seconds=1))
             answer = await clients.must("ALTER TABLE tallies RESUME")
             await crash
-        await expect_rows(traffic, "SELECT id, n FROM tallies ORDER BY id", answer["epoch"], [[1, 7], [2, 7]][:turn])
+        await expect_rows(traffic, "SELECT count(*), max(n) FROM tallies", answer["epoch"], [[10, turn]])

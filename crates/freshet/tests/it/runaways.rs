@@ -207,6 +207,20 @@ async fn a_wide_dimension_row_stops_the_view_that_copies_it() {
     scene.cluster.check_alive().unwrap();
 }
 
+#[tokio::test]
+async fn a_window_whose_results_grow_with_its_frame_is_stopped_before_it_kills_a_worker() {
+    let mut scene = Scene::new(1, "64MiB", "1h").await;
+    scene
+        .run(
+            "CREATE TABLE t (id INT, body TEXT);
+             CREATE MATERIALIZED VIEW story AS SELECT string_agg(body, ',') OVER (ORDER BY id) FROM t",
+        )
+        .await;
+    scene.run("INSERT INTO t SELECT generate_series(1, 5000), repeat('x', 200)").await;
+    assert_eq!(scene.stops().await, ["story out_of_memory"]);
+    assert!(resident_mib(scene.cluster.process_id("w1").unwrap()) < 1000);
+}
+
 /// The workers believe that they have far more memory than the kernel lets them have.
 #[tokio::test]
 async fn a_view_that_gets_its_workers_killed_is_found() {

@@ -125,6 +125,10 @@ pub fn listed<'a>(values: impl Iterator<Item = (&'a [u8], i64)>, fields: &[Field
 pub fn joined<'a>(values: impl Iterator<Item = (&'a [u8], i64)> + Clone, fields: &[Field], separator: &str) -> Value {
     let columns = Codec::new(fields.iter().copied()).decode(values.clone().map(|(value, _)| value));
     let texts = arrow::array::AsArray::as_string::<i32>(&columns[fields.len() - 1]);
+    let size = |(row, (_, count)): (usize, (&[u8], i64))| {
+        (texts.value(row).len() + separator.len() + size_of::<&str>()).saturating_mul(count.max(0) as usize)
+    };
+    freshet_limits::before_allocating(values.clone().enumerate().map(size).fold(0, usize::saturating_add));
     let repeated = values.clone().enumerate().flat_map(|(row, (_, count))| (0..count).map(move |_| texts.value(row)));
     Value::Text(repeated.collect::<Vec<_>>().join(separator))
 }

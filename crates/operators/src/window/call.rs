@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use freshet_limits::interruption_point;
 use freshet_plan::{Bound, Expr, Frame, Type, Value, WindowCall};
 use freshet_rows::{Field, varint};
 use freshet_scalar::Result;
@@ -98,7 +99,11 @@ impl Call {
         out: &mut Vec<Result<Value>>,
     ) {
         let before = || varint::take(&mut &summary[..]).unwrap_or(0) as i64;
-        let pick = |arg: &Input, row: Option<&Row>| row.map_or(Value::Null, |row| row.value(*arg));
+        let pick = |arg: &Input, row: Option<&Row>| {
+            // One wide value may be copied to every row.
+            interruption_point();
+            row.map_or(Value::Null, |row| row.value(*arg))
+        };
         match self {
             Call::RowNumber => out.extend(wanted.map(|at| Ok(Value::Int(before() + at as i64 + 1)))),
             Call::Rank | Call::DenseRank => {
@@ -114,9 +119,8 @@ impl Call {
                 let other = at.checked_add_signed(*offset as isize).and_then(|other| rows.get(other));
                 Ok(other.map_or_else(|| rows[at].value(*default), |other| other.value(*arg)))
             })),
-            Call::First(arg, _) if !summary.is_empty() => {
-                out.extend(wanted.map(|_| Ok(arg.field.take_value(&mut &summary[..]))))
-            }
+            Call::First(arg, _) if !summary.is_empty() => out
+                .extend(wanted.inspect(|_| interruption_point()).map(|_| Ok(arg.field.take_value(&mut &summary[..])))),
             Call::First(arg, edges) => out.extend(wanted.map(|at| Ok(pick(arg, rows[edges.frame(rows, at)].first())))),
             Call::Last(arg, edges) => out.extend(wanted.map(|at| {
                 Ok(match rows[edges.frame(rows, at)].last() {
@@ -127,6 +131,8 @@ impl Call {
             Call::Aggregate(sliding, input, edges) => {
                 let (mut accumulator, mut held, mut result) = (sliding.resume(summary), 0..0, None);
                 for frame in wanted.map(|at| edges.frame(rows, at)) {
+                    // Each result may be as large as its whole frame.
+                    interruption_point();
                     if frame.start < held.start || frame.end < held.end || frame.start > held.end {
                         (accumulator, held, result) = (sliding.resume(summary), frame.start..frame.start, None);
                     }
