@@ -59,6 +59,8 @@ No worker died in any of them.
   whoever comes first, so each output must touch only its own terms.
 - "A delete frees space." With state on disk, a delete only left a tombstone in memory. Memory was not short, so nothing was flushed,
   and the disk stayed full for ever. A vnode is now flushed once half of its runs is hidden.
+- "Every long loop evaluates an expression or emits." A running `string_agg` in a window did neither. The count of deaths found it,
+  but only after six workers had been killed. With an interruption point it is stopped in a second, and none dies.
 - The supervisor's check could itself come to an interruption point, and panicked on its own `RefCell`.
 
 **Price.** The other views wait for the CPU limit before the culprit is stopped. Letting it fall behind alone would be better, but

@@ -16,3 +16,10 @@ both in the handling of a pool that falls too far behind, because runaways make 
   checkpoint was not on the list, so the pool served it as empty. That was a wrong answer.
 - A pool's lag was measured in sealed time. When a leader took over whose clock was hours ahead, a pool that was seconds behind had
   all its views stopped. An epoch now counts for at most 5 s of lag.
+
+## The real engine
+
+The model proves the protocol, and `dataflow::local` the engine, but nothing with a seed ran the two together. `freshet-sim --sql` gives
+the simulated workers the real `Dataflow`, and one client makes four views, writes and reads. In 540 seeds it checked 15,151 answers and
+found nothing. A seed takes about a quarter of a second. It does not replay exactly, because the engine reports real time to the
+leader. Its state is small, so nothing goes to disk.

@@ -49,12 +49,13 @@ async def runaway_views(cluster, traffic, rng):
 
 @scenario(memory="48MiB")
 async def poison_batches(cluster, traffic, rng):
-    """A batch writes ten keys millions of times, which no worker has room for. Its last write survives a stop and a crash."""
+    """A batch writes each key a thousand times, which a lone worker has no room for. Its last write survives a stop and a crash."""
     clients = traffic.clients
     await clients.must("CREATE TABLE tallies (id BIGINT PRIMARY KEY, n BIGINT, x FLOAT, y FLOAT, z FLOAT)")
+    await asyncio.gather(*(cluster.leave(name) for name in WORKERS[1:]))
     for turn in (1, 2):
         await settled(cluster, traffic)
-        data = "id,n,x,y,z\n" + "".join(f"{key},0,1,1,1\n" for key in range(10)) * 600_000 + f"0,{turn},1,1,1\n"
+        data = "id,n,x,y,z\n" + "".join(f"{key},0,1,1,1\n" for key in range(5000)) * 1000 + f"0,{turn},1,1,1\n"
         request = {"params": {"producer": "poisoner", "seq": turn}, "headers": {"Content-Type": "text/csv"}}
         code, reply = await clients.call("POST", "/v1/tables/tallies/rows", data=data, **request)
         assert code == 200, reply
@@ -65,7 +66,7 @@ async def poison_batches(cluster, traffic, rng):
                 traffic.record.breach("stops", f"{answer}, with {await stopped(traffic)} stopped")
             await (cluster.blackout() if turn == 1 else sleep(0))
             await settled(cluster, traffic)
-            crash = asyncio.create_task(cluster.crash(rng.choice(WORKERS), seconds=1))
+            crash = asyncio.create_task(cluster.crash(rng.choice([WORKERS[0], await leader(traffic)]), seconds=1))
             answer = await clients.must("ALTER TABLE tallies RESUME")
             await crash
-        await expect_rows(traffic, "SELECT count(*), max(n) FROM tallies", answer["epoch"], [[10, turn]])
+        await expect_rows(traffic, "SELECT count(*), max(n) FROM tallies", answer["epoch"], [[5000, turn]])
