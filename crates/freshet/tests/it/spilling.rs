@@ -10,7 +10,7 @@ use freshet_launch::{Cluster, Layout, Role};
 use serde_json::json;
 use tempfile::TempDir;
 
-use crate::support::{cluster, eventually, until_rows};
+use crate::support::{cluster, eventually, freshet, succeeds, until_rows};
 
 const MEMORY: u64 = 32 << 20;
 const ROWS_A_BATCH: u64 = 2000;
@@ -138,6 +138,30 @@ async fn answers_are_exact_through_crashes_moves_and_bad_disks() {
         status.workers.iter().all(|it| it.disk_bytes == 0 && it.stored_bytes < u64::from(it.vnodes) * 10 * 1024)
     })
     .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_has_the_state_that_is_on_disk() {
+    let cache = tempfile::tempdir().unwrap();
+    let (directory, original) = spilling_cluster(cache.path(), 2, &[]).await;
+    let (store, worker_flags) = (&original.layout().store, original.layout().worker_flags.clone());
+    let [backup, restored] = ["backup", "restored"].map(|name| directory.path().join(name).display().to_string());
+    let mut shop = Shop::open(&original).await;
+    for _ in 0..4 {
+        shop.trade(10).await;
+        succeeds(&mut freshet(&format!("backup --store {store} --to {backup}")));
+    }
+    assert!(!cached_files(cache.path()).is_empty());
+    succeeds(&mut freshet(&format!("restore --from {backup} --store {restored}")));
+
+    // It runs beside the original, with the same --cache.
+    let (_directory, copy) = cluster(|layout| Layout { store: restored, workers: 3, worker_flags, ..layout }).await;
+    shop.check(&original).await;
+    shop.producer = Producer::new(copy.client(), "another shop");
+    shop.trade(2).await;
+    shop.check(&copy).await;
+    let (count, revenue) = (shop.prices.len(), shop.prices.iter().sum::<u64>());
+    until_rows(&copy, "SELECT count(*), sum(price)::BIGINT FROM sold", json!([[count, revenue]])).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
