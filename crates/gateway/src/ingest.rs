@@ -29,7 +29,7 @@ pub(crate) const FUTURE_MAX: Duration = Duration::from_secs(30 * 24 * 3600);
 /// While a batch is decoded it may allocate this many times its room, beside its body.
 pub(crate) const WORKING_FACTOR: usize = 2;
 /// The code for a batch that was read for a table which has since been altered, truncated or made anew. Nothing was applied.
-const TABLE_CHANGED: &str = "table_changed";
+pub(crate) const TABLE_CHANGED: &str = "table_changed";
 /// How often such a batch is read again before its client is asked to send it again.
 const REREADS_MAX: usize = 3;
 /// One worker reads a slice whole, and the first stage of an epoch waits for the worker with the most to read.

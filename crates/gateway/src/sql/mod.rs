@@ -163,6 +163,7 @@ impl Session {
             // What looks wrong, or gone, may be so only in a catalog that is no longer the newest.
             let error = match self.attempt(&running, &version, statement, parameters).await {
                 Err(error) if error.kind == Kind::Invalid || error.kind == Kind::NotFound => error,
+                Err(error) if error.code == crate::ingest::TABLE_CHANGED => error,
                 outcome => return outcome,
             };
             match self.gateway.delivery.catalogs().certain().await {

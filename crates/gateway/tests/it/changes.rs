@@ -135,3 +135,24 @@ async fn a_replacement_whose_view_is_stopped_changes_nothing() {
     let (_, catalog) = cluster.get(1, "/v1/catalog").await;
     assert_eq!([&catalog["tables"], &catalog["views"]].map(|list| list.as_array().unwrap().len()), [1, 3]);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn statements_that_race_with_changes_are_planned_again() {
+    let cluster = Cluster::start("CREATE TABLE t (k INT PRIMARY KEY); CREATE TABLE events (k INT)").await;
+    let changes = async {
+        for _ in 0..4 {
+            for change in ["ALTER TABLE t ADD x INT", "TRUNCATE t, events", "ALTER TABLE t DROP x"] {
+                cluster.sql(change).await;
+            }
+        }
+    };
+    let statements = async {
+        loop {
+            cluster.sql("INSERT INTO events VALUES (1); INSERT INTO t (k) SELECT k FROM events LIMIT 1").await;
+        }
+    };
+    tokio::select! {
+        () = changes => {}
+        () = statements => {}
+    }
+}

@@ -145,6 +145,7 @@ fn no_such_table(table: &str) -> Error {
 fn no_such_column<'a>(name: &str, others: impl Iterator<Item = &'a Named>) -> Error {
     const LISTED_MAX: usize = 20;
     let error = Condition::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist"));
-    let others: Vec<&str> = others.take(LISTED_MAX).map(|column| column.name.as_str()).collect();
+    let others: Vec<&str> =
+        others.map(|column| column.name.as_str()).filter(|name| !name.is_empty()).take(LISTED_MAX).collect();
     if others.is_empty() { error } else { error.hint(format!("The columns here include {}.", others.join(", "))) }
 }
