@@ -126,7 +126,7 @@ impl From<ViewError> for Error {
     fn from(ViewError { code, message, .. }: ViewError) -> Error {
         let sqlstate = freshet_scalar::Code::named(&code).map_or("22000", freshet_scalar::Code::sqlstate);
         Error { sqlstate, ..Error::new(Kind::Invalid, code, message) }.hint(
-            "The view heals when the rows that cause this are deleted or updated. TRY(..) and TRY_CAST give NULL in place of an error.",
+            "The view heals when the rows that cause this are deleted or updated. Or use CREATE OR REPLACE with TRY(..) or TRY_CAST, which give NULL in place of an error.",
         )
     }
 }

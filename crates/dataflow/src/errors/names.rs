@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 
+use freshet_plan::star::StarJoin;
 use freshet_plan::{AggregateCall, Catalog, Column, Expr, Graph, Node, NodeId, Op, Partial, Stream, Task};
 use freshet_scalar::text;
 
@@ -74,6 +75,7 @@ impl Names<'_> {
                     None => partial.aggregate.group.get(at).map(|expr| self.computed(partials, expr)),
                 })
             }
+            Task::StarJoin(star) => self.star_column(node, star, at),
             // These yield the columns of their inputs first.
             Task::Op(
                 Op::Filter(_)
@@ -85,17 +87,31 @@ impl Names<'_> {
                 | Op::Unnest(_),
             )
             | Task::Shortlist(_)
+            | Task::StarRows
             | Task::Gate => Some(self.input_column(node, at)),
             _ => None,
         };
         name.unwrap_or_else(|| UNKNOWN.into())
     }
 
+    /// A star's rows come first, and then each lookup's values, which follow the key in its dimension.
+    fn star_column(&self, node: &Node, star: &StarJoin, at: usize) -> Option<String> {
+        let Some(value) = at.checked_sub(self.width(node.inputs[0])) else { return Some(self.input_column(node, at)) };
+        let mut values = star.lookups.iter().zip(&node.inputs[1..]).flat_map(|(lookup, answers)| {
+            (0..lookup.values.len()).map(move |value| (answers.node, lookup.key.len() + value))
+        });
+        let (index, column) = values.nth(value)?;
+        Some(self.column(self.graph.nodes[&index].inputs[0], column))
+    }
+
+    fn width(&self, stream: Stream) -> usize {
+        self.graph.nodes[&stream.node].outputs.get(stream.output as usize).map_or(0, Vec::len)
+    }
+
     /// Counts through the columns of a node's inputs, one input after another.
     fn input_column(&self, node: &Node, mut at: usize) -> String {
         for input in &node.inputs {
-            let source = &self.graph.nodes[&input.node];
-            let width = source.outputs.get(input.output as usize).map_or(0, Vec::len);
+            let width = self.width(*input);
             if at < width {
                 return self.column(*input, at);
             }

@@ -75,7 +75,7 @@ fn the_message_names_the_expression_by_the_columns_of_its_tables() {
         ("SELECT sum(a / b) FROM t GROUP BY k", "division by zero, in a / b, for 7 and 0"),
         (
             "SELECT ('n/a' || a)::int FROM t",
-            r#"invalid input syntax for type integer: "n/a7", in textcat('n/a', a::text)::integer"#,
+            r#"invalid input syntax for type integer: "n/a7", in ('n/a' || a::text)::integer"#,
         ),
         ("SELECT t.k FROM t JOIN u ON t.a = 1 / u.z", "division by zero, in 1 / z, for 0"),
         ("SELECT u.z FROM t LEFT JOIN u ON t.k = u.id AND t.a / u.z > 1", "division by zero, in a / z, for 7 and 0"),
@@ -84,6 +84,11 @@ fn the_message_names_the_expression_by_the_columns_of_its_tables() {
             "cannot take logarithm of zero, in ln(b::double precision), for 0",
         ),
         ("SELECT k, 1 / sum(b) FROM t GROUP BY k ORDER BY max(a) LIMIT 3", "division by zero, in 1 / sum(b), for 0"),
+        ("SELECT sum(a / z) FROM t JOIN u ON t.a - 6 = u.id", "division by zero, in a / z, for 7 and 0"),
+        (
+            "SELECT sum(w.z / b + u.z) FROM t JOIN u ON t.a - 6 = u.id JOIN u w ON t.b + 1 = w.id",
+            "division by zero, in z / b, for 0 and 0",
+        ),
         ("SELECT n FROM t, generate_series(1, a, b) AS s(n)", "step size cannot equal zero, in generate_series(1, a)"),
     ];
     let mut local = Local::new(2, 0);

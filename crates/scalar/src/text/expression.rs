@@ -11,7 +11,9 @@ pub fn expression(shown: &Expr, column: &dyn Fn(usize) -> String) -> String {
         ExprKind::Column(at) => column(*at),
         ExprKind::Literal(value) => literal(value, shown.ty),
         ExprKind::Call(Function::Cast, args) => format!("{}::{}", operand(&args[0], column), type_name(shown.ty)),
-        ExprKind::Call(Function::Named(name), args) => format!("{name}({})", list(args)),
+        ExprKind::Call(function @ Function::Named(name), args) if infix(function).is_none() => {
+            format!("{name}({})", list(args))
+        }
         ExprKind::Call(function, args) => match infix(function) {
             Some(symbol) => {
                 args.iter().map(|arg| operand(arg, column)).collect::<Vec<_>>().join(&format!(" {symbol} "))
@@ -64,6 +66,7 @@ fn infix(function: &Function) -> Option<&'static str> {
         Function::Multiply => "*",
         Function::Divide => "/",
         Function::Modulo => "%",
+        Function::Named(name) if name == "textcat" => "||",
         _ => return None,
     })
 }
