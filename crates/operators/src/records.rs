@@ -121,6 +121,11 @@ impl<'a> Outbox<'a> {
         vnode_of_hash(key_hash(key) ^ u64::from(self.node.0).wrapping_mul(0x9e37_79b9_7f4a_7c15))
     }
 
+    /// How many workers there are in this generation.
+    pub fn workers(&self) -> usize {
+        self.payloads.0.len()
+    }
+
     /// About how many bytes went through it.
     pub fn sent(&self) -> usize {
         self.sent

@@ -15,7 +15,7 @@ use hashbrown::HashMap;
 use super::bounds::{Bounds, Span};
 use super::fact_store::{FactCodec, Replay, order_field};
 use super::keys::without_nulls;
-use super::salting::{HotKeys, all_salts, salted};
+use super::salting::{HotKeys, RETRACTABLE_SALTS, salted, salts_among};
 use super::watch::Watcher;
 use crate::change::{self, Change};
 use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record};
@@ -29,7 +29,7 @@ const HOT_KEY: u8 = 2;
 const FETCHED_KEYS_MAX: usize = 1024;
 
 /// So many appended facts in a row get the same salt, and so find the same part of the state in the cache.
-const SALT_RUN_ROWS: usize = 256;
+const SALT_RUN_ROWS: usize = 64;
 
 pub struct FactIndex {
     facts: FactCodec,
@@ -74,6 +74,7 @@ impl FactIndex {
 
     fn push_facts(&self, facts: &Batch, outbox: &mut Outbox) {
         let ([keys, rows], valid) = (self.facts.encode(facts), without_nulls(&self.facts.key_columns(facts)));
+        let salts = salts_among(outbox.workers());
         let first_salt = key_hash(rows.get(0)) ^ key_hash(keys.get(0));
         for (at, (key, row)) in keys.iter().zip(rows.iter()).enumerate() {
             // No dimension row can ever match a key with a NULL.
@@ -83,10 +84,10 @@ impl FactIndex {
             let vnode = if !self.is_window() && !self.hot.is_salted(key) {
                 vnode_of(key)
             } else if self.append_only {
-                salted(key, first_salt.wrapping_add((at / SALT_RUN_ROWS) as u64))
+                salted(key, first_salt.wrapping_add((at / SALT_RUN_ROWS) as u64), salts)
             } else {
                 // A retraction must meet the row that it cancels.
-                salted(key, key_hash(row))
+                salted(key, key_hash(row), RETRACTABLE_SALTS)
             };
             change::send(outbox, vnode, FACT, key, row, facts.counts[at]);
         }
@@ -104,8 +105,7 @@ impl FactIndex {
 
     fn replay_spans(&self, tables: Tables, spans: Vec<Span>, out: &mut dyn Emit) -> Result<(), OverBudget> {
         let index = tables.index(0);
-        let places: Vec<Key> =
-            all_salts(&[]).filter(|vnode| tables.owns(*vnode)).map(|vnode| Key::new(vnode, &[])).collect();
+        let places: Vec<Key> = index.vnodes().into_iter().map(|vnode| Key::new(vnode, &[])).collect();
         let mut replay = Replay::new(&self.facts);
         for Span { from, before, readers } in spans {
             for place in &places {
@@ -130,7 +130,10 @@ impl FactIndex {
         let mut reads = Vec::with_capacity(concerned.len());
         for (key, readers) in concerned {
             if self.hot.is_salted_at(key.bytes(), context.epoch) {
-                reads.extend(all_salts(key.bytes()).map(|vnode| (readers, key.at(vnode))));
+                // The cluster may have been of any size when they were stored.
+                reads.extend(
+                    Vnode::all().filter(|vnode| context.tables.owns(*vnode)).map(|vnode| (readers, key.at(vnode))),
+                );
             } else {
                 reads.push((readers, key));
             }

@@ -14,8 +14,12 @@ use freshet_rows::vnode_of;
 use freshet_state::{Key, Map};
 use hashbrown::HashMap;
 
-/// Over how many vnodes a hot key's facts are spread. A change of its dimension row has to probe them all.
-const SALTS: usize = 128;
+/// A hot key's appended facts are spread over this many vnodes for each worker. Vnodes are placed at random, so with
+/// only a few, some workers would have several times their share. With all of them, a small cluster would probe too many.
+const SALTS_PER_WORKER: usize = 32;
+const SALTS_MIN: usize = 128;
+/// Facts that may be retracted have a fixed number of salts, so that a retraction meets its row in any cluster.
+pub const RETRACTABLE_SALTS: usize = 512;
 /// The distance between those vnodes. It is a prime, so that they fall to different threads of a worker.
 const SALT_STRIDE: usize = 31;
 /// Of one lookup. The facts of further hot keys stay with their owner.
@@ -26,14 +30,14 @@ const SAMPLE_STRIDE: usize = 16;
 const WINDOW_SAMPLES: usize = 1024;
 const HOT_SAMPLES: u32 = 32;
 
-/// The vnode for one of a key's salts. Salt 0 is the key's own vnode.
-pub fn salted(key: &[u8], salt: u64) -> Vnode {
-    Vnode(((vnode_of(key).index() + salt as usize % SALTS * SALT_STRIDE) % VNODES) as u16)
+/// How many salts appended facts get in a cluster of so many workers.
+pub fn salts_among(workers: usize) -> usize {
+    (workers * SALTS_PER_WORKER).clamp(SALTS_MIN, VNODES)
 }
 
-/// All vnodes that may hold facts of a hot key.
-pub fn all_salts(key: &[u8]) -> impl Iterator<Item = Vnode> {
-    (0..SALTS as u64).map(|salt| salted(key, salt))
+/// The vnode for one of a key's `salts`. Salt 0 is the key's own vnode.
+pub fn salted(key: &[u8], salt: u64, salts: usize) -> Vnode {
+    Vnode(((vnode_of(key).index() + salt as usize % salts * SALT_STRIDE) % VNODES) as u16)
 }
 
 /// A cache of the hot keys, which are stored in the shared vnode, and the samples by which new ones are found.
