@@ -44,18 +44,22 @@ impl Attribution {
         self.slowest.update(|slowest| slowest.max((total, vertex)));
     }
 
-    /// Counts the time that an operator, and all that it fed, spent on some records.
-    pub fn charge_records(&self, records: &[Record], time: Duration) {
+    /// Counts the time that an operator, and all that it fed, spent on some records. Operators send records to the
+    /// `local` vnode only to keep them on this thread, so moving that vnode would not move their time.
+    pub fn charge_records(&self, records: &[Record], local: Option<Vnode>, time: Duration) {
         let sample = records.iter().step_by(records.len() / SAMPLED_RECORDS_MAX + 1).map(|record| record.vnode);
         let nanos_each = time.as_nanos() as u64 / sample.len().max(1) as u64;
         let mut nanos = self.vnode_nanos.borrow_mut();
         nanos.resize(VNODES + 1, 0);
-        sample.clone().for_each(|vnode| nanos[vnode.index()] += nanos_each);
+        sample.clone().filter(|vnode| Some(*vnode) != local).for_each(|vnode| nanos[vnode.index()] += nanos_each);
         if time > HOTSPOT_MIN.max(self.longest_call.get().0) {
             let mut sample: Vec<_> = sample.collect();
             sample.sort_unstable();
             let majority = sample.chunk_by(|a, b| a == b).find(|run| 2 * run.len() > sample.len());
-            self.longest_call.set((time, majority.map(|run| run[0]).filter(|vnode| *vnode != Vnode::SHARED)));
+            self.longest_call.set((
+                time,
+                majority.map(|run| run[0]).filter(|vnode| *vnode != Vnode::SHARED && Some(*vnode) != local),
+            ));
         }
     }
 

@@ -51,6 +51,10 @@ const UPLOAD_SPACING: Duration = Duration::from_millis(5);
 const SETTLE: Duration = Duration::from_millis(150);
 /// But it is not put off for longer than this.
 const SETTLE_MAX: Duration = Duration::from_secs(2);
+/// A handover holds results up for about as long as a checkpoint takes. Moves that can wait, for skew or for a better route,
+/// are made only while that is less than this, or while results are at least [`LATE`] anyway.
+const OPTIONAL_PAUSE_MAX: Duration = Duration::from_millis(1200);
+const LATE: Duration = Duration::from_secs(2);
 /// The heirs of a member begin to load its vnodes once it has been silent for this share of the failure timeout.
 const SUSPECT_SHARE: f32 = 0.4;
 
@@ -77,6 +81,8 @@ pub struct Steering {
     /// The checkpoint that the members were told to write.
     saving: Option<SaveOrder>,
     pub last_save: Instant,
+    /// How long the last checkpoint took, apart from the time that its uploads were spread over.
+    save_took: Duration,
     guests: Guests,
     mirrors: Mirrors,
     suspects: BTreeSet<Name>,
@@ -96,6 +102,7 @@ impl Steering {
             unbalanced: None,
             catch_up: None,
             saving: None,
+            save_took: Duration::ZERO,
             // One is due at once, or leaders that keep dying young would never get to order any.
             last_save: now.checked_sub(config.checkpoint_interval).unwrap_or(now),
             guests: Guests::new(term),
@@ -152,6 +159,9 @@ impl Steering {
         self.traffic.review(now, &self.roster, ledger.members);
         let mut records = Vec::new();
         let checkpoint = self.saving.and_then(|save| self.roster.checkpoint(save.epoch, ledger)).map(Arc::new);
+        if let Some(save) = self.saving.filter(|_| checkpoint.is_some()) {
+            self.save_took = (now - self.last_save).saturating_sub(save.spread);
+        }
         records.extend(checkpoint.clone().map(PoolRecord::Checkpoint));
         let checkpoint = checkpoint.unwrap_or_else(|| Arc::clone(ledger.checkpoint));
 
@@ -170,7 +180,11 @@ impl Steering {
                             if self.catch_up.as_ref().is_some_and(|catch_up| admission.computed() >= catch_up.epoch) {
                                 records.extend(self.finish_catch_up(now));
                             } else if records.is_empty() {
-                                self.advance_move(now, ledger);
+                                self.advance_move(
+                                    now,
+                                    ledger,
+                                    self.save_took < OPTIONAL_PAUSE_MAX || backlog_age > LATE,
+                                );
                                 self.review_suspects(now, ledger);
                                 self.order_save(now, ledger, admission);
                             }
@@ -210,7 +224,7 @@ impl Steering {
         Some(PoolRecord::Rebalanced(rebalances))
     }
 
-    fn advance_move(&mut self, now: Instant, ledger: &PoolLedger) {
+    fn advance_move(&mut self, now: Instant, ledger: &PoolLedger, may_pause: bool) {
         let must_yield =
             |target: &Target| target.is_for_skew() && !Target::is_met(ledger.members, &self.roster.wanted(now));
         let is_off = |moving: &mut Move| {
@@ -237,17 +251,19 @@ impl Steering {
                 }
             }
             Some(_) => {}
-            None => self.consider_move(now, ledger),
+            None => self.consider_move(now, ledger, may_pause),
         }
     }
 
-    fn consider_move(&mut self, now: Instant, ledger: &PoolLedger) {
+    /// `may_pause` says whether a move that could wait is welcome now.
+    fn consider_move(&mut self, now: Instant, ledger: &PoolLedger, may_pause: bool) {
         let wanted = self.roster.wanted(now);
         self.roster.dismiss(ledger.members, wanted.is_empty());
         let is_well_routed = ledger.members.routing == self.traffic.routing(&target::machines(&wanted));
-        if wanted.is_empty() || is_well_routed && Target::is_met(ledger.members, &wanted) {
+        if wanted.is_empty() || (is_well_routed || !may_pause) && Target::is_met(ledger.members, &wanted) {
             self.unbalanced = None;
-            if self.catch_up.is_none()
+            if may_pause
+                && self.catch_up.is_none()
                 && !wanted.is_empty()
                 && let Some(relief) = self.skew.review(now, &self.roster, ledger.members)
             {

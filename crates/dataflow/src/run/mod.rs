@@ -104,7 +104,7 @@ impl<'a> Run<'a> {
                     }
                     let began = Instant::now();
                     this.receive(vertex, &mut records, state, history, &mut watermarks)?;
-                    circuit.costs.attribution.charge_records(&records, began.elapsed());
+                    circuit.costs.attribution.charge_records(&records, this.flight.local_vnode, began.elapsed());
                 }
                 if let Some(name) = followed_table {
                     crate::keyed::record_changes(state.tables(node, epoch), name, epoch, history);
