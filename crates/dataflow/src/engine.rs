@@ -3,7 +3,7 @@
 //! Lanes share nothing and meet only in the payloads, just as workers do. So the number of threads leaves no trace in
 //! records, sections or answers.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -16,7 +16,7 @@ use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
 use freshet_protocol::trace::{Hotspot, VnodeLoad};
 use freshet_protocol::work::Work;
-use freshet_protocol::{DEFAULT_POOL, Epoch, Level, Name, Vnode};
+use freshet_protocol::{DEFAULT_POOL, Epoch, Level, Name, ObjectKey, Vnode};
 use freshet_state::Unreadable;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
@@ -200,8 +200,8 @@ impl Engine for Dataflow {
         all
     }
 
-    fn plan_merges(&mut self) -> Vec<RunJob> {
-        self.lanes.iter_mut().filter_map(Lane::plan_merges).collect()
+    fn plan_merges(&mut self, sparse: &BTreeSet<ObjectKey>) -> Vec<RunJob> {
+        self.lanes.iter_mut().filter_map(|lane| lane.plan_merges(sparse)).collect()
     }
 
     fn adopt(&mut self, checkpoint: Epoch, changes: &[RunChange]) {

@@ -3,7 +3,7 @@
 //! Every choice that members must agree on (the circuit, its levels, which epochs are skipped) follows from the
 //! catalog, the layout and the epochs of this generation alone.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 
@@ -17,7 +17,7 @@ use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
 use freshet_protocol::stop::{Culprit, StoppedTable};
 use freshet_protocol::trace::VnodeLoad;
 use freshet_protocol::work::Work;
-use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp, ViewId, ViewSet, Vnode};
+use freshet_protocol::{CatalogVersion, Epoch, ObjectKey, TableId, Timestamp, ViewId, ViewSet, Vnode};
 use freshet_state::{Memory, State, Unreadable};
 
 use crate::blame::{self, Limits, Probe};
@@ -245,8 +245,8 @@ impl Lane {
         Capture { sections, jobs: capture.jobs.into_iter().map(without_history).collect(), ..capture }
     }
 
-    pub fn plan_merges(&mut self) -> Option<RunJob> {
-        self.state.plan_merges().map(without_history)
+    pub fn plan_merges(&mut self, sparse: &BTreeSet<ObjectKey>) -> Option<RunJob> {
+        self.state.plan_merges(sparse).map(without_history)
     }
 
     pub fn adopt<'a>(&mut self, checkpoint: Epoch, changes: impl Iterator<Item = &'a RunChange>) {

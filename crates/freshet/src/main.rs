@@ -1,5 +1,6 @@
 //! The `freshet` binary: one module a subcommand, each with its `Flags` and a `run`.
 
+mod allocator;
 mod backup;
 mod bench;
 mod check;

@@ -49,6 +49,7 @@ pub async fn run(flags: Flags) -> Result<()> {
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(u16::MAX.into()) as u16);
     let threads = flags.threads.map_or(cores, NonZeroU16::get);
     let memory = flags.memory.map_or_else(|| freshet_net::machine_memory() / 2, |size| size.as_u64());
+    tokio::spawn(crate::allocator::keep_near(memory));
     let cache_bytes = flags.cache_size.map_or(u64::MAX, |size| size.as_u64());
     let cache = DiskCache::open(&flags.node.cache_root(), cache_bytes, store.clone())?;
     freshet_dataflow::catch_aborts();

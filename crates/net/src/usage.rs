@@ -20,8 +20,8 @@ pub fn thread_cpu_time() -> Duration {
     cpu_time(libc::CLOCK_THREAD_CPUTIME_ID)
 }
 
-/// `None` where there is no `/proc`.
-fn resident_bytes() -> Option<u64> {
+/// The process's resident memory. `None` where there is no `/proc`.
+pub fn resident_bytes() -> Option<u64> {
     let pages: u64 = std::fs::read_to_string("/proc/self/statm").ok()?.split(' ').nth(1)?.parse().ok()?;
     Some(pages * setting(libc::_SC_PAGESIZE))
 }

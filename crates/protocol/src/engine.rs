@@ -8,6 +8,8 @@
 //! - An epoch whose `catalog` or `built` differs from its predecessor's, or that has a build step, begins only when all
 //!   earlier epochs have finished.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 
 use crate::results::{Failure, Question, Reply};
@@ -16,7 +18,7 @@ use crate::status::FailingView;
 use crate::stop::{Culprit, StoppedTable, Suspect};
 use crate::trace::{Hotspot, VnodeLoad};
 use crate::work::Work;
-use crate::{CatalogVersion, Epoch, Level, Owners, Rank, TableId, ViewId, Vnode};
+use crate::{CatalogVersion, Epoch, Level, ObjectKey, Owners, Rank, TableId, ViewId, Vnode};
 
 /// An epoch begins only when the one so many before it has finished on this worker. It is enough to hide the barriers'
 /// latency in a replay. Joins rely on it to know when every worker has heard of a hot key.
@@ -51,8 +53,8 @@ pub trait Engine: Send {
     }
 
     /// The merges of owned vnodes' runs that are due. It is called again only when their changes have been adopted,
-    /// or abandoned.
-    fn plan_merges(&mut self) -> Vec<RunJob> {
+    /// or abandoned. Runs that lie in the `sparse` objects should be written again, since they keep much garbage alive.
+    fn plan_merges(&mut self, _sparse: &BTreeSet<ObjectKey>) -> Vec<RunJob> {
         Vec::new()
     }
 

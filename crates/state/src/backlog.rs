@@ -72,6 +72,12 @@ impl Backlog {
         self.len == 0
     }
 
+    /// The memory that it takes beside its pages' contents. In a small shard that is most of it.
+    #[inline]
+    pub fn overhead_bytes(&self) -> usize {
+        size_of::<Self>() + self.full.capacity() * size_of::<Page>()
+    }
+
     #[inline]
     pub fn prefetch_head(&self) {
         prefetch(self);

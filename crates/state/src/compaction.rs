@@ -4,10 +4,11 @@
 //! better to have more runs than to write each byte more often.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use freshet_protocol::Vnode;
 use freshet_protocol::runs::RunJob;
+use freshet_protocol::{ObjectKey, Vnode};
 
 use crate::sorted::SortedRun;
 use crate::sorted::jobs::{LiveTables, Merge};
@@ -36,8 +37,8 @@ fn oldest_due(sizes: &[u64]) -> Option<usize> {
 
 impl State {
     /// A job for the merges that are due in owned vnodes, if any are. Its changes must be adopted or abandoned before
-    /// this is called again.
-    pub fn plan_merges(&mut self) -> Option<RunJob> {
+    /// this is called again. Runs in the `sparse` objects are written again in any case.
+    pub fn plan_merges(&mut self, sparse: &BTreeSet<ObjectKey>) -> Option<RunJob> {
         let stacks = &self.vnodes.disk.stacks;
         if stacks.is_empty() {
             return None;
@@ -53,7 +54,7 @@ impl State {
                 inspected += runs.iter().map(|run| run.tables().count()).sum::<usize>();
                 self.next_inspected = vnode + 1;
             }
-            merges.extend(due(Vnode(vnode as u16), runs, is_inspected.then_some(&live)));
+            merges.extend(due(Vnode(vnode as u16), runs, is_inspected.then_some(&live), sparse));
         }
         merges.sort_by_key(|merge| Reverse(stacks[merge.vnode.index()].runs.len()));
         let mut bytes = 0;
@@ -72,12 +73,25 @@ impl State {
     }
 }
 
-fn due(vnode: Vnode, runs: &[Arc<SortedRun>], live: Option<&LiveTables>) -> Option<Merge> {
+fn due(
+    vnode: Vnode,
+    runs: &[Arc<SortedRun>],
+    live: Option<&LiveTables>,
+    sparse: &BTreeSet<ObjectKey>,
+) -> Option<Merge> {
     let sizes: Vec<u64> = runs.iter().map(|run| run.bytes).collect();
     let garbage: u64 = runs.iter().map(|run| run.garbage_bytes + live.map_or(0, |live| live.dead_bytes(run))).sum();
     let is_wasteful = garbage * 100 >= sizes.iter().sum::<u64>() * GARBAGE_PERCENT_MAX;
-    let start = if is_wasteful { 0 } else { oldest_due(&sizes)? };
-    Some(Merge { vnode, runs: runs[start..].to_vec(), includes_oldest: start == 0 })
+    let merged = match if is_wasteful { Some(0) } else { oldest_due(&sizes) } {
+        Some(start) => start..runs.len(),
+        None => {
+            let start = runs.iter().position(|run| run.extents.iter().any(|extent| sparse.contains(&extent.object)))?;
+            // The newer runs come along if that at most doubles the work.
+            let takes_newer = sizes[start + 1..].iter().sum::<u64>() <= sizes[start];
+            start..if takes_newer { runs.len() } else { start + 1 }
+        }
+    };
+    Some(Merge { vnode, includes_oldest: merged.start == 0, runs: runs[merged].to_vec() })
 }
 
 #[cfg(test)]

@@ -62,7 +62,10 @@ impl Shard {
     pub fn weight(&self) -> Weight {
         let mut weight = Weight { size: self.entries.size(), footprint: self.entries.footprint() };
         self.extras.as_ref().inspect(|extras| weight.adjust(Weight::default(), extras.weight));
-        self.backlog().inspect(|backlog| weight.adjust(Weight::default(), backlog.weight));
+        if let Some(backlog) = self.backlog() {
+            weight.adjust(Weight::default(), backlog.weight);
+            weight.footprint += backlog.overhead_bytes();
+        }
         weight
     }
 

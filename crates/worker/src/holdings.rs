@@ -117,6 +117,11 @@ impl Holdings {
         self.held.values().flat_map(|held| &held.chain.runs).copied()
     }
 
+    /// The same, without the guests'.
+    pub fn owned_runs(&self) -> impl Iterator<Item = Extent> {
+        self.held.values().filter(|held| held.owned).flat_map(|held| &held.chain.runs).copied()
+    }
+
     pub fn owned_chains(&self) -> BTreeMap<Vnode, Chain> {
         self.held.iter().filter(|(_, held)| held.owned).map(|(&vnode, held)| (vnode, held.chain.clone())).collect()
     }

@@ -20,6 +20,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, MissedTickBehavior, interval};
 
+use crate::checkpoint::Waste;
 use crate::courier::Courier;
 use crate::holdings::Holdings;
 use crate::jobs::{Chore, Finished};
@@ -66,6 +67,7 @@ pub(crate) struct Worker {
     pub early: VecDeque<Envelope>,
     pub holdings: Holdings,
     pub cache_orders: CacheOrders,
+    pub waste: Waste,
     /// For the owned vnodes while the generation is loading, and for guests afterwards.
     pub loader: Option<Loader>,
     pub no_loading_until: Instant,
@@ -223,6 +225,7 @@ impl Worker {
             early: VecDeque::new(),
             holdings: Holdings::default(),
             cache_orders: CacheOrders::default(),
+            waste: Waste::default(),
             loader: None,
             no_loading_until: now,
             to_host: None,

@@ -96,9 +96,10 @@ impl Worker {
             }
             may_merge = member.merging.is_none() && adoption.may_compact;
         }
+        let sparse = self.waste.sparse_objects(&adoption.changes, self.holdings.owned_runs());
         Some(Box::new(move |engine| {
             engine.adopt(adoption.checkpoint, &adoption.changes);
-            Outcome::Adopted(if may_merge { engine.plan_merges() } else { Vec::new() })
+            Outcome::Adopted(if may_merge { engine.plan_merges(&sparse) } else { Vec::new() })
         }))
     }
 

@@ -189,7 +189,8 @@ impl Cluster {
             self.runs.extend(changes.iter().flat_map(|change| &change.added));
             engine.adopt(upto, &changes);
             engine.forget(upto);
-            self.merged.insert(rank, engine.plan_merges().into_iter().flat_map(run).collect());
+            let sparse = self.runs.first().map(|extent| extent.object).into_iter().collect();
+            self.merged.insert(rank, engine.plan_merges(&sparse).into_iter().flat_map(run).collect());
         }
         if let Some(store) = &self.store {
             let merged = self.merged.values().flatten().flat_map(|change| &change.added);

@@ -72,7 +72,9 @@ impl Host {
         self.state.forget(self.checkpoint);
         self.state.balance_memory(0);
         self.checkpoint = upto;
-        self.merged = self.state.plan_merges().map_or_else(Vec::new, |job| job(&mut self.store).unwrap());
+        let sparse =
+            self.runs.get(1).map(|extent| extent.object).filter(|_| upto.0.is_multiple_of(7)).into_iter().collect();
+        self.merged = self.state.plan_merges(&sparse).map_or_else(Vec::new, |job| job(&mut self.store).unwrap());
     }
 
     fn commit(&mut self, epoch: u64) {

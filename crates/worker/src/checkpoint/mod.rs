@@ -10,6 +10,7 @@ pub mod link;
 mod merge;
 mod rewrite;
 mod runs;
+mod waste;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -24,6 +25,7 @@ use freshet_store::Block;
 
 use crate::node::breathe;
 pub use runs::Destination;
+pub use waste::Waste;
 
 type Chains = BTreeMap<Vnode, Chain>;
 
