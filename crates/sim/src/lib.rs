@@ -82,10 +82,11 @@ pub fn run_with_runaways(seed: u64, workers: Option<usize>) -> Result<Outcome, S
 }
 
 /// Runs one seed's faults with the real engine in place of the model. Gives the number of answers that were checked.
+/// With an odd seed the engines have no memory for state, and read all of it from sorted runs.
 pub fn run_with_sql(seed: u64, workers: Option<usize>) -> Result<usize, String> {
     let mut dice = Dice::new(seed);
     let workers = Some(workers.unwrap_or(dice.within(1..6)));
-    let scenario = Scenario { real_engine: true, ..Scenario::draw(&mut dice, workers) };
+    let scenario = Scenario { real_engine: true, spilling: seed % 2 == 1, ..Scenario::draw(&mut dice, workers) };
     on_simulated_clock(async {
         tracing::info!(?scenario);
         let (panics, mut panicked) = mpsc::channel(1);
@@ -97,6 +98,18 @@ pub fn run_with_sql(seed: u64, workers: Option<usize>) -> Result<usize, String> 
             checked = sql::use_cluster(world, dice.fork()) => checked,
         }
     })
+}
+
+/// As [`run`] for an even seed and [`run_with_pools`] for an odd one, with the state in sorted runs.
+pub fn run_with_spilling(seed: u64, workers: Option<usize>) -> Result<Outcome, String> {
+    let mut dice = Dice::new(seed);
+    if seed.is_multiple_of(2) {
+        let scenario = Scenario { spilling: true, ..Scenario::draw(&mut dice, workers) };
+        simulate(scenario, dice, faults::storm, async |_, _| {})
+    } else {
+        let scenario = Scenario { spilling: true, ..Scenario::with_pools(&mut dice, workers) };
+        simulate(scenario, dice, faults::storm, clients::back_up)
+    }
 }
 
 /// Runs the seeds on this many threads, and reports each as it ends.

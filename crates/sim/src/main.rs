@@ -29,6 +29,9 @@ struct Flags {
     /// Run SQL views on the real engine, in place of the model
     #[arg(long, conflicts_with_all = ["drill", "pools", "runaways"])]
     sql: bool,
+    /// Keep the state in sorted runs, which are flushed, merged and collected all the time
+    #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql"])]
+    spill: bool,
     /// Start with this many workers, whatever the seed would choose
     #[arg(long)]
     workers: Option<usize>,
@@ -80,6 +83,7 @@ fn storms(flags: &Flags) -> usize {
     let passed = flags.run(match flags {
         Flags { pools: true, .. } => freshet_sim::run_with_pools,
         Flags { runaways: true, .. } => freshet_sim::run_with_runaways,
+        Flags { spill: true, .. } => freshet_sim::run_with_spilling,
         _ => freshet_sim::run,
     });
     let outcomes = || passed.iter().map(|(_, outcome)| outcome);

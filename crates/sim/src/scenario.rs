@@ -24,6 +24,8 @@ pub struct Scenario {
     pub clock_skew: Duration,
     /// The first member claims to hold far more state than the others, and the leader looks for that very often.
     pub uneven: bool,
+    /// The engines flush their state to sorted runs all the time, and merge those.
+    pub spilling: bool,
 
     /// How long faults and input go on.
     pub storm: Duration,
@@ -77,6 +79,7 @@ impl Scenario {
             store_latency: millis(dice.pick(&[2, 20, 80])),
             job_cost: Duration::from_micros(dice.pick(&[50, 500, 5000])),
             uneven: false,
+            spilling: false,
             clock_skew: seconds(dice.pick(&[0, 0, 5, 10_000])),
 
             storm: seconds(if workers < 20 { dice.pick(&[10, 20, 40]) } else { 10 }),

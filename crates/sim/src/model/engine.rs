@@ -5,18 +5,21 @@ use std::collections::{BTreeMap, BTreeSet};
 use bytes::Bytes;
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step};
 use freshet_protocol::results::{self, Failure, Question, Reply, Source};
+use freshet_protocol::runs::{Capture, RunChange, RunError, RunJob};
 use freshet_protocol::stop::{Culprit, StoppedTable};
 use freshet_protocol::trace::VnodeLoad;
 use freshet_protocol::work::{Operation, Work};
-use freshet_protocol::{Epoch, Level, ViewId, ViewSet, Vnode};
+use freshet_protocol::{Epoch, Level, ObjectKey, ViewId, ViewSet, Vnode};
 use serde::{Deserialize, Serialize};
 
+use super::runs::Runs;
 use super::state::{Change, Relation, VnodeState};
 use super::{
     Catalog, FRAGILE, KEYED, Key, MEMORY_BUDGET, Map, POISON, Rows, Runaway, STRONG_POISON, View, add, decode, encode,
     regroup, vnode,
 };
 use crate::history::Recorder;
+use crate::world::Bucket;
 
 /// Small, so that contents take several pages.
 const PAGE_ROWS: usize = 16;
@@ -49,6 +52,8 @@ pub struct Model {
     pub runaway: Option<(Epoch, ViewId, Runaway)>,
     /// What every level ends with, until the next restart.
     pub halt: Option<Halt>,
+    /// Only if it spills.
+    runs: Option<Runs>,
 }
 
 impl Model {
@@ -68,7 +73,13 @@ impl Model {
             forgotten,
             runaway: None,
             halt: None,
+            runs: None,
         }
+    }
+
+    /// Has each checkpoint flush a third of the vnodes to sorted runs.
+    pub fn spill_to(&mut self, bucket: Bucket) {
+        self.runs = Some(Runs::new(bucket));
     }
 
     fn layout(&self) -> &Layout {
@@ -210,6 +221,9 @@ impl Engine for Model {
         let ready = [self.pool, 0].map(|pool| self.recorder.history().ready(layout.checkpoint, pool));
         assert!(ready.contains(&Some(layout.built)), "the layout and its checkpoint disagree");
         self.state.retain(|vnode, _| keep.contains(vnode));
+        if let Some(runs) = &mut self.runs {
+            runs.by_vnode.retain(|vnode, _| keep.contains(vnode));
+        }
         self.state.values_mut().for_each(|state| state.undo_after(layout.checkpoint));
         self.open.clear();
         (self.runaway, self.halt) = (None, None);
@@ -305,9 +319,45 @@ impl Engine for Model {
         let whole: BTreeSet<&Vnode> = whole.iter().collect();
         let shared = self.state.get(&Vnode::SHARED).filter(|_| self.owns(Vnode(0))).map(|state| (Vnode::SHARED, state));
         let section = |(vnode, state): (Vnode, &VnodeState)| {
-            Some((vnode, state.save(if whole.contains(&vnode) { Epoch(0) } else { after }, upto)?))
+            let is_whole = whole.contains(&vnode);
+            let flushed_upto = self.runs.as_ref().map_or(Epoch(0), |runs| runs.flushed_upto(vnode));
+            let changes = state.save(if is_whole { flushed_upto } else { after }, upto);
+            match &self.runs {
+                Some(runs) => Some((vnode, runs.section(vnode, is_whole, changes)?)),
+                None => Some((vnode, changes?)),
+            }
         };
         self.owned().chain(shared).filter_map(section).collect()
+    }
+
+    fn save_and_flush(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode], _is_moving: bool) -> Capture {
+        let mut sections = BTreeMap::from_iter(self.save(after, upto, whole));
+        let Some(runs) = &self.runs else {
+            return Capture { sections: sections.into_iter().collect(), ..Capture::default() };
+        };
+        let due = self.owned().filter(|(vnode, _)| (u64::from(vnode.0) + upto.0).is_multiple_of(3));
+        let unflushed =
+            |(vnode, state): (Vnode, &VnodeState)| Some((vnode, state.save(runs.flushed_upto(vnode), upto)?));
+        let changes: Vec<(Vnode, Bytes)> = due.filter_map(unflushed).collect();
+        let flushed: Vec<Vnode> = changes.iter().map(|(vnode, _)| *vnode).collect();
+        for &vnode in &flushed {
+            sections.remove(&vnode);
+            sections.extend(runs.section(vnode, true, None).map(|section| (vnode, section)));
+        }
+        let jobs = vec![Runs::flush(changes, upto)];
+        Capture { sections: sections.into_iter().collect(), flushed, jobs, ..Capture::default() }
+    }
+
+    fn plan_merges(&mut self, _sparse: &BTreeSet<ObjectKey>) -> Vec<RunJob> {
+        self.runs.iter().filter_map(|runs| runs.merge(self.owned().map(|(vnode, _)| vnode))).collect()
+    }
+
+    fn adopt(&mut self, checkpoint: Epoch, changes: &[RunChange]) {
+        for change in changes {
+            self.assert_readable(checkpoint);
+            assert!(self.owns(change.vnode), "the runs of vnode {} are adopted after it has gone", change.vnode);
+            self.runs.as_mut().expect("it spills").apply(change.vnode, &change.section);
+        }
     }
 
     fn load(&mut self, loads: &[Load]) -> Result<(), Halt> {
@@ -317,6 +367,10 @@ impl Engine for Model {
             if fresh {
                 self.state.remove(&vnode);
             }
+            let sections = match &mut self.runs {
+                Some(runs) => runs.load(vnode, fresh, sections).map_err(|RunError(reason)| Halt::Malformed(reason))?,
+                None => sections.clone(),
+            };
             sections.iter().for_each(|section| self.state.entry(vnode).or_default().load(vnode, section));
         }
         Ok(())

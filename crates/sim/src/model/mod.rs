@@ -5,6 +5,7 @@
 //! that is lost, repeated, early, late or on the wrong worker changes the answer for good.
 
 mod engine;
+mod runs;
 mod state;
 
 use std::collections::BTreeMap;

@@ -8,6 +8,9 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use async_trait::async_trait;
+use bytes::Bytes;
+use freshet_protocol::Extent;
+use freshet_protocol::runs::{RunError, RunReader};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use object_store::memory::InMemory;
@@ -83,10 +86,29 @@ impl Bucket {
         Arc::new(Client { bucket: self.clone(), host })
     }
 
+    /// A range of an object, at once and without faults.
+    pub fn read(&self, extent: Extent) -> Option<Bytes> {
+        let (path, range) =
+            (Path::from(extent.object.to_string()), extent.offset..extent.offset + u64::from(extent.len));
+        self.objects.get_range(&path, range).now_or_never().expect("memory never waits").ok()
+    }
+
     /// The paths of all that is in a folder.
     pub fn paths(&self, folder: &str) -> Vec<String> {
         let listing = self.objects.list(Some(&folder.into())).map_ok(|meta| meta.location.into()).try_collect();
         listing.now_or_never().and_then(Result::ok).expect("memory neither waits nor fails")
+    }
+}
+
+/// The real engine has no local disk here, and reads its sorted runs straight from the bucket.
+impl RunReader for Bucket {
+    fn read(&self, extents: &[Extent], accept: &mut dyn FnMut(usize, &[u8]) -> bool) -> Result<(), RunError> {
+        for (number, extent) in extents.iter().enumerate() {
+            if !Bucket::read(self, *extent).is_some_and(|bytes| accept(number, &bytes)) {
+                return Err(RunError(format!("the object {} is missing", extent.object)));
+            }
+        }
+        Ok(())
     }
 }
 

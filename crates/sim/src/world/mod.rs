@@ -163,9 +163,18 @@ impl World {
                 }
                 Role::Worker => {
                     let config = self.scenario.worker(name, machine.pool, machine.threads);
-                    let engine: Box<dyn Simulated> = match self.scenario.real_engine {
-                        true => Box::new(Dataflow::new(1, config.memory_budget)),
-                        false => Box::new(Model::new(machine.pool, self.scenario.uneven, self.recorder.clone())),
+                    let engine: Box<dyn Simulated> = if self.scenario.real_engine {
+                        let mut dataflow = Dataflow::new(1, config.memory_budget);
+                        if self.scenario.spilling {
+                            dataflow.spill_beyond(0, std::sync::Arc::new(self.bucket.clone()));
+                        }
+                        Box::new(dataflow)
+                    } else {
+                        let mut model = Model::new(machine.pool, self.scenario.uneven, self.recorder.clone());
+                        if self.scenario.spilling {
+                            model.spill_to(self.bucket.clone());
+                        }
+                        Box::new(model)
                     };
                     let (core, jobs) = Core::new(engine, self.scenario.job_cost, machine.slowdown.clone(), dice);
                     machine.may_exit |= self.scenario.runaways;

@@ -4,7 +4,10 @@ use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::available_parallelism;
 
-use freshet_sim::{DRILLS, Drill, for_each_seed, run, run_with_pools, run_with_runaways, run_with_skew, run_with_sql};
+use freshet_sim::{
+    DRILLS, Drill, for_each_seed, run, run_with_pools, run_with_runaways, run_with_skew, run_with_spilling,
+    run_with_sql,
+};
 
 fn assert_all_pass<T>(seeds: Range<u64>, run: impl Fn(u64) -> Result<T, String> + Sync) {
     let mut failures = Vec::new();
@@ -46,6 +49,11 @@ fn every_promise_holds_beside_runaway_views_and_poison() {
 #[test]
 fn the_real_engine_is_right_through_faults() {
     assert_all_pass(0..12, |seed| run_with_sql(seed, None));
+}
+
+#[test]
+fn every_promise_holds_while_state_is_flushed_merged_and_collected() {
+    assert_all_pass(0..150, |seed| run_with_spilling(seed, None));
 }
 
 #[test]
