@@ -23,9 +23,9 @@ const FIRST_FLUSH_PERCENT: u64 = 55;
 /// As the runs grow, that limit sinks to this, which leaves more for the caches.
 const STEADY_FLUSH_PERCENT: u64 = 35;
 /// The caches fill the memory up to this.
-const CACHED_PERCENT: u64 = 70;
+const CACHED_PERCENT: u64 = 78;
 /// But they may always have this much.
-const CACHE_PERCENT_MIN: u64 = 8;
+const CACHE_PERCENT_MIN: u64 = 16;
 /// Of the caches' memory, this much is the hash table. It is right for records of about 50 bytes.
 const CACHE_TABLE_PERCENT: u64 = 4;
 /// Past this a checkpoint should come early, and a flush does not wait for the end of a move.
@@ -33,7 +33,7 @@ const URGENT_PERCENT: u64 = 65;
 /// The smallest tables are never flushed, as long as they take no more than this together.
 const SMALL_TABLES_PERCENT: u64 = 15;
 /// The others may keep this much, however large the journals are. Flushing them all the time would make tiny runs.
-const UNFLUSHED_PERCENT_MIN: u64 = 10;
+const UNFLUSHED_PERCENT_MIN: u64 = 14;
 /// One checkpoint flushes at most this much, since a copy of it is in memory meanwhile.
 const FLUSH_PERCENT_MAX: u64 = 20;
 

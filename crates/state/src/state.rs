@@ -71,6 +71,11 @@ impl<'a> Tables<'a> {
         Bag(Index { table: self.open(Kind::Bag, slot), vnodes: self.vnodes, epoch: self.epoch })
     }
 
+    /// Whether any of them has a part in sorted runs. None may be open.
+    pub fn have_spilled(&self) -> bool {
+        !self.vnodes.disk.stacks.is_empty() && self.node.tables().any(|table| table.has_spilled())
+    }
+
     /// Whether the vnode is owned here. [`Vnode::SHARED`] always is.
     pub fn owns(&self, vnode: Vnode) -> bool {
         self.vnodes.owned[vnode.index()]

@@ -97,8 +97,9 @@ impl Pool {
         match record {
             PoolRecord::Checkpoint(checkpoint) => {
                 let members = ledger.members.workers.iter().filter_map(|worker| self.steering.roster.process(worker));
-                let pressures =
-                    members.filter_map(|known| Some(pressure(&known.identity, known.progress.saved.as_ref()?)));
+                let pressures = members.filter_map(|known| {
+                    Some(pressure(&known.identity, known.progress.saved.as_ref()?, known.vitals.resident_bytes))
+                });
                 self.admission.saved(checkpoint.epoch, pressures.fold(0.0, f64::max));
                 self.checkpoint_ms = (now - self.steering.last_save).as_millis() as u32;
                 self.steering.committed(now, ledger);

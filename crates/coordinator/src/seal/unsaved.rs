@@ -11,14 +11,20 @@ use freshet_protocol::control::{Identity, Saved};
 /// goes with them is about four times as much.
 const JOURNAL_SHARE: u64 = 8;
 const JOURNAL_BYTES_MIN: u64 = 2 << 20;
+/// A worker that spills holds up to this share of its budget. Beyond it, the allowance is divided by up to this factor.
+const RESIDENT_SHARE_EXPECTED: f64 = 0.8;
+const OVERRUN_FACTOR_MAX: f64 = 4.0;
 /// Some changes come with time and not with rows. Were they all blamed on a few rows, hardly any could be admitted.
 const ROWS_MIN: f64 = 4_000.0;
 /// The weight that earlier checkpoints keep after each one.
 const MEMORY: f64 = 0.5;
 
-/// The share of its allowance that a worker's journals of one checkpoint took.
-pub fn pressure(worker: &Identity, saved: &Saved) -> f64 {
-    saved.journal_bytes as f64 / (worker.memory_budget / JOURNAL_SHARE + JOURNAL_BYTES_MIN) as f64
+/// The share of its allowance that a worker's journals of one checkpoint took. The allowance shrinks if the worker
+/// overran its budget all the same, as it does when the changes are spread thinly over many small shards.
+pub fn pressure(worker: &Identity, saved: &Saved, resident_bytes: u64) -> f64 {
+    let overrun = resident_bytes as f64 / (worker.memory_budget as f64 * RESIDENT_SHARE_EXPECTED);
+    let allowance = (worker.memory_budget / JOURNAL_SHARE + JOURNAL_BYTES_MIN) as f64;
+    saved.journal_bytes as f64 / allowance * overrun.powi(2).clamp(1.0, OVERRUN_FACTOR_MAX)
 }
 
 #[derive(Default)]

@@ -159,6 +159,10 @@ impl<'a> Run<'a> {
     ) -> Result<(), OverBudget> {
         let (this, epoch, time) = (&self.circuit.vertices[vertex], self.flight.epoch, self.flight.time);
         let tables = state.tables(this.node, epoch);
+        if tables.have_spilled() {
+            // The keys of one vnode share the indexes and often the blocks of its sorted runs, so they are read together.
+            records.sort_by_key(|record| record.vnode);
+        }
         match &mut *this.role.borrow_mut() {
             Role::Stateful(operator) => {
                 let wanted = operator.wake() == Wake::OnWatermark;

@@ -19,7 +19,7 @@ use crate::table::{Kind, TableName};
 /// So many keys are looked up at once. It bounds the indexes that are in memory beyond their limit.
 const BATCH_KEYS_MAX: usize = 128;
 /// An index's key with more bytes of rows than this is [`Stored::Large`]. Fewer are searched linearly.
-pub const SMALL_BYTES_MAX: usize = BLOCK_BYTES;
+pub const SMALL_BYTES_MAX: usize = 2 * BLOCK_BYTES;
 
 /// A block that may hold a key of the batch.
 struct Candidate {

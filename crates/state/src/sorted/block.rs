@@ -14,7 +14,7 @@ use crate::record::{Reader, write_unsigned};
 use crate::table::TableName;
 
 /// Before compression. Larger blocks make each miss dearer, and smaller ones make the indexes larger.
-pub const BLOCK_BYTES: usize = 4096;
+pub const BLOCK_BYTES: usize = 2048;
 const CHECKSUM_BYTES: usize = 8;
 const HEAD_BYTES: usize = 16;
 /// No lz4 input grows more than this, so a larger claimed length is refused before it is allocated.

@@ -3,8 +3,8 @@
 //! A run holds any number of tables, sorted by table, key and row. For a map it holds values and tombstones, and the
 //! newest run that has a key decides. For an index or a bag it holds signed counts, and the runs add up.
 //!
-//! It has three levels, so that only about a 3,000th of it must be in memory:
-//! - [`block`]s of about 4 KiB are what is read, checksummed and compressed.
+//! It has three levels, so that only about a 1,000th of it must be in memory:
+//! - [`block`]s of about 2 KiB are what is read, checksummed and compressed.
 //! - A [`partition`] is up to 32 blocks and their index, which has a Bloom filter of their keys. Indexes are cached.
 //! - The [`SortedRun`] says where each partition is. It is always in memory, and is saved in the vnode's sections.
 

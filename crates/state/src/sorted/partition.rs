@@ -18,8 +18,8 @@ use crate::table::TableName;
 
 /// Every partition but a run's last has this many blocks.
 pub const PARTITION_BLOCKS: u32 = 32;
-/// With this many bits for each key, about one absent key in 90 passes a filter.
-const FILTER_BITS_PER_KEY: usize = 12;
+/// With this many bits for each key, about one absent key in 55 passes a filter.
+const FILTER_BITS_PER_KEY: usize = 10;
 const BITS_SET_PER_KEY: u32 = 5;
 
 #[derive(Serialize, Deserialize)]
