@@ -4,6 +4,8 @@
 //! which a move or a later recovery waits for; epochs; and only then snapshots and guests, which get a turn at least
 //! once an epoch so that a saturated worker still serves them.
 
+use std::time::Duration;
+
 use freshet_protocol::control::{Fault, Report};
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step};
 use freshet_protocol::results::{Answer, Query, Reply};
@@ -21,6 +23,8 @@ use crate::pipeline::Runnable;
 
 /// One job loads about this much, so that epochs get a turn between a guest's jobs.
 const LOAD_BYTES_PER_THREAD: usize = 2 * 1024 * 1024;
+/// A worker that is short of memory keeps the epochs before its last checkpoint readable only for this long.
+const PRESSED_READ_WINDOW: Duration = Duration::from_millis(150);
 /// The first of them waits for the last.
 const ANSWERS_A_JOB_MAX: usize = 16;
 
@@ -119,7 +123,9 @@ impl Worker {
     fn forgettable(&mut self) -> Option<Epoch> {
         let member = self.member.as_mut().filter(|member| member.is_running())?;
         let needed = self.questions.oldest_needed(Instant::now());
-        let before = needed.map_or(member.committed[1], |needed| needed.min(member.committed[1]));
+        let is_pressed = self.vitals.wants_checkpoint && member.committed_at.elapsed() >= PRESSED_READ_WINDOW;
+        let oldest = member.committed[if is_pressed { 0 } else { 1 }];
+        let before = needed.map_or(oldest, |needed| needed.min(oldest));
         (before > member.readable).then(|| {
             member.readable = before;
             before

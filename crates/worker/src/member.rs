@@ -58,6 +58,8 @@ pub struct Member {
     pub uploading: Option<(Instant, Duration)>,
     /// The newest committed checkpoint, and the one before it.
     pub committed: [Epoch; 2],
+    /// When we heard of the newest.
+    pub committed_at: Instant,
     /// The oldest epoch whose contents the engine can still tell.
     pub readable: Epoch,
     /// The newest epoch that we were told to save.
@@ -91,6 +93,7 @@ impl Member {
             reading: BTreeMap::new(),
             uploading: None,
             committed: [checkpoint; 2],
+            committed_at: Instant::now(),
             readable: checkpoint,
             save_ordered: checkpoint,
             save_pending: None,
@@ -194,6 +197,7 @@ impl Member {
 
     pub fn committed(&mut self, checkpoint: Epoch) {
         self.committed = [checkpoint, self.committed[0]];
+        self.committed_at = Instant::now();
         self.pipeline.committed(checkpoint);
     }
 }

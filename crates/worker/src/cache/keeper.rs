@@ -14,8 +14,8 @@ use super::{DiskCache, IS_BACKGROUND};
 /// With nothing to download, the disk is looked at this often.
 const SURVEY_INTERVAL: Duration = Duration::from_millis(500);
 /// One round downloads about this much, which is in memory meanwhile, in ranges of at most this size.
-const ROUND_BYTES: u64 = 24 << 20;
-const RANGE_BYTES_MAX: u32 = 2 << 20;
+const ROUND_BYTES: u64 = 8 << 20;
+const RANGE_BYTES_MAX: u32 = 1 << 20;
 /// Files that no node uses are looked for this often, and removed when they are found twice running. In between, a
 /// dead neighbour's runs can be taken over by its heirs.
 const SWEEP_INTERVAL: Duration = Duration::from_secs(15);
