@@ -84,11 +84,6 @@ fn the_message_names_the_expression_by_the_columns_of_its_tables() {
             "cannot take logarithm of zero, in ln(b::double precision), for 0",
         ),
         ("SELECT k, 1 / sum(b) FROM t GROUP BY k ORDER BY max(a) LIMIT 3", "division by zero, in 1 / sum(b), for 0"),
-        ("SELECT sum(a / z) FROM t JOIN u ON t.a - 6 = u.id", "division by zero, in a / z, for 7 and 0"),
-        (
-            "SELECT sum(w.z / b + u.z) FROM t JOIN u ON t.a - 6 = u.id JOIN u w ON t.b + 1 = w.id",
-            "division by zero, in z / b, for 0 and 0",
-        ),
         ("SELECT n FROM t, generate_series(1, a, b) AS s(n)", "step size cannot equal zero, in generate_series(1, a)"),
     ];
     let mut local = Local::new(2, 0);
@@ -190,4 +185,29 @@ fn a_replan_neither_loses_an_error_nor_keeps_one() {
         local.seal();
         assert_eq!(local.select("v").unwrap(), [[5, 7]]);
     }
+}
+
+#[test]
+fn a_reader_of_a_star_join_fails_alone_names_its_columns_and_heals() {
+    let mut local = Local::new(2, 0);
+    local.define(
+        "CREATE TABLE facts (a INT, u INT, w INT);
+         CREATE TABLE u (id INT PRIMARY KEY, y INT); CREATE TABLE w (id INT PRIMARY KEY, x INT, z INT)",
+    );
+    let view = |n| {
+        let joined = "facts JOIN u ON facts.u = u.id JOIN w ON facts.w = w.id";
+        format!("CREATE MATERIALIZED VIEW v{n} AS SELECT sum((a + y + x) / (z - {n})) FROM {joined};")
+    };
+    local.define(&(0..12).map(view).collect::<String>());
+    assert!(local.catalog().graph.nodes.values().any(|node| node.task.is_of_star()));
+    local.insert("facts", &[[100, 1, 2]]);
+    local.insert("u", &[[1, 20]]);
+    local.insert("w", &[[2, 0, 3]]);
+    local.settle();
+    assert_eq!(local.select("v3").unwrap_err().message, "division by zero, in ((a + y) + x) / (z - 3), for 120 and 0");
+    assert_eq!(local.select("v2").unwrap(), [[120]]);
+    local.insert("w", &[[2, 0, 5]]);
+    local.settle();
+    assert_eq!(local.select("v3").unwrap(), [[60]]);
+    assert!(local.select("v5").is_err());
 }
