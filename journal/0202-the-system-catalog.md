@@ -10,7 +10,7 @@ failed at its first look at `pg_catalog`.
 - Make a relation's rows when a query names it, and put them in the plan as `VALUES`.
 
 **Decision.** The last. The planner and the evaluator are the ones that the fuzzer compares with PostgreSQL, and a token's
-rights are one filter on the list of relations. A function such as `pg_get_viewdef` is a lookup in two constant arrays, so it can
+rights are one filter on the list of relations. A function such as `pg_get_viewdef` is a lookup in a constant dictionary, so it can
 stand anywhere, which a correlated subquery can't. No view may read any of it, since it differs between sessions.
 
 **What the tools needed beyond relations.** A real `oid` type, because asyncpg has a codec for `oid[]` but must ask about
@@ -25,4 +25,11 @@ accepted and not obeyed: `REPEATABLE READ`, without which three of the tools sto
 would show them. Metabase's source shows that it adds their columns from `pg_attribute`, so it would have found each twice.
 To work for the tools that we have not tried, the catalog has to be PostgreSQL's also where that is awkward.
 
-**Result.** Fourteen of fourteen.
+**Another.** The lookups first searched an array. With 5,000 views of ten columns, casting each column's table to `regclass`, as
+Metabase does, ran into the limit of 60 s. With a hash table it takes 0.8 s. Rows are still made whole for each mention of a
+relation, so `\d` of one table takes 0.8 s there too. Both were measured once, on a busy machine.
+
+**Result.** Fourteen of fourteen. We then tried nine tools that had played no part in the design. Django, peewee, pg8000, Knex, Kysely
+and postgres.js worked at once. TypeORM, pgcli and Sequelize needed a few small additions. Two calls still fail: Sequelize's
+`showIndex` counts on its driver not knowing the type `name[]`, which is `text[]` here, and pgcli's optional query for the casing of names
+groups by `unnest`.

@@ -1,23 +1,40 @@
 //! The functions that tools use on the system catalog, as far as they follow from their arguments alone.
 
+use std::str::FromStr;
+
+use foldhash::HashMap;
 use freshet_plan::{Element, Value};
 use freshet_rows::array::{self, List};
 
 use super::Builtin;
-use crate::eval::kernel::{AnyArray, Bytea, Int4, Int8, Text};
+use crate::eval::kernel::{AnyArray, Bytea, Int4, Int8, Parsed, Text};
 use crate::oid::{format_type, named_oid, split_named_oid};
 use crate::text::{quote_identifier, quote_literal};
-use crate::{Code, Result};
+use crate::{Code, Error, Result};
 
 pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     total "quote_ident"(name: Text) -> Text = quote_identifier(name);
     total "quote_literal"(text: Text) -> Text = quote_literal(text);
     total "format type"(oid: Int8, modifier: Int4) -> Text = format_type(oid as u32, modifier);
     total "type names"(oids: AnyArray) -> Bytea = type_names(oids);
+partial "look up"(key: Text, dictionary: Parsed<Dictionary>) -> Text = dictionary.0.get(key).cloned();
 total "named oid"(oid: Int8, name: Text) -> Bytea = named_oid(oid as u32, name);
     total "pg_size_pretty"(bytes: Int8) -> Text = pretty_size(bytes);
     partial "refuse if reached"(_trigger: Text, message: Text) -> Text = refuse(message)?;
 };
+
+/// Its text has keys and values in turn, each ended by a zero byte. Of two equal keys the first counts.
+#[derive(Clone)]
+struct Dictionary(HashMap<String, String>);
+
+impl FromStr for Dictionary {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parts: Vec<&str> = text.split('\0').collect();
+        Ok(Self(parts.as_chunks().0.iter().rev().map(|&[key, value]| (key.to_owned(), value.to_owned())).collect()))
+    }
+}
 
 fn type_names(oids: List) -> Vec<u8> {
     let name = |oid| match oid {

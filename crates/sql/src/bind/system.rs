@@ -1,10 +1,10 @@
 //! The system catalog's relations in `FROM`, and the casts between the numbers and the names of its objects.
 
-use freshet_plan::{Column, Element, Expr, Function, Op, Type, Value};
-use freshet_rows::array;
+use freshet_plan::{Column, Expr, Function, Op, Type, Value};
+
 use freshet_scalar::oid::{KNOWN_TYPES, format_type, named_oid, oid_of};
 use freshet_scalar::text::quote_identifier;
-use freshet_scalar::{self as scalar, nested};
+use freshet_scalar::{self as scalar};
 use sqlparser::ast::{self, DataType};
 
 use super::literal::{data_type, item_type};
@@ -61,24 +61,17 @@ pub fn oid_literal(oid: u32) -> Expr {
     Expr::literal(Value::Bytes(named_oid(oid, "")), Type::Oid)
 }
 
-/// The value that goes with a key, or NULL. Keys and values are of the types of `key` and of `element`.
-pub fn look_up(key: Expr, element: Element, pairs: impl Iterator<Item = (Value, Value)>) -> Result<Expr> {
-    let key = scalar::fold(key);
-    if let Some(wanted) = as_literal(&key) {
-        let found = pairs.into_iter().find(|(key, _)| key == wanted).map_or(Value::Null, |(_, value)| value);
-        return Ok(typed(Expr::literal(found, element.ty())));
-    }
-    let Type::Array(key_element) = nested::array_type(key.ty)? else { unreachable!("it is an array's type") };
-    let list = |element, items| Expr::literal(Value::Bytes(array::of_values(element, items)), Type::Array(element));
-    let (keys, values): (Vec<_>, Vec<_>) = pairs.unzip();
-    let position = scalar::resolve("array_position", vec![list(key_element, keys), key])?;
-    Ok(nested::subscript(list(element, values), position)?)
+/// The text that goes with the text of a key, or NULL.
+pub fn look_up(key: Expr, pairs: impl Iterator<Item = (impl ToString, impl ToString)>) -> Result<Expr> {
+    let parts = pairs.flat_map(|(key, value)| [key.to_string(), value.to_string()]);
+    let dictionary: String = parts.map(|part| part.replace('\0', "") + "\0").collect();
+    let found = scalar::resolve("look up", vec![scalar::cast(key, Type::Text)?, text(dictionary)])?;
+    Ok(typed(scalar::fold(found)))
 }
 
 /// [`look_up`] for the text that goes with an object's number.
 pub fn text_by_oid(oid: Expr, pairs: impl Iterator<Item = (u32, String)>) -> Result<Expr> {
-    let pairs = pairs.map(|(oid, text)| (Value::Bytes(named_oid(oid, "")), Value::Text(text)));
-    look_up(scalar::coerce(oid, Type::Oid)?, Element::Text, pairs)
+    look_up(scalar::coerce(oid, Type::Oid)?, pairs)
 }
 
 /// What a lookup by name found. It fails for a row in which that is NULL and the name is not.
@@ -218,8 +211,7 @@ impl<'a> Binder<'a> {
                 );
             }
         }
-        let pairs = names.into_iter().map(|(oid, name)| (Value::Text(name), Value::Bytes(named_oid(oid, ""))));
-        look_up(given, Element::Oid, pairs)
+        Ok(scalar::cast(look_up(given, names.into_iter().map(|(oid, name)| (name, oid)))?, Type::Oid)?)
     }
 
     /// `to_regclass(given)` and its kin.

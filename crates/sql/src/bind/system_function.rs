@@ -1,7 +1,7 @@
 //! The functions that ask about the session and the system catalog.
 
 use freshet_plan::{Element, Expr, Type, Value, View};
-use freshet_scalar::oid::{named_oid, split_named_oid};
+use freshet_scalar::oid::split_named_oid;
 use freshet_scalar::text::quote_identifier;
 use freshet_scalar::{self as scalar, nested};
 use sqlparser::ast;
@@ -9,7 +9,7 @@ use sqlparser::ast;
 use super::system::{Object, look_up, or_refusal, text_by_oid, typed};
 use super::{Binder, Clause, Parameters};
 use crate::error::refuse;
-use crate::rel::exprs::{as_literal, boolean, if_else, integer, is_null, null, text};
+use crate::rel::exprs::{as_literal, boolean, if_else, integer, is_not_null, is_null, null, text};
 use crate::syntax::{Offsets, parse_name, parse_query};
 use crate::system::{self, Class, Kind};
 use crate::{Assignment, Result};
@@ -111,8 +111,8 @@ impl<'a> Binder<'a> {
                 found => text(found?.1),
             }));
         }
-        let pairs = settings.all().map(|(name, value)| (Value::Text(name.to_lowercase()), Value::Text(value.into())));
-        let found = look_up(scalar::resolve("lower", vec![setting.clone()])?, Element::Text, pairs)?;
+        let pairs = settings.all().map(|(name, value)| (name.to_lowercase(), value));
+        let found = look_up(scalar::resolve("lower", vec![setting.clone()])?, pairs)?;
         or_refusal(found, setting, "a setting whose name is computed must be one that SHOW ALL lists")
     }
 
@@ -192,11 +192,9 @@ impl<'a> Binder<'a> {
             let (unique, name) = (if is_primary { "UNIQUE " } else { "" }, quote_identifier(&class.name));
             let whole = format!("CREATE {unique}INDEX {name} ON {on} USING btree ({})", class.column_list());
             let texts = [whole].into_iter().chain(class.columns.iter().map(|it| quote_identifier(&it.column.name)));
-            parts.extend(
-                texts.enumerate().map(|(at, text)| (Value::Text(format!("{} {at}", class.oid)), Value::Text(text))),
-            );
+            parts.extend(texts.enumerate().map(|(at, text)| (format!("{} {at}", class.oid), text)));
         }
-        look_up(scalar::resolve("concat", vec![oid, text(" "), column])?, Element::Text, parts.into_iter())
+        look_up(scalar::resolve("concat", vec![oid, text(" "), column])?, parts.into_iter())
     }
 
     /// Whether the session's token has any of the rights in a list.
@@ -212,8 +210,7 @@ impl<'a> Binder<'a> {
             _ => false,
         };
         let granted = classes.iter().filter(|class| rights.split(',').any(|right| has_right(class, right)));
-        let granted = granted.map(|class| (Value::Bytes(named_oid(class.oid, "")), Value::Bool(true)));
-        let found = look_up(oid.clone(), Element::Bool, granted)?;
-        Ok(if_else(is_null(oid), null(Type::Bool), crate::rel::exprs::coalesce(found, boolean(false))))
+        let found = look_up(oid.clone(), granted.map(|class| (class.oid, "")))?;
+        Ok(if_else(is_null(oid), null(Type::Bool), is_not_null(found)))
     }
 }
