@@ -234,7 +234,7 @@ impl Engine for Dataflow {
             Question::Contents { source, epoch, from } => answer::contents(&mut self.lanes, *source, *epoch, *from),
             Question::Lookups { source, epoch, lookups } => lookup::answer(&mut self.lanes, *source, *epoch, lookups),
             Question::SmallViews { views, epoch } => Reply::small_views(views, *epoch, |page| self.answer(page)),
-            Question::Samples => {
+            Question::Samples { .. } => {
                 let mut samples = BTreeMap::new();
                 self.lanes.iter().for_each(|lane| lane.circuit.samples.borrow().add_to(&mut samples));
                 Reply::Samples(samples)

@@ -23,7 +23,7 @@ mod watermark;
 mod window;
 
 pub use evaluate::{Evaluator, Predicate};
-use freshet_plan::{Node, Op, Task, Type};
+use freshet_plan::{Node, Op, Task, Type, WindowCall};
 pub use operator::*;
 pub use records::{Outbox, Payloads, Record, Records};
 pub use watermark::Watermarks;
@@ -54,7 +54,10 @@ pub fn build(node: &Node, inputs: &[Input]) -> Built {
         Task::Op(Op::Project(exprs)) => stateless(simple::Project::new(exprs)),
         Task::Op(Op::Join(join)) => stateful(join::Join::new(join, inputs)),
         Task::Op(Op::TopN(top)) => stateful(top::Top::new(top, &inputs[0])),
-        Task::Op(Op::Window(window)) => stateful(window::Window::new(window, &inputs[0])),
+        Task::Op(Op::Window(window)) => match window.calls[..] {
+            [WindowCall::Ntile(tiles)] => stateful(window::Tiles::new(window, tiles, &inputs[0])),
+            _ => stateful(window::Window::new(window, &inputs[0])),
+        },
         Task::Shortlist(top) => stateful(top::Top::shortlist(top, &inputs[0])),
         Task::Op(Op::Union) | Task::StarRows => stateless(simple::Union),
         Task::Op(Op::Unnest(array)) => stateless(unnest::Unnest::new(array)),

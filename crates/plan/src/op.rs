@@ -178,6 +178,8 @@ pub enum WindowCall {
     RowNumber,
     Rank,
     DenseRank,
+    /// It is the only call of its [`Window`].
+    Ntile(u32),
     /// `lead` for a positive offset, `lag` for a negative one.
     Shift {
         arg: Expr,

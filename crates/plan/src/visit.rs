@@ -47,7 +47,7 @@ impl Window {
             self.partition.iter_mut().chain(self.order.iter_mut().map(|key| &mut key.expr)).collect();
         for call in &mut self.calls {
             match call {
-                WindowCall::RowNumber | WindowCall::Rank | WindowCall::DenseRank => {}
+                WindowCall::RowNumber | WindowCall::Rank | WindowCall::DenseRank | WindowCall::Ntile(_) => {}
                 WindowCall::Shift { arg, default, .. } => exprs.extend([arg, default]),
                 WindowCall::FirstValue(arg, frame) | WindowCall::LastValue(arg, frame) => {
                     exprs.extend(frame.exprs_mut().chain([arg]));

@@ -31,8 +31,8 @@ pub enum Question {
     /// Some rows at `epoch` of a keyed view, an index or a keyed table. Each is a `freshet_rows::lookup::Lookup` that
     /// names the keys to look under.
     Lookups { source: Source, epoch: Epoch, lookups: Vec<Bytes> },
-    /// What this worker has seen of each table's changes. It is answered at once.
-    Samples,
+    /// What this worker has seen of each table's changes, once `epoch` has finished.
+    Samples { epoch: Epoch },
     /// What each operator has done here, once `epoch` has finished.
     Profile { epoch: Epoch },
 }
@@ -42,8 +42,7 @@ impl Question {
     pub fn epoch(&self) -> Epoch {
         match *self {
             Question::Changes { upto, .. } => upto,
-            Question::Samples => Epoch(0),
-            Question::Profile { epoch } => epoch,
+            Question::Samples { epoch } | Question::Profile { epoch } => epoch,
             Question::Contents { epoch, .. } | Question::SmallViews { epoch, .. } | Question::Lookups { epoch, .. } => {
                 epoch
             }

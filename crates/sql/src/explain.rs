@@ -110,6 +110,7 @@ fn window_call(window_call: &WindowCall) -> String {
     let frame = |frame: &Frame| labelled("frame", [&frame.start, &frame.end], bound);
     match window_call {
         WindowCall::RowNumber => "row_number()".to_owned(),
+        WindowCall::Ntile(tiles) => format!("ntile({tiles})"),
         WindowCall::Rank => "rank()".to_owned(),
         WindowCall::DenseRank => "dense_rank()".to_owned(),
         WindowCall::Shift { arg, offset, default } => format!("lead({}, {offset}, {})", expr(arg), expr(default)),

@@ -313,7 +313,7 @@ impl Bench {
         if let Some(file) = &self.flags.save_statistics {
             let mut samples: BTreeMap<TableId, TableSample> = BTreeMap::new();
             for engine in &mut self.engines {
-                let Reply::Samples(own) = engine.answer(&Question::Samples) else { panic!() };
+                let Reply::Samples(own) = engine.answer(&Question::Samples { epoch: Epoch(0) }) else { panic!() };
                 own.iter().for_each(|(table, sample)| samples.entry(*table).or_default().merge(sample));
             }
             std::fs::write(file, postcard::to_stdvec(&Statistics::of(&samples)).unwrap()).unwrap();

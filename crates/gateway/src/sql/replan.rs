@@ -105,7 +105,8 @@ impl Gateway {
 
     async fn observe_tables(&self) -> Statistics {
         let mut merged: BTreeMap<TableId, TableSample> = BTreeMap::new();
-        for answer in self.uplink.ask(Question::Samples).await.answers {
+        let epoch = self.uplink.until(|cluster| cluster.newest()).await.epoch;
+        for answer in self.uplink.ask(Question::Samples { epoch }).await.answers {
             let Reply::Samples(samples) = answer.reply else { continue };
             for (table, sample) in &samples {
                 merged.entry(*table).or_default().merge(sample);

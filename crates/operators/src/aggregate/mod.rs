@@ -24,6 +24,7 @@ mod values;
 use freshet_plan::{AggregateFunction, TotalsCall, Type};
 use freshet_rows::Field;
 pub use partials::Partials;
+pub use quantile::seek;
 pub use sliding::Sliding;
 use tallies::Tally;
 pub use totals::Totals;

@@ -42,22 +42,27 @@ impl<'a> Bookmark<'a> {
 
     /// Moves to the value that has so many before it.
     pub fn seek(&mut self, values: Rows<'a>, position: i64) -> Option<&'a [u8]> {
-        let mut before = self.before;
-        let (value, _) = if position < before {
-            values.range(Unbounded, Excluded(self.value)).rev().find(|(_, count)| {
-                before -= count;
-                before <= position
-            })?
-        } else {
-            values.range(Included(self.value), Unbounded).find(|(_, count)| {
-                let is_found = position < before + count;
-                before += if is_found { 0 } else { *count };
-                is_found
-            })?
-        };
-        (self.before, self.value) = (before, value);
-        Some(value)
+        (self.value, self.before) = seek(values, (self.value, self.before), position)?;
+        Some(self.value)
     }
+}
+
+/// The row that has `position` copies of rows before one of its own, and how many rows are less than it. The search walks
+/// from `start`, which need not be among the rows, and has `before` rows that are less than it.
+pub fn seek<'a>(rows: Rows<'a>, (start, mut before): (&[u8], i64), position: i64) -> Option<(&'a [u8], i64)> {
+    let (row, _) = if position < before {
+        rows.range(Unbounded, Excluded(start)).rev().find(|(_, count)| {
+            before -= count;
+            before <= position
+        })?
+    } else {
+        rows.range(Included(start), Unbounded).find(|(_, count)| {
+            let is_found = position < before + count;
+            before += if is_found { 0 } else { *count };
+            is_found
+        })?
+    };
+    Some((row, before))
 }
 
 /// Of `len` values, of which `at` gives the one that has so many before it.

@@ -48,6 +48,7 @@ impl Call {
         let value = |expr: &Expr, inputs: &mut Inputs| inputs.add(&[(expr.clone(), Field::row(expr.ty))]);
         match call {
             WindowCall::RowNumber => Call::RowNumber,
+            WindowCall::Ntile(_) => unreachable!("ntile has an operator of its own"),
             WindowCall::Rank => Call::Rank,
             WindowCall::DenseRank => Call::DenseRank,
             WindowCall::Shift { arg, offset, default } => {

@@ -9,6 +9,7 @@
 mod call;
 mod reach;
 mod row;
+mod tiles;
 
 use std::ops::Bound::{Excluded, Unbounded};
 
@@ -20,6 +21,7 @@ use freshet_state::{Index, Key, PREFETCH_KEYS, Rows};
 use self::call::{Call, starts_peers};
 use self::reach::{Reach, Stretch};
 use self::row::{Inputs, Row};
+pub use self::tiles::Tiles;
 use crate::change::{self, Change, Pending};
 use crate::layout::Layout;
 use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record, Wake, Watermarks, watermark_of};

@@ -386,7 +386,7 @@ impl Engine for Model {
                 assert!(upto <= self.finished(), "epoch {upto} is asked about before it has finished");
                 self.changes(views, after, upto)
             }
-            Question::Lookups { .. } | Question::Samples | Question::Profile { .. } => {
+            Question::Lookups { .. } | Question::Samples { .. } | Question::Profile { .. } => {
                 unreachable!("no simulated client asks that")
             }
             Question::SmallViews { ref views, epoch } => Reply::small_views(views, epoch, |page| self.answer(page)),

@@ -18,6 +18,9 @@ use crate::rel::{Ids, Rel, Var, op_exprs};
 use crate::syntax::identifier;
 use crate::{Condition, Error, Result};
 
+/// With more tiles than this, keeping the start of each would cost more than numbering the rows.
+const BOOKMARKED_TILES_MAX: i64 = 1024;
+
 /// One call, as a window operator of its own.
 pub struct WindowUse {
     pub var: Var,
@@ -187,6 +190,9 @@ impl Binder<'_> {
             ("cume_dist", []) => binary("/", float(count(self, UP_TO_PEERS))?, float(count(self, WHOLE_PARTITION))?)?,
             ("ntile", [tiles]) => {
                 let tiles = self.positive(tiles, "the argument of ntile")?;
+                if tiles <= BOOKMARKED_TILES_MAX {
+                    return Ok(self.window_call(over, WindowCall::Ntile(tiles as u32), Type::Int4));
+                }
                 let number = self.window_call(over, WindowCall::RowNumber, Type::Int8);
                 ntile(number, count(self, WHOLE_PARTITION), bigint(tiles))?
             }
@@ -254,12 +260,18 @@ impl Binder<'_> {
         // Those without an order go on top, where they become joins.
         waiting.sort_by_key(|it| matches!(&it.op, Op::Window(window) if window.order.is_empty()));
         while let Some(first) = waiting.first() {
-            let Op::Window(Window { partition, order, .. }) = first.op.clone() else { unreachable!("it is a window") };
+            let Op::Window(Window { partition, order, calls }) = first.op.clone() else {
+                unreachable!("it is a window")
+            };
+            // An ntile has an operator to itself.
+            let tiles = |calls: &[WindowCall]| if let [WindowCall::Ntile(tiles)] = calls { Some(*tiles) } else { None };
+            let first_tiles = tiles(&calls);
             let missing: Ids = waiting.iter().map(|window| window.var.id).collect();
             let mut calls = Vec::new();
             waiting.retain(|WindowUse { var, op }| match op {
                 Op::Window(window)
-                    if (&window.partition, &window.order) == (&partition, &order)
+                    if (&window.partition, &window.order, tiles(&window.calls))
+                        == (&partition, &order, first_tiles)
                         && !op_exprs(op).iter().any(|expr| reads_any(expr, &missing)) =>
                 {
                     calls.push((*var, window.calls[0].clone()));

@@ -124,6 +124,7 @@ fn counting(call: &WindowCall) -> Option<Counting> {
 fn looks_only_back(call: &WindowCall) -> bool {
     match call {
         WindowCall::RowNumber | WindowCall::Rank | WindowCall::DenseRank => true,
+        WindowCall::Ntile(_) => false,
         WindowCall::Shift { offset, .. } => *offset <= 0,
         WindowCall::FirstValue(_, frame) | WindowCall::LastValue(_, frame) | WindowCall::Aggregate(_, frame) => {
             matches!(frame.end, Bound::Peers | Bound::Rows(..=0))

@@ -29,7 +29,7 @@ macro_rules! expression_lists {
                     all.extend(order.into_iter().map(|key| &$($mut)? key.expr));
                     for call in calls {
                         let frame = match call {
-                            WindowCall::RowNumber | WindowCall::Rank | WindowCall::DenseRank => continue,
+                            WindowCall::RowNumber | WindowCall::Rank | WindowCall::DenseRank | WindowCall::Ntile(_) => continue,
                             WindowCall::Shift { arg, default, .. } => {
                                 all.extend([arg, default]);
                                 continue;

@@ -1,0 +1,193 @@
+//! `ntile`, at a cost that follows the rows whose tile changes.
+//!
+//! A partition's rows are kept in order, with a bookmark at the first row of each tile. A change moves a bookmark by at most
+//! one row. So only the changed rows, and those that a bookmark passes, are looked at.
+
+use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::sync::Arc;
+
+use arrow::array::Int32Array;
+use freshet_rows::{Batch, varint, vnode_of};
+use freshet_state::{Index, Key, PREFETCH_KEYS, Rows};
+
+use crate::aggregate::seek;
+use crate::change::{self, Change, Pending};
+use crate::layout::Layout;
+use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record, counts};
+
+pub struct Tiles {
+    layout: Layout,
+    tiles: i64,
+}
+
+/// Where the tiles of one partition begin.
+#[derive(Default)]
+struct Bookmarks {
+    /// How many rows the partition has.
+    len: i64,
+    /// One for each tile after the first, as far as there are rows for them.
+    starts: Vec<Bookmark>,
+}
+
+#[derive(Clone, Default)]
+struct Bookmark {
+    row: Vec<u8>,
+    /// How many rows are less than this one. If it has several copies, the tile may begin with a later one of them.
+    before: i64,
+}
+
+/// Rows on their way out, and the tile of each.
+#[derive(Default)]
+struct Output {
+    rows: Pending,
+    tiles: Vec<i32>,
+}
+
+impl Tiles {
+    pub fn new(window: &freshet_plan::Window, tiles: u32, input: &Input) -> Self {
+        Self { layout: Layout::new(&input.types, &window.partition, &window.order), tiles: tiles.into() }
+    }
+
+    /// How many of `len` rows come before the tile with this number, from 0. The earlier tiles take the odd rows.
+    fn start(&self, tile: usize, len: i64) -> i64 {
+        let tile = tile as i64;
+        tile * (len / self.tiles) + tile.min(len % self.tiles)
+    }
+
+    /// Adds to `copies`, by tile, so many times the copies that a row has in each.
+    fn spread(&self, bookmarks: &Bookmarks, (row, count): (&[u8], i64), sign: i64, copies: &mut BTreeMap<usize, i64>) {
+        let (mut tile, mut assigned) = (bookmarks.starts.partition_point(|start| start.row[..] < *row), 0);
+        while let Some(next) = bookmarks.starts.get(tile).filter(|next| next.row == row) {
+            let before_next = self.start(tile + 1, bookmarks.len) - next.before;
+            *copies.entry(tile).or_default() += sign * (before_next - assigned);
+            (tile, assigned) = (tile + 1, before_next);
+        }
+        *copies.entry(tile).or_default() += sign * (count - assigned);
+    }
+
+    /// The bookmarks after these changes, which `rows` already have.
+    fn moved(&self, old: &Bookmarks, rows: Rows, changes: &[Change]) -> Bookmarks {
+        let len = changes.iter().fold(old.len, |len, change| counts::add(len, change.count));
+        let (mut starts, mut gained, mut changes) = (Vec::<Bookmark>::new(), 0, changes.iter().peekable());
+        for tile in 1..self.tiles.min(len) as usize {
+            let near = match old.starts.get(tile - 1) {
+                Some(start) => {
+                    while let Some(change) = changes.next_if(|change| *change.row < start.row[..]) {
+                        gained += change.count;
+                    }
+                    Bookmark { row: start.row.clone(), before: start.before + gained }
+                }
+                None => starts.last().cloned().unwrap_or_default(),
+            };
+            starts.push(near.seek(rows, self.start(tile, len)));
+        }
+        Bookmarks { len, starts }
+    }
+
+    /// `changes` are those of one partition, netted and in order. Returns the new bookmarks.
+    fn apply(
+        &self,
+        index: &mut Index,
+        old: &Bookmarks,
+        changes: &[Change],
+        output: &mut Output,
+        out: &mut dyn Emit,
+    ) -> Result<Bookmarks, OverBudget> {
+        let key = changes[0].key;
+        for change in changes {
+            counts::add_to(index, key, change.row, change.count);
+        }
+        let rows = index.rows(key);
+        let new = self.moved(old, rows, changes);
+
+        // Each row that may be affected, with its new count and its change.
+        let mut affected: BTreeMap<&[u8], (i64, i64)> =
+            changes.iter().map(|change| (change.row, (rows.count(change.row), change.count))).collect();
+        let mut passed_upto: Option<&[u8]> = None;
+        for at in 0..old.starts.len().max(new.starts.len()) {
+            let (from, to) = match (old.starts.get(at), new.starts.get(at)) {
+                (Some(old), Some(new)) => ((&old.row[..]).min(&new.row), Included((&old.row[..]).max(&new.row))),
+                (one, other) => (&one.or(other).expect("one has so many tiles").row[..], Unbounded),
+            };
+            let from = passed_upto.filter(|passed| *passed >= from).map_or(Included(from), Excluded);
+            for (row, count) in rows.range(from, to) {
+                affected.entry(row).or_insert((count, 0));
+                passed_upto = Some(row);
+            }
+        }
+        let mut copies = BTreeMap::new();
+        for (row, (count, change)) in affected {
+            self.spread(old, (row, count - change), -1, &mut copies);
+            self.spread(&new, (row, count), 1, &mut copies);
+            for (tile, count) in std::mem::take(&mut copies).into_iter().filter(|(_, count)| *count != 0) {
+                output.rows.push(key.bytes(), row, count);
+                output.tiles.push(tile as i32 + 1);
+            }
+            if output.rows.is_full() {
+                self.emit(output, out)?;
+            }
+        }
+        Ok(new)
+    }
+
+    fn emit(&self, output: &mut Output, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let Batch { mut columns, counts } = output.rows.take(&self.layout);
+        columns.push(Arc::new(Int32Array::from(std::mem::take(&mut output.tiles))));
+        out.emit(0, Batch::new(columns, counts))
+    }
+}
+
+impl Bookmark {
+    /// The bookmark of the row that has so many before it, found by walking from this one. Its own row may be gone.
+    fn seek(&self, rows: Rows, position: i64) -> Bookmark {
+        let (row, before) = seek(rows, (&self.row, self.before), position).expect("the partition has so many rows");
+        Bookmark { row: row.to_vec(), before }
+    }
+}
+
+impl Bookmarks {
+    fn read(mut bytes: &[u8]) -> Self {
+        let len = varint::take_signed(&mut bytes).expect("bookmarks start with the number of rows");
+        let next = || {
+            Some(Bookmark { before: varint::take_signed(&mut bytes)?, row: varint::take_bytes(&mut bytes)?.to_vec() })
+        };
+        Self { len, starts: std::iter::from_fn(next).collect() }
+    }
+
+    fn to_bytes(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        varint::put_signed(&mut bytes, self.len);
+        for start in &self.starts {
+            varint::put_signed(&mut bytes, start.before);
+            varint::put_bytes(&mut bytes, &start.row);
+        }
+        bytes
+    }
+}
+
+impl Operator for Tiles {
+    fn push(&mut self, _input: usize, batch: &Batch, outbox: &mut Outbox) {
+        for (key, row, count) in self.layout.encode(batch, outbox).iter() {
+            change::send(outbox, vnode_of(key), 0, key, row, count);
+        }
+    }
+
+    fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let (mut index, mut stored) = (context.tables.index(0), context.tables.map(0));
+        let (mut changes, mut output) = (records.iter().map(Change::read).collect(), Output::default());
+        for partitions in Change::by_key(&mut changes).chunks(PREFETCH_KEYS) {
+            let keys: Vec<Key> = partitions.iter().map(|changes| changes[0].key).collect();
+            index.prefetch(&keys);
+            stored.prefetch(&keys);
+            for (key, changes) in keys.into_iter().zip(partitions) {
+                let old = stored.get(key).map(Bookmarks::read).unwrap_or_default();
+                match self.apply(&mut index, &old, changes, &mut output, out)? {
+                    Bookmarks { len: 0, .. } => stored.remove(key),
+                    new => stored.put(key, &new.to_bytes()),
+                }
+            }
+        }
+        self.emit(&mut output, out)
+    }
+}
