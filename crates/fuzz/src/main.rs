@@ -13,6 +13,8 @@ use freshet_fuzz::{decoders, expressions, queries};
 enum Command {
     /// Standing queries, against PostgreSQL.
     Queries(Seeds),
+    /// Many standing queries over one snowflake schema, with edits, sliding windows and replans, against PostgreSQL.
+    Dashboards(Seeds),
     /// Scalar functions, against PostgreSQL.
     Expressions(Seeds),
     /// Every decoder side by side, each on one thread.
@@ -83,6 +85,7 @@ impl Script {
 fn main() -> anyhow::Result<ExitCode> {
     let report = match Command::parse() {
         Command::Queries(seeds) => queries::run(&seeds.campaign(), &Server::start()?),
+        Command::Dashboards(seeds) => queries::run_dashboards(&seeds.campaign(), &Server::start()?),
         Command::Expressions(seeds) => expressions::run(&seeds.campaign(), &Server::start()?),
         Command::Decoders { seeds, only } => decoders::run(&seeds.campaign(), only.as_deref()),
         Command::Answers { script, cluster } => {

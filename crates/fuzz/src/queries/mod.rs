@@ -22,11 +22,21 @@ pub(crate) fn statements(seed: u64) -> (String, Vec<String>) {
     (tables.iter().map(|table| format!("{table};")).collect(), views.map(ToString::to_string).collect())
 }
 
+/// Plays scenarios with queries of every kind.
 pub fn run(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
+    run_scenarios(campaign, server, generate::scenario)
+}
+
+/// Plays scenarios with many views that share their joins, as dashboards do.
+pub fn run_dashboards(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
+    run_scenarios(campaign, server, generate::dashboards::scenario)
+}
+
+fn run_scenarios(campaign: &Campaign, server: &Server, generate: fn(u64) -> Scenario) -> anyhow::Result<Report> {
     campaign.run(|| {
         let mut session = server.connect()?;
         Ok(move |seed, tally: &mut Tally| {
-            let scenario = generate::scenario(seed);
+            let scenario = generate(seed);
             let Some(finding) = play::play(&scenario, &mut session, tally)? else { return Ok(None) };
             let replay = |scenario: &Scenario| play::play(scenario, &mut session, &mut Tally::default()).ok()?;
             let (scenario, finding) = shrink::shrink(scenario, finding, replay);

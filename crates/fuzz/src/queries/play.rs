@@ -6,7 +6,7 @@ use std::fmt;
 use std::time::Duration;
 
 use freshet_dataflow::local::{Local, Unread};
-use freshet_plan::{Catalog, ColumnStatistics, Op, Plan, Relation, Statistics, TableStatistics, Type, Value};
+use freshet_plan::{Catalog, ColumnStatistics, Op, Plan, Relation, Statistics, TableStatistics, Task, Type, Value};
 use freshet_protocol::results::Source;
 use freshet_protocol::{Epoch, ViewId};
 use freshet_rows::Codec;
@@ -151,6 +151,21 @@ impl Player<'_> {
         Ok(self.local.alter(|catalog| define(catalog, &script))?)
     }
 
+    /// Counts, for each epoch, the operators that only some plans have. That shows whether a campaign has reached them.
+    fn count_plans(&mut self) {
+        for node in self.local.catalog().graph.nodes.values() {
+            let kind = match &node.task {
+                Task::StarJoin(_) => "star joins",
+                Task::FactIndex(index) if index.key.is_empty() => "sliding windows",
+                Task::FactIndex(index) if !index.expiry.is_empty() => "facts that expire",
+                Task::DimensionIndex(index) if index.lookups.len() > 1 => "shared dimensions",
+                Task::Totals(_) if node.reason.is_some() => "deferred lookups",
+                _ => continue,
+            };
+            self.tally.add(format!("epochs of {kind}"), 1);
+        }
+    }
+
     /// The statistics have nothing to do with the rows. They are drawn so that every kind of plan is chosen now and then.
     fn learn(&mut self, seed: u64) -> Result<(), Stop> {
         self.finish_build()?;
@@ -184,6 +199,7 @@ impl Player<'_> {
     fn seal(&mut self, minutes: u64) -> Result<(), Stop> {
         self.local.pass_time(Duration::from_secs(60 * minutes));
         let epoch = self.local.seal();
+        self.count_plans();
         self.oracle.seal(self.local.time())?;
         for id in self.watches.keys().copied().collect::<Vec<_>>() {
             let view = &self.local.catalog().views[&id];

@@ -18,6 +18,17 @@ fn assert_clean(report: &Report, reached: &[(&str, u64)]) {
 }
 
 #[test]
+fn dashboards_equal_postgres_through_edits_and_replans() -> anyhow::Result<()> {
+    let report = queries::run_dashboards(&seeds(40), &Server::start()?)?;
+    let plans = ["star joins", "sliding windows", "facts that expire", "shared dimensions", "deferred lookups"];
+    let plans = plans.map(|plan| format!("epochs of {plan}"));
+    let reached =
+        plans.iter().map(|plan| (&plan[..], 10)).chain([("replans", 20), ("answers compared: with rows", 2000)]);
+    assert_clean(&report, &reached.collect::<Vec<_>>());
+    Ok(())
+}
+
+#[test]
 fn views_equal_postgres_at_every_epoch() -> anyhow::Result<()> {
     let report = queries::run(&seeds(40), &Server::start()?)?;
     assert_clean(

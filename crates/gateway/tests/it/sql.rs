@@ -78,3 +78,34 @@ async fn deep_sql_is_an_error_and_not_a_crash() {
         }
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn views_are_planned_again_once_a_dimension_is_seen_to_be_edited() {
+    let view = |group| {
+        format!(
+            "CREATE MATERIALIZED VIEW by_{group} AS SELECT {group}, count(*) FROM sales JOIN shops USING (shop) GROUP BY 1;"
+        )
+    };
+    let tables = "CREATE TABLE shops (shop INT PRIMARY KEY, rent INT);
+        CREATE TABLE sales (sale INT PRIMARY KEY, shop INT);";
+    let cluster = Cluster::start(&(tables.to_owned() + &view("rent"))).await;
+    let is_deferred = async || {
+        let plan = cluster.select("EXPLAIN ANALYZE MATERIALIZED VIEW by_rent", 0).await.to_string();
+        assert!(plan.contains("rows in"), "{plan}");
+        plan.contains("aggregates before joining shops")
+    };
+    assert!(!is_deferred().await);
+    for rent in 0..10 {
+        cluster.sql(&format!("INSERT INTO shops SELECT shop, {rent} FROM generate_series(0, 3) shop")).await;
+    }
+    let epoch = cluster.sql("INSERT INTO sales SELECT n, n % 4 FROM generate_series(1, 200000) n").await;
+    let replanned = async {
+        while !is_deferred().await {
+            assert_eq!(cluster.select("SELECT * FROM by_rent", epoch).await, json!([[9, 200_000]]));
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(120), replanned).await.expect("a replan");
+    let epoch = cluster.sql("INSERT INTO shops VALUES (0, 1)").await;
+    assert_eq!(cluster.select("SELECT * FROM by_rent ORDER BY 1", epoch).await, json!([[1, 50_000], [9, 150_000]]));
+}

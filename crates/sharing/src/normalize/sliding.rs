@@ -73,14 +73,9 @@ impl Normalizer<'_> {
         Some(query)
     }
 
-    /// Makes the view fail while the bound does and there is any fact, since the window itself takes NULL for such a bound.
+    /// Makes the view fail while the bound does and any fact reaches it, since the window itself takes NULL for such a bound.
     fn check_bound(&mut self, facts: &Rows, dimension: &Rows, bound: &Expr) {
-        let mut facts = facts.clone();
-        if matches!(self.sources.sources[&facts.source], Source::Step { .. }) {
-            // The order of a WHERE clause's conditions is not defined, and so all views of a table can share one check.
-            facts.filter.clear();
-        }
-        let any_fact = self.plain_totals(facts, Aggregate { group: vec![null(bound.ty)], calls: Vec::new() });
+        let any_fact = self.plain_totals(facts.clone(), Aggregate { group: vec![null(bound.ty)], calls: Vec::new() });
         let left = Query::of(any_fact, &[bound.ty], [0]);
         let right = Query { rows: dimension.clone(), columns: vec![bound.clone()] };
         let sides = vec![Expr::column(0, bound.ty), Expr::column(1, bound.ty)];

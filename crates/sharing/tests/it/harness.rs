@@ -1,8 +1,9 @@
 //! A cluster in one thread that takes SQL.
 
 use freshet_dataflow::local::Local;
-use freshet_plan::{Catalog, Relation, Task, Value};
-use freshet_protocol::results::Source;
+use freshet_plan::{Catalog, NodeId, Relation, TableStatistics, Task, Value};
+use freshet_protocol::engine::Engine;
+use freshet_protocol::results::{Question, Reply, Source};
 use freshet_protocol::work::Operation;
 use freshet_protocol::{TableId, ViewId};
 
@@ -65,6 +66,27 @@ impl Cluster {
             texts.collect::<Vec<_>>().join(",")
         };
         rows.iter().flat_map(|(row, count)| vec![print(row); *count as usize]).collect::<Vec<_>>().join("; ")
+    }
+
+    /// Has the views planned again with these statistics of a table.
+    pub fn learn(&mut self, table: &str, statistics: TableStatistics) {
+        let table = self.table(table);
+        self.0.settle();
+        let learn = |catalog: &mut Catalog| Ok::<_, ()>(catalog.statistics.0.insert(table, statistics));
+        self.0.alter(learn).unwrap();
+    }
+
+    /// How many rows these operators have yielded since the dataflow last changed.
+    pub fn rows_out(&mut self, is_counted: impl Fn(&Task) -> bool) -> u64 {
+        let (question, nodes) = (Question::Profile { epoch: self.0.settle() }, self.catalog().graph.nodes.clone());
+        let mut rows = 0;
+        for engine in self.0.engines() {
+            let Reply::Profile(profiles) = engine.answer(&question) else { panic!("no profile") };
+            let counted =
+                profiles.iter().filter(|it| nodes.get(&NodeId(it.node)).is_some_and(|node| is_counted(&node.task)));
+            rows += counted.map(|profile| profile.rows_out).sum::<u64>();
+        }
+        rows
     }
 
     pub fn count(&self, is_counted: impl Fn(&Task) -> bool) -> usize {

@@ -2,4 +2,5 @@ mod aggregates;
 mod graphs;
 mod harness;
 mod queries;
+mod stars;
 mod unshared;

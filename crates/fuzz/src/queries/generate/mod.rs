@@ -8,6 +8,7 @@
 
 mod aggregate;
 mod class;
+pub(super) mod dashboards;
 mod data;
 mod expression;
 mod from;

@@ -1,0 +1,215 @@
+//! Scenarios like a BI tool's dashboards: many aggregates over one snowflake schema, with dimensions that are edited all the
+//! time, sliding windows, and replans. Views in the general scenarios seldom have enough in common to share a star join.
+
+use std::fmt::Write;
+
+use rand::prelude::*;
+
+use crate::queries::scenario::{Kind, Scenario, Step, Table, View};
+
+/// Each table's name, how many values its key `c0` has, and the tables that its columns `c3` and `c4` refer to.
+///
+/// All have an integer in `c1`, a time in `c2`, a word in `c5`, a numeric in `c6`, a float in `c7`, and in `c8` a text
+/// that is nearly always a number.
+const TABLES: [(&str, u32, [Option<usize>; 2]); 7] = [
+    ("region", 3, [None, None]),
+    ("site", 6, [Some(0), None]),
+    ("owner", 8, [Some(1), Some(0)]),
+    ("job", 30, [Some(2), Some(1)]),
+    ("visit", 0, [Some(3), Some(1)]),
+    ("charge", 0, [Some(3), Some(2)]),
+    ("clock", 1, [None, None]),
+];
+const FACTS: [usize; 4] = [3, 4, 4, 5];
+const CLOCK: usize = 6;
+const TYPES: [&str; 9] = ["int", "int", "timestamp", "int", "int", "text", "numeric(8,2)", "float8", "text"];
+
+/// In these, `@` stands for a table's alias, and `#` for a small number.
+const GROUPS: [&str; 9] = [
+    "@.c1",
+    "@.c5",
+    "@.c1 > #",
+    "coalesce(@.c5, 'none')",
+    "@.c0",
+    "date_trunc('hour', @.c2)",
+    "@.c6",
+    "@.c7",
+    "upper(@.c5)",
+];
+const FILTERS: [&str; 9] = [
+    "@.c1 > #",
+    "@.c1 <> #",
+    "@.c5 = 'w#'",
+    "@.c5 IN ('w1', 'w#')",
+    "@.c5 IS NULL",
+    "@.c6 < #.5",
+    "@.c7 >= #",
+    "coalesce(@.c1, 0) < #",
+    "(@.c1 = # OR f.c1 = #)",
+];
+const CALLS: [&str; 16] = [
+    "count(*)",
+    "count(*)",
+    "count(@.c1)",
+    "sum(@.c1)",
+    "sum(@.c6)",
+    "sum(@.c7)",
+    "sum(@.c6 * f.c1)",
+    "round(avg(@.c1), 2)",
+    "round(avg(@.c6), 2)",
+    "min(@.c1)",
+    "max(@.c2)",
+    "max(@.c5)",
+    "count(DISTINCT @.c3)",
+    "sum(DISTINCT @.c1)",
+    "bool_or(@.c1 > #)",
+    "percentile_disc(0.5) WITHIN GROUP (ORDER BY @.c1)",
+];
+const WINDOWS: [&str; 8] = [
+    "f.c2 > now()::timestamp - interval '#0 minutes'",
+    "f.c2 >= now()::timestamp - interval '1# minutes'",
+    "f.c2 < now()::timestamp - interval '# minutes'",
+    "f.c2 BETWEEN now()::timestamp - interval '2# minutes' AND now()::timestamp - interval '# minutes'",
+    "f.c2 > (SELECT c2 FROM clock) - interval '1# minutes'",
+    "f.c2 <= (SELECT c2 FROM clock WHERE c0 = 0)",
+    "f.c2 > (SELECT max(c2) FROM visit) - interval '1# minutes'",
+    "f.c1 > (SELECT min(c1) FROM site WHERE c5 = 'w#')",
+];
+/// Views that others read in place of a table, with the same columns.
+const BLOCKS: [(&str, usize, &str); 2] = [
+    ("open_job", 3, "SELECT * FROM job WHERE c1 < 4"),
+    (
+        "site_in_region",
+        1,
+        "SELECT s.c0, s.c1, s.c2, s.c3, s.c4, r.c5, s.c6, r.c7, s.c8 FROM site s LEFT JOIN region r ON r.c0 = s.c3",
+    ),
+];
+
+pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let table = |(name, keys, _): &(&str, u32, _)| Table {
+        name: (*name).to_owned(),
+        types: TYPES.to_vec(),
+        kind: if *keys == 0 { Kind::AppendOnly } else { Kind::Keyed(1) },
+    };
+    // A key becomes hot only after some hundreds of its facts, and is salted only some epochs later.
+    let (bulk, epochs) = if rng.random_bool(0.1) { (1500, 20) } else { (12, rng.random_range(6..16)) };
+    // With only windows over `now()`, the stars may drop old facts.
+    let windows = if rng.random_bool(0.15) { (1.0, &WINDOWS[..2]) } else { (0.3, &WINDOWS[..]) };
+    let shaking = *[0.0, 0.2, 0.7].choose(&mut rng).expect("there are choices");
+    let view = |name: String, query: String| View { name, query, is_materialized: true };
+
+    let mut steps = vec![Step::Create(BLOCKS.map(|(name, _, query)| view(name.to_owned(), query.to_owned())).to_vec())];
+    let (mut minute, mut views) = (0, 0);
+    for epoch in 0..epochs {
+        for _ in 0..rng.random_range(3..16) {
+            steps.push(write(rng.random_range(0..TABLES.len()), bulk, minute, &mut rng));
+        }
+        if epoch == 0 || rng.random_bool(0.2) {
+            let count = if epoch == 0 { rng.random_range(8..40) } else { rng.random_range(1..6) };
+            let created = (views..views + count).map(|number| view(format!("v{number}"), query(windows, &mut rng)));
+            steps.push(Step::Create(created.collect()));
+            views += count;
+        }
+        steps.extend(rng.random_bool(0.3).then(|| Step::Drop(format!("v{}", rng.random_range(0..views)))));
+        steps.extend(rng.random_bool(0.2).then(|| Step::Learn(rng.random())));
+        let minutes = rng.random_range(0..=8);
+        minute += minutes as i64;
+        steps.push(Step::Seal(minutes));
+        steps.extend(rng.random_bool(shaking).then_some(Step::Shake));
+        steps.extend(rng.random_bool(0.4).then_some(Step::Compare));
+    }
+    Scenario { seed, members: rng.random_range(1..=4), tables: TABLES.iter().map(table).collect(), steps }
+}
+
+fn write(table: usize, bulk: usize, minute: i64, rng: &mut SmallRng) -> Step {
+    use freshet_protocol::work::Operation::{Delete, Insert};
+    let (_, keys, parents) = TABLES[table];
+    let operation = if keys > 0 && rng.random_bool(0.1) { Delete } else { Insert };
+    let count = rng.random_range(1..=if keys == 0 { bulk } else { keys.div_ceil(2) as usize });
+    let mut row = || {
+        // With two rows the clock would fail its readers, for rows that depend on the order in which PostgreSQL joins.
+        let key = if table == CLOCK { 0 } else { rng.random_range(0..keys.max(3)) };
+        // Half of all references are to one key, and some to none.
+        let mut reference =
+            |parent: Option<usize>| rng.random_range(0..=parent.map_or(3, |at| TABLES[at].1)) * rng.random_range(0..2);
+        let references = parents.map(&mut reference);
+        let time = (24 * 60 + minute + rng.random_range(-20..=4)).max(0);
+        // Most edits of a dimension leave most of its columns as they were.
+        let mut value = |column: u32| {
+            if keys > 0 && rng.random_bool(0.7) { (key * 7 + column) % 5 } else { rng.random_range(0..6) }
+        };
+        let cells = [
+            key.to_string(),
+            value(1).to_string(),
+            format!(
+                "{} {:02}:{:02}:00",
+                if time < 24 * 60 { "2026-12-31" } else { "2027-01-01" },
+                time / 60 % 24,
+                time % 60
+            ),
+            references[0].to_string(),
+            references[1].to_string(),
+            format!("w{}", value(5)),
+            format!("{}.25", value(6)),
+            format!("{}.5", value(7)),
+            if keys > 0 && value(8) == 5 { "n/a".to_owned() } else { value(8).to_string() },
+        ];
+        let cell = |(column, cell)| (column == 0 || operation == Insert && rng.random_bool(0.93)).then_some(cell);
+        cells.into_iter().enumerate().map(cell).collect()
+    };
+    Step::Write { table, operation, rows: (0..count).map(|_| row()).collect() }
+}
+
+/// `windows` are how likely the query is to have a sliding window, and the ones to choose from.
+fn query((chance, windows): (f64, &[&str]), rng: &mut SmallRng) -> String {
+    let relation = |table: usize, rng: &mut SmallRng| {
+        let block = BLOCKS.iter().find(|(_, like, _)| *like == table && rng.random_bool(0.2));
+        block.map_or(TABLES[table].0, |(name, ..)| name)
+    };
+    let fact = *FACTS.choose(rng).expect("there are facts");
+    let (mut from, mut joined, mut next) = (format!("{} f", relation(fact, rng)), vec![("f".to_owned(), fact)], 0);
+    while let Some((alias, table)) = joined.get(next).cloned() {
+        for (parent, column) in TABLES[table].2.into_iter().zip(3..) {
+            let Some(parent) = parent.filter(|_| rng.random_bool(0.55)) else { continue };
+            let (kind, name) = (if rng.random_bool(0.5) { "LEFT JOIN" } else { "JOIN" }, format!("d{}", joined.len()));
+            write!(from, " {kind} {} {name} ON {name}.c0 = {alias}.c{column}", relation(parent, rng))
+                .expect("it is text");
+            joined.push((name, parent));
+        }
+        next += 1;
+    }
+    let draw = |templates: &[&str], rng: &mut SmallRng| {
+        let text = templates
+            .choose(rng)
+            .expect("there are templates")
+            .replace('@', &joined.choose(rng).expect("there is f").0);
+        text.chars().map(|char| if char == '#' { rng.random_range('1'..='4') } else { char }).collect::<String>()
+    };
+
+    let mut filters: Vec<String> = (0..rng.random_range(0..3)).map(|_| draw(&FILTERS, rng)).collect();
+    filters.extend(rng.random_bool(chance).then(|| draw(windows, rng)));
+    let mut columns: Vec<String> = (0..rng.random_range(0..3)).map(|_| draw(&GROUPS, rng)).collect();
+    let (groups, is_aggregate) = (columns.len(), columns.is_empty() || rng.random_bool(0.92));
+    for _ in 0..if is_aggregate { rng.random_range(1..4) } else { 0 } {
+        let call = if rng.random_bool(0.03) { draw(&["sum(@.c8::int)"], rng) } else { draw(&CALLS, rng) };
+        let filter = (!call.starts_with("round") && rng.random_bool(0.25))
+            .then(|| format!(" FILTER (WHERE {})", draw(&FILTERS, rng)));
+        columns.push(call + &filter.unwrap_or_default());
+    }
+
+    let positions =
+        |range: &mut dyn Iterator<Item = usize>| range.map(|at| at.to_string()).collect::<Vec<_>>().join(", ");
+    let list: Vec<String> = columns.iter().enumerate().map(|(at, column)| format!("{column} AS c{at}")).collect();
+    let mut query = format!("SELECT {} FROM {from}", list.join(", "));
+    if !filters.is_empty() {
+        query += &format!(" WHERE {}", filters.join(" AND "));
+    }
+    if is_aggregate && groups > 0 {
+        query += &format!(" GROUP BY {}", positions(&mut (1..=groups)));
+    }
+    if groups > 0 && rng.random_bool(0.35) {
+        query += &format!(" ORDER BY {} LIMIT 2", positions(&mut (1..=columns.len()).rev()));
+    }
+    query
+}

@@ -1,0 +1,94 @@
+//! Star joins, deferred lookups and replans: what they cost, and that they change no answer.
+
+use freshet_plan::{ColumnStatistics, TableStatistics, Task};
+use freshet_protocol::work::Operation::{Delete, Insert};
+
+use crate::harness::Cluster;
+
+const TABLES: &str = "
+    CREATE TABLE clock (id INT PRIMARY KEY, at INT);
+    CREATE TABLE shops (shop INT PRIMARY KEY, city TEXT, rent INT);
+    CREATE TABLE items (item INT PRIMARY KEY, kind TEXT);
+    CREATE TABLE sales (shop INT, item INT, at INT);
+    CREATE TABLE returns (shop INT, item INT, at INT);";
+
+/// Six views over a table of facts, named after it: `sales0`, `sales1` and so on.
+fn dashboard(facts: &str) -> String {
+    let groups = ["city", "kind", "city, kind", "rent > 100", "upper(city)", "upper(kind)"];
+    let view = |(number, group)| {
+        format!(
+            "CREATE MATERIALIZED VIEW {facts}{number} AS SELECT {group}, count(*) FROM {facts}
+             JOIN shops USING (shop) JOIN items USING (item) GROUP BY {group};"
+        )
+    };
+    groups.iter().enumerate().map(view).collect()
+}
+
+fn filled(views: &str) -> Cluster {
+    let mut cluster = Cluster::new(2, &(TABLES.to_owned() + views));
+    cluster.write("shops", Insert, "1,oslo,50; 2,rome,150");
+    cluster.write("items", Insert, "1,tea");
+    cluster.write("sales", Insert, "1,1,10; 1,1,20; 2,1,30");
+    cluster
+}
+
+fn is_fact_index(task: &Task) -> bool {
+    matches!(task, Task::FactIndex(_))
+}
+
+#[test]
+fn an_edit_replays_facts_only_if_a_view_can_tell() {
+    let mut cluster = filled(&dashboard("sales"));
+    assert_eq!(cluster.read("sales3"), "false,2; true,1");
+    let before = cluster.rows_out(is_fact_index);
+    cluster.write("shops", Insert, "1,oslo,60");
+    assert_eq!(cluster.read("sales3"), "false,2; true,1");
+    assert_eq!(cluster.rows_out(is_fact_index), before);
+    cluster.write("shops", Insert, "1,oslo,160");
+    assert_eq!(cluster.read("sales3"), "true,3");
+    assert_eq!(cluster.rows_out(is_fact_index), before + 2);
+}
+
+#[test]
+fn a_table_can_be_dropped_after_its_star_has_shared_a_dimension() {
+    let mut cluster = filled(&(dashboard("sales") + &dashboard("returns")));
+    assert_eq!(cluster.count(|task| matches!(task, Task::DimensionIndex(_))), 2);
+    cluster.define("DROP TABLE returns CASCADE");
+    assert_eq!(cluster.count(is_fact_index), 2);
+    cluster.write("shops", Insert, "1,lima,50");
+    assert_eq!(cluster.read("sales0"), "lima,2; rome,1");
+}
+
+#[test]
+fn windows_of_any_length_share_their_facts_and_fail_only_their_own_views() {
+    let window = |length| {
+        format!(
+            "CREATE MATERIALIZED VIEW last{length} AS SELECT city, count(*) FROM sales JOIN shops USING (shop)
+             WHERE at > (SELECT at FROM clock) - {length} GROUP BY city;"
+        )
+    };
+    let mut cluster = filled(&(dashboard("sales") + &window(5) + &window(15)));
+    assert_eq!(cluster.count(is_fact_index), 3);
+    cluster.write("clock", Insert, "1,30");
+    assert_eq!([cluster.read("last5"), cluster.read("last15")], ["rome,1", "oslo,1; rome,1"]);
+    cluster.write("clock", Insert, "2,0");
+    assert_eq!([cluster.read("last5"), cluster.read("sales0")], ["cardinality_violation", "oslo,2; rome,1"]);
+    cluster.write("clock", Delete, "1,0");
+    assert_eq!(cluster.read("last5"), "oslo,2; rome,1");
+}
+
+#[test]
+fn once_a_column_is_known_to_be_edited_its_edits_replay_no_facts() {
+    let mut cluster = filled(&dashboard("sales"));
+    let columns = [0, 0, 1000].map(|edits| ColumnStatistics { distinct: 2, edits }).to_vec();
+    cluster.learn("shops", TableStatistics { rows: 2, columns });
+    cluster.learn("sales", TableStatistics { rows: 4, columns: vec![ColumnStatistics { distinct: 2, edits: 0 }; 3] });
+    assert_eq!(cluster.read("sales3"), "false,2; true,1");
+    let plan = freshet_sharing::explain(cluster.catalog(), cluster.view("sales3"), freshet_sql::describe_operator);
+    assert!(plan.contains("aggregates before joining shops"), "{plan}");
+
+    let before = cluster.rows_out(is_fact_index);
+    cluster.write("shops", Insert, "1,oslo,160");
+    assert_eq!(cluster.read("sales3"), "true,3");
+    assert_eq!(cluster.rows_out(is_fact_index), before);
+}
