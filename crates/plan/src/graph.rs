@@ -205,6 +205,10 @@ impl Cutoff {
 
 impl TotalsCall {
     pub fn of(call: &AggregateCall) -> Self {
+        // Once its rows are pre-aggregated, it makes no difference that they were sums already.
+        if let AggregateFunction::Final { function, arg } = &call.function {
+            return Self { function: (**function).clone(), arg: Some(*arg), ty: call.ty };
+        }
         Self { function: call.function.clone(), arg: call.arg.as_ref().map(|arg| arg.ty), ty: call.ty }
     }
 }

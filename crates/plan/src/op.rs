@@ -119,6 +119,13 @@ pub enum AggregateFunction {
     ArrayAgg {
         order: Vec<SortKey>,
     },
+    /// The exact sums from which this function's result is made, as a `bytea`. Only [`AggregateFunction::Final`] reads them.
+    Partial(Box<AggregateFunction>),
+    /// The result of `function` over values of the type `arg`, from its [`AggregateFunction::Partial`]s over parts of them.
+    Final {
+        function: Box<AggregateFunction>,
+        arg: Type,
+    },
     /// The most frequent value. Of several, the first in this direction.
     Mode {
         descending: bool,

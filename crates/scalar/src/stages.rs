@@ -32,6 +32,20 @@ impl Stages {
         })
     }
 
+    /// As [`Stages::add_filtered`], for a sum, an average or a variance. The first stage passes on its exact sums, so nothing
+    /// is rounded or can overflow before the end.
+    pub fn add_exactly(&mut self, call: &AggregateCall, filter: Vec<Expr>) -> Option<Expr> {
+        use AggregateFunction::*;
+        if call.distinct || !matches!(call.function, Sum | Avg | VarPop | VarSamp | StddevPop | StddevSamp) {
+            return None;
+        }
+        let (function, arg) = (Box::new(call.function.clone()), call.arg.as_ref()?.ty);
+        let sums =
+            self.call(FIRST, AggregateCall { function: Partial(function.clone()), ty: Type::Bytea, ..call.clone() });
+        let (function, filter) = (Final { function, arg }, Expr::all(filter));
+        Some(self.call(SECOND, AggregateCall { function, arg: Some(sums), distinct: false, filter, ty: call.ty }))
+    }
+
     /// As [`Stages::add_filtered`], for a call whose argument is `arg` over the finer groups. The first stage only counts.
     pub fn add_late(&mut self, call: &AggregateCall, arg: Expr, mut filter: Vec<Expr>) -> Option<Expr> {
         let count = AggregateCall { function: AggregateFunction::Count, arg: None, ty: Type::Int8, ..call.clone() };

@@ -20,8 +20,10 @@ const CHANGED_CELL_MICROS: f64 = 2.5;
 const DISTINCT_CELL_MICROS: f64 = 0.5;
 /// About how many facts of one table an epoch has when the cluster keeps up. They change at most one cell each.
 const EPOCH_FACTS: f64 = 16_384.0;
-/// Cells with calls that are more than this hardly compress the facts.
-const CELLS_MAX: f64 = 131_072.0;
+/// The estimate of an aggregate's cells is a product, and far too high where columns depend on each other. It is taken to
+/// mean one cell for each fact only if it is over [`FEW_CELLS`], and over so many times the facts.
+const CELLS_A_FACT_MAX: f64 = 16.0;
+const FEW_CELLS: f64 = 131_072.0;
 /// A dimension with more rows has few facts for each, so its edits are replayed.
 const DEFERRED_ROWS_MAX: u64 = 8192;
 /// See [`share_of_an_edit`].
@@ -74,9 +76,11 @@ impl<'a> Estimator<'a> {
 
     /// What is saved for each fact by keeping these cells in place of replaying it so many times. It may be negative.
     pub fn saving(&self, source: Fingerprint, cells: &Aggregate, replays: f64) -> f64 {
+        let facts = self.origin(source, 0).and_then(|origin| self.catalog.statistics.rows(origin.table)).unwrap_or(0);
+        let cells_max = FEW_CELLS.max(CELLS_A_FACT_MAX * facts as f64);
         let cost = match self.groups(source, &cells.group) {
             _ if cells.calls.is_empty() => DISTINCT_CELL_MICROS,
-            Some(count) if count <= CELLS_MAX => CHANGED_CELL_MICROS * count / (count + EPOCH_FACTS),
+            Some(count) if count <= cells_max => CHANGED_CELL_MICROS * count / (count + EPOCH_FACTS),
             _ => f64::INFINITY,
         };
         replays * REPLAY_MICROS - cost

@@ -116,6 +116,7 @@ pub fn can_overflow(call: &AggregateCall) -> bool {
             let whole = call.arg.as_ref().and_then(freshet_scalar::whole_digits).unwrap_or(u8::MAX - scale);
             whole + scale > SUMMED_DIGITS_MAX || whole > 19 && call.function == Avg
         }
+        (Final { .. }, _) => true,
         (function, _) => matches!(function, Sum | Avg | VarPop | VarSamp | StddevPop | StddevSamp | StringAgg { .. }),
     }
 }

@@ -1,5 +1,6 @@
 // Any materialized view, as a live table and chart, beside a list to search for it in.
 
+import { json } from "../lib/api.js";
 import { HISTORY_MS, cluster } from "../lib/cluster.js";
 import { card, h, patch } from "../lib/dom.js";
 import { byName, compact, cores } from "../lib/format.js";
@@ -90,5 +91,19 @@ function liveView(name, signal) {
     patch(sql, cluster.catalog.views.find((view) => view.name === name)?.sql);
     totals.draw(points);
   }
-  return { element: h("div.stack", { id: "view" }, card(name, badge, sql), trend, card("Rows", count, rows)), draw };
+  return { element: h("div.stack", { id: "view" }, card(name, badge, sql), trend, card("Rows", count, rows), planCard(name)), draw };
+}
+
+/** The view's operators with their rows, CPU time and state. It is fetched on request, since every worker has to answer. */
+function planCard(name) {
+  const plan = h("pre.scroll", { id: "plan" });
+  async function analyze() {
+    try {
+      const body = `EXPLAIN ANALYZE MATERIALIZED VIEW "${name.replaceAll('"', '""')}"`;
+      patch(plan, (await json("v1/sql", { method: "POST", body })).rows.join("\n"));
+    } catch (error) {
+      patch(plan, error.message);
+    }
+  }
+  return card("Plan", h("button", { onclick: analyze }, "Analyze"), plan);
 }

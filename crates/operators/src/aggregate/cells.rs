@@ -46,6 +46,7 @@ pub fn condense<'a>(
     for call in &member.calls {
         key.extend(call.filter.map(|filter| (filter, Field::row(Type::Bool))));
         match &call.accumulation {
+            Accumulation::Sums(_) if call.is_final => return None,
             Accumulation::Sums(tallies) => {
                 summed.extend(call.terms.iter().flat_map(|arg| tallies.iter().map(|tally| (*arg, *tally))))
             }

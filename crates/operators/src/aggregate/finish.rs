@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, Int64Array};
+use arrow::array::{ArrayRef, BinaryArray, Int64Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::Decimal128Type;
 use freshet_plan::{AggregateFunction, TotalsCall, Type, Value};
@@ -30,6 +30,12 @@ pub fn column(
         });
         return codec.decode(results).remove(0);
     };
+    if matches!(call.function, AggregateFunction::Partial(_)) {
+        let starts = states.to_vec();
+        skip(accumulation, states);
+        let sums = starts.iter().zip(&*states).map(|(start, rest)| &start[..start.len() - rest.len()]);
+        return Arc::new(BinaryArray::from_iter_values(sums));
+    }
     if let Some(column) = plain_column(call, tallies.len(), states) {
         return column;
     }

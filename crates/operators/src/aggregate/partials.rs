@@ -39,6 +39,8 @@ pub(super) struct Call {
     pub filter: Option<Term>,
     pub skips_nulls: bool,
     pub is_extreme: bool,
+    /// Its argument is the sums of an [`AggregateFunction::Partial`].
+    pub is_final: bool,
 }
 
 impl Partials {
@@ -100,6 +102,7 @@ impl Call {
             filter: call.filter.as_ref().map(|filter| terms.add(filter)),
             terms: order.iter().map(|key| &key.expr).chain(&call.arg).map(|expr| terms.add(expr)).collect(),
             is_extreme: matches!(call.function, AggregateFunction::Min | AggregateFunction::Max),
+            is_final: matches!(call.function, AggregateFunction::Final { .. }),
             skips_nulls: !matches!(call.function, AggregateFunction::Nth { .. } | AggregateFunction::ArrayAgg { .. }),
         }
     }

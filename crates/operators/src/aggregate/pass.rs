@@ -80,6 +80,11 @@ impl<'a> Pass<'a> {
             let grouped = subset.grouped();
             call.terms.iter().for_each(|term| chunk.column(*term).report_failures(grouped.rows, counts, output, out));
             match &call.accumulation {
+                Accumulation::Sums(tallies) if call.is_final => {
+                    let addends =
+                        Addends::of_partials(chunk.column(call.terms[0]), tallies.len(), grouped.rows, counts);
+                    pieces.extend(addends.iter().map(|addends| Piece::Sums(Rc::new(addends.sum(grouped, counts)))));
+                }
                 Accumulation::Sums(tallies) => {
                     pieces.extend(tallies.iter().map(|tally| Piece::Sums(self.sums(call, *tally, subset))));
                 }

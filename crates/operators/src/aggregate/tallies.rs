@@ -104,6 +104,19 @@ impl Addends {
         }
     }
 
+    /// One for each of so many tallies, from a column of their sums. Only the given `rows` are read.
+    pub fn of_partials(column: &Column, tallies: usize, rows: &[u32], counts: &[i64]) -> Vec<Self> {
+        let partials = column.array().as_binary::<i32>();
+        let mut addends = vec![vec![Exact::ZERO; counts.len()]; tallies];
+        for row in rows.iter().map(|row| *row as usize).filter(|row| partials.is_valid(*row)) {
+            let (mut sums, count) = (partials.value(row), Exact::integer(counts[row]));
+            for addends in &mut addends {
+                addends[row] = Exact::read(&mut sums).times(&count);
+            }
+        }
+        addends.into_iter().map(Self::Wide).collect()
+    }
+
     fn of_floats(floats: &[f64], tally: Tally, weights: &[i64]) -> Self {
         let count = |is_counted: fn(f64) -> bool| {
             if !floats.iter().any(|float| is_counted(*float)) {

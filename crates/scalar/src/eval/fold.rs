@@ -113,7 +113,7 @@ pub fn is_tame(expr: &Expr) -> bool {
 fn fails_by_constant(name: &str, first: &Expr, second: &Expr) -> Option<bool> {
     let (args, ty) = match name {
         "like" | "ilike" | "~" | "~*" if is_literal(second) => (vec![sample(first.ty), second.clone()], Type::Bool),
-        "date_trunc" | "extract" if is_literal(first) && second.ty != Type::Interval => {
+        "date_trunc" | "extract" if is_literal(first) && (second.ty != Type::Interval || name == "extract") => {
             (vec![first.clone(), sample(second.ty)], if name == "extract" { crate::QUOTIENT } else { second.ty })
         }
         _ => return None,

@@ -7,7 +7,7 @@
 //! - An append-only table has only a few aggregates with lookups. If they defer all, its facts need not be stored at all.
 //!
 //! Only what gives exactly the same answer and the same errors either way is split: nothing that is evaluated before the
-//! deferred lookups can fail, and no sum can overflow or is rounded twice.
+//! deferred lookups can fail, and no sum is rounded or can overflow before the end.
 
 use std::collections::BTreeMap;
 
@@ -150,7 +150,7 @@ impl Normalizer<'_> {
         for call in &aggregate.calls {
             let (early, later): (Vec<_>, Vec<_>) = call.filter.iter().flat_map(conjuncts).partition(is_early);
             // An error in a later conjunct depends on the earlier ones being in the same conjunction.
-            if can_overflow(call) || !call.function.order().is_empty() || later.iter().any(can_fail) {
+            if !call.function.order().is_empty() || later.iter().any(can_fail) {
                 return None;
             }
             let later: Vec<Expr> = later.iter().map(&mut late).collect();
@@ -165,7 +165,9 @@ impl Normalizer<'_> {
             aggregate.group.iter().map(|expr| grouped_by(expr, &is_early, &mut group)).collect();
         let mut stages = Stages::new([group.len(), second_group.len()]);
         let stage = |(call, filter, arg): (AggregateCall, Vec<Expr>, Option<Expr>)| match arg {
+            Some(_) if can_overflow(&call) => None,
             Some(arg) => stages.add_late(&call, arg, filter),
+            None if can_overflow(&call) => stages.add_exactly(&call, filter),
             None => stages.add_filtered(&call, filter),
         };
         let results: Vec<Expr> = parts.into_iter().map(stage).collect::<Option<_>>()?;

@@ -13,12 +13,13 @@ const TABLES: &str = "
     CREATE TABLE returns (shop INT, item INT, at INT);";
 
 /// Six views over a table of facts, named after it: `sales0`, `sales1` and so on.
+/// Each filters the facts differently, so that they are too many to aggregate first.
 fn dashboard(facts: &str) -> String {
     let groups = ["city", "kind", "city, kind", "rent > 100", "upper(city)", "upper(kind)"];
     let view = |(number, group)| {
         format!(
             "CREATE MATERIALIZED VIEW {facts}{number} AS SELECT {group}, count(*) FROM {facts}
-             JOIN shops USING (shop) JOIN items USING (item) GROUP BY {group};"
+             JOIN shops USING (shop) JOIN items USING (item) WHERE at > {number} GROUP BY {group};"
         )
     };
     groups.iter().enumerate().map(view).collect()
@@ -39,13 +40,13 @@ fn is_fact_index(task: &Task) -> bool {
 #[test]
 fn an_edit_replays_facts_only_if_a_view_can_tell() {
     let mut cluster = filled(&dashboard("sales"));
-    assert_eq!(cluster.read("sales3"), "false,2; true,1");
+    assert_eq!(cluster.read("sales3"), "f,2; t,1");
     let before = cluster.rows_out(is_fact_index);
     cluster.write("shops", Insert, "1,oslo,60");
-    assert_eq!(cluster.read("sales3"), "false,2; true,1");
+    assert_eq!(cluster.read("sales3"), "f,2; t,1");
     assert_eq!(cluster.rows_out(is_fact_index), before);
     cluster.write("shops", Insert, "1,oslo,160");
-    assert_eq!(cluster.read("sales3"), "true,3");
+    assert_eq!(cluster.read("sales3"), "t,3");
     assert_eq!(cluster.rows_out(is_fact_index), before + 2);
 }
 
@@ -83,12 +84,12 @@ fn once_a_column_is_known_to_be_edited_its_edits_replay_no_facts() {
     let columns = [0, 0, 1000].map(|edits| ColumnStatistics { distinct: 2, edits }).to_vec();
     cluster.learn("shops", TableStatistics { rows: 2, columns });
     cluster.learn("sales", TableStatistics { rows: 4, columns: vec![ColumnStatistics { distinct: 2, edits: 0 }; 3] });
-    assert_eq!(cluster.read("sales3"), "false,2; true,1");
+    assert_eq!(cluster.read("sales3"), "f,2; t,1");
     let plan = freshet_sharing::explain(cluster.catalog(), cluster.view("sales3"), freshet_sql::describe_operator);
     assert!(plan.contains("aggregates before joining shops"), "{plan}");
 
     let before = cluster.rows_out(is_fact_index);
     cluster.write("shops", Insert, "1,oslo,160");
-    assert_eq!(cluster.read("sales3"), "true,3");
+    assert_eq!(cluster.read("sales3"), "t,3");
     assert_eq!(cluster.rows_out(is_fact_index), before);
 }
