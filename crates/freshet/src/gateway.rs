@@ -54,6 +54,9 @@ pub struct Flags {
     /// How long one statement may compute. Waiting for the cluster or for the client does not count
     #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = humantime::parse_duration)]
     statement_timeout: Duration,
+    /// Never plan live views again as statistics come in. Give it to every gateway
+    #[arg(long)]
+    no_replan: bool,
     /// Threads that write to subscribers. One serves about 15,000
     #[arg(long, default_value = "2")]
     threads: NonZeroUsize,
@@ -111,6 +114,7 @@ pub async fn run(flags: Flags) -> Result<()> {
         connections_max: flags.max_connections.map_or((files - FILES_RESERVED.min(files / 2)) as usize, Into::into),
         memory_bytes,
         statement_timeout: flags.statement_timeout,
+        replans: !flags.no_replan,
         delivery_threads: flags.threads,
         message_rate: flags.message_rate,
         demo: flags.demo_socket,

@@ -71,6 +71,8 @@ pub struct Options {
     pub memory_bytes: usize,
     /// How long one statement may compute. Waiting for the cluster, for a core or for its client does not count.
     pub statement_timeout: Duration,
+    /// Whether it plans live views again as statistics come in.
+    pub replans: bool,
     /// The threads that write to subscribers. They are apart from all others, so a crowd can't slow ingestion.
     pub delivery_threads: NonZeroUsize,
     /// Messages a second to all subscribers. Beyond it, each holds more epochs.
@@ -171,7 +173,7 @@ impl Gateway {
             lags: Default::default(),
         };
         let gateway = Gateway(parts.into());
-        let secrets = options.secrets.clone();
+        let (secrets, replans) = (options.secrets.clone(), options.replans);
         (gateway.clone(), async move {
             // Apart, so that waking a crowd of subscribers never delays an acknowledgement.
             let mut tasks = tokio::task::JoinSet::new();
@@ -181,7 +183,9 @@ impl Gateway {
             tasks.spawn(gateway.clone().watch_jwt_keys());
             tasks.spawn(gateway.clone().sample_lag());
             tasks.spawn(gateway.clone().finish_moves());
-            tasks.spawn(gateway.clone().replan_views());
+            if replans {
+                tasks.spawn(gateway.clone().replan_views());
+            }
             tasks.spawn(gateway.clone().watch_swaps());
             tasks.spawn(gateway.clone().watch_complaints());
             tasks.spawn(source::run(gateway, secrets));

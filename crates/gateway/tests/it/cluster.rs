@@ -122,6 +122,7 @@ pub fn options(listen: SocketAddr) -> Options {
         connections_max: 500,
         memory_bytes: 4 << 30,
         statement_timeout: Duration::from_secs(60),
+        replans: true,
         delivery_threads,
         demo: None,
     }
