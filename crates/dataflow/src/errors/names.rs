@@ -64,18 +64,6 @@ impl Names<'_> {
             Task::Op(Op::Unnest(array)) if at + 2 == node.outputs[0].len() => {
                 Some(format!("unnest({})", self.computed(node, array)))
             }
-            Task::StarJoin(join) => {
-                let facts = self.graph.nodes[&node.inputs[0].node].outputs[0].len();
-                let widths = join.lookups.iter().zip(&node.inputs[1..]);
-                let mut values =
-                    widths.flat_map(|(lookup, index)| (0..lookup.values.len()).map(move |at| (lookup, index, at)));
-                match at.checked_sub(facts).and_then(|value| values.nth(value)) {
-                    Some((lookup, index, value)) => {
-                        Some(self.column(self.graph.nodes[&index.node].inputs[0], lookup.key.len() + value))
-                    }
-                    None => Some(self.column(self.graph.nodes[&node.inputs[0].node].inputs[0], at)),
-                }
-            }
             Task::Totals(totals) => {
                 let call = at.checked_sub(totals.group.len());
                 let call = match totals.cutoffs.get(stream.output as usize) {
