@@ -75,7 +75,10 @@ impl Normalizer<'_> {
 
     /// Makes the view fail while the bound does and any fact reaches it, since the window itself takes NULL for such a bound.
     fn check_bound(&mut self, facts: &Rows, dimension: &Rows, bound: &Expr) {
-        let any_fact = self.plain_totals(facts.clone(), Aggregate { group: vec![null(bound.ty)], calls: Vec::new() });
+        // A condition that can fail must not do so here for a fact that has left the window.
+        let mut facts = facts.clone();
+        facts.filter.retain(|conjunct| !freshet_scalar::can_fail(conjunct));
+        let any_fact = self.plain_totals(facts, Aggregate { group: vec![null(bound.ty)], calls: Vec::new() });
         let left = Query::of(any_fact, &[bound.ty], [0]);
         let right = Query { rows: dimension.clone(), columns: vec![bound.clone()] };
         let sides = vec![Expr::column(0, bound.ty), Expr::column(1, bound.ty)];
