@@ -31,7 +31,8 @@ pub enum Report {
     Loads(Generation, Vec<VnodeLoad>),
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+/// One process of a worker.
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Identity {
     pub name: Name,
     pub address: Address,
@@ -40,6 +41,13 @@ pub struct Identity {
     pub incarnation: u64,
     pub threads: u16,
     pub memory_budget: u64,
+}
+
+impl PartialEq for Identity {
+    /// Whether it is the same process. During an upgrade, the log's copy may lack fields that the worker sends.
+    fn eq(&self, other: &Identity) -> bool {
+        self.name == other.name && self.incarnation == other.incarnation
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

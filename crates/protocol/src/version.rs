@@ -9,7 +9,8 @@
 //! replaced one at a time, in either direction.
 //!
 //! To change a type that is stored or sent, raise [`NEWEST`], and then:
-//! - Give a new field the type [`Added`]. The code must work while the field reads as its default.
+//! - Give a new field the type [`Added`]. The code must work while the field reads as its default. A value
+//!   may lose the field by being stored, and then no longer equals the one that was received.
 //! - Put a new variant last, and use it only if [`in_use`] is new enough.
 //! - For any other change, raise [`OLDEST`] too. This build then refuses older stores and nodes.
 //!
