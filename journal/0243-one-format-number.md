@@ -12,13 +12,21 @@ Nothing checked versions, and an upgrade needed a second cluster.
 A new build writes the old format until `freshet upgrade`, so nodes can be replaced in any order and rolled back. A new field has the type `Added<N, T>`, which takes no
 bytes in formats before `N`. Two nodes agree on a format in the TLS handshake, which costs no round trip.
 
+A test compares a hash of each such type's source text with a recorded one, so a change can't go unnoticed. It is easier to keep than sample values, which would
+have to reach every variant. Its price is that a new name counts as a change, and that a changed type alias does not.
+
 ## Measurement
 
-The second build was `c40c5a8` with format 2, a new field in the middle of the ledger and of a worker's first message, and two of the planner's thresholds changed.
+The second build was the first with format 2, a new field in the middle of the ledger and of a worker's `Identity`, and two of the planner's thresholds changed.
 `scripts/bench-upgrade` replaced half of 2 coordinators, 2 gateways and 8 workers, created a view with the new planner, rolled back, replaced all, and raised the format. That is
-24 restarts in 53 s, under 50,000 events a second, on a machine that was busy with other work.
+24 restarts in about 50 s, under 50,000 events a second, on a machine that was busy with other work. In every run all 1,200 views were right, and subscribers resumed 150 times, always with deltas.
 
-All 1,200 views were right. Subscribers resumed 150 times, always with deltas. Freshness was 177 ms at the median, 1,496 ms at p99 and 2,235 ms at worst, so the worst missed the 2 s.
-The slowest epoch waited 1,465 ms for a new generation.
+| freshness in ms, two runs each | p50 | p99 | max |
+| --- | --- | --- | --- |
+| at `c40c5a8` | 177, 217 | 1,496, 2,321 | 2,235, 2,955 |
+| with identities compared by name and incarnation | 167, 214 | 922, 660 | 1,163, 1,200 |
+
+We first put the miss down to the busy machine. But the log, still in format 1, had dropped the new field from the workers' identities. A new leader found that they differed from those
+that the workers sent, and dismissed the workers. A test that upgrades to the same build can't see this. Of what remains, the slowest subscriber took 1.1 s to resume after its gateway's restart.
 
 **Not covered.** Operators encode their rows and state by hand, and a change to that has no way but a new store. Rebuilding such state from the tables is not built.

@@ -14,7 +14,8 @@
 //! - Put a new variant last, and use it only if [`in_use`] is new enough.
 //! - For any other change, raise [`OLDEST`] too. This build then refuses older stores and nodes.
 //!
-//! Then run `scripts/record-formats`. A test fails until that has been done.
+//! Then run `scripts/record-formats`. A test fails until that has been done. A format that no release has yet may be
+//! changed freely, with `scripts/record-formats --unreleased`.
 
 use std::cell::Cell;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
