@@ -41,7 +41,7 @@ use freshet_protocol::{DEFAULT_POOL, Epoch, Timestamp};
 use freshet_uplink::Uplink;
 use tokio::sync::watch;
 
-pub use catalogs::{Catalogs, NoCatalog, Version};
+pub use catalogs::{CATALOG_LEASE, Catalogs, NoCatalog, Version};
 pub use channel::Shape;
 pub use delta::{Delta, DeltaRows};
 pub use live::{Definition, LivePlan, Planner};

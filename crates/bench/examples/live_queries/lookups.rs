@@ -11,7 +11,8 @@ use tokio::time::{Instant, sleep_until};
 use crate::Latencies;
 use crate::data::{Data, late_s};
 
-const CONNECTIONS: u32 = 128;
+/// A gateway with 20,000 open files takes about 290 of PostgreSQL's protocol.
+const CONNECTIONS: u32 = 256;
 const BY_KEY: &str = "SELECT id, desk, late_s, batch FROM late WHERE id = $1";
 const BY_INDEX: &str = "SELECT id, desk, late_s, batch FROM late WHERE desk = $1 ORDER BY late_s DESC LIMIT 1";
 

@@ -110,15 +110,22 @@ impl Gateway {
             let hint = "The change may or may not have been made. Look first, or use IF NOT EXISTS and IF EXISTS.";
             let building: Vec<Name> = pools.iter().filter(|pool| pool.builds).map(|pool| pool.name.clone()).collect();
             let verdict = self.uplink.alter(base, catalog, tables, build, pools).await;
-            match verdict.map_err(|why| Error::from(why).hint(hint))? {
-                Verdict::Applied(_) if moves => return self.moved(version).await,
+            let Verdict::Applied(epoch) = verdict.map_err(|why| Error::from(why).hint(hint))? else {
+                tokio::time::sleep(Duration::from_millis(self.uplink.store().nonce() % BACKOFF_MAX_MS)).await;
+                continue;
+            };
+            // Until then another gateway may take the old catalog for the newest.
+            let leases_run_out = tokio::time::sleep(freshet_delivery::CATALOG_LEASE);
+            let epoch = if moves {
+                self.moved(version).await?
+            } else if starts && builds {
                 // A DROP may start a build too, but nothing waits for that.
-                Verdict::Applied(_) if starts && builds => return Ok(self.built_in(&building, version).await),
-                Verdict::Applied(epoch) => {
-                    return Ok(self.uplink.until(|cluster| cluster.at_or_after(epoch)).await.epoch);
-                }
-                _ => tokio::time::sleep(Duration::from_millis(self.uplink.store().nonce() % BACKOFF_MAX_MS)).await,
-            }
+                self.built_in(&building, version).await
+            } else {
+                self.uplink.until(|cluster| cluster.at_or_after(epoch)).await.epoch
+            };
+            leases_run_out.await;
+            return Ok(epoch);
         }
         Err(Error::overloaded("other changes of the catalog kept coming first"))
     }

@@ -238,8 +238,7 @@ impl Session {
         let catalogs = self.gateway.delivery.catalogs();
         let version = catalogs.newest().await.ok()?;
         // Whether the catalog was the newest is found out meanwhile.
-        let both =
-            futures::future::join(self.look_up(&running, &version, sql, &parts, parameters), catalogs.confirmed());
+        let both = futures::future::join(self.look_up(&running, &version, sql, &parts, parameters), catalogs.leased());
         let (rows, confirmed) = timeout(WAIT_MAX, both).await.ok()?;
         let rows = rows.filter(|_| confirmed.is_ok_and(|it| it.catalog.version == version.catalog.version))?;
         self.follow(rows.epoch);

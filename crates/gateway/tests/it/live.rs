@@ -113,3 +113,24 @@ async fn a_query_that_needs_too_much_is_ended_with_its_reason_and_others_go_on()
     let (_, reply) = cluster.get(gateway, &url("SELECT max(id) FROM v", "")).await;
     assert_eq!(reply["messages"][0]["views"]["q"]["rows"], json!([[30]]));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lookup_never_reads_a_name_that_another_gateway_has_answered_for_renaming() {
+    let cluster = Cluster::start(DDL).await;
+    let look_up = async |name: &str| {
+        let sql = format!("SELECT desk FROM {name} WHERE id = 7");
+        answer(cluster.http.post(cluster.url(1, "/v1/sql")).body(sql)).await.0
+    };
+    for round in 0..10 {
+        let (old, new) = if round % 2 == 0 { ("t", "u") } else { ("u", "t") };
+        let keep_leased = async {
+            loop {
+                look_up(old).await;
+            }
+        };
+        let rename = format!("ALTER TABLE {old} RENAME TO {new}");
+        tokio::select! { _ = cluster.sql(&rename) => {}, _ = keep_leased => {} }
+        assert!([400, 404].contains(&look_up(old).await));
+        assert_eq!(look_up(new).await, 200);
+    }
+}
