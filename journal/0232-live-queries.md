@@ -28,6 +28,9 @@ its rows and half as many again, and asks the workers. Queries with aggregates d
 ## Wrong guesses
 - A subscriber who had waited for her query to reach an epoch took the newest epoch again when she woke. Under load that was always a later
   one, so she waited again. She now finishes the epoch that she began.
+- A lookup chose its epoch when it joined the queue. When 40,000 queries arrived in ten seconds on an overloaded machine, new ones got no
+  rows at all in four runs of six, although the lag was soon back at 300 ms. A queue that is longer than the two seconds for which workers
+  can read an epoch has every lookup refused, and queued again. A live query's lookup now takes its epoch when it leaves the queue.
 
 **Price.** Every gateway receives all changes of a view that it serves any query of. Keyed tables now keep a minute of their changes, as
 views do.

@@ -336,8 +336,8 @@ impl LiveQuery {
             if version.catalog.defined_in(definition.source.into()) != *defined_in {
                 return Err(Halt::Ended(Failure::dropped(self.source.id)));
             }
-            let found = match self.shared.look_up(&version, definition.source, lookup, at).await {
-                Some(found) => (at.epoch, found),
+            let found = match self.shared.look_up(&version, definition.source, lookup, at, Some(&route)).await {
+                Some(found) => found,
                 None => self.shared.scan(definition.source, route, &self.query, lookup, at.epoch).await,
             };
             match found {

@@ -81,10 +81,13 @@ impl<R> Queues<R> {
 }
 
 struct KeyRequest {
-    epoch: Epoch,
+    at: Sealed,
+    /// The source's route, if any later epoch will do. Were such a request to keep its epoch, a queue that is longer than
+    /// the workers' memory of epochs would have all refused as too old and queued again, for ever.
+    follows: Option<Route>,
     lookup: Bytes,
-    /// Each worker's part.
-    reply: oneshot::Sender<Result<Vec<Found>, Unread>>,
+    /// The epoch that was read, and each worker's part.
+    reply: oneshot::Sender<(Epoch, Result<Vec<Found>, Unread>)>,
 }
 
 struct ScanRequest {
@@ -106,18 +109,20 @@ impl Delivery {
         lookup: &Lookup,
         at: Sealed,
     ) -> Option<Result<Collected, Unread>> {
-        self.0.look_up(version, source, lookup, at).await
+        Some(self.0.look_up(version, source, lookup, at, None).await?.1)
     }
 }
 
 impl Shared {
+    /// With the source's route as `follows`, it may read a later epoch of the same catalog version.
     pub(super) async fn look_up(
         self: &Arc<Self>,
         version: &Version,
         source: Source,
         lookup: &Lookup,
         at: Sealed,
-    ) -> Option<Result<Collected, Unread>> {
+        follows: Option<&Route>,
+    ) -> Option<(Epoch, Result<Collected, Unread>)> {
         let usable = version.access_paths(source).iter().filter(|path| path.layout.keys(lookup).is_some());
         let is_built = |path: &&crate::catalogs::AccessPath| {
             let readable = path.route.readable(&self.visible.borrow());
@@ -127,18 +132,19 @@ impl Shared {
         let best =
             usable.filter(is_built).max_by_key(|it| (it.stored_in == source, it.layout.range(lookup).columns_used))?;
         let (place, encoded) = ((best.stored_in, best.route.pools().collect()), Bytes::from(lookup.encode()));
-        let parts = loop {
+        let (epoch, parts) = loop {
             let (reply, parts) = oneshot::channel();
-            let request = KeyRequest { epoch: at.epoch, lookup: encoded.clone(), reply };
+            let request = KeyRequest { at, follows: follows.cloned(), lookup: encoded.clone(), reply };
             if self.live.lookups.by_key.push(&place, request, QUESTIONS_IN_FLIGHT_MAX) {
                 tokio::spawn(self.clone().serve_keys(place.clone()));
             }
-            match parts.await.unwrap_or(Err(Unread::TooOld)) {
+            let (epoch, parts) = parts.await.unwrap_or((at.epoch, Err(Unread::TooOld)));
+            match parts {
                 Ok(parts) if parts.contains(&Found::Postponed) => {}
-                Ok(parts) => break parts,
+                Ok(parts) => break (epoch, parts),
                 // The index was stopped or dropped, which says nothing of what it indexes.
                 Err(Unread::Failed(_)) if best.stored_in != source => return None,
-                Err(unread) => return Some(Err(unread)),
+                Err(unread) => return Some((epoch, Err(unread))),
             }
         };
         let parts = parts.into_iter().map(|part| if let Found::Rows(rows) = part { Some(rows) } else { None });
@@ -150,23 +156,29 @@ impl Shared {
             }
             collector.finish()
         });
-        Some(Ok(collect.await))
+        Some((epoch, Ok(collect.await)))
     }
 
     async fn serve_keys(self: Arc<Self>, place: Place) {
         let uplink = self.uplink.among(place.1.clone());
         let of_one_epoch = |waiting: &mut Vec<KeyRequest>| {
-            let epoch = waiting[0].epoch;
-            waiting.extract_if(.., |request| request.epoch == epoch).take(LOOKUPS_A_QUESTION_MAX).collect()
+            let visible = self.visible.borrow();
+            for KeyRequest { at, follows, .. } in waiting.iter_mut().take(LOOKUPS_A_QUESTION_MAX) {
+                let newest = follows.as_ref().and_then(|route| route.readable(&visible));
+                *at =
+                    newest.filter(|it| it.epoch > at.epoch && it.catalog.version == at.catalog.version).unwrap_or(*at);
+            }
+            let epoch = waiting[0].at.epoch;
+            waiting.extract_if(.., |request| request.at.epoch == epoch).take(LOOKUPS_A_QUESTION_MAX).collect()
         };
         while let Some(requests) = self.live.lookups.by_key.take(&place, of_one_epoch) {
             let lookups = requests.iter().map(|request| request.lookup.clone()).collect();
-            let question = Question::Lookups { source: place.0, epoch: requests[0].epoch, lookups };
+            let question = Question::Lookups { source: place.0, epoch: requests[0].at.epoch, lookups };
             let replies = uplink.ask(question).await.answers.into_iter().map(|answer| answer.reply);
             let mut parts = gather(replies, requests.len()).map(Vec::into_iter);
             for request in requests {
                 let own = parts.as_mut().map(|parts| parts.next().unwrap_or_default()).map_err(|unread| unread.clone());
-                request.reply.send(own).ok();
+                request.reply.send((request.at.epoch, own)).ok();
             }
         }
     }
