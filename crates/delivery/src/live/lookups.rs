@@ -25,8 +25,8 @@ pub(super) const TOO_MANY_ROWS: &str = "it needs more rows than this gateway has
 /// Of one relation. With more, each would have fewer lookups and the workers more questions.
 const QUESTIONS_IN_FLIGHT_MAX: usize = 3;
 const SCANS_IN_FLIGHT_MAX: usize = 2;
-/// Keeps a question to a few milliseconds of a worker's time, which it takes from the epochs.
-const LOOKUPS_A_QUESTION_MAX: usize = 256;
+/// A busy worker answers one question an epoch, so this is all that a crowd gets of it. The worker bounds what it reads.
+const LOOKUPS_A_QUESTION_MAX: usize = 4096;
 /// A page is sorted for the scans of one kind if there are at least this many.
 const SORTING_SCANS_MIN: usize = 8;
 
