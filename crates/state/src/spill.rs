@@ -66,6 +66,8 @@ pub struct Memory {
 struct Survey {
     /// All of it, with what the state's owner holds besides.
     pinned_bytes: u64,
+    /// The part that no flush frees: the descriptions of runs, the tables' directories of shards, and the shared vnode.
+    fixed_bytes: u64,
     journal_bytes: u64,
     stored_bytes: u64,
     /// The tables that a flush takes, and the memory of their shards.
@@ -89,6 +91,12 @@ impl State {
         self.budget.unwrap_or(u64::MAX) / 100 * percent
     }
 
+    /// As [`State::share`], for what something may keep in any case. It shrinks faster than the fixed memory grows, or
+    /// these allowances together would come to fill the budget, and producers would be held back for good.
+    fn allowance(&self, percent: u64, fixed_bytes: u64) -> u64 {
+        self.budget.unwrap_or(u64::MAX).saturating_sub(fixed_bytes + fixed_bytes / 3) / 100 * percent
+    }
+
     fn survey(&self, other_bytes: u64) -> Survey {
         let descriptions: usize = self.vnodes.disk.stacks.iter().map(|stack| stack.footprint).sum();
         let mut pinned_bytes = other_bytes + descriptions as u64;
@@ -99,33 +107,35 @@ impl State {
             stored_bytes += table.stored_bytes();
             tables.push((table.stored_bytes(), table.flushable_bytes() as u64, table.name));
         }
+        let flushable_bytes: u64 = tables.iter().map(|(_, resident, _)| resident).sum();
+        let fixed_bytes = pinned_bytes - other_bytes - journal_bytes - flushable_bytes;
         let spilled_tables = tables.iter().filter(|(stored, ..)| *stored > 0).map(|(.., name)| *name).collect();
         let (mut large_tables, mut large_bytes, mut small_bytes) = (BTreeSet::new(), 0, 0);
         if pinned_bytes > self.share(STEADY_FLUSH_PERCENT) {
             tables.sort_unstable_by_key(|&(stored, resident, name)| (stored + resident, name));
             for (stored, resident, name) in tables {
                 small_bytes += stored + resident;
-                if resident > 0 && small_bytes > self.share(SMALL_TABLES_PERCENT) {
+                if resident > 0 && small_bytes > self.allowance(SMALL_TABLES_PERCENT, fixed_bytes) {
                     large_tables.insert(name);
                     large_bytes += resident;
                 }
             }
         }
-        Survey { spilled_tables, pinned_bytes, journal_bytes, stored_bytes, large_tables, large_bytes }
+        Survey { spilled_tables, pinned_bytes, fixed_bytes, journal_bytes, stored_bytes, large_tables, large_bytes }
     }
 
     /// How much of the large tables should be flushed.
     fn excess(&self, survey: &Survey) -> u64 {
         let limit = self.share(FIRST_FLUSH_PERCENT).saturating_sub(survey.stored_bytes / 2);
         let excess = survey.pinned_bytes.saturating_sub(limit.max(self.share(STEADY_FLUSH_PERCENT)));
-        excess.min(survey.large_bytes.saturating_sub(self.share(UNFLUSHED_PERCENT_MIN)))
+        excess.min(survey.large_bytes.saturating_sub(self.allowance(UNFLUSHED_PERCENT_MIN, survey.fixed_bytes)))
     }
 
     /// Measures the memory, and gives the caches what is left of the budget. The owner holds `other_bytes` of that.
     pub fn balance_memory(&mut self, other_bytes: u64) -> Memory {
         let survey = self.survey(other_bytes);
         let left = self.share(CACHED_PERCENT).saturating_sub(survey.pinned_bytes);
-        self.vnodes.disk.cache_bytes_max = left.max(self.share(CACHE_PERCENT_MIN)) as usize;
+        self.vnodes.disk.cache_bytes_max = left.max(self.allowance(CACHE_PERCENT_MIN, survey.fixed_bytes)) as usize;
         self.vnodes.disk.trim();
         let can_be_freed = self.excess(&survey) + survey.journal_bytes;
         Memory {

@@ -241,6 +241,22 @@ fn memory_stays_level_small_tables_stay_resident_and_new_keys_read_nothing() {
 }
 
 #[test]
+fn a_large_shared_vnode_leaves_room_for_input() {
+    const BUDGET: u64 = 4 << 20;
+    let mut host = Host::new(BUDGET);
+    for epoch in 1..=200u64 {
+        while host.state.size(Vnode::SHARED) < BUDGET / 2 && epoch == 1 {
+            let key = host.state.size(Vnode::SHARED).to_be_bytes();
+            host.state.tables(INDEX, Epoch(1)).map(0).put(Key::new(Vnode::SHARED, &key), &[0; 500]);
+        }
+        put_serials(&mut host.state, epoch, epoch * 500..(epoch + 1) * 500);
+        host.commit(epoch);
+        let resident = host.state.balance_memory(0).resident_bytes;
+        assert!(epoch < 3 || resident < BUDGET * 85 / 100, "{resident} bytes in epoch {epoch}");
+    }
+}
+
+#[test]
 fn overwritten_expired_and_dropped_state_gives_its_space_back() {
     let mut host = Host::new(0);
     for epoch in 1..=100u64 {
