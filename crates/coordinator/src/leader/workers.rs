@@ -7,7 +7,7 @@ use tokio::time::Instant;
 use super::sizing::Sizing;
 use crate::Config;
 use crate::log::{PoolLedger, PoolRecord};
-use crate::seal::unsaved::pressure;
+use crate::seal::unsaved::{allowance, pressure};
 use crate::seal::{Activity, Admission, Pacing};
 use crate::steer::{Shares, Steering, assignment};
 use crate::trace::Tracer;
@@ -212,6 +212,7 @@ impl Pool {
         self.sizing.observe(now, (!stalled).then_some(f64::from(mean_just_now) * members.workers.len() as f64));
         self.admission.interval = self.pacing.interval();
         self.admission.short_of_memory = short_of_memory;
+        self.admission.unsaved_limit.allowance = members.workers.iter().map(allowance).reduce(|a, b| a + b);
         self.admission.observe(now, computed, members.workers.len(), (!stalled).then_some(busiest.max(mean_just_now)));
         if let Some((epoch, age)) = self.tracer.observe(now, computed, members.workers.len()) {
             for worker in &members.workers {

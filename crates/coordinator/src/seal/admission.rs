@@ -85,7 +85,7 @@ impl Effort {
 pub struct Admission {
     /// The epochs with rows that are not in a checkpoint yet.
     unsaved: VecDeque<Admitted>,
-    unsaved_limit: UnsavedLimit,
+    pub unsaved_limit: UnsavedLimit,
     computed: Epoch,
     /// The rows that the workers can do in a second.
     window: f64,
@@ -138,6 +138,7 @@ impl Admission {
     }
 
     pub fn sealed(&mut self, now: Instant, work: &Work) {
+        self.unsaved_limit.note_catalog(work.catalog.version);
         let rows = work.all_inputs().map(|input| u64::from(input.slice.rows)).sum();
         if rows > 0 || work.build.is_some() {
             self.unsaved.push_back(Admitted { epoch: work.epoch, rows, sealed: now });

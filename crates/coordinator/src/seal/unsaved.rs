@@ -5,6 +5,7 @@
 //! late to bound that, since a second of input is already on its way by then. So each checkpoint measures what a row
 //! costs the worker that it costs the most, and admission keeps to that.
 
+use freshet_protocol::CatalogVersion;
 use freshet_protocol::control::{Identity, Saved};
 
 /// A worker's journals of unsaved epochs may take this fraction of its memory budget, and this much more. All that
@@ -16,19 +17,28 @@ const RESIDENT_SHARE_EXPECTED: f64 = 0.8;
 const OVERRUN_FACTOR_MAX: f64 = 4.0;
 /// Some changes come with time and not with rows. Were they all blamed on a few rows, hardly any could be admitted.
 const ROWS_MIN: f64 = 4_000.0;
+/// Until a checkpoint has measured it, a row is taken to add this much to the journals.
+const ROW_BYTES_PRESUMED: f64 = 250.0;
 /// The weight that earlier checkpoints keep after each one.
 const MEMORY: f64 = 0.5;
+
+/// The bytes that a worker's journals of unsaved epochs may take.
+pub fn allowance(worker: &Identity) -> f64 {
+    (worker.memory_budget / JOURNAL_SHARE + JOURNAL_BYTES_MIN) as f64
+}
 
 /// The share of its allowance that a worker's journals of one checkpoint took. The allowance shrinks if the worker
 /// overran its budget all the same, as it does when the changes are spread thinly over many small shards.
 pub fn pressure(worker: &Identity, saved: &Saved, resident_bytes: u64) -> f64 {
     let overrun = resident_bytes as f64 / (worker.memory_budget as f64 * RESIDENT_SHARE_EXPECTED);
-    let allowance = (worker.memory_budget / JOURNAL_SHARE + JOURNAL_BYTES_MIN) as f64;
-    saved.journal_bytes as f64 / allowance * overrun.powi(2).clamp(1.0, OVERRUN_FACTOR_MAX)
+    saved.journal_bytes as f64 / allowance(worker) * overrun.powi(2).clamp(1.0, OVERRUN_FACTOR_MAX)
 }
 
 #[derive(Default)]
 pub struct UnsavedLimit {
+    /// The sum of the members' [`allowance`]s, if there are any members.
+    pub allowance: Option<f64>,
+    catalog: CatalogVersion,
     /// Over the recent checkpoints.
     rows: f64,
     pressure: f64,
@@ -43,9 +53,18 @@ impl UnsavedLimit {
         }
     }
 
-    /// Infinite until a checkpoint has had changes.
+    /// What rows cost under an earlier catalog says nothing about the next.
+    pub fn note_catalog(&mut self, catalog: CatalogVersion) {
+        if catalog != self.catalog {
+            *self = UnsavedLimit { allowance: self.allowance, catalog, ..UnsavedLimit::default() };
+        }
+    }
+
+    /// Infinite if rows change nothing.
     pub fn rows_max(&self) -> f64 {
-        if self.pressure > 0.0 { (self.rows / self.pressure).max(ROWS_MIN) } else { f64::INFINITY }
+        let presumed = self.allowance.map_or(f64::INFINITY, |bytes| bytes / ROW_BYTES_PRESUMED);
+        let limit = if self.rows > 0.0 { self.rows / self.pressure } else { presumed };
+        limit.max(ROWS_MIN)
     }
 }
 
@@ -55,8 +74,8 @@ mod tests {
 
     #[test]
     fn the_limit_follows_what_rows_lately_cost() {
-        let mut limit = UnsavedLimit::default();
-        assert_eq!(limit.rows_max(), f64::INFINITY);
+        let mut limit = UnsavedLimit { allowance: Some(5e6), ..UnsavedLimit::default() };
+        assert_eq!(limit.rows_max(), 20_000.0);
         limit.observe(100_000, 0.1);
         limit.observe(0, 0.5);
         assert_eq!(limit.rows_max(), 1e6);
@@ -64,5 +83,7 @@ mod tests {
         assert!(limit.rows_max() < 20_000.0);
         limit.observe(1, 100.0);
         assert_eq!(limit.rows_max(), ROWS_MIN);
+        limit.note_catalog(CatalogVersion(1));
+        assert_eq!(limit.rows_max(), 20_000.0);
     }
 }
