@@ -3,7 +3,8 @@
 //! The key decides which algorithms are allowed, never the token, and symmetric keys are not used at all. So neither an
 //! unsigned token passes, nor one that is signed with a public key for a secret.
 
-use std::sync::{Arc, RwLock};
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, RwLock};
 use std::time::{Duration, SystemTime};
 
 use jsonwebtoken::errors::ErrorKind;
@@ -13,6 +14,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use tokio::time::{Instant, sleep};
 
+use super::{Digest, RowFilters, digest};
 use crate::{Error, Kind, Result};
 
 /// How soon a key that the provider has withdrawn is refused.
@@ -24,6 +26,10 @@ const FETCH_WAIT_MAX: Duration = Duration::from_secs(5);
 const CLOCK_SKEW_SECONDS: u64 = 30;
 /// A reader's claims are held for as long as she is connected.
 const TOKEN_BYTES_MAX: usize = 16 * 1024;
+/// Of the tokens that are remembered as valid. When they reach it, all are forgotten.
+const REMEMBERED_BYTES_MAX: usize = 16 * 1024 * 1024;
+/// What a remembered token takes beside its claims, with the row filters that are made of them.
+const REMEMBERED_OVERHEAD_BYTES: usize = 1024;
 
 /// Which JWTs a gateway accepts.
 #[derive(Clone, Debug)]
@@ -43,16 +49,42 @@ pub(super) struct Claims {
     pub subject: String,
     pub expires: SystemTime,
     /// All of its claims, as they were signed.
-    pub json: Arc<str>,
+    pub json: Box<str>,
+    pub row_filters: RowFilters,
 }
 
 pub(super) struct Verifier {
     options: JwtOptions,
-    keys: RwLock<Arc<[Key]>>,
+    keys: RwLock<Arc<KeySet>>,
     /// When the last attempt to read the keys ended. It is locked during one.
     reloaded: tokio::sync::Mutex<Option<Instant>>,
     /// Why that attempt failed.
     problem: RwLock<Option<String>>,
+}
+
+/// The keys as they were read once, and the tokens that they were found to have signed.
+#[derive(Default)]
+struct KeySet {
+    keys: Vec<Key>,
+    /// With their size. Checking a signature costs more than the lookup that its request may ask for.
+    remembered: Mutex<(HashMap<Digest, Arc<Claims>>, usize)>,
+}
+
+impl KeySet {
+    fn recall(&self, token: &str) -> Option<Arc<Claims>> {
+        let digest = digest(token);
+        self.remembered.lock().expect("its holders do not panic").0.get(&digest).cloned()
+    }
+
+    fn remember(&self, token: &str, claims: Arc<Claims>) {
+        let (tokens, bytes) = &mut *self.remembered.lock().expect("its holders do not panic");
+        if *bytes > REMEMBERED_BYTES_MAX {
+            tokens.clear();
+            *bytes = 0;
+        }
+        *bytes += claims.json.len() + REMEMBERED_OVERHEAD_BYTES;
+        tokens.insert(digest(token), claims);
+    }
 }
 
 struct Key {
@@ -114,7 +146,7 @@ impl Verifier {
         *reloaded = Some(Instant::now());
         let problem = match self.fetch().await {
             Ok(keys) => {
-                *self.keys.write().expect("its holders do not panic") = keys;
+                *self.keys.write().expect("its holders do not panic") = Arc::new(KeySet { keys, ..KeySet::default() });
                 None
             }
             Err(why) => Some(format!("the keys for JWTs can't be read from {}: {why}", self.options.keys)),
@@ -126,9 +158,9 @@ impl Verifier {
         *self.problem.write().expect("its holders do not panic") = problem;
     }
 
-    async fn fetch(&self) -> Result<Arc<[Key]>, Box<dyn std::error::Error + Send + Sync>> {
+    async fn fetch(&self) -> Result<Vec<Key>, Box<dyn std::error::Error + Send + Sync>> {
         #[derive(Deserialize)]
-        struct KeySet {
+        struct Document {
             keys: Vec<serde_json::Value>,
         }
         let place = &self.options.keys;
@@ -138,24 +170,31 @@ impl Verifier {
         } else {
             tokio::fs::read(place).await?.into()
         };
-        Ok(serde_json::from_slice::<KeySet>(&bytes)?.keys.into_iter().filter_map(Key::parse).collect())
+        Ok(serde_json::from_slice::<Document>(&bytes)?.keys.into_iter().filter_map(Key::parse).collect())
     }
 
-    pub async fn verify(&self, token: &str) -> Result<Claims> {
+    pub async fn verify(&self, token: &str) -> Result<Arc<Claims>> {
+        let current = || self.keys.read().expect("its holders do not panic").clone();
+        if let Some(claims) = current().recall(token) {
+            return Ok(claims);
+        }
         let header = jsonwebtoken::decode_header(token).ok().filter(|_| token.len() <= TOKEN_BYTES_MAX);
         let header = header.filter(|header| header.alg.family() != AlgorithmFamily::Hmac && header.crit.is_none());
         let header = header.ok_or_else(|| refusal("it is not a token that is signed with a public key"))?;
-        let current = || self.keys.read().expect("its holders do not panic").clone();
-        if !current().iter().any(|key| key.may_have_signed(&header)) {
+        if !current().keys.iter().any(|key| key.may_have_signed(&header)) {
             self.reload().await;
         }
-        let (keys, validation) = (current(), self.validation(header.alg));
-        if keys.is_empty() && self.problem().is_some() {
+        let (set, validation) = (current(), self.validation(header.alg));
+        if set.keys.is_empty() && self.problem().is_some() {
             return Err(Error::unavailable("this gateway can't read the keys for JWTs"));
         }
-        for Key { key, .. } in keys.iter().filter(|key| key.may_have_signed(&header)) {
+        for Key { key, .. } in set.keys.iter().filter(|key| key.may_have_signed(&header)) {
             match jsonwebtoken::decode::<Box<RawValue>>(token, key, &validation).map_err(|error| error.into_kind()) {
-                Ok(token) => return Claims::parse(token.claims.get()),
+                Ok(decoded) => {
+                    let claims = Arc::new(Claims::parse(decoded.claims.get())?);
+                    set.remember(token, claims.clone());
+                    return Ok(claims);
+                }
                 Err(ErrorKind::MissingRequiredClaim(claim)) => return Err(refusal(format!("it has no \"{claim}\""))),
                 Err(ErrorKind::InvalidIssuer) => return Err(refusal("it is from another issuer")),
                 Err(ErrorKind::InvalidAudience) => return Err(refusal("it is for another audience")),
@@ -200,6 +239,7 @@ impl Claims {
             subject: sub.map(|subject| subject.to_string()).unwrap_or_default(),
             expires: expires.ok_or_else(|| refusal("its \"exp\" is not a time"))?,
             json: json.into(),
+            row_filters: RowFilters::default(),
         })
     }
 }

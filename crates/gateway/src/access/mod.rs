@@ -8,12 +8,12 @@
 
 mod jwt;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, SystemTime};
 
 use freshet_delivery::Version;
-use freshet_plan::{Catalog, Expr, Reader, Rights, Token};
+use freshet_plan::{Catalog, Expr, Reader, Relation, Rights, Token};
 use freshet_protocol::results::Source;
 use freshet_protocol::{CatalogVersion, Epoch, Timestamp};
 use sha2::{Digest as _, Sha256};
@@ -51,8 +51,33 @@ struct Bearer {
     rights: Rights,
     expires: Option<SystemTime>,
     revoked: CancellationToken,
+    /// Of whoever shows the token itself. A JWT has its own.
+    row_filters: RowFilters,
     /// By subject: who it is that uses the token. The empty one is whoever shows the token itself.
     quotas: Mutex<HashMap<String, Weak<Quota>>>,
+}
+
+/// One reader's row filters, as of one version of the catalog. Binding a policy costs more than a lookup does.
+#[derive(Default)]
+struct RowFilters(Mutex<(CatalogVersion, BTreeMap<Relation, Expr>)>);
+
+impl RowFilters {
+    fn get(&self, catalog: &Catalog, relation: Relation, reader: Reader) -> Option<Expr> {
+        let lock = || self.0.lock().expect("its holders do not panic");
+        if let (version, filters) = &*lock()
+            && *version == catalog.version
+            && let Some(filter) = filters.get(&relation)
+        {
+            return Some(filter.clone());
+        }
+        let filter = freshet_sql::row_filter(catalog, relation, reader)?;
+        let (version, filters) = &mut *lock();
+        if std::mem::replace(version, catalog.version) != catalog.version {
+            filters.clear();
+        }
+        filters.insert(relation, filter.clone());
+        Some(filter)
+    }
 }
 
 /// What is left of one subject's limits on this gateway.
@@ -83,8 +108,8 @@ pub struct Grant {
 
 impl Bearer {
     /// Lets one more connection in, of whoever shows the token itself or of a JWT's subject.
-    fn admit(self: Arc<Self>, claims: Option<Claims>) -> Result<Grant> {
-        let grant = Grant { bearer: Some(self.clone()), seat: None, claims: claims.map(Arc::new) };
+    fn admit(self: Arc<Self>, claims: Option<Arc<Claims>>) -> Result<Grant> {
+        let grant = Grant { bearer: Some(self.clone()), seat: None, claims };
         grant.is_valid()?;
         if self.rights.admin {
             return Ok(grant);
@@ -143,6 +168,7 @@ impl Access {
                         rights: rights.clone(),
                         expires: expires.map(|time| SystemTime::UNIX_EPOCH + time.since(Timestamp(0))),
                         revoked: Default::default(),
+                        row_filters: RowFilters::default(),
                         quotas: Mutex::default(),
                     }
                     .into()
@@ -178,7 +204,7 @@ impl Gateway {
         bearer.ok_or_else(wrong)?.admit(None)
     }
 
-    async fn authenticate_claims(&self, claims: Claims) -> Result<Grant> {
+    async fn authenticate_claims(&self, claims: Arc<Claims>) -> Result<Grant> {
         let find =
             |version: Arc<Version>| self.access.find(&version, Some(&version.catalog.tokens.get(&claims.role)?.digest));
         let bearer = match find(self.delivery.catalogs().newest().await?) {
@@ -275,7 +301,9 @@ impl Grant {
     /// constants. Every way of reading applies it before any expression of hers, and hides a row on which it fails.
     /// Whatever changes its result must also be noted in [`Catalog::redefined`], so that open streams follow.
     pub(crate) fn row_filter(&self, catalog: &Catalog, source: Source) -> Option<Expr> {
-        freshet_sql::row_filter(catalog, source.into(), self.reader()?)
+        let bearer = self.limited().filter(|_| self.has_row_filter(catalog, source))?;
+        let filters = self.claims.as_ref().map_or(&bearer.row_filters, |claims| &claims.row_filters);
+        filters.get(catalog, source.into(), self.reader()?)
     }
 
     /// Checks a batch's destination, and gives a limited token producers of its own. If it could use another's name, it
