@@ -46,3 +46,5 @@ Every message of a view of the balances added up.
 | the same at 300,000 | 299,033 | 474 ms, 803 ms |
 
 One batch is in flight at a time, while up to 16 MiB is read ahead. We expected to need pipelining for 100,000 rows a second, and did not.
+
+A second run, an hour later at a load of 80, copied in 8.5 s and had a p99 of 425, 295 and 896 ms for the three loads.

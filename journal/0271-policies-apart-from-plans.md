@@ -19,3 +19,8 @@ the value of any hidden row that it met.
 
 **JWTs** name an existing token as their role, so rights, limits and revocation needed nothing new. The key decides the algorithm, and
 symmetric keys in the JWKS are skipped.
+
+**Cost.** A lookup by key under a policy first took 470 to 500 µs of the gateway's CPU, against 310 to 330 without (pgbench, 16 clients, 3 s,
+on a machine with a load of 80). We guessed that binding the policy for each statement was to blame, and remembered each reader's filters and
+each verified JWT. That could not be told from the noise: about 400 against 180, by then. The cause was that the quick way for point queries
+left out readers with a filter. With the filter added to its lookup, it is 181 to 218 µs against 173 to 179.

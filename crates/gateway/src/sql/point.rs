@@ -15,7 +15,7 @@ use freshet_plan::{Op, Plan, Type, Value};
 use freshet_protocol::CatalogVersion;
 use freshet_protocol::results::Source;
 use freshet_rows::Codec;
-use freshet_rows::lookup::{Condition, Lookup, Test};
+use freshet_rows::lookup::{Condition, Test};
 use freshet_sql::{Command, Parameter, Select};
 use tokio::time::timeout;
 
@@ -266,14 +266,19 @@ impl Session {
         };
         let Template { select, query, source, route, columns } = &*template;
         self.grant.may_read(catalog.describe((*source).into()).0).ok()?;
-        if self.grant.has_row_filter(catalog, *source) {
-            return None;
-        }
-        let lookup = Lookup { conditions: parts.conditions(columns, parameters)?, ..query.lookup.clone() };
+        // The template's query is for those who see all rows. A row filter adds conditions to the lookup, or a step after it.
+        let query = match self.grant.row_filter(catalog, *source) {
+            None => query.clone(),
+            Some(filter) => {
+                let own = Query::new(&select.plan, *source, catalog.describe((*source).into()).1, Some(&filter));
+                Arc::new(Some(own).filter(|own| own.is_light && own.is_simple())?)
+            }
+        };
+        let mut lookup = query.lookup.clone();
+        lookup.conditions.extend(parts.conditions(columns, parameters)?);
         let at = gateway.delivery.until_readable(std::slice::from_ref(route), self.min_epoch.max(version.since)).await;
         let found = gateway.delivery.look_up(version, *source, &lookup, at).await?.ok()?;
-        let (is_small, query, template) =
-            (found.rows.as_bytes().len() <= INLINE_BYTES_MAX, query.clone(), template.clone());
+        let (is_small, template) = (found.rows.as_bytes().len() <= INLINE_BYTES_MAX, template.clone());
         let codec = Codec::rows(&select.plan.types);
         let finish = move || {
             let rows = Evaluator::new(query, found, at.time).ok().map(|mut evaluator| evaluator.result());

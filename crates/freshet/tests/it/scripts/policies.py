@@ -176,7 +176,9 @@ def attacks():
         for query, expected in {
             "SELECT id FROM R": [[1], [2]],
             "SELECT id FROM R WHERE port = 2 OR port IS NULL OR true": [[1], [2]],
+            "SELECT id FROM R WHERE id = 2": [[2]],
             "SELECT id FROM R WHERE id = 3": [],
+            "SELECT id FROM R WHERE id = 3 AND port = 2": [],
             "SELECT id FROM R WHERE secret = 'HIDDEN'": [],
             "SELECT id FROM R ORDER BY id DESC LIMIT 1": [[2]],
             "SELECT count(*), max(secret) FROM R": [[2, "2"]],
@@ -247,6 +249,8 @@ def attacks():
     assert rows(sign(port=2), "SELECT id FROM late") == [[2], [3]]
     admin("DROP POLICY own ON late")
     assert rows(ann, "SELECT id FROM late") == [[2]]
+    admin("ALTER POLICY failing ON late USING (id = 2 OR n = 1)")
+    assert [rows(ann, f"SELECT id FROM late WHERE id = {id} ORDER BY n LIMIT 1") for id in (1, 2, 3)] == [[[1]], [[2]], []]
     admin("DROP POLICY failing ON late")
     assert len(rows(ann, "SELECT id FROM late")) == 4
 
