@@ -144,7 +144,9 @@ impl Binder<'_> {
             && let Some(Value::Int(position @ 1..)) = super::literal(index).ok().as_ref().and_then(as_literal)
             && let Ok(skipped) = u32::try_from(position - 1)
         {
-            return self.ordered_aggregate(&call, |order| AggregateFunction::Nth { skipped, order });
+            let item = self.ordered_aggregate(&call, |order| AggregateFunction::Nth { skipped, order })?;
+            nested::array_type(nested::plain(item.clone())?.ty)?;
+            return Ok(item);
         }
         let mut value =
             if names.len() > 1 { self.expr(&ast::Expr::CompoundIdentifier(names))? } else { self.expr(root)? };

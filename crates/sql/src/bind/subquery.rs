@@ -73,11 +73,18 @@ impl Binder<'_> {
     }
 
     pub(super) fn conjuncts(&mut self, condition: Option<&ast::Expr>) -> Result<Vec<Conjunct>> {
-        let mut conjuncts = Vec::new();
+        let (mut conjuncts, mut shared_now) = (Vec::new(), None);
         for written in condition.into_iter().flat_map(|condition| chain(condition, &BinaryOperator::And)) {
             // With a join of its own, each conjunct can move to the table that it is about.
             let now = self.level().now.take();
             self.conjunct(written, false, &mut conjuncts)?;
+            // Those that are about the time alone share one, since they may guard each other.
+            if let (Some(own), Some(Conjunct::Predicate(predicate))) = (self.level().now, conjuncts.last_mut())
+                && predicate.columns().into_iter().eq([own.id])
+            {
+                let shared = *shared_now.get_or_insert(own.id);
+                *predicate = predicate.remap(&|_| shared);
+            }
             self.level().now = now;
         }
         Ok(conjuncts)
