@@ -31,6 +31,8 @@ its rows and half as many again, and asks the workers. Queries with aggregates d
 - A lookup chose its epoch when it joined the queue. When 40,000 queries arrived in ten seconds on an overloaded machine, new ones got no
   rows at all in four runs of six, although the lag was soon back at 300 ms. A queue that is longer than the two seconds for which workers
   can read an epoch has every lookup refused, and queued again. A live query's lookup now takes its epoch when it leaves the queue.
+- That was not the whole cause: one of the next two runs failed in the same way, with the workers overloaded. A busy worker answers one
+  question an epoch, and a question held 256 lookups. With 4,096, two runs of two finished, though the slowest first rows took 9.7 s.
 
 **Price.** Every gateway receives all changes of a view that it serves any query of. Keyed tables now keep a minute of their changes, as
 views do.
