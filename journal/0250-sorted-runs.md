@@ -51,6 +51,11 @@ single runs differ by a fifth. **The runs were in the page cache**, so these cou
 We wanted 50% and 30% at ten times the memory. The standard mix misses that, and Courier was measured only at four times. The spilling
 runs wrote 4.3 and 6.7 GiB to the store, where the others wrote 1.8 and 2.2.
 
+**Nexmark q20** ran at 60,000 events a second on one worker of 32 MiB for three minutes, until its state was 89 times that (f125519, answers
+not checked). It did 47k events a CPU-second, against 164k in a run of 20 s that fit: 29%, where we wanted 70%. The p99 was 6.6 s. With 4,096
+vnodes in so little memory a run is a few kilobytes, and is merged many times: the store took 1,695 bytes an event against 343, and 170 requests a
+second against 102. It held 3,091 MiB of state objects at the end, for 2,423 MiB that were live. The process grew to 357 MiB.
+
 **Faults.** Three workers of 48 MiB ran q20 at 80,000 events a second, with their own disks, 30 ms added to each store request, and all processes
 on two cores. That was before 59525d9. At ten to twelve times their memory, a join, a kill and a leave had worst freshnesses of 1.9, 5.9 and 12.0 s. The kill itself was
 over in 1.4 s, and loaded 14 MiB. The rest was producers being held back for memory ([0251](0251-what-spilling-holds-in-memory.md)),
