@@ -5,7 +5,8 @@
 //! catalog, and the new operators are backfilled beside the old ones. No answer changes, and no subscriber notices.
 //!
 //! A backfill reads all history. So there is one only when the history, or the number of edits, has grown by a fixed factor
-//! since the last. All of them together then cost about as much as the last one.
+//! since the last. All of them together then cost about as much as the last one. And it waits until the workers have time
+//! to spare.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -30,6 +31,10 @@ const PAUSE_FOR_EACH_WORKER: Duration = Duration::from_millis(20);
 const ROWS_MIN: u64 = 64 * 1024;
 /// By what factor the rows, or the edits of small tables, must have grown since the views were last planned.
 const GROWTH_MIN: u64 = 4;
+/// No worker may be busier than this, since the old operators and the new ones run side by side during the backfill.
+const BUSY_MAX: f32 = 0.4;
+/// In so many rounds in a row the cluster must have had room for a backfill. One quiet moment says little.
+const QUIET_ROUNDS_MIN: u32 = 3;
 
 /// The last statistics by which this gateway found nothing to change.
 #[derive(Default)]
@@ -43,21 +48,22 @@ struct Examined {
 impl Gateway {
     /// Runs for as long as the gateway does.
     pub(crate) async fn replan_views(self) {
-        let mut examined = Examined::default();
+        let (mut examined, mut quiet_rounds) = (Examined::default(), 0);
         loop {
             let workers = self.uplink.cluster().status().map_or(0, |status| status.workers.len());
             let pause = SAMPLING_PAUSE + PAUSE_FOR_EACH_WORKER * workers as u32;
             sleep(pause + pause.mul_f64((self.uplink.store().nonce() % 1000) as f64 / 1000.0)).await;
-            if let Err(error) = self.replan_if_due(&mut examined).await {
+            if let Err(error) = self.replan_if_due(&mut examined, &mut quiet_rounds).await {
                 tracing::warn!(?error, "the views could not be planned again");
             }
         }
     }
 
-    async fn replan_if_due(&self, examined: &mut Examined) -> Result<()> {
+    async fn replan_if_due(&self, examined: &mut Examined, quiet_rounds: &mut u32) -> Result<()> {
         let version = self.delivery.catalogs().newest().await?;
         let catalog = &version.catalog;
-        if catalog.views.values().all(|view| view.materialized.is_none()) || !self.can_afford_backfill(catalog) {
+        *quiet_rounds = if self.can_afford_backfill(catalog) { quiet_rounds.saturating_add(1) } else { 0 };
+        if *quiet_rounds < QUIET_ROUNDS_MIN || catalog.views.values().all(|view| view.materialized.is_none()) {
             return Ok(());
         }
         if examined.version != catalog.version {
@@ -91,16 +97,18 @@ impl Gateway {
         self.change_catalog(Planner::Replan, learn).await.map(drop)
     }
 
-    /// A backfill takes memory and CPU time, and only one runs at a time. It must not add to trouble, but a cluster that is
-    /// merely overloaded may need the better plan most.
+    /// Only one backfill runs at a time, and it must not add to any trouble. A cluster that can barely keep up with one
+    /// plan can't run two and read its history as well.
     fn can_afford_backfill(&self, catalog: &Catalog) -> bool {
         let cluster = self.uplink.cluster();
         let is_building =
             cluster.newest().is_none_or(|sealed| catalog.newest_build().is_some_and(|build| build > sealed.ready));
-        let is_sound = cluster.status().is_some_and(|status| {
-            matches!(status.state, ClusterState::Healthy | ClusterState::Overloaded) && status.problems.is_empty()
+        let has_room = cluster.status().is_some_and(|status| {
+            status.state == ClusterState::Healthy
+                && status.problems.is_empty()
+                && status.workers.iter().all(|worker| worker.busy <= BUSY_MAX)
         });
-        is_sound && !is_building
+        has_room && !is_building
     }
 
     async fn observe_tables(&self) -> Statistics {
