@@ -204,7 +204,7 @@ fn poll_store(
 }
 
 impl Worker {
-    fn new(config: Config, store: Store, network: Network, compute: Box<dyn Compute>) -> Worker {
+    pub(crate) fn new(config: Config, store: Store, network: Network, compute: Box<dyn Compute>) -> Worker {
         let Config { name, address, pool, threads, memory_budget, .. } = config.clone();
         let now = Instant::now();
         Worker {

@@ -90,11 +90,13 @@ impl Worker {
             self.chores.push_back(Chore::Meter);
         }
         let mut may_merge = false;
-        if let Some(member) = self.member.as_mut().filter(|member| member.is_running() && member.fault.is_none()) {
+        if let Some(member) = &mut self.member {
+            // Even a member with a fault may save again, and a chain that has a merge twice can't be loaded.
             if adoption.includes_merges {
                 member.merging = None;
             }
-            may_merge = member.merging.is_none() && adoption.may_compact;
+            let is_sound = member.is_running() && member.fault.is_none();
+            may_merge = is_sound && member.merging.is_none() && adoption.may_compact;
         }
         let sparse = self.waste.sparse_objects(&adoption.changes, self.holdings.owned_runs());
         Some(Box::new(move |engine| {
@@ -154,5 +156,73 @@ impl Worker {
         if let Some(problem) = cache.take_problem() {
             self.complain(&problem);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use freshet_net::Network;
+    use freshet_protocol::control::{Assignment, Fault, Order, Pace, Topology};
+    use freshet_protocol::engine::Inspection;
+    use freshet_protocol::{CatalogRef, CatalogVersion, Rank, VNODES, Vnode};
+    use freshet_store::Store;
+    use object_store::memory::InMemory;
+
+    use super::*;
+    use crate::checkpoint::Adoption;
+    use crate::member::Phase;
+    use crate::{Compute, Config, Job};
+
+    struct NoEngine;
+
+    impl Compute for NoEngine {
+        fn submit(&mut self, _: Job) {}
+
+        fn pace(&mut self) -> Pace {
+            Pace::default()
+        }
+
+        fn interrupt(&mut self) {}
+
+        fn inspect(&mut self) -> Inspection {
+            Inspection::default()
+        }
+    }
+
+    fn only_member() -> Worker {
+        let (config, store) = (Config::new("w1".into(), "".into(), 1, 0), Store::over(Arc::new(InMemory::new()), 0));
+        let mut worker = Worker::new(config, store, Network::tcp(None, [0; 32]), Box::new(NoEngine));
+        worker.obey(Order::Start(Box::new(Assignment {
+            generation: Generation(1),
+            me: Rank(0),
+            topology: Topology { hub_of: vec![Rank(0)], hops: 1 },
+            peers: Vec::new(),
+            owners: vec![Rank(0); VNODES].into(),
+            stopped: Vec::new(),
+            stopped_tables: Vec::new(),
+            checkpoint: Sources::default(),
+            part: None,
+            catalog: CatalogRef::default(),
+            built: CatalogVersion(0),
+        })));
+        worker
+    }
+
+    /// Such a member still saves the epochs that it has finished. A chain that had a merge twice could never be loaded.
+    #[tokio::test]
+    async fn a_member_with_a_cut_link_does_not_save_committed_merges_again() {
+        let mut worker = only_member();
+        let merge = RunChange { vnode: Vnode(0), section: Default::default(), added: Vec::new(), removed: Vec::new() };
+        let member = worker.member.as_mut().unwrap();
+        member.phase = Phase::Running;
+        member.merging = Some(Merging { since: Epoch(1), running: None, changes: vec![merge.clone()] });
+        member.fail(Fault::Severed(vec![Rank(1)]));
+
+        worker.holdings.adoption =
+            Some(Adoption { checkpoint: Epoch(2), changes: vec![merge], includes_merges: true, may_compact: true });
+        assert!(worker.adopt().is_some());
+        assert!(worker.member.unwrap().merging.is_none());
     }
 }
