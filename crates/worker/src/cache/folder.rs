@@ -2,7 +2,8 @@
 //!
 //! Any number of nodes may share a root. Objects never change, so two nodes that write one file write the same bytes,
 //! and a worker finds the runs of a dead neighbour, or of its own earlier life, under their names. A node holds a shared
-//! lock on every file that it uses, and on its cluster's folder. Whatever nobody has locked may be removed.
+//! lock on every file that it uses, and on its cluster's folder. A file that nobody has locked may be removed,
+//! but only if both its name and its folder's are such as the cache makes: a root may also hold anything else.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, DirBuilder, File};
@@ -13,7 +14,8 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 
-use freshet_protocol::{Extent, ObjectKey};
+use freshet_protocol::{Epoch, Extent, Kind, ObjectKey};
+use freshet_store::ClusterId;
 use rustix::fs::SeekFrom;
 
 /// Files are written in whole pages, so that a page that is not a hole is right.
@@ -23,7 +25,7 @@ const RESERVED_SHARE: u64 = 20;
 const RESERVED_BYTES_MAX: u64 = 2 << 30;
 /// Less than this is not worth freeing in a file that stays.
 const TRIM_BYTES_MIN: u64 = 128 * 1024;
-/// What the folders of clusters are called, before their ids. Nothing else in a root is ever removed.
+/// What the folders of clusters are called, before their ids.
 const CLUSTER_PREFIX: &str = "cluster-";
 
 /// The least range that holds the extent and is aligned to so many bytes at both ends.
@@ -74,18 +76,52 @@ fn file_name(object: ObjectKey) -> String {
     object.to_string().replace('/', "-")
 }
 
+fn folder_name(cluster: ClusterId) -> String {
+    format!("{CLUSTER_PREFIX}{cluster}")
+}
+
+/// Whether [`file_name`] gives this name to some object of sorted runs.
+fn is_file_name(name: &str) -> bool {
+    let parse = || {
+        let mut parts = name.rsplit('-');
+        let nonce = u64::from_str_radix(parts.next()?, 16).ok()?;
+        Some(ObjectKey { kind: Kind::State, born: Epoch(parts.next()?.parse().ok()?), nonce })
+    };
+    parse().is_some_and(|object| file_name(object) == name)
+}
+
+/// Whether [`folder_name`] gives this name to some cluster.
+fn is_folder_name(name: &str) -> bool {
+    let id = name.strip_prefix(CLUSTER_PREFIX).and_then(|id| u64::from_str_radix(id, 16).ok());
+    id.is_some_and(|id| folder_name(ClusterId(id)) == name)
+}
+
+/// The entries of a directory that have such names. Symbolic links are left out, since the cache makes none.
+fn entries_named(directory: &Path, is_wanted: fn(&str) -> bool) -> impl Iterator<Item = PathBuf> + use<> {
+    let entries = fs::read_dir(directory).into_iter().flatten().flatten();
+    entries
+        .filter(move |entry| entry.file_name().to_str().is_some_and(is_wanted))
+        .filter(|entry| entry.file_type().is_ok_and(|kind| !kind.is_symlink()))
+        .map(|entry| entry.path())
+}
+
+/// Removes a cluster's cached files unless a node uses its folder, and then the folder if it holds nothing else.
+fn remove_cluster_if_unused(folder: &Path) {
+    let Some(_lock) = lock_alone(folder) else { return };
+    for path in entries_named(folder, is_file_name) {
+        remove_if_unused(&path);
+    }
+    if let Err(error) = fs::remove_dir(folder) {
+        tracing::warn!(path = %folder.display(), %error, "can't remove a stopped cluster's cache");
+    }
+}
+
 impl Folder {
-    pub fn open(root: &Path, cluster: &str, bytes_max: u64) -> Folder {
-        let path = root.join(format!("{CLUSTER_PREFIX}{cluster}"));
-        for other in fs::read_dir(root).into_iter().flatten().flatten() {
-            let is_cluster = other.file_name().to_string_lossy().starts_with(CLUSTER_PREFIX);
-            if is_cluster
-                && other.path() != path
-                && let Some(_lock) = lock_alone(&other.path())
-                && let Err(error) = fs::remove_dir_all(other.path())
-            {
-                tracing::warn!(path = %other.path().display(), %error, "can't remove a stopped cluster's cache");
-            }
+    /// Opens a cluster's folder, and removes those of the other clusters that are not running.
+    pub fn open(root: &Path, cluster: ClusterId, bytes_max: u64) -> Folder {
+        let path = root.join(folder_name(cluster));
+        for other in entries_named(root, is_folder_name).filter(|other| *other != path) {
+            remove_cluster_if_unused(&other);
         }
         let (lock, files, bytes, room) = Default::default();
         let folder = Folder { path, bytes_max, lock, files, bytes, room };
@@ -202,7 +238,7 @@ impl Folder {
     /// The files that no node uses at present.
     pub fn unused(&self) -> BTreeSet<PathBuf> {
         let own: BTreeSet<PathBuf> = self.files().keys().map(|object| self.path.join(file_name(*object))).collect();
-        let paths = fs::read_dir(&self.path).into_iter().flatten().flatten().map(|entry| entry.path());
+        let paths = entries_named(&self.path, is_file_name);
         paths.filter(|path| !own.contains(path) && lock_alone(path).is_some()).collect()
     }
 }
@@ -266,5 +302,44 @@ impl CachedFile {
     #[cfg(not(target_os = "linux"))]
     pub fn read_without_waiting(&self, _extent: Extent, _buffer: &mut Vec<u8>) -> bool {
         false
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const OBJECT: ObjectKey = ObjectKey { kind: Kind::State, born: Epoch(7), nonce: 0xabc };
+
+    fn open(root: &Path, cluster: u64) -> Folder {
+        Folder::open(root, ClusterId(cluster), u64::MAX)
+    }
+
+    #[test]
+    fn only_the_files_of_stopped_clusters_are_removed() {
+        let root = tempfile::tempdir().unwrap();
+        let (stopped, running) = (open(root.path(), 1), open(root.path(), 2));
+        let [stopped_file, running_file] = [&stopped, &running].map(|it| it.path().join(file_name(OBJECT)));
+        let foreign = [
+            root.path().join("cluster-prod/state/0000000000000007-0000000000000abc"),
+            root.path().join("cluster-prod").join(file_name(OBJECT)),
+            root.path().join("cluster-0000000000000009/notes.txt"),
+            root.path().join("elsewhere").join(file_name(OBJECT)),
+            running.path().join("notes.txt"),
+        ];
+        for path in foreign.iter().chain([&stopped_file, &running_file]) {
+            fs::create_dir_all(path.parent().unwrap()).unwrap();
+            fs::write(path, "data").unwrap();
+        }
+        std::os::unix::fs::symlink(root.path().join("elsewhere"), root.path().join("cluster-000000000000000a"))
+            .unwrap();
+        drop(stopped);
+
+        let _newcomer = open(root.path(), 3);
+        for path in &foreign {
+            assert!(path.exists(), "{} was removed", path.display());
+        }
+        assert!(!stopped_file.parent().unwrap().exists());
+        assert_eq!(running.unused(), BTreeSet::from([running_file]));
     }
 }

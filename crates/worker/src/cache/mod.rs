@@ -71,7 +71,7 @@ impl DiskCache {
     /// that no running node uses. Call it within the runtime that is to read the store.
     pub fn open(root: &Path, bytes_max: u64, store: Store) -> std::io::Result<Arc<DiskCache>> {
         let cache = Arc::new(DiskCache {
-            folder: Folder::open(root, &store.cluster_id().to_string(), bytes_max),
+            folder: Folder::open(root, store.cluster_id(), bytes_max),
             store,
             runtime: Handle::current(),
             shared: Mutex::default(),
