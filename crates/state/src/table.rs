@@ -120,8 +120,8 @@ struct StoredPart {
 
 #[derive(Default)]
 struct Expiry {
-    /// The greatest bound that no restart can undo.
-    settled: Option<Box<[u8]>>,
+    /// The greatest bound that is in a checkpoint, and the epoch from which it holds.
+    settled: Option<(Epoch, Box<[u8]>)>,
     /// From each of these epochs on, no row below the bound matters. Both ascend.
     bounds: VecDeque<(Epoch, Box<[u8]>)>,
     /// The position of the shard to sweep next.
@@ -296,6 +296,8 @@ impl Table {
             }
         }
         self.expiry.bounds.retain(|(since, _)| *since <= epoch);
+        // A table that has been emptied may be filled from any checkpoint, as when a pool is opened again.
+        self.expiry.settled.take_if(|(since, _)| *since > epoch);
     }
 
     pub fn expire_below(&mut self, epoch: Epoch, bound: &[u8]) {
@@ -306,14 +308,14 @@ impl Table {
 
     /// Rows below this have expired, and no restart can bring them back to life.
     pub fn expired_below(&self) -> Option<&[u8]> {
-        self.expiry.settled.as_deref()
+        self.expiry.settled.as_ref().map(|(_, bound)| &**bound)
     }
 
     /// Nothing will step back before `epoch`, so rows that had expired by then can go without a trace in the journal.
     pub fn forget(&mut self, vnodes: &Vnodes, epoch: Epoch) {
         self.journal.forget(epoch);
         let settled = self.expiry.bounds.partition_point(|(since, _)| *since <= epoch);
-        let Some((_, bound)) = self.expiry.bounds.drain(..settled).next_back() else { return };
+        let Some((since, bound)) = self.expiry.bounds.drain(..settled).next_back() else { return };
         let added = self.size().saturating_sub(self.expiry.size);
         let [least, most] = [SWEEP_STEPS_MAX, SWEEP_STEPS_MIN].map(|steps| self.size().div_ceil(steps));
         self.expiry.credit += (added * SWEPT_PER_BYTE_ADDED).clamp(least, most) as isize;
@@ -332,7 +334,9 @@ impl Table {
         }
         self.expiry.credit = self.expiry.credit.min(0);
         self.expiry.size = self.size();
-        self.expiry.settled = self.expiry.settled.take().max(Some(bound));
+        if self.expired_below() < Some(&*bound) {
+            self.expiry.settled = Some((since, bound));
+        }
     }
 }
 

@@ -281,6 +281,20 @@ fn overwritten_expired_and_dropped_state_gives_its_space_back() {
     assert_eq!(host.runs, []);
 }
 
+/// A pool that is opened again begins at the default pool's checkpoint, which may be earlier than its own last one.
+#[test]
+fn rows_that_had_expired_are_kept_after_a_restart_at_an_earlier_checkpoint() {
+    let (mut host, key) = (Host::new(0), Key::new(Vnode(3), b"key"));
+    host.state.tables(INDEX, Epoch(50)).index(0).expire_below(&50u64.to_be_bytes());
+    host.state.forget(Epoch(50));
+    host.state.restart(Epoch(0), &[], |_| true);
+    for epoch in 1..=20u64 {
+        host.state.tables(INDEX, Epoch(epoch)).index(0).append(key, &epoch.to_be_bytes(), 1);
+        host.commit(epoch);
+    }
+    assert_eq!(host.state.tables(INDEX, Epoch(21)).index(0).rows(key).iter().count(), 20);
+}
+
 #[test]
 fn a_range_of_a_large_key_reads_few_blocks() {
     let (mut host, key) = (Host::new(0), Key::new(Vnode(3), b"hot"));
