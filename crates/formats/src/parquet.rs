@@ -3,9 +3,10 @@
 //! The library believes the sizes that a file declares, and has no limits of its own. So the two declarations that
 //! matter are looked at first: how many fields the schema has, and how large each page is once decompressed.
 
+use std::collections::HashSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 
 use ::parquet::arrow::ProjectionMask;
 use ::parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
@@ -53,7 +54,7 @@ fn read_rows(file: Bytes, target: &mut Target) -> Result<(), RowError> {
     let schema = Arc::new(Schema::new(metadata.schema().fields().iter().map(viewed).collect::<Vec<_>>()));
     let fields = Fields::new(&schema, target)?;
     let metadata = ArrowReaderMetadata::try_new(metadata.metadata().clone(), options.with_schema(schema));
-    let pages = Pages { file, declared_bytes: AtomicUsize::new(0) };
+    let pages = Pages { file, ..Pages::default() };
     let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(pages, metadata.map_err(malformed)?);
     let projection = ProjectionMask::roots(builder.parquet_schema(), fields.positions.iter().copied());
     for batch in builder.with_projection(projection).with_batch_size(STEP_ROWS).build().map_err(malformed)? {
@@ -88,10 +89,78 @@ fn take_i32(bytes: &mut &[u8]) -> Option<i64> {
     varint::take_signed(bytes)
 }
 
+/// The type that the library reads a field of a page's header as, whatever type the file declares for it.
+#[derive(Clone, Copy)]
+enum Thrift {
+    I32,
+    Bool,
+    /// Its fields, by their numbers from 1.
+    Struct(&'static [Thrift]),
+}
+
+/// The kind, two sizes and a checksum, and then the header of a data, an index, a dictionary or a version 2 data page.
+const PAGE_HEADER: &[Thrift] = {
+    use Thrift::*;
+    const STATISTICS: Thrift = Struct(&[]);
+    const DATA: Thrift = Struct(&[I32, I32, I32, I32, STATISTICS]);
+    const DATA_V2: Thrift = Struct(&[I32, I32, I32, I32, I32, I32, Bool, STATISTICS]);
+    &[I32, I32, I32, I32, DATA, Struct(&[]), Struct(&[I32, I32, Bool]), DATA_V2]
+};
+
+/// The sizes of a page, in bytes.
+struct PageSizes {
+    header: usize,
+    decompressed: usize,
+    /// Of what follows the header in the file.
+    body: usize,
+}
+
+/// The library takes a repeated field's last value, so the whole header is read to be sure that there is no other.
+fn page_sizes(page: &[u8]) -> Option<PageSizes> {
+    let (mut fields, mut after_header) = (page, page);
+    skip_struct(&mut after_header, PAGE_HEADER)?;
+    let _kind = take_i32(&mut fields)?;
+    let mut next_size = || usize::try_from(take_i32(&mut fields)?).ok();
+    Some(PageSizes { header: page.len() - after_header.len(), decompressed: next_size()?, body: next_size()? })
+}
+
+/// `None` unless the fields come in rising order and have their types. Those beyond `fields` may be any scalars.
+fn skip_struct(bytes: &mut &[u8], fields: &[Thrift]) -> Option<()> {
+    // The types' codes in Thrift's compact protocol. A boolean has one for each of its values.
+    const TRUE: u8 = 1;
+    const FALSE: u8 = 2;
+    const I32: u8 = 5;
+    const I64: u8 = 6;
+    const BINARY: u8 = 8;
+    const STRUCT: u8 = 12;
+    let mut number = 0;
+    loop {
+        let head = *bytes.split_off_first()?;
+        let (step, declared) = (usize::from(head >> 4), head & 0xf);
+        if step == 0 {
+            return (declared == 0).then_some(());
+        }
+        number += step;
+        match (fields.get(number - 1), declared) {
+            (Some(Thrift::Bool) | None, TRUE | FALSE) => {}
+            (Some(Thrift::I32), I32) | (None, I32 | I64) => _ = varint::take(bytes)?,
+            (Some(Thrift::Struct(inner)), STRUCT) => skip_struct(bytes, inner)?,
+            (None, BINARY) => {
+                let length = usize::try_from(varint::take(bytes)?).ok()?;
+                *bytes = bytes.get(length..)?;
+            }
+            _ => return None,
+        }
+    }
+}
+
 /// Gives the library the file. It asks for a reader at the start of each page, whose header says how large it will be.
+#[derive(Default)]
 struct Pages {
     file: Bytes,
     declared_bytes: AtomicUsize,
+    /// Where the bodies start of the pages whose headers alone have been read.
+    unread_bodies: Mutex<HashSet<u64>>,
 }
 
 impl Length for Pages {
@@ -104,9 +173,17 @@ impl ChunkReader for Pages {
     type T = <Bytes as ChunkReader>::T;
 
     fn get_read(&self, start: u64) -> Result<Self::T, ParquetError> {
-        let mut header = self.file.get(start as usize..).unwrap_or_default();
-        let declared = take_i32(&mut header).and_then(|_kind| usize::try_from(take_i32(&mut header)?).ok());
-        let bytes = declared.ok_or_else(|| ParquetError::General("a page's header is corrupt".to_owned()))?;
+        let mut unread_bodies = self.unread_bodies.lock().expect("its holders do not panic");
+        // In a column of lists it reads each header ahead. Later it asks for a reader at the body, which it never uses.
+        if unread_bodies.contains(&start) {
+            return Bytes::new().get_read(0);
+        }
+        let sizes = self.file.get(start as usize..).and_then(page_sizes);
+        let sizes = sizes.ok_or_else(|| ParquetError::General("a page's header is corrupt".to_owned()))?;
+        if sizes.body > 0 {
+            unread_bodies.insert(start + sizes.header as u64);
+        }
+        let bytes = sizes.decompressed;
         if bytes > PAGE_BYTES_MAX || self.declared_bytes.fetch_add(bytes, Relaxed) + bytes > DECODED_BYTES_MAX {
             let advice = "it is too large once decompressed; `freshet ingest` sends a file in parts";
             return Err(ParquetError::General(advice.to_owned()));
@@ -115,6 +192,47 @@ impl ChunkReader for Pages {
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
+        self.unread_bodies.lock().expect("its holders do not panic").remove(&start);
         self.file.get_bytes(start, length)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ::parquet::arrow::ArrowWriter;
+    use ::parquet::file::properties::{WriterProperties, WriterVersion};
+    use arrow::array::{ArrayRef, ListArray, RecordBatch};
+    use arrow::datatypes::Int64Type;
+
+    use super::*;
+
+    #[test]
+    fn a_column_of_lists_may_have_several_pages() {
+        let lists = ListArray::from_iter_primitive::<Int64Type, _, _>((0..5000).map(|n| Some([Some(n), None])));
+        let batch = RecordBatch::try_from_iter([("lists", Arc::new(lists) as ArrayRef)]).unwrap();
+        for version in [WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0] {
+            let properties = WriterProperties::builder().set_writer_version(version).set_data_page_row_count_limit(100);
+            let properties = properties.set_write_page_header_statistics(true).build();
+            let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties)).unwrap();
+            writer.write(&batch).unwrap();
+            let pages = Pages { file: writer.into_inner().unwrap().into(), ..Pages::default() };
+            let metadata = ArrowReaderMetadata::load(&pages.file, ArrowReaderOptions::new()).unwrap();
+            let batches = ParquetRecordBatchReaderBuilder::new_with_metadata(pages, metadata).build().unwrap();
+            assert_eq!(batches.map(|batch| batch.unwrap().num_rows()).sum::<usize>(), 5000);
+        }
+    }
+
+    #[test]
+    fn a_page_can_not_declare_a_second_size() {
+        let read = |rest: &[u8]| {
+            let header = [&[NEXT_I32, 0, NEXT_I32, 20, NEXT_I32, 20], rest, &[0]].concat();
+            Pages { file: header.into(), ..Pages::default() }.get_read(0).is_ok()
+        };
+        assert!(read(&[]));
+        // Field 2 again, by its number, with 2 GiB.
+        let second_size = [0x05, 4, 0xfe, 0xff, 0xff, 0xff, 0x0f];
+        assert!(!read(&second_size));
+        // The same inside a string, which stands where the library reads the checksum and goes on after its length.
+        assert!(!read(&[&[0x18, 7][..], &second_size].concat()));
     }
 }
