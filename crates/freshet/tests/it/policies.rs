@@ -47,3 +47,9 @@ async fn open_streams_follow_their_policies_through_every_change() {
     let (_directory, _cluster, mut script) = prepare("streams").await;
     succeeds(&mut script);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_that_races_a_change_of_the_catalog_betrays_no_hidden_row() {
+    let (_directory, _cluster, mut script) = prepare("races").await;
+    succeeds(&mut script);
+}

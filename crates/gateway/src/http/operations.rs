@@ -8,6 +8,7 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Extension, Json, Router};
 use freshet_plan::Relation;
+use freshet_protocol::ViewId;
 use freshet_protocol::status::ClusterState;
 use tokio::time::timeout;
 
@@ -41,17 +42,18 @@ pub(super) async fn status(State(gateway): State<Gateway>, Extension(grant): Ext
     let mut status = if grant.reader().is_some() { gateway.status_without_reasons() } else { gateway.status() };
     if grant.reader().is_some() && !status.cluster.failing_views.is_empty() {
         let version = timeout(CATALOG_WAIT_MAX, gateway.delivery.catalogs().newest()).await.ok().and_then(Result::ok);
-        let has_no_policy = |name: &str| {
-            version.as_ref().is_some_and(|version| {
-                version.find(name).is_some_and(|view| {
-                    // An index has the rows and the error of its relation, and none of its policies.
-                    let is_index = matches!(view, Relation::View(id) if version.catalog.views[&id].index.is_some());
-                    !is_index && !version.catalog.policies.contains_key(&view)
-                })
-            })
+        // The status may be older than the catalog, so a view is found by its id: its name may be another's by now.
+        let sees_all_rows = |id: ViewId| {
+            let Some(version) = &version else { return false };
+            let (catalog, relation) = (&version.catalog, Relation::View(id));
+            // An index has the rows and the error of its relation, and a staged view those of the one that it will
+            // replace. Neither has their policies.
+            catalog.views.get(&id).is_some_and(|view| view.index.is_none() && grant.may_read(&view.name).is_ok())
+                && !catalog.is_staged(relation)
+                && !catalog.policies.contains_key(&relation)
         };
         for failing in &mut status.cluster.failing_views {
-            if grant.may_read(&failing.name).is_err() || !has_no_policy(&failing.name) {
+            if !sees_all_rows(failing.id) {
                 failing.error = failing.error.without_value();
             }
         }

@@ -137,9 +137,14 @@ impl Running {
             return Ok(());
         }
         let newest = self.gateway().delivery.catalogs().newest().await?;
-        let differ = |relation| newest.catalog.policies.get(&relation) != bound.catalog.policies.get(&relation);
+        // Comparing the policies themselves would miss one that has been made and taken back, or passed to a successor.
+        let differ = |relation| newest.catalog.defined_in(relation) != bound.catalog.defined_in(relation);
         if inputs.iter().any(|input| differ(input.source.into())) {
-            return Err(Error::new(Kind::NotFound, "undefined_object", "a policy has just changed"));
+            return Err(Error::new(
+                Kind::NotFound,
+                "undefined_object",
+                "something that the query reads has just changed",
+            ));
         }
         Ok(())
     }

@@ -16,6 +16,7 @@ import time
 import urllib.error
 import urllib.parse
 import urllib.request
+from concurrent.futures import ThreadPoolExecutor
 
 import jwt
 import psycopg
@@ -253,6 +254,34 @@ def attacks():
     assert [rows(ann, f"SELECT id FROM late WHERE id = {id} ORDER BY n LIMIT 1") for id in (1, 2, 3)] == [[[1]], [[2]], []]
     admin("DROP POLICY failing ON late")
     assert len(rows(ann, "SELECT id FROM late")) == 4
+
+
+def races():
+    """A reader who asks for a future epoch is planned for under today's policies, but must be answered under that epoch's."""
+    make_token("dispatcher", subscribe=["*"])
+    queries = ["SELECT * FROM R WHERE id = 1", "SELECT * FROM R WHERE id IN (1, 2)", "SELECT max(secret) FROM R"]
+    for number, query in enumerate(queries):
+        table, ann = f"t{number}", sign(port=1)
+        query = query.replace(" R", f" {table}")
+        epoch = admin(f"CREATE TABLE {table} (id INT PRIMARY KEY, port INT, secret TEXT)")
+        rows(ann, query, epoch)
+        with ThreadPoolExecutor(16) as pool:
+            answers = [pool.submit(rows, ann, query, epoch + ahead) for ahead in range(2, 18)]
+            admin(f"CREATE POLICY own ON {table} USING ({OWN_PORT})")
+            admin(f"INSERT INTO {table} VALUES (1, 2, 'HIDDEN')")
+            assert "HIDDEN" not in str([answer.result() for answer in answers]), query
+
+    # The status lags behind the catalog, so for a moment it has a protected view under a name that is now an open one's.
+    admin(f"""CREATE MATERIALIZED VIEW a AS SELECT port, secret::int FROM t0; CREATE POLICY own ON a USING ({OWN_PORT});
+        CREATE MATERIALIZED VIEW b AS SELECT id FROM t0""")
+    while "HIDDEN" not in str(call("root", "/v1/status")):
+        time.sleep(0.1)
+    swap = "ALTER TABLE a RENAME TO c; ALTER TABLE b RENAME TO a; ALTER TABLE c RENAME TO b"
+    with ThreadPoolExecutor(1) as pool:
+        swaps = pool.submit(lambda: [admin(swap) for _ in range(5)])
+        while not swaps.done():
+            assert "HIDDEN" not in str(call(ann, "/v1/status"))
+        swaps.result()
 
 
 def streams():
