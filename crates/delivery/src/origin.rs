@@ -75,7 +75,11 @@ impl Origin {
             Err(Refusal::NoCatalog(_) | Refusal::Query { may_pass: true, .. }) => Renewal::Unknown,
             Ok(Resolved::Dropped(_)) | Err(Refusal::NoSuchView(_)) => Renewal::Ended(Reason::ViewDropped),
             Err(refusal) => {
-                let code = if let Refusal::Query { code, .. } = &refusal { code } else { "invalid_subscription" };
+                let code = match &refusal {
+                    Refusal::Query { code, .. } => code,
+                    Refusal::NoSuchRelation { .. } => "undefined_table",
+                    _ => "invalid_subscription",
+                };
                 Renewal::Ended(Failure::stopped(ViewId(0), code, &refusal.to_string()).into())
             }
         }

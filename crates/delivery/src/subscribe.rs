@@ -42,6 +42,9 @@ pub enum Refusal {
     /// A [`Planner`]'s own error, with its code. `may_pass` if the same request may succeed a little later.
     #[error("{error}")]
     Query { code: String, error: Box<dyn std::error::Error + Send + Sync>, may_pass: bool },
+    /// A live query reads a relation of this name, and there is none. The error is the [`Planner`]'s own.
+    #[error("{error}")]
+    NoSuchRelation { name: String, error: Box<dyn std::error::Error + Send + Sync> },
 }
 
 /// What the names in a request stand for.
@@ -68,7 +71,7 @@ impl Delivery {
             version = self.catalogs().certain().await?;
         }
         let mut resolved = self.0.resolve(interest.clone(), &version).await;
-        if let Err(Refusal::Query { may_pass: false, .. }) = resolved {
+        if let Err(Refusal::Query { may_pass: false, .. } | Refusal::NoSuchRelation { .. }) = resolved {
             // What looks wrong in a query may be so only in a catalog that is no longer the newest.
             let newer = self.catalogs().confirmed().await?;
             if newer.catalog.version > version.catalog.version {
@@ -92,10 +95,16 @@ impl Shared {
         }
         let named = |name: &String| Ok((name.clone(), find(version, name, interest.after.is_some())?));
         let views = interest.views.iter().map(named).collect::<Result<Vec<_>, Refusal>>()?;
-        let mut plans = match &interest.planner {
-            Some(planner) => planner.plan(version.clone(), views.clone()).await?,
-            None => Vec::new(),
+        let plans = match &interest.planner {
+            Some(planner) => planner.plan(version.clone(), views.clone()).await,
+            None => Ok(Vec::new()),
         };
+        if let Err(Refusal::NoSuchRelation { name, .. }) = &plans
+            && let Some(last) = dropped(&[name])
+        {
+            return Ok(Resolved::Dropped(last));
+        }
+        let mut plans = plans?;
         let queries = plans.iter().filter(|plan| !interest.views.contains(&plan.definition.name));
         let read = queries.flat_map(|plan| &plan.relations).map(|it| (version.catalog.describe(*it).0.to_owned(), *it));
         let mut relations: Vec<(String, Relation)> = read.collect();

@@ -141,7 +141,9 @@ impl From<Refusal> for Error {
             Refusal::NoSuchColumn(_) => Error::new(Kind::Invalid, "undefined_column", refusal),
             Refusal::BadValue { .. } => Error::new(Kind::Invalid, "invalid_parameter", refusal),
             Refusal::NoCatalog(why) => why.into(),
-            Refusal::Query { error, .. } => error.downcast().map_or_else(Error::internal, |error| *error),
+            Refusal::Query { error, .. } | Refusal::NoSuchRelation { error, .. } => {
+                error.downcast().map_or_else(Error::internal, |error| *error)
+            }
         }
     }
 }

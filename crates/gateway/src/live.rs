@@ -90,7 +90,7 @@ impl Planner for Subscriber {
                 |(_, id): &(String, ViewId)| self.grant.has_row_filter(&version.catalog, Source::View(*id));
             let filtered: Vec<_> = views.into_iter().filter(is_filtered).collect();
             if filtered.is_empty() && self.queries.is_empty() {
-                return Ok(Vec::new());
+                return Ok(Ok(Vec::new()));
             }
             let (grant, queries) = (self.grant.clone(), self.queries.clone());
             // All who share a token may come at once, when their gateway has died. They wait rather than being refused.
@@ -103,16 +103,22 @@ impl Planner for Subscriber {
                     );
                 }
                 for LiveSql { name, sql, parameters } in queries.iter() {
-                    let select = freshet_sql::bind_live(
-                        catalog,
-                        &only_statement(sql)?,
-                        parameters,
-                        grant.reader().unwrap_or_default(),
-                    )?;
+                    let (statement, reader) = (only_statement(sql)?, grant.reader().unwrap_or_default());
+                    let select = match freshet_sql::bind_live(catalog, &statement, parameters, reader) {
+                        Ok(select) => select,
+                        Err(error) => {
+                            let error = Error::from(error);
+                            let unknown = freshet_sql::unknown_relation(catalog, &statement);
+                            return match unknown.filter(|name| grant.may_read(name).is_ok()) {
+                                Some(name) => Ok(Err(Refusal::NoSuchRelation { name, error: error.into() })),
+                                None => Err(error),
+                            };
+                        }
+                    };
                     grant.may_read(catalog.describe(select.source.into()).0)?;
                     plans.push(compile(&grant, catalog, name.clone(), select)?);
                 }
-                Ok(plans)
+                Ok(Ok(plans))
             };
             running.compute(plan_all).await
         };
@@ -121,7 +127,7 @@ impl Planner for Subscriber {
             code: error.code.to_string(),
             error: error.into(),
         };
-        plan.map(move |plans| plans.map_err(refusal)).boxed()
+        plan.map(move |plans| plans.map_err(refusal)?).boxed()
     }
 }
 

@@ -28,7 +28,7 @@ pub use error::{Condition, Error, Result};
 pub use explain::describe_operator;
 pub use limits::STACK_BYTES;
 use limits::on_large_stack;
-pub use live::{LiveSelect, bind_live};
+pub use live::{LiveSelect, bind_live, unknown_relation};
 pub use settings::{Assignment, Control, Settings};
 pub use syntax::{CopyFormat, Directive, Subscribe};
 

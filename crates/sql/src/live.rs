@@ -1,5 +1,7 @@
 //! Plans a live query: one `SELECT` from one materialized view or keyed table.
 
+use std::cell::Cell;
+
 use freshet_plan::{Catalog, Column, Op, Plan, Reader, Relation};
 use freshet_protocol::results::Source;
 use sqlparser::keywords::Keyword;
@@ -10,7 +12,7 @@ use crate::limits::on_large_stack;
 use crate::optimize::optimize;
 use crate::rel::{Context, Rel};
 use crate::syntax::{Syntax, parse_statement, tokenize};
-use crate::{Error, Parameter, Result, Statement};
+use crate::{Condition, Error, Parameter, Result, Statement};
 
 /// A query that a subscriber brings.
 #[derive(Clone, Debug, PartialEq)]
@@ -54,6 +56,24 @@ pub fn bind_live(
         }
         let optimized = optimize(&context, bound.rel, bound.outputs)?;
         Ok(LiveSelect { plan: optimized.plan, source, columns, key: optimized.key, relations })
+    })
+}
+
+/// The name by which a live query reads a relation that does not exist, if that is why [`bind_live`] refuses it.
+pub fn unknown_relation(catalog: &Catalog, statement: &Statement) -> Option<String> {
+    on_large_stack(|| {
+        let Ok(Syntax::Query(query)) = parse_statement(statement.sql()) else { return None };
+        let (context, unknown) = (Context::new(catalog), Cell::new(None));
+        let find = |name: &str| {
+            let found = catalog.find(name);
+            if found.is_none() {
+                unknown.set(unknown.take().or_else(|| Some(name.to_owned())));
+            }
+            found
+        };
+        // FROM is bound first, so the query's parameters are not needed to get that far.
+        let error = Binder::new(&context, &find, Parameters::Given(&[])).query(&query).err()?;
+        unknown.take().filter(|_| error.condition == Condition::UNDEFINED_TABLE)
     })
 }
 

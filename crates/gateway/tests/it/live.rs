@@ -89,6 +89,20 @@ async fn a_live_query_follows_the_time_outlives_its_index_and_ends_with_its_view
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn one_who_resumes_after_her_view_was_dropped_gets_an_end() {
+    let cluster = Cluster::start(DDL).await;
+    let query = |more: &str| url("SELECT id FROM v WHERE desk = $1", &format!("&params.q=[1]{more}"));
+    let (_, first) = cluster.get(0, &query("")).await;
+    cluster.sql("DROP MATERIALIZED VIEW v").await;
+    let after = format!("&after={}", first["epoch"]);
+    let (_, resumed) = cluster.get(0, &query(&after)).await;
+    assert_eq!(resumed["messages"][0]["reason"], "view_dropped", "{resumed}");
+    for refused in [query(""), url("SELECT id FROM never", &after)] {
+        assert_eq!(cluster.get(0, &refused).await.1["error"]["code"], "undefined_table");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn one_who_resumes_after_her_table_was_made_anew_gets_a_snapshot() {
     let cluster = Cluster::start("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
     let (_, first) = cluster.get(0, &url("SELECT * FROM t", "")).await;
