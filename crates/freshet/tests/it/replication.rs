@@ -303,6 +303,26 @@ async fn large_values_truncation_and_changes_of_the_definition_are_followed() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn values_that_change_without_a_message_in_the_stream_are_copied_again() {
+    let postgres = Postgres::start();
+    postgres.sql(
+        "CREATE TYPE mood AS ENUM ('calm', 'rough');
+         CREATE TABLE t (id INT PRIMARY KEY, n INT, sea mood); INSERT INTO t VALUES (1, 1, 'calm'), (2, 2, 'rough');
+         CREATE TABLE u (id INT PRIMARY KEY, seas mood[]); INSERT INTO u VALUES (1, '{rough}')",
+    );
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    let ddl = postgres.follow("t", "id INT PRIMARY KEY, n INT, sea TEXT")
+        + &postgres.follow("u", "id INT PRIMARY KEY, seas TEXT[]");
+    cluster.client().sql(&ddl).await.unwrap();
+    for statement in ["ALTER TABLE t ALTER n TYPE INT USING n * 100", "ALTER TYPE mood RENAME VALUE 'rough' TO 'wild'"]
+    {
+        postgres.sql(statement);
+        postgres.until_equal(&cluster, "t", "id, n, sea").await;
+        postgres.until_equal(&cluster, "u", "id, seas[1]").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_restored_cluster_makes_a_slot_of_its_own_and_copies_again() {
     let postgres = Postgres::start();
     postgres.sql("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1), (2)");

@@ -15,7 +15,8 @@ pub(super) struct Upstream {
     pub oid: u32,
     pub is_partitioned: bool,
     /// Never 0. It changes whenever rows may have changed without the stream saying so: when the table or one of the
-    /// followed columns is another, a partition has come, gone or been emptied, or the table has left the publication.
+    /// followed columns is another, such a column's definition or the labels of its enum have been altered, a partition
+    /// has come, gone or been emptied, or the table has left the publication.
     pub fingerprint: u64,
 }
 
@@ -39,13 +40,19 @@ pub(super) async fn inspect(
     let mut inspection = Inspection::new();
     for (id, followed) in &database.tables {
         let (name, publication) = (literal(&followed.name_there), &slot.name);
+        // `ALTER COLUMN .. TYPE .. USING` may rewrite every value and keep the type. Its only trace in the column's row
+        // of `pg_attribute` is a new `xmin`.
         let query = format!(
             "SELECT c.oid, c.relkind, c.relpersistence = 'p' AND c.relkind IN ('r', 'p'), pg_has_role(c.relowner, 'USAGE'),
                 concat((SELECT r.oid FROM pg_publication_rel r JOIN pg_publication p ON r.prpubid = p.oid
                         WHERE r.prrelid = c.oid AND p.pubname = '{publication}'), ':',
                        (SELECT string_agg(pg_relation_filenode(relid)::text, ',' ORDER BY relid)
                         FROM pg_partition_tree(CASE c.relkind WHEN 'p' THEN c.oid END))),
-                a.attname, concat_ws(':', a.attnum, a.atttypid, a.atttypmod), a.attgenerated <> '',
+                a.attname,
+                concat_ws(':', a.attnum, a.atttypid, a.atttypmod, a.xmin,
+                          (SELECT array_agg(e.enumlabel ORDER BY e.oid) FROM pg_type t
+                           JOIN pg_enum e ON e.enumtypid IN (t.oid, t.typelem, t.typbasetype) WHERE t.oid = a.atttypid)),
+                a.attgenerated <> '',
                 EXISTS (SELECT FROM pg_index i WHERE i.indrelid = c.oid AND i.indimmediate
                         AND a.attnum = ANY ((i.indkey::int2[])[0:i.indnkeyatts - 1])
                         AND CASE c.relreplident WHEN 'i' THEN i.indisreplident WHEN 'n' THEN false ELSE i.indisprimary END)

@@ -93,7 +93,11 @@ impl Session {
 
     /// Reads the whole transactions that have arrived, and seals them if it may. Returns the tables whose copy it sealed.
     pub async fn advance(&mut self, stream: &mut Stream) -> Result<Vec<TableId>, Stop> {
-        stream.sealed = position_of(self.sequence);
+        // A slot that was made anew begins after the sealed position, and only that tells a successor to copy again.
+        // Older servers let a confirmation move the slot back, which would hide the gap until the copy is sealed.
+        if self.copying.as_ref().is_none_or(|copying| !copying.replaces_rows) {
+            stream.sealed = position_of(self.sequence);
+        }
         loop {
             let (message, bytes) = stream.next().await?;
             self.read(message, bytes)?;

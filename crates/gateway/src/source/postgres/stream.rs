@@ -36,7 +36,7 @@ pub(super) struct Stream {
     unread: VecDeque<Bytes>,
     unread_bytes: usize,
     unread_commits: usize,
-    /// What the heartbeats confirm. PostgreSQL may discard its log up to there.
+    /// What the heartbeats confirm. PostgreSQL may discard its log up to there. While it is 0, they confirm nothing.
     pub sealed: u64,
     next_heartbeat: Instant,
     heard: Instant,
