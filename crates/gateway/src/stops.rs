@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use freshet_plan::{Catalog, Purpose, Relation};
+use freshet_plan::{Catalog, Purpose, Relation, Replica};
 use freshet_protocol::results::Failure;
-use freshet_protocol::status::Status;
+use freshet_protocol::status::{PoolStatus, Status};
 use freshet_protocol::stop::{StoppedTable, TABLE_STOPPED};
 use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
 use freshet_sql::Statement;
@@ -33,22 +33,32 @@ pub(crate) struct Stopped {
     tables: BTreeMap<TableId, StoppedTable>,
     /// The views that one of their pools has stopped while another goes on serving them, each with such a pool.
     replicas: BTreeMap<ViewId, Name>,
+    /// For each pool, the views that it should compute and does not, whether it serves them or only reads them.
+    in_pools: BTreeMap<Name, BTreeSet<ViewId>>,
 }
 
 impl Stopped {
     pub fn of(status: &Status, catalog: &Catalog) -> Stopped {
         let tables = status.table_stops.iter().filter(|it| it.is_stopped() && catalog.tables.contains_key(&it.table));
-        let views = catalog.stopped_views(&status.view_stops, &status.table_stops);
+        let mut views = catalog.stopped_views(&status.view_stops, &status.table_stops);
+        let in_pools: BTreeMap<_, _> =
+            status.pools.iter().map(|it| (it.name.clone(), stopped_in(it, catalog))).collect();
         let mut replicas = BTreeMap::new();
-        for pool in &status.pools {
-            for view in pool.stopped_views.iter().filter(|view| !views.contains_key(view)) {
-                let mut known = catalog.pools.replicas.get(view).into_iter().flatten();
-                if known.any(|replica| replica.pool == pool.name && replica.purpose == Purpose::Serving) {
-                    replicas.insert(*view, pool.name.clone());
+        for (pool, stopped) in &in_pools {
+            for &view in stopped {
+                if views.contains_key(&view) {
+                    continue;
+                }
+                let known = catalog.replicas(view);
+                if known.iter().all(|replica| in_pools.get(&replica.pool).is_some_and(|it| it.contains(&view))) {
+                    let message = format!("it reads a view that the pool \"{pool}\" has stopped");
+                    views.insert(view, Failure::stopped(view, "source_stopped", &message));
+                } else if known.iter().any(|replica| replica.pool == *pool && replica.purpose == Purpose::Serving) {
+                    replicas.insert(view, pool.clone());
                 }
             }
         }
-        Stopped { views, tables: tables.map(|stop| (stop.table, stop.clone())).collect(), replicas }
+        Stopped { views, tables: tables.map(|stop| (stop.table, stop.clone())).collect(), replicas, in_pools }
     }
 
     /// Names the views that are computed in fewer pools than they should be.
@@ -94,6 +104,9 @@ impl Stopped {
                     self.check_sources(catalog, view)?;
                     let renewed = catalog.with_readers(&[view]);
                     self.views.retain(|view, _| !renewed.contains(view));
+                    for stopped in self.in_pools.values_mut() {
+                        stopped.retain(|view| !renewed.contains(view));
+                    }
                 }
                 _ => {}
             }
@@ -109,7 +122,7 @@ impl Stopped {
         }
     }
 
-    /// A view can't be resumed while something that it reads is stopped.
+    /// A view can't be resumed while something that it reads is stopped, be it only in one of the view's own pools.
     fn check_sources(&self, catalog: &Catalog, view: ViewId) -> Result<()> {
         let (mut unvisited, mut seen) = (catalog.views[&view].reads.clone(), BTreeSet::new());
         while let Some(source) = unvisited.pop() {
@@ -126,9 +139,32 @@ impl Stopped {
                 let hint = format!("First send ALTER {kind} {name} RESUME, in a request of its own.");
                 return Err(Error { sqlstate: "55000", ..error }.hint(hint));
             }
+            if let Relation::View(source) = source
+                && let Some(pool) = self.pool_that_lacks(source, &catalog.replicas(view))
+            {
+                let reader = &catalog.views[&view].name;
+                let message = format!("\"{reader}\" reads \"{name}\", which the pool \"{pool}\" has stopped");
+                let error = Error::new(Kind::Invalid, "object_not_in_prerequisite_state", message);
+                let hint =
+                    format!("CREATE OR REPLACE of \"{name}\" builds it and its readers again in all their pools.");
+                return Err(Error { sqlstate: "55000", ..error }.hint(hint));
+            }
         }
         Ok(())
     }
+
+    /// A pool of one of these replicas that has stopped `view`.
+    fn pool_that_lacks(&self, view: ViewId, replicas: &[Replica]) -> Option<Name> {
+        let has_stopped = |pool: &&Name| self.in_pools.get(*pool).is_some_and(|stopped| stopped.contains(&view));
+        replicas.iter().map(|replica| &replica.pool).find(has_stopped).cloned()
+    }
+}
+
+/// Those of a pool's views that it has stopped, and those that read any of them there.
+fn stopped_in(pool: &PoolStatus, catalog: &Catalog) -> BTreeSet<ViewId> {
+    let is_here = |view: &ViewId| catalog.replicas(*view).iter().any(|replica| replica.pool == pool.name);
+    let stopped: Vec<ViewId> = pool.stopped_views.iter().copied().filter(is_here).collect();
+    catalog.with_readers(&stopped).into_iter().filter(is_here).collect()
 }
 
 fn stopped_replica(view: &str, pool: &str) -> String {

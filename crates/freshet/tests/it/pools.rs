@@ -186,6 +186,31 @@ async fn views_that_a_pool_has_stopped_can_be_built_again() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_view_is_not_resumed_while_its_pool_has_stopped_what_it_reads() {
+    let mut it = Loaded::start(&["adhoc"]).await;
+    it.sql(
+        "ALTER POOL adhoc SET (max_lag = '3 seconds');
+         CREATE MATERIALIZED VIEW reader WITH (pool = 'adhoc') AS SELECT * FROM plain WHERE kind >= 0",
+    )
+    .await;
+    let (plain, reader) = (it.watch(&["plain"]).await, it.watch(&["reader"]).await);
+    it.cluster.pause("w3").unwrap();
+    soon("the end of the subscription", reader.1).await.unwrap();
+    it.cluster.resume("w3").unwrap();
+    it.sql("ALTER POOL adhoc SET (max_lag = '1 hour')").await;
+    it.cluster.settle().await.unwrap();
+
+    // The pool's own copy of `plain` is stopped too, although the default pool goes on serving that view.
+    if let Err(refusal) = it.client.sql("ALTER MATERIALIZED VIEW reader RESUME").await {
+        assert!(refusal.to_string().contains("\"plain\", which the pool \"adhoc\" has stopped"), "{refusal}");
+        it.sql(&format!("CREATE OR REPLACE MATERIALIZED VIEW plain AS {QUERY}")).await;
+    }
+    it.selects("SELECT * FROM reader").await;
+    it.keeps_up(&plain).await;
+    it.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_pool_holds_producers_back_only_if_it_is_told_to() {
     let mut it = Loaded::start(&["adhoc"]).await;
     it.sql(&format!(
