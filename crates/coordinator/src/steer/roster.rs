@@ -288,3 +288,18 @@ impl Roster {
         outside.map(|known| known.identity.name.clone()).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// During an upgrade, the log's copy of an identity lacks the fields that only the newer format has.
+    #[test]
+    fn a_member_is_known_by_its_name_and_incarnation_alone() {
+        let (name, address, pool) = ("w1".into(), "host:1".into(), "default".into());
+        let sent = Identity { name, address, pool, incarnation: 7, threads: 2, memory_budget: 1 << 30 };
+        let members = Members { workers: vec![Identity { memory_budget: 0, ..sent.clone() }], ..Members::default() };
+        assert!(members.workers.contains(&sent));
+        assert!(!members.workers.contains(&Identity { incarnation: 8, ..sent }));
+    }
+}
