@@ -15,6 +15,9 @@ use crate::{DECODED_BYTES_MAX, PIECE_ROWS_MAX, RowError};
 /// A piece of wide rows ends at about this size, however few they are.
 const PIECE_TEXT_BYTES_MAX: usize = 8 << 20;
 
+/// A piece of rows with many columns ends at this size too, not counting the contents of their strings.
+const PIECE_FIXED_BYTES_MAX: usize = 8 << 20;
+
 const NULL_REFUSED: &str = "a value is required, but it is NULL or missing";
 
 /// A batch comes either value by value, or in runs of whole columns.
@@ -25,6 +28,8 @@ pub(crate) struct Target<'a> {
     required: Vec<bool>,
     /// What a row takes, apart from the contents of its strings.
     row_bytes: usize,
+    /// The most rows of this width that a piece may have.
+    piece_rows: usize,
     bytes: usize,
     /// Complete ones, in all.
     rows: usize,
@@ -60,11 +65,14 @@ impl<'a> Target<'a> {
             (Operation::Clear, Some(_)) => (&all, &Vec::new()),
             (_, None) => return Err(RowError::batch("only a table with a primary key takes deletes")),
         };
+        let row_bytes: usize =
+            table.columns.iter().map(|column| data_type(column.ty).primitive_width().unwrap_or(16)).sum();
         Ok(Self {
             table,
             by_name: read.iter().map(|&column| (&*table.columns[column].name, column)).collect(),
             required: (0..table.columns.len()).map(|column| required.contains(&column)).collect(),
-            row_bytes: table.columns.iter().map(|column| data_type(column.ty).primitive_width().unwrap_or(16)).sum(),
+            row_bytes,
+            piece_rows: (PIECE_FIXED_BYTES_MAX / row_bytes.max(1)).clamp(1, PIECE_ROWS_MAX),
             bytes: 0,
             rows: 0,
             take,
@@ -187,7 +195,7 @@ impl<'a> Target<'a> {
 
     /// How many rows the next run may have.
     pub fn room(&self) -> usize {
-        PIECE_ROWS_MAX - self.open_rows
+        self.piece_rows - self.open_rows
     }
 
     /// Adds a run of rows, which have been reserved.
@@ -206,7 +214,7 @@ impl<'a> Target<'a> {
     fn advance(&mut self, rows: usize) {
         self.rows += rows;
         self.open_rows += rows;
-        if self.open_rows == PIECE_ROWS_MAX || self.open_text_bytes >= PIECE_TEXT_BYTES_MAX {
+        if self.open_rows == self.piece_rows || self.open_text_bytes >= PIECE_TEXT_BYTES_MAX {
             self.close_piece();
         }
     }

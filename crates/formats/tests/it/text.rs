@@ -99,6 +99,16 @@ fn a_delete_reads_only_the_key() {
 }
 
 #[test]
+fn a_piece_of_a_table_with_many_columns_has_few_rows() {
+    let mut wide = table(Type::Int8);
+    wide.columns.extend((0..1000).map(|number| Column { name: format!("c{number}"), ty: Type::Int8 }));
+    let pieces = decode(Ndjson, "{\"id\": 1}\n".repeat(3000).as_bytes(), &wide, Operation::Insert).unwrap();
+    let rows: Vec<_> = pieces.iter().map(|piece| piece[0].len()).collect();
+    assert_eq!(rows.iter().sum::<usize>(), 3000);
+    assert!(rows.iter().all(|rows| rows * wide.columns.len() * 8 <= 8 << 20), "{rows:?}");
+}
+
+#[test]
 fn a_large_batch_comes_in_pieces() {
     let body = "{\"id\": 1}\n".repeat(PIECE_ROWS_MAX + 1);
     let pieces = decode(Ndjson, body.as_bytes(), &table(Type::Text), Operation::Insert).unwrap();
