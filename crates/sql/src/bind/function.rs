@@ -284,6 +284,11 @@ impl Binder<'_> {
 
 /// A hint with the known function whose name is nearest to an unknown one.
 fn did_you_mean(name: &str) -> Option<String> {
+    /// No function has a name nearly this long, and the search takes time in proportion to the length.
+    const NAME_BYTES_MAX: usize = 64;
+    if name.len() > NAME_BYTES_MAX {
+        return None;
+    }
     let known =
         scalar::function_names().chain(aggregate_names()).chain(["coalesce", "greatest", "least", "nullif", "concat"]);
     let (distance, nearest) = known.map(|known| (strsim::osa_distance(name, known), known)).min()?;

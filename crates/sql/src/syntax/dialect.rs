@@ -28,6 +28,8 @@ macro_rules! as_in_library {
 
 impl Dialect for Postgres {
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        // The parser backtracks, so some nested calls take time that is exponential in their depth. It comes by here each time.
+        freshet_limits::interruption_point();
         let (sign, other) = (self.prec_value(Precedence::AtTz), self.prec_value(Precedence::PgOther));
         let (op, precedence) = match parser.peek_token_ref().token {
             Token::Minus => (UnaryOperator::Minus, sign),

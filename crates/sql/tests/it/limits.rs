@@ -67,6 +67,17 @@ fn too_much_is_refused() {
 }
 
 #[test]
+fn a_parser_that_backtracks_for_ever_can_be_interrupted() {
+    let sql = format!("SELECT {}", nest("position(", "1", ")", 60));
+    let mut checks = 0;
+    let time_limit = move |_| {
+        checks += 1;
+        if checks < 10_000 { Ok(()) } else { Err("too long") }
+    };
+    assert_eq!(freshet_limits::supervise(time_limit, || parse(&sql).is_ok()), Err("too long"));
+}
+
+#[test]
 fn what_generators_write_is_not_too_much() {
     let doubling = |n: usize| format!("v{} AS (SELECT id + id AS id FROM v{n})", n + 1);
     let queries = [

@@ -93,7 +93,8 @@ fn concat<'a>(a: Value<'a>, b: Value<'a>) -> Vec<u8> {
 }
 
 fn without_keys(json: Value, keys: &[String]) -> Result<Vec<u8>> {
-    let is_kept = |text: &str| !keys.iter().any(|key| key == text);
+    let keys: std::collections::BTreeSet<&str> = keys.iter().map(String::as_str).collect();
+    let is_kept = |text: &str| !keys.contains(text);
     match json.kind() {
         Kind::Object => Ok(jsonb::object(json.members().filter(|(key, _)| is_kept(key)).collect())),
         Kind::Array => {
