@@ -6,7 +6,7 @@ use std::time::Duration;
 use freshet_plan::{Catalog, Purpose, Relation, Replica};
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::{PoolStatus, Status};
-use freshet_protocol::stop::{StoppedTable, TABLE_STOPPED};
+use freshet_protocol::stop::{DROPPED, StoppedTable, TABLE_STOPPED};
 use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
 use freshet_sql::Statement;
 use tokio::time::timeout;
@@ -39,8 +39,10 @@ pub(crate) struct Stopped {
 
 impl Stopped {
     pub fn of(status: &Status, catalog: &Catalog) -> Stopped {
-        let tables = status.table_stops.iter().filter(|it| it.is_stopped() && catalog.tables.contains_key(&it.table));
-        let mut views = catalog.stopped_views(&status.view_stops, &status.table_stops);
+        // A dropped table is stopped to keep it out of a replay. A catalog that is behind the status may still have it.
+        let table_stops: Vec<_> = status.table_stops.iter().filter(|it| it.code != DROPPED).cloned().collect();
+        let tables = table_stops.iter().filter(|it| it.is_stopped() && catalog.tables.contains_key(&it.table));
+        let mut views = catalog.stopped_views(&status.view_stops, &table_stops);
         let in_pools: BTreeMap<_, _> =
             status.pools.iter().map(|it| (it.name.clone(), stopped_in(it, catalog))).collect();
         let mut replicas = BTreeMap::new();

@@ -11,6 +11,9 @@ use crate::{CatalogVersion, Epoch, Generation, TableId, ViewId};
 /// The error code for a write to a stopped table, or a read of it.
 pub const TABLE_STOPPED: &str = "table_stopped";
 
+/// The code with which something that was dropped is stopped in older epochs.
+pub const DROPPED: &str = "view_dropped";
+
 /// What some work was done for.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Culprit {

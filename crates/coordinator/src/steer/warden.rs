@@ -44,7 +44,7 @@ const OUT_OF_MEMORY: Reason = ("out_of_memory", "an epoch's input to it did not 
 const KILLS_WORKERS: Reason =
     ("worker_died", "workers kept dying while they computed it, most likely for lack of memory");
 const BUG: Reason = ("internal_error", "its input met a bug, which a worker has logged");
-const DROPPED: Reason = ("view_dropped", "it was dropped");
+const DROPPED: Reason = (freshet_protocol::stop::DROPPED, "it was dropped");
 
 impl Known {
     pub fn is_short_of_memory(&self) -> bool {
