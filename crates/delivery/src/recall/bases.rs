@@ -123,7 +123,10 @@ impl Reader<'_> {
 async fn make_room(memory: &mut Claim, channel: &Channel, pages: &[Bytes]) -> Result<(), Failure> {
     let bytes = memory.bytes() + pages.iter().map(Bytes::len).sum::<usize>();
     memory.resize_patiently(bytes).await.map_err(|_| {
-        let message = format!("this gateway has no room for a snapshot of \"{}\"", channel.shape.name);
+        let message = format!(
+            "this gateway has no room for a snapshot of \"{}\"; the view itself is running, so give the gateway more --memory",
+            channel.shape.name
+        );
         Failure { view: channel.id, code: "out_of_memory".into(), message }
     })
 }
