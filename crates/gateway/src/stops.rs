@@ -211,3 +211,28 @@ impl Gateway {
         Ok(readable)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_dropped_table_is_not_listed_by_a_catalog_that_still_has_it() {
+        let (mut catalog, sql) =
+            (Catalog::default(), "CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS SELECT n FROM t");
+        freshet_sql::define(&mut catalog, &freshet_sql::parse(sql).unwrap()).unwrap();
+        let listed = |code: &str| {
+            let stop = StoppedTable {
+                table: *catalog.tables.keys().next().unwrap(),
+                code: code.to_owned(),
+                message: String::new(),
+                generation: Default::default(),
+                version: catalog.version,
+                resumed: None,
+            };
+            let status = Status { table_stops: vec![stop], ..Status::default() };
+            Stopped::of(&status, &catalog).list(&catalog).len()
+        };
+        assert_eq!((listed("out_of_memory"), listed(DROPPED)), (2, 0));
+    }
+}
