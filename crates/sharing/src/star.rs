@@ -144,7 +144,10 @@ impl Arm {
         let dimension_key: Vec<Expr> = lookup.keys.iter().map(|key| key.right.clone()).collect();
         let mut dimension = Read::new(&Rows { source: lookup.dimension, filter: Conjuncts::new() }, &dimension_key);
         dimension.add_columns(values.clone());
-        let filter = fact_filter(sources, lookup.source, readers.iter().copied());
+        let mut filter = fact_filter(sources, lookup.source, readers.iter().copied());
+        // A reader leaves these conditions to the star, so they must be true of replayed facts too. The filter so far does not
+        // ensure that, since it lets a fact through if a condition fails for it.
+        filter.extend(readers.iter().flat_map(|reader| reader.read.rows.filter.intersection(holds)).cloned());
         Self {
             alias,
             facts: Read { lenient: true, ..Read::new(&Rows { source: lookup.source, filter }, stored.keys()) },
