@@ -44,6 +44,8 @@ pub struct Catalog {
     pub pools: Pools,
     /// What the views were last planned by.
     pub statistics: Statistics,
+    /// What became of the last attempt to plan the views again by new statistics.
+    pub replan: Option<Replan>,
     /// The default pool's dataflow once the newest build has ended.
     pub graph: Graph,
     /// The default pool's newest build.
@@ -178,6 +180,15 @@ pub struct Dropped {
     pub dropped: CatalogVersion,
 }
 
+/// A build that only changes how views are computed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Replan {
+    /// Its build has this version, and may have ended since.
+    Begun { version: CatalogVersion, earlier_statistics: Statistics },
+    /// The one by these statistics was cancelled, because the workers had no room for it.
+    DidNotFit(Statistics),
+}
+
 /// New views, while they are fed the data that came before them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Build {
@@ -189,6 +200,26 @@ pub struct Build {
 }
 
 impl Catalog {
+    /// Has the views planned again by these statistics, in a build with this catalog's version.
+    pub fn begin_replan(&mut self, statistics: Statistics) {
+        let earlier_statistics = std::mem::replace(&mut self.statistics, statistics);
+        self.replan = Some(Replan::Begun { version: self.version, earlier_statistics });
+    }
+
+    /// Whether the build with this version is a replan.
+    pub fn is_replan(&self, build: CatalogVersion) -> bool {
+        matches!(self.replan, Some(Replan::Begun { version, .. }) if version == build)
+    }
+
+    /// If the `running` build is a replan, restores the earlier statistics, which cancels it. Returns whether it was one.
+    pub fn cancel_replan(&mut self, running: CatalogVersion) -> bool {
+        let is_replan = self.is_replan(running);
+        if let Some(Replan::Begun { earlier_statistics, .. }) = self.replan.take_if(|_| is_replan) {
+            self.statistics = earlier_statistics;
+        }
+        is_replan
+    }
+
     pub fn find(&self, name: &str) -> Option<Relation> {
         let table = || self.tables.iter().find(|(_, table)| table.name == name).map(|(id, _)| Relation::Table(*id));
         let view = || self.views.iter().find(|(_, view)| view.name == name).map(|(id, _)| Relation::View(*id));

@@ -183,6 +183,8 @@ pub struct BuildStatus {
     pub version: CatalogVersion,
     /// From 0 to 1.
     pub progress: f32,
+    /// It feeds nothing at the moment, because a worker's memory or disk is full.
+    pub waits_for_room: bool,
 }
 
 /// The first epoch of a table with a retention that the views of one catalog version cover.

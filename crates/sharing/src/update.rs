@@ -4,7 +4,7 @@
 //! its state, and the others are built: those of the new views, but also any join that older views now share with
 //! them. So the order in which views are created makes no difference to the graph.
 //!
-//! New statistics have all views planned afresh in the same way.
+//! New statistics have all views planned afresh in the same way. Going back to the earlier ones cancels that build.
 //!
 //! A DROP removes the nodes that no view reads any more. If the joins that are left keep much that only the dropped
 //! views wanted, narrower ones are built in their place.
@@ -33,10 +33,17 @@ pub fn update(old: &Catalog, new: &mut Catalog, old_build_running: bool, stopped
     let is_live = |task: &Task| matches!(task, Task::Sink(view) if new.views.contains_key(view));
     let builds_views =
         |catalog: &Catalog, version| materialized(catalog).any(|(id, _)| catalog.views[&id].created == version);
+    let is_unwanted = |build: &Build| {
+        if builds_views(old, build.version) {
+            !builds_views(new, build.version)
+        } else {
+            new.statistics != old.statistics
+        }
+    };
 
     let mut change = Change::of(&old.graph, old.graph.next);
     let (build, verdict) = match running {
-        Some(build) if fresh.is_empty() && builds_views(old, build.version) && !builds_views(new, build.version) => {
+        Some(build) if fresh.is_empty() && is_unwanted(build) => {
             change = Change::of(&build.graph, old.graph.next);
             (None, BuildChange::Cancel)
         }

@@ -57,6 +57,8 @@ impl Leader {
             build: ledger.build.as_ref().map(|build| BuildStatus {
                 version: build.version,
                 progress: (build.fed_rows as f32 / build.total_rows.max(1) as f32).min(1.0),
+                waits_for_room: self.sealer.builder.short_of_memory
+                    && self.pools.values().any(|pool| pool.admission.short_of_memory.is_some()),
             }),
             coverage: ledger.coverage.clone(),
             problems: problems.into_iter().take(PROBLEMS_MAX).collect(),

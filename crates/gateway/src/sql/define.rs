@@ -12,6 +12,7 @@ use freshet_sql::{Condition, Statement};
 use freshet_store::Block;
 
 use super::Running;
+use super::replan::Hindrance;
 use crate::{Error, Gateway, Result};
 
 /// Each conflict means that somebody else's change went through, so only a storm of DDL uses these up.
@@ -81,6 +82,7 @@ impl Gateway {
                 (cluster.newest().expect("a catalog came from it"), cluster.status().cloned().unwrap_or_default())
             };
             let running = old.catalog.newest_build().filter(|build| *build > sealed.ready);
+            let is_replanning = running.is_some_and(|build| old.catalog.is_replan(build));
             let (base, change) = (old.catalog.version, change.clone());
             let work = move || draft(&old, change, running, &status);
             let draft = match planner {
@@ -104,7 +106,11 @@ impl Gateway {
             if (starts || changes_retention)
                 && let Some(running) = running
             {
-                self.uplink.until(|cluster| cluster.newest().filter(|sealed| sealed.ready >= running)).await;
+                if is_replanning {
+                    self.cancel_replan(running, Hindrance::Statement).await?;
+                } else {
+                    self.uplink.until(|cluster| cluster.newest().filter(|sealed| sealed.ready >= running)).await;
+                }
                 continue;
             }
             let hint = "The change may or may not have been made. Look first, or use IF NOT EXISTS and IF EXISTS.";

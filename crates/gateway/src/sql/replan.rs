@@ -7,17 +7,21 @@
 //! A backfill reads all history. So there is one only when the history, or the number of edits, has grown by a fixed factor
 //! since the last. All of them together then cost about as much as the last one. And it waits until the workers have time
 //! to spare.
+//!
+//! Only one backfill runs at a time, and nobody waits for a replan. So a statement that needs one cancels the replan, which
+//! begins again afterwards. A replan that the workers have no room for is cancelled too, since it would never end.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_plan::{Catalog, Fingerprint, Statistics};
+use freshet_plan::{Catalog, Fingerprint, Replan, Statistics};
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::samples::TableSample;
 use freshet_protocol::status::ClusterState;
 use freshet_protocol::{CatalogVersion, TableId};
-use tokio::time::sleep;
+use futures::future::BoxFuture;
+use tokio::time::{Instant, sleep};
 
 use super::define::Planner;
 use crate::{Gateway, Result};
@@ -35,6 +39,18 @@ const GROWTH_MIN: u64 = 4;
 const BUSY_MAX: f32 = 0.4;
 /// In so many rounds in a row the cluster must have had room for a backfill. One quiet moment says little.
 const QUIET_ROUNDS_MIN: u32 = 3;
+/// A replan is cancelled once its backfill has waited this long for room. The coordinator stops views only after twice that.
+const STALL_MAX: Duration = Duration::from_secs(5);
+const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
+
+/// Why a replan is cancelled.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Hindrance {
+    /// A statement has to wait for it.
+    Statement,
+    /// A worker's memory or disk is full.
+    Memory,
+}
 
 /// The last statistics by which this gateway found nothing to change.
 #[derive(Default)]
@@ -62,18 +78,27 @@ impl Gateway {
     async fn replan_if_due(&self, examined: &mut Examined, quiet_rounds: &mut u32) -> Result<()> {
         let version = self.delivery.catalogs().newest().await?;
         let catalog = &version.catalog;
+        if let Some(build) = catalog.newest_build().filter(|build| catalog.is_replan(*build))
+            && self.stalls(build).await
+        {
+            return self.cancel_replan(build, Hindrance::Memory).await;
+        }
         *quiet_rounds = if self.can_afford_backfill(catalog) { quiet_rounds.saturating_add(1) } else { 0 };
         if *quiet_rounds < QUIET_ROUNDS_MIN || catalog.views.values().all(|view| view.materialized.is_none()) {
             return Ok(());
         }
+        // The rows of a table that was dropped or truncated are no history that a backfill would read.
+        let mut known = catalog.statistics.clone();
+        known.0.retain(|table, _| catalog.tables.contains_key(table));
         if examined.version != catalog.version {
-            *examined = Examined { version: catalog.version, statistics: catalog.statistics.clone(), plans: None };
+            *examined = Examined { version: catalog.version, statistics: known.clone(), plans: None };
         }
-        let mut learned = catalog.statistics.clone();
+        let mut learned = known.clone();
         learned.learn(&self.observe_tables().await);
         if learned.all_rows() < ROWS_MIN
-            || !learned.has_outgrown(&catalog.statistics, GROWTH_MIN)
+            || !learned.has_outgrown(&known, GROWTH_MIN)
             || !learned.has_outgrown(&examined.statistics, 2)
+            || matches!(&catalog.replan, Some(Replan::DidNotFit(tried)) if !learned.has_outgrown(tried, GROWTH_MIN))
         {
             return Ok(());
         }
@@ -92,9 +117,48 @@ impl Gateway {
         let base = catalog.version;
         let learn = move |catalog: &mut Catalog| {
             // If another change has come first, this gateway looks again in its next round.
-            Ok(catalog.version == base.next() && catalog.statistics.learn(&learned))
+            if catalog.version != base.next() {
+                return Ok(false);
+            }
+            catalog.begin_replan(learned.clone());
+            Ok(true)
         };
         self.change_catalog(Planner::Replan, learn).await.map(drop)
+    }
+
+    /// Ends the backfill of the replan with this version, if it is still running. The views keep their old plans.
+    pub(super) fn cancel_replan(&self, version: CatalogVersion, hindrance: Hindrance) -> BoxFuture<'_, Result<()>> {
+        let gateway = self.clone();
+        let restore = move |catalog: &mut Catalog| {
+            let is_running = gateway.uplink.cluster().newest().is_some_and(|sealed| sealed.ready < version);
+            let statistics = catalog.statistics.clone();
+            if !is_running || !catalog.cancel_replan(version) {
+                return Ok(false);
+            }
+            tracing::info!(%version, ?hindrance, "cancelling a replan");
+            if let Hindrance::Memory = hindrance {
+                catalog.replan = Some(Replan::DidNotFit(statistics));
+            }
+            Ok(true)
+        };
+        // It is boxed because `change_catalog` calls it.
+        Box::pin(async move { self.change_catalog(Planner::Own, restore).await.map(drop) })
+    }
+
+    /// Whether the build with this version feeds nothing for [`STALL_MAX`], because a worker has no room.
+    async fn stalls(&self, version: CatalogVersion) -> bool {
+        let stalled_at = || {
+            let build = self.uplink.cluster().status()?.build.clone()?;
+            (build.version == version && build.waits_for_room).then_some(build.progress)
+        };
+        let (progress, since) = (stalled_at(), Instant::now());
+        while progress.is_some() && stalled_at() == progress {
+            if since.elapsed() >= STALL_MAX {
+                return true;
+            }
+            sleep(STALL_CHECK_INTERVAL).await;
+        }
+        false
     }
 
     /// Only one backfill runs at a time, and it must not add to any trouble. A cluster that can barely keep up with one
