@@ -50,8 +50,8 @@ impl Costs {
         let mut costs = Self { nanos, totals, ..Self::default() };
         costs.attribution = Attribution::new(vertices.len());
         for (index, vertex) in vertices.iter().enumerate() {
-            let readers = vertex.outputs.iter().flat_map(|output| &output.readers);
-            costs.edges.extend(readers.map(|reader| (index as u32, reader.vertex as u32)));
+            let readers = vertex.outputs.iter().flat_map(|output| output.dependents(vertices));
+            costs.edges.extend(readers.map(|reader| (index as u32, reader as u32)));
             costs.for_views.push(vertex.owner.is_none());
             costs.sinks.extend(vertex.view.map(|view| (view, index)));
         }

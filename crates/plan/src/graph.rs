@@ -50,6 +50,11 @@ pub struct Node {
 }
 
 impl Node {
+    /// The inputs that its readers depend on, as [`Task::depends_on`] says.
+    pub fn dependencies(&self) -> impl Iterator<Item = &Stream> {
+        self.inputs.iter().enumerate().filter(|(input, _)| self.task.depends_on(*input)).map(|(_, stream)| stream)
+    }
+
     /// A copy that spends nothing on the outputs that are not read. They keep their numbers and types, and yield no rows.
     ///
     /// Stopping one view of a fused operator helps only if the operator then leaves that view's expressions alone.
@@ -108,6 +113,14 @@ impl Task {
     /// Whether it is one of the nodes of a star join.
     pub fn is_of_star(&self) -> bool {
         matches!(self, Self::FactIndex(_) | Self::StarRows | Self::DimensionIndex(_) | Self::StarJoin(_))
+    }
+
+    /// Whether every reader of this node depends on the input with this number.
+    ///
+    /// That is not so for the stars that share a [`DimensionIndex`]. Each affects only its own output, and the one reader of
+    /// that output reads the star's rows as well. So the views of one star have nothing to do with another star.
+    pub fn depends_on(&self, input: usize) -> bool {
+        input == 0 || !matches!(self, Self::DimensionIndex(_))
     }
 
     /// One word for what it does, for profiles.

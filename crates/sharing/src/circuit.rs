@@ -50,13 +50,15 @@ impl<Id: Copy> Part<Id> {
     }
 }
 
-/// These nodes and all that they read.
+/// These nodes and all that they depend on.
 pub fn upstream(roots: impl IntoIterator<Item = NodeId>, circuit: &Circuit) -> BTreeSet<NodeId> {
     let mut found = BTreeSet::new();
     let mut unvisited: Vec<NodeId> = roots.into_iter().collect();
     while let Some(id) = unvisited.pop() {
         if found.insert(id) {
-            unvisited.extend(circuit[&id].inputs.iter().map(|edge| edge.from));
+            let Part { task, inputs, .. } = &circuit[&id];
+            let dependencies = inputs.iter().enumerate().filter(|(input, _)| task.depends_on(*input));
+            unvisited.extend(dependencies.map(|(_, edge)| edge.from));
         }
     }
     found
@@ -64,19 +66,14 @@ pub fn upstream(roots: impl IntoIterator<Item = NodeId>, circuit: &Circuit) -> B
 
 /// Removes all that the roots do not read.
 pub fn prune(circuit: &mut Circuit, is_root: impl Fn(NodeId, &Task) -> bool) {
-    loop {
-        let roots = circuit.iter().filter(|(id, part)| is_root(**id, &part.task)).map(|(id, _)| *id);
-        let kept = upstream(roots, circuit);
-        circuit.retain(|id, _| kept.contains(id));
-        if !drop_unread_lookups(circuit) {
-            return;
-        }
-    }
+    let roots = circuit.iter().filter(|(id, part)| is_root(**id, &part.task)).map(|(id, _)| *id);
+    let kept = upstream(roots, circuit);
+    circuit.retain(|id, _| kept.contains(id));
+    drop_unread_lookups(circuit);
 }
 
-/// A dimension that serves several stars reads the rows of each. Takes away those whose responses nobody reads any more,
-/// and returns whether there were any.
-fn drop_unread_lookups(circuit: &mut Circuit) -> bool {
+/// A dimension that serves several stars reads the rows of each. Takes away those whose responses nobody reads any more.
+fn drop_unread_lookups(circuit: &mut Circuit) {
     let is_index = |part: &Part<_>| matches!(part.task, Task::DimensionIndex(_));
     let mut read: BTreeMap<NodeId, BTreeSet<u32>> =
         circuit.iter().filter(|(_, part)| is_index(part)).map(|(id, _)| (*id, BTreeSet::new())).collect();
@@ -97,7 +94,6 @@ fn drop_unread_lookups(circuit: &mut Circuit) -> bool {
             }
         }
     }
-    !read.is_empty()
 }
 
 pub fn fuse(circuit: &Circuit, next: &mut NodeId) -> Graph {

@@ -29,6 +29,11 @@ pub use self::wiring::Wiring;
 pub const CREDIT_PER_ROW: Duration = Duration::from_micros(2);
 /// A backfill can't choose its rows, and has no freshness to keep, so each of its rows earns this much.
 pub const CREDIT_PER_BACKFILLED_ROW: Duration = Duration::from_micros(100);
+/// Nor can a large replay choose its rows. A star join emits each replayed fact twice, and the two together earn as much
+/// as a backfilled row.
+const CREDIT_PER_REPLAYED_ROW: Duration = Duration::from_micros(50);
+/// The star join's readers may take this much memory beyond the budget for each of those rows, until the epoch ends.
+const BYTES_PER_REPLAYED_ROW: u64 = 256;
 
 /// The batches of an exploding join that are kept to tell which views want its rows.
 const SAMPLES_MAX: usize = 8;
@@ -75,6 +80,10 @@ pub struct Probe {
     exploding: AtomicUsize,
     /// In nanoseconds: what the rows of the running epoch have added to the limit on CPU time.
     credit: AtomicU64,
+    /// What the large replays of the running epoch have added to the limit on memory.
+    credit_bytes: AtomicU64,
+    /// A fact index is receiving. Its memory is in proportion to the facts that it replays, and no view's fault.
+    is_replaying: AtomicBool,
     /// In nanoseconds: the CPU time that the watchdog has seen, and the lane has not charged to a site yet.
     uncharged: AtomicU64,
     /// The CPU clock of the thread that is running the lane, or zero while none is.
@@ -155,6 +164,17 @@ impl Probe {
         self.credit.store(self.credit.load(Relaxed) + rows as u64 * each.as_nanos() as u64, Relaxed);
     }
 
+    /// Raises the epoch's limits on CPU time and memory for so many rows of a large replay.
+    pub fn earn_for_replay(&self, rows: usize) {
+        self.earn(rows, CREDIT_PER_REPLAYED_ROW);
+        self.credit_bytes.store(self.credit_bytes.load(Relaxed) + rows as u64 * BYTES_PER_REPLAYED_ROW, Relaxed);
+    }
+
+    /// A fact index begins to receive. Until [`Probe::calm`], no view is stopped for the memory that is allocated.
+    pub fn begin_replay(&self) {
+        self.is_replaying.store(true, Relaxed);
+    }
+
     /// Notes that a join has made far more rows than it has, of which these are some.
     pub fn explode(&self, join: usize, sample: Option<&Batch>) {
         let is_new = self.exploding.swap(join + 1, Relaxed) != join + 1;
@@ -175,6 +195,7 @@ impl Probe {
     #[inline]
     pub fn calm(&self) {
         self.exploding.store(0, Relaxed);
+        self.is_replaying.store(false, Relaxed);
     }
 
     fn allowance(&self, limits: &Limits) -> Duration {

@@ -41,8 +41,9 @@ pub struct Account {
     charges: Charges,
     total: Duration,
     reviewed: Duration,
-    /// As [`Probe::credit`], between two levels.
+    /// As [`Probe::credit`] and [`Probe::credit_bytes`], between two levels.
     credit: u64,
+    credit_bytes: u64,
 }
 
 struct Supervisor {
@@ -54,6 +55,10 @@ struct Supervisor {
     /// Of this level alone. What earlier ones have kept is in the meter.
     memory: Charges,
     allocated: i64,
+    /// The part of that which fact indexes have allocated. It is not in `memory`.
+    replayed_bytes: i64,
+    /// The part of it that counts against the room, and so is in [`Limits::allocated`].
+    counted_bytes: i64,
     reviewed_bytes: i64,
 }
 
@@ -79,6 +84,7 @@ pub fn supervise<T>(
         (details.epoch, details.wiring) = (epoch, wiring.clone());
     }
     probe.credit.store(account.credit, Relaxed);
+    probe.credit_bytes.store(account.credit_bytes, Relaxed);
     let supervisor = Rc::new(RefCell::new(Supervisor {
         limits: limits.clone(),
         probe: probe.clone(),
@@ -87,6 +93,8 @@ pub fn supervise<T>(
         cpu: account,
         memory: Charges::new(),
         allocated: 0,
+        replayed_bytes: 0,
+        counted_bytes: 0,
         reviewed_bytes: 0,
     }));
     let checker = supervisor.clone();
@@ -96,7 +104,8 @@ pub fn supervise<T>(
     probe.clock.store(0, Relaxed);
     lock(&probe.details).samples.clear();
     let account = std::mem::take(&mut supervisor.borrow_mut().cpu);
-    Ok((outcome?, Account { credit: probe.credit.load(Relaxed), ..account }))
+    let (credit, credit_bytes) = (probe.credit.load(Relaxed), probe.credit_bytes.load(Relaxed));
+    Ok((outcome?, Account { credit, credit_bytes, ..account }))
 }
 
 impl Supervisor {
@@ -125,12 +134,26 @@ impl Supervisor {
     #[cold]
     fn charge_memory(&mut self, growth: i64) -> Result<(), Halt> {
         self.allocated += growth;
-        Self::charge(&self.probe, &mut self.memory, growth);
-        let total = (self.limits.allocated.fetch_add(growth, Relaxed) + growth).max(0) as u64;
+        let is_replaying = self.probe.is_replaying.load(Relaxed);
+        if is_replaying {
+            self.replayed_bytes += growth;
+        } else {
+            Self::charge(&self.probe, &mut self.memory, growth);
+        }
+        let counted = (self.allocated - self.replayed_bytes - self.probe.credit_bytes.load(Relaxed) as i64).max(0);
+        let change = counted - std::mem::replace(&mut self.counted_bytes, counted);
+        let total = (self.limits.allocated.fetch_add(change, Relaxed) + change).max(0) as u64;
         if self.allocated < self.reviewed_bytes + REVIEW_BYTES {
             return Ok(());
         }
         self.reviewed_bytes = self.allocated;
+        if is_replaying {
+            // If the replay does not fit in the machine either, the cluster must know whom to stop to get past it.
+            if let Some(site) = self.probe.site().filter(|_| 2 * self.replayed_bytes >= self.allocated) {
+                self.suspect(self.wiring.culprit(&site), Evidence::Growing);
+            }
+            return Ok(());
+        }
         let Some(leader) = self.leader(&self.memory, |_| true) else { return Ok(()) };
         let is_widely_shared = leader.join.is_none()
             && matches!(&leader.culprit, Culprit::Views(views) if views.len() > WIDELY_SHARED_VIEWS);

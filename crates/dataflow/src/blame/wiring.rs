@@ -24,7 +24,7 @@ pub struct Wiring {
 
 struct Wire {
     node: NodeId,
-    /// The vertices that read each output.
+    /// The vertices that depend on each output.
     readers: Vec<Vec<usize>>,
     /// If it is a sink.
     view: Option<ViewId>,
@@ -37,7 +37,7 @@ impl Wiring {
     pub fn of(circuit: &Circuit) -> Wiring {
         let wires = circuit.vertices.iter().map(|vertex| Wire {
             node: vertex.node,
-            readers: vertex.outputs.iter().map(|it| it.readers.iter().map(|port| port.vertex).collect()).collect(),
+            readers: vertex.outputs.iter().map(|output| output.dependents(&circuit.vertices).collect()).collect(),
             view: vertex.view,
             table: vertex.owner,
             is_stateful: matches!(*vertex.role.borrow(), Role::Stateful(_) | Role::Bag(_)),

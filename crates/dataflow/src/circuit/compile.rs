@@ -15,7 +15,8 @@ use freshet_sharing::narrowing::narrowings;
 
 use super::narrowed::Narrowings;
 use super::{
-    BUG, Circuit, Entrance, Operators, Output, Port, Role, STRANDED, TOO_DEEP, Vertex, broken, node_of, select, wanting,
+    BUG, Circuit, Entrance, Kind, Operators, Output, Port, Role, STRANDED, TOO_DEEP, Vertex, broken, node_of, select,
+    wanting,
 };
 use crate::bag::{Bag, Placer};
 use crate::blame::Wiring;
@@ -115,7 +116,7 @@ impl Compiler<'_> {
 
     fn add_node(&mut self, id: NodeId) {
         let node = &self.graph.nodes[&id];
-        let inputs: Vec<_> = node.inputs.iter().map(|stream| self.port(*stream)).collect();
+        let inputs: Vec<_> = node.inputs.iter().map(|stream| self.port_or_silence(*stream)).collect();
         let level = inputs.iter().map(|input| self.circuit.vertices[input.vertex].level).max();
         let deeper = level.map_or(0, |level| level + 1);
         match node.task {
@@ -148,7 +149,7 @@ impl Compiler<'_> {
                 let known = node.inputs.iter().zip(&inputs);
                 let known = known.map(|(stream, port)| Input {
                     types: self.types(*port).to_vec(),
-                    append_only: self.is_append_only(*stream),
+                    append_only: self.circuit.runs(stream.node) && self.is_append_only(*stream),
                     is_clock: self.is_clock(*stream),
                 });
                 let known: Vec<_> = known.collect();
@@ -163,7 +164,7 @@ impl Compiler<'_> {
                 };
                 let inputs = self.narrow(id, inputs, &known);
                 let vertex = self.add(id, role, level, inputs, &node.outputs);
-                self.circuit.vertices[vertex].is_join = matches!(node.task, Task::Op(Op::Join(_)));
+                self.circuit.vertices[vertex].kind = Kind::of(&node.task);
                 self.circuit.vertices[vertex].append_only = append_only;
                 // Its errors need a deeper level to be added up in, even while it is being built and no sink reads it.
                 let levels = &mut self.circuit.levels;
@@ -249,7 +250,7 @@ impl Compiler<'_> {
             table: None,
             history: None,
             owner: None,
-            is_join: false,
+            kind: Kind::Other,
             state_bytes: Default::default(),
             role: role.into(),
         });
@@ -273,6 +274,15 @@ impl Compiler<'_> {
             Task::Select(members) => members[stream.output as usize].filter.is_empty() && self.is_clock(node.inputs[0]),
             _ => false,
         }
+    }
+
+    /// A shared dimension goes on without the stars whose views are all stopped. Its inputs from those stay silent.
+    fn port_or_silence(&mut self, stream: Stream) -> Port {
+        if self.circuit.runs(stream.node) {
+            return self.port(stream);
+        }
+        let types = self.graph.nodes[&stream.node].outputs[stream.output as usize].clone();
+        Port { vertex: self.add(NAMELESS, Role::Source(None), 0, Vec::new(), &[types]), index: 0 }
     }
 
     fn port(&self, stream: Stream) -> Port {

@@ -14,7 +14,7 @@ use std::sync::Arc;
 
 use foldhash::HashMap;
 use freshet_operators::{Operator, Transform, Wake};
-use freshet_plan::{Catalog, Graph, NodeId, Stream, Type};
+use freshet_plan::{Catalog, Graph, NodeId, Op, Stream, Task, Type};
 use freshet_protocol::engine::Halt;
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::stop::Culprit;
@@ -129,18 +129,50 @@ pub struct Vertex {
     pub history: Option<ViewId>,
     /// The table that it is there for, if it is not there for views.
     pub owner: Option<TableId>,
-    /// It is a join, and so may make far more rows than it has.
-    pub is_join: bool,
+    pub kind: Kind,
     /// The size of its state on this lane, when that was last measured.
     pub state_bytes: Cell<u64>,
     /// A vertex calls only later ones, so this is never borrowed twice.
     pub role: RefCell<Role>,
 }
 
+/// The operators that matter for finding out which views are to blame for what an epoch uses.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Kind {
+    /// It may make far more rows than it has.
+    Join,
+    /// It may replay all the facts that it holds.
+    FactIndex,
+    /// It may serve stars that have nothing else in common.
+    DimensionIndex,
+    StarJoin,
+    Other,
+}
+
+impl Kind {
+    fn of(task: &Task) -> Kind {
+        match task {
+            Task::Op(Op::Join(_)) => Kind::Join,
+            Task::FactIndex(_) => Kind::FactIndex,
+            Task::DimensionIndex(_) => Kind::DimensionIndex,
+            Task::StarJoin(_) => Kind::StarJoin,
+            _ => Kind::Other,
+        }
+    }
+}
+
 pub struct Output {
     pub types: Vec<Type>,
     /// Each with the number of its input.
     pub readers: Vec<Port>,
+}
+
+impl Output {
+    /// The vertices that read it, but for those whose own readers do not depend on it. See [`Task::depends_on`].
+    pub fn dependents(&self, vertices: &[Vertex]) -> impl Iterator<Item = usize> {
+        let depends = |port: &&Port| port.index == 0 || vertices[port.vertex].kind != Kind::DimensionIndex;
+        self.readers.iter().filter(depends).map(|port| port.vertex)
+    }
 }
 
 /// An input or an output of a vertex.

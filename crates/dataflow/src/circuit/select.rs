@@ -18,7 +18,7 @@ pub fn nodes<'a>(catalog: &'a Catalog, built: CatalogVersion, stopped: &BTreeSet
 pub fn dependents(graph: &Graph, node: NodeId, stopped: &BTreeSet<ViewId>) -> Vec<ViewId> {
     let (mut reached, mut views) = (BTreeSet::new(), Vec::new());
     for id in needed(graph, stopped, &[]) {
-        if id == node || graph.nodes[&id].inputs.iter().any(|input| reached.contains(&input.node)) {
+        if id == node || graph.nodes[&id].dependencies().any(|input| reached.contains(&input.node)) {
             reached.insert(id);
             if let Task::Sink(view) = graph.nodes[&id].task {
                 views.push(view);
@@ -38,15 +38,31 @@ fn needed(graph: &Graph, stopped: &BTreeSet<ViewId>, later: &[NodeId]) -> Vec<No
     let running = sinks.iter().filter(|(view, _)| !stopped.contains(view)).map(|(_, sink)| sink);
     let roots = running.chain(later.iter().filter(|id| graph.nodes.contains_key(id)));
 
+    let roots: Vec<NodeId> = roots.copied().collect();
+    let dependencies = in_order(graph, &sinks, &roots, |task, input, _| task.depends_on(input));
+    // A shared dimension must also come after each of its stars that runs.
+    let running: BTreeSet<NodeId> = dependencies.into_iter().collect();
+    in_order(graph, &sinks, &roots, |_, _, from| running.contains(&from))
+}
+
+/// The roots and all that they read, each after its inputs. `follows` is asked about each input of a task, with its
+/// number and the node that it comes from.
+fn in_order(
+    graph: &Graph,
+    sinks: &BTreeMap<ViewId, NodeId>,
+    roots: &[NodeId],
+    follows: impl Fn(&Task, usize, NodeId) -> bool,
+) -> Vec<NodeId> {
     let (mut order, mut seen) = (Vec::new(), BTreeSet::new());
-    let mut stack: Vec<_> = roots.rev().map(|id| (*id, false)).collect();
+    let mut stack: Vec<_> = roots.iter().rev().map(|id| (*id, false)).collect();
     while let Some((id, inputs_done)) = stack.pop() {
         if inputs_done {
             order.push(id);
         } else if seen.insert(id) {
             let node = &graph.nodes[&id];
             stack.push((id, true));
-            stack.extend(node.inputs.iter().map(|input| (input.node, false)));
+            let inputs = node.inputs.iter().enumerate().filter(|(at, input)| follows(&node.task, *at, input.node));
+            stack.extend(inputs.map(|(_, input)| (input.node, false)));
             if let Task::Op(Op::View(view)) = node.task {
                 stack.push((sinks[&view], false));
             }

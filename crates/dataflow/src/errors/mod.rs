@@ -182,7 +182,7 @@ impl Sums<'_> {
             let of_input =
                 |input: &Stream| [of_nodes.get(&input.node).copied(), own.get(&(input.node, Some(input.output)))];
             let of_view = if let Task::Op(Op::View(view)) = node.task { of_views.get(&view).copied() } else { None };
-            let causes = node.inputs.iter().flat_map(of_input).chain([own.get(&(*id, None)), of_view]);
+            let causes = node.dependencies().flat_map(of_input).chain([own.get(&(*id, None)), of_view]);
             if let Some(cause) = causes.flatten().min() {
                 of_nodes.insert(*id, cause);
                 if let Task::Sink(view) = node.task {

@@ -21,7 +21,7 @@ use freshet_state::State;
 pub use self::flight::Flight;
 pub use self::limits::Room;
 use crate::blame::{CREDIT_PER_ROW, Probe};
-use crate::circuit::{Circuit, Port, Role};
+use crate::circuit::{Circuit, Kind, Port, Role};
 use crate::history::History;
 use crate::lane::Stop;
 use crate::ledger::{self, Ledger};
@@ -34,6 +34,8 @@ const PARTS_MAX: usize = 32;
 const EXPLOSION_ROWS: u64 = 256 * 1024;
 /// One in so many of its batches is kept as a sample.
 const SAMPLE_INTERVAL: u64 = 61;
+/// The rows that a star join emits on one lane beyond so many are taken for a large replay, which admission can't limit.
+const LARGE_REPLAY_ROWS: u64 = 64 * 1024;
 /// About the least that a row takes in state.
 const STORED_ROW_BYTES_MIN: u64 = 16;
 
@@ -90,6 +92,7 @@ impl<'a> Run<'a> {
             let runs = || runs.iter().filter_map(|(_, run)| *run);
             let (this, bytes) = (&circuit.vertices[vertex], runs().map(|run| run.bytes()).sum::<usize>());
             let (node, followed_table) = (this.node, this.history.filter(|_| this.owner.is_some()));
+            let kind = this.kind;
             let takes_parts = this.owner.is_some() || this.view.is_some();
             let parts = if takes_parts { bytes.div_ceil(PART_BYTES).clamp(1, PARTS_MAX) } else { 1 };
             self.timed(vertex, |this| {
@@ -98,11 +101,16 @@ impl<'a> Run<'a> {
                     records.clear();
                     runs().try_for_each(|run| this.read_records(run, vnodes.clone(), &mut records))?;
                     this.probe.earn(records.len(), CREDIT_PER_ROW);
-                    if bytes > PART_BYTES {
-                        // The payloads were allocated by another thread, but they are this vertex's doing.
+                    if bytes > PART_BYTES && kind != Kind::StarJoin {
+                        // The payloads were allocated by another thread, but they are this vertex's doing. Those of a
+                        // star join were allocated here, and have been judged in an earlier level.
                         before_allocating(records.iter().map(|record| record.bytes.len()).sum());
                     }
                     let began = Instant::now();
+                    if kind == Kind::FactIndex {
+                        interruption_point();
+                        this.probe.begin_replay();
+                    }
                     this.receive(vertex, &mut records, state, history, &mut watermarks)?;
                     circuit.costs.attribution.charge_records(&records, this.flight.local_vnode, began.elapsed());
                 }
@@ -285,9 +293,14 @@ impl Emit for Emitter<'_, '_> {
             self.run.runaway = Some(self.vertex);
             return Err(OverBudget);
         }
-        if self.rows <= self.linear_rows {
+        let kind = self.run.circuit.vertices[self.vertex].kind;
+        if kind == Kind::FactIndex {
+            self.run.probe.earn(batch.len(), CREDIT_PER_ROW);
+        } else if kind == Kind::StarJoin && self.rows > LARGE_REPLAY_ROWS {
+            self.run.probe.earn_for_replay(batch.len());
+        } else if self.rows <= self.linear_rows {
             self.run.probe.earn(batch.len(), CREDIT_PER_ROW / 4);
-        } else if self.rows > self.linear_rows + EXPLOSION_ROWS && self.run.circuit.vertices[self.vertex].is_join {
+        } else if self.rows > self.linear_rows + EXPLOSION_ROWS && kind == Kind::Join {
             self.run.probe.explode(self.vertex, self.excess_batches.is_multiple_of(SAMPLE_INTERVAL).then_some(&batch));
             self.excess_batches += 1;
         }

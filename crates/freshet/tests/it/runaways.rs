@@ -147,6 +147,30 @@ async fn a_slow_expression_stops_only_its_own_view_until_that_is_resumed() {
 }
 
 #[tokio::test]
+async fn an_edit_that_replays_a_million_facts_stops_no_view() {
+    let mut scene = Scene::new(1, "64MiB", "500ms").await;
+    // The window makes it a star join. The notes alone take more than the worker's memory when they are replayed.
+    scene
+        .run(
+            "CREATE TABLE ports (id INT PRIMARY KEY, name TEXT); CREATE TABLE moves (at INT, port INT, note TEXT);
+             CREATE TABLE clock (id INT PRIMARY KEY, at INT);
+             CREATE MATERIALIZED VIEW noted AS SELECT name, count(*), max(length(md5(note))) FROM moves
+             JOIN ports ON ports.id = port WHERE moves.at > (SELECT at FROM clock) GROUP BY name",
+        )
+        .await;
+    scene.run("INSERT INTO ports VALUES (1, 'Oslo')").await;
+    scene.run("INSERT INTO clock VALUES (1, 0)").await;
+    for batch in 0..50 {
+        let numbers = format!("generate_series({}, {}) n", batch * 20_000 + 1, (batch + 1) * 20_000);
+        scene.run(&format!("INSERT INTO moves SELECT n, 1, repeat(md5(n::text), 4) FROM {numbers}")).await;
+    }
+    assert_eq!(scene.run("SELECT * FROM noted").await, json!([["Oslo", 1_000_000, 32]]));
+    scene.run("INSERT INTO ports VALUES (1, 'Lima')").await;
+    assert_eq!(scene.stops().await, [""; 0]);
+    assert_eq!(scene.run("SELECT * FROM noted").await, json!([["Lima", 1_000_000, 32]]));
+}
+
+#[tokio::test]
 async fn a_slow_filter_in_a_family_of_views_stops_no_other_member() {
     let mut scene = Scene::new(1, "1GiB", "500ms").await;
     let view =
