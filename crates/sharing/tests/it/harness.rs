@@ -11,7 +11,11 @@ pub struct Cluster(pub Local);
 
 impl Cluster {
     pub fn new(seed: u64, sql: &str) -> Self {
-        let mut cluster = Self(Local::maybe_spilling(3, seed));
+        Self::on(Local::maybe_spilling(3, seed), sql)
+    }
+
+    pub fn on(local: Local, sql: &str) -> Self {
+        let mut cluster = Self(local);
         cluster.define(sql);
         cluster.0.settle();
         cluster

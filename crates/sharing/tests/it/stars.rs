@@ -1,6 +1,7 @@
 //! Star joins, deferred lookups and replans: what they cost, and that they change no answer.
 
-use freshet_plan::{ColumnStatistics, TableStatistics, Task};
+use freshet_dataflow::local::Local;
+use freshet_plan::{ColumnStatistics, Statistics, TableStatistics, Task, Value};
 use freshet_protocol::work::Operation::{Delete, Insert};
 
 use crate::harness::Cluster;
@@ -58,6 +59,64 @@ fn a_table_can_be_dropped_after_its_star_has_shared_a_dimension() {
     assert_eq!(cluster.count(is_fact_index), 2);
     cluster.write("shops", Insert, "1,lima,50");
     assert_eq!(cluster.read("sales0"), "lima,2; rome,1");
+}
+
+#[test]
+fn a_star_that_is_stopped_stops_no_other_star_that_shares_its_dimensions() {
+    let views = dashboard("sales") + &dashboard("returns").replace("count(*)", "count(*), max(length(note))");
+    let sql = format!("{TABLES} ALTER TABLE returns ADD COLUMN note TEXT; {views}");
+    let mut cluster = Cluster::on(Local::with_budget(2, 0, 4 << 20), &sql);
+    assert_eq!(cluster.count(|task| matches!(task, Task::DimensionIndex(_))), 2);
+    cluster.write("shops", Insert, "1,oslo,50");
+    cluster.write("items", Insert, "1,tea");
+    cluster.write("sales", Insert, "1,1,10");
+    cluster.write("returns", Insert, "1,1,10,torn");
+    assert_eq!(cluster.read("returns0"), "oslo,1,4");
+
+    let wide = |n| vec![Value::Int(1), Value::Int(1), Value::Int(10), Value::Text(format!("{n:60000}"))];
+    cluster.0.write(cluster.table("returns"), Insert, &(0..300).map(wide).collect::<Vec<_>>());
+    assert_eq!([cluster.read("returns0"), cluster.read("sales0")], ["out_of_memory", "oslo,1"]);
+    cluster.write("shops", Insert, "1,lima,50");
+    cluster.write("sales", Insert, "1,1,20");
+    assert_eq!(cluster.read("sales0"), "lima,2");
+    cluster.define(
+        "CREATE MATERIALIZED VIEW later AS SELECT max(city), min(kind) FROM sales
+         JOIN shops USING (shop) JOIN items USING (item)",
+    );
+    cluster.write("shops", Insert, "1,rome,50");
+    assert_eq!([cluster.read("sales0"), cluster.read("later")], ["rome,2", "rome,tea"]);
+}
+
+#[test]
+fn a_replan_is_cancelled_by_going_back_to_the_earlier_statistics() {
+    let mut cluster = filled(&dashboard("sales"));
+    let before = cluster.catalog().graph.contents.clone();
+    let columns = [0, 0, 1000].map(|edits| ColumnStatistics { distinct: 2, edits }).to_vec();
+    cluster.learn("shops", TableStatistics { rows: 2, columns });
+    assert!(cluster.0.is_building());
+    cluster.0.alter(|catalog| Ok::<_, ()>(std::mem::take::<Statistics>(&mut catalog.statistics))).unwrap();
+    assert!(!cluster.0.is_building());
+    assert_eq!(cluster.catalog().graph.contents, before);
+    cluster.write("shops", Insert, "1,oslo,160");
+    assert_eq!(cluster.read("sales3"), "t,3");
+}
+
+#[test]
+fn a_fact_that_a_failing_filter_lets_through_is_not_replayed_for_other_views() {
+    let view = |name: &str, join: &str, filter: &str| {
+        format!("CREATE MATERIALIZED VIEW {name} AS SELECT {join} WHERE {filter};")
+    };
+    let (by_city, by_kind) =
+        ("city, at FROM sales JOIN shops USING (shop)", "kind, at FROM sales JOIN items USING (item)");
+    // Together they want just the times that `listed` does, so the star checks that condition in its place.
+    let mut views = view("listed", by_city, "at IN (1, 2, 3, 4, 5, 6, 7, 8)");
+    views += &view("failing", by_city, "at = 1 AND 1 / sales.item > 0");
+    views.extend((1..=8).map(|at| view(&format!("at{at}"), by_kind, &format!("at = {at}"))));
+    let mut cluster = filled(&views);
+    cluster.write("sales", Insert, "1,0,; 1,1,2");
+    assert_eq!(cluster.read("listed"), "oslo,2");
+    cluster.write("shops", Insert, "1,lima,50");
+    assert_eq!(cluster.read("listed"), "lima,2");
 }
 
 #[test]
