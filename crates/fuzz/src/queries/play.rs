@@ -97,6 +97,7 @@ impl Player<'_> {
                 Step::Drop(view) => self.drop(view)?,
                 Step::Seal(minutes) => self.seal(*minutes)?,
                 Step::Learn(seed) => self.learn(*seed)?,
+                Step::CancelReplan => self.cancel_replan()?,
                 Step::Shake => self.local.shake(),
                 Step::Compare => self.compare()?,
             }
@@ -182,9 +183,18 @@ impl Player<'_> {
         }
         self.tally.add("replans", 1);
         self.local.alter(|catalog| {
-            catalog.statistics = statistics;
+            catalog.begin_replan(statistics);
             Ok(())
         })
+    }
+
+    fn cancel_replan(&mut self) -> Result<(), Stop> {
+        let Some(version) = self.local.catalog().newest_build().filter(|_| self.local.is_building()) else {
+            return Ok(());
+        };
+        let was_replan = self.local.alter(|catalog| Ok::<_, Stop>(catalog.cancel_replan(version)))?;
+        self.tally.add("replans that were cancelled", u64::from(was_replan));
+        Ok(())
     }
 
     fn drop(&mut self, name: &str) -> Result<(), Stop> {

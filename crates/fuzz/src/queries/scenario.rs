@@ -52,6 +52,8 @@ pub(super) enum Step {
     Shake,
     /// Has the views planned again, by statistics that are made up from this seed.
     Learn(u64),
+    /// Goes back to the statistics before the last [`Step::Learn`], if its backfill is still running.
+    CancelReplan,
     /// Runs the sealed epochs to their end, and compares them.
     Compare,
 }
@@ -122,6 +124,7 @@ impl Scenario {
             Step::Drop(view) => format!("-- drop {view}"),
             Step::Seal(minutes) => format!("-- seal, {minutes} minutes later"),
             Step::Learn(seed) => format!("-- learn statistics {seed}"),
+            Step::CancelReplan => "-- cancel the replan".to_owned(),
             Step::Shake => "-- shake".to_owned(),
             Step::Compare => "-- compare".to_owned(),
         }

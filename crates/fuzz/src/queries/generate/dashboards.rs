@@ -10,8 +10,8 @@ use crate::queries::scenario::{Kind, Scenario, Step, Table, View};
 /// Each table's name, how many values its key `c0` has, and the tables that its columns `c3` and `c4` refer to.
 ///
 /// All have an integer in `c1`, a time in `c2`, a word in `c5`, a numeric in `c6`, a float in `c7`, and in `c8` a text
-/// that is nearly always a number.
-const TABLES: [(&str, u32, [Option<usize>; 2]); 7] = [
+/// that is nearly always a number. An interval, a `jsonb` and an array follow.
+const TABLES: [(&str, u32, [Option<usize>; 2]); 9] = [
     ("region", 3, [None, None]),
     ("site", 6, [Some(0), None]),
     ("owner", 8, [Some(1), Some(0)]),
@@ -19,13 +19,22 @@ const TABLES: [(&str, u32, [Option<usize>; 2]); 7] = [
     ("visit", 0, [Some(3), Some(1)]),
     ("charge", 0, [Some(3), Some(2)]),
     ("clock", 1, [None, None]),
+    ("rate", 6, [None, None]),
+    ("term", 6, [Some(0), None]),
 ];
+/// The tables whose key is no integer, each with the column of any table that has such values.
+const ODD_KEYS: [(usize, usize); 2] = [(7, 7), (8, 9)];
 const FACTS: [usize; 4] = [3, 4, 4, 5];
 const CLOCK: usize = 6;
-const TYPES: [&str; 9] = ["int", "int", "timestamp", "int", "int", "text", "numeric(8,2)", "float8", "text"];
+const TYPES: [&str; 12] =
+    ["int", "int", "timestamp", "int", "int", "text", "numeric(8,2)", "float8", "text", "interval", "jsonb", "int[]"];
+/// Each of these has values that are equal but print differently.
+const FLOATS: [&str; 6] = ["0", "-0", "1.5", "2.5", "3.5", "NaN"];
+const INTERVALS: [&str; 6] = ["1 day", "24 hours", "1 mon", "30 days", "5 minutes", "-1 day"];
+const DOCUMENTS: [&str; 6] = [r#"{"a": 1}"#, r#"{"a": 1.0}"#, r#"{"a": 2}"#, r#"{"b": 1}"#, "[]", "null"];
 
 /// In these, `@` stands for a table's alias, and `#` for a small number.
-const GROUPS: [&str; 9] = [
+const GROUPS: [&str; 14] = [
     "@.c1",
     "@.c5",
     "@.c1 > #",
@@ -35,8 +44,13 @@ const GROUPS: [&str; 9] = [
     "@.c6",
     "@.c7",
     "upper(@.c5)",
+    "@.c7::text",
+    "@.c9",
+    "@.c9::text",
+    "@.c10 ->> 'a'",
+    "@.c11",
 ];
-const FILTERS: [&str; 9] = [
+const FILTERS: [&str; 12] = [
     "@.c1 > #",
     "@.c1 <> #",
     "@.c5 = 'w#'",
@@ -46,8 +60,11 @@ const FILTERS: [&str; 9] = [
     "@.c7 >= #",
     "coalesce(@.c1, 0) < #",
     "(@.c1 = # OR f.c1 = #)",
+    "@.c9 >= interval '1 day'",
+    "@.c10 ? 'a'",
+    "# = ANY (@.c11)",
 ];
-const CALLS: [&str; 16] = [
+const CALLS: [&str; 19] = [
     "count(*)",
     "count(*)",
     "count(@.c1)",
@@ -60,12 +77,15 @@ const CALLS: [&str; 16] = [
     "min(@.c1)",
     "max(@.c2)",
     "max(@.c5)",
+    "max(@.c7::text)",
+    "min(@.c9::text)",
+    "count(DISTINCT @.c10)",
     "count(DISTINCT @.c3)",
     "sum(DISTINCT @.c1)",
     "bool_or(@.c1 > #)",
     "percentile_disc(0.5) WITHIN GROUP (ORDER BY @.c1)",
 ];
-const WINDOWS: [&str; 8] = [
+const WINDOWS: [&str; 14] = [
     "f.c2 > now()::timestamp - interval '#0 minutes'",
     "f.c2 >= now()::timestamp - interval '1# minutes'",
     "f.c2 < now()::timestamp - interval '# minutes'",
@@ -74,6 +94,12 @@ const WINDOWS: [&str; 8] = [
     "f.c2 <= (SELECT c2 FROM clock WHERE c0 = 0)",
     "f.c2 > (SELECT max(c2) FROM visit) - interval '1# minutes'",
     "f.c1 > (SELECT min(c1) FROM site WHERE c5 = 'w#')",
+    "f.c7 >= (SELECT c7 FROM clock)",
+    "f.c9 <= (SELECT c9 FROM clock)",
+    "f.c6 > (SELECT c1 FROM clock)",
+    "f.c1 < (SELECT c6 * 1.5 FROM clock)",
+    "f.c5 >= (SELECT c5 FROM clock)",
+    "f.c2::date >= (now() - interval '#0 minutes')::date",
 ];
 /// Views that others read in place of a table, with the same columns.
 const BLOCKS: [(&str, usize, &str); 2] = [
@@ -81,21 +107,26 @@ const BLOCKS: [(&str, usize, &str); 2] = [
     (
         "site_in_region",
         1,
-        "SELECT s.c0, s.c1, s.c2, s.c3, s.c4, r.c5, s.c6, r.c7, s.c8 FROM site s LEFT JOIN region r ON r.c0 = s.c3",
+        "SELECT s.c0, s.c1, s.c2, s.c3, s.c4, r.c5, s.c6, r.c7, s.c8, r.c9, s.c10, r.c11 \
+         FROM site s LEFT JOIN region r ON r.c0 = s.c3",
     ),
 ];
 
 pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
     let mut rng = SmallRng::seed_from_u64(seed);
-    let table = |(name, keys, _): &(&str, u32, _)| Table {
-        name: (*name).to_owned(),
-        types: TYPES.to_vec(),
-        kind: if *keys == 0 { Kind::AppendOnly } else { Kind::Keyed(1) },
+    let table = |number: usize| {
+        let ((name, keys, _), mut types) = (TABLES[number], TYPES.to_vec());
+        types[0] = TYPES[key_like(number)];
+        Table { name: name.to_owned(), types, kind: if keys == 0 { Kind::AppendOnly } else { Kind::Keyed(1) } }
     };
     // A key becomes hot only after some hundreds of its facts, and is salted only some epochs later.
     let (bulk, epochs) = if rng.random_bool(0.1) { (1500, 20) } else { (12, rng.random_range(6..16)) };
     // With only windows over `now()`, the stars may drop old facts.
     let windows = if rng.random_bool(0.15) { (1.0, &WINDOWS[..2]) } else { (0.3, &WINDOWS[..]) };
+    // With this many views of one table, some readers of its star share a bit.
+    let is_crowded = bulk < 100 && rng.random_bool(0.04);
+    let facts = if is_crowded { &FACTS[..1] } else { &FACTS[..] };
+    let facts = if is_crowded && rng.random() { &FACTS[1..2] } else { facts };
     let shaking = *[0.0, 0.2, 0.7].choose(&mut rng).expect("there are choices");
     let view = |name: String, query: String| View { name, query, is_materialized: true };
 
@@ -106,8 +137,13 @@ pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
             steps.push(write(rng.random_range(0..TABLES.len()), bulk, minute, &mut rng));
         }
         if epoch == 0 || rng.random_bool(0.2) {
-            let count = if epoch == 0 { rng.random_range(8..40) } else { rng.random_range(1..6) };
-            let created = (views..views + count).map(|number| view(format!("v{number}"), query(windows, &mut rng)));
+            let count = match epoch {
+                0 if is_crowded => 250,
+                0 => rng.random_range(8..40),
+                _ => rng.random_range(1..6),
+            };
+            let created =
+                (views..views + count).map(|number| view(format!("v{number}"), query(facts, windows, &mut rng)));
             steps.push(Step::Create(created.collect()));
             views += count;
         }
@@ -116,10 +152,16 @@ pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
         let minutes = rng.random_range(0..=8);
         minute += minutes as i64;
         steps.push(Step::Seal(minutes));
+        steps.extend(rng.random_bool(0.3).then_some(Step::CancelReplan));
         steps.extend(rng.random_bool(shaking).then_some(Step::Shake));
         steps.extend(rng.random_bool(0.4).then_some(Step::Compare));
     }
-    Scenario { seed, members: rng.random_range(1..=4), tables: TABLES.iter().map(table).collect(), steps }
+    Scenario { seed, members: rng.random_range(1..=4), tables: (0..TABLES.len()).map(table).collect(), steps }
+}
+
+/// The column that a table's key has its type and values from.
+fn key_like(table: usize) -> usize {
+    ODD_KEYS.iter().find(|(odd, _)| *odd == table).map_or(0, |(_, column)| *column)
 }
 
 fn write(table: usize, bulk: usize, minute: i64, rng: &mut SmallRng) -> Step {
@@ -140,7 +182,11 @@ fn write(table: usize, bulk: usize, minute: i64, rng: &mut SmallRng) -> Step {
             if keys > 0 && rng.random_bool(0.7) { (key * 7 + column) % 5 } else { rng.random_range(0..6) }
         };
         let cells = [
-            key.to_string(),
+            match TYPES[key_like(table)] {
+                "float8" => FLOATS[key as usize].to_owned(),
+                "interval" => INTERVALS[key as usize].to_owned(),
+                _ => key.to_string(),
+            },
             value(1).to_string(),
             format!(
                 "{} {:02}:{:02}:00",
@@ -152,8 +198,11 @@ fn write(table: usize, bulk: usize, minute: i64, rng: &mut SmallRng) -> Step {
             references[1].to_string(),
             format!("w{}", value(5)),
             format!("{}.25", value(6)),
-            format!("{}.5", value(7)),
+            FLOATS[value(7) as usize].to_owned(),
             if keys > 0 && value(8) == 5 { "n/a".to_owned() } else { value(8).to_string() },
+            INTERVALS[value(9) as usize].to_owned(),
+            DOCUMENTS[value(10) as usize].to_owned(),
+            format!("{{1,{}}}", value(11)),
         ];
         let cell = |(column, cell)| (column == 0 || operation == Insert && rng.random_bool(0.93)).then_some(cell);
         cells.into_iter().enumerate().map(cell).collect()
@@ -162,16 +211,19 @@ fn write(table: usize, bulk: usize, minute: i64, rng: &mut SmallRng) -> Step {
 }
 
 /// `windows` are how likely the query is to have a sliding window, and the ones to choose from.
-fn query((chance, windows): (f64, &[&str]), rng: &mut SmallRng) -> String {
+fn query(facts: &[usize], (chance, windows): (f64, &[&str]), rng: &mut SmallRng) -> String {
     let relation = |table: usize, rng: &mut SmallRng| {
         let block = BLOCKS.iter().find(|(_, like, _)| *like == table && rng.random_bool(0.2));
         block.map_or(TABLES[table].0, |(name, ..)| name)
     };
-    let fact = *FACTS.choose(rng).expect("there are facts");
+    let fact = *facts.choose(rng).expect("there are facts");
     let (mut from, mut joined, mut next) = (format!("{} f", relation(fact, rng)), vec![("f".to_owned(), fact)], 0);
     while let Some((alias, table)) = joined.get(next).cloned() {
-        for (parent, column) in TABLES[table].2.into_iter().zip(3..) {
-            let Some(parent) = parent.filter(|_| rng.random_bool(0.55)) else { continue };
+        let usual = TABLES[table].2.into_iter().zip(3..).filter_map(|(parent, column)| Some((parent?, column, 0.55)));
+        for (parent, column, chance) in usual.chain(ODD_KEYS.map(|(parent, column)| (parent, column, 0.06))) {
+            if !rng.random_bool(chance) {
+                continue;
+            }
             let (kind, name) = (if rng.random_bool(0.5) { "LEFT JOIN" } else { "JOIN" }, format!("d{}", joined.len()));
             write!(from, " {kind} {} {name} ON {name}.c0 = {alias}.c{column}", relation(parent, rng))
                 .expect("it is text");
@@ -189,6 +241,7 @@ fn query((chance, windows): (f64, &[&str]), rng: &mut SmallRng) -> String {
 
     let mut filters: Vec<String> = (0..rng.random_range(0..3)).map(|_| draw(&FILTERS, rng)).collect();
     filters.extend(rng.random_bool(chance).then(|| draw(windows, rng)));
+    filters.extend(rng.random_bool(chance / 5.0).then(|| draw(windows, rng)));
     let mut columns: Vec<String> = (0..rng.random_range(0..3)).map(|_| draw(&GROUPS, rng)).collect();
     let (groups, is_aggregate) = (columns.len(), columns.is_empty() || rng.random_bool(0.92));
     for _ in 0..if is_aggregate { rng.random_range(1..4) } else { 0 } {
