@@ -49,6 +49,8 @@ pub struct BuildStep {
     pub inputs: Vec<Input>,
     /// The vnodes whose contents, in keyed tables and older views, are fed now. Those below were fed before.
     pub vnodes: Range<u16>,
+    /// About how many rows those have. It is only for admission.
+    pub scanned_rows: u64,
     /// With this step the new views are complete: they are exact at this epoch and from then on.
     pub last: bool,
 }

@@ -58,6 +58,8 @@ pub enum Restraint {
 struct Admitted {
     epoch: Epoch,
     rows: u64,
+    /// Those that a backfill took from keyed tables and views. They are no input, but their changes take memory too.
+    scanned_rows: u64,
     sealed: Instant,
 }
 
@@ -140,8 +142,10 @@ impl Admission {
     pub fn sealed(&mut self, now: Instant, work: &Work) {
         self.unsaved_limit.note_catalog(work.catalog.version);
         let rows = work.all_inputs().map(|input| u64::from(input.slice.rows)).sum();
-        if rows > 0 || work.build.is_some() {
-            self.unsaved.push_back(Admitted { epoch: work.epoch, rows, sealed: now });
+        let scanned_rows = work.build.as_ref().map_or(0, |step| step.scanned_rows);
+        // A new catalog may drop state, which only a checkpoint frees.
+        if rows > 0 || work.build.is_some() || work.catalog.since == work.epoch {
+            self.unsaved.push_back(Admitted { epoch: work.epoch, rows, scanned_rows, sealed: now });
         }
     }
 
@@ -153,7 +157,7 @@ impl Admission {
     }
 
     fn unsaved_rows(&self) -> u64 {
-        self.unsaved.iter().map(|admitted| admitted.rows).sum()
+        self.unsaved.iter().map(|admitted| admitted.rows + admitted.scanned_rows).sum()
     }
 
     /// The most rows that one epoch should have, for the sake of the workers' memory.
@@ -272,7 +276,20 @@ impl Admission {
 
 #[cfg(test)]
 mod tests {
+    use freshet_protocol::work::BuildStep;
+
     use super::*;
+
+    #[test]
+    fn what_a_backfill_changes_is_not_blamed_on_the_few_rows_that_come_meanwhile() {
+        let now = Instant::now();
+        let mut admission = admission_after(&[(3, 0.0, 0.1)], 0.1);
+        let version = Default::default();
+        let step = BuildStep { version, inputs: Vec::new(), vnodes: 0..100, scanned_rows: 100_000, last: false };
+        admission.sealed(now, &Work { epoch: Epoch(2), build: Some(step), ..Work::default() });
+        admission.saved(Epoch(2), 0.1);
+        assert!(admission.rows_that_fit() > 100_000.0);
+    }
 
     /// The window after two workers have had these epochs to compute. Each is its rows, and the seconds at which it is
     /// sealed and finished.
@@ -284,7 +301,8 @@ mod tests {
         let start = Instant::now();
         let at = |seconds| start + Duration::from_secs_f64(seconds);
         let mut admission = Admission::new(start, Epoch(0), 0);
-        let admitted = |(epoch, &(rows, sealed, _))| Admitted { epoch: Epoch(epoch), rows, sealed: at(sealed) };
+        let admitted =
+            |(epoch, &(rows, sealed, _))| Admitted { epoch: Epoch(epoch), rows, scanned_rows: 0, sealed: at(sealed) };
         admission.unsaved.extend((1..).zip(epochs).map(admitted));
         for elapsed in (1..2000).map(|tick| f64::from(tick) / 100.0) {
             let computed = epochs.iter().filter(|(.., finished)| *finished <= elapsed).count();

@@ -30,7 +30,13 @@ pub struct Builder {
 impl Build {
     /// A step that feeds nothing.
     pub fn empty_step(&self) -> BuildStep {
-        BuildStep { version: self.version, inputs: Vec::new(), vnodes: self.next_vnode..self.next_vnode, last: false }
+        BuildStep {
+            version: self.version,
+            inputs: Vec::new(),
+            vnodes: self.next_vnode..self.next_vnode,
+            scanned_rows: 0,
+            last: false,
+        }
     }
 
     fn needs(&self, ledger: &Ledger, table: TableId, sealed: Timestamp) -> bool {
@@ -110,7 +116,7 @@ impl Builder {
 
     /// Nothing is fed until the last step has been computed, nor to a worker that is short of memory.
     pub fn step(&mut self, now: Instant, ledger: &Ledger, build: &mut Build) -> BuildStep {
-        let (first_vnode, mut inputs, mut last) = (build.next_vnode, Vec::new(), false);
+        let (first_vnode, mut inputs, mut scanned_rows, mut last) = (build.next_vnode, Vec::new(), 0, false);
         if self.feeding.is_none() && !self.short_of_memory {
             if self.step_rows == 0 {
                 self.step_rows = FIRST_STEP_ROWS;
@@ -120,16 +126,16 @@ impl Builder {
             // Keyed tables go first: a small one fed last would meet all the history that joins it in a single epoch.
             let vnodes = (room * VNODES as u64 / build.scan_rows.max(1)).clamp(1, VNODES as u64) as u16;
             build.next_vnode = (first_vnode + vnodes).min(VNODES as u16);
-            let scanned = build.scan_rows * u64::from(build.next_vnode - first_vnode) / VNODES as u64;
-            build.fed_rows += scanned;
-            room = if usize::from(build.next_vnode) == VNODES { room.saturating_sub(scanned) } else { 0 };
+            scanned_rows = build.scan_rows * u64::from(build.next_vnode - first_vnode) / VNODES as u64;
+            build.fed_rows += scanned_rows;
+            room = if usize::from(build.next_vnode) == VNODES { room.saturating_sub(scanned_rows) } else { 0 };
             last = usize::from(build.next_vnode) == VNODES && self.feed_history(ledger, build, &mut inputs, &mut room);
             // A step that was cut short by the end of a page says nothing about how large one may be.
             if room == 0 {
                 self.feeding = Some((ledger.sealed().epoch.next(), now));
             }
         }
-        BuildStep { version: build.version, inputs, vnodes: first_vnode..build.next_vnode, last }
+        BuildStep { version: build.version, inputs, vnodes: first_vnode..build.next_vnode, scanned_rows, last }
     }
 
     /// Whether all of it has been fed.

@@ -199,8 +199,13 @@ impl Bench {
         (work.epoch, work.time) = (Epoch(epoch), Timestamp(time::START + epoch as i64 * time::SECOND / 5));
         match epoch {
             1 => {
-                work.build =
-                    Some(BuildStep { version: self.catalog.version, inputs: vec![], vnodes: 0..4096, last: true })
+                work.build = Some(BuildStep {
+                    version: self.catalog.version,
+                    inputs: vec![],
+                    vnodes: 0..4096,
+                    scanned_rows: 0,
+                    last: true,
+                })
             }
             _ => work.built = self.catalog.version,
         }

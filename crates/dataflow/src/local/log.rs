@@ -137,7 +137,8 @@ impl Log {
             true => (0, VNODES as u16),
             false => (self.rng.random_range(0..=inputs.len()), self.rng.random_range(*fed..=VNODES as u16)),
         };
-        let step = BuildStep { version: *version, inputs: inputs.split_off(left), vnodes: *fed..upto, last };
+        let step =
+            BuildStep { version: *version, inputs: inputs.split_off(left), vnodes: *fed..upto, scanned_rows: 0, last };
         *fed = upto;
         self.build.take_if(|_| last);
         Some(step)
