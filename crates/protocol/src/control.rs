@@ -133,6 +133,8 @@ pub struct Vitals {
     pub stored_bytes: u64,
     /// Its local disk has no room for all of its own sorted runs.
     pub is_cache_full: bool,
+    /// It would have no room for them twice.
+    pub is_cache_half_full: bool,
     /// As [`crate::engine::Meter::wants_checkpoint`].
     pub wants_checkpoint: bool,
     /// It has merges of sorted runs that no checkpoint names yet, so checkpoints are of use even without input.

@@ -130,6 +130,8 @@ pub struct WorkerStatus {
     pub resident_bytes: u64,
     /// What it keeps on its local disk, with the mirrors of other workers' state.
     pub disk_bytes: u64,
+    /// Whether its memory is not full, and its disk could hold its own state twice. A replan begins only then.
+    pub has_spare_room: bool,
     /// What its part of the last checkpoint takes in the store.
     pub stored_bytes: u64,
     pub usage: Usage,

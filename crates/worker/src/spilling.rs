@@ -153,6 +153,7 @@ impl Worker {
         let Some(cache) = self.config.cache.clone() else { return };
         self.vitals.disk_bytes = cache.bytes();
         self.vitals.is_cache_full = cache.is_full();
+        self.vitals.is_cache_half_full = cache.is_half_full();
         if let Some(problem) = cache.take_problem() {
             self.complain(&problem);
         }

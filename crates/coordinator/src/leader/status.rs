@@ -175,6 +175,7 @@ impl Pool {
                 state_bytes: known.vitals.state_bytes,
                 resident_bytes: known.vitals.resident_bytes,
                 disk_bytes: known.vitals.disk_bytes,
+                has_spare_room: !known.is_short_of_memory() && !known.vitals.is_cache_half_full,
                 stored_bytes: known.vitals.stored_bytes,
                 usage: known.vitals.usage,
             }
@@ -190,6 +191,7 @@ impl Pool {
             state_bytes: 0,
             resident_bytes: 0,
             disk_bytes: 0,
+            has_spare_room: false,
             stored_bytes: 0,
             usage: Default::default(),
         }));

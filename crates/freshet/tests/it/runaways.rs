@@ -40,7 +40,11 @@ struct Scene {
 
 impl Scene {
     async fn new(workers: usize, memory: &str, cpu_limit: &str) -> Scene {
-        let settings = [("MEMORY", memory), ("CACHE_SIZE", memory), ("VIEW_CPU_LIMIT", cpu_limit)];
+        Scene::with_disk(workers, memory, memory, cpu_limit).await
+    }
+
+    async fn with_disk(workers: usize, memory: &str, disk: &str, cpu_limit: &str) -> Scene {
+        let settings = [("MEMORY", memory), ("CACHE_SIZE", disk), ("VIEW_CPU_LIMIT", cpu_limit)];
         let environment = settings.map(|(name, value)| (format!("FRESHET_{name}"), value.to_owned())).into();
         let gateway_flags = vec!["--memory=1GiB".to_owned()];
         let layout = |layout| Layout { workers, environment, gateway_flags, ..layout };
@@ -148,7 +152,7 @@ async fn a_slow_expression_stops_only_its_own_view_until_that_is_resumed() {
 
 #[tokio::test]
 async fn an_edit_that_replays_a_million_facts_stops_no_view() {
-    let mut scene = Scene::new(1, "64MiB", "500ms").await;
+    let mut scene = Scene::with_disk(1, "64MiB", "2GiB", "500ms").await;
     // The window makes it a star join. The notes alone take more than the worker's memory when they are replayed.
     scene
         .run(

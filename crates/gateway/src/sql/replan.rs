@@ -18,7 +18,7 @@ use std::time::Duration;
 use freshet_plan::{Catalog, Fingerprint, Replan, Statistics};
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::samples::TableSample;
-use freshet_protocol::status::ClusterState;
+use freshet_protocol::status::{ClusterState, WorkerState};
 use freshet_protocol::{CatalogVersion, TableId};
 use futures::future::BoxFuture;
 use tokio::time::{Instant, sleep};
@@ -39,7 +39,7 @@ const GROWTH_MIN: u64 = 4;
 const BUSY_MAX: f32 = 0.4;
 /// In so many rounds in a row the cluster must have had room for a backfill. One quiet moment says little.
 const QUIET_ROUNDS_MIN: u32 = 3;
-/// A replan is cancelled once its backfill has waited this long for room. The coordinator stops views only after twice that.
+/// A replan is cancelled once its backfill has waited this long for room. The coordinator stops views after twice that.
 const STALL_MAX: Duration = Duration::from_secs(5);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -171,6 +171,7 @@ impl Gateway {
             status.state == ClusterState::Healthy
                 && status.problems.is_empty()
                 && status.workers.iter().all(|worker| worker.busy <= BUSY_MAX)
+                && status.workers.iter().all(|worker| worker.has_spare_room || worker.state == WorkerState::Down)
         });
         has_room && !is_building
     }

@@ -106,6 +106,7 @@ impl Keeper {
             tracing::warn!(path = %cache.folder.path().display(), %error, "the cache has no room for the state");
         }
         shared.is_full = is_full;
+        shared.is_half_full = bytes_of(&wanted.own) > capacity / 2;
         if is_done {
             shared.copied_version = version;
         }

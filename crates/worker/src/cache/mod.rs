@@ -56,6 +56,7 @@ struct Shared {
     /// The newest version whose own runs are all on the disk, or can't be.
     copied_version: u64,
     is_full: bool,
+    is_half_full: bool,
     /// Why a run could not be read, until somebody has been told.
     problem: Option<String>,
 }
@@ -104,6 +105,11 @@ impl DiskCache {
     /// Whether some of the worker's own runs can't be written to the disk.
     pub(crate) fn is_full(&self) -> bool {
         self.shared().is_full
+    }
+
+    /// Whether the worker's own runs take more than half of the room that the cache has.
+    pub(crate) fn is_half_full(&self) -> bool {
+        self.shared().is_half_full
     }
 
     /// The disk space that its files take.
