@@ -143,8 +143,7 @@ impl Admission {
         self.unsaved_limit.note_catalog(work.catalog.version);
         let rows = work.all_inputs().map(|input| u64::from(input.slice.rows)).sum();
         let scanned_rows = work.build.as_ref().map_or(0, |step| step.scanned_rows);
-        // A new catalog may drop state, which only a checkpoint frees.
-        if rows > 0 || work.build.is_some() || work.catalog.since == work.epoch {
+        if rows > 0 || work.build.is_some() {
             self.unsaved.push_back(Admitted { epoch: work.epoch, rows, scanned_rows, sealed: now });
         }
     }
