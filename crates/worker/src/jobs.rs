@@ -25,6 +25,8 @@ use crate::pipeline::Runnable;
 const LOAD_BYTES_PER_THREAD: usize = 2 * 1024 * 1024;
 /// A worker that is short of memory keeps the epochs before its last checkpoint readable only for this long.
 const PRESSED_READ_WINDOW: Duration = Duration::from_millis(150);
+/// Memory counts as full from this share of the budget on, which is a little before producers are held back.
+const FULL_PERCENT: u64 = 85;
 /// The first of them waits for the last.
 const ANSWERS_A_JOB_MAX: usize = 16;
 
@@ -122,7 +124,8 @@ impl Worker {
     /// Keeps the epochs since the checkpoint before last, so that a gateway can read the one that it just published.
     fn forgettable(&mut self) -> Option<Epoch> {
         let member = self.member.as_mut().filter(|member| member.is_running())?;
-        let needed = self.questions.oldest_needed(Instant::now());
+        let is_memory_full = self.vitals.resident_bytes > self.config.memory_budget / 100 * FULL_PERCENT;
+        let needed = self.questions.oldest_needed(Instant::now(), is_memory_full);
         let is_pressed = self.vitals.wants_checkpoint && member.committed_at.elapsed() >= PRESSED_READ_WINDOW;
         let oldest = member.committed[if is_pressed { 0 } else { 1 }];
         let before = needed.map_or(oldest, |needed| needed.min(oldest));
@@ -250,7 +253,10 @@ impl Worker {
         let per_second = |(view, reads): (ViewId, u32)| (view, reads as f32 * 1e6 / micros);
         self.vitals.view_misses = meter.misses.into_iter().map(per_second).collect();
         self.vitals.failing_views = meter.failing;
-        self.vitals.hogs = meter.hogs;
+        // Undo records that a long read keeps in memory are no view's fault, and they go when it ends.
+        let is_held_by_reader = meter.wants_checkpoint
+            && self.member.as_ref().is_some_and(|member| self.questions.has_pin_before(member.committed[1]));
+        self.vitals.hogs = if is_held_by_reader { Vec::new() } else { meter.hogs };
         self.vitals.light_tables = meter.light_tables;
         self.vitals.view_costs = meter.costliest.into_iter().map(|(view, cost)| (view, cost as f32 / micros)).collect();
     }

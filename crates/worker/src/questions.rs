@@ -11,6 +11,9 @@ use tokio::time::Instant;
 const WAITING_MAX: usize = 4096;
 /// A reader has this long to ask for its next page.
 const PIN_IDLE: Duration = Duration::from_secs(20);
+/// But only this long while the worker's memory is full. A worker can't tell a reader who has finished from one who will
+/// go on to another relation, and producers must not wait long for either.
+const PIN_IDLE_WHEN_FULL: Duration = Duration::from_secs(2);
 /// A pinned epoch keeps every later undo record in memory, so no reader holds one for longer.
 const PIN_MAX: Duration = Duration::from_secs(120);
 
@@ -53,9 +56,15 @@ impl Questions {
         self.pins.entry(epoch).or_insert(Pin { first: now, last: now }).last = now;
     }
 
+    /// Whether a paged read keeps an epoch before this one readable.
+    pub fn has_pin_before(&self, epoch: Epoch) -> bool {
+        self.pins.range(..epoch).next().is_some()
+    }
+
     /// The oldest epoch that somebody is still reading, or waiting to.
-    pub fn oldest_needed(&mut self, now: Instant) -> Option<Epoch> {
-        self.pins.retain(|_, pin| now - pin.last < PIN_IDLE && now - pin.first < PIN_MAX);
+    pub fn oldest_needed(&mut self, now: Instant, is_memory_full: bool) -> Option<Epoch> {
+        let idle_max = if is_memory_full { PIN_IDLE_WHEN_FULL } else { PIN_IDLE };
+        self.pins.retain(|_, pin| now - pin.last < idle_max && now - pin.first < PIN_MAX);
         let reads = self.waiting.iter().filter(|(_, query)| !matches!(query.question, Question::Changes { .. }));
         reads.map(|(_, query)| query.question.epoch()).chain(self.pins.keys().next().copied()).min()
     }

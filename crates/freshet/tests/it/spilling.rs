@@ -140,6 +140,20 @@ async fn answers_are_exact_through_crashes_moves_and_bad_disks() {
     .await;
 }
 
+/// A read of many pages once kept all later undo records in memory for 20 s after its end. That filled the memory, and
+/// the largest view was stopped for it.
+#[tokio::test(flavor = "multi_thread")]
+async fn reading_a_large_view_stops_no_view() {
+    let cache = tempfile::tempdir().unwrap();
+    let (_directory, cluster) = spilling_cluster(cache.path(), 1, &[]).await;
+    let mut shop = Shop::open(&cluster).await;
+    shop.trade(10).await;
+    shop.check(&cluster).await;
+    until_rows(&cluster, "SELECT count(note) FROM sold", json!([[shop.prices.len()]])).await;
+    shop.trade(20).await;
+    shop.check(&cluster).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_backup_has_the_state_that_is_on_disk() {
     let cache = tempfile::tempdir().unwrap();
