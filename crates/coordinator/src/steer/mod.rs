@@ -170,6 +170,9 @@ impl Steering {
             match self.doctor.examine(now, &mut self.roster, ledger, admission.standstill(now)) {
                 Diagnosis::Unclear => return records,
                 Diagnosis::Restart { workers, stops, since } => {
+                    for failure in &stops.views {
+                        tracing::warn!(view = %failure.view, code = %failure.code, "stopping a view");
+                    }
                     tables = stops.tables;
                     (Target::new(ledger.members, workers, stops.views, |_| Cause::Crash, &self.roster), since, true)
                 }
