@@ -9,12 +9,12 @@ use freshet_protocol::work::{Input, Operation};
 use freshet_protocol::{Epoch, TableId, Timestamp, VNODES, ViewId};
 
 use crate::history::{History, Part, Reading};
-use crate::model::{EVENTS, KEYED, Map, RETENTION, View, WATERMARK_DELAY, add, regroup};
+use crate::model::{EVENTS, FRAGILE_SLICE_ROWS, KEYED, Map, RETENTION, View, WATERMARK_DELAY, add, regroup};
 use crate::scenario::Scenario;
 
 /// Panics at the first broken promise. `status` is from when all input had been computed.
 pub fn judge(scenario: &Scenario, history: &History, status: &Status) {
-    let judge = Judge::new(scenario, history, status.computed_epoch);
+    let judge = Judge::new(history, status.computed_epoch);
     judge.check_verdicts();
     judge.check_times();
     judge.check_readings();
@@ -36,16 +36,19 @@ struct Judge<'a> {
 }
 
 impl<'a> Judge<'a> {
-    fn new(scenario: &Scenario, history: &'a History, end: Epoch) -> Self {
+    fn new(history: &'a History, end: Epoch) -> Self {
         let mut sealed = BTreeMap::new();
+        let mut skipped_rows = 0;
         assert!(history.epochs.keys().map(|epoch| epoch.0).take(end.0 as usize).eq(1..=end.0), "an epoch was skipped");
         for (&epoch, seen) in history.epochs.range(..=end) {
             assert!(seen.inputs.is_empty() || !seen.work.quiet, "epoch {epoch} has input but is called quiet");
             let mut position = 0;
             for &(input, part) in seen.inputs.values() {
-                // The fragile table's inputs leave gaps.
-                let is_next = input.position == position || scenario.runaways && input.position > position;
-                assert!(is_next, "no worker read a part of epoch {epoch}");
+                // Only whole slices of the fragile table may leave a gap, and each of them only one.
+                let gap = input.position.checked_sub(position).expect("the inputs of an epoch do not overlap");
+                skipped_rows += gap;
+                let is_fragile = gap.is_multiple_of(FRAGILE_SLICE_ROWS.into()) && skipped_rows <= history.fragile_rows;
+                assert!(is_fragile, "no worker read a part of epoch {epoch}");
                 position = input.position + u64::from(input.slice.rows);
                 let earlier = sealed.insert(part, (epoch, input));
                 assert_eq!(earlier, None, "batch {} is applied again in epoch {epoch}", part.0);

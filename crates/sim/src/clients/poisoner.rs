@@ -13,14 +13,12 @@ use tokio::time::{sleep, timeout};
 
 use super::admin::alter;
 use super::reader::read_whole;
-use crate::model::{Catalog, FRAGILE, Map, POISON, Rows, STRONG_POISON, encode};
+use crate::model::{Catalog, FRAGILE, FRAGILE_SLICE_ROWS, Map, POISON, Rows, STRONG_POISON, encode};
 use crate::world::{Dice, World};
 
 const PATIENCE: Duration = Duration::from_secs(5);
 /// Few, so that a batch that is applied out of its order shows.
 const KEYS: u32 = 6;
-/// The rows that each slice is declared to have. Held input is fed again over several epochs only if there are many.
-const SLICE_ROWS: u32 = 40_000;
 
 /// Returns once the storm is over, and every pool has shown the table with all its batches.
 pub async fn poison(world: &World, mut dice: Dice) {
@@ -34,7 +32,7 @@ pub async fn poison(world: &World, mut dice: Dice) {
             slices.push(Rows { batch, part, rows: vec![(key, value)] });
         }
         acknowledged = deliver(world, &slices, &mut dice).await;
-        world.recorder.history().fragile_rows += slices.len() as u64 * u64::from(SLICE_ROWS);
+        world.recorder.history().fragile_rows += slices.len() as u64 * u64::from(FRAGILE_SLICE_ROWS);
         if dice.chance(0.3) {
             check(world, dice.within(0..world.scenario.pools.len()), acknowledged, &expected, &mut dice).await;
         }
@@ -51,7 +49,7 @@ async fn deliver(world: &World, slices: &[Rows], dice: &mut Dice) -> Epoch {
     let seq = slices[0].batch as u64;
     loop {
         let uplink = world.uplink(dice);
-        let slices = slices.iter().map(|slice| (Block::pack(&encode(slice)), SLICE_ROWS)).collect();
+        let slices = slices.iter().map(|slice| (Block::pack(&encode(slice)), FRAGILE_SLICE_ROWS)).collect();
         let write =
             Write { table: FRAGILE, altered: Default::default(), operation: Operation::Insert, slices, newest: None };
         let upload = Upload::of(Some(Sequence { producer: "poisoner".into(), first: seq, last: seq }), write);

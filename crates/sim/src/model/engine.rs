@@ -23,6 +23,8 @@ use crate::world::Bucket;
 
 /// Small, so that contents take several pages.
 const PAGE_ROWS: usize = 16;
+/// The key under which the shared vnode keeps [`Work::ready`] of the last epoch, beside the count of epochs.
+const BUILT: Key = 1;
 
 #[derive(Serialize, Deserialize)]
 struct Record {
@@ -217,7 +219,8 @@ impl Engine for Model {
         if self.layout.is_some() && keep.iter().any(|&&vnode| self.owns(vnode)) {
             self.assert_readable(layout.checkpoint);
         }
-        // A pool begins, and may begin again, from a checkpoint of the default pool.
+        // A pool begins, and may begin again, from a checkpoint of the default pool. Which of the two this is,
+        // only the state can tell, so `begin` checks it again.
         let ready = [self.pool, 0].map(|pool| self.recorder.history().ready(layout.checkpoint, pool));
         assert!(ready.contains(&Some(layout.built)), "the layout and its checkpoint disagree");
         self.state.retain(|vnode, _| keep.contains(vnode));
@@ -252,9 +255,23 @@ impl Engine for Model {
         if !greedy.is_empty() && self.owns(vnode(epoch.0 as Key)) {
             return Err(Halt::OutOfMemory(Culprit::Views(greedy.iter().map(|view| view.id).collect())));
         }
+        let built_at_restart = self.last.is_none().then(|| self.layout().built);
         let shared = self.state.entry(Vnode::SHARED).or_default();
         assert_eq!(shared.get(Relation::Epochs, 0) + 1, epoch.0 as i64, "the shared vnode is of another epoch");
         shared.apply(Change { epoch, relation: Relation::Epochs, key: 0, amount: 1 });
+        // The state itself says what had been built when it was saved, whichever pool saved it.
+        let built = shared.get(Relation::Epochs, BUILT);
+        if let Some(claimed) = built_at_restart {
+            assert_eq!(claimed.0 as i64, built, "the layout and the state that was loaded disagree on what is built");
+        }
+        if work.ready().0 as i64 != built {
+            shared.apply(Change {
+                epoch,
+                relation: Relation::Epochs,
+                key: BUILT,
+                amount: work.ready().0 as i64 - built,
+            });
+        }
         (self.begun, self.last) = (epoch, Some(work.clone()));
         if work.quiet && work.build.is_none() {
             return Ok(Step::Done { late_rows: 0 });

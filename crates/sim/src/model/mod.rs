@@ -26,6 +26,8 @@ pub const RECENT: TableId = TableId(2);
 pub const KEYED: TableId = TableId(3);
 /// Keyed, and read by no view. Only scenarios with runaways have it, and some of its batches get it stopped.
 pub const FRAGILE: TableId = TableId(4);
+/// The rows that each of its slices is declared to have. Held input is fed again over several epochs only if there are many.
+pub const FRAGILE_SLICE_ROWS: u32 = 40_000;
 
 /// A value of the fragile table that no epoch fits in memory with, until the table has been stopped and resumed.
 pub const POISON: i64 = -1;
