@@ -141,7 +141,9 @@ class Clients:
     async def follow(self, stream, until=lambda: False, nap=lambda: asyncio.sleep(0.2)):
         """Reads up to the end marker. It hangs up every few seconds, to resume on any gateway."""
         while not (stream.ended or until()):
-            params = {"views": ",".join(view.name for view in stream.views)} | stream.options
+            params = {f"query.{view.name}": view.sql for view in stream.views if view.live} | stream.options
+            if names := [view.name for view in stream.views if not view.live]:
+                params["views"] = ",".join(names)
             if stream.messages:
                 params["after"] = stream.epoch
             asked = time.time()

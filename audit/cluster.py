@@ -29,7 +29,7 @@ def catches(process, number):
 class Cluster:
     def __init__(
         self, binary, folder, record, rng,
-        on_s3=False, relayed=False, own_machines=False, route=None, threads=1, memory="2GiB", hurried=False,
+        on_s3=False, relayed=False, own_machines=False, route=None, threads=1, memory="2GiB", hurried=False, shift=0,
     ):
         self.binary, self.folder, self.record, self.relayed = binary, folder, record, relayed
         # By role, unless a node has flags of its own.
@@ -37,6 +37,7 @@ class Cluster:
         self.flags["c"] += ["--route", route] if route else []
         self.flags["c"] += ["--epoch-interval", "10ms", "--checkpoint-interval", "100ms"] if hurried else []
         self.shift = {}  # What is added to the port of a node that has moved.
+        self.common_shift = shift  # What is added to the ports of all nodes, if there is another cluster.
         self.machines = {} if own_machines else None
         self.workers = [f"w{n + 1}" for n in range(9 if route else 4)]  # Fewer would leave a route nothing to relay.
         self.host = "127.{}.{}.{}".format(*(os.getpid() + (64 << 16)).to_bytes(3, "big"))
@@ -46,7 +47,7 @@ class Cluster:
         self.gateways = [f"http://{self.address(name)}" for name in ("g1", "g2")]
 
     def address(self, name):
-        return f"{self.host}:{port(name) + self.shift.get(name, 0)}"
+        return f"{self.host}:{port(name) + self.common_shift + self.shift.get(name, 0)}"
 
     async def open(self):
         if self.bucket:
@@ -58,6 +59,15 @@ class Cluster:
                 await asyncio.start_server(self.relays[name].serve, self.host, port(name) + RELAY_OFFSET)
         self.start(*names, "g1", "g2")
 
+    def environment(self, name):
+        """What a process needs to reach the bucket, which then knows it by this name."""
+        return os.environ | {
+            "AWS_ENDPOINT": f"http://{self.host}:{BUCKET_PORT}",
+            "AWS_ACCESS_KEY_ID": name,
+            "AWS_SECRET_ACCESS_KEY": "unused",
+            "AWS_REGION": "us-east-1",
+        }
+
     def start(self, *names):
         for name in names:
             store = "s3://audit/cluster" if self.bucket else self.folder / "store"
@@ -65,14 +75,10 @@ class Cluster:
             command = ["setpriv", "--pdeathsig", "KILL", *command]  # However the audit ends, no node outlives it.
             command += ["--cache", self.folder / "caches" / name]
             command += self.flags.get(name, self.flags[name[0]])
-            command += ["--pg-listen", f"{self.host}:{port(name) + POSTGRES_OFFSET}"] if name[0] == "g" else []
+            postgres_port = port(name) + self.common_shift + POSTGRES_OFFSET
+            command += ["--pg-listen", f"{self.host}:{postgres_port}"] if name[0] == "g" else []
             command += ["--advertise", f"{self.host}:{port(name) + RELAY_OFFSET}"] if name in self.relays else []
-            environment = os.environ | {
-                "AWS_ENDPOINT": f"http://{self.host}:{BUCKET_PORT}",
-                "AWS_ACCESS_KEY_ID": name,
-                "AWS_SECRET_ACCESS_KEY": "unused",
-                "AWS_REGION": "us-east-1",
-            }
+            environment = self.environment(name)
             if self.machines is not None:
                 self.machines[name] = self.machines.get(name) or Machine(self.folder, name)
                 environment |= self.machines[name].environment

@@ -14,6 +14,7 @@ class View:
     in_duckdb: str | None = None  # The same query, if DuckDB needs other words.
     fails: bool = False  # At exactly the epochs in which a fuse is at zero.
     explodes: bool = False
+    live: bool = False  # It is no view, but a query that each of its subscribers brings along.
     asked: float = 0  # When the CREATE was sent.
     covers: dict | None = None  # What the catalog said then: the first epoch of each table with a retention.
     created: float = 0  # When the CREATE was answered.

@@ -20,6 +20,7 @@ class Traffic:
         self.views = electricity.standing_views() | hospital.standing_views(self.rng("charts"))
         self.senders, self.readers = [], []
         self.stopping = False
+        self.churning = True  # Whether late views come and go. A replan waits for a time without builds.
 
     def rng(self, purpose):
         return random.Random(f"{self.seed} {purpose}")
@@ -93,6 +94,8 @@ class Traffic:
         """Gives one name to one late view after another. A sleeper of each resumes when another has the name."""
         rng, sleeper, long_sleepers = self.rng(suffix), None, []
         while not self.stopping:
+            while not (self.churning or self.stopping):
+                await asyncio.sleep(0.2)
             view = schema.later_view(f"late_{suffix}", rng, self.views)
             if rng.random() < 0.3:
                 await self.drop_while_building(schema.later_view(f"brief_{rng.randrange(10**9)}", rng, self.views))

@@ -1,13 +1,13 @@
-"""The two schemas that share every cluster. A key is a table's first columns, and a watermark is on its third."""
+"""The three schemas that share every cluster. A key is a table's first columns, and a watermark is on its third."""
 from datetime import timedelta
 
-from . import electricity, hospital
+from . import electricity, hospital, library
 
 LATENESS = timedelta(seconds=6)
 RETENTION_S = 8
 
-COLUMNS = electricity.COLUMNS | hospital.COLUMNS
-KEYS = electricity.KEYS | hospital.KEYS  # How many columns each key has.
+COLUMNS = electricity.COLUMNS | hospital.COLUMNS | library.COLUMNS
+KEYS = electricity.KEYS | hospital.KEYS | library.KEYS  # How many columns each key has.
 WATERMARKED = electricity.WATERMARKED + hospital.WATERMARKED
 
 
