@@ -1,22 +1,36 @@
 //! Keeps a worker's resident memory near what it really uses, once that matters.
 //!
-//! The allocator holds on to freed pages for a second, and asks for huge pages, which it can't give back in part. Both
-//! save CPU time. But a worker that spills frees and allocates hundreds of megabytes a second, and they nearly doubled
-//! its resident size. So both are given up when the process reaches its budget, and not before.
+//! The allocator holds on to freed pages for seconds, asks for huge pages, and gives memory back only in ranges of their
+//! size. All of that saves CPU time. But a worker that spills frees and allocates hundreds of megabytes a second, and it
+//! nearly doubled the resident size. So it is given up when the process reaches its budget, and not before.
 
 use std::ffi::c_long;
 use std::time::Duration;
 
+use libmimalloc_sys as mimalloc;
+
 const CHECK_INTERVAL: Duration = Duration::from_millis(50);
-const SHORT_PURGE_DELAY_MS: c_long = 10;
+/// The options that make the allocator frugal, and their values.
+const FRUGAL_OPTIONS: [(mimalloc::mi_option_t, c_long); 5] = [
+    // Free pages go back to the kernel after 10 ms,
+    (mimalloc::mi_option_purge_delay, 10),
+    (mimalloc::mi_option_arena_purge_mult, 1),
+    // in ranges from 64 KiB up, and not only as whole huge pages.
+    (mimalloc::mi_option_arena_purge_min_size, 64),
+    // A thread looks for its free pages ten times as often, and searches longer for a page that is nearly full.
+    (mimalloc::mi_option_generic_collect, 1000),
+    (mimalloc::mi_option_page_max_candidates, 16),
+];
 
 /// Waits until the process's resident memory reaches the budget, and then makes the allocator frugal for good.
 pub async fn keep_near(budget: u64) {
     while freshet_net::resident_bytes().is_none_or(|resident| resident < budget) {
         tokio::time::sleep(CHECK_INTERVAL).await;
     }
-    // SAFETY: the option is a plain number, which the allocator reads anew whenever it schedules a purge.
-    unsafe { libmimalloc_sys::mi_option_set(libmimalloc_sys::mi_option_purge_delay, SHORT_PURGE_DELAY_MS) };
+    for (option, value) in FRUGAL_OPTIONS {
+        // SAFETY: these options are plain numbers, which the allocator reads anew whenever it needs them.
+        unsafe { mimalloc::mi_option_set(option, value) };
+    }
     #[cfg(target_os = "linux")]
     if let Err(error) = rustix::thread::disable_transparent_huge_pages(true) {
         tracing::warn!(%error, "can't turn off huge pages, so the process may stay above --memory");
