@@ -53,6 +53,9 @@ pub(super) struct Instance {
     /// `None` if it was loaded while its source was in error, and so has no rows.
     evaluator: Option<Box<Evaluator>>,
     own_error: Option<Arc<ViewError>>,
+    /// The result counts as empty meanwhile, whether or not there is an evaluator. So all instances of a query give the
+    /// same changes, and a subscriber's delta can be pieced together from those of several.
+    is_source_in_error: bool,
     probe: Arc<Probe>,
     memory: Claim,
     /// When the time that it has used on other threads will have been paid for.
@@ -75,6 +78,7 @@ impl Instance {
             error: None,
             evaluator: None,
             own_error: None,
+            is_source_in_error: false,
             probe: Probe::new(&live.query.lookup, false).into(),
             memory: live.shared.memory.main.claim(),
             solvent_at: Instant::now(),
@@ -87,9 +91,13 @@ impl Instance {
             let (error_then, since) = live.source_epochs(epoch, read_at, &instance.probe).await?;
             let Collected { mut rows, bound } = match (found, error_then) {
                 (Err(error), _) if read_at == epoch => {
-                    return Ok(Instance { error: Some(live.shown(&error.into())), ..instance });
+                    return Ok(Instance {
+                        error: Some(live.shown(&error.into())),
+                        is_source_in_error: true,
+                        ..instance
+                    });
                 }
-                (_, Some(error)) => return Ok(Instance { error: Some(error), ..instance }),
+                (_, Some(error)) => return Ok(Instance { error: Some(error), is_source_in_error: true, ..instance }),
                 (Err(_), None) => return Err(Halt::Lost),
                 (Ok(found), None) => found,
             };
@@ -140,7 +148,19 @@ impl Instance {
         Ok(run)
     }
 
+    /// Takes in the next epoch, and returns the changes of the result.
     async fn step(&mut self, live: &LiveQuery, source: &SourceEpoch) -> Result<Changes, Halt> {
+        if !self.is_source_in_error && source.error.is_none() {
+            return self.apply(live, source).await;
+        }
+        let old = Box::pin(self.result(live)).await?;
+        Box::pin(self.apply(live, source)).await?;
+        self.is_source_in_error = source.error.is_some();
+        Ok(Box::pin(difference(old, Box::pin(self.result(live)).await?)).await)
+    }
+
+    /// As [`Instance::step`], but the changes are right only if the source is in error at neither epoch.
+    async fn apply(&mut self, live: &LiveQuery, source: &SourceEpoch) -> Result<Changes, Halt> {
         let Some(evaluator) = &self.evaluator else {
             return if source.error.is_some() {
                 Ok(Changes::default())
@@ -168,13 +188,14 @@ impl Instance {
         let old = self.result(live).await?;
         let loaded = Instance::load(live, epoch).await?;
         *self = Instance { error: self.error.take(), solvent_at: self.solvent_at.max(loaded.solvent_at), ..loaded };
-        let new = self.result(live).await?;
-        let bytes = old.as_bytes().len() + new.as_bytes().len();
-        Ok(compute(bytes, move || Changes::net(new.iter().chain(old.iter().map(|(row, count)| (row, -count))))).await)
+        Ok(difference(old, self.result(live).await?).await)
     }
 
+    /// The query's rows. There are none while its source is in error.
     pub async fn result(&mut self, live: &LiveQuery) -> Result<Changes, Halt> {
-        let Some(mut evaluator) = self.evaluator.take() else { return Ok(Changes::default()) };
+        let Some(mut evaluator) = self.evaluator.take_if(|_| !self.is_source_in_error) else {
+            return Ok(Changes::default());
+        };
         let (rows, evaluator) = self.run(live, evaluator.bytes(), move || (evaluator.result(), evaluator)).await?;
         self.evaluator = Some(evaluator);
         Ok(rows)
@@ -241,6 +262,12 @@ impl Instance {
             Err(Excess::Memory) => Err(live.out_of_memory()),
         }
     }
+}
+
+/// The changes that make one result into another.
+async fn difference(old: Changes, new: Changes) -> Changes {
+    let bytes = old.as_bytes().len() + new.as_bytes().len();
+    compute(bytes, move || Changes::net(new.iter().chain(old.iter().map(|(row, count)| (row, -count))))).await
 }
 
 /// An epoch's changes of the rows that pass a query's lookup and are within a bound.

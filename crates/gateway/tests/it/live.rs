@@ -148,3 +148,27 @@ async fn a_lookup_never_reads_a_name_that_another_gateway_has_answered_for_renam
         assert_eq!(look_up(new).await, 200);
     }
 }
+
+/// The query on the second gateway starts without rows. Its first rows were once passed on as changes, so a reader who came
+/// back from before the error got all rows again, and kept those that had gone.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_resumes_across_an_error_during_which_the_query_was_started() {
+    let cluster = Cluster::start(DDL).await;
+    let made = cluster.sql("CREATE MATERIALIZED VIEW shares AS SELECT id, 100 / (desk + 1) AS share FROM t").await;
+    cluster.select("SELECT * FROM shares", made).await;
+    let query = "SELECT id FROM shares WHERE id < 4";
+    let (_, before) = cluster.get(0, &url(query, "")).await;
+    assert_eq!(before["messages"][0]["views"]["q"]["rows"].as_array().unwrap().len(), 3, "{before}");
+
+    let broken = cluster.sql("UPDATE t SET desk = -1 WHERE id = 9").await;
+    let mut subscription = Subscription::new(cluster.client(1), &["v"]);
+    while subscription.next().await.unwrap().epoch() < broken {}
+    let (mut subscription, mut replica) =
+        (Subscription::new(cluster.client(1), &[""; 0]).query("q", query), Replica::default());
+    replica.apply(&subscription.next().await.unwrap()).unwrap();
+    cluster.sql("DELETE FROM t WHERE id IN (2, 9)").await;
+    until_rows(&mut subscription, &mut replica, json!([[1], [3]])).await;
+
+    let (_, after) = cluster.get(1, &url(query, &format!("&after={}", before["epoch"]))).await;
+    assert_eq!(after["messages"][0]["views"], json!({"q": {"delete": [[2]]}}), "{after}");
+}
