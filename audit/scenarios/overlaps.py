@@ -1,10 +1,12 @@
 """Scenarios in which several mechanisms are at work at once: replans, state on disk, pools, live queries and backups."""
 import asyncio
+import itertools
 import os
 import re
 import shutil
 import subprocess
 from asyncio import sleep
+from functools import partial
 
 from clients import TRANSPORTS, Clients
 from cluster import Cluster
@@ -176,6 +178,9 @@ async def moving_errors(cluster, traffic, rng):
     for transport in TRANSPORTS:
         for views in ([load], [reader, "totals"], [of_failing], [failing], [load, reader, of_failing]):
             traffic.watch(*views, transport=transport)
+    for seconds, view in itertools.product((1, 2, 5), (load, reader, of_failing, failing)):  # They sleep through errors.
+        napping = clients.follow(clients.stream([view], "fetch"), nap=partial(traffic.nap, seconds))
+        traffic.readers.append(asyncio.create_task(napping))
 
     async def blow_and_mend(rng):
         while not traffic.stopping:
