@@ -132,11 +132,25 @@ fn without_operator_keyword(mut rest: &[TokenWithSpan]) -> Vec<TokenWithSpan> {
     tokens
 }
 
+/// Whether a subquery begins an expression, as in `(SELECT ..)::int[]`, and is not a query or the first part of one.
+/// The tokens start after its opening parenthesis.
+fn is_operand(tokens: &[TokenWithSpan]) -> bool {
+    let mut depth = 1;
+    let closes_subquery = |token: &TokenWithSpan| {
+        depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
+        depth == 0
+    };
+    let next = tokens.iter().position(closes_subquery).and_then(|close| tokens.get(close + 1));
+    let continues_query = is_word(next, &["union", "intersect", "except", "order", "limit", "offset", "fetch"]);
+    !continues_query && next.is_some_and(|next| next.token != Token::RParen)
+}
+
 /// Respells what the parser does not know.
 pub fn adapt(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
     let mut adapted: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
-    let mut rest = join_constants(&without_operator_keyword(tokens))?.into_iter().peekable();
+    let mut rest = join_constants(&without_operator_keyword(tokens))?.into_iter();
     while let Some(mut token) = rest.next() {
+        let ahead = rest.as_slice();
         let back = |steps: usize| adapted.len().checked_sub(steps).map(|at| &adapted[at]);
         let after_parenthesis = back(1).is_some_and(|token| token.token == Token::LParen);
         let keyword = if let Token::Word(word) = &token.token { word.keyword } else { Keyword::NoKeyword };
@@ -156,7 +170,8 @@ pub fn adapt(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
                 && after_parenthesis
                 && is_word(back(2), &["any", "some", "all"])
                 && !is_word(back(3), &["union", "intersect", "except", "select"])
-                && is_word(rest.peek(), &["select", "with"]) =>
+                && is_word(ahead.first(), &["select", "with"])
+                && !is_operand(ahead) =>
             {
                 Some("SELECT * FROM (")
             }
@@ -166,7 +181,7 @@ pub fn adapt(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
                 if (back(1).is_none()
                     || after_parenthesis
                     || is_word(back(1), &["as", "union", "intersect", "except", "all"]))
-                    && rest.peek().is_some_and(|next| matches!(next.token, Token::Word(_))) =>
+                    && ahead.first().is_some_and(|next| matches!(next.token, Token::Word(_))) =>
             {
                 Some("SELECT * FROM")
             }
