@@ -25,6 +25,10 @@ pub const OPERATORS_MAX: usize = 5_000;
 /// `CUBE` of eight columns. Each set is an aggregate of its own.
 pub const GROUPING_SETS_MAX: usize = 256;
 
+/// How often the step of a `WITH RECURSIVE` may run. It is planned again each time, which costs far more than its few
+/// expression nodes take from the [`Budget`].
+pub const RECURSION_STEPS_MAX: usize = 10_000;
+
 /// As in PostgreSQL.
 pub const COLUMNS_MAX: usize = 1_600;
 

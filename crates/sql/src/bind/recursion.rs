@@ -10,10 +10,11 @@ use sqlparser::ast::{self, SetExpr, SetOperator, SetQuantifier};
 
 use super::query::{alias_columns, unsupported_recursion};
 use super::{Binder, Query};
-use crate::Result;
+use crate::limits::RECURSION_STEPS_MAX;
 use crate::optimize::optimize;
 use crate::rel::Rel;
 use crate::rel::exprs::reads_any;
+use crate::{Condition, Error, Result};
 
 impl Binder<'_> {
     /// Binds `first UNION [ALL] step`, in which the step reads the CTE itself.
@@ -42,7 +43,7 @@ impl Binder<'_> {
             return Err(unsupported_recursion(name));
         }
         let (mut all, mut seen, mut newest) = (Vec::new(), BTreeSet::new(), self.rows_now(name, first)?);
-        loop {
+        for _ in 0..RECURSION_STEPS_MAX {
             newest.retain(|row| keeps_repeats || seen.insert(row.clone()));
             all.extend_from_slice(&newest);
             // The step is bound at least once, so that its errors and the types of its parameters are found.
@@ -51,6 +52,9 @@ impl Binder<'_> {
                 return self.source(Op::Values(all), &columns);
             }
         }
+        let message = format!("the recursion of \"{name}\" has not ended after {RECURSION_STEPS_MAX} steps");
+        Err(Error::new(Condition::TOO_COMPLEX, message)
+            .hint("Check the condition that ends it. For a sequence of numbers or times, use generate_series."))
     }
 
     /// What the step yields when the CTE has these rows.
@@ -76,7 +80,7 @@ impl Binder<'_> {
         });
         let message =
             format_args!("the step of \"{name}\" changes a column's type; cast the first query's to that type");
-        crate::Condition::DATATYPE_MISMATCH.unless(keeps_types, message)?;
+        Condition::DATATYPE_MISMATCH.unless(keeps_types, message)?;
         self.rows_now(name, next)
     }
 
