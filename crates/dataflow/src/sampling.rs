@@ -31,8 +31,17 @@ impl Samples {
     /// Takes note of a table's changes. A keyed table must give the old version of a row just before the new one.
     pub fn observe(&mut self, table: TableId, types: &[Type], key: Option<&[usize]>, changes: &Batch) {
         let (sampler, len) = (self.0.entry(table).or_default(), changes.len() as u64);
+        if len == 0 {
+            return;
+        }
         sampler.sample.changes += len;
-        if len == 0 || sampler.sampled >= ALWAYS_SAMPLED_ROWS + sampler.sample.changes / SAMPLED_ONE_IN {
+        let (key_types, keys): (Vec<_>, Vec<_>) =
+            key.unwrap_or_default().iter().map(|at| (types[*at], changes.columns[*at].clone())).unzip();
+        // Every key is counted, sampled or not. The keys of a sample say little about how many rows a table has.
+        if !keys.is_empty() {
+            sketch(sampler.sample.keys.get_or_insert_default(), &key_types, &keys);
+        }
+        if sampler.sampled >= ALWAYS_SAMPLED_ROWS + sampler.sample.changes / SAMPLED_ONE_IN {
             sampler.skipped += len;
             return;
         }
@@ -42,10 +51,9 @@ impl Samples {
         for ((sample, ty), column) in sampler.sample.columns.iter_mut().zip(types).zip(&changes.columns) {
             sketch(&mut sample.distinct, &[*ty], std::slice::from_ref(column));
         }
-        let Some(key) = key.filter(|key| !key.is_empty()) else { return };
-        let (key_types, keys): (Vec<_>, Vec<_>) =
-            key.iter().map(|at| (types[*at], changes.columns[*at].clone())).unzip();
-        sketch(sampler.sample.keys.get_or_insert_default(), &key_types, &keys);
+        if keys.is_empty() {
+            return;
+        }
 
         let mut replaced: Vec<usize> =
             (1..changes.len()).filter(|row| changes.counts[row - 1] < 0 && changes.counts[*row] > 0).collect();
@@ -81,4 +89,27 @@ fn differs_from_previous(column: &ArrayRef) -> impl Fn(usize) -> bool + use<> {
     let compare =
         make_comparator(column, column, SortOptions::default()).expect("all of Freshet's types have an order");
     move |row| compare(row - 1, row).is_ne()
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use arrow::array::Int64Array;
+    use freshet_plan::Statistics;
+
+    use super::*;
+
+    #[test]
+    fn rows_of_a_keyed_table_are_counted_beyond_those_that_are_sampled() {
+        let (mut samples, table) = (Samples::default(), TableId(1));
+        for first in (0..1_000_000).step_by(1000) {
+            let keys: ArrayRef = Arc::new(Int64Array::from_iter_values(first..first + 1000));
+            samples.observe(table, &[Type::Int8], Some(&[0]), &Batch::new(vec![keys], vec![1; 1000]));
+        }
+        let mut all = BTreeMap::new();
+        samples.add_to(&mut all);
+        let rows = Statistics::of(&all).rows(table).unwrap();
+        assert!((500_000..2_000_000).contains(&rows), "{rows}");
+    }
 }
