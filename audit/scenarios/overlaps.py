@@ -75,6 +75,15 @@ async def next_replan(cluster):
         await sleep(0.02)
 
 
+async def sees_backfill(traffic):
+    """Returns as soon as the status shows a backfill, or after some seconds without one."""
+    for _ in range(150):
+        if (await status(traffic)).get("build"):
+            return True
+        await sleep(0.02)
+    return False
+
+
 async def plans(traffic, views):
     """The views' plans, without the numbers, which also change when other views come and go."""
     replies = [await traffic.clients.must(f"EXPLAIN MATERIALIZED VIEW {name}") for name in views]
@@ -88,13 +97,16 @@ async def during_replans(cluster, traffic, rng):
     first_plans = await plans(traffic, views)
     while await plans(traffic, views) == first_plans:
         gateway = await next_replan(cluster)
-        traffic.record.counts["replans harmed"] += 1
-        await sleep(rng.uniform(0, 0.6))
-        await cluster.crash(*rng.sample([gateway, await leader(traffic), *WORKERS], 2), seconds=0.5)
+        victims = rng.sample([gateway, await leader(traffic), *WORKERS], 2)
+        traffic.record.counts["backfills harmed"] += await sees_backfill(traffic)
+        await cluster.crash(*victims, seconds=0.5)
         await sleep(rng.uniform(0, 1))
         await rng.choice([cluster.blackout, lambda: cluster.freeze(rng.choice(WORKERS), seconds=2)])()
-        await traffic.clients.create(after := View("after_the_replan", library.QUERIES["strangers"]))  # It waits for that.
+        while (await status(traffic)).get("build"):  # A CREATE would cancel the replan.
+            await sleep(0.1)
+        await traffic.clients.create(after := View("after_the_replan", library.QUERIES["strangers"]))
         await traffic.clients.drop(after)
+    assert traffic.record.counts["backfills harmed"], "no fault fell inside a backfill"
     traffic.churning = True
     await sleep(5)
 
