@@ -31,4 +31,4 @@ otherwise idle virtual machine of 32 cores. All 1,200 answers were right in ever
 Both gains are larger than the baseline's own spread. The gain in p99, 28 ms, is not, and the worst freshness is no better.
 The load generator also changed between the commits; its CPU is not counted.
 
-[The benchmarks](../docs/benchmarks.md) have the other runs of this series.
+[The benchmarks](../docs/explanation/benchmarks.md) have the other runs of this series.

@@ -41,3 +41,4 @@ machine each, groups are of about the square root of the cluster.
 **Price.** All of a group's bytes pass through one thread of its hub. So workers report their traffic, and when a group has been
 over 60 MB/s for 5 s the cluster moves to the plain grid, and back after a minute under 20 MB/s. Those limits, and the 64, are
 judgements: the simulator exercises the change, but we have not measured where a real hub saturates. `--route` overrides it all.
+([0321](0321-what-a-stage-waits-for.md) raises the limits.)

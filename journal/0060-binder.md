@@ -40,7 +40,7 @@ Each statement is parsed twice, and a plain view again for each reader. We had p
 ## What we got wrong
 - We took the parser's PostgreSQL dialect for PostgreSQL's. It reserves `top`, `sample`, `open` and other dialects'
   words, reads `-2 ^ 2` as -4, and lacks `TRIM(BOTH FROM x)` and `FROM ONLY`. A pass over the tokens respells what it can;
-  `docs/sql.md` lists the rest.
+  `docs/reference/sql.md` lists the rest.
 - We trusted its recursion limit. It builds `1 + 1 + ..` in a loop, so a tree can be half as deep as it has tokens, and
   dropping or copying it recurses. A large stack alone coped with 400,000 terms, but took seconds to refuse them and would
   not have coped with a copy. The depth is now bounded from the tokens, before parsing.

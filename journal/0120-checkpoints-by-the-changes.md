@@ -30,7 +30,7 @@ The first two are spoilt: at about the same moment both clusters stalled for 20 
 time fell to a third. We take that for the machine, whose run queues were full. Such a worker needs a quiet one.
 
 **So the backlog now drains in time, but none of the ten-minute runs stayed fresh.** They led to the last three corrections below,
-of which 43043c3 has only the first. [Scale](../docs/scale.md) has the latest run.
+of which 43043c3 has only the first. [Scale](../docs/explanation/scale.md) has the latest run.
 
 **Price.** Merging writes more. Eight workers at 3.8M events a second wrote 9.7 GiB in 72 s, input included, against 8.3, and made
 530 reads a second against 470; their CPU time was the same (302-311 s against 290-317; a quiet machine, three runs each). In a soak

@@ -34,7 +34,7 @@ in the store. It does not bring back deleted files, or keep half of an unsynced 
 ## What the new faults found
 
 We expected the power cuts, the clocks and two nodes of one name to break something. They did not, and neither did overlapping
-faults drawn at random. The findings ([verification](../docs/verification.md)) came from plainer gaps:
+faults drawn at random. The findings ([verification](../docs/explanation/verification.md)) came from plainer gaps:
 
 - The old overload scenarios paused the workers, and so never saw a single 429. The counts printed after each run showed that.
   With workers that are merely too busy, acknowledgements were up to 26 s ahead. With 200 producers that passed, since all of them

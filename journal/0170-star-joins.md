@@ -48,7 +48,7 @@ Every view's changes had the same digest as under the old plans.
 | rows compared by the sender; simple views read through their definition | 50 | 921 |
 | one copy of a dimension for several stars; only the needed columns decoded | 42 | 889 |
 
-[The benchmarks](../docs/benchmarks.md) have whole clusters on a quiet machine.
+[The benchmarks](../docs/explanation/benchmarks.md) have whole clusters on a quiet machine.
 
 ## Wrong guesses
 - We expected a replayed fact to cost 0.25 µs in the star join. It cost 1.1 µs at first, mostly for decoding 40 looked-up

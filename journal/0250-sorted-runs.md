@@ -32,7 +32,8 @@ The sketch differed in three ways, and we changed each on paper, without buildin
   second pass, but a read from the store stalls the thread. That is why heirs mirror runs.
 
 Reads go through the page cache, with a hint for all of a batch's misses before the first one waits. We did not build the rival, a log with
-an index of fingerprints, and did not time swap: the machine had none.
+an index of fingerprints, and did not time swap: the machine had none. Both were done later, in [0252](0252-a-log-of-fingerprints-and-swap.md).
+[0253](0253-misses-without-the-page-cache.md) and [0254](0254-faults-with-spilled-state.md) supersede the measurements below.
 
 ## Measurements
 Two one-thread workers on two cores of their own, unless it says otherwise. The rest of the machine had a load of 50 to 110 on 32 cores, so

@@ -3,6 +3,7 @@
 Each page records one design decision: the problem, the options that were tried with their numbers, the choice, and what we
 guessed wrongly. A page says what was true when it was written. [ARCHITECTURE.md](../ARCHITECTURE.md) describes the code as it is now.
 Pages on one subject have neighbouring numbers, so the numbers have gaps.
+Older pages use some names of Freshet's own for standard terms, such as *build* for backfill and *level* for stage. [The table in ARCHITECTURE.md](../ARCHITECTURE.md#words-in-the-code) translates them.
 
 - [0001](0001-epochs.md) An epoch is decided before it is computed
 - [0002](0002-generations.md) One mechanism for moves and crashes
@@ -65,6 +66,8 @@ Pages on one subject have neighbouring numbers, so the numbers have gaps.
 - [0160](0160-an-audit-that-always-answers.md) An audit that always answers, and faults below the process
 - [0170](0170-star-joins.md) A delta join serves all lookups and sliding windows of a table
 - [0171](0171-deferred-lookups.md) Lookups are deferred by statistics, and replans wait for spare time
+- [0172](0172-replans-that-pay.md) A replan waits until replays have cost as much as it does
+- [0173](0173-a-flat-profile.md) What is left of Courier's cost is spread thin
 - [0200](0200-right-or-refused.md) Read what PostgreSQL reads, and refuse the rest at CREATE
 - [0201](0201-json-and-arrays-as-bytes.md) JSON and arrays are bytes that sort as their values do
 - [0202](0202-the-system-catalog.md) The system catalog is constants in a plan
@@ -76,19 +79,45 @@ Pages on one subject have neighbouring numbers, so the numbers have gaps.
 - [0220](0220-a-way-past-every-epoch.md) There is always a way past an epoch
 - [0221](0221-busy-is-not-dead.md) A busy worker is not dead, and survivors have limits
 - [0222](0222-simulated-runaways.md) Runaways in the simulator
+- [0223](0223-a-swap-file-for-large-epochs.md) A swap file for very large epochs
+- [0224](0224-credit-for-rows-that-are-read.md) Credit for the rows that an epoch reads
+- [0225](0225-new-attacks-on-the-limits.md) New attacks on the limits
 - [0230](0230-statements-that-can-be-stopped.md) Statements that can be stopped
 - [0231](0231-a-gateways-memory.md) Who pays when a gateway is short of memory
 - [0232](0232-live-queries.md) Where a live query runs
 - [0233](0233-indexes-and-lookups.md) An index is a view, and a lookup is not planned
+- [0234](0234-large-epochs-in-a-gateway.md) One epoch that is larger than a gateway
+- [0235](0235-resuming-across-an-error.md) Resuming a live query across an error of its view
+- [0236](0236-lookups-on-a-second-thread.md) Lookups on a second thread
 - [0240](0240-a-copy-of-a-store.md) A store knows where it is
 - [0241](0241-pools.md) Pools follow one log
 - [0242](0242-backups.md) A backup is a store whose log is one snapshot
 - [0243](0243-one-format-number.md) One format number for all that is stored and sent
+- [0244](0244-pools-on-separate-machines.md) Pools on separate machines
+- [0245](0245-a-checksum-for-each-object.md) Every object ends with a checksum of all of it
+- [0246](0246-golden-stores.md) Golden stores, and a transcript of the workers' records
+- [0247](0247-moves-in-the-simulator.md) What the simulator found in moves and replacements
+- [0248](0248-changes-upgrades-and-backups-under-faults.md) Changes through crashes, an upgrade and backups, measured
 - [0250](0250-sorted-runs.md) State beyond memory is sorted runs under the tables, written by checkpoints
 - [0251](0251-what-spilling-holds-in-memory.md) A worker that spills is bounded by its unsaved changes
+- [0252](0252-a-log-of-fingerprints-and-swap.md) Sorted runs stay, although a log of fingerprints is cheaper for wide rows
+- [0253](0253-misses-without-the-page-cache.md) What a miss costs without the page cache
+- [0254](0254-faults-with-spilled-state.md) Faults and restarts with spilled state
+- [0255](0255-what-checkpoints-cost.md) Checkpoints cost by their bytes, and a faster compressor does not help
+- [0256](0256-an-hour-of-courier-on-disk.md) An hour of Courier on disk stays right and level, but not fresh
 - [0260](0260-a-benchmark-for-any-workload.md) A benchmark for any workload
 - [0261](0261-critical-paths.md) Slow epochs explain themselves
 - [0262](0262-epochs-that-lengthen.md) Epochs lengthen when that is seen to pay
 - [0263](0263-placement-by-load.md) Placement follows load, and 64 workers are still not 16 times 4
 - [0270](0270-following-postgresql.md) A transaction of PostgreSQL is one batch, and a copy mends whatever the stream can't say
 - [0271](0271-policies-apart-from-plans.md) A policy is applied where rows are read, and never enters the reader's plan
+- [0300](0300-top-n-pruning-and-distinct-blocks.md) One pruning bound for each thread, DISTINCT in blocks, and sums as vectors
+- [0310](0310-lookups-before-other-joins.md) Lookups that drop rows go before other joins
+- [0311](0311-spellings-of-a-window.md) More spellings of a sliding window, and what a window costs
+- [0320](0320-which-worker-joins-a-fact.md) Small batches of facts are pooled, and large replays are dealt round
+- [0321](0321-what-a-stage-waits-for.md) What a stage waits for on 300 workers
+- [0322](0322-backfills-and-moves-on-300-workers.md) Rules for small clusters that did harm on 300 workers
+- [0323](0323-the-full-run-of-courier.md) The full run of Courier, and why it misses 2M events a second
+- [0400](0400-earlier-benchmarks.md) Earlier benchmarks on one machine
+- [0401](0401-earlier-runs-on-many-machines.md) Earlier runs on many machines
+- [0402](0402-what-the-audit-found.md) What the audit found, and what it missed

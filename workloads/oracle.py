@@ -84,6 +84,8 @@ def main():
     limits = {"threads": os.environ.get("ORACLE_THREADS", 4), "memory_limit": os.environ.get("ORACLE_MEMORY", "8GB")}
     with tempfile.TemporaryDirectory() as spill, duckdb.connect(config=limits | {"temp_directory": spill}) as db:
         db.execute("SET enable_progress_bar = false")
+        # As in PostgreSQL, a quotient of integers is an integer, and NULL sorts as the largest value.
+        db.execute("SET integer_division = true; SET default_null_order = 'nulls_last_on_asc_first_on_desc'")
         load(db, options.folder, options.events)
         db.execute(re.sub(r"(?i)\bMATERIALIZED\s+VIEW\b", "VIEW", (options.folder / "views.sql").read_text(encoding="utf-8")))
         for view in options.views:

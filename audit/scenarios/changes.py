@@ -6,12 +6,13 @@ from asyncio import sleep
 from clients import TRANSPORTS
 from record import View
 
-from .common import WORKERS, leader, scenario
+from .common import leader, scenario
+from .pools import PLACES, agreeing, move, open_pools
 
 
 async def cut_short(cluster, traffic, rng, statement):
     """Sends a statement until it is answered. Soon after it has stored a catalog, its gateway dies, and another node."""
-    other = rng.choice([await leader(traffic), *WORKERS])
+    other = rng.choice([await leader(traffic), *sorted(name for name in cluster.running if name[0] == "w")])
     request = asyncio.create_task(traffic.clients.must(statement))
     stored = asyncio.create_task(cluster.bucket.next_request("g. PUT .*/catalogs/"))
     await asyncio.wait([request, stored], return_when=asyncio.FIRST_COMPLETED)
@@ -26,6 +27,23 @@ async def cut_short(cluster, traffic, rng, statement):
 @scenario(on_s3=True)
 async def replaced_views(cluster, traffic, rng):
     """A view is replaced again and again, by one with other columns. Its reader and all subscribers follow at one epoch."""
+    await replace_repeatedly(cluster, traffic, rng, between=lambda: sleep(rng.uniform(0.5, 3)))
+
+
+@scenario(on_s3=True)
+async def replaced_in_pools(cluster, traffic, rng):
+    """The same, while the view and its reader move between three pools, and are often in several."""
+
+    async def move_both():
+        for view in ("stock", "more_stock"):
+            await move(traffic, [view], rng.choice(PLACES))
+        await agreeing(traffic)
+
+    await open_pools(cluster, traffic)
+    await replace_repeatedly(cluster, traffic, rng, between=move_both)
+
+
+async def replace_repeatedly(cluster, traffic, rng, between):
     clients, measures = traffic.clients, ["max(meter) AS high", "min(meter) AS low, max(tariff) AS dearest"]
     reader_sql = "SELECT turn, n + 1 AS more FROM stock"
     stock, more = View("stock", "", versions=[]), View("more_stock", "", versions=[])
@@ -49,7 +67,7 @@ async def replaced_views(cluster, traffic, rng):
     sleeper = clients.stream([stock])
     traffic.readers.append(asyncio.create_task(clients.follow(sleeper, nap=lambda: traffic.nap(9))))
     for _ in range(8):
-        await sleep(rng.uniform(0.5, 3))
+        await between()
         asked = clients.acknowledged
         versions = add_version(asked)
         reply = await cut_short(cluster, traffic, rng, f"CREATE OR REPLACE MATERIALIZED VIEW stock AS {versions[0].sql}")

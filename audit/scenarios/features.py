@@ -58,9 +58,9 @@ async def failing_view(cluster, traffic, rng):
     await clients.send("fuses", "fuses", [[4, 17]])
 
 
-@scenario(memory="64MiB")
+@scenario(memory="64MiB", disk="16MiB")
 async def exploding_join(cluster, traffic, rng):
-    """A join that outgrows the workers is stopped by name, and the other views go on."""
+    """A join that outgrows the workers' memory and disks is stopped by name, and the other views go on."""
     clients = traffic.clients
     sql = "SELECT a.spark AS a, b.spark AS b FROM sparks a JOIN sparks b USING (pole)"
     pairs = View("pairs", sql, explodes=True)

@@ -158,7 +158,13 @@ async def crowd(cluster, traffic, rng):
 
 
 @scenario()
-async def flood(cluster, traffic, rng):
+async def flood_on_new_leader(cluster, traffic, rng):
+    """As `flood`, but only the leader crashes. Its successor finds the workers in the middle of their work."""
+    await flood(cluster, traffic, rng, workers=[])
+
+
+@scenario()
+async def flood(cluster, traffic, rng, workers=("w1",)):
     """More producers than a costly view can bear, and then a crash. A batch that got 429 is given up for good."""
     clients, record, numbers = traffic.clients, traffic.record, itertools.count()
     costly = "SELECT count(*) AS n, sum(spark) AS s, sum(length(md5(repeat(spark::TEXT, 8000)))) AS work FROM sparks"
@@ -188,7 +194,7 @@ async def flood(cluster, traffic, rng):
     producers = asyncio.gather(*(produce(f"flood{number}") for number in range(600)))
     await sleep(28)
     crashed = time.time()
-    await cluster.crash("w1", await leader(traffic))
+    await cluster.crash(*workers, await leader(traffic))
     await producers
     batches = list(record.batches)
     await traffic.reach(stream, max(batch.epoch for batch in batches))

@@ -1,5 +1,5 @@
-//! The clients whose dealings make a history. They are awkward on purpose: producers repeat, spoil and skip batches,
-//! and subscribers hang up, dawdle and come late.
+//! The clients whose requests and replies make up a history. They misbehave on purpose: producers repeat, corrupt and
+//! skip batches, and subscribers disconnect, read slowly and join late.
 
 use std::{cell::Cell, time::Duration};
 
@@ -12,33 +12,40 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::{Answer, Attempt, Change, History, Look, Read, Received, Sent, Stream, VIEWS, model::CREATE_TABLES};
 
-/// Short, so that many outcomes are unknown during a fault, and batches go again while their first try is still alive.
+/// The time limit for one request. It is short, so that many outcomes are unknown during a fault, and batches are sent
+/// again while their first attempt is still under way.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(2);
 const PAUSE: Duration = Duration::from_millis(50);
 
+/// The settings of one run.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Options {
-    /// Begins the name of every table, view and producer of the run.
+    /// The prefix of the name of every table, view and producer of the run.
     pub prefix: String,
-    /// This process's number among those that record together, and how many they are.
+    /// This process's index among those that record together, and their number.
     pub shard: (u64, u64),
-    /// In each process.
+    /// The number of producers in each process.
     pub producers: u64,
     pub duration: Duration,
-    /// How long after that to wait for the last acknowledgements and results.
+    /// How long to wait after `duration` for the last acknowledgements and results.
     pub grace: Duration,
     pub seed: u64,
+    /// The pools that compute the run's views, separated by commas. `None` means the default pool.
+    pub pools: Option<String>,
 }
 
+/// How a subscriber behaves.
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Manner {
+    /// Reads every message as soon as it can.
     Prompt,
-    /// Resumes on the next gateway every few messages.
+    /// Disconnects every few messages, and resumes on another gateway.
     Roaming,
-    /// Has its deltas merged.
+    /// Asks for merged deltas, with `every_ms`.
     Paced,
+    /// Uses `/v1/fetch` in place of a stream.
     Polling,
-    /// Stays for a few messages only.
+    /// Subscribes, reads a few messages, and leaves.
     Visiting,
 }
 
@@ -50,10 +57,11 @@ struct Run<'a> {
     producing: Cell<u64>,
 }
 
-/// The first shard creates the tables and views, and the others wait for them.
+/// Prepares the run. Shard 0 creates the tables and views, and the other shards wait until they exist.
 pub async fn set_up(client: &Client, options: &Options) -> Result<()> {
     client.status().await?;
-    let views = VIEWS.map(|(name, query)| format!("CREATE MATERIALIZED VIEW @{name} AS {query};")).concat();
+    let with = options.pools.as_ref().map_or(String::new(), |pools| format!("WITH (pool = '{pools}')"));
+    let views = VIEWS.map(|(name, query)| format!("CREATE MATERIALIZED VIEW @{name} {with} AS {query};")).concat();
     if options.shard.0 == 0 {
         let statements = [CREATE_TABLES, &views].concat().replace('@', &options.prefix);
         return client.sql(&statements).await.map(drop).context("can't create the tables and views");
@@ -66,12 +74,14 @@ pub async fn set_up(client: &Client, options: &Options) -> Result<()> {
     timeout(options.grace, ready).await.context("shard 0 has not created the tables\nhint: Give all shards one --name.")
 }
 
+/// Drops the run's tables and views.
 pub async fn tear_down(client: &Client, options: &Options) -> Result<()> {
     client.status().await?;
     let statements = "DROP TABLE @payments CASCADE; DROP TABLE @accounts CASCADE;".replace('@', &options.prefix);
     Ok(client.sql(&statements).await.map(drop)?)
 }
 
+/// Runs this shard's producers, subscribers and readers, and returns everything that they sent and received.
 pub async fn record(client: &Client, options: &Options) -> History {
     let run = Run { client, options, start: Instant::now(), newest_ack: 0.into(), producing: options.producers.into() };
     let producers = (0..options.producers).map(|n| run.produce(options.shard.0 * options.producers + n));
@@ -221,7 +231,9 @@ impl Run<'_> {
         while self.options.shard.0 == 0 && self.is_on() {
             let placement = self.client.placement().await.ok().filter(|placement| placement.owners != owners);
             if let Ok(status) = self.client.status().await {
-                placement.iter().for_each(|placement| owners.clone_from(&placement.owners));
+                if let Some(placement) = &placement {
+                    owners.clone_from(&placement.owners);
+                }
                 looks.push(Look { at_ms: self.now_ms(), status, placement });
             }
             sleep(PAUSE * 20).await;

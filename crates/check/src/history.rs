@@ -1,10 +1,12 @@
-//! What one process sent and got. Times are milliseconds on its own monotonic clock, and mean nothing elsewhere.
+//! The record of what one process sent and received. Times are in milliseconds on that process's monotonic clock, so
+//! they can't be compared between processes.
 
 use freshet_client::{Ack, Epoch, Message, Placement, Rows, Status};
 use serde::{Deserialize, Serialize};
 
 use crate::{Change, Options};
 
+/// Everything that one process recorded in one run.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct History {
     pub options: Options,
@@ -16,23 +18,25 @@ pub struct History {
     pub ended_ms: u64,
 }
 
+/// One batch, with the answers to every time that it was sent.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sent {
     pub producer: u64,
     pub seq: u64,
     pub change: Change,
-    /// Up to the first acknowledgement.
+    /// The regular attempts, up to and including the first that was acknowledged.
     pub attempts: Vec<Attempt>,
-    /// Sent again after that, while it was the producer's newest batch.
+    /// The answer when the batch was sent again after its acknowledgement, while it was still the producer's newest.
     pub repeat: Option<Answer>,
-    /// Sent again after the producer's next batch.
+    /// The answer when the batch was sent again after the producer's next batch.
     pub stale_repeat: Option<Answer>,
-    /// Sent beforehand with a bad last row, under its own `seq`.
+    /// The answer when the batch was first sent with an invalid last row, under its own `seq`.
     pub spoiled: Option<Answer>,
-    /// Sent beforehand under a `seq` far ahead.
+    /// The answer when the batch was first sent under a `seq` that is far too high.
     pub skipping: Option<Answer>,
 }
 
+/// One attempt to send a batch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Attempt {
     pub began_ms: u64,
@@ -40,13 +44,15 @@ pub struct Attempt {
     pub answer: Answer,
 }
 
+/// The outcome of sending a batch.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Answer {
     Ack(Ack),
-    /// With the HTTP status.
+    /// The batch was refused, with this HTTP status.
     Refused(u16),
     Overloaded,
+    /// There was no reply, or a 503, so the batch may or may not have been applied.
     Unknown,
 }
 
@@ -54,22 +60,23 @@ pub enum Answer {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Stream {
     pub name: String,
-    /// It reads as fast as it can, so its delays are the cluster's.
+    /// Whether the subscriber read as fast as it could, so that any delay was the cluster's.
     pub prompt: bool,
-    /// It was meant to go on until it held all that its process had sent.
+    /// Whether the subscriber was meant to go on until it had received the results of all of its process's batches.
     pub lasting: bool,
     pub messages: Vec<Received>,
-    /// The request that was refused, or the message that could not be read.
+    /// Why the subscriber gave up: a request was refused, or a message could not be read.
     pub failure: Option<String>,
 }
 
+/// A message, and when it arrived.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Received {
     pub at_ms: u64,
     pub message: Message,
 }
 
-/// A `SELECT *` from one of the views, unless the cluster was unavailable.
+/// A `SELECT *` from one of the views. Attempts that found the cluster unavailable are not recorded.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Read {
     pub view: usize,
@@ -77,7 +84,7 @@ pub struct Read {
     pub reply: Result<Rows, String>,
 }
 
-/// The status, and the placement if it has changed since the last look.
+/// One poll of the status. It has the placement too, if that has changed since the previous poll.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Look {
     pub at_ms: u64,
@@ -86,6 +93,7 @@ pub struct Look {
 }
 
 impl Sent {
+    /// The batch's acknowledgement, if it got one.
     pub fn ack(&self) -> Option<Ack> {
         match self.attempts.last()?.answer {
             Answer::Ack(ack) => Some(ack),

@@ -1,8 +1,10 @@
-//! `freshet check`: records what real clients send to a cluster and get back, and judges that against each promise.
+//! `freshet check`: records what real clients send to a cluster and receive from it, and checks that against each
+//! promise.
 //!
 //! [`record`] runs producers, subscribers and readers on tables of its own, so it can share a cluster with other work.
-//! It judges nothing, and only writes a [`History`]. [`judge`] takes the histories of all the machines that took part
-//! and needs no cluster. Histories are related only through epochs, never through time, so clocks may be far apart.
+//! It only produces a [`History`]. [`judge`] then takes the histories of all the machines that took part, and needs no
+//! cluster. Histories are related to each other only through epochs, and never through time, so the machines' clocks
+//! need not agree.
 
 mod clients;
 mod history;

@@ -1,11 +1,11 @@
-//! The checker's tables and views, once as SQL and once as plain Rust.
+//! The checker's tables and views, defined once in SQL for the cluster, and once in plain Rust as the reference model.
 
 use std::{cmp::Reverse, collections::BTreeMap};
 
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
-/// Enough keys for each of hundreds of workers to hold some.
+/// The number of accounts. It is enough for each of hundreds of workers to hold some.
 const ACCOUNTS: i64 = 2000;
 const TEAMS: i64 = 20;
 
@@ -38,15 +38,17 @@ pub const CREATE_TABLES: &str = "CREATE TABLE @payments (producer INT, seq INT, 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Change {
-    /// Producer, seq, account and amount.
+    /// Payments to append. Each is a producer, a `seq`, an account and an amount.
     Pay(Vec<[i64; 4]>),
-    /// Id, team and credit.
+    /// Accounts to insert or replace. Each is an id, a team and a credit.
     Upsert(Vec<[i64; 3]>),
+    /// The ids of accounts to delete.
     Delete(Vec<[i64; 1]>),
 }
 
 impl Change {
-    /// An account is written by one producer only, because the order of two producers within an epoch is not promised.
+    /// Draws a random batch for one of `producers` producers. Each account is written by only one producer, because
+    /// Freshet does not promise an order between two producers' batches in one epoch.
     pub fn draw(rng: &mut impl Rng, producer: i64, producers: i64, seq: i64) -> Change {
         let rows = 0..rng.random_range(1..=100);
         let kind = rng.random_range(0..10);
@@ -62,10 +64,12 @@ impl Change {
         }
     }
 
+    /// The name of the batch's table, without the run's prefix.
     pub fn table(&self) -> &'static str {
         if matches!(self, Change::Pay(_)) { "payments" } else { "accounts" }
     }
 
+    /// The values of each row.
     pub fn rows(&self) -> Vec<&[i64]> {
         match self {
             Change::Pay(rows) => rows.iter().map(|row| &row[..]).collect(),
@@ -74,6 +78,7 @@ impl Change {
         }
     }
 
+    /// The batch as CSV with a header.
     pub fn to_csv(&self) -> String {
         let header = match self {
             Change::Pay(_) => "producer,seq,account,amount\n",
@@ -85,18 +90,19 @@ impl Change {
     }
 }
 
-/// What the tables hold, in as much detail as the views need.
+/// The reference model: the tables' contents, in as much detail as the views need.
 #[derive(Debug, Default)]
 pub struct Model {
-    /// Count, total and greatest seq.
+    /// For each producer, the number of its payments, their total, and its greatest `seq`.
     by_producer: BTreeMap<i64, [i64; 3]>,
-    /// Count and total.
+    /// For each account, the number of its payments and their total.
     by_account: BTreeMap<i64, [i64; 2]>,
-    /// Team and credit.
+    /// For each account, its team and its credit.
     accounts: BTreeMap<i64, [i64; 2]>,
 }
 
 impl Model {
+    /// Applies one batch.
     pub fn apply(&mut self, change: &Change) {
         match change {
             Change::Pay(rows) => {
@@ -132,7 +138,9 @@ impl Model {
         let richest = richest.iter().take(10).map(|&(Reverse(credit), id)| vec![id, credit]).collect();
         let payers = vec![vec![self.by_account.len() as i64]];
         let mut views = [grouped(&self.by_producer), payers, grouped(&teams), richest, grouped(&spending), overdrawn];
-        views.iter_mut().for_each(|rows| rows.sort_unstable());
+        for rows in &mut views {
+            rows.sort_unstable();
+        }
         views
     }
 }

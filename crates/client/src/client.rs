@@ -1,4 +1,4 @@
-//! Requests to a cluster's gateways. A client stays with one gateway until that fails it, and then turns to the next.
+//! Requests to a cluster's gateways. A client uses one gateway until that is unavailable, and then moves to the next.
 
 use std::{
     collections::BTreeMap,
@@ -12,9 +12,11 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use crate::patience::CONNECT_WAIT_MAX;
 use crate::{Column, Epoch, Error, Message, Placement, Row, Status};
 
-/// The status is answered during faults too, so a gateway that is silent for this long is itself at fault.
+/// The time limit for a status request. A gateway answers it even during faults, so one that takes longer is itself at
+/// fault.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(3);
 
+/// A client of one cluster's HTTP API, which fails over between its gateways.
 #[derive(Debug)]
 pub struct Client {
     http: reqwest::Client,
@@ -23,7 +25,7 @@ pub struct Client {
     current: AtomicUsize,
 }
 
-/// The answer to SQL.
+/// The result of a SQL statement, and the epoch at which it was read.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Rows {
     pub epoch: Epoch,
@@ -32,7 +34,7 @@ pub struct Rows {
 }
 
 impl Client {
-    /// Each gateway is `HOST:PORT` or a URL. Nothing is connected yet.
+    /// Creates a client without connecting. Each gateway is given as `HOST:PORT` or as a URL.
     pub fn new(gateways: &[impl AsRef<str>], token: Option<String>) -> Result<Client, Error> {
         let parse = |address: &str| {
             let scheme = if address.contains("://") { "" } else { "http://" };
@@ -56,20 +58,22 @@ impl Client {
         Client { http: http.clone(), gateways: gateways.clone(), token: token.clone(), current: index.into() }
     }
 
-    /// One client for each gateway, which never turns to another.
+    /// One client for each gateway. Each of them uses only that gateway, and never fails over.
     pub fn each_gateway(&self) -> impl Iterator<Item = Client> {
         self.gateways.iter().map(|url| Client { gateways: vec![url.clone()], ..self.clone() })
     }
 
+    /// The URLs of all gateways.
     pub fn gateways(&self) -> &[Url] {
         &self.gateways
     }
 
+    /// The token that is sent with each request, if any.
     pub fn token(&self) -> Option<&str> {
         self.token.as_deref()
     }
 
-    /// Runs statements, once: they may not be safe to repeat.
+    /// Runs SQL statements. The request is not retried, since the statements may not be safe to repeat.
     pub async fn sql(&self, statements: &str) -> Result<Rows, Error> {
         self.json(Method::POST, &["sql"], &[], |request| request.body(statements.to_owned())).await
     }
@@ -81,7 +85,7 @@ impl Client {
             .await
     }
 
-    /// For clients that poll: the messages since `after`, as soon as there are any, or none after `wait`.
+    /// Polls for the messages since `after`. It returns as soon as there are any, or with none once `wait` has passed.
     pub async fn fetch(&self, views: &[String], after: Option<Epoch>, wait: Duration) -> Result<Vec<Message>, Error> {
         #[derive(Deserialize)]
         struct Fetched {
@@ -93,10 +97,12 @@ impl Client {
         fetched.await.map(|Fetched { messages }| messages)
     }
 
+    /// The cluster's status, from the first gateway that is available.
     pub async fn status(&self) -> Result<Status, Error> {
         self.any_gateway(|| self.json(Method::GET, &["status"], &[], |request| request.timeout(STATUS_TIMEOUT))).await
     }
 
+    /// The owner of each vnode, from the first gateway that is available.
     pub async fn placement(&self) -> Result<Placement, Error> {
         self.any_gateway(|| self.json(Method::GET, &["placement"], &[], |request| request.timeout(STATUS_TIMEOUT)))
             .await
@@ -128,6 +134,7 @@ impl Client {
         self.any_gateway(|| self.send(Method::POST, &path, &[], |request| request)).await.map(drop)
     }
 
+    /// Repeats a request while gateways are unavailable, at most once for each gateway.
     async fn any_gateway<T, F>(&self, attempt: impl Fn() -> F) -> Result<T, Error>
     where
         F: Future<Output = Result<T, Error>>,
@@ -177,13 +184,14 @@ impl Client {
             Err(error) => Error::unavailable(&url, &error),
         };
         if matches!(error, Error::Unavailable { .. }) {
-            // Requests that fail together move on by one gateway, not by one each.
+            // If several requests fail at the same time, advance by only one gateway in all.
             let _ = self.current.compare_exchange(current, current + 1, Relaxed, Relaxed);
         }
         Err(error)
     }
 
-    /// Not the next, or all the subscribers of a gateway that died would fall on one other.
+    /// Moves to a random other gateway. If all subscribers of a dead gateway moved to the next one in the list, they
+    /// would overload it.
     pub(crate) fn turn_to_any_other_gateway(&self) {
         self.current.fetch_add(rand::random_range(1..self.gateways.len().max(2)), Relaxed);
     }

@@ -1,11 +1,13 @@
-//! Failures, grouped by the caller's next move.
+//! The client's errors, grouped by what the caller should do next.
 
 use std::{fmt, time::Duration};
 
 use serde::{Deserialize, Serialize};
 
+/// Why a request failed.
 #[derive(Debug, thiserror::Error)]
 pub enum Error {
+    /// A gateway's address can't be parsed.
     #[error("{0:?} is not a gateway's address\nhint: Give HOST:PORT, or a URL such as https://HOST:PORT.")]
     Address(String),
     /// The request is wrong, and sending it again will not help.
@@ -17,6 +19,7 @@ pub enum Error {
     /// The outcome is unknown. Try again, on any gateway.
     #[error("{gateway} is unavailable: {reason}\nhint: Is a cluster running there? `freshet up` starts one.")]
     Unavailable { gateway: String, reason: String },
+    /// The reply is not what the interface specifies.
     #[error("the gateway's answer can't be read: {0}\nhint: Check that the address is that of a Freshet gateway.")]
     Malformed(#[from] serde_json::Error),
 }
@@ -33,7 +36,10 @@ pub struct Refusal {
 impl fmt::Display for Refusal {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}", self.message)?;
-        self.hint.iter().filter(|hint| !hint.is_empty()).try_for_each(|hint| write!(f, "\nhint: {hint}"))
+        match &self.hint {
+            Some(hint) if !hint.is_empty() => write!(f, "\nhint: {hint}"),
+            _ => Ok(()),
+        }
     }
 }
 

@@ -1,8 +1,8 @@
-//! A Rust client of the public HTTP interface. It knows nothing of the engine's insides.
+//! A Rust client of the public HTTP interface. It depends on none of the engine's crates.
 //!
 //! - [`Client`] runs SQL and reads the status, through whichever gateway answers.
-//! - [`Producer`] numbers its batches, so that sending one again is always safe.
-//! - [`Subscription`] follows views across interruptions, and [`Replica`] holds what it has delivered.
+//! - [`Producer`] numbers its batches, so that it is always safe to send one again.
+//! - [`Subscription`] follows views across lost connections, and [`Replica`] applies its messages to a local copy.
 
 mod client;
 mod error;

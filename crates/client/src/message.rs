@@ -6,9 +6,11 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Refusal};
 
+/// One row's values, as JSON.
 pub type Row = Vec<serde_json::Value>;
 
-/// Each message holds whole epochs of all the views named. `lag_ms` is how long ago its epoch was sealed.
+/// One message of a subscription. It covers whole epochs of all the subscribed views. `lag_ms` is how long ago its
+/// epoch was sealed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum Message {
@@ -18,7 +20,7 @@ pub enum Message {
     End { epoch: Epoch, reason: String, error: Option<Refusal> },
 }
 
-/// A message without its rows.
+/// A message's type and epochs, without its rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 pub struct Heading {
     #[serde(rename = "type")]
@@ -27,6 +29,7 @@ pub struct Heading {
     pub epoch: Epoch,
 }
 
+/// The type of a [`Message`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Kind {
@@ -37,6 +40,7 @@ pub enum Kind {
 }
 
 impl Message {
+    /// The message's type and epochs.
     pub fn heading(&self) -> Heading {
         let (kind, after) = match self {
             Message::Snapshot { .. } => (Kind::Snapshot, None),
@@ -47,6 +51,7 @@ impl Message {
         Heading { kind, after, epoch: self.epoch() }
     }
 
+    /// The epoch that the subscriber is at after this message.
     pub fn epoch(&self) -> Epoch {
         let (Message::Snapshot { epoch, .. }
         | Message::Delta { epoch, .. }
@@ -55,6 +60,7 @@ impl Message {
         *epoch
     }
 
+    /// How long before the message was sent its epoch was sealed. An `End` has no lag.
     pub fn lag_ms(&self) -> Option<u64> {
         match self {
             Message::Snapshot { lag_ms, .. } | Message::Delta { lag_ms, .. } | Message::Progress { lag_ms, .. } => {
@@ -65,10 +71,11 @@ impl Message {
     }
 }
 
+/// A column of a view or of a query's result.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Column {
     pub name: String,
-    /// As PostgreSQL names it.
+    /// The type's name in PostgreSQL, such as `bigint`.
     #[serde(rename = "type")]
     pub type_name: String,
 }
@@ -84,25 +91,26 @@ pub struct ViewError {
     pub expression: Option<String>,
 }
 
-/// A view's rows, or else its error and nothing more.
+/// All rows of a view. If the view is in error, only `error` is set.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Snapshot {
     pub columns: Vec<Column>,
-    /// The columns that identify a row. Without any the view is a bag.
+    /// The positions of the columns that identify a row. `None` if the view is a multiset, which may hold duplicates.
     pub key: Option<Vec<usize>>,
     pub rows: Vec<Row>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<ViewError>,
 }
 
+/// The net change to one view. Apply `delete` first, and then `put`.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Delta {
     pub put: Vec<Row>,
-    /// Keys, or whole rows of a bag.
+    /// The keys of the rows to remove, or whole rows if the view has no key.
     pub delete: Vec<Row>,
-    /// The view is in this error, and has no rows to show until the next snapshot.
+    /// If this is set, the view is in error, and has no rows until the next snapshot.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<ViewError>,
 }

@@ -1,15 +1,19 @@
-//! How long a subscriber waits. A gateway that falls silent is left, and another tried, within 3 s.
+//! A subscriber's timeouts. They are chosen so that a subscriber tries another gateway within 3 s of its own falling
+//! silent.
 
 use std::time::Duration;
 
+/// The time limit for opening a connection.
 pub const CONNECT_WAIT_MAX: Duration = Duration::from_secs(2);
-/// A gateway sends something every second. One that is silent for this long is taken for lost.
+/// A gateway sends some message every second. After this much silence, the connection is considered lost.
 pub const SILENCE_MAX: Duration = Duration::from_secs(2);
-/// The first message may wait for a snapshot, or for the gateway to reach `after`.
+/// The time limit for the first message, which may have to wait for a snapshot, or for the gateway to reach `after`.
 pub const FIRST_MESSAGE_WAIT_MAX: Duration = Duration::from_secs(10);
 
-/// All the subscribers of a gateway lose it at the same moment. If they came back together, their packets would crowd
-/// out each other's and everybody else's, and a lost request to connect is repeated only after a second.
+/// A random pause of up to a second, to wait before reconnecting.
+///
+/// All subscribers of a gateway lose it at the same moment. If they reconnected together, the burst would cause packet
+/// loss, and TCP repeats a lost connection request only after a second.
 pub fn reconnect_pause() -> Duration {
     Duration::from_millis(rand::random_range(20..1000))
 }

@@ -1,4 +1,5 @@
-//! Ingest with exactly-once effect: a batch keeps its `seq` until it is acknowledged or refused for good.
+//! Sends batches so that each takes effect exactly once. A batch keeps its `seq` until it is acknowledged or
+//! permanently refused.
 
 use std::time::Duration;
 
@@ -9,9 +10,11 @@ use serde::{Deserialize, Serialize};
 use crate::{Client, Epoch, Error};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
-/// Overload may hold an acknowledgement back for 10 s. A longer silence is a lost gateway.
+/// The time limit for an acknowledgement. Overload can delay one by 10 s, so a longer wait means that the gateway is
+/// lost.
 const ACK_TIMEOUT: Duration = Duration::from_secs(15);
 
+/// The encoding of a batch's rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Format {
@@ -51,30 +54,34 @@ impl std::str::FromStr for Format {
 pub struct Batch {
     pub table: String,
     pub format: Format,
-    /// The rows are keys to remove.
+    /// Whether the rows are keys to remove, instead of rows to write.
     pub delete: bool,
     pub body: Bytes,
 }
 
 impl Batch {
+    /// A batch of rows to write.
     pub fn new(table: impl Into<String>, format: Format, body: impl Into<Bytes>) -> Batch {
         Batch { table: table.into(), format, delete: false, body: body.into() }
     }
 }
 
-/// The batch is durable, and in every result from `epoch` on.
+/// An acknowledgement: the batch is durable, and is in every result from `epoch` on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ack {
     pub epoch: Epoch,
     pub rows: u64,
+    /// Whether the cluster already had this batch, from an earlier attempt.
     pub duplicate: bool,
 }
 
 impl Client {
-    /// One attempt to send a producer's batch number `seq`, counted from 1.
+    /// Makes one attempt to send a producer's batch. `seq` is the batch's number, counted from 1.
     pub async fn ingest(&self, producer: &str, seq: u64, batch: &Batch, timeout: Duration) -> Result<Ack, Error> {
         let mut parameters = vec![("producer", producer.to_owned()), ("seq", seq.to_string())];
-        parameters.extend(batch.delete.then(|| ("op", "delete".to_owned())));
+        if batch.delete {
+            parameters.push(("op", "delete".to_owned()));
+        }
         self.json(Method::POST, &["tables", &batch.table, "rows"], &parameters, |request| {
             request.header("content-type", batch.format.content_type()).body(batch.body.clone()).timeout(timeout)
         })
@@ -91,14 +98,15 @@ pub struct Producer {
 }
 
 impl Producer {
-    /// A name that was used before resumes: the batches that it had sent are answered as duplicates.
+    /// A producer that starts at batch 1. If the name was used before, the batches that were already stored under it
+    /// are answered as duplicates, so an interrupted load can be repeated from its start.
     pub fn new(client: Client, name: impl Into<String>) -> Producer {
         Producer { client, name: name.into(), next_seq: 1 }
     }
 
-    /// Sends until the batch is acknowledged or refused for good, however long the cluster is away.
+    /// Sends the batch until it is acknowledged or permanently refused, however long the cluster is unavailable.
     ///
-    /// If this is cancelled the outcome is unknown, and the next call must bring the same batch.
+    /// If the future is dropped, the outcome is unknown, and the next call must pass the same batch.
     pub async fn send(&mut self, batch: &Batch) -> Result<Ack, Error> {
         loop {
             match self.client.ingest(&self.name, self.next_seq, batch, ACK_TIMEOUT).await {

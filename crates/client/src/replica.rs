@@ -1,24 +1,27 @@
-//! A client's copy of some views. It is strict: a message that does not fit what is held is a [`Breach`].
+//! A client's local copy of some views. It checks each message against what it holds, and reports any inconsistency as
+//! a [`Breach`].
 
 use std::collections::{BTreeMap, btree_map::Entry};
 
 use crate::{Column, Delta, Epoch, Message, Row, Snapshot, ViewError};
 
-/// A message that the interface rules out.
+/// Describes a message that violates the interface's promises.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{0}")]
 pub struct Breach(pub String);
 
+/// The subscribed views, all at one epoch.
 #[derive(Clone, Debug, Default)]
 pub struct Replica {
     epoch: Option<Epoch>,
     views: BTreeMap<String, View>,
 }
 
+/// The local copy of one view.
 #[derive(Clone, Debug)]
 pub struct View {
     pub columns: Vec<Column>,
-    /// While there is one, the view has no rows.
+    /// The view's error, if it is in error. It then has no rows.
     pub error: Option<ViewError>,
     key: Option<Vec<usize>>,
     /// Each row and its number of copies, by its key as JSON.
@@ -31,10 +34,12 @@ impl Replica {
         self.epoch
     }
 
+    /// The views, by name.
     pub fn views(&self) -> &BTreeMap<String, View> {
         &self.views
     }
 
+    /// Applies the next message of the subscription. After an error, the copy can't be relied on.
     pub fn apply(&mut self, message: &Message) -> Result<(), Breach> {
         match (message, self.epoch) {
             (Message::End { .. }, _) => return Ok(()),
@@ -70,7 +75,7 @@ fn within(view: &str) -> impl Fn(String) -> Breach {
 }
 
 impl View {
-    /// In no particular order.
+    /// The view's rows, in no particular order. A duplicate row is repeated.
     pub fn rows(&self) -> impl Iterator<Item = &Row> {
         self.rows.values().flat_map(|(row, copies)| std::iter::repeat_n(row, *copies))
     }

@@ -1,4 +1,5 @@
-//! `GET /v1/status` and `GET /v1/placement`. States and causes stay text, so that a newer cluster can add some.
+//! The replies of `GET /v1/status` and `GET /v1/placement`. States and causes are kept as strings, so that this client
+//! still works when a newer cluster adds some.
 
 use std::collections::BTreeMap;
 
@@ -6,6 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, ViewError};
 
+/// The cluster's status. docs/reference/interface.md describes its fields.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Status {
@@ -25,7 +27,7 @@ pub struct Status {
     pub common_format: u16,
     pub coordinator: Option<String>,
     pub coordinator_usage: Usage,
-    /// Of the gateway that answered.
+    /// What the gateway that answered has used.
     pub gateway_usage: Usage,
     pub workers: Vec<WorkerStatus>,
     pub pools: Vec<PoolStatus>,
@@ -41,6 +43,7 @@ pub struct Status {
     pub others: serde_json::Map<String, serde_json::Value>,
 }
 
+/// One worker's entry in the status.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct WorkerStatus {
@@ -50,7 +53,8 @@ pub struct WorkerStatus {
     pub vnodes: u16,
     pub weight: f64,
     pub busy: f64,
-    /// All of its state, and the parts that are in memory, on its disk and in the store.
+    /// The size of all of the worker's state. The next three fields give what it takes in memory, on the worker's disk
+    /// and in the store.
     pub state_bytes: u64,
     pub resident_bytes: u64,
     pub disk_bytes: u64,
@@ -76,6 +80,7 @@ pub struct Usage {
     pub store_bytes_written: u64,
 }
 
+/// A move of vnodes, and its cause.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Rebalance {
@@ -93,17 +98,17 @@ pub struct Rebalance {
 pub struct SlowEpoch {
     pub pool: String,
     pub epoch: Epoch,
-    /// In microseconds since 1970.
+    /// When the epoch was sealed, in microseconds since 1970.
     pub sealed_at: u64,
     pub rows: u64,
     pub duration_ms: u64,
     pub ms_by_cause: BTreeMap<String, u64>,
-    /// Its longest steps, in the order in which they happened.
+    /// The longest steps that the epoch waited for, in the order in which they happened.
     pub critical_path: Vec<PathStep>,
 }
 
 impl SlowEpoch {
-    /// Such as "compute 410 ms, read 90 ms": the greatest first.
+    /// Summarizes where the time went, with the longest cause first, as in "compute 410 ms, read 90 ms".
     pub fn causes(&self) -> String {
         let mut causes = Vec::from_iter(&self.ms_by_cause);
         causes.sort_by_key(|(_, ms)| std::cmp::Reverse(**ms));
@@ -124,6 +129,7 @@ pub struct PathStep {
     pub description: String,
 }
 
+/// Which worker owns each vnode, as of an epoch.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Placement {
     pub epoch: Epoch,

@@ -1,4 +1,4 @@
-//! A stream of messages that outlives its connections: after an interruption it resumes on another gateway.
+//! A stream of messages that survives lost connections, by resuming on another gateway.
 
 use std::time::Duration;
 
@@ -7,11 +7,12 @@ use reqwest::{Method, Response};
 use crate::patience::{FIRST_MESSAGE_WAIT_MAX, SILENCE_MAX, reconnect_pause};
 use crate::{Client, Epoch, Error, Message};
 
+/// A subscription to some views and live queries. It connects when [`Subscription::next`] is first called.
 #[derive(Debug)]
 pub struct Subscription {
     client: Client,
     views: String,
-    /// Its filters and live queries.
+    /// The query parameters for its filters and live queries.
     parameters: Vec<(String, String)>,
     every: Option<Duration>,
     after: Option<Epoch>,
@@ -25,10 +26,12 @@ struct Connection {
     received: Vec<u8>,
     /// How much of `received` is known to hold no end of line.
     searched: usize,
+    /// How long to wait for more bytes before the connection is considered lost.
     patience: Duration,
 }
 
 impl Subscription {
+    /// A subscription to these views, which begins with a snapshot.
     pub fn new(client: Client, views: &[impl AsRef<str>]) -> Subscription {
         let views = views.iter().map(AsRef::as_ref).collect::<Vec<_>>().join(",");
         Subscription {
@@ -66,18 +69,19 @@ impl Subscription {
         self
     }
 
-    /// How many it has had so far.
+    /// How many connections the subscription has opened so far.
     pub fn connections(&self) -> u32 {
         self.connections
     }
 
-    /// Hangs up. The next message comes from another gateway.
+    /// Closes the connection, so that the next message comes from another gateway.
     pub fn interrupt(&mut self) {
         self.connection = None;
         self.client.turn_to_any_other_gateway();
     }
 
-    /// Waits for as long as the cluster is away. Nothing follows a [`Message::End`]. Safe to cancel.
+    /// Returns the next message, and reconnects as often as that takes. No message follows a [`Message::End`]. It is
+    /// safe to cancel.
     pub async fn next(&mut self) -> Result<Message, Error> {
         let message: Message = serde_json::from_slice(&self.next_line().await?)?;
         self.after = Some(message.epoch());
@@ -99,7 +103,7 @@ impl Subscription {
         }
     }
 
-    /// Makes one attempt, and fails only if another would be in vain.
+    /// Makes one attempt to connect. It returns an error only if retrying would not help.
     async fn connect(&mut self) -> Result<(), Error> {
         let mut parameters = vec![("views", self.views.clone())];
         parameters.extend(self.after.map(|epoch| ("after", epoch.to_string())));
@@ -123,7 +127,7 @@ impl Subscription {
 }
 
 impl Connection {
-    /// `None` is an interruption.
+    /// The next line of the reply, or `None` if the connection has ended or fallen silent.
     async fn next_line(&mut self) -> Option<Vec<u8>> {
         loop {
             if let Some(end) = self.received[self.searched..].iter().position(|&byte| byte == b'\n') {

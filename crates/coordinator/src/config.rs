@@ -13,7 +13,7 @@ pub struct Config {
     /// Epochs lengthen by themselves up to this, while that relieves busy workers. When the workers are behind, input
     /// gathers for longer.
     pub epoch_interval_max: Duration,
-    /// A crash costs the replay of about this much. With hundreds of workers it is up to twice as long.
+    /// A crash costs the replay of about this much. Beyond 333 workers it grows, to twice as long at most.
     pub checkpoint_interval: Duration,
     /// A worker that is silent for this long is given up. Being wrong costs a recovery, never an answer.
     pub failure_timeout: Duration,
@@ -43,7 +43,7 @@ impl Config {
             failure_timeout: Duration::from_secs(1),
             skew_window: Duration::from_secs(6),
             routing: None,
-            hub_bytes_per_second_max: 60_000_000,
+            hub_bytes_per_second_max: 200_000_000,
             log_block_entries: 256,
             orphan_epochs: 300,
             collect_interval: Duration::from_secs(10),

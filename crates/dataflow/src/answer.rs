@@ -1,16 +1,18 @@
 //! What gateways ask. Later epochs may have run, or be half run, so everything is read as of the epoch asked about.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+use foldhash::HashMap;
 use freshet_plan::Catalog;
-use freshet_protocol::results::{ErrorChange, Failure, Reply, Source};
+use freshet_protocol::results::{ChangeSize, ErrorChange, Failure, OnError, Reply, Source};
 use freshet_protocol::{Epoch, ViewId, ViewSet, Vnode};
 use freshet_rows::Changes;
 use freshet_state::State;
 
 use crate::bag::count_of;
 use crate::circuit::node_of;
+use crate::history::Logged;
 use crate::lane::Lane;
 use crate::ledger::Ledger;
 
@@ -18,27 +20,81 @@ use crate::ledger::Ledger;
 const PAGE_BYTES: usize = 512 << 10;
 
 /// It costs by what this worker has to say and not by the number of views, since in a large cluster it has little.
-pub fn changes(lanes: &mut [Lane], views: &ViewSet, after: Epoch, upto: Epoch) -> Reply {
-    let stopped = lanes[0].stopped.keys().copied().filter(|view| views.contains(*view));
-    let absent = views.difference(&lanes[0].views).chain(stopped).filter_map(|view| absence(&lanes[0], view));
-    let mut absent: BTreeMap<_, _> = absent.map(|failure| (failure.view, failure)).collect();
-    // A stopped table has no changes, which must not look as if nothing had changed.
-    for failure in lanes[0].table_failures().filter(|failure| views.contains(failure.view)) {
-        absent.insert(failure.view, failure);
-    }
-    account_for_moves(&mut lanes[0], views, after, upto, &mut absent);
+pub fn changes(lanes: &mut [Lane], views: &ViewSet, after: Epoch, upto: Epoch, bytes_max: u64) -> Reply {
+    let absent = absent_views(&mut lanes[0], views, after, upto);
     let running = if absent.is_empty() {
         views.clone()
     } else {
         views.iter().filter(|view| !absent.contains_key(view)).collect()
     };
     let Some(errors) = error_changes(&mut lanes[0], &running, after, upto) else { return Reply::TooOld };
-    let mut changes = Vec::new();
-    for lane in lanes.iter_mut().filter(|_| !running.is_empty()) {
-        let Some(more) = lane.history.changes(&running, after, upto) else { return Reply::TooOld };
-        changes.extend(more);
+    let Some(mut logged) = logged_changes(lanes, &running, after, upto) else { return Reply::TooOld };
+    let left_out = leave_out_largest(&mut logged, bytes_max);
+    Reply::Changes { changes: Logged::copy_all(&logged), failures: absent.into_values().collect(), errors, left_out }
+}
+
+/// `from` counts the logged bytes that earlier pages have covered.
+pub fn changes_page(lanes: &mut [Lane], view: ViewId, after: Epoch, upto: Epoch, from: u64, bytes_max: u64) -> Reply {
+    let views = [view].into_iter().collect();
+    if !absent_views(&mut lanes[0], &views, after, upto).is_empty() {
+        return Reply::TooOld;
     }
-    Reply::Changes { changes, failures: absent.into_values().collect(), errors }
+    let Some(logged) = logged_changes(lanes, &views, after, upto) else { return Reply::TooOld };
+    let (mut page, mut position, mut start) = (Vec::new(), from, 0);
+    let page_end = from.saturating_add(bytes_max.max(1));
+    for whole in logged {
+        let end = start + whole.bytes() as u64;
+        if position < end.min(page_end) {
+            let part = whole.part((position - start) as usize, (page_end - position) as usize);
+            position += part.bytes() as u64;
+            page.push(part);
+        }
+        start = end;
+    }
+    Reply::ChangesPage { changes: Logged::copy_all(&page), next: (position < start).then_some(position) }
+}
+
+/// The changes in all lanes' logs. `None` if some have been forgotten.
+fn logged_changes<'a>(lanes: &'a mut [Lane], views: &ViewSet, after: Epoch, upto: Epoch) -> Option<Vec<Logged<'a>>> {
+    let mut logged = Vec::new();
+    for lane in lanes.iter_mut().filter(|_| !views.is_empty()) {
+        logged.extend(lane.history.changes(views, after, upto)?);
+    }
+    Some(logged)
+}
+
+/// Removes the views with the most changes until the rest fit, and returns the sizes of what it has removed.
+fn leave_out_largest(logged: &mut Vec<Logged>, bytes_max: u64) -> Vec<ChangeSize> {
+    let mut total: u64 = logged.iter().map(|changes| changes.bytes() as u64).sum();
+    if total <= bytes_max {
+        return Vec::new();
+    }
+    let mut by_view = BTreeMap::<ViewId, u64>::new();
+    for changes in logged.iter() {
+        *by_view.entry(changes.view).or_default() += changes.bytes() as u64;
+    }
+    let mut by_size: Vec<_> = by_view.into_iter().collect();
+    by_size.sort_by_key(|(_, bytes)| *bytes);
+    let mut left_out = BTreeSet::new();
+    while let Some((view, bytes)) = by_size.pop_if(|_| total > bytes_max) {
+        left_out.insert(view);
+        total -= bytes;
+    }
+    let size = |changes: Logged| ChangeSize { epoch: changes.epoch, view: changes.view, bytes: changes.bytes() as u64 };
+    logged.extract_if(.., |changes| left_out.contains(&changes.view)).map(size).collect()
+}
+
+/// Those of the views whose changes in `after + 1 ..= upto` this pool can't give, each with the reason.
+fn absent_views(lane: &mut Lane, views: &ViewSet, after: Epoch, upto: Epoch) -> BTreeMap<ViewId, Failure> {
+    let stopped = lane.stopped.keys().copied().filter(|view| views.contains(*view));
+    let absent = views.difference(&lane.views).chain(stopped).filter_map(|view| absence(lane, view));
+    let mut absent: BTreeMap<_, _> = absent.map(|failure| (failure.view, failure)).collect();
+    // A stopped table has no changes, which must not look as if nothing had changed.
+    for failure in lane.table_failures().filter(|failure| views.contains(failure.view)) {
+        absent.insert(failure.view, failure);
+    }
+    account_for_moves(lane, views, after, upto, &mut absent);
+    absent
 }
 
 /// A pool knows the changes of a view that has moved for exactly the epochs in which it computed it.
@@ -58,7 +114,7 @@ fn account_for_moves(
 }
 
 /// The reply to any question for a relation's rows at an epoch, if they can't be read.
-pub fn refusal(lanes: &mut [Lane], source: Source, epoch: Epoch) -> Option<Reply> {
+pub fn refusal(lanes: &mut [Lane], source: Source, epoch: Epoch, on_error: OnError) -> Option<Reply> {
     let exists = match source {
         Source::View(view) => {
             if let Some(failure) = absence(&lanes[0], view) {
@@ -66,7 +122,9 @@ pub fn refusal(lanes: &mut [Lane], source: Source, epoch: Epoch) -> Option<Reply
             }
             let ledger = Ledger::open(&mut lanes[0].state, epoch);
             let Some(mut entries) = ledger.timelines.between(view, epoch, epoch) else { return Some(Reply::TooOld) };
-            if let Some(cause) = entries.pop().and_then(|entry| entry.cause) {
+            if let Some(cause) = entries.pop().and_then(|entry| entry.cause)
+                && on_error == OnError::Refuse
+            {
                 return Some(Reply::InError(cause.into()));
             }
             ledger.birth(view).is_some_and(|birth| birth <= epoch)
@@ -81,12 +139,12 @@ pub fn refusal(lanes: &mut [Lane], source: Source, epoch: Epoch) -> Option<Reply
     (!exists || epoch < lanes[0].oldest).then_some(Reply::TooOld)
 }
 
-pub fn contents(lanes: &mut [Lane], source: Source, epoch: Epoch, from: Vnode) -> Reply {
-    if let Some(refusal) = refusal(lanes, source, epoch) {
+pub fn contents(lanes: &mut [Lane], source: Source, epoch: Epoch, from: Vnode, on_error: OnError) -> Reply {
+    if let Some(refusal) = refusal(lanes, source, epoch, on_error) {
         return refusal;
     }
     let page_bytes = PAGE_BYTES / lanes.len();
-    let next = lanes.iter_mut().filter_map(|lane| page_end(lane, source, from, page_bytes)).min();
+    let next = lanes.iter_mut().filter_map(|lane| page_end(lane, source, epoch, from, page_bytes)).min();
     let mut rows = Changes::default();
     for lane in lanes {
         scan(&mut lane.state, &lane.catalog, source, epoch, from..next.unwrap_or(Vnode::SHARED), &mut rows);
@@ -113,13 +171,26 @@ pub fn scan(
     tables.index(0).scan_at(epoch, wanted, |_, _, row, count| rows.push(row, count));
 }
 
-/// Judged by the present rows, which are about those of any epoch that can still be read.
-fn page_end(lane: &mut Lane, source: Source, from: Vnode, page_bytes: usize) -> Option<Vnode> {
+/// A vnode counts with its present rows and with all that have left it since the epoch. It had no more than those then.
+fn page_end(lane: &mut Lane, source: Source, epoch: Epoch, from: Vnode, page_bytes: usize) -> Option<Vnode> {
     let tables = lane.state.tables(node_of(&lane.catalog, source), Epoch(0));
-    let (rows, by_key, mut bytes) = (tables.map(0), tables.index(0), 0);
-    rows.vnodes().into_iter().chain(by_key.vnodes()).filter(|vnode| *vnode >= from).find(|vnode| {
+    let (rows, by_key, mut removed) = (tables.map(0), tables.index(0), HashMap::<Vnode, usize>::default());
+    rows.changes_after(epoch, |vnode, key, old, _| {
+        if let Some(old) = old {
+            *removed.entry(vnode).or_default() += key.len() + old.len();
+        }
+    });
+    by_key.changes_after(epoch, |vnode, _, row, added| {
+        if added < 0 {
+            *removed.entry(vnode).or_default() += row.len();
+        }
+    });
+    let vnodes: BTreeSet<Vnode> =
+        rows.vnodes().into_iter().chain(by_key.vnodes()).chain(removed.keys().copied()).collect();
+    let mut bytes = 0;
+    vnodes.range(from..).copied().find(|vnode| {
         let full = bytes >= page_bytes;
-        bytes += (rows.size(*vnode) + by_key.size(*vnode)) as usize;
+        bytes += (rows.size(*vnode) + by_key.size(*vnode)) as usize + removed.get(vnode).copied().unwrap_or(0);
         full
     })
 }

@@ -8,7 +8,7 @@ use freshet_plan::Type;
 use freshet_protocol::{Epoch, Vnode};
 use freshet_rows::lookup::IndexLayout;
 use freshet_rows::{Batch, Codec, Rows, varint, vnode_of};
-use freshet_state::{Key, PREFETCH_KEYS, Tables, Update};
+use freshet_state::{Key, Tables, Update};
 
 /// Places a relation's rows by its key, so that a row stays in its vnode as it changes. Without one, by all columns.
 pub struct Placer {
@@ -81,7 +81,7 @@ impl Bag {
             return changes;
         }
         let mut rows = tables.map(0);
-        for changes in changes.chunks(PREFETCH_KEYS) {
+        for changes in changes.chunks(rows.prefetch_keys()) {
             let keys: Vec<_> = changes.iter().map(|(vnode, row, _)| Key::new(*vnode, row)).collect();
             rows.prefetch(&keys);
             for (key, (_, _, change)) in keys.into_iter().zip(changes) {
@@ -97,8 +97,9 @@ impl Bag {
 }
 
 fn file_by_key(layout: &IndexLayout, tables: Tables, changes: &[Change]) {
-    let (mut index, mut key_bytes, mut ends, mut entry) = (tables.index(0), Vec::new(), Vec::new(), Vec::new());
-    for changes in changes.chunks(PREFETCH_KEYS) {
+    let (mut key_bytes, mut ends, mut entry) = (Vec::new(), Vec::new(), Vec::new());
+    let keys_at_once = tables.index(0).prefetch_keys();
+    for changes in changes.chunks(keys_at_once) {
         key_bytes.clear();
         ends.clear();
         ends.push(0);
@@ -108,6 +109,8 @@ fn file_by_key(layout: &IndexLayout, tables: Tables, changes: &[Change]) {
         }
         let key = |((vnode, ..), ends): (&Change, &[usize])| Key::new(*vnode, &key_bytes[ends[0]..ends[1]]);
         let keys: Vec<_> = changes.iter().zip(ends.windows(2)).map(key).collect();
+        // It is open for a few keys at a time, so that lookups on another thread get their turn.
+        let mut index = tables.index(0);
         index.prefetch(&keys);
         for (key, (_, row, change)) in keys.into_iter().zip(changes) {
             entry.clear();

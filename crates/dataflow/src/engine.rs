@@ -11,9 +11,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_plan::Catalog;
-use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step, Watchdog};
+use freshet_protocol::engine::{ConcurrentReader, Engine, Halt, Layout, Load, Meter, Step, Watchdog};
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
+use freshet_protocol::samples::Samples;
 use freshet_protocol::trace::{Hotspot, VnodeLoad};
 use freshet_protocol::work::Work;
 use freshet_protocol::{DEFAULT_POOL, Epoch, Level, Name, ObjectKey, Vnode};
@@ -22,6 +23,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::blame::{LaneWatchdog, Limits};
 use crate::lane::{Lane, room_beside};
+use crate::shared_sources::SharedSources;
 use crate::source::Reading;
 use crate::{answer, lookup, meter};
 
@@ -39,6 +41,7 @@ pub struct Dataflow {
     /// The last reading. Taking one visits every node, which an idle worker need not do.
     meter: Meter,
     memory_budget: u64,
+    shared_sources: SharedSources,
 }
 
 impl Dataflow {
@@ -53,6 +56,7 @@ impl Dataflow {
             pool,
             meter: Meter::default(),
             memory_budget,
+            shared_sources: SharedSources::default(),
         }
     }
 
@@ -76,20 +80,23 @@ impl Dataflow {
     /// while somebody inspects the [`Engine::watchdog`].
     #[must_use]
     pub fn supervised(mut self, cpu_limit: Duration) -> Self {
-        let limits = Arc::new(Limits::new(cpu_limit));
+        let limits = Arc::new(Limits::new(cpu_limit, self.lanes.len()));
         for lane in &mut self.lanes {
             lane.limits = Some(limits.clone());
         }
         self
     }
 
-    /// Runs a level on every lane. One that halts interrupts the others.
-    fn run_level(&mut self, task: impl Fn(usize, &mut Lane) -> Result<Step, Halt> + Sync) -> Result<Step, Halt> {
+    /// Runs a level of an epoch on every lane. One that halts interrupts the others.
+    fn run_level(
+        &mut self,
+        epoch: Epoch,
+        task: impl Fn(usize, &mut Lane) -> Result<Step, Halt> + Sync,
+    ) -> Result<Step, Halt> {
         let limits = self.lanes[0].limits.clone();
         if let Some(limits) = &limits {
             let room = room_beside(self.meter.resident_bytes, self.memory_budget);
-            limits.room.store(room.saturating_add(LEVEL_SLACK_BYTES), Relaxed);
-            limits.allocated.store(0, Relaxed);
+            limits.begin_level(room.saturating_add(LEVEL_SLACK_BYTES));
         }
         let mut steps = self.each(|index, lane| {
             let step = task(index, lane);
@@ -100,7 +107,13 @@ impl Dataflow {
         });
         // The first halt is the one that is reported, and it must be the cause of the others.
         steps.sort_by_key(|step| matches!(step, Err(Halt::Interrupted)));
-        join_steps(steps)
+        let step = join_steps(steps);
+        match step {
+            Ok(Step::Send(_)) => {}
+            Ok(Step::Done { .. }) => self.shared_sources.finish(&mut self.lanes, epoch),
+            Err(_) => self.shared_sources.withdraw_all(),
+        }
+        step
     }
 
     fn lane_of(&self, vnode: Vnode) -> usize {
@@ -151,19 +164,18 @@ fn join_steps(steps: Vec<Result<Step, Halt>>) -> Result<Step, Halt> {
 
 impl Engine for Dataflow {
     fn restart(&mut self, layout: Layout, keep: &[Vnode]) {
+        self.shared_sources.withdraw_all();
         if let Some(limits) = &self.lanes[0].limits {
             limits.interrupted.store(false, Relaxed);
         }
         let lanes = self.lanes.len();
-        self.each(|index, lane| {
-            let owns = |vnode: Vnode| layout.owners[vnode.index()] == layout.me && vnode.index() % lanes == index;
-            lane.restart(layout.clone(), Vnode::all().map(owns).chain([true]).collect(), keep);
-        });
+        self.each(|index, lane| lane.restart(layout.clone(), |vnode| vnode.index() % lanes == index, keep));
     }
 
     fn set_catalog(&mut self, catalog: Bytes) -> Result<(), Halt> {
         let catalog = Catalog::decode(&catalog).map_err(|error| Halt::Malformed(format!("the catalog: {error}")))?;
         let catalog = Arc::new(catalog.into_pool(&self.worker_pool));
+        self.shared_sources.withdraw_all();
         self.lanes.iter_mut().for_each(|lane| lane.set_catalog(catalog.clone()));
         Ok(())
     }
@@ -175,11 +187,13 @@ impl Engine for Dataflow {
             .map(|(index, (input, bytes))| Reading { input: *input, bytes, live: index < work.inputs.len() })
             .collect();
         let lanes = self.lanes.len();
-        self.run_level(|index, lane| reading(|| lane.begin(work, readings.iter().skip(index).step_by(lanes)))?)
+        self.run_level(work.epoch, |index, lane| {
+            reading(|| lane.begin(work, readings.iter().skip(index).step_by(lanes)))?
+        })
     }
 
     fn resume(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) -> Result<Step, Halt> {
-        self.run_level(|_, lane| reading(|| lane.resume(epoch, level.0.into(), &payloads))?)
+        self.run_level(epoch, |_, lane| reading(|| lane.resume(epoch, level.0.into(), &payloads))?)
     }
 
     fn save(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode]) -> Vec<(Vnode, Bytes)> {
@@ -224,18 +238,29 @@ impl Engine for Dataflow {
     }
 
     fn forget(&mut self, before: Epoch) {
+        self.shared_sources.forget(before);
         self.each(|_, lane| lane.forget(before));
     }
 
     fn answer(&mut self, question: &Question) -> Reply {
         // The reader has reported why a run is unreadable. Most likely this worker is behind, and the run was merged away.
         reading(|| match question {
-            Question::Changes { views, after, upto } => answer::changes(&mut self.lanes, views, *after, *upto),
-            Question::Contents { source, epoch, from } => answer::contents(&mut self.lanes, *source, *epoch, *from),
-            Question::Lookups { source, epoch, lookups } => lookup::answer(&mut self.lanes, *source, *epoch, lookups),
+            Question::Changes { views, after, upto, bytes_max } => {
+                answer::changes(&mut self.lanes, views, *after, *upto, *bytes_max)
+            }
+            &Question::ChangesPage { view, after, upto, from, bytes_max } => {
+                answer::changes_page(&mut self.lanes, view, after, upto, from, bytes_max)
+            }
+            &Question::Contents { source, epoch, from, on_error } => {
+                answer::contents(&mut self.lanes, source, epoch, from, on_error)
+            }
+            Question::Lookups { source, epoch, lookups, on_error } => {
+                self.shared_sources.share(&mut self.lanes, *source);
+                lookup::answer(&mut self.lanes, *source, *epoch, lookups, *on_error)
+            }
             Question::SmallViews { views, epoch } => Reply::small_views(views, *epoch, |page| self.answer(page)),
             Question::Samples { .. } => {
-                let mut samples = BTreeMap::new();
+                let mut samples = Samples::default();
                 self.lanes.iter().for_each(|lane| lane.circuit.samples.borrow().add_to(&mut samples));
                 Reply::Samples(samples)
             }
@@ -264,6 +289,10 @@ impl Engine for Dataflow {
         }
         let (costliest, misses) = (std::mem::take(&mut self.meter.costliest), std::mem::take(&mut self.meter.misses));
         Meter { costliest, misses, ..self.meter.clone() }
+    }
+
+    fn concurrent_reader(&self) -> Option<Box<dyn ConcurrentReader>> {
+        Some(self.shared_sources.reader())
     }
 
     fn watchdog(&self) -> Option<Box<dyn Watchdog>> {

@@ -13,7 +13,6 @@ use freshet_state::State;
 
 use crate::answer::scan;
 use crate::bag::Placer;
-use crate::blame::CREDIT_PER_BACKFILLED_ROW;
 use crate::circuit::{Port, Role};
 use crate::run::Run;
 
@@ -51,9 +50,10 @@ impl Run<'_> {
                     Vnode(feeding.start)..Vnode(feeding.end),
                     &mut contents,
                 );
+                run.probe.credit.read(0, contents.as_bytes().len());
                 contents.batches(&Codec::rows(&this.outputs[0].types)).try_for_each(|rows| {
-                    run.probe.earn(rows.len(), CREDIT_PER_BACKFILLED_ROW);
-                    run.emit(Port { vertex, index: 0 }, &rows)
+                    run.probe.credit.backfill(rows.len());
+                    run.earning(rows.len(), 0, |run| run.emit(Port { vertex, index: 0 }, &rows))
                 })
             })?;
         }

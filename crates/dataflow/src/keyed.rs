@@ -12,7 +12,7 @@ use freshet_plan::Type;
 use freshet_protocol::work::{Input, Operation};
 use freshet_protocol::{Epoch, ViewId, Vnode};
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Changes, Codec, key_hash, varint, vnode_of_hash};
-use freshet_state::{Key, PREFETCH_KEYS, Tables, Update};
+use freshet_state::{Key, Tables, Update};
 use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
@@ -85,7 +85,7 @@ impl KeyedTable {
         writes.retain(|write| Some(write.stamp) > cleared_at);
         writes.sort_unstable_by_key(|write| (write.key.bytes(), write.stamp));
 
-        let (mut rows, mut changes, mut pending) = (context.tables.map(0), Changes::default(), 0);
+        let (mut changes, mut pending) = (Changes::default(), 0);
         let mut change = |old: Option<&[u8]>, new: Option<&[u8]>| {
             for (row, count) in [(old, -1), (new, 1)] {
                 if let Some(row) = row {
@@ -100,6 +100,7 @@ impl KeyedTable {
             Ok(())
         };
         for vnode in clears.iter().map(|clear| clear.vnode).collect::<BTreeSet<_>>() {
+            let mut rows = context.tables.map(0);
             let is_rewritten = |key: &[u8]| writes.binary_search_by_key(&key, |write| write.key.bytes()).is_ok();
             let gone = rows.scan(vnode).filter(|(key, _)| !is_rewritten(key));
             for (key, row) in gone.map(|(key, row)| (key.to_vec(), row.to_vec())).collect::<Vec<_>>() {
@@ -109,6 +110,7 @@ impl KeyedTable {
         }
         for writes in writes.chunk_by(|a, b| a.key == b.key) {
             let key = writes[0].key;
+            let mut rows = context.tables.map(0);
             let old = rows.get(key).map(<[u8]>::to_vec);
             let mut new = if cleared_at.is_some() { None } else { old.clone() };
             for write in writes {
@@ -203,12 +205,14 @@ impl Operator for KeyedTable {
         if records.iter().any(|record| kind(record.bytes[0].into()) >= UPDATE) {
             return self.replay(context, records, out);
         }
-        let (mut rows, mut keys) = (context.tables.map(0), Vec::with_capacity(PREFETCH_KEYS));
+        let (mut keys, keys_at_once) = (Vec::new(), context.tables.map(0).prefetch_keys());
         for writes in last_writes(records).chunks(BATCH_ROWS_MAX / 2) {
             let mut changes = Changes::default();
-            for writes in writes.chunks(PREFETCH_KEYS) {
+            for writes in writes.chunks(keys_at_once) {
                 keys.clear();
                 keys.extend(writes.iter().map(|write| write.key));
+                // It is open for a few keys at a time, so that lookups on another thread get their turn.
+                let mut rows = context.tables.map(0);
                 rows.prefetch(&keys);
                 for write in writes {
                     let new = Some(write.row).filter(|_| !is_delete(write.stamp));
@@ -240,7 +244,7 @@ pub fn record_changes(tables: Tables, name: ViewId, epoch: Epoch, history: &mut 
         changes.extend(old.map(|row| (vnode, row, -1)));
         changes.extend(new.map(|row| (vnode, row, 1)));
     });
-    history.record(name, epoch, &changes);
+    history.record_unless_too_large(name, epoch, &changes);
 }
 
 #[cfg(test)]

@@ -20,7 +20,7 @@ use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogVersion, Epoch, ObjectKey, TableId, Timestamp, ViewId, ViewSet, Vnode};
 use freshet_state::{Memory, State, Unreadable};
 
-use crate::blame::{self, Limits, Probe};
+use crate::blame::{self, CreditedReader, Limits, Probe};
 use crate::circuit::{Circuit, TOO_MANY_ROWS, broken, bug, narrowed};
 use crate::history::History;
 use crate::ledger;
@@ -63,6 +63,8 @@ pub struct Lane {
     layout: Option<Layout>,
     /// For each vnode, [`Vnode::SHARED`] too.
     owned: Vec<bool>,
+    /// For each rank, the first of its vnodes that would be this lane's.
+    first_vnodes: Arc<[Option<Vnode>]>,
     flights: BTreeMap<Epoch, Flight>,
     /// For each level, the mean size of the last payloads.
     payload_bytes: Vec<usize>,
@@ -82,9 +84,21 @@ impl Lane {
         Self { budget, ..Self::default() }
     }
 
-    pub fn restart(&mut self, layout: Layout, owned: Vec<bool>, keep: &[Vnode]) {
+    /// `is_share` says which vnodes fall to this lane, of those that its worker owns.
+    pub fn restart(&mut self, layout: Layout, is_share: impl Fn(Vnode) -> bool, keep: &[Vnode]) {
+        let owns = |vnode: Vnode| layout.owners[vnode.index()] == layout.me && is_share(vnode);
+        let owned: Vec<bool> = Vnode::all().map(owns).chain([true]).collect();
+        let mut first_vnodes = vec![None; layout.members.max(layout.me.index() + 1)];
+        for vnode in Vnode::all().filter(|vnode| is_share(*vnode)) {
+            first_vnodes[layout.owners[vnode.index()].index()].get_or_insert(vnode);
+        }
+        self.first_vnodes = first_vnodes.into();
         self.state.restart(layout.checkpoint, keep, |vnode| owned[vnode.index()]);
         self.history.restart(layout.checkpoint, keep, &owned, layout.members);
+        let has_new_stop = self.layout.as_ref().is_some_and(|old| layout.stopped.len() > old.stopped.len());
+        if has_new_stop && let (Some(limits), Some(newest)) = (&self.limits, self.flights.keys().next_back()) {
+            limits.note_delayed(*newest);
+        }
         self.flights.clear();
         self.stirred = true;
         (self.previous, self.compiled, self.oldest) = (None, None, layout.checkpoint);
@@ -121,7 +135,7 @@ impl Lane {
         if first {
             assert!(self.flights.is_empty(), "the circuit can change only between epochs");
             let narrowed = narrowed::read(&mut self.state, work.epoch);
-            let stopped = self.stopped.keys().copied().collect();
+            let stopped = self.stopped.keys().copied().chain(self.stopped_replan()).collect();
             let mut samples = self.circuit.samples.take();
             samples.retain(|table| self.catalog.tables.contains_key(&table));
             self.circuit = Circuit::compile(&self.catalog, work.built, &stopped, &narrowed)?;
@@ -134,11 +148,6 @@ impl Lane {
             self.circuit.start(&mut self.state, work.epoch)?;
             self.payload_bytes = vec![0; self.circuit.depth() + 1];
             self.measure();
-            for (node, bytes) in self.state.footprints() {
-                if let Some(vertex) = self.circuit.find(node) {
-                    self.circuit.vertices[vertex].state_bytes.set(bytes);
-                }
-            }
         }
         self.history.note_time(work.epoch, work.time);
         let previous = self.previous.replace(Previous { time: work.time, watermarks: work.watermarks.clone() });
@@ -152,12 +161,19 @@ impl Lane {
         let mut flight = Flight::new(work, &self.payload_bytes);
         (flight.first, flight.watermarks_moved) = (first, watermarks_moved);
         flight.local_vnode = Vnode::all().find(|vnode| self.owned[vnode.index()]);
+        flight.neighbours = Arc::clone(&self.first_vnodes);
         flight.previous_time = before;
         if work.build.as_ref().is_none_or(|step| step.last) {
             flight.births = self.circuit.complete_build(work.epoch);
         }
         self.flights.insert(work.epoch, flight);
         Ok(true)
+    }
+
+    /// The [`ViewId::of_replan`] of the catalog's build, if that is a replan which has been stopped.
+    fn stopped_replan(&self) -> Option<ViewId> {
+        let replan = ViewId::of_replan(self.catalog.build.as_ref()?.version);
+        self.layout.as_ref()?.stopped.iter().any(|stop| stop.view == replan).then_some(replan)
     }
 
     /// Does some of an open epoch's work.
@@ -225,7 +241,7 @@ impl Lane {
 
     /// From now on, state that would take the lane past `budget` bytes goes to sorted runs.
     pub fn spill_beyond(&mut self, budget: u64, reader: Arc<dyn RunReader>) {
-        self.state.spill_beyond(budget, reader);
+        self.state.spill_beyond(budget, Arc::new(CreditedReader { reader, probe: self.probe.clone() }));
         self.history.bytes_max = Some((budget / HISTORY_SHARE).max(HISTORY_BYTES_MIN) as usize);
     }
 

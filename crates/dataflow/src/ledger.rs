@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use freshet_operators::Record;
 use freshet_plan::NodeId;
+use freshet_protocol::results::ViewError;
 use freshet_protocol::{Epoch, Timestamp, ViewId, Vnode};
 use freshet_state::{Key, Map, State};
 use serde::{Deserialize, Serialize};
@@ -23,7 +24,7 @@ use crate::run::Flight;
 
 pub const NODE: NodeId = NodeId(u32::MAX);
 /// The vnode that keeps the errors of all views. A worker that owns it has it in its first lane.
-pub const HOME: Vnode = Vnode(0);
+pub const HOME: Vnode = ViewError::VNODE;
 
 /// A stay is remembered for at least this long after its end. That is longer than a view's changes are kept.
 const STAY_AGE_MAX: Duration = Duration::from_secs(130);

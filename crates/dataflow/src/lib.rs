@@ -26,6 +26,7 @@ mod meter;
 mod one_shot;
 mod run;
 mod sampling;
+mod shared_sources;
 mod source;
 
 pub use blame::catch_aborts;

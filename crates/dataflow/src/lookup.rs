@@ -8,17 +8,17 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use freshet_protocol::results::{Found, Reply, Source};
+use freshet_protocol::results::{Found, OnError, Reply, Source};
 use freshet_protocol::{Epoch, Vnode};
 use freshet_rows::lookup::{Collector, IndexLayout, Lookup};
 use freshet_rows::vnode_of;
-use freshet_state::{Index, Key, Map, Tables};
+use freshet_state::{Index, Key, Map, ResidentTable, Rows, Tables};
 
 use crate::answer::refusal;
 use crate::circuit::node_of;
 use crate::lane::Lane;
 
-/// The entries that one lookup may read, which takes some milliseconds from the epochs. Once all lookups of a question
+/// The entries that one lookup may read in one lane, which takes some milliseconds from the epochs. Once all lookups of a question
 /// have read as many together, the rest are postponed.
 const READ_BYTES_MAX: usize = 4 << 20;
 
@@ -26,69 +26,96 @@ const READ_BYTES_MAX: usize = 4 << 20;
 type Corrections<'a> = HashMap<&'a [u8], BTreeMap<&'a [u8], i64>>;
 
 /// One lane's rows.
-enum Store<'a> {
-    Table(Map<'a>),
-    View(Index<'a>),
+#[derive(Clone, Copy)]
+pub enum Store<'a> {
+    Table(&'a Map<'a>),
+    View(&'a Index<'a>),
+    /// Either of those, on a second thread.
+    Shared(&'a ResidentTable<'a>),
 }
 
-pub fn answer(lanes: &mut [Lane], source: Source, epoch: Epoch, lookups: &[Bytes]) -> Reply {
-    if let Some(refusal) = refusal(lanes, source, epoch) {
+/// A lookup that has keys in one lane.
+pub struct Wanted {
+    /// In the question.
+    position: u32,
+    lookup: Lookup,
+    keys: Vec<Vec<u8>>,
+}
+
+/// Answers on the engine's own thread, which can read any state.
+pub fn answer(lanes: &mut [Lane], source: Source, epoch: Epoch, lookups: &[Bytes], on_error: OnError) -> Reply {
+    if let Some(refusal) = refusal(lanes, source, epoch, on_error) {
         return refusal;
     }
     let Some(layout) = IndexLayout::of(&lanes[0].catalog, source) else { return Reply::TooOld };
     let tables: Vec<Tables> =
         lanes.iter_mut().map(|lane| lane.state.tables(node_of(&lane.catalog, source), epoch)).collect();
     let lane_of = |vnode: Vnode| tables.iter().position(|tables| tables.owns(vnode));
+    let Some(by_lane) = divide(lookups, &layout, tables.len(), lane_of) else { return Reply::TooOld };
 
-    let mut wanted = Vec::new();
-    for (position, bytes) in (0..).zip(lookups) {
-        let Some(lookup) = Lookup::decode(bytes, &layout.rows) else { return Reply::TooOld };
-        let Some(mut keys) = layout.keys(&lookup) else { return Reply::TooOld };
-        keys.retain(|key| lane_of(vnode_of(key)).is_some());
-        if !keys.is_empty() {
-            wanted.push((position, lookup, keys));
-        }
-    }
-    if wanted.is_empty() {
-        return Reply::Lookups(Vec::new());
-    }
-
-    let stores: Vec<Store> = tables.iter().map(|tables| Store::open(*tables, source)).collect();
-    let keys = wanted.iter().flat_map(|(_, _, keys)| keys);
-    let mut corrections: Corrections = keys.map(|key| (&key[..], BTreeMap::new())).collect();
-    for store in &stores {
-        store.take_back(epoch, &mut corrections);
-    }
-
-    let (mut answers, mut read_in_all) = (Vec::new(), 0);
-    for (position, lookup, keys) in &wanted {
-        if read_in_all > READ_BYTES_MAX {
-            answers.push((*position, Found::Postponed));
-            continue;
-        }
-        let mut reader =
-            Reader { layout: &layout, collector: Collector::new(lookup.clone(), layout.rows.clone()), bytes: 0 };
-        for key in keys {
-            let vnode = vnode_of(key);
-            let store = &stores[lane_of(vnode).expect("only owned keys were kept")];
-            reader.read(store, Key::new(vnode, key), &corrections[&key[..]]);
-        }
-        read_in_all += reader.bytes;
-        if reader.bytes > READ_BYTES_MAX {
-            answers.push((*position, Found::TooMany));
-        } else if reader.collector.bytes() > 0 {
-            answers.push((*position, Found::Rows(reader.collector.finish().rows.into_bytes())));
-        }
+    let (mut answers, lanes) = (Vec::new(), tables.len());
+    for (tables, wanted) in tables.iter().zip(&by_lane).filter(|(_, wanted)| !wanted.is_empty()) {
+        answers.extend(match source {
+            Source::Table(_) => Store::Table(&tables.map(0)).answer(&layout, epoch, wanted, lanes),
+            Source::View(_) | Source::Late(_) => Store::View(&tables.index(0)).answer(&layout, epoch, wanted, lanes),
+        });
     }
     Reply::Lookups(answers)
 }
 
+/// What each of so many lanes has to look up. `None` if a lookup does not suit the layout.
+pub fn divide(
+    lookups: &[Bytes],
+    layout: &IndexLayout,
+    lanes: usize,
+    lane_of: impl Fn(Vnode) -> Option<usize>,
+) -> Option<Vec<Vec<Wanted>>> {
+    let mut by_lane: Vec<Vec<Wanted>> = (0..lanes).map(|_| Vec::new()).collect();
+    for (position, bytes) in (0..).zip(lookups) {
+        let lookup = Lookup::decode(bytes, &layout.rows)?;
+        for key in layout.keys(&lookup)? {
+            let Some(wanted) = lane_of(vnode_of(&key)).map(|lane| &mut by_lane[lane]) else { continue };
+            match wanted.last_mut() {
+                Some(last) if last.position == position => last.keys.push(key),
+                _ => wanted.push(Wanted { position, lookup: lookup.clone(), keys: vec![key] }),
+            }
+        }
+    }
+    Some(by_lane)
+}
+
 impl<'a> Store<'a> {
-    fn open(tables: Tables<'a>, source: Source) -> Store<'a> {
-        if matches!(source, Source::Table(_)) { Store::Table(tables.map(0)) } else { Store::View(tables.index(0)) }
+    /// This lane's part of each answer, as one of so many lanes. A lookup that finds nothing here is left out.
+    pub fn answer(self, layout: &IndexLayout, epoch: Epoch, wanted: &[Wanted], lanes: usize) -> Vec<(u32, Found)> {
+        let keys = wanted.iter().flat_map(|wanted| &wanted.keys);
+        let mut corrections: Corrections = keys.map(|key| (&key[..], BTreeMap::new())).collect();
+        self.take_back(epoch, &mut corrections);
+
+        let (mut answers, mut read_in_all) = (Vec::new(), 0);
+        for Wanted { position, lookup, keys } in wanted {
+            if read_in_all > READ_BYTES_MAX / lanes {
+                answers.push((*position, Found::Postponed));
+                continue;
+            }
+            let mut reader =
+                Reader { layout, collector: Collector::new(lookup.clone(), layout.rows.clone()), bytes: 0 };
+            for key in keys {
+                reader.read(self, Key::new(vnode_of(key), key), &corrections[&key[..]]);
+            }
+            read_in_all += reader.bytes;
+            if reader.bytes > READ_BYTES_MAX {
+                answers.push((*position, Found::TooMany));
+            } else if reader.collector.bytes() > 0 {
+                answers.push((*position, Found::Rows(reader.collector.finish().rows.into_bytes())));
+            }
+        }
+        answers
     }
 
-    fn take_back<'s>(&'s self, epoch: Epoch, corrections: &mut Corrections<'s>) {
+    fn take_back<'s>(self, epoch: Epoch, corrections: &mut Corrections<'s>)
+    where
+        'a: 's,
+    {
         let mut take_back = |key: &[u8], entry: &'s [u8], added: i64| {
             if let Some(entries) = corrections.get_mut(key) {
                 let correction = entries.entry(entry).or_default();
@@ -96,6 +123,7 @@ impl<'a> Store<'a> {
             }
         };
         match self {
+            Store::Shared(table) => table.changes_after(epoch, take_back),
             Store::View(index) => index.changes_after(epoch, |_, key, entry, added| take_back(key, entry, added)),
             Store::Table(map) => map.changes_after(epoch, |_, key, old, new| {
                 for (row, added) in [(old, -1), (new, 1)] {
@@ -117,24 +145,31 @@ struct Reader<'a> {
 }
 
 impl Reader<'_> {
-    fn read(&mut self, store: &Store, key: Key, corrections: &BTreeMap<&[u8], i64>) {
+    fn read(&mut self, store: Store, key: Key, corrections: &BTreeMap<&[u8], i64>) {
         match store {
-            Store::Table(map) => {
-                let present = map.get(key);
-                self.read_in_order(present.map(|row| (row, 1)).into_iter(), corrections, None);
-                self.read_removed(corrections, |entry| present == Some(entry));
-            }
-            Store::View(index) => {
-                let (present, range) = (index.rows(key), self.layout.range(self.collector.lookup()));
-                let entries = present.range(Included(&range.from), range.below.as_deref().map_or(Unbounded, Excluded));
-                if range.backwards {
-                    self.read_in_order(entries.rev(), corrections, range.ordered_by);
-                } else {
-                    self.read_in_order(entries, corrections, range.ordered_by);
-                }
-                self.read_removed(corrections, |entry| present.count(entry) != 0);
-            }
+            Store::Table(map) => self.read_row(map.get(key), corrections),
+            Store::View(index) => self.read_rows(index.rows(key), corrections),
+            Store::Shared(table) if table.is_map() => self.read_row(table.get(key), corrections),
+            Store::Shared(table) => self.read_rows(table.rows(key), corrections),
         }
+    }
+
+    /// Of a keyed table, given the row that the key has now.
+    fn read_row(&mut self, present: Option<&[u8]>, corrections: &BTreeMap<&[u8], i64>) {
+        self.read_in_order(present.map(|row| (row, 1)).into_iter(), corrections, None);
+        self.read_removed(corrections, |entry| present == Some(entry));
+    }
+
+    /// Of a view or an index, given the entries that the key has now.
+    fn read_rows(&mut self, present: Rows, corrections: &BTreeMap<&[u8], i64>) {
+        let range = self.layout.range(self.collector.lookup());
+        let entries = present.range(Included(&range.from), range.below.as_deref().map_or(Unbounded, Excluded));
+        if range.backwards {
+            self.read_in_order(entries.rev(), corrections, range.ordered_by);
+        } else {
+            self.read_in_order(entries, corrections, range.ordered_by);
+        }
+        self.read_removed(corrections, |entry| present.count(entry) != 0);
     }
 
     fn read_in_order<'e>(

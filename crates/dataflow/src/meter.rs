@@ -94,7 +94,6 @@ pub fn read(lanes: &mut [Lane]) -> Meter {
         for (node, footprint) in lane.state.footprints() {
             if let Some(vertex) = lane.circuit.find(node).filter(|_| footprint > 0) {
                 bytes[vertex] += footprint;
-                lane.circuit.vertices[vertex].state_bytes.set(footprint);
             }
         }
         for (view, footprint) in lane.history.footprints() {

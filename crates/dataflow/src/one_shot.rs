@@ -15,6 +15,7 @@ use freshet_scalar::{Code, Error};
 use crate::answer;
 use crate::circuit::{Port, TOO_MANY_ROWS};
 use crate::errors::Cause;
+use crate::history::Logged;
 use crate::lane::Lane;
 use crate::ledger::Ledger;
 
@@ -51,7 +52,7 @@ impl OneShot {
             built: catalog.version,
         };
         let mut lane = Lane::new(BUDGET_BYTES);
-        lane.restart(layout, vec![true; VNODES + 1], &[]);
+        lane.restart(layout, |_| true, &[]);
         lane.set_catalog(Arc::new(catalog));
         let progress = lane.open(&Work { epoch: FIRST_EPOCH, time: now, ..Work::default() }).map(drop);
         Self { lane, epoch: FIRST_EPOCH, tables, codec: Codec::rows(&plan.types), progress }
@@ -157,7 +158,7 @@ impl Incremental {
         query.close_epoch()?;
         let (epoch, lane) = (query.epoch, &mut query.lane);
         let parts = lane.history.changes(&ViewSet::from_iter([RESULT]), Epoch(epoch.0 - 1), epoch);
-        let parts = parts.expect("the last epoch's changes are kept");
+        let parts = Logged::copy_all(&parts.expect("the last epoch's changes are kept"));
         let changes = Changes::net(parts.iter().flat_map(|part| Changes::read(&part.rows)));
         lane.history.clear();
         lane.forget(epoch);

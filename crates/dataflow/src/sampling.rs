@@ -9,7 +9,7 @@ use arrow::array::{ArrayRef, make_comparator};
 use arrow::compute::SortOptions;
 use freshet_plan::Type;
 use freshet_protocol::TableId;
-use freshet_protocol::samples::{ColumnSample, DistinctSketch, TableSample};
+use freshet_protocol::samples::{ColumnSample, DistinctSketch, Samples, TableSample};
 use freshet_rows::{Batch, Codec, key_hash};
 
 /// A thread samples all of a table's first so many changes, and then one in [`SAMPLED_ONE_IN`].
@@ -17,7 +17,11 @@ const ALWAYS_SAMPLED_ROWS: u64 = 32 * 1024;
 const SAMPLED_ONE_IN: u64 = 128;
 
 #[derive(Default)]
-pub struct Samples(BTreeMap<TableId, Sampler>);
+pub struct Samplers {
+    tables: BTreeMap<TableId, Sampler>,
+    /// As [`Samples::replayed_rows`].
+    pub replayed_rows: u64,
+}
 
 #[derive(Default)]
 struct Sampler {
@@ -27,10 +31,10 @@ struct Sampler {
     skipped: u64,
 }
 
-impl Samples {
+impl Samplers {
     /// Takes note of a table's changes. A keyed table must give the old version of a row just before the new one.
     pub fn observe(&mut self, table: TableId, types: &[Type], key: Option<&[usize]>, changes: &Batch) {
-        let (sampler, len) = (self.0.entry(table).or_default(), changes.len() as u64);
+        let (sampler, len) = (self.tables.entry(table).or_default(), changes.len() as u64);
         if len == 0 {
             return;
         }
@@ -69,13 +73,14 @@ impl Samples {
 
     /// Forgets the tables that are gone.
     pub fn retain(&mut self, exists: impl Fn(TableId) -> bool) {
-        self.0.retain(|table, _| exists(*table));
+        self.tables.retain(|table, _| exists(*table));
     }
 
-    pub fn add_to(&self, all: &mut BTreeMap<TableId, TableSample>) {
-        for (table, sampler) in &self.0 {
-            all.entry(*table).or_default().merge(&sampler.sample);
+    pub fn add_to(&self, all: &mut Samples) {
+        for (table, sampler) in &self.tables {
+            all.tables.entry(*table).or_default().merge(&sampler.sample);
         }
+        all.replayed_rows += self.replayed_rows;
     }
 }
 
@@ -102,14 +107,14 @@ mod tests {
 
     #[test]
     fn rows_of_a_keyed_table_are_counted_beyond_those_that_are_sampled() {
-        let (mut samples, table) = (Samples::default(), TableId(1));
+        let (mut samples, table) = (Samplers::default(), TableId(1));
         for first in (0..1_000_000).step_by(1000) {
             let keys: ArrayRef = Arc::new(Int64Array::from_iter_values(first..first + 1000));
             samples.observe(table, &[Type::Int8], Some(&[0]), &Batch::new(vec![keys], vec![1; 1000]));
         }
-        let mut all = BTreeMap::new();
+        let mut all = Samples::default();
         samples.add_to(&mut all);
-        let rows = Statistics::of(&all).rows(table).unwrap();
+        let rows = Statistics::of(&all.tables).rows(table).unwrap();
         assert!((500_000..2_000_000).contains(&rows), "{rows}");
     }
 }

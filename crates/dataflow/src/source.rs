@@ -10,7 +10,6 @@ use freshet_protocol::Timestamp;
 use freshet_protocol::work::Input;
 use freshet_rows::{BATCH_ROWS_MAX, Batch, decode_slice};
 
-use crate::blame::{CREDIT_PER_BACKFILLED_ROW, CREDIT_PER_ROW};
 use crate::circuit::{Entrance, Port};
 use crate::keyed;
 use crate::lane::Stop;
@@ -57,9 +56,9 @@ impl Run<'_> {
             let columns = self.decode(first, entrance)?;
             if entrance.keyed {
                 let writes = keyed::writes(input, columns);
-                writes
-                    .chunks()
-                    .try_for_each(|writes| self.push(Port { vertex: entrance.vertex, index: 0 }, &writes))?;
+                for writes in writes.chunks() {
+                    self.earning(writes.len(), 0, |run| run.push(Port { vertex: entrance.vertex, index: 0 }, &writes))?;
+                }
             } else {
                 // Every batch costs something in each operator that reads the table, so small slices go in together.
                 let (mut pieces, mut rows, mut bytes) = (vec![columns], input.slice.rows as usize, first.bytes.len());
@@ -73,16 +72,25 @@ impl Run<'_> {
                     bytes += next.bytes.len();
                 }
                 let rows = Batch::inserts(concatenate(&pieces), rows);
-                rows.chunks().try_for_each(|rows| self.append(entrance, rows, input.watermark, *live))?;
+                for rows in rows.chunks() {
+                    self.earning(rows.len(), 0, |run| run.append(entrance, rows, input.watermark, *live))?;
+                }
             }
         }
         Ok(())
     }
 
     fn decode(&mut self, reading: &Reading, entrance: &Entrance) -> Result<Vec<ArrayRef>, Stop> {
-        let credit = if reading.live { CREDIT_PER_ROW } else { CREDIT_PER_BACKFILLED_ROW };
-        self.probe.earn(reading.input.slice.rows as usize, credit);
-        self.timed(entrance.vertex, |_| reading.decode(entrance))
+        self.timed(entrance.vertex, |run| {
+            let columns = reading.decode(entrance)?;
+            let bytes = Batch::inserts(columns.clone(), reading.input.slice.rows as usize).bytes();
+            // Each batch is credited with its rows when its turn comes.
+            run.probe.credit.read(0, bytes);
+            if !reading.live {
+                run.probe.credit.backfill(reading.input.slice.rows as usize);
+            }
+            Ok(columns)
+        })
     }
 
     fn append(

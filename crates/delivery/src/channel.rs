@@ -1,5 +1,6 @@
 //! All that a gateway holds of one watched view, keyed table or live query, shared by its subscribers.
 
+use std::collections::VecDeque;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::Bytes;
@@ -7,7 +8,7 @@ use freshet_limits::{Budget, Claim};
 use freshet_plan::{Column, Type};
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::Failure;
-use freshet_protocol::{CatalogVersion, Epoch, ViewId};
+use freshet_protocol::{CatalogVersion, Epoch, Name, ViewId};
 use freshet_rows::Codec;
 use tokio::sync::{OnceCell, watch};
 use tokio::time::Instant;
@@ -25,12 +26,43 @@ const SMALL_BYTES_MAX: usize = 4096;
 
 /// A delta and its JSON take about this many times the size of its changes.
 pub(crate) const DELTA_FACTOR: usize = 3;
+/// The delta of one epoch can't be divided, so it may take the main budget this far past its capacity.
+const OVERDRAFT_BYTES: usize = 64 << 20;
+/// The part of the overdraft that a view's rows and changes must leave to the deltas.
+const OVERDRAFT_FOR_DELTAS_BYTES: usize = OVERDRAFT_BYTES / 2;
 
 /// What delivery may hold.
 pub(crate) struct Memory {
     pub main: Budget,
     /// For the deltas of readers who are behind. Each wants one of its own, and they must not crowd out the others.
     pub catching_up: Budget,
+}
+
+impl Memory {
+    /// The most that one view may change by in one epoch. The changes and their delta then leave a fifth for all else.
+    pub fn epoch_bytes_max(&self) -> usize {
+        let capacity = self.main.capacity();
+        ((capacity + OVERDRAFT_BYTES) / (DELTA_FACTOR + 2)).min(capacity / 2)
+    }
+
+    /// Adds so many bytes to a claim for a view's rows or changes, and returns whether there was room.
+    ///
+    /// Live queries hold their memory for as long as they run, and may hold all of the budget. So that they can't keep a
+    /// view from its subscribers, the view may use a part of the overdraft.
+    pub async fn grow_for_view(&self, claim: &mut Claim, more: usize) -> bool {
+        let bytes = claim.bytes() + more;
+        let may_overdraw = || bytes <= self.main.capacity() && self.can_overdraw_by(more + OVERDRAFT_FOR_DELTAS_BYTES);
+        let has_room = may_overdraw() || claim.resize_patiently(bytes).await.is_ok() || may_overdraw();
+        if has_room {
+            claim.force(bytes);
+        }
+        has_room
+    }
+
+    /// Whether so many more bytes would keep the main budget within its overdraft.
+    pub fn can_overdraw_by(&self, bytes: usize) -> bool {
+        self.main.claimed() + bytes <= self.main.capacity() + OVERDRAFT_BYTES
+    }
 }
 
 /// Why a delta can't be made now.
@@ -67,8 +99,12 @@ pub(crate) struct Channel {
 pub(crate) struct State {
     /// The pools that serve the view, without those in which it is known to be stopped.
     pub route: Route,
-    /// The newest epoch that any of them has published. The ring reaches it, unless the view has ended.
+    /// The newest epoch that any of them has published and that the ring reaches. A view that has ended needs no ring.
     pub shown: Sealed,
+    /// The pools that are reading changes which their feeds' rounds have left out. Each has a [`crate::backlog::Backlog`].
+    pub catching_up: Vec<Name>,
+    /// When they have recently added to the ring, each time with the head that it had before.
+    pub late_additions: VecDeque<(Instant, Epoch)>,
     pub ring: Ring,
     /// Covers the ring.
     pub ring_memory: Claim,
@@ -135,6 +171,8 @@ impl Channel {
         let state = State {
             route,
             shown,
+            catching_up: Vec::new(),
+            late_additions: VecDeque::new(),
             ring: Ring::new(shown.epoch),
             ring_memory: memory.main.claim(),
             recent: Epoch(0),
@@ -155,20 +193,50 @@ impl Channel {
 }
 
 impl State {
+    /// Makes the ring's claim on memory match what it holds now.
+    pub fn claim_ring(&mut self) {
+        self.ring_memory.force(self.ring.bytes());
+    }
+
+    /// Lets subscribers go on to a later epoch.
+    pub fn show(&mut self, sealed: Sealed) {
+        let before = std::mem::replace(&mut self.shown, sealed);
+        self.forget_merges(before.epoch);
+    }
+
+    /// Claims the memory for bringing a base from `after` to `upto`. Unlike a delta, that can't be done in smaller steps.
+    pub fn make_room_for_snapshot(&mut self, memory: &Memory, after: Epoch, upto: Epoch, filter: &Filter) -> bool {
+        let Some((changed, needed)) = self.unclaimed_merge(after, upto, filter) else { return true };
+        if !memory.can_overdraw_by(needed) {
+            memory.main.report_shortage();
+            return false;
+        }
+        let mut claim = memory.main.claim();
+        claim.force(needed);
+        self.add_merge(changed, filter, claim);
+        true
+    }
+
+    /// The first and last epoch with changes in `after + 1 ..= upto`, and the memory that merging those needs. `None` if
+    /// the merge is small or has been claimed for.
+    fn unclaimed_merge(&self, after: Epoch, upto: Epoch, filter: &Filter) -> Option<(Span, usize)> {
+        let changes = self.ring.between(after, upto);
+        let changed = (changes.clone().next()?.0, changes.clone().next_back()?.0);
+        let bytes = changes.map(|(_, rows)| rows.len()).sum::<usize>();
+        (bytes > SMALL_BYTES_MAX && self.find_merge(changed, filter).is_none())
+            .then_some((changed, bytes * DELTA_FACTOR))
+    }
+
     /// Claims the memory for the delta of `after + 1 ..= upto` in advance, unless [`State::take`] needs none for it.
     pub fn make_room(&mut self, memory: &Memory, after: Epoch, upto: Epoch, filter: &Filter) -> Result<(), Shortage> {
         if self.usual.as_ref().is_some_and(|usual| usual.asked == (after, upto) && filter.columns.is_empty()) {
             return Ok(());
         }
+        let Some((changed, needed)) = self.unclaimed_merge(after, upto, filter) else { return Ok(()) };
         let changes = self.ring.between(after, upto);
-        let (Some(first), Some(last)) = (changes.clone().next(), changes.clone().next_back()) else { return Ok(()) };
-        let (changed, bytes) = ((first.0, last.0), changes.clone().map(|(_, rows)| rows.len()).sum::<usize>());
-        if bytes <= SMALL_BYTES_MAX || self.find_merge(changed, filter).is_some() {
-            return Ok(());
-        }
         let is_behind = after < self.recent;
         let budget = if is_behind { &memory.catching_up } else { &memory.main };
-        let (mut claim, needed) = (budget.claim(), bytes * DELTA_FACTOR);
+        let mut claim = budget.claim();
         let is_one_epoch = changes.len() == 1;
         let is_fair_share = is_one_epoch || needed <= budget.capacity() / 4;
         if !is_fair_share || claim.resize(needed).is_err() {
@@ -176,7 +244,9 @@ impl State {
                 return Err(Shortage::TooLarge(changes.clone().nth(changes.len() / 2 - 1).expect("it has two").0));
             }
             // An epoch can't be divided. All who are up to date share its delta, and the others go one at a time.
-            if is_behind && budget.claimed() > 0 {
+            // A merge that has been made stays for as long as its readers hold it, and need not be kept for more.
+            self.merges.retain(|merge| !merge.deltas.initialized());
+            if is_behind && budget.claimed() > 0 || !memory.can_overdraw_by(needed) {
                 memory.main.report_shortage();
                 return Err(Shortage::Full);
             }

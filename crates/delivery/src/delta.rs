@@ -12,7 +12,7 @@ use freshet_rows::{BATCH_ROWS_MAX, Batch, Changes, Codec, varint};
 use tokio::sync::OnceCell;
 
 use crate::channel::DELTA_FACTOR;
-use crate::encoded::Encoded;
+use crate::encoded::DeltaJson;
 use crate::snapshot::CHUNK_BYTES_MAX;
 use crate::{Shape, compute, lock};
 
@@ -31,10 +31,10 @@ pub struct Delta {
     pub shape: Arc<Shape>,
     /// Each row once.
     pub changes: Changes,
-    json: OnceCell<Encoded>,
+    json: OnceCell<DeltaJson>,
     removals: OnceLock<HashMap<Box<[u8]>, i64>>,
     /// Shared by all parts of one net change. A small one has none.
-    _memory: Option<Arc<Mutex<Claim>>>,
+    memory: Option<Arc<Mutex<Claim>>>,
 }
 
 /// One client's way through a delta's rows: first those that it removes, and then those that it adds.
@@ -95,7 +95,7 @@ impl Deltas {
                 changes,
                 json: OnceCell::new(),
                 removals: OnceLock::new(),
-                _memory: memory.clone(),
+                memory: memory.clone(),
             })
         };
         if columns.is_empty() {
@@ -116,16 +116,14 @@ impl Deltas {
 
 impl Delta {
     /// Only the first to ask encodes it.
-    pub(crate) async fn json(self: &Arc<Self>) -> &Encoded {
+    pub(crate) async fn json(self: &Arc<Self>) -> &DeltaJson {
         if let Some(json) = self.json.get() {
             return json;
         }
-        let delta = self.clone();
-        Box::pin(
-            self.json.get_or_init(|| {
-                compute(self.changes.as_bytes().len(), move || Encoded::new(&delta.shape, &delta.changes))
-            }),
-        )
+        let (delta, budget) = (self.clone(), self.memory.as_ref().map(|memory| lock(memory).budget().clone()));
+        Box::pin(self.json.get_or_init(|| {
+            compute(self.changes.as_bytes().len(), move || DeltaJson::new(&delta.shape, &delta.changes, budget))
+        }))
         .await
     }
 

@@ -1,24 +1,56 @@
 //! One view's part of a delta as JSON: `{"put":[..],"delete":[..]}`.
 //!
 //! It is written row by row. Most deltas have only a few, and making columns of them would cost several times as much.
+//!
+//! All subscribers share the text. But it may be a hundred times as large as the changes, with escapes and copies of rows.
+//! If the gateway has no room for that, each subscriber encodes the delta for itself, a chunk at a time.
 
 use std::iter::repeat_n;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
 use freshet_formats::write_value;
-use freshet_rows::{Changes, Field};
+use freshet_limits::{Budget, Claim};
+use freshet_rows::{Changes, Field, varint};
 
-use crate::Shape;
+use crate::snapshot::CHUNK_BYTES_MAX;
+use crate::wide_rows::{JSON_FACTOR_MAX, Turn};
+use crate::{Delta, Shape};
 
 /// A bag may gain a row a billion times over, in a few bytes. So only this many copies of a row are written out.
 const COPIES_MAX: usize = 16;
 
-/// Its size is in proportion to that of the changes.
+/// The claim of a delta covers JSON of this many times the size of its changes.
+const COVERED_FACTOR: usize = 2;
+/// The memory for JSON beyond that is claimed in steps of at least this size.
+const CLAIM_BYTES_MIN: usize = 16 << 10;
+/// One delta may claim one in so many of the budget's bytes for that.
+const BUDGET_SHARE: usize = 4;
+
+/// What the subscribers of a delta have in common of its JSON.
+#[derive(Debug)]
+pub(crate) enum DeltaJson {
+    Shared(Encoded),
+    /// Each needs a [`Piecewise`].
+    TooLarge(Arc<Unencoded>),
+}
+
+/// The text of a delta.
 #[derive(Debug)]
 pub(crate) struct Encoded {
     text: Bytes,
     repeats: Vec<Repeat>,
+    /// For the part of the text that the delta's own claim does not cover.
+    _memory: Option<Claim>,
+}
+
+/// What it takes beside the delta to encode it.
+#[derive(Debug)]
+pub(crate) struct Unencoded {
+    /// The net change of the keys, if the view has a key.
+    keys: Option<Changes>,
+    budget: Budget,
 }
 
 /// A stretch of the text that is to come this many times more.
@@ -28,25 +60,37 @@ struct Repeat(Range<usize>, usize);
 struct Writer {
     text: Vec<u8>,
     repeats: Vec<Repeat>,
+    covered_bytes: usize,
+    /// For the text beyond those. Without one, the text may have any size.
+    memory: Option<Claim>,
+}
+
+impl DeltaJson {
+    /// `changes` has each row once. A small delta has no `budget`, and is always shared.
+    pub fn new(shape: &Shape, changes: &Changes, budget: Option<Budget>) -> DeltaJson {
+        let (fields, covered_bytes) = (shape.codec.fields(), 32 + COVERED_FACTOR * changes.as_bytes().len());
+        let (text, memory) = (Vec::with_capacity(covered_bytes), budget.as_ref().map(Budget::claim));
+        let mut writer = Writer { text, repeats: Vec::new(), covered_bytes, memory };
+        let keys = shape.key.as_ref().map(|key| keys(changes, fields, key));
+        writer.text.push(b'{');
+        let written =
+            writer.list("put", 1, changes, fields.iter()).and_then(|()| match keys.as_ref().zip(shape.key.as_ref()) {
+                None => writer.list("delete", -1, changes, fields.iter()),
+                Some((keys, key)) => writer.list("delete", -1, keys, key.iter().map(|column| &fields[*column])),
+            });
+        if written.is_none() {
+            let budget = budget.expect("only a budget can refuse");
+            return DeltaJson::TooLarge(Unencoded { keys, budget }.into());
+        }
+        writer.text.push(b'}');
+        if let Some(memory) = &mut writer.memory {
+            memory.force(writer.text.len().saturating_sub(covered_bytes));
+        }
+        DeltaJson::Shared(Encoded { text: writer.text.into(), repeats: writer.repeats, _memory: writer.memory })
+    }
 }
 
 impl Encoded {
-    /// `changes` has each row once.
-    pub fn new(shape: &Shape, changes: &Changes) -> Encoded {
-        let (fields, bytes) = (shape.codec.fields(), 32 + 2 * changes.as_bytes().len());
-        let mut writer = Writer { text: Vec::with_capacity(bytes), repeats: Vec::new() };
-        writer.text.push(b'{');
-        writer.list("put", 1, changes, fields.iter());
-        match &shape.key {
-            None => writer.list("delete", -1, changes, fields.iter()),
-            Some(key) => {
-                writer.list("delete", -1, &keys(changes, fields, key), key.iter().map(|column| &fields[*column]))
-            }
-        }
-        writer.text.push(b'}');
-        Encoded { text: writer.text.into(), repeats: writer.repeats }
-    }
-
     /// All of it, unless something repeats.
     pub fn whole(&self) -> Option<&[u8]> {
         self.repeats.is_empty().then_some(&self.text)
@@ -66,34 +110,130 @@ impl Encoded {
 
 impl Writer {
     /// Adds a member to the object, with each copy of the rows whose counts have this sign. An empty one is left out.
-    fn list<'a>(&mut self, name: &str, sign: i64, changes: &Changes, fields: impl Iterator<Item = &'a Field> + Clone) {
-        let mut rows = changes.iter().filter(|(_, count)| count.signum() == sign).peekable();
-        if rows.peek().is_none() {
-            return;
-        }
-        let Writer { text, repeats } = self;
-        text.extend((text.last() != Some(&b'{')).then_some(b','));
-        [b"\"", name.as_bytes(), b"\":"].iter().for_each(|part| text.extend_from_slice(part));
-        write_array(text, rows, |text, (mut row, count)| {
-            let (start, copies) = (text.len(), count.unsigned_abs() as usize);
-            write_array(text, fields.clone(), |text, field| write_value(&field.take_value(&mut row), field.ty, text));
+    /// Returns `None` if there is no room for it.
+    fn list<'a>(
+        &mut self,
+        name: &str,
+        sign: i64,
+        changes: &Changes,
+        fields: impl Iterator<Item = &'a Field> + Clone,
+    ) -> Option<()> {
+        let mut is_open = false;
+        for (row, count) in changes.iter().filter(|(_, count)| count.signum() == sign) {
+            let copies = count.unsigned_abs() as usize;
+            self.make_room(row.len() * JSON_FACTOR_MAX * copies.min(COPIES_MAX))?;
+            let text = &mut self.text;
+            if std::mem::replace(&mut is_open, true) {
+                text.push(b',');
+            } else {
+                open_list(name, text.last() == Some(&b'{'), text);
+            }
+            let start = text.len();
+            write_row(row, fields.clone(), text);
             let first = start..text.len();
             for _ in 1..copies.min(COPIES_MAX) {
                 text.push(b',');
                 text.extend_from_within(first.clone());
             }
             if copies > COPIES_MAX {
-                repeats.push(Repeat(text.len() - first.len() - 1..text.len(), copies - COPIES_MAX));
+                self.repeats.push(Repeat(text.len() - first.len() - 1..text.len(), copies - COPIES_MAX));
             }
-        });
+        }
+        self.text.extend(is_open.then_some(b']'));
+        Some(())
+    }
+
+    /// Claims the memory for so many more bytes of text.
+    fn make_room(&mut self, bytes: usize) -> Option<()> {
+        let uncovered = (self.text.len() + bytes).saturating_sub(self.covered_bytes);
+        match &mut self.memory {
+            Some(memory) if uncovered > memory.budget().capacity() / BUDGET_SHARE => None,
+            Some(memory) if uncovered > memory.bytes() => memory.resize(uncovered + CLAIM_BYTES_MIN).ok(),
+            _ => Some(()),
+        }
     }
 }
 
-fn write_array<T>(text: &mut Vec<u8>, items: impl Iterator<Item = T>, mut write: impl FnMut(&mut Vec<u8>, T)) {
+/// One subscriber's way through the JSON of a delta that is too large to share.
+pub(crate) struct Piecewise {
+    delta: Arc<Delta>,
+    shared: Arc<Unencoded>,
+    /// Of the counts of the rows that are being listed: 1 for `put`, then -1 for `delete`, and 0 at the end.
+    sign: i64,
+    /// Where the next row is, and how many copies of it have been given already.
+    offset: usize,
+    given: u64,
+    has_begun: bool,
+    /// Whether the present list has been opened, and whether any has.
+    is_list_open: bool,
+    has_lists: bool,
+}
+
+impl Piecewise {
+    pub fn new(delta: &Arc<Delta>, shared: &Arc<Unencoded>) -> Piecewise {
+        let (delta, shared) = (delta.clone(), shared.clone());
+        Piecewise {
+            delta,
+            shared,
+            sign: 1,
+            offset: 0,
+            given: 0,
+            has_begun: false,
+            is_list_open: false,
+            has_lists: false,
+        }
+    }
+
+    /// The next part of the text, or `None` after the last.
+    pub async fn next_chunk(&mut self) -> Option<Bytes> {
+        let (shape, mut text) = (&self.delta.shape, Vec::new());
+        text.extend((!std::mem::replace(&mut self.has_begun, true)).then_some(b'{'));
+        while self.sign != 0 && text.len() < CHUNK_BYTES_MAX {
+            let keys = self.shared.keys.as_ref().zip(shape.key.as_ref()).filter(|_| self.sign < 0);
+            let all = keys.map_or(&self.delta.changes, |(keys, _)| keys).as_bytes();
+            let mut rest = &all[self.offset..];
+            let Some((row, count)) = varint::take_bytes(&mut rest).zip(varint::take_signed(&mut rest)) else {
+                text.extend(std::mem::take(&mut self.is_list_open).then_some(b']'));
+                text.extend((self.sign < 0).then_some(b'}'));
+                (self.sign, self.offset) = (if self.sign > 0 { -1 } else { 0 }, 0);
+                continue;
+            };
+            if count.signum() != self.sign || self.given == count.unsigned_abs() {
+                (self.offset, self.given) = (all.len() - rest.len(), 0);
+                continue;
+            }
+            let turn = Turn::wait(row.len(), &self.shared.budget).await;
+            turn.reserve(row.len(), &mut text);
+            if std::mem::replace(&mut self.is_list_open, true) {
+                text.push(b',');
+            } else {
+                let is_first = !std::mem::replace(&mut self.has_lists, true);
+                open_list(if self.sign > 0 { "put" } else { "delete" }, is_first, &mut text);
+            }
+            let fields = shape.codec.fields();
+            match keys {
+                Some((_, key)) => write_row(row, key.iter().map(|column| &fields[*column]), &mut text),
+                None => write_row(row, fields.iter(), &mut text),
+            }
+            self.given += 1;
+            if turn.is_wide() {
+                return Some(turn.hold(text));
+            }
+        }
+        (!text.is_empty()).then(|| text.into())
+    }
+}
+
+fn open_list(name: &str, is_first: bool, text: &mut Vec<u8>) {
+    text.extend((!is_first).then_some(b','));
+    [b"\"", name.as_bytes(), b"\":["].iter().for_each(|part| text.extend_from_slice(part));
+}
+
+fn write_row<'a>(mut row: &[u8], fields: impl Iterator<Item = &'a Field>, text: &mut Vec<u8>) {
     text.push(b'[');
-    for (position, item) in items.enumerate() {
+    for (position, field) in fields.enumerate() {
         text.extend((position > 0).then_some(b','));
-        write(text, item);
+        write_value(&field.take_value(&mut row), field.ty, text);
     }
     text.push(b']');
 }
@@ -120,12 +260,46 @@ mod tests {
     use freshet_rows::Codec;
 
     use super::*;
+    use crate::delta::{Deltas, Filter};
 
     fn bag(counts: &[i64]) -> Encoded {
         let (types, mut changes) = (vec![Type::Int8], Changes::default());
         let shape = Shape { name: "v".into(), columns: Vec::new(), key: None, codec: Codec::rows(&types), types };
         (0..).zip(counts).for_each(|(n, count)| changes.push(&shape.codec.encode_values(&[Value::Int(n)]), *count));
-        Encoded::new(&shape, &changes)
+        let DeltaJson::Shared(json) = DeltaJson::new(&shape, &changes, None) else { panic!("it has no budget") };
+        json
+    }
+
+    /// The JSON of a delta of these ids, texts and counts, and whether it was shared.
+    async fn json(key: Option<Vec<usize>>, rows: &[(i64, usize, i64)], budget_bytes: usize) -> (Vec<u8>, bool) {
+        let (types, mut changes) = (vec![Type::Int8, Type::Text], Changes::default());
+        let shape = Arc::new(Shape { name: "v".into(), columns: Vec::new(), key, codec: Codec::rows(&types), types });
+        for &(id, len, count) in rows {
+            changes.push(&shape.codec.encode_values(&[Value::Int(id), Value::Text("\u{2}".repeat(len))]), count);
+        }
+        let memory = Some(Arc::new(Budget::new(budget_bytes).claim().into()));
+        let delta = Deltas::new(&shape, [changes.into_bytes()].iter(), &[], memory).get(&Filter::default()).unwrap();
+        match delta.json().await {
+            DeltaJson::Shared(json) => (json.pieces().flatten().collect(), true),
+            DeltaJson::TooLarge(shared) => {
+                let (mut piecewise, mut text) = (Piecewise::new(&delta, shared), Vec::new());
+                while let Some(chunk) = piecewise.next_chunk().await {
+                    text.extend_from_slice(&chunk);
+                }
+                (text, false)
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_delta_reads_the_same_if_there_is_no_room_to_share_it() {
+        let bags = [vec![(1, 9000, 20), (2, 3, -2), (3, 200_000, 2)], vec![(1, 9000, -3)], vec![(1, 9000, 1)]];
+        let keyed = vec![(1, 9000, 1), (1, 5, -1), (2, 7, -1), (3, 7, -1)];
+        for (key, rows) in bags.map(|rows| (None, rows)).into_iter().chain([(Some(vec![0]), keyed)]) {
+            let (shared, piecewise) = (json(key.clone(), &rows, 1 << 30).await, json(key, &rows, 0).await);
+            assert!(shared.1 && !piecewise.1 && shared.0 == piecewise.0, "{rows:?}");
+            serde_json::from_slice::<serde_json::Value>(&shared.0).unwrap();
+        }
     }
 
     #[test]

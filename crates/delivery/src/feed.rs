@@ -4,25 +4,34 @@
 //! get here. A gateway that has fallen behind asks for several epochs at once. The loop also runs with nothing watched,
 //! since it is how a gateway learns that an epoch has been computed.
 //!
+//! A round's answers are bounded in bytes. A view whose changes do not fit falls behind alone, until `backlog` has read them.
+//!
 //! A view in several pools has one ring. The feed that has an epoch first adds it, and the others compare.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use bytes::Bytes;
 use freshet_protocol::gateway::Sealed;
-use freshet_protocol::results::{ErrorChange, Failure, Question, Reply, Source};
+use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::{CatalogVersion, Epoch, Name, ViewId, ViewSet};
 use freshet_uplink::Uplink;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::sync::Semaphore;
 use tokio::time::Instant;
 
+use crate::backlog::Backlog;
 use crate::channel::{Channel, Shape, State};
 use crate::ring::Run;
-use crate::{Route, Shared, Version, lock};
+use crate::{Route, Shared, Version, changes, lock};
 
 /// Bounds the size of a round's answers when the gateway is behind.
 const ROUND_EPOCHS_MAX: u64 = 32;
+/// A round's answers take at most one in so many of the budget's bytes.
+const ROUND_SHARE: usize = 8;
+/// How many views' backlogs are read from one pool at a time. Each takes two or more questions to every worker.
+const BACKLOGS_READ_MAX: usize = 8;
 /// A ring serves the readers that are a little behind. The workers keep a minute's changes for all others.
 const RING_AGE_MAX: Duration = Duration::from_secs(15);
 /// What a ring keeps whatever its size, so that a prompt reader never misses.
@@ -54,6 +63,11 @@ struct Watched {
 impl Channels {
     pub fn len(&self) -> usize {
         lock(&self.0).channels.len()
+    }
+
+    /// Whether the channel is still watched.
+    pub fn contains(&self, channel: &Arc<Channel>) -> bool {
+        lock(&self.0).channels.get(&channel.id).is_some_and(|(watched, _)| Arc::ptr_eq(watched, channel))
     }
 
     pub fn disagreements(&self) -> Vec<String> {
@@ -120,9 +134,9 @@ impl Shared {
         }
     }
 
-    /// The view ends unless another pool serves it.
-    fn drop_server(&self, state: &mut State, pool: &str, failure: Failure) {
-        if state.route.server(pool).is_none() {
+    /// The view ends unless another pool serves it. If the failure says that it is elsewhere, the catalog will tell where.
+    pub fn drop_server(&self, state: &mut State, pool: &str, failure: Failure) {
+        if state.route.server(pool).is_none() || failure.is_elsewhere() {
             return;
         }
         match state.route.without(pool) {
@@ -141,42 +155,6 @@ impl Shared {
     }
 }
 
-/// Asks for the changes of `after + 1 ..= upto`. Also gives the newest epoch that every worker has finished.
-pub(crate) async fn ask_changes(
-    uplink: &Uplink,
-    views: ViewSet,
-    after: Epoch,
-    upto: Epoch,
-) -> (Option<BTreeMap<ViewId, Run>>, Epoch) {
-    let answers = uplink.ask(Question::Changes { views, after, upto }).await.answers;
-    let done = answers.iter().map(|answer| answer.done).min().unwrap_or(upto).max(upto);
-    (gather(answers.into_iter().map(|answer| answer.reply)), done)
-}
-
-/// Joins the workers' parts. `None` if any of them no longer has its own.
-fn gather(replies: impl Iterator<Item = Reply>) -> Option<BTreeMap<ViewId, Run>> {
-    let (mut parts, mut runs) = (Vec::new(), BTreeMap::<ViewId, Run>::new());
-    for reply in replies {
-        let Reply::Changes { changes, failures, errors } = reply else { return None };
-        parts.extend(changes.into_iter().filter(|change| !change.rows.is_empty()));
-        for failure in failures {
-            runs.entry(failure.view).or_default().failure.get_or_insert(failure);
-        }
-        for ErrorChange { epoch, view, error } in errors {
-            runs.entry(view).or_default().errors.insert(epoch, error.map(Arc::new));
-        }
-    }
-    parts.sort_unstable_by_key(|part| (part.view, part.epoch));
-    for parts in parts.chunk_by(|a, b| (a.view, a.epoch) == (b.view, b.epoch)) {
-        let rows = match parts {
-            [only] => only.rows.clone(),
-            _ => Bytes::from(parts.iter().map(|part| &part.rows[..]).collect::<Vec<_>>().concat()),
-        };
-        runs.entry(parts[0].view).or_default().changes.push((parts[0].epoch, rows));
-    }
-    Some(runs)
-}
-
 /// What one pool has said of the epochs after `after`, up to `sealed`.
 struct Round<'a> {
     pool: &'a Name,
@@ -184,32 +162,51 @@ struct Round<'a> {
     sealed: Sealed,
     asked: ViewSet,
     runs: BTreeMap<ViewId, Run>,
+    /// For the views that fall behind in this round.
+    backlogs: Vec<Backlog>,
 }
 
 pub(crate) async fn run(shared: &Shared, pool: &Name) {
     let (uplink, mut history) = (shared.uplink.among([pool.clone()]), History::default());
+    let turns = Semaphore::new(BACKLOGS_READ_MAX);
+    // Holds each watched view at most once.
+    let mut backlogs = FuturesUnordered::new();
     let mut done = uplink.until(|cluster| cluster.computed_epoch(pool)).await;
     loop {
-        let visible = shared.visible.borrow().of(pool).unwrap_or(shared.nothing);
-        let views = if visible.epoch == Epoch(0) { ViewSet::default() } else { askable(shared, pool, &visible) };
-        let reach = if views.is_empty() { done } else { done.min(Epoch(visible.epoch.0 + ROUND_EPOCHS_MAX)) };
-        let upto = reach.max(visible.epoch.next());
-        let after = if views.is_empty() { Epoch(upto.0 - 1) } else { visible.epoch };
-        let runs;
-        (runs, done) = ask_changes(&uplink, views.clone(), after, upto).await;
-        let sealed = uplink.until(|cluster| cluster.at_or_after(upto)).await;
-        let round = match runs {
-            Some(runs) if sealed.epoch == upto => Round { pool, after, sealed, asked: views, runs },
-            // We were away for longer than the cluster remembers. Each subscriber recalls what it can of the gap.
-            _ => {
-                tracing::warn!(%pool, %after, "fell behind the changes that the workers retain");
-                let sealed = uplink.until(|cluster| cluster.at_or_after(done)).await;
-                let after = Epoch(sealed.epoch.0 - 1);
-                (_, done) = ask_changes(&uplink, ViewSet::default(), after, sealed.epoch).await;
-                Round { pool, after, sealed, asked: ViewSet::default(), runs: BTreeMap::new() }
+        let mut next = std::pin::pin!(next_round(shared, &uplink, pool, &mut done));
+        let mut round = loop {
+            tokio::select! {
+                biased;
+                Some(()) = backlogs.next() => {}
+                round = &mut next => break round,
             }
         };
-        publish(shared, round, &mut history);
+        publish(shared, &mut round, &mut history);
+        backlogs.extend(round.backlogs.into_iter().map(|backlog| backlog.catch_up(shared, &uplink, &turns)));
+    }
+}
+
+/// Asks for the epochs after the pool's newest published one. `done` is the newest that all its workers have finished.
+async fn next_round<'a>(shared: &Shared, uplink: &Uplink, pool: &'a Name, done: &mut Epoch) -> Round<'a> {
+    let visible = shared.visible.borrow().of(pool).unwrap_or(shared.nothing);
+    let views = if visible.epoch == Epoch(0) { ViewSet::default() } else { askable(shared, pool, &visible) };
+    let reach = if views.is_empty() { *done } else { Epoch(visible.epoch.0 + ROUND_EPOCHS_MAX).min(*done) };
+    let upto = reach.max(visible.epoch.next());
+    let after = if views.is_empty() { Epoch(upto.0 - 1) } else { visible.epoch };
+    let bytes_max = shared.answer_bytes_max(std::slice::from_ref(pool), ROUND_SHARE);
+    let runs;
+    (runs, *done) = changes::ask(uplink, views.clone(), after, upto, bytes_max).await;
+    let sealed = uplink.until(|cluster| cluster.at_or_after(upto)).await;
+    match runs {
+        Some(runs) if sealed.epoch == upto => Round { pool, after, sealed, asked: views, runs, backlogs: Vec::new() },
+        // We were away for longer than the cluster remembers. Each subscriber recalls what it can of the gap.
+        _ => {
+            tracing::warn!(%pool, %after, "fell behind the changes that the workers retain");
+            let sealed = uplink.until(|cluster| cluster.at_or_after(*done)).await;
+            let after = Epoch(sealed.epoch.0 - 1);
+            (_, *done) = changes::ask(uplink, ViewSet::default(), after, sealed.epoch, 0).await;
+            Round { pool, after, sealed, asked: ViewSet::default(), runs: BTreeMap::new(), backlogs: Vec::new() }
+        }
     }
 }
 
@@ -225,7 +222,7 @@ fn askable(shared: &Shared, pool: &str, visible: &Sealed) -> ViewSet {
 }
 
 /// Brings the pool's rings to the epoch and only then shows it, all under the lock that a new channel needs.
-fn publish(shared: &Shared, mut round: Round, history: &mut History) {
+fn publish(shared: &Shared, round: &mut Round, history: &mut History) {
     let (now, sealed) = (Instant::now(), round.sealed);
     let (old, recent) = history.push(sealed.epoch, now);
     let mut watched = lock(&shared.channels.0);
@@ -235,28 +232,31 @@ fn publish(shared: &Shared, mut round: Round, history: &mut History) {
     let is_overdrawn = memory.claimed() > memory.capacity();
     let mut is_any_behind = false;
     channels.retain(|id, (channel, used)| {
-        if Arc::strong_count(channel) > 1 {
+        let mut state = channel.state();
+        if Arc::strong_count(channel) > 1 + state.catching_up.len() {
             *used = now;
         }
-        let mut state = channel.state();
-        if let Err(Disagreement) = extend_ring(shared, channel, &mut state, &mut round)
+        if let Err(Disagreement) = extend_ring(shared, channel, &mut state, round)
             && disagreements.len() < DISAGREEMENTS_MAX
         {
-            disagreements.entry(*id).or_insert_with(|| report_disagreement(channel, &round));
+            disagreements.entry(*id).or_insert_with(|| report_disagreement(channel, round));
         }
         // A view that has ended keeps the pace of any pool, so that its subscribers come to its end.
         let reached = if state.ring.end().is_some() { sealed.epoch } else { state.ring.head() };
-        if reached == sealed.epoch && state.shown.epoch < sealed.epoch {
+        if state.shown.epoch < sealed.epoch {
+            // Changes that came late are recent to their subscribers, however long ago the feed passed their epochs.
+            state.late_additions.retain(|(added, _)| now <= *added + RING_AGE_MIN);
+            let late = state.late_additions.front().map_or(state.ring.head(), |(_, after)| *after);
+            let (old, recent) = (old.min(late), recent.min(late));
             if now >= state.spared_until || is_overdrawn {
                 state.ring.trim(old, recent, bytes_max);
             }
-            let bytes = state.ring.bytes();
-            state.ring_memory.force(bytes);
+            state.claim_ring();
             state.recent = recent;
             state.arrangements.forget_unused(now);
             state.base.take_if(|(_, read)| now > *read + BASE_AGE_MAX);
-            let before = std::mem::replace(&mut state.shown, sealed);
-            state.forget_merges(before.epoch);
+            let shown = if reached == sealed.epoch { sealed } else { state.shown };
+            state.show(shown);
         }
         is_any_behind |= state.shown.epoch < sealed.epoch;
         now < *used + LINGER
@@ -271,7 +271,12 @@ fn publish(shared: &Shared, mut round: Round, history: &mut History) {
 struct Disagreement;
 
 /// Adds what is new in a round to a view's ring, and compares the rest with what is there.
-fn extend_ring(shared: &Shared, channel: &Channel, state: &mut State, round: &mut Round) -> Result<(), Disagreement> {
+fn extend_ring(
+    shared: &Shared,
+    channel: &Arc<Channel>,
+    state: &mut State,
+    round: &mut Round,
+) -> Result<(), Disagreement> {
     let Some(server) = state.route.server(round.pool).filter(|_| state.ring.end().is_none()) else { return Ok(()) };
     let (after, upto) = (round.after, round.sealed.epoch);
     if !round.asked.contains(channel.id) {
@@ -284,9 +289,12 @@ fn extend_ring(shared: &Shared, channel: &Channel, state: &mut State, round: &mu
     }
     let mut run = round.runs.remove(&channel.id).unwrap_or_default();
     if let Some(failure) = run.failure.take() {
-        // The catalog will tell where a view has gone that is elsewhere.
-        if !failure.is_elsewhere() {
-            shared.drop_server(state, round.pool, failure);
+        shared.drop_server(state, round.pool, failure);
+        return Ok(());
+    }
+    if run.is_left_out || state.ring.head() < after && !state.catching_up.is_empty() {
+        if state.ring.head() < upto {
+            round.backlogs.extend(Backlog::begin(round.pool, channel, &mut state.catching_up));
         }
         return Ok(());
     }

@@ -5,16 +5,18 @@
 //!         --recall--^ (older changes, and contents for snapshots)
 //! ```
 //!
-//! - An epoch is published whole: once it is visible in a pool, the ring of each of its watched views reaches it.
+//! - An epoch is published whole: a view is shown at an epoch only once its ring has all of that epoch's changes.
 //! - The workers are asked for each watched view once, however many subscribe to it, and each delta is encoded once.
 //! - A subscription is a cursor with no queue. One that is not polled costs nothing and holds up nobody; when it is
 //!   polled again it gets one merged delta, from the workers if the ring has moved on.
 //! - Memory is bounded in bytes. When it is short, a reader who is behind catches up in several smaller deltas, and one
-//!   who has stalled in the middle of a message is cut off.
+//!   who has stalled in the middle of a message is cut off. Large changes are read only once there is room for them.
 //!
 //! [`start`] gives one future, which does all the asking, and a [`Delivery`] handle to share.
 
+mod backlog;
 mod catalogs;
+mod changes;
 mod channel;
 mod delta;
 mod encoded;
@@ -29,6 +31,7 @@ mod ring;
 mod snapshot;
 mod subscribe;
 mod subscription;
+mod wide_rows;
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
@@ -37,7 +40,7 @@ use std::time::Duration;
 
 use freshet_limits::Budget;
 use freshet_protocol::gateway::Sealed;
-use freshet_protocol::{DEFAULT_POOL, Epoch, Timestamp};
+use freshet_protocol::{DEFAULT_POOL, Epoch, Name, Timestamp};
 use freshet_uplink::Uplink;
 use tokio::sync::watch;
 
@@ -146,6 +149,15 @@ impl Shared {
             }
             visible.changed().await.expect("we hold the sender");
         }
+    }
+
+    /// What each worker of these pools may send in answer to a question for changes. All together may take one in `parts`
+    /// of the budget's bytes, as far as they are free.
+    fn answer_bytes_max(&self, pools: &[Name], parts: usize) -> u64 {
+        let (cluster, memory) = (self.uplink.cluster(), &self.memory.main);
+        let workers = pools.iter().filter_map(|pool| Some(cluster.placements.get(pool)?.names.len())).sum();
+        let free = memory.capacity().saturating_sub(memory.claimed());
+        changes::share_of_worker(free.min(memory.capacity() / parts), workers)
     }
 
     /// How long ago an epoch was sealed. Of one that is too old to be known, the least that it can be.

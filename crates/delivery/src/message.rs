@@ -9,6 +9,7 @@ use freshet_protocol::results::{Failure, ViewError};
 use freshet_protocol::{Epoch, Name};
 use serde_json::json;
 
+use crate::encoded::{DeltaJson, Piecewise};
 use crate::{Delta, Shape, Snapshot};
 
 /// [`Json::fill`] stops at this size, so a large message is never held whole for one client.
@@ -69,11 +70,13 @@ pub struct Json {
     rest: Bytes,
     /// What follows them of a delta that is too large to copy at once.
     pieces: Option<Box<dyn Iterator<Item = Bytes> + Send>>,
+    /// Or the rest of a delta whose JSON is too large to share.
+    piecewise: Option<Box<Piecewise>>,
 }
 
 impl From<Message> for Json {
     fn from(message: Message) -> Json {
-        Json { message, begun: false, views: 0, rows: None, rest: Bytes::new(), pieces: None }
+        Json { message, begun: false, views: 0, rows: None, rest: Bytes::new(), pieces: None, piecewise: None }
     }
 }
 
@@ -89,6 +92,15 @@ impl Json {
                 let len = self.rest.len().min(limit - out.len());
                 out.extend_from_slice(&self.rest[..len]);
                 self.rest.advance(len);
+                if self.rest.is_empty() {
+                    // This ends a wide row's turn, before the next one is waited for.
+                    self.rest = Bytes::new();
+                }
+            } else if let Some(piecewise) = &mut self.piecewise {
+                match Box::pin(piecewise.next_chunk()).await {
+                    Some(chunk) => self.rest = chunk,
+                    None => self.piecewise = None,
+                }
             } else if let Some(piece) = self.pieces.as_mut().and_then(Iterator::next) {
                 self.rest = piece;
             } else if !self.advance(out, limit).await {
@@ -107,14 +119,16 @@ impl Json {
                 out.extend_from_slice(comma);
                 let (name, delta) = &deltas[self.views];
                 write_key(name, out);
-                let json = delta.json().await;
-                match json.whole().filter(|whole| out.len() + whole.len() <= limit) {
-                    Some(whole) => out.extend_from_slice(whole),
-                    None => self.pieces = Some(Box::new(json.pieces())),
+                match delta.json().await {
+                    DeltaJson::Shared(json) => match json.whole().filter(|whole| out.len() + whole.len() <= limit) {
+                        Some(whole) => out.extend_from_slice(whole),
+                        None => self.pieces = Some(Box::new(json.pieces())),
+                    },
+                    DeltaJson::TooLarge(lists) => self.piecewise = Some(Piecewise::new(delta, lists).into()),
                 }
                 self.views += 1;
             }
-            (Body::Snapshot { snapshots, .. }, Some(any)) => match snapshots[self.views - 1].1.next_json() {
+            (Body::Snapshot { snapshots, .. }, Some(any)) => match snapshots[self.views - 1].1.next_json().await {
                 Some(rows) => self.rest = if std::mem::replace(any, true) { rows } else { rows.slice(1..) },
                 None => {
                     out.extend_from_slice(b"]}");
@@ -185,8 +199,7 @@ impl Reason {
 
     fn json(&self) -> String {
         let Reason::ViewFailed(failure) = self else { return json!(self.name()).to_string() };
-        let hint = "Remove the rows that cause it or add workers, and then send ALTER MATERIALIZED VIEW name RESUME.";
-        let error = json!({"code": failure.code, "message": failure.message, "hint": hint});
+        let error = json!({"code": failure.code, "message": failure.message, "hint": failure.hint()});
         format!(r#"{},"error":{error}"#, json!(self.name()))
     }
 }
@@ -198,5 +211,20 @@ impl Shape {
             |column: &freshet_plan::Column| json!({"name": column.name, "type": freshet_scalar::type_name(column.ty)});
         let columns = self.columns.iter().map(column).collect::<serde_json::Value>();
         write!(out, r#"{{"columns":{columns},"key":{},"rows":["#, json!(self.key)).expect("a vector takes any write");
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_protocol::ViewId;
+
+    use super::*;
+
+    #[test]
+    fn only_a_stopped_view_is_told_to_resume() {
+        let json = |failure: Failure| Reason::ViewFailed(failure.into()).json();
+        assert!(json(Failure::out_of_memory(ViewId(1))).contains("RESUME"));
+        let too_large = json(Failure::snapshot_too_large(ViewId(1), "v"));
+        assert!(!too_large.contains("RESUME") && too_large.contains("--memory"), "{too_large}");
     }
 }

@@ -9,7 +9,7 @@
 
 use std::sync::Arc;
 
-use freshet_plan::{Dropped, Relation};
+use freshet_plan::{Catalog, Dropped, Relation};
 use freshet_protocol::results::Failure;
 use freshet_protocol::{CatalogVersion, Epoch, ViewId};
 
@@ -25,6 +25,9 @@ pub(crate) struct Origin {
     pub defined_in: CatalogVersion,
     /// None of them has changed up to this version.
     pub checked: CatalogVersion,
+    /// The views that have no policy, but are computed from rows that one hides from her. Their errors may quote those
+    /// rows, so she gets them without the value. It is as of `checked`.
+    pub concealed_errors: Vec<ViewId>,
 }
 
 /// What a newer catalog means for a subscription.
@@ -43,7 +46,28 @@ impl Origin {
             catalog.defined_in(*relation).max(meaning(version, name).map(|(_, named)| named))
         };
         let defined_in = relations.iter().filter_map(since).max().unwrap_or_default();
-        Origin { interest, relations, defined_in, checked: catalog.version }
+        let mut origin =
+            Origin { interest, relations, defined_in, checked: catalog.version, concealed_errors: Vec::new() };
+        origin.note_checked(catalog);
+        origin
+    }
+
+    /// Moves on to a catalog in which none of its relations has changed. What they are computed from may have.
+    fn note_checked(&mut self, catalog: &Catalog) {
+        self.checked = catalog.version;
+        self.concealed_errors.clear();
+        if catalog.policies.is_empty() || !self.interest.planner.as_ref().is_some_and(|it| it.obeys_policies()) {
+            return;
+        }
+        for (_, relation) in &self.relations {
+            // A view with a policy is read through a live query, which takes the value out by itself.
+            if let Relation::View(view) = relation
+                && !catalog.policies.contains_key(relation)
+                && catalog.derives_from_protected(*relation)
+            {
+                self.concealed_errors.push(*view);
+            }
+        }
     }
 
     /// Looks at the newest catalog, for a subscriber who holds this epoch. It is safe to cancel.
@@ -54,7 +78,7 @@ impl Origin {
                 && meaning(&version, name).is_none_or(|(bearer, _)| bearer == *relation)
         };
         if self.relations.iter().all(is_unchanged) {
-            self.checked = version.catalog.version;
+            self.note_checked(&version.catalog);
             return Renewal::Unchanged;
         }
         let was_dropped = |(name, relation): &(String, Relation)| {

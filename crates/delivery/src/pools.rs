@@ -29,7 +29,7 @@ pub(crate) struct Visible {
     /// Epoch 0 before the first.
     pub default: Sealed,
     pub others: BTreeMap<Name, Sealed>,
-    /// Whether any watched view has had to do with another pool. Until then every ring reaches `default`.
+    /// Whether any watched view has had to do with another pool, or has had a backlog. Until then every ring reaches `default`.
     pub uses_pools: bool,
     /// Counts the epochs that any feed has published.
     pub publications: u64,
@@ -190,14 +190,14 @@ pub(crate) async fn follow_catalog(shared: &Shared) {
 pub(crate) async fn end_orphans(shared: &Shared) {
     let has_orphans = |pool: &&PoolStatus| {
         let has_no_workers = matches!(pool.state, ClusterState::Starting | ClusterState::Unavailable);
-        has_no_workers && *pool.name != *DEFAULT_POOL && !pool.stopped_views.is_empty()
+        has_no_workers && *pool.name != *DEFAULT_POOL && !pool.view_stops.is_empty()
     };
     loop {
         let find =
             |cluster: &Cluster| cluster.status().filter(|it| it.pools.iter().any(|it| has_orphans(&it))).cloned();
         for pool in shared.uplink.until(find).await.pools.iter().filter(has_orphans) {
             let message = format!("the view was stopped, and its pool {} has no worker", pool.name);
-            for &view in &pool.stopped_views {
+            for &Failure { view, .. } in &pool.view_stops {
                 shared.note_stopped(&pool.name, Failure::stopped(view, "view_stopped", &message));
             }
         }

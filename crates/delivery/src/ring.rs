@@ -20,6 +20,8 @@ pub(crate) struct Run {
     pub errors: Errors,
     /// The view is stopped or dropped, so that the workers' silence about it does not mean that nothing changed.
     pub failure: Option<Failure>,
+    /// The changes were too large for the workers' answers. `changes` is empty, and they must be read in pages.
+    pub is_left_out: bool,
 }
 
 /// From each of these epochs on, a view is in this error, or in none.
@@ -52,6 +54,9 @@ pub(crate) struct Ring {
     /// No reader can start from an epoch before this one.
     oldest: Epoch,
     end: Option<End>,
+    /// Two pools have given different changes while the view was in error, so they kept different rows of it. Changes from
+    /// before and after an error then do not add up, and no reader is taken across one.
+    errors_are_barriers: bool,
 }
 
 impl Ring {
@@ -64,6 +69,7 @@ impl Ring {
             errors: Errors::new(),
             oldest: Epoch(0),
             end: None,
+            errors_are_barriers: false,
         }
     }
 
@@ -109,8 +115,14 @@ impl Ring {
         self.changes.iter().rev().map(|(epoch, _)| *epoch).find(|epoch| *epoch <= upto)
     }
 
-    /// Whether a run of `after + 1 ..= upto` has the same changes as the ring, in the epochs that both hold.
-    pub fn agrees_with(&self, run: &Run, after: Epoch, upto: Epoch) -> bool {
+    /// Whether the changes of the epochs in which the view is in error are unfit for finding its rows at other epochs.
+    pub fn errors_are_barriers(&self) -> bool {
+        self.errors_are_barriers
+    }
+
+    /// Whether a run of `after + 1 ..= upto` has the same changes as the ring, in the epochs that both hold. A difference
+    /// during an error is never shown to anybody, so it only makes errors barriers.
+    pub fn agrees_with(&mut self, run: &Run, after: Epoch, upto: Epoch) -> bool {
         let (after, upto) = (after.max(self.floor), upto.min(self.head));
         if after >= upto {
             return true;
@@ -119,9 +131,11 @@ impl Ring {
         if is_in_error != self.error_at(upto).is_some() {
             return false;
         }
-        // What is left of a view's rows while it is in error depends on its plan, and is never shown.
         let common = run.changes.iter().filter(|(epoch, _)| after < *epoch && *epoch <= upto);
-        run.errors.values().any(Option::is_some) || digest(common) == digest(self.between(after, upto))
+        let is_same = digest(common) == digest(self.between(after, upto));
+        let meets_error = run.errors.values().any(Option::is_some);
+        self.errors_are_barriers |= meets_error && !is_same;
+        meets_error || is_same
     }
 
     /// Ends the ring at its head.
@@ -131,24 +145,41 @@ impl Ring {
 
     /// Adds those of the run's epochs that come after the head. It must leave no gap.
     pub fn append(&mut self, mut run: Run, upto: Epoch) {
+        assert!(!run.is_left_out, "a ring has all changes of its epochs");
         if self.note_failure(run.failure) {
             run.changes.retain(|(epoch, _)| *epoch > self.head);
             self.bytes += run.changes.iter().map(|(_, rows)| rows.len()).sum::<usize>();
             self.changes.extend(run.changes);
             self.errors.extend(run.errors);
-            self.head = upto;
+            let old_head = std::mem::replace(&mut self.head, upto);
+            if self.errors_are_barriers
+                && let Some(healed) = self.last_healing().filter(|healed| *healed > old_head)
+            {
+                self.trim(healed, healed, usize::MAX);
+                self.oldest = self.oldest.max(healed);
+            }
         }
+    }
+
+    /// The newest epoch at which an error ended.
+    fn last_healing(&self) -> Option<Epoch> {
+        let healings = self.errors.iter().zip(self.errors.iter().skip(1));
+        healings
+            .filter(|((_, before), (_, now))| before.is_some() && now.is_none())
+            .map(|(_, (epoch, _))| *epoch)
+            .next_back()
     }
 
     /// Moves the head without knowing what happened on the way, so that nothing before it can be kept.
     pub fn skip_to(&mut self, head: Epoch) {
         if self.end.is_none() {
-            *self = Ring { oldest: self.oldest, ..Ring::new(head) };
+            *self = Ring { oldest: self.oldest, errors_are_barriers: self.errors_are_barriers, ..Ring::new(head) };
         }
     }
 
     /// Adds `after + 1 ..= upto` below the floor, unless the floor has risen too far since they were asked for.
     pub fn prepend(&mut self, run: Run, after: Epoch, upto: Epoch) {
+        assert!(!run.is_left_out, "a ring has all changes of its epochs");
         if self.note_failure(run.failure) && after < self.floor && self.floor <= upto {
             for (epoch, rows) in run.changes.into_iter().rev().filter(|(epoch, _)| *epoch <= self.floor) {
                 self.bytes += rows.len();
@@ -234,6 +265,29 @@ mod tests {
         }
         ring.append(same, Epoch(13));
         assert_eq!(held(&ring), [11, 13]);
+    }
+
+    #[test]
+    fn no_reader_crosses_an_error_in_which_two_pools_kept_different_rows() {
+        let error = Arc::new(ViewError { code: "x".into(), message: "x".into(), expression: None });
+        // The view fails in epoch 11, which takes a row out of it. If it heals, that row comes back in epoch 13.
+        let run = |row: &[u8], heals: bool| {
+            let change = |epoch, count| (Epoch(epoch), Changes::from_iter([(row, count)]).into_bytes());
+            let mut run = Run { changes: vec![change(11, -1)], ..Run::default() };
+            run.errors.insert(Epoch(11), Some(error.clone()));
+            if heals {
+                run.changes.push(change(13, 1));
+                run.errors.insert(Epoch(13), None);
+            }
+            run
+        };
+        for (row, coverage) in [(b"a", Coverage::Held), (b"b", Coverage::Lost)] {
+            let mut ring = Ring::new(Epoch(10));
+            ring.append(run(b"a", false), Epoch(12));
+            assert!(ring.agrees_with(&run(row, true), Epoch(10), Epoch(14)));
+            ring.append(run(row, true), Epoch(14));
+            assert_eq!((ring.coverage(Epoch(10)), ring.coverage(Epoch(13))), (coverage, Coverage::Held));
+        }
     }
 
     #[test]

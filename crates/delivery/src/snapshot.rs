@@ -4,7 +4,7 @@
 //! A snapshot at that or any later epoch is a cursor over the base and over the net change since. So views that were
 //! read at different epochs can be shown at one, and a crowd of newcomers costs the workers one question for each view.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, Weak};
 
 use bytes::Bytes;
 use foldhash::HashMap;
@@ -16,6 +16,7 @@ use freshet_rows::{Batch, Changes, varint};
 use tokio::sync::OnceCell;
 
 use crate::delta::Filter;
+use crate::wide_rows::Turn;
 use crate::{Delta, Shape, compute, lock};
 
 /// Rows encoded at a time: some tens of kilobytes, which is all that a stalled reader holds of its own.
@@ -32,13 +33,21 @@ struct Index {
     _memory: Claim,
 }
 
+#[derive(Default)]
+struct Indexes {
+    /// For later readers, oldest first.
+    kept: Vec<Arc<Index>>,
+    /// Those that are no longer kept, and that some reader may still hold.
+    evicted: Vec<Weak<Index>>,
+}
+
 pub(crate) struct Base {
     pub epoch: Epoch,
     /// The view was in this error at that epoch, and then there are no pages.
     pub error: Option<Arc<ViewError>>,
     /// Each row is in one page, once.
     pages: Arc<[Bytes]>,
-    indexes: Mutex<Vec<Arc<Index>>>,
+    indexes: Mutex<Indexes>,
     /// The unfiltered rows at some epoch, if they are only one chunk, as most are.
     json: Mutex<Option<(Epoch, Bytes)>>,
     memory: Claim,
@@ -54,33 +63,34 @@ impl Base {
         Base { error: Some(error.into()), ..Base::new(epoch, Vec::new(), memory) }
     }
 
-    async fn pages(&self, shape: &Arc<Shape>, filter: &Filter) -> Arc<[Bytes]> {
-        if filter.columns.is_empty() {
-            return self.pages.clone();
+    /// The index by some columns. `None` if there is no room for it until the readers of another have finished.
+    fn index(&self, columns: &Arc<[usize]>) -> Option<Arc<Index>> {
+        let Indexes { kept, evicted } = &mut *lock(&self.indexes);
+        if let Some(index) = kept.iter().find(|index| index.columns == *columns) {
+            return Some(index.clone());
         }
+        let mut _memory = self.memory.budget().claim();
+        let has_room = _memory.resize(self.memory.bytes()).is_ok();
+        let surplus = if has_room { (kept.len() + 1).saturating_sub(INDEXES_MAX) } else { kept.len() };
+        evicted.extend(kept.drain(..surplus).map(|index| Arc::downgrade(&index)));
+        evicted.retain(|index| index.strong_count() > 0);
+        if !has_room && !evicted.is_empty() {
+            return None;
+        }
+        // One index is always allowed, or a view that takes over half of the budget could never be filtered.
+        _memory.force(self.memory.bytes());
+        Some(kept.push_mut(Arc::new(Index { columns: columns.clone(), groups: OnceCell::new(), _memory })).clone())
+    }
+
+    /// The rows that pass a filter, from the index by its columns.
+    async fn filtered_pages(&self, index: &Index, shape: &Arc<Shape>, filter: &Filter) -> Arc<[Bytes]> {
         let (shape, pages, columns) = (shape.clone(), self.pages.clone(), filter.columns.clone());
         let build = move || {
             let groups = shape.divide(pages.iter().flat_map(|page| Changes::read(page)), &columns);
             groups.into_iter().map(|(values, rows)| (values, rows.into_bytes())).collect()
         };
-        let (index, bytes) = (self.index(&filter.columns), self.pages.iter().map(Bytes::len).sum());
+        let bytes = self.pages.iter().map(Bytes::len).sum();
         index.groups.get_or_init(|| compute(bytes, build)).await.get(&filter.values).cloned().into_iter().collect()
-    }
-
-    fn index(&self, columns: &Arc<[usize]>) -> Arc<Index> {
-        let mut indexes = lock(&self.indexes);
-        if let Some(index) = indexes.iter().find(|index| index.columns == *columns) {
-            return index.clone();
-        }
-        if indexes.len() == INDEXES_MAX {
-            indexes.remove(0);
-        }
-        let mut _memory = self.memory.budget().claim();
-        if _memory.resize(self.memory.bytes()).is_err() {
-            indexes.clear();
-            _memory.force(self.memory.bytes());
-        }
-        indexes.push_mut(Arc::new(Index { columns: columns.clone(), groups: OnceCell::new(), _memory })).clone()
     }
 }
 
@@ -90,6 +100,8 @@ pub struct Snapshot {
     epoch: Epoch,
     base: Arc<Base>,
     filtered: bool,
+    /// The index that its pages are from, as long as they are large enough to need its claim on memory.
+    _index: Option<Arc<Index>>,
     pages: Arc<[Bytes]>,
     since: Option<Arc<Delta>>,
     /// Where the next row is. The page after the last is `since`.
@@ -100,20 +112,46 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
-    /// `since` is the net change from the base's epoch to this one, under the same filter.
+    /// `since` is the net change from the base's epoch to this one, under the same filter. `None` if there is no
+    /// room to filter the base yet.
     pub(crate) async fn new(
         shape: &Arc<Shape>,
         epoch: Epoch,
         base: Arc<Base>,
         since: Option<Arc<Delta>>,
         filter: &Filter,
-    ) -> Snapshot {
-        let (pages, filtered) = (base.pages(shape, filter).await, !filter.columns.is_empty());
-        Snapshot { shape: shape.clone(), epoch, base, filtered, pages, since, page: 0, offset: 0, given: 0 }
+    ) -> Option<Snapshot> {
+        let filtered = !filter.columns.is_empty();
+        let (pages, _index) = if filtered {
+            let index = base.index(&filter.columns)?;
+            let pages = base.filtered_pages(&index, shape, filter).await;
+            let is_large = pages.iter().map(Bytes::len).sum::<usize>() > CHUNK_BYTES_MAX;
+            (pages, is_large.then_some(index))
+        } else {
+            (base.pages.clone(), None)
+        };
+        Some(Snapshot {
+            shape: shape.clone(),
+            epoch,
+            base,
+            filtered,
+            _index,
+            pages,
+            since,
+            page: 0,
+            offset: 0,
+            given: 0,
+        })
     }
 
     /// The next rows, in no particular order and with positive counts, or `None` after the last.
     pub fn next_batch(&mut self) -> Option<Batch> {
+        let (shape, rows) = (self.shape.clone(), self.next_rows());
+        (!rows.is_empty()).then(|| shape.codec.batch(rows))
+    }
+
+    /// As [`Snapshot::next_batch`], but as the rows are stored. There are none after the last.
+    fn next_rows(&mut self) -> Vec<(&[u8], i64)> {
         let (mut rows, mut room, mut taken_bytes) = (Vec::new(), CHUNK_ROWS_MAX, 0);
         while room > 0 && taken_bytes < CHUNK_BYTES_MAX && !self.is_finished() {
             let page = self.pages.get(self.page);
@@ -139,24 +177,30 @@ impl Snapshot {
             }
             room -= left.clamp(0, room);
         }
-        (!rows.is_empty()).then(|| self.shape.codec.batch(rows))
+        rows
     }
 
     /// The next rows as JSON, each with a comma before it.
-    pub(crate) fn next_json(&mut self) -> Option<Bytes> {
+    pub(crate) async fn next_json(&mut self) -> Option<Bytes> {
         let shareable = !self.filtered && (self.page, self.offset, self.given) == (0, 0, 0);
         if shareable && let Some((_, json)) = lock(&self.base.json).as_ref().filter(|(epoch, _)| *epoch == self.epoch) {
             self.page = usize::MAX;
             return Some(json.clone());
         }
-        let (batch, mut json) = (self.next_batch()?, Vec::new());
+        let (shape, base) = (self.shape.clone(), self.base.clone());
+        let rows = Some(self.next_rows()).filter(|rows| !rows.is_empty())?;
+        let row_bytes = rows.iter().map(|(row, _)| row.len()).sum();
+        let turn = Turn::wait(row_bytes, base.memory.budget()).await;
+        let (batch, mut json) = (shape.codec.batch(rows), Vec::new());
+        turn.reserve(row_bytes, &mut json);
         let rows = JsonRows::new(&batch.columns, &self.shape.types);
         for row in batch.counts.iter().enumerate().flat_map(|(row, count)| std::iter::repeat_n(row, *count as usize)) {
             json.push(b',');
             rows.write_row(row, &mut json);
         }
-        let json = Bytes::from(json);
-        if shareable && self.is_finished() {
+        // A wide chunk that was kept for others would keep its turn too.
+        let (is_wide, json) = (turn.is_wide(), turn.hold(json));
+        if shareable && !is_wide && self.is_finished() {
             *lock(&self.base.json) = Some((self.epoch, json.clone()));
         }
         Some(json)

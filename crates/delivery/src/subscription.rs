@@ -27,6 +27,9 @@ use crate::{Body, InError, Message, Reason, Shared, Snapshot};
 const QUIET_MAX: Duration = Duration::from_millis(950).saturating_sub(TURN_GAP_MAX);
 /// Even a poller that does not want to wait for news waits this long for what is only being recalled.
 const RECALL_WAIT_MAX: Duration = Duration::from_secs(5);
+/// A subscriber whose next delta has not fitted for this long gets a snapshot. She may otherwise wait for ever, for memory
+/// that the deltas of her own other views hold.
+const ROOM_WAIT_MAX: Duration = Duration::from_secs(10);
 
 pub(crate) struct Followed {
     /// As the subscriber asked for it.
@@ -52,10 +55,6 @@ impl Followed {
         let of_source = self.channel.state().ring.end().cloned();
         of_source.or_else(|| self.live.as_ref()?.output.state().ring.end().cloned())
     }
-
-    fn in_error(&self, error: &Arc<ViewError>) -> InError {
-        InError { name: self.name.clone(), error: error.clone() }
-    }
 }
 
 pub struct Subscription {
@@ -72,6 +71,8 @@ pub struct Subscription {
     spoke: Instant,
     /// A stream owes a rest after each message.
     resting: bool,
+    /// Since when there has been no room for its next delta.
+    cramped_since: Option<Instant>,
     ticket: Ticket,
 }
 
@@ -121,6 +122,7 @@ impl Subscription {
             every,
             spoke: Instant::now(),
             resting: false,
+            cramped_since: None,
             ticket,
         }
     }
@@ -326,7 +328,13 @@ impl Subscription {
             let mut state = followed.output().state();
             match self.make_room(followed, &mut state, after, upto) {
                 Ok(()) => {}
-                Err(Shortage::Full) => return Step::Idle,
+                Err(Shortage::Full) => {
+                    if self.cramped_since.get_or_insert_with(Instant::now).elapsed() < ROOM_WAIT_MAX {
+                        return Step::Idle;
+                    }
+                    (self.position, self.cramped_since) = (Position::Stranded(after), None);
+                    return Step::Again;
+                }
                 Err(Shortage::TooLarge(nearer)) => {
                     (upto, found, errors, lacking, rest) = (nearer, Vec::new(), Vec::new(), None, self.followed.iter());
                     continue;
@@ -340,7 +348,11 @@ impl Subscription {
                         self.position = Position::Stranded(after);
                         return Step::Again;
                     }
-                    (before, now) => errors.extend(now.filter(|_| now != before).map(|error| followed.in_error(error))),
+                    (before, now) => {
+                        let [before, now] =
+                            [before, now].map(|error| error.map(|error| self.in_error(followed, error)));
+                        errors.extend(now.filter(|now| before.is_none_or(|before| before.error != now.error)));
+                    }
                 },
                 Taken::Lacking(recalled) => lacking = Some(recalled),
                 Taken::Ended(end) if end.last <= after => return ending(end.failure, after),
@@ -361,6 +373,7 @@ impl Subscription {
         if after >= upto || lacking.is_some() {
             return lacking.map_or(Step::Idle, Step::Lacking);
         }
+        self.cramped_since = None;
         let mut deltas = Vec::new();
         for (followed, changes) in found {
             let delta = changes.net(followed.output(), &followed.filter).await;
@@ -372,7 +385,28 @@ impl Subscription {
         )
     }
 
-    async fn snapshot(&self, least: Epoch, visible: Sealed) -> Step {
+    /// A snapshot of the newest epoch shown, or else of an older one that is later than `least`.
+    async fn snapshot(&self, least: Epoch, shown: Sealed) -> Step {
+        // A view whose changes never fit would otherwise have no snapshot at all, since each base is overtaken while it is read.
+        let overtaken = self.overtaken_base().and_then(|epoch| self.shared.uplink.cluster().at_or_before(epoch));
+        if let Some(older) = overtaken.filter(|older| least < older.epoch && older.epoch < shown.epoch)
+            && let snapshot @ Step::Say(..) = self.snapshot_at(least, older).await
+        {
+            return snapshot;
+        }
+        self.snapshot_at(least, shown).await
+    }
+
+    /// The epoch of a base that can't be brought forward, because the changes since then are lost.
+    fn overtaken_base(&self) -> Option<Epoch> {
+        self.followed.iter().filter(|followed| followed.live.is_none()).find_map(|followed| {
+            let state = followed.channel.state();
+            let (Ok(base), _) = state.base.as_ref()? else { return None };
+            (state.ring.coverage(base.epoch) == Coverage::Lost).then_some(base.epoch)
+        })
+    }
+
+    async fn snapshot_at(&self, least: Epoch, visible: Sealed) -> Step {
         if let Some(end) = self.followed.iter().find_map(Followed::end) {
             return ending(end.failure, least);
         }
@@ -403,6 +437,14 @@ impl Subscription {
                     continue;
                 }
             };
+            let is_held = state.ring.coverage(base.epoch) == Coverage::Held && state.ring.end().is_none();
+            if is_held
+                && !state.make_room_for_snapshot(&self.shared.memory, base.epoch, visible.epoch, &followed.filter)
+            {
+                // A newer base has fewer changes to be merged into it.
+                state.base = None;
+                return Step::Idle;
+            }
             match self.take(followed, &mut state, base.epoch, visible.epoch) {
                 Taken::Changes(since) => {
                     let error = if base.epoch == visible.epoch {
@@ -411,7 +453,7 @@ impl Subscription {
                         state.ring.error_at(visible.epoch)
                     };
                     match error {
-                        Some(error) => errors.push(followed.in_error(error)),
+                        Some(error) => errors.push(self.in_error(followed, error)),
                         None if base.error.is_none() => parts.push((followed, base, since)),
                         // The view has healed, and its rows must be read after all.
                         None => {
@@ -438,10 +480,21 @@ impl Subscription {
                 Some(changes) => changes.net(channel, filter).await,
                 None => None,
             };
-            let snapshot = Snapshot::new(&channel.shape, visible.epoch, base, since, filter).await;
+            let Some(snapshot) = Snapshot::new(&channel.shape, visible.epoch, base, since, filter).await else {
+                return Step::Idle;
+            };
             snapshots.push((followed.name.clone(), snapshot));
         }
         Step::Say(visible.epoch, Body::Snapshot { snapshots, errors })
+    }
+
+    /// The error of one of its views, as the subscriber may see it.
+    fn in_error(&self, followed: &Followed, error: &Arc<ViewError>) -> InError {
+        let is_concealed = self.origin.as_ref().is_some_and(|it| it.concealed_errors.contains(&followed.channel.id));
+        InError {
+            name: followed.name.clone(),
+            error: if is_concealed { error.without_value().into() } else { error.clone() },
+        }
     }
 
     fn make_room(&self, followed: &Followed, state: &mut State, after: Epoch, upto: Epoch) -> Result<(), Shortage> {

@@ -1,10 +1,10 @@
-//! The receiver's accounts: how many bytes each sender may send, within one budget for all of them.
+//! The receiver's side of credit-based flow control: how many bytes each sender may send, within one budget for all.
 //!
-//! A *channel* is one level's traffic on one link. Its counts are cumulative payload bytes.
-//! - A channel's limit is always at least its reserve ahead of the bytes that were freed. Nobody else can use that
-//!   reserve, so no channel ever waits for another.
-//! - What goes beyond is a loan. Loans are made only for bytes that a sender says it has waiting, so they are used at
-//!   once and never need to be recalled. Together they stay within [`Budget::lendable`].
+//! A *channel* is one stage's traffic on one link. Its counters are cumulative payload bytes.
+//! - Each channel has a *reserve*: its limit is always at least that far ahead of the bytes that were released. No
+//!   other channel can use that reserve, so no channel ever waits for another.
+//! - Credit beyond the reserve is a *loan*. Loans are made only for bytes that a sender says it has waiting, so they
+//!   are used at once and never need to be recalled. Together they stay within [`Budget::lendable`].
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -13,26 +13,28 @@ use freshet_protocol::{Level, Rank};
 use crate::frame::Grant;
 use crate::route::{Link, Route};
 
-/// The most bytes that a worker holds for others, or for epochs whose turn has not come. When they are used up, senders
-/// wait.
+/// The most bytes that a worker buffers, either to relay them or for epochs that it is not ready to compute. When the
+/// budget is used up, senders wait.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Budget {
-    /// Divided among the channels, though each gets at least one byte. It is the credit that senders start with, so
-    /// all members must agree on it.
+    /// The bytes that are divided among the channels as their reserves, with at least one byte for each. A reserve is
+    /// the credit that a sender starts with, so all members must agree on this number.
     pub reserved: u64,
-    /// Lent to the channels that have a backlog.
+    /// The bytes that may be lent to the channels that have a backlog.
     pub lendable: u64,
 }
 
 impl Default for Budget {
-    /// An ordinary level fits in the reserves: 1.8 MB a channel among 4 workers, 110 kB among 300.
+    /// An ordinary stage fits in the reserves, which give a channel 1.8 MB among 4 workers, and 110 kB among 300.
     fn default() -> Self {
         Self { reserved: 64 * 1024 * 1024, lendable: 64 * 1024 * 1024 }
     }
 }
 
 impl Budget {
-    /// The reserve of each channel of a level. All 256 levels need one, but few dataflows have more than eight.
+    /// The reserve of each channel of a stage. All 256 possible stages need one, but few dataflows have more than
+    /// eight. So the first 8 stages share two thirds of a link's part, the next 16 a quarter, and the other 232 the
+    /// rest.
     pub(crate) fn reserve(&self, route: &Route, level: Level) -> u64 {
         let parts = match level.0 {
             0..8 => 12,
@@ -43,6 +45,7 @@ impl Budget {
     }
 }
 
+/// One stage's traffic on one link, as one of its ends names it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Channel {
     pub peer: Rank,
@@ -60,18 +63,20 @@ impl Channel {
     }
 }
 
+/// The receiver's counters for one inbound channel, in cumulative payload bytes.
 #[derive(Debug, Default)]
 struct Account {
     reserve: u64,
     received: u64,
-    /// Of those, the bytes that were passed on or given to the engine.
+    /// How many of the received bytes have been relayed or given to the engine.
     released: u64,
-    /// All bytes up to here go straight to the engine, including those that have not come yet.
+    /// The bytes up to this count go straight to the engine, even those that have not arrived yet, so they need no
+    /// buffer.
     exempt: u64,
-    /// What the sender would have sent by now, had it the credit.
+    /// What the sender would have sent by now, if it had the credit.
     wanted: u64,
     limit: u64,
-    /// The limit as the sender knows it.
+    /// The limit that the sender was last told.
     granted: u64,
 }
 
@@ -85,7 +90,7 @@ impl Account {
         self.limit - self.floor()
     }
 
-    /// Whether the grant is worth a frame of its own: it ends the sender's wait, or is large and soon needed.
+    /// Whether a grant is worth a frame of its own: it ends the sender's wait, or it is large and will soon be needed.
     fn is_urgent(&self) -> bool {
         let half = self.reserve.div_ceil(2);
         let ends_wait = self.granted < self.wanted && self.wanted <= self.limit;
@@ -93,6 +98,7 @@ impl Account {
     }
 }
 
+/// The credit accounts of all inbound channels of one worker.
 pub(crate) struct Ledger {
     budget: Budget,
     route: Route,
@@ -101,7 +107,7 @@ pub(crate) struct Ledger {
     held: u64,
     /// The channels that have a loan or want one.
     borrowers: BTreeSet<Channel>,
-    /// A borrower's account has changed since the last [`Ledger::lend`].
+    /// Whether a borrower's account has changed since the last [`Ledger::lend`].
     should_lend: bool,
     /// The channels whose limit has risen since their last grant.
     ungranted: BTreeSet<Channel>,
@@ -115,12 +121,12 @@ impl Ledger {
         Self { budget, route, accounts, lent: 0, held: 0, borrowers, should_lend: false, ungranted, urgent }
     }
 
-    /// The bytes that were received and not released.
+    /// The bytes that were received and not yet released.
     pub fn held(&self) -> u64 {
         self.held
     }
 
-    /// How many more bytes the sender has been allowed.
+    /// How many more bytes the channel's sender has been told that it may send.
     pub fn available(&self, channel: Channel) -> u64 {
         let reserve = || self.budget.reserve(&self.route, channel.level);
         self.accounts.get(&channel).map_or_else(reserve, |account| account.granted - account.received)
@@ -139,12 +145,13 @@ impl Ledger {
         self.update(channel, |account| account.released += bytes);
     }
 
-    /// The sender's whole backlog will go straight to the engine, so it can come without a loan.
+    /// Records that the sender's whole backlog will go straight to the engine, so that it can be sent without a loan.
     pub fn exempt_backlog(&mut self, channel: Channel) {
         self.update(channel, |account| account.exempt = account.exempt.max(account.wanted));
     }
 
-    /// Lends what is free, to no borrower more than an equal share. Returns the channels that are still short.
+    /// Lends out the free budget, giving no borrower more than an equal share. Returns the channels that are still
+    /// short of credit.
     pub fn lend(&mut self) -> Vec<Channel> {
         if !self.should_lend {
             return Vec::new();
@@ -166,12 +173,12 @@ impl Ledger {
         short
     }
 
-    /// A peer whose grants can't wait for a frame to ride on.
+    /// A peer that needs its grants now, and can't wait for them to be piggybacked on a data frame.
     pub fn urgent_peer(&self) -> Option<Rank> {
         self.urgent.first().copied()
     }
 
-    /// All that `peer` has not been told yet.
+    /// Takes the grants that `peer` has not been told of yet.
     pub fn grants(&mut self, peer: Rank) -> Vec<Grant> {
         self.urgent.remove(&peer);
         let channels =
@@ -184,7 +191,7 @@ impl Ledger {
         self.ungranted.extract_if(channels, |_| true).map(grant).collect()
     }
 
-    /// Changes an account, and brings all that follows from it up to date.
+    /// Changes an account, and updates the totals and sets that are derived from it.
     fn update(&mut self, channel: Channel, change: impl FnOnce(&mut Account)) {
         let account = self.accounts.entry(channel).or_insert_with(|| {
             let reserve = self.budget.reserve(&self.route, channel.level);

@@ -1,4 +1,4 @@
-//! Ties the route, the credits and the open shuffles together.
+//! The exchange's state machine, which ties together the route, the credits and the open shuffles.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,8 +12,8 @@ use crate::parcel::{Allowance, Piece};
 use crate::route::{Link, Route};
 use crate::shuffle::{Arrivals, Shuffle};
 
-/// How many epochs a peer may open at one level. Barriers need no credit, so only this bounds them. It is far more
-/// than the coordinator admits, and a frame beyond it is an error.
+/// How many epochs a peer may have open at one stage. Barriers need no credit, so nothing else bounds them. This is far
+/// more than the coordinator admits, and a frame beyond it is an error.
 const OPEN_EPOCHS_MAX: usize = 4096;
 
 /// One worker's end of all shuffles of one generation.
@@ -26,7 +26,7 @@ pub struct Exchange {
     levels: BTreeMap<Level, OpenEpochs>,
     ledger: Ledger,
     allowances: BTreeMap<Channel, Allowance>,
-    /// The inbound channels that are in the middle of an epoch.
+    /// The inbound channels that have delivered part of an epoch but not its barrier, each with that epoch.
     unfinished: BTreeMap<Channel, Epoch>,
     /// The outbound channels that may have a frame to send.
     stirred: BTreeSet<Channel>,
@@ -34,21 +34,23 @@ pub struct Exchange {
     traffic: u64,
 }
 
-/// The epochs that are open at one level.
+/// The epochs that are open at one stage.
 #[derive(Default)]
 struct OpenEpochs {
     shuffles: BTreeMap<Epoch, Shuffle>,
-    /// The newest that this worker has sent.
+    /// The newest epoch that this worker has sent at this stage.
     sent: Epoch,
 }
 
 impl OpenEpochs {
+    /// The due epoch: the oldest that this worker has sent and not yet taken.
     fn due(&self) -> Option<Epoch> {
         self.shuffles.iter().find(|(_, shuffle)| shuffle.sent && !shuffle.taken).map(|(&epoch, _)| epoch)
     }
 }
 
 impl Exchange {
+    /// The exchange of the member with rank `me`. All members must have the same route and budget.
     pub fn new(me: Rank, route: Route, budget: Budget) -> Self {
         assert!(me.index() < route.members(), "rank {me} is not on {route:?}");
         let sorted = |links: BTreeSet<Link>| links.into_iter().collect();
@@ -68,9 +70,9 @@ impl Exchange {
         }
     }
 
-    /// Makes this worker's whole contribution to a level of an epoch: a payload for each rank, its own included.
+    /// Sends this worker's whole output for one stage of an epoch: a payload for each rank, its own included.
     ///
-    /// All members send the same epochs at each level, in rising order.
+    /// All members must send the same epochs at each stage, in ascending order.
     pub fn send(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) {
         assert_eq!(payloads.len(), self.route.members(), "there is a payload for each rank");
         let open = self.levels.entry(level).or_default();
@@ -87,7 +89,7 @@ impl Exchange {
         }
     }
 
-    /// Takes in a frame that `from`'s [`Exchange::poll_frame`] gave for this worker.
+    /// Handles a frame that the [`Exchange::poll_frame`] of member `from` produced for this worker.
     pub fn receive(&mut self, from: Rank, frame: Bytes) -> Result<(), ExchangeError> {
         let (Header { grants, cargo }, body) = frame::decode(&frame)?;
         if grants.iter().any(|grant| self.outbound.binary_search(&Link { hop: grant.hop, peer: from }).is_err()) {
@@ -128,7 +130,8 @@ impl Exchange {
         }
     }
 
-    /// The payloads for this worker, once all have come.
+    /// Takes this worker's input for one stage of an epoch. `None` until all of it has arrived, and earlier epochs have
+    /// been taken.
     pub fn take(&mut self, epoch: Epoch, level: Level) -> Option<Arrivals> {
         let open = self.levels.get_mut(&level).filter(|open| open.due() == Some(epoch))?;
         let shuffle = open.shuffles.get_mut(&epoch).filter(|shuffle| shuffle.has_all_for(self.route.hops()))?;
@@ -143,7 +146,8 @@ impl Exchange {
         Some(arrivals)
     }
 
-    /// The bytes that wait to be sent, this worker's own and relayed ones. The epochs that it may have open bound them.
+    /// The bytes that are waiting to be sent, both this worker's own and relayed ones. They are bounded by the number
+    /// of open epochs.
     pub fn queued_bytes(&self) -> u64 {
         self.queued
     }
@@ -158,7 +162,7 @@ impl Exchange {
         self.ledger.held()
     }
 
-    /// The peers whose barrier or credit holds up the oldest level that this worker has sent.
+    /// The peers whose missing barrier or credit holds up the oldest stage that this worker has sent.
     pub fn waiting_for(&self) -> Vec<Rank> {
         let oldest_of_each = self.levels.iter().filter_map(|(&level, open)| {
             open.shuffles.iter().filter(|(_, shuffle)| shuffle.sent).find_map(|(&epoch, shuffle)| {
@@ -176,12 +180,12 @@ impl Exchange {
         shuffles.entry(epoch).or_insert_with(|| Shuffle::new(&self.inbound, &self.outbound))
     }
 
-    /// Has `poll_frame` look at a level's outbound channels, from `hop` on.
+    /// Marks a stage's outbound channels, from `hop` on, for `poll_frame` to look at.
     fn stir(&mut self, level: Level, hop: u8) {
         self.stirred.extend(self.outbound.iter().filter(|link| link.hop >= hop).map(|&link| Channel::new(link, level)));
     }
 
-    /// The first link on the way to `destination` from `hop` on. `None` if bytes for it would stay here.
+    /// The first link on the way to `destination`, from `hop` on. `None` if this worker is the destination.
     fn onward(&self, destination: Rank, hop: u8) -> Option<Link> {
         let links = (hop..self.route.hops()).map(|hop| Link { hop, peer: self.route.next(self.me, destination, hop) });
         links.into_iter().find(|link| link.peer != self.me)
@@ -250,7 +254,8 @@ impl Exchange {
         }
     }
 
-    /// An epoch has become due: its bytes for this worker, here or yet to come, no longer count against the budget.
+    /// Called when an epoch becomes due. Its bytes for this worker, whether here or still to come, no longer count
+    /// against the budget.
     fn admit(&mut self, epoch: Epoch, level: Level) {
         let shuffle = self.levels.get_mut(&level).and_then(|open| open.shuffles.get_mut(&epoch));
         shuffle.expect("a due epoch is open").release_arrived(&mut self.ledger);
@@ -261,7 +266,8 @@ impl Exchange {
         }
     }
 
-    /// A sender is short of credit that its relayed bytes occupy, so they can't wait for its barrier.
+    /// Called when a sender is short of credit. Its relayed bytes occupy that credit, so they are forwarded now,
+    /// without waiting for its barrier.
     fn press(&mut self, channel: Channel) {
         let epoch = self.unfinished[&channel];
         if !std::mem::replace(&mut self.shuffle(epoch, channel.level).pressed, true) {
@@ -269,7 +275,7 @@ impl Exchange {
         }
     }
 
-    /// The next cargo for an outbound channel, from the oldest epoch whose barrier it has not carried.
+    /// The next data for an outbound channel, from the oldest epoch whose barrier the channel has not carried yet.
     fn load(&mut self, channel: Channel) -> Option<(Cargo, Vec<Bytes>)> {
         let (Channel { level, hop, .. }, link) = (channel, channel.link());
         let shuffles = &mut self.levels.get_mut(&level)?.shuffles;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ExchangeError;
 
-/// The most payload bytes in one frame, so that whatever shares the connection never waits long behind it.
+/// The most payload bytes in one frame, so that other traffic on the connection never waits long behind it.
 pub const FRAME_BYTES_MAX: u64 = 1024 * 1024;
 
 #[derive(Debug, Default, Serialize, Deserialize)]
@@ -15,7 +15,7 @@ pub struct Header {
     pub cargo: Option<Cargo>,
 }
 
-/// Allows the frame's receiver to have sent `limit` payload bytes in all on one channel.
+/// Credit: the frame's receiver may send up to `limit` payload bytes in total on one channel.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Grant {
     pub level: Level,
@@ -23,7 +23,7 @@ pub struct Grant {
     pub limit: u64,
 }
 
-/// A part of what crosses one link for one level of one epoch.
+/// Describes a frame's data, which is part of what crosses one link for one stage of one epoch.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Cargo {
     pub epoch: Epoch,
@@ -33,12 +33,12 @@ pub struct Cargo {
     pub rest: Rest,
 }
 
-/// What follows a cargo in its epoch.
+/// What follows a frame's data on its channel, in the same epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Rest {
-    /// Nothing.
+    /// Nothing follows: the frame is the epoch's barrier.
     Barrier,
-    /// At least this many bytes, for which the sender asks credit.
+    /// At least this many bytes follow, and the sender asks for the credit to send them.
     Backlog(u64),
 }
 
@@ -53,7 +53,9 @@ pub struct Label {
 pub fn encode(header: &Header, pieces: &[Bytes]) -> Bytes {
     let mut frame = postcard::to_stdvec(header).expect("a header is plain data");
     frame.reserve_exact(pieces.iter().map(Bytes::len).sum());
-    pieces.iter().for_each(|piece| frame.extend_from_slice(piece));
+    for piece in pieces.iter() {
+        frame.extend_from_slice(piece);
+    }
     frame.into()
 }
 

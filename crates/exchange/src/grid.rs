@@ -1,7 +1,9 @@
-//! Paths through a grid of one, two or three dimensions. With one, everyone sends directly.
+//! Paths through a grid of one, two or three dimensions. With one dimension, every member sends directly to every
+//! other.
 //!
-//! A rank is read as a number with one digit for each hop, and hop `h` corrects digit `h` to the destination's. Unless
-//! the members fill the grid, its last slab has holes; the member just below a hole does its relaying.
+//! A rank is read as a number with one digit for each hop, and hop `h` changes digit `h` to the destination's. If the
+//! members do not fill the grid, its last row or plane has holes. The member just below a hole does the hole's
+//! relaying.
 
 use freshet_protocol::Rank;
 
@@ -16,7 +18,7 @@ pub(crate) struct Grid {
 }
 
 impl Grid {
-    /// Takes fewer than `hops` if there are too few members for so many dimensions.
+    /// A grid with `hops` dimensions, or with fewer if there are too few members for so many.
     pub fn new(members: usize, hops: u8) -> Self {
         assert!((1..=usize::from(u16::MAX)).contains(&members) && (1..=3).contains(&hops));
         let side = (1..).find(|side: &usize| side.pow(hops.into()) >= members).expect("some side is long enough");
@@ -24,7 +26,7 @@ impl Grid {
         if hops > 1 && grid.stride(hops - 1) >= members { Self::new(members, hops - 1) } else { grid }
     }
 
-    /// Where bytes for `to` are after hop `hop`, if they were at `at` before it. That may be `at` again.
+    /// The member that holds bytes for `to` after hop `hop`, if `at` held them before it. That may be `at` again.
     pub fn next(&self, at: Rank, to: Rank, hop: u8) -> Rank {
         let position = self.with_digit(at, hop, self.digit(to, hop));
         self.host(position)
@@ -49,7 +51,7 @@ impl Grid {
         })
     }
 
-    /// No member has more inbound links than this. One that stands in for a hole has that hole's too.
+    /// An upper bound on any member's inbound links. A member that stands in for a hole also has the hole's links.
     pub fn inbound_max(&self) -> usize {
         let is_full = self.members.is_multiple_of(self.stride(self.hops - 1));
         let relaying_hops = usize::from(self.hops - 1);

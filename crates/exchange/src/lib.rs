@@ -1,13 +1,16 @@
-//! Carries each level's payloads from every worker to every other, directly or through relays, paced by credits.
+//! The shuffle: carries each stage's payloads from every worker to every other, directly or through relays, with
+//! credit-based flow control.
 //!
 //! An [`Exchange`] is a pure state machine: frames go in and come out, and it knows nothing of sockets, time or rows.
-//! - A level that has little to say costs one frame on each link, which is data, barrier and grants in one.
-//! - The *due* epoch of a level, the oldest that this worker has sent and not taken, is assembled as its bytes come.
-//!   All other bytes from peers stay within the [`Budget`], however many peers there are.
-//! - It can't deadlock. Each level has its own channel on each link, which carries epochs in order and has credit that
-//!   no other can use. So bytes of a level's oldest epoch wait only for the next hop, and after the last for nothing.
+//! - A stage with little data costs one frame on each link, which carries the data, the barrier and any grants
+//!   together.
+//! - A stage's *due* epoch is the oldest that this worker has sent and not yet taken. It is assembled as its bytes
+//!   arrive. All other bytes from peers stay within the [`Budget`], however many peers there are.
+//! - It can't deadlock. Each stage has its own channel on each link, which carries epochs in order and has credit that
+//!   no other channel can use. So the bytes of a stage's oldest epoch wait only for the next hop, and after the last
+//!   hop for nothing.
 //!
-//! Frames between two workers must arrive in order, and none may be lost. If one is, the generation is over.
+//! Frames between two workers must arrive in order, and none may be lost. If one is lost, the generation must end.
 
 mod credit;
 mod exchange;
@@ -26,7 +29,7 @@ pub use crate::route::Route;
 pub use crate::routing::Routing;
 pub use crate::shuffle::Arrivals;
 
-/// A peer broke the protocol. Its frame had no effect, and the generation can't go on without it.
+/// A peer broke the protocol. Its frame had no effect, and the generation can't continue without that frame.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ExchangeError {
     #[error("a frame can't be decoded; check that all workers run the same version")]

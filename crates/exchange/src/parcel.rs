@@ -14,7 +14,8 @@ pub struct Piece {
     pub origin: Rank,
     pub destination: Rank,
     pub bytes: Bytes,
-    /// The channel whose credit it occupies here. `None` for this worker's own.
+    /// The inbound channel whose credit the piece occupies on this worker. `None` if it occupies none, as this worker's
+    /// own bytes do not.
     pub charged_to: Option<Channel>,
 }
 
@@ -28,7 +29,7 @@ impl Piece {
     }
 }
 
-/// What is still to cross one link for one level of one epoch.
+/// The bytes that still have to cross one link for one stage of one epoch.
 #[derive(Default)]
 pub struct Parcel {
     pieces: VecDeque<Piece>,
@@ -45,7 +46,7 @@ impl Parcel {
         self.pieces.push_back(piece);
     }
 
-    /// Removes the first `bytes`, cutting a piece if need be: so any credit at all makes progress.
+    /// Removes the first `bytes` bytes. A piece is cut if necessary, so that any amount of credit makes progress.
     fn split_to(&mut self, mut bytes: u64) -> Vec<Piece> {
         self.bytes -= bytes;
         let mut front = Vec::new();
@@ -64,7 +65,7 @@ impl Parcel {
 pub struct Allowance {
     sent: u64,
     limit: u64,
-    /// What the receiver knows that we want to have sent.
+    /// The total that the receiver knows this sender wants to send.
     asked: u64,
 }
 
@@ -81,8 +82,8 @@ impl Allowance {
         self.sent == self.limit
     }
 
-    /// The next frame's worth of `parcel`, which is `complete` if nothing will be added to it. `None` if there is
-    /// nothing to tell the receiver: no bytes, no barrier, and no need for credit that it has not heard of.
+    /// Takes the next frame's worth of `parcel`, which is `complete` if nothing more will be added to it. `None` if
+    /// there is nothing to tell the receiver: no bytes, no barrier, and no new request for credit.
     pub fn spend(&mut self, parcel: &mut Parcel, complete: bool) -> Option<(Vec<Piece>, Rest)> {
         let bytes = parcel.bytes.min(self.limit - self.sent).min(FRAME_BYTES_MAX);
         let is_last = complete && bytes == parcel.bytes;

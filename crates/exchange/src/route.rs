@@ -1,7 +1,8 @@
-//! Who talks to whom. A level costs a message for each link, so a large cluster relays.
+//! The links between workers. Each stage costs one message on each link, so a large cluster uses relays to have fewer
+//! links.
 //!
-//! The *hubs* reach each other through a [`Grid`]. If some members are not hubs, there is a hop before it, in which they
-//! hand all they have to their hub, and a hop after it, in which they get all that is theirs.
+//! The *hubs* reach each other through a [`Grid`]. If some members are not hubs, there are two more hops. In the first,
+//! those members send all their output to their hub. In the last, they get all their input from it.
 
 use std::sync::Arc;
 
@@ -10,21 +11,21 @@ use freshet_protocol::control::Topology;
 
 use crate::grid::Grid;
 
-/// The paths between the members of one generation. All of them must use the same.
+/// The paths between the members of one generation. All members must use the same route.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Route {
-    /// By their positions in the grid.
+    /// The hubs' ranks, by their positions in the grid.
     hubs: Arc<[Rank]>,
     /// For each member, its hub's position in the grid.
     positions: Arc<[Rank]>,
     grid: Grid,
-    /// The hops before the grid's, and after them: none if every member is a hub, otherwise one.
+    /// The number of hops before the grid's, and also after them: 0 if every member is a hub, and otherwise 1.
     spokes: u8,
     /// No member has more inbound links than this.
     inbound_max: usize,
 }
 
-/// One end's name for a direction of traffic between two members.
+/// One direction of traffic between two members in one hop, as one of its ends names it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Link {
     pub hop: u8,
@@ -32,26 +33,31 @@ pub(crate) struct Link {
 }
 
 impl Route {
+    /// The route for the topology that the coordinator has chosen.
     pub fn new(Topology { hub_of, hops }: &Topology) -> Self {
         let hubs: Arc<[Rank]> = (0..).map(Rank).zip(hub_of).filter(|(rank, hub)| rank == *hub).map(|it| it.0).collect();
         let position = |hub| Rank(hubs.binary_search(hub).expect("a hub is its own hub") as u16);
         let positions: Arc<[Rank]> = hub_of.iter().map(position).collect();
         let mut group_sizes = vec![0; hubs.len()];
-        positions.iter().for_each(|position| group_sizes[position.index()] += 1);
+        for position in positions.iter() {
+            group_sizes[position.index()] += 1;
+        }
         let grid = Grid::new(hubs.len(), *hops);
         let inbound_max = grid.inbound_max() + group_sizes.into_iter().max().unwrap_or(1) - 1;
         Self { spokes: u8::from(hubs.len() < hub_of.len()), hubs, positions, grid, inbound_max }
     }
 
+    /// The number of members in the generation.
     pub fn members(&self) -> usize {
         self.positions.len()
     }
 
+    /// The most hops that any bytes take.
     pub fn hops(&self) -> u8 {
         self.grid.hops + 2 * self.spokes
     }
 
-    /// Everyone that `me` ever sends a frame to, who are also those that send to it. Sorted, and without `me`.
+    /// The members that `me` exchanges frames with, in both directions. The list is sorted, and does not include `me`.
     pub fn peers(&self, me: Rank) -> Vec<Rank> {
         let mut peers: Vec<Rank> = self.outbound(me).chain(self.inbound(me)).map(|link| link.peer).collect();
         peers.sort_unstable();
@@ -59,7 +65,7 @@ impl Route {
         peers
     }
 
-    /// Where bytes for `to` are after hop `hop`, if they were at `at` before it. That may be `at` again.
+    /// The member that holds bytes for `to` after hop `hop`, if `at` held them before it. That may be `at` again.
     pub(crate) fn next(&self, at: Rank, to: Rank, hop: u8) -> Rank {
         if at == to || hop == self.spokes + self.grid.hops {
             to
@@ -88,7 +94,8 @@ impl Route {
         self.hubs[self.positions[member.index()].index()]
     }
 
-    /// A hub's links in the grid and with its group, or else the one with its hub, given the hop of each kind.
+    /// The links of `me` in one direction. A hub has those in the grid and those with its group, and any other member
+    /// has one with its hub. `with_hub` and `with_group` are the hops of those two kinds of link.
     fn links(
         &self,
         me: Rank,

@@ -1,4 +1,4 @@
-//! The kinds of route, which trade messages against hops and bytes.
+//! The kinds of route. More hops mean fewer messages, but the same bytes are sent more often.
 
 use std::str::FromStr;
 
@@ -8,28 +8,36 @@ use serde::{Deserialize, Serialize};
 
 /// Up to this many members, each sends directly to every other.
 const DIRECT_MEMBERS_MAX: usize = 32;
-/// Up to this many members, one relay is enough. Beyond, a second saves more messages than it costs.
+/// Up to this many members, one relay on each path is enough. With more members, a second relay saves more messages
+/// than it costs.
 const GRID2_MEMBERS_MAX: usize = 400;
 /// Up to this many hubs, each sends directly to every other.
 const DIRECT_HUBS_MAX: usize = 64;
-/// With fewer members than this to a machine, a hub for each saves too little, and groups span machines.
+/// With fewer members than this on the average machine, a hub for each machine saves too little, so groups span
+/// machines.
 const MACHINE_MEMBERS_MIN: usize = 2;
 
+/// How the members of a generation reach each other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Routing {
+    /// Every member sends directly to every other.
     #[default]
     Direct,
+    /// All members form a grid of two dimensions, so a path has at most one relay.
     Grid2,
+    /// All members form a grid of three dimensions, so a path has at most two relays.
     Grid3,
-    /// One member of each machine speaks for it, directly to those of the others.
+    /// One member of each machine, its hub, relays that machine's traffic, and sends directly to the other hubs.
     Hubs,
-    /// Likewise, but the hubs form a grid of two dimensions.
+    /// Like `Hubs`, but the hubs form a grid of two dimensions.
     HubGrid,
 }
 
 impl Routing {
+    /// Every kind of routing.
     pub const ALL: [Routing; 5] = [Self::Direct, Self::Grid2, Self::Grid3, Self::Hubs, Self::HubGrid];
 
+    /// The name by which flags and status reports refer to this routing.
     pub fn name(self) -> &'static str {
         match self {
             Self::Direct => "direct",
@@ -40,7 +48,8 @@ impl Routing {
         }
     }
 
-    /// The best for members on these machines while levels carry little, and wait for messages.
+    /// The best routing while stages carry little data, so that the number of messages decides their latency.
+    /// `machines` names each member's machine.
     pub fn for_latency(machines: &[impl Ord]) -> Routing {
         match machines.len() {
             ..=DIRECT_MEMBERS_MAX => Self::Direct,
@@ -49,7 +58,8 @@ impl Routing {
         }
     }
 
-    /// The best of those in which all members share the relaying.
+    /// The best routing while stages carry much data. All members then share the relaying, so that no hub is a
+    /// bottleneck.
     pub fn for_bulk(members: usize) -> Routing {
         match members {
             ..=DIRECT_MEMBERS_MAX => Self::Direct,
@@ -58,7 +68,7 @@ impl Routing {
         }
     }
 
-    /// `machines` names the machine of each member, by rank.
+    /// The topology of this routing. `machines` names each member's machine, by rank.
     pub fn topology(self, machines: &[impl Ord]) -> Topology {
         let hops = match self {
             Self::Direct | Self::Hubs => 1,
@@ -68,15 +78,18 @@ impl Routing {
         let mut hub_of: Vec<Rank> = (0..machines.len() as u16).map(Rank).collect();
         if matches!(self, Self::Hubs | Self::HubGrid) {
             for group in groups(machines) {
-                group.iter().for_each(|member| hub_of[member.index()] = group[0]);
+                for member in group.iter() {
+                    hub_of[member.index()] = group[0];
+                }
             }
         }
         Topology { hub_of, hops }
     }
 }
 
-/// A machine's members if that will do, since a message within one costs far less. No group is larger than the square
-/// root of the cluster, at which a hub has as many members to serve as other hubs to talk to.
+/// Divides the members into groups that each get a hub. A group is one machine's members where possible, since a
+/// message within a machine costs far less. No group is larger than the square root of the cluster's size, at which a
+/// hub has as many members to serve as other hubs to talk to.
 fn groups(machines: &[impl Ord]) -> Vec<Vec<Rank>> {
     let mut ranks: Vec<Rank> = (0..machines.len() as u16).map(Rank).collect();
     ranks.sort_by_key(|rank| &machines[rank.index()]);

@@ -1,4 +1,5 @@
-//! One level of one epoch, as one worker sees it: whose barriers are missing, what it must pass on, and what is its own.
+//! One stage of one epoch, as one worker sees it: whose barriers are missing, what it must relay, and what has arrived
+//! for it.
 
 use std::collections::BTreeMap;
 
@@ -10,14 +11,15 @@ use crate::parcel::{Parcel, Piece};
 use crate::route::Link;
 
 pub struct Shuffle {
-    /// This worker has made its contribution.
+    /// Whether this worker has sent its own output.
     pub sent: bool,
     pub taken: bool,
-    /// A sender has run out of credit, so relayed bytes leave as they come, instead of in one frame with the barrier.
+    /// Set once a sender has run out of credit. Relayed bytes then leave as they arrive, and not in one frame with the
+    /// barrier.
     pub pressed: bool,
-    /// The inbound links whose barrier has not come, sorted.
+    /// The inbound links whose barrier has not arrived, sorted.
     missing: Vec<Link>,
-    /// The outbound links whose barrier has not gone.
+    /// The outbound links whose barrier has not been sent, each with its waiting bytes.
     pub parcels: BTreeMap<Link, Parcel>,
     /// The pieces for this worker.
     arrived: Vec<Piece>,
@@ -29,7 +31,8 @@ impl Shuffle {
         Self { sent: false, taken: false, pressed: false, missing: inbound.to_vec(), parcels, arrived: Vec::new() }
     }
 
-    /// Whether everything that this worker will send in `hop` is here. After the last hop, that is what it keeps.
+    /// Whether everything that this worker will send in `hop` is here. For the hop after the last, that means its own
+    /// input.
     pub fn has_all_for(&self, hop: u8) -> bool {
         self.sent && self.missing.first().is_none_or(|link| link.hop >= hop)
     }
@@ -44,7 +47,8 @@ impl Shuffle {
         self.missing.iter().all(|missing| missing.hop != link.hop)
     }
 
-    /// The peers whose barriers are missing in the earliest hop. Later hops may only be waiting for the same.
+    /// The peers whose barriers are missing in the earliest incomplete hop. The senders of later hops may only be
+    /// waiting for the same peers.
     pub fn laggards(&self) -> impl Iterator<Item = Rank> {
         self.missing.iter().take_while(|link| link.hop == self.missing[0].hop).map(|link| link.peer)
     }
@@ -53,7 +57,7 @@ impl Shuffle {
         self.arrived.push(piece);
     }
 
-    /// From now on the engine answers for the pieces that have arrived, and their senders get their credit back.
+    /// Returns the credit for the pieces that have arrived. From now on they count as the engine's memory.
     pub fn release_arrived(&mut self, ledger: &mut Ledger) {
         for piece in &mut self.arrived {
             if let Some(channel) = piece.charged_to.take() {
@@ -72,16 +76,17 @@ impl Shuffle {
     }
 }
 
-/// All that has come for this worker at one level of one epoch, in pieces.
+/// Everything that has arrived for this worker at one stage of one epoch, still in pieces.
 pub struct Arrivals(Vec<Piece>);
 
 impl Arrivals {
+    /// The total size of the payloads.
     pub fn bytes(&self) -> u64 {
         self.0.iter().map(Piece::len).sum()
     }
 
-    /// The non-empty payloads, in the order of their senders. One that came in pieces is copied, which may take seconds, so
-    /// this belongs on the thread that computes.
+    /// The non-empty payloads, in the order of their senders' ranks. A payload that came in several pieces is copied,
+    /// which may take seconds, so call this on the compute thread and not on the network's.
     pub fn into_payloads(mut self) -> Vec<Bytes> {
         self.0.sort_by_key(|piece| piece.origin);
         let join = |pieces: &mut [Piece]| match pieces {
@@ -89,7 +94,9 @@ impl Arrivals {
             _ => {
                 let mut payload = Vec::with_capacity(pieces.iter().map(|piece| piece.bytes.len()).sum());
                 // Each frame is freed as soon as it is copied.
-                pieces.iter_mut().for_each(|piece| payload.extend_from_slice(&std::mem::take(&mut piece.bytes)));
+                for piece in pieces.iter_mut() {
+                    payload.extend_from_slice(&std::mem::take(&mut piece.bytes));
+                }
                 payload.into()
             }
         };

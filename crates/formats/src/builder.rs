@@ -33,7 +33,7 @@ macro_rules! builders {
                 }
             }
 
-            /// Takes the values so far.
+            /// Returns the values so far as an array, and leaves the builder empty.
             pub fn finish(&mut self) -> ArrayRef {
                 match &mut self.values {
                     $(Values::$variant(values) => Arc::new(values.finish()),)*
@@ -69,7 +69,8 @@ fn bytes_of(value: Value) -> Option<Vec<u8>> {
     if let Value::Bytes(bytes) = value { Some(bytes) } else { None }
 }
 
-/// A text of ten digits or more as milliseconds since 1970. A shorter one is more likely a mistyped date.
+/// Reads a number of ten digits or more as milliseconds since 1970. A shorter number is refused, since it is more
+/// likely a mistyped date.
 #[cold]
 fn milliseconds(text: &str) -> Option<i64> {
     let is_long = text.trim_start_matches('-').bytes().take_while(u8::is_ascii_digit).count() >= 10;
@@ -82,7 +83,7 @@ pub(crate) struct Builder {
 }
 
 impl Builder {
-    /// Does nothing, and says so, unless the column is an `integer` or a `bigint`.
+    /// Appends an integer and returns `true` if the column is an `integer` or a `bigint`. Otherwise it does nothing.
     #[inline]
     pub fn push_integer(&mut self, value: i32) -> bool {
         match &mut self.values {
@@ -93,7 +94,7 @@ impl Builder {
         true
     }
 
-    /// Whether the column reads a JSON value that begins with this byte in another way than by its text.
+    /// Whether a JSON value that begins with this byte must be read with [`Self::push_json`], and not as plain text.
     #[inline]
     pub fn reads_as_json(&self, first: u8) -> bool {
         match self.ty {

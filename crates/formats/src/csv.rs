@@ -1,11 +1,12 @@
-//! CSV with a header, as in RFC 4180. An empty field is NULL unless it is quoted, which general readers can't tell.
+//! Reads CSV with a header, as in RFC 4180. An empty field is NULL, but a quoted empty field is an empty string.
+//! General CSV libraries don't report that difference, which is why this reader is our own.
 
 use std::borrow::Cow;
 
 use crate::RowError;
 use crate::target::Target;
 
-/// The fields of a header. A table can't have nearly so many columns.
+/// The most fields that a header may have. It is far more than a table can have columns.
 const FIELDS_MAX: usize = 1 << 16;
 
 pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
@@ -16,7 +17,7 @@ pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
     let names = reader.header().map_err(|reason| RowError::batch(format!("in the header: {reason}")))?;
     let columns = target.columns(names.iter().map(|name| name.trim()))?;
     while !reader.rest.is_empty() {
-        // With one column a blank line is a NULL. With more it can't be a row.
+        // With one column, a blank line is a row with a NULL. With more columns it can't be a row, and is skipped.
         if columns.len() > 1 && reader.line_break() {
             continue;
         }
@@ -67,7 +68,7 @@ impl<'a> Reader<'a> {
         true
     }
 
-    /// Reads a field and what ends it.
+    /// Reads a field, and the comma or line break that ends it.
     #[inline]
     fn field(&mut self) -> Result<Field<'a>, &'static str> {
         let text = if self.rest.starts_with(b"\"") { Some(self.quoted()?) } else { self.bare()?.map(Cow::Borrowed) };

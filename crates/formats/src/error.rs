@@ -3,7 +3,7 @@ use std::fmt;
 /// Why a batch was refused.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RowError {
-    /// Counted from 1, without a header or blank lines. `None` if the fault is not one row's.
+    /// The offending row, counted from 1, without the header and blank lines. `None` if no single row is at fault.
     pub row: Option<usize>,
     pub column: Option<String>,
     pub reason: String,

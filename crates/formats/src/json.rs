@@ -1,4 +1,5 @@
-//! Values as JSON. Decimals are strings, so that no client rounds them, and so are the floats that JSON lacks.
+//! Writes values as JSON. Decimals are written as strings, so that no client rounds them. So are NaN and the
+//! infinities, which JSON has no numbers for.
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::NullBuffer;
@@ -25,11 +26,13 @@ struct Column {
 }
 
 impl JsonRows {
+    /// Prepares to write the rows of these columns, which have these types.
     pub fn new(columns: &[ArrayRef], types: &[Type]) -> Self {
         let column = |(array, &ty): (&ArrayRef, _)| Column { nulls: array.nulls().cloned(), write: writer(array, ty) };
         Self { columns: columns.iter().zip(types).map(column).collect() }
     }
 
+    /// Appends one row as a JSON array.
     pub fn write_row(&self, row: usize, out: &mut Vec<u8>) {
         out.push(b'[');
         for (position, column) in self.columns.iter().enumerate() {
@@ -45,7 +48,8 @@ impl JsonRows {
     }
 }
 
-/// The common types are written straight from their arrays.
+/// Chooses how to write a column's values. The common types are written straight from their arrays, without making a
+/// `Value`.
 fn writer(array: &ArrayRef, ty: Type) -> WriteRow {
     fn each<T: ArrowPrimitiveType>(
         array: &ArrayRef,
@@ -76,6 +80,7 @@ fn writer(array: &ArrayRef, ty: Type) -> WriteRow {
     }
 }
 
+/// Appends one value of the type `ty` as JSON.
 pub fn write_value(value: &Value, ty: Type, out: &mut Vec<u8>) {
     match (value, ty) {
         (Value::Null, _) => out.extend_from_slice(b"null"),
@@ -85,7 +90,8 @@ pub fn write_value(value: &Value, ty: Type, out: &mut Vec<u8>) {
         (Value::Numeric(units), Type::Numeric { scale, .. }) if ty != QUOTIENT => write_decimal(*units, scale, out),
         (Value::Float(bits), Type::Float4) => write_float(f64::from_bits(*bits) as f32, out),
         (Value::Float(bits), _) => write_float(f64::from_bits(*bits), out),
-        // A line break can only be between tokens, and would end a line of NDJSON.
+        // Remove line breaks, which would end a line of NDJSON. In valid JSON they can only be whitespace between
+        // tokens.
         (_, Type::Json | Type::Jsonb) => out.extend(print(value, ty).bytes().filter(|byte| !b"\r\n".contains(byte))),
         (Value::Bytes(bytes), Type::Array(element)) => {
             out.push(b'[');
@@ -119,9 +125,13 @@ fn write_decimal(units: i128, scale: u8, out: &mut Vec<u8>) {
     let digits = buffer.format(units.unsigned_abs()).as_bytes();
     let (whole, fraction) = digits.split_at(digits.len().saturating_sub(scale.into()));
     in_quotes(out, |out| {
-        out.extend((units < 0).then_some(b'-'));
+        if units < 0 {
+            out.push(b'-');
+        }
         out.extend_from_slice(if whole.is_empty() { b"0" } else { whole });
-        out.extend((scale > 0).then_some(b'.'));
+        if scale > 0 {
+            out.push(b'.');
+        }
         out.resize(out.len() + usize::from(scale) - fraction.len(), b'0');
         out.extend_from_slice(fraction);
     });

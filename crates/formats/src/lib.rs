@@ -1,8 +1,8 @@
-//! Rows as clients write and read them: NDJSON, CSV, Arrow streams and Parquet in, JSON out.
+//! The formats in which clients write and read rows. It reads NDJSON, CSV, Arrow streams and Parquet, and writes JSON.
 //!
-//! A batch is decoded whole or not at all. Its bytes are hostile: whatever they are, decoding returns, and allocates
-//! no more than a small multiple of [`DECODED_BYTES_MAX`]. Fields that name no column are ignored, unless
-//! a row has no others.
+//! A batch is decoded whole or not at all. The input is treated as hostile: whatever its bytes are, decoding
+//! terminates, and allocates no more than a small multiple of [`DECODED_BYTES_MAX`]. Fields that name no column are
+//! ignored, unless a row has no other fields.
 
 mod builder;
 mod csv;
@@ -22,13 +22,15 @@ pub use self::error::RowError;
 pub use self::json::{JsonRows, write_value};
 use self::target::Target;
 
-/// The rows of one piece of a decoded batch, which becomes one worker's unit of reading.
+/// The most rows in one *piece* of a decoded batch. Each piece is stored as one slice, which one worker reads.
 pub const PIECE_ROWS_MAX: usize = 32_768;
 
-/// The size of one batch as columns. Compression, dictionaries and missing fields all let a small body stand for a
-/// huge one; a batch that is larger than this is refused.
+/// The most bytes that one batch may take once it is decoded into columns. A larger batch is refused. The limit on the
+/// request's size is not enough, because compression, dictionaries and missing fields all let a small body expand
+/// enormously.
 pub const DECODED_BYTES_MAX: usize = 512 * 1024 * 1024;
 
+/// A format in which a batch can be sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {
     Ndjson,
@@ -38,7 +40,7 @@ pub enum Format {
 }
 
 impl Format {
-    /// Parameters such as `; charset=utf-8` are ignored.
+    /// The format that an HTTP `Content-Type` names. Parameters such as `; charset=utf-8` are ignored.
     pub fn from_content_type(content_type: &str) -> Option<Self> {
         match &*content_type.split(';').next()?.trim().to_ascii_lowercase() {
             "application/x-ndjson" | "application/ndjson" | "application/jsonl" => Some(Self::Ndjson),
@@ -63,8 +65,8 @@ pub fn decode(
     Ok(pieces)
 }
 
-/// As [`decode`], but hands over each piece as soon as it is complete, so that the batch is never held whole as columns.
-/// After an error, the pieces so far must be thrown away.
+/// Like [`decode`], but passes each piece to `take` as soon as it is complete, so that the whole batch is never in
+/// memory as columns. After an error, the caller must discard the pieces that it has been given.
 pub fn decode_each(
     format: Format,
     body: &[u8],
@@ -84,7 +86,7 @@ pub fn decode_each(
     Ok(())
 }
 
-/// As [`decode`], for rows that have been split into values already. Each row has the text of every column, or `None`
+/// Like [`decode`], for rows that have already been split into values. Each row has the text of every column, or `None`
 /// for NULL.
 pub fn decode_values<'v>(
     rows: impl IntoIterator<Item = impl IntoIterator<Item = Option<&'v str>>>,

@@ -1,9 +1,11 @@
-//! One JSON object a line. A value is read as its text would be, so `12.5` and `"12.5"` are the same.
-//! The exceptions are a JSON column, which takes the value as it is, an array, and a number as a timestamp.
+//! Reads one JSON object from each line. A value is parsed from its text, so `12.5` and `"12.5"` mean the same. There
+//! are three exceptions: a JSON column takes the value as it is, an array column takes a JSON array, and a timestamp
+//! column takes a number as milliseconds.
 //!
-//! Producers write every row the same way, so the bytes from the end of one value to the start of the next are nearly
-//! always those of the row before. One comparison then stands for the comma, the spaces, the key and its lookup. Only
-//! flat objects are scanned here; escapes and nested values are left to `serde_json` (journal 0071).
+//! Producers write every row in the same way. So the bytes between one value and the next, which we call a *lead*, are
+//! nearly always the same as in the previous row. Comparing them with that row's lead then replaces parsing the comma,
+//! the spaces and the key, and looking the key up. Only flat objects are scanned here. Escapes and nested values are
+//! left to `serde_json`. Journal page 0071 has the measurements.
 
 use std::borrow::Cow;
 
@@ -12,10 +14,10 @@ use serde::de::{DeserializeOwned, IgnoredAny};
 use crate::RowError;
 use crate::target::Target;
 
-/// The fields of a row whose keys are remembered. Later ones are looked up each time.
+/// Leads are remembered for this many fields of a row. The keys of later fields are parsed and looked up each time.
 const LEADS_MAX: usize = 2048;
 
-/// What came before a value, and the column that it names.
+/// The text that preceded a value in an earlier row, and the column that its key names.
 struct Lead<'a> {
     text: &'a str,
     column: Option<usize>,
@@ -25,7 +27,7 @@ pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
     let text = match simdutf8::compat::from_utf8(body) {
         Ok(text) => text,
         Err(error) => {
-            // The lines before it tell which row it is.
+            // Read the lines before the invalid byte first, so that the error has the right row number.
             read(&body[..memchr::memrchr(b'\n', &body[..error.valid_up_to()]).unwrap_or(0)], target)?;
             return Err(target.error(0, None, "the text is not UTF-8"));
         }
@@ -57,7 +59,8 @@ fn read_row<'a>(mut scanner: Scanner<'a>, leads: &mut Vec<Lead<'a>>, target: &mu
             let column = lead.column;
             match leads.get_mut(position) {
                 Some(old) => *old = lead,
-                None => leads.extend((position < LEADS_MAX).then_some(lead)),
+                None if position < LEADS_MAX => leads.push(lead),
+                None => {}
             }
             column
         };
@@ -87,7 +90,7 @@ fn read_row<'a>(mut scanner: Scanner<'a>, leads: &mut Vec<Lead<'a>>, target: &mu
     Ok(())
 }
 
-/// What is left of a line.
+/// The part of a line that has not been read yet.
 struct Scanner<'a> {
     rest: &'a str,
 }
@@ -95,10 +98,12 @@ struct Scanner<'a> {
 type Scanned<T> = Result<T, &'static str>;
 
 impl<'a> Scanner<'a> {
-    /// Passes a symbol and the spaces around it, if it is next.
+    /// If `symbol` comes next, skips it and the spaces around it, and returns `true`.
     #[inline]
     fn eat(&mut self, symbol: char) -> bool {
-        self.rest.trim_ascii_start().strip_prefix(symbol).map(|rest| self.rest = rest.trim_ascii_start()).is_some()
+        let Some(rest) = self.rest.trim_ascii_start().strip_prefix(symbol) else { return false };
+        self.rest = rest.trim_ascii_start();
+        true
     }
 
     #[inline]
@@ -108,7 +113,7 @@ impl<'a> Scanner<'a> {
         taken
     }
 
-    /// Reads up to the next value, or to the end of the object.
+    /// Reads the next field's key and its colon. Returns `None` at the end of the object.
     #[inline]
     fn key(&mut self, is_first: bool) -> Scanned<Option<Cow<'a, str>>> {
         if is_first && !self.eat('{') {
@@ -124,7 +129,7 @@ impl<'a> Scanner<'a> {
         if self.eat(':') { Ok(Some(key)) } else { Err("invalid JSON: expected a colon") }
     }
 
-    /// `None` for `null`. An array or an object is its own text.
+    /// Reads a value as text, or as `None` if it is `null`. For an array or an object, the text is its JSON.
     #[inline]
     fn value(&mut self) -> Scanned<Option<Cow<'a, str>>> {
         self.rest = self.rest.trim_ascii_start();
@@ -164,8 +169,8 @@ impl<'a> Scanner<'a> {
     }
 }
 
-/// The value and length of a leading integer of up to seven digits. It takes them as one word, because a loop over
-/// them mispredicts its end.
+/// Parses an integer of up to seven digits at the start of the bytes, and returns its value and its length. All digits
+/// are handled at once in one 64-bit word, because a loop over them would mispredict its last iteration.
 #[inline]
 fn short_integer(bytes: &[u8]) -> Option<(i32, usize)> {
     const EACH: u64 = u64::from_le_bytes([1; 8]);

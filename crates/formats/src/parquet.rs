@@ -1,7 +1,8 @@
-//! A whole Parquet file. The library turns it into Arrow's arrays, which are then converted like those of a stream.
+//! Reads a whole Parquet file. The `parquet` crate decodes it into Arrow arrays, which are then converted like those of
+//! an Arrow stream.
 //!
-//! The library believes the sizes that a file declares, and has no limits of its own. So the two declarations that
-//! matter are looked at first: how many fields the schema has, and how large each page is once decompressed.
+//! That crate trusts the sizes that a file declares, and has no limits of its own. So we first check the two
+//! declarations that matter: how many fields the schema has, and how large each page is once decompressed.
 
 use std::collections::HashSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -20,12 +21,14 @@ use crate::ipc::Fields;
 use crate::target::Target;
 use crate::{DECODED_BYTES_MAX, RowError};
 
-/// The library recurses as deep as a schema nests, which is at most this, on a stack of [`STACK_BYTES`].
+/// The most fields in a schema. This also limits how deeply a schema nests, and so how deeply the library recurses on
+/// its stack of [`STACK_BYTES`].
 const SCHEMA_FIELDS_MAX: u64 = 4096;
 const STACK_BYTES: usize = 64 * 1024 * 1024;
-/// Writers aim for 1 MiB, but some put a whole row group into a page.
+/// The largest decompressed page that is accepted. Writers aim for 1 MiB, but some put a whole row group into one page.
 const PAGE_BYTES_MAX: usize = 128 * 1024 * 1024;
-/// Rows are accounted for only after they are decoded, so that is done in small steps.
+/// How many rows are decoded at a time. It is small because rows are charged against the limit only after they are
+/// decoded.
 const STEP_ROWS: usize = 4096;
 /// In Thrift's compact protocol, these start the next field if it is an `i32` or a list.
 const NEXT_I32: u8 = 0x15;
@@ -41,13 +44,14 @@ pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
         Some(fields) if fields > SCHEMA_FIELDS_MAX => return Err(malformed("its schema has too many fields")),
         Some(_) => {}
     }
-    // The library asserts some of what it should check. A target that saw a panic is never used again.
+    // The library checks some of its input with assertions, so a malformed file can cause a panic. The caller discards
+    // `target` after any error.
     let read = || stacker::grow(STACK_BYTES, || read_rows(Bytes::copy_from_slice(body), target));
     catch_unwind(AssertUnwindSafe(read)).unwrap_or_else(|_| Err(malformed("its pages contradict its footer")))
 }
 
 fn read_rows(file: Bytes, target: &mut Target) -> Result<(), RowError> {
-    // Arrow's own schema, which many files have in their footer, is all that tells a duration's unit.
+    // Keep the Arrow schema that many files have in their footer, because nothing else gives a duration's unit.
     let options = ArrowReaderOptions::new();
     let metadata = ArrowReaderMetadata::load(&file, options.clone()).map_err(malformed)?;
     let viewed = |field: &Arc<Field>| Field::clone(field).with_data_type(as_view(field.data_type()).clone());
@@ -65,7 +69,8 @@ fn read_rows(file: Bytes, target: &mut Target) -> Result<(), RowError> {
     Ok(())
 }
 
-/// As views, strings that many rows share take no memory until they have been accounted for.
+/// The type to read a column as. Strings are read as view arrays, so that a string which many rows share is not copied
+/// until the copies have been charged against the limit.
 fn as_view(ty: &DataType) -> &DataType {
     match ty {
         DataType::Dictionary(_, values) => as_view(values),
@@ -75,7 +80,8 @@ fn as_view(ty: &DataType) -> &DataType {
     }
 }
 
-/// The footer starts with a version, and then the list of the schema's fields.
+/// The number of fields in the file's schema. It is read from the footer, which begins with a version and then the list
+/// of those fields.
 fn schema_fields(file: &[u8]) -> Option<u64> {
     let (rest, length) = file.strip_suffix(b"PAR1")?.split_last_chunk()?;
     let mut footer = rest.get(rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..)?;
@@ -115,7 +121,8 @@ struct PageSizes {
     body: usize,
 }
 
-/// The library takes a repeated field's last value, so the whole header is read to be sure that there is no other.
+/// Reads the sizes from a page's header. If a field were repeated, the library would use its last value, so the whole
+/// header is checked to rule that out.
 fn page_sizes(page: &[u8]) -> Option<PageSizes> {
     let (mut fields, mut after_header) = (page, page);
     skip_struct(&mut after_header, PAGE_HEADER)?;
@@ -124,7 +131,8 @@ fn page_sizes(page: &[u8]) -> Option<PageSizes> {
     Some(PageSizes { header: page.len() - after_header.len(), decompressed: next_size()?, body: next_size()? })
 }
 
-/// `None` unless the fields come in rising order and have their types. Those beyond `fields` may be any scalars.
+/// Skips a Thrift struct. Returns `None` unless its fields are in ascending order and have the types in `fields`. Any
+/// fields beyond those may be scalars of any type.
 fn skip_struct(bytes: &mut &[u8], fields: &[Thrift]) -> Option<()> {
     // The types' codes in Thrift's compact protocol. A boolean has one for each of its values.
     const TRUE: u8 = 1;
@@ -154,12 +162,13 @@ fn skip_struct(bytes: &mut &[u8], fields: &[Thrift]) -> Option<()> {
     }
 }
 
-/// Gives the library the file. It asks for a reader at the start of each page, whose header says how large it will be.
+/// Serves the file to the library, and checks each page's size on the way. The library asks for a reader at the start
+/// of each page, so the page's header can be inspected before it is decompressed.
 #[derive(Default)]
 struct Pages {
     file: Bytes,
     declared_bytes: AtomicUsize,
-    /// Where the bodies start of the pages whose headers alone have been read.
+    /// The offsets of the bodies of those pages of which only the header has been read so far.
     unread_bodies: Mutex<HashSet<u64>>,
 }
 
@@ -174,7 +183,8 @@ impl ChunkReader for Pages {
 
     fn get_read(&self, start: u64) -> Result<Self::T, ParquetError> {
         let mut unread_bodies = self.unread_bodies.lock().expect("its holders do not panic");
-        // In a column of lists it reads each header ahead. Later it asks for a reader at the body, which it never uses.
+        // For a column of lists, the library reads each page's header ahead of time. It later asks for a reader at the
+        // page's body, which has no header to check, and never uses that reader.
         if unread_bodies.contains(&start) {
             return Bytes::new().get_read(0);
         }

@@ -1,4 +1,5 @@
-//! Collects a batch for a table, whatever its format, and holds it to the table's rules and the size limit.
+//! Collects a batch's rows for a table, whatever format they come in. It enforces the table's constraints and the limit
+//! on a batch's size.
 
 use std::fmt::Display;
 
@@ -12,31 +13,32 @@ use freshet_rows::data_type;
 use crate::builder::Builder;
 use crate::{DECODED_BYTES_MAX, PIECE_ROWS_MAX, RowError};
 
-/// A piece of wide rows ends at about this size, however few they are.
+/// A piece ends once its values have about this many bytes of text, however few rows it has.
 const PIECE_TEXT_BYTES_MAX: usize = 8 << 20;
 
-/// A piece of rows with many columns ends at this size too, not counting the contents of their strings.
+/// A piece also ends once its fixed-width values take this many bytes, which matters for tables with many columns.
 const PIECE_FIXED_BYTES_MAX: usize = 8 << 20;
 
 const NULL_REFUSED: &str = "a value is required, but it is NULL or missing";
 
-/// A batch comes either value by value, or in runs of whole columns.
+/// The destination of a batch that is being decoded. Text formats add one value at a time, with [`Target::set`] and
+/// [`Target::end_row`]. Columnar formats add runs of whole columns, with [`Target::extend`].
 pub(crate) struct Target<'a> {
     table: &'a Table,
-    /// The columns that are read at all.
+    /// The columns that this operation reads, by name. A delete reads only the key.
     by_name: HashMap<&'a str, usize>,
     required: Vec<bool>,
-    /// What a row takes, apart from the contents of its strings.
+    /// The bytes that one row takes, apart from the contents of its strings.
     row_bytes: usize,
     /// The most rows of this width that a piece may have.
     piece_rows: usize,
     bytes: usize,
-    /// Complete ones, in all.
+    /// The number of complete rows in the whole batch so far.
     rows: usize,
     take: &'a mut dyn FnMut(Vec<ArrayRef>),
-    /// Of the values in `slots`, as text.
+    /// The total length of the text from which the values in `slots` were parsed.
     open_text_bytes: usize,
-    /// The rows that are not in a piece yet. They are in `slots` or else in `runs`.
+    /// The number of rows that are not in a piece yet. They are either all in `slots`, or all in `runs`.
     open_rows: usize,
     slots: Vec<Slot>,
     runs: Vec<Vec<ArrayRef>>,
@@ -44,7 +46,7 @@ pub(crate) struct Target<'a> {
 
 struct Slot {
     builder: Builder,
-    /// The last row that has its value, from 1.
+    /// The number, counted from 1, of the last row for which this column was set.
     filled: usize,
 }
 
@@ -87,7 +89,7 @@ impl<'a> Target<'a> {
         self.by_name.get(name).copied()
     }
 
-    /// The column of each field of a header or schema.
+    /// Maps each field of a header or a schema to its column, or to `None` if it names no column.
     pub fn columns<'n>(&self, names: impl Iterator<Item = &'n str>) -> Result<Vec<Option<usize>>, RowError> {
         let columns: Vec<_> = names.map(|name| self.column(name)).collect();
         let mut named = vec![false; self.slots.len()];
@@ -101,14 +103,14 @@ impl<'a> Target<'a> {
         self.table.columns.iter().map(|column| column.ty)
     }
 
-    /// Blames the row that lies `ahead` of the complete ones.
+    /// Makes an error for the current row if `ahead` is 0, or for the row that comes that many rows after it.
     #[cold]
     pub fn error(&self, ahead: usize, column: Option<usize>, reason: impl Display) -> RowError {
         let column = column.map(|column| self.table.columns[column].name.clone());
         RowError { row: Some(self.rows + ahead + 1), column, reason: reason.to_string() }
     }
 
-    /// For a row that has fields, of which this is the first, and none of them is a column.
+    /// Makes the error for a row none of whose fields is a column. `first` is the name of its first field.
     #[cold]
     pub fn unknown_fields(&self, first: &str) -> RowError {
         let first: String = first.chars().take(64).collect();
@@ -117,7 +119,7 @@ impl<'a> Target<'a> {
         self.error(0, None, format!("none of its fields is a column; the nearest to \"{first}\" is \"{nearest}\""))
     }
 
-    /// Accounts for memory before it is allocated.
+    /// Charges memory against [`DECODED_BYTES_MAX`]. Call it before the memory is allocated.
     #[inline]
     pub fn reserve(&mut self, bytes: usize) -> Result<(), RowError> {
         self.bytes = self.bytes.saturating_add(bytes);
@@ -151,7 +153,8 @@ impl<'a> Target<'a> {
 
     /// Sets a column of the current row from a JSON value that is not `null`.
     pub fn set_json(&mut self, column: usize, json: &str) -> Result<(), RowError> {
-        // A number of one digit in an array of floats takes nine bytes, and as many in `jsonb`.
+        // JSON expands when it is encoded. For example, a one-digit number takes nine bytes in an array of floats or in
+        // `jsonb`.
         self.reserve(4 * json.len())?;
         self.open_text_bytes += json.len();
         self.fill(column, |builder| builder.push_json(json))
@@ -170,7 +173,8 @@ impl<'a> Target<'a> {
         push(&mut slot.builder).map_err(|error| self.error(0, Some(column), error))
     }
 
-    /// A short cut for [`Self::set`]. It does nothing, and says so, unless all is well.
+    /// A fast path for [`Self::set`]. If the column is not an integer or is already set, it does nothing and returns
+    /// `false`.
     #[inline]
     pub fn set_integer(&mut self, column: usize, value: i32) -> bool {
         let slot = &mut self.slots[column];
@@ -193,12 +197,12 @@ impl<'a> Target<'a> {
         self.reserve_rows(1)
     }
 
-    /// How many rows the next run may have.
+    /// How many more rows fit in the current piece, which is the most that [`Self::extend`] may be given.
     pub fn room(&self) -> usize {
         self.piece_rows - self.open_rows
     }
 
-    /// Adds a run of rows, which have been reserved.
+    /// Adds a run of rows, which must already have been charged with [`Self::reserve_rows`].
     pub fn extend(&mut self, columns: Vec<ArrayRef>, rows: usize) -> Result<(), RowError> {
         let first_null = |column: usize| Some((columns[column].nulls()?.iter().position(|valid| !valid)?, column));
         let refused = (0..columns.len()).filter(|&column| self.required[column] && columns[column].null_count() > 0);

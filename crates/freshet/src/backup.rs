@@ -15,6 +15,9 @@ pub struct BackupFlags {
     /// An empty directory or prefix, or an earlier backup of this cluster, to which only what is new is copied
     #[arg(long, value_name = "STORE")]
     to: String,
+    /// Also read all that the earlier backup holds, and copy again what is damaged
+    #[arg(long)]
+    verify: bool,
 }
 
 #[derive(clap::Args)]
@@ -27,12 +30,15 @@ pub struct RestoreFlags {
     store: String,
 }
 
-pub async fn back_up(BackupFlags { store, to }: BackupFlags) -> Result<()> {
-    let Copied { epoch, objects, bytes } = freshet_coordinator::back_up(&store, &to).await?;
+pub async fn back_up(BackupFlags { store, to, verify }: BackupFlags) -> Result<()> {
+    let Copied { epoch, objects, bytes, damaged } = freshet_coordinator::back_up(&store, &to, verify).await?;
+    if damaged > 0 {
+        print(format_args!("{damaged} objects of the earlier backup were damaged, and the backup is now sound again"))?;
+    }
     print(format_args!("backed up epoch {epoch} to {to}: {objects} new objects, {}", HumanBytes(bytes)))
 }
 
 pub async fn restore(RestoreFlags { from, store }: RestoreFlags) -> Result<()> {
-    let Copied { epoch, objects, bytes } = freshet_coordinator::restore(&from, &store, Clock::System.now()).await?;
+    let Copied { epoch, objects, bytes, .. } = freshet_coordinator::restore(&from, &store, Clock::System.now()).await?;
     print(format_args!("restored epoch {epoch} to {store}: {objects} objects, {}", HumanBytes(bytes)))
 }

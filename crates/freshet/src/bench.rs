@@ -1,4 +1,5 @@
-//! `freshet bench`: a benchmark against a running cluster, or against one that it starts and harms on schedule.
+//! `freshet bench`: runs a benchmark against a running cluster, or against one that it starts and injects scheduled
+//! faults into.
 
 use std::{
     num::NonZeroU64,
@@ -21,7 +22,8 @@ use crate::{
     target,
 };
 
-/// Each subscriber is an open file, and a process may be allowed as few as 20,000.
+/// The most subscribers that one process plays. Each is an open file, and a process may be allowed as few as 20,000 of
+/// those.
 const SUBSCRIBERS_PER_PROCESS: u64 = 15_000;
 
 #[derive(clap::Args)]
@@ -63,7 +65,8 @@ pub async fn run(mut flags: Flags) -> Result<()> {
     let style = ProgressStyle::with_template("{spinner} {elapsed:>4} {bar:30} {percent:>3}% {msg}")?;
     let mut progress = ProgressBar::new(1).with_style(style).with_finish(ProgressFinish::AndClear);
     if let Some(options) = flags.inherited.take() {
-        (flags.options, progress) = (options, ProgressBar::hidden());
+        flags.options = options;
+        progress = ProgressBar::hidden();
     }
     progress.enable_steady_tick(Duration::from_millis(200));
     let mut records = Vec::new();
@@ -80,7 +83,9 @@ pub async fn run(mut flags: Flags) -> Result<()> {
         records = flags.target.run(async |client, started| play(&flags, client, &progress, started).await).await?;
         let mark = |step: &Step| Mark { at_ms: step.at.as_millis() as u64, label: step.fault.to_string() };
         records[0].marks = flags.target.faults.iter().map(mark).collect();
-        flags.record.iter().try_for_each(|path| write_json(path, &records))?;
+        if let Some(path) = &flags.record {
+            write_json(path, &records)?;
+        }
     }
     if flags.shard.is_some_and(|shard| shard.count > 1) {
         return Ok(());
@@ -92,18 +97,20 @@ pub async fn run(mut flags: Flags) -> Result<()> {
     };
     drop(progress);
     print(&report)?;
-    flags.json.iter().try_for_each(|path| write_json(path, &report))?;
+    if let Some(path) = &flags.json {
+        write_json(path, &report)?;
+    }
     ensure!(report.verdict.failures.is_empty(), "the answers are wrong");
     Ok(())
 }
 
-/// Milliseconds since 1970, and the label.
+/// Parses `TIME:LABEL` into milliseconds since 1970 and the label.
 fn parse_mark(text: &str) -> Result<(u64, String)> {
     let (seconds, label) = text.split_once(':').context("expected TIME:LABEL")?;
     Ok(((seconds.parse::<f64>()? * 1000.0) as u64, label.to_owned()))
 }
 
-/// Returns this process's record first.
+/// Plays the run's shards, in this process and in child processes. Returns their records, with this process's first.
 async fn play(
     flags: &Flags,
     client: Client,
@@ -126,7 +133,7 @@ async fn play(
     Ok([own].into_iter().chain(others.into_iter().flatten()).collect())
 }
 
-/// Has another process play a shard.
+/// Plays one shard in a child process.
 async fn delegate(
     shard: Shard,
     options: &Options,

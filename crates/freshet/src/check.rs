@@ -31,6 +31,9 @@ pub struct Flags {
     /// Begins the names of the run's tables and views, and must be new to the cluster [default: a random one]
     #[arg(long)]
     name: Option<String>,
+    /// Compute the run's views in these pools, such as east,west
+    #[arg(long, value_name = "POOLS")]
+    pool: Option<String>,
     /// Be one of several processes that record together under one --name, on any machines and clocks
     #[arg(long, value_name = "INDEX/COUNT", requires_all = ["record", "name"], conflicts_with = "spawn")]
     shard: Option<Shard>,
@@ -53,7 +56,9 @@ pub struct Flags {
 pub async fn run(flags: Flags) -> Result<()> {
     let histories = if flags.merge.is_empty() {
         let history = flags.target.run(async |client, started| record(&flags, client, started).await).await?;
-        flags.record.iter().try_for_each(|path| write_json(path, &history))?;
+        if let Some(path) = &flags.record {
+            write_json(path, &history)?;
+        }
         if history.options.shard.1 > 1 {
             return Ok(());
         }
@@ -63,7 +68,9 @@ pub async fn run(flags: Flags) -> Result<()> {
     };
     let verdict = freshet_check::judge(&histories, flags.stall_max)?;
     print(&verdict)?;
-    flags.json.iter().try_for_each(|path| write_json(path, &verdict))?;
+    if let Some(path) = &flags.json {
+        write_json(path, &verdict)?;
+    }
     ensure!(verdict.passes(), "the history does not show that every promise was kept");
     Ok(())
 }
@@ -78,6 +85,7 @@ async fn record(flags: &Flags, client: Client, started: oneshot::Sender<Instant>
         duration: flags.duration,
         grace: flags.grace,
         seed: flags.seed,
+        pools: flags.pool.clone(),
     };
     let style = ProgressStyle::with_template("{spinner} recording for {elapsed} of {msg}")?;
     let progress = ProgressBar::new_spinner().with_style(style).with_finish(ProgressFinish::AndClear);
@@ -87,7 +95,8 @@ async fn record(flags: &Flags, client: Client, started: oneshot::Sender<Instant>
     freshet_check::set_up(&client, &options).await?;
     let _ = started.send(Instant::now());
     let history = freshet_check::record(&client, &options).await;
-    // Other shards may still be reading, and a cluster that has failed should not cost us its history.
+    // Drop the tables only if no other shard may still be reading them. The timeout keeps a failed cluster from costing
+    // us the history.
     if shard.count == 1 {
         let dropped = tokio::time::timeout(Duration::from_secs(10), freshet_check::tear_down(&client, &options)).await;
         if !matches!(dropped, Ok(Ok(()))) {

@@ -1,4 +1,4 @@
-//! `freshet coordinator`
+//! `freshet coordinator`: the node that seals epochs and decides on placement, or stands by to do so.
 
 use std::time::Duration;
 
@@ -20,10 +20,10 @@ pub struct Flags {
     /// Epochs lengthen by themselves up to this, while that relieves busy workers [default: 500ms]
     #[arg(long, value_parser = parse_duration, value_name = "TIME")]
     epoch_interval_max: Option<Duration>,
-    /// A crash costs the replay of about this much; with hundreds of workers, up to twice that [default: 1s]
+    /// A crash costs the replay of about this much; beyond 333 workers, up to twice that [default: 1s]
     #[arg(long, value_parser = parse_duration, value_name = "TIME")]
     checkpoint_interval: Option<Duration>,
-    /// A worker that is silent for this long is given up [default: 1s]
+    /// A worker that is silent for this long is declared dead [default: 1s]
     #[arg(long, value_parser = parse_duration, value_name = "TIME")]
     failure_timeout: Option<Duration>,
     /// How workers reach each other: direct, grid2, grid3, hubs or hub-grid [default: chosen to suit the cluster]

@@ -11,6 +11,7 @@ const POLL_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(clap::Args)]
 pub struct Flags {
+    /// The name of the worker, as `freshet status` shows it
     worker: String,
     /// Return as soon as the worker has been asked
     #[arg(long)]

@@ -15,7 +15,7 @@ use rustix::process::{Resource, getrlimit};
 use crate::node::NodeFlags;
 use crate::process::stop_requested;
 
-/// Open files that are kept from clients, for a thousand workers and the store.
+/// How many open files are reserved for the store and for connections to a thousand workers. Clients get the rest.
 const FILES_RESERVED: u64 = 1_200;
 
 #[derive(clap::Args)]
@@ -54,7 +54,7 @@ pub struct Flags {
     /// How long one statement may compute. Waiting for the cluster or for the client does not count
     #[arg(long, default_value = "60s", value_name = "DURATION", value_parser = humantime::parse_duration)]
     statement_timeout: Duration,
-    /// Never plan live views again as statistics come in. Give it to every gateway
+    /// Never replan running views when the statistics change. Give it to every gateway
     #[arg(long)]
     no_replan: bool,
     /// Threads that write to subscribers. One serves about 15,000
@@ -88,11 +88,15 @@ pub async fn run(flags: Flags) -> Result<()> {
     let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::from(u32::MAX));
     let machine = freshet_net::machine_memory() as usize / 2;
     let mut memory_bytes = flags.memory.map_or(machine, |size| size.as_u64() as usize);
-    // FRESHET_MEMORY also reaches the workers of `freshet up`, which can do with less, so this is no error.
+    // This is not an error, because FRESHET_MEMORY is also meant for the workers of `freshet up`, which can do with
+    // less.
     if memory_bytes < MEMORY_BYTES_MIN {
         tracing::warn!("a gateway needs {} of memory, and takes that", ByteSize(MEMORY_BYTES_MIN as u64));
         memory_bytes = MEMORY_BYTES_MIN;
     }
+    // The parts of the budget are seldom all in use at once. So reaching half of it already means that large buffers
+    // are being allocated and freed.
+    crate::allocator::become_frugal_at(memory_bytes as u64 / 2)?;
     let options = Options {
         name: flags.node.name.into(),
         listen: address("--listen", &flags.node.listen)?,

@@ -1,4 +1,4 @@
-//! The `freshet` binary: one module a subcommand, each with its `Flags` and a `run`.
+//! The `freshet` binary. Each subcommand has a module, with its `Flags` and a `run` function.
 
 mod allocator;
 mod backup;
@@ -27,10 +27,11 @@ mod worker;
 use std::process::ExitCode;
 
 use clap::{Arg, CommandFactory, FromArgMatches, Parser, Subcommand};
-use freshet_limits::CountingAllocator;
+use freshet_limits::{CountingAllocator, SwappingAllocator};
 
 #[global_allocator]
-static ALLOCATOR: CountingAllocator<mimalloc::MiMalloc> = CountingAllocator(mimalloc::MiMalloc);
+static ALLOCATOR: CountingAllocator<SwappingAllocator<freshet_allocator::Allocator>> =
+    CountingAllocator(SwappingAllocator(freshet_allocator::Allocator));
 
 /// Keeps many standing SQL queries exact and fresh.
 #[derive(Parser)]
@@ -127,9 +128,9 @@ fn main() -> ExitCode {
     let cli =
         Cli::from_arg_matches(&with_environment(Cli::command()).get_matches()).unwrap_or_else(|error| error.exit());
     let threads = match cli.command {
-        // Their loops are one future, which would only pass messages between threads if their sockets had others.
+        // Each of these nodes runs as one future, so more threads would only add hand-offs between it and its sockets.
         Command::Coordinator(_) | Command::Worker(_) => Some(1),
-        // These only move bytes: decoding, queries and subscribers have threads of their own.
+        // A gateway's async threads only move bytes. Decoding, queries and subscribers have threads of their own.
         Command::Gateway(_) => Some(4),
         _ => None,
     };

@@ -8,8 +8,8 @@ use freshet_protocol::Address;
 use freshet_store::Store;
 use tokio::net::TcpListener;
 
-/// Connections that may wait to be accepted. All workers call a new leader at once, and one that finds no
-/// room tries again only a second later. The kernel may allow fewer.
+/// The listen backlog. All workers connect to a new leader at once, and one that finds the backlog full tries again
+/// only a second later. The kernel may allow less.
 const CONNECTING_MAX: i32 = 16 * 1024;
 
 #[derive(clap::Args)]
@@ -20,6 +20,7 @@ pub struct NodeFlags {
     /// Unique among the running nodes. A node that restarts should keep it
     #[arg(long, value_parser = clap::builder::NonEmptyStringValueParser::new())]
     pub name: String,
+    /// The address to listen on. For a gateway, it is that of the HTTP API
     #[arg(long, value_name = "HOST:PORT")]
     pub listen: String,
     /// The address that other nodes dial [default: --listen, with this host's name in place of 0.0.0.0]
@@ -52,7 +53,8 @@ impl NodeFlags {
         })
     }
 
-    /// For a node that others dial.
+    /// Binds the listener and opens the store, for a node that others connect to. Also returns the address to
+    /// advertise.
     pub async fn join(&self) -> Result<(Store, Network, Address)> {
         let listener = self.bind().await?;
         let bound = listener.local_addr()?;

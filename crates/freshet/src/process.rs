@@ -8,8 +8,9 @@ use tokio::runtime::Builder;
 use tokio::signal::unix::{SignalKind, signal};
 use tracing_subscriber::EnvFilter;
 
-/// For a node of one thread whose store is a directory; further requests queue. Each keeps memory of its own, and since
-/// they take turns, the hundreds that one restore would start are never idle for long enough to end.
+/// The most blocking threads of a single-threaded node, which needs them if its store is a directory. Further requests
+/// wait. Each thread keeps memory of its own, and without a limit one restore would start hundreds, which take turns
+/// and so are never idle for long enough to exit.
 const FILE_THREADS_MAX: usize = 32;
 
 #[derive(clap::Args)]
@@ -23,7 +24,7 @@ pub struct LogFlags {
     log_json: bool,
 }
 
-/// Without a number of `threads`, there is one for each core.
+/// Sets up logging and the runtime, and runs a command. If `threads` is `None`, there is one for each core.
 pub fn run(logs: &LogFlags, threads: Option<usize>, command: impl Future<Output = Result<()>>) -> Result<()> {
     let filter = EnvFilter::try_new(&logs.log).context("--log is not a filter")?;
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);

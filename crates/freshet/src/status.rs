@@ -31,8 +31,12 @@ pub async fn run(flags: Flags) -> Result<()> {
     if status.common_format > status.format {
         print(format_args!("all nodes know format {}; `freshet upgrade` puts it in use", status.common_format))?;
     }
-    status.bottleneck.iter().try_for_each(|bottleneck| print(format_args!("bottleneck: {bottleneck}")))?;
-    status.problems.iter().try_for_each(|problem| print(format_args!("problem: {problem}")))?;
+    if let Some(bottleneck) = &status.bottleneck {
+        print(format_args!("bottleneck: {bottleneck}"))?;
+    }
+    for problem in &status.problems {
+        print(format_args!("problem: {problem}"))?;
+    }
     for view in &status.failing_views {
         print(format_args!("view in error: {}: {}", view.name, view.error))?;
     }

@@ -1,4 +1,4 @@
-//! The cluster that `bench` and `check` load: one that runs already, or one started for the occasion.
+//! The cluster that `bench` and `check` put load on: one that is already running, or one that is started for the run.
 
 use std::path::PathBuf;
 
@@ -36,7 +36,7 @@ pub struct Flags {
 }
 
 impl Flags {
-    /// Runs `load` against the cluster. The faults are timed from the instant that `load` sends.
+    /// Runs `load` against the cluster. The faults are timed from the instant that `load` reports on its channel.
     pub async fn run<T>(&self, load: impl AsyncFnOnce(Client, oneshot::Sender<Instant>) -> Result<T>) -> Result<T> {
         let (started, start) = oneshot::channel();
         let run = async {

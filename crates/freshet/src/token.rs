@@ -1,4 +1,4 @@
-//! `freshet token`: makes, lists and revokes the tokens that clients show.
+//! `freshet token`: creates, lists and revokes clients' access tokens.
 
 use std::time::Duration;
 
@@ -15,8 +15,9 @@ pub struct Flags {
 
 #[derive(clap::Subcommand)]
 enum Action {
-    /// Make a token and print its secret, which can't be had again
+    /// Create a token and print its secret, which can't be retrieved later
     Create {
+        /// A name for the token, by which policies and JWTs can refer to it
         name: String,
         /// It may do everything
         #[arg(long)]
@@ -33,7 +34,7 @@ enum Action {
         /// Its running statements, on one gateway [default: 64]
         #[arg(long, value_name = "COUNT", conflicts_with = "admin")]
         max_queries: Option<u32>,
-        /// How long it holds, such as 12h [default: until it is revoked]
+        /// How long the token is valid, such as 12h [default: until it is revoked]
         #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
         expires_in: Option<Duration>,
         #[command(flatten)]
@@ -46,6 +47,7 @@ enum Action {
     },
     /// Refuse a token from now on, and end its streams
     Revoke {
+        /// The name of the token
         name: String,
         #[command(flatten)]
         gateways: gateways::Flags,

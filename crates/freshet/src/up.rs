@@ -79,7 +79,8 @@ pub struct Size {
 }
 
 impl Size {
-    /// A cluster of this very binary, with its logs and its cache under `directory`, and its store too unless one is given.
+    /// The layout of a cluster that runs this binary. Its logs and its cache go under `directory`, and so does its
+    /// store unless one is given.
     pub fn layout(&self, directory: &std::path::Path, store: Option<String>) -> Result<Layout> {
         let layout = Layout::new(std::env::current_exe()?, directory);
         // The workers inherit this process's variables, and a flag would override them.
@@ -117,11 +118,13 @@ pub async fn run(flags: Flags) -> Result<()> {
 async fn serve(layout: Layout, postgres: SocketAddr) -> Result<()> {
     let mut cluster = Cluster::start(layout).await?;
     print("Freshet is up. Ctrl-C stops it.")?;
-    cluster.client().gateways().iter().try_for_each(|url| print(format_args!("  gateway  {url}")))?;
+    for url in cluster.client().gateways().iter() {
+        print(format_args!("  gateway  {url}"))?;
+    }
     print(format_args!("  sql      {}", psql_command(postgres)))?;
     print(format_args!("  store    {}\n  logs     {}", cluster.layout().store, cluster.layout().logs.display()))?;
     loop {
-        // The cluster outlives any one node, and killing one is a fair thing to try.
+        // A node's death is only logged. The cluster survives it, and users may kill a node to see that.
         if let Err(error) = cluster.check_alive() {
             tracing::warn!("{error}");
         }

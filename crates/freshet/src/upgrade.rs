@@ -9,7 +9,7 @@ use freshet_store::{Found, Identity};
 use crate::{gateways, process::print};
 
 const POLL_PAUSE: Duration = Duration::from_millis(200);
-/// The leader looks at its store's format every few seconds.
+/// How long to wait for the leader to notice the new format. It checks its store's format every few seconds.
 const NOTICE_WAIT_MAX: Duration = Duration::from_secs(30);
 
 #[derive(clap::Args)]

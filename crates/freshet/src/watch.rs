@@ -10,6 +10,7 @@ use crate::{gateways, process::print, table};
 
 #[derive(clap::Args)]
 pub struct Flags {
+    /// The materialized views to show
     #[arg(required = true, value_delimiter = ',')]
     views: Vec<String>,
     /// Keep only the rows with this value in this column

@@ -1,4 +1,4 @@
-//! `freshet worker`
+//! `freshet worker`: the node that computes the views for its share of the vnodes.
 
 use std::num::NonZeroU16;
 use std::os::unix::process::CommandExt;
@@ -30,8 +30,17 @@ pub struct Flags {
     /// The most to keep under --cache. When that is full, ingestion is held back [default: nearly all free space]
     #[arg(long, value_name = "SIZE")]
     cache_size: Option<ByteSize>,
+    /// Keep --cache out of the kernel's page cache. Use it if the machine has little memory beyond --memory (Linux only)
+    #[arg(long)]
+    direct_io: bool,
+    /// Use no swap file, which has no checksums. An epoch that does not fit in --memory then stops its views or its table
+    #[arg(long)]
+    no_swap: bool,
+    /// For tests: how much state to keep in memory, in place of what --memory allows
+    #[arg(long, value_name = "SIZE", hide = true)]
+    spill_beyond: Option<ByteSize>,
     /// A view is stopped if it takes this much CPU time on one thread in one epoch, and far more than the other views
-    #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME", default_value = "3s")]
+    #[arg(long, value_parser = humantime::parse_duration, value_name = "TIME", default_value = "2s")]
     view_cpu_limit: Duration,
 }
 
@@ -49,12 +58,12 @@ pub async fn run(flags: Flags) -> Result<()> {
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(u16::MAX.into()) as u16);
     let threads = flags.threads.map_or(cores, NonZeroU16::get);
     let memory = flags.memory.map_or_else(|| freshet_net::machine_memory() / 2, |size| size.as_u64());
-    tokio::spawn(crate::allocator::keep_near(memory));
     let cache_bytes = flags.cache_size.map_or(u64::MAX, |size| size.as_u64());
-    let cache = DiskCache::open(&flags.node.cache_root(), cache_bytes, store.clone())?;
+    let cache = DiskCache::open(&flags.node.cache_root(), cache_bytes, flags.direct_io, store.clone())?;
+    crate::allocator::keep_within(memory, cache.clone(), !flags.no_swap)?;
     freshet_dataflow::catch_aborts();
     let mut engine = Dataflow::new(threads.into(), memory).in_pool(flags.pool.clone()).supervised(flags.view_cpu_limit);
-    engine.spill_beyond(memory, cache.clone());
+    engine.spill_beyond(flags.spill_beyond.map_or(memory, |size| size.as_u64()), cache.clone());
     let compute = ComputeThread::spawn(engine, Some(cache.clone()))?;
     tracing::info!(%address, threads, memory = %ByteSize(memory), "looking for the leader");
     let config = Config {

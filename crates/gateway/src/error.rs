@@ -118,7 +118,7 @@ impl From<Failure> for Error {
             return Error::table_stopped(failure.message);
         }
         Error::new(Kind::Invalid, "view_failed", format!("the view has failed ({}): {}", failure.code, failure.message))
-            .hint("Remove the rows that cause it or add workers, and then send ALTER MATERIALIZED VIEW name RESUME.")
+            .hint(failure.hint())
     }
 }
 

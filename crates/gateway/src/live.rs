@@ -80,6 +80,10 @@ fn check_queries(queries: &[LiveSql], views: &[String]) -> Result<()> {
 }
 
 impl Planner for Subscriber {
+    fn obeys_policies(&self) -> bool {
+        self.grant.reader().is_some()
+    }
+
     fn plan(
         &self,
         version: Arc<Version>,

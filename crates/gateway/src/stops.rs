@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use freshet_plan::{Catalog, Purpose, Relation, Replica};
 use freshet_protocol::results::Failure;
-use freshet_protocol::status::{PoolStatus, Status};
+use freshet_protocol::status::{ClusterState, Status};
 use freshet_protocol::stop::{DROPPED, StoppedTable, TABLE_STOPPED};
 use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
 use freshet_sql::Statement;
@@ -27,45 +27,63 @@ pub struct Stop {
     pub message: String,
 }
 
-/// What is stopped, as far as one catalog has it.
+/// What is stopped, as far as one catalog has it. Each pool stops views and tables for itself.
 pub(crate) struct Stopped {
+    /// The views that every pool which should serve them has stopped.
     pub views: BTreeMap<ViewId, Failure>,
+    /// The tables that any pool has stopped. They take no batches.
     tables: BTreeMap<TableId, StoppedTable>,
-    /// The views that one of their pools has stopped while another goes on serving them, each with such a pool.
-    replicas: BTreeMap<ViewId, Name>,
     /// For each pool, the views that it should compute and does not, whether it serves them or only reads them.
-    in_pools: BTreeMap<Name, BTreeSet<ViewId>>,
+    in_pools: BTreeMap<Name, BTreeMap<ViewId, Failure>>,
+    /// The pools that have no running worker.
+    unavailable: BTreeSet<Name>,
 }
 
 impl Stopped {
     pub fn of(status: &Status, catalog: &Catalog) -> Stopped {
-        // A dropped table is stopped to keep it out of a replay. A catalog that is behind the status may still have it.
-        let table_stops: Vec<_> = status.table_stops.iter().filter(|it| it.code != DROPPED).cloned().collect();
-        let tables = table_stops.iter().filter(|it| it.is_stopped() && catalog.tables.contains_key(&it.table));
-        let mut views = catalog.stopped_views(&status.view_stops, &table_stops);
-        let in_pools: BTreeMap<_, _> =
-            status.pools.iter().map(|it| (it.name.clone(), stopped_in(it, catalog))).collect();
-        let mut replicas = BTreeMap::new();
-        for (pool, stopped) in &in_pools {
-            for &view in stopped {
-                if views.contains_key(&view) {
-                    continue;
-                }
-                let known = catalog.replicas(view);
-                if known.iter().all(|replica| in_pools.get(&replica.pool).is_some_and(|it| it.contains(&view))) {
-                    let message = format!("it reads a view that the pool \"{pool}\" has stopped");
-                    views.insert(view, Failure::stopped(view, "source_stopped", &message));
-                } else if known.iter().any(|replica| replica.pool == *pool && replica.purpose == Purpose::Serving) {
-                    replicas.insert(view, pool.clone());
-                }
-            }
-        }
-        Stopped { views, tables: tables.map(|stop| (stop.table, stop.clone())).collect(), replicas, in_pools }
+        let tables = table_stops(status).filter(|stop| catalog.tables.contains_key(&stop.table));
+        let unavailable = status.pools.iter().filter(|pool| pool.state == ClusterState::Unavailable);
+        let mut stopped = Stopped {
+            views: BTreeMap::new(),
+            tables: tables.map(|stop| (stop.table, stop.clone())).collect(),
+            in_pools: status.pools.iter().map(|pool| (pool.name.clone(), catalog.stopped_in(pool))).collect(),
+            unavailable: unavailable.map(|pool| pool.name.clone()).collect(),
+        };
+        let in_any_pool = stopped.in_pools.values().flatten();
+        let unserved = in_any_pool.filter(|(view, _)| stopped.pools_serving(catalog, **view).is_empty());
+        stopped.views = unserved.map(|(view, failure)| (*view, failure.clone())).collect();
+        stopped
     }
 
-    /// Names the views that are computed in fewer pools than they should be.
+    /// Whether this pool has stopped the view, or something that the view reads.
+    pub fn is_in_pool(&self, view: ViewId, pool: &str) -> bool {
+        self.in_pools.get(pool).is_some_and(|stopped| stopped.contains_key(&view))
+    }
+
+    /// The pools that serve a view, and have not stopped it.
+    fn pools_serving(&self, catalog: &Catalog, view: ViewId) -> Vec<Name> {
+        let pools = catalog.serving_replicas(view).into_iter().map(|replica| replica.pool);
+        pools.filter(|pool| !self.is_in_pool(view, pool)).collect()
+    }
+
+    /// Names the views that are served by fewer pools than they should be.
     pub fn problems(&self, catalog: &Catalog) -> Vec<String> {
-        self.replicas.iter().map(|(view, pool)| stopped_replica(&catalog.views[view].name, pool)).collect()
+        let in_any_pool: BTreeSet<ViewId> = self.in_pools.values().flat_map(BTreeMap::keys).copied().collect();
+        in_any_pool.into_iter().filter_map(|view| self.describe_partial_stop(catalog, view)).collect()
+    }
+
+    /// `None` unless one of the pools that a view names has stopped it, and another has not.
+    fn describe_partial_stop(&self, catalog: &Catalog, view: ViewId) -> Option<String> {
+        let replicas = catalog.replicas(view);
+        let mut named = replicas.iter().filter(|replica| replica.purpose == Purpose::Serving);
+        let pool = &named.find(|replica| self.is_in_pool(view, &replica.pool))?.pool;
+        let (name, others) = (&catalog.views[&view].name, self.pools_serving(catalog, view));
+        let other = others.first()?;
+        if others.iter().all(|other| self.unavailable.contains(other)) {
+            Some(format!("the pool \"{pool}\" has stopped \"{name}\", and its other pool \"{other}\" is unavailable"))
+        } else {
+            Some(format!("the pool \"{pool}\" has stopped \"{name}\", which another pool still serves"))
+        }
     }
 
     /// The tables, and then the views.
@@ -90,12 +108,8 @@ impl Stopped {
         let mut needed = Vec::new();
         for statement in statements {
             match statement.resumes().and_then(|name| catalog.find(&name)) {
-                // Resuming gives a view a new id, which would end the subscriptions that the other pools still serve.
-                Some(Relation::View(view)) if self.replicas.contains_key(&view) => {
-                    let message = stopped_replica(&catalog.views[&view].name, &self.replicas[&view]);
-                    let error = Error::new(Kind::Invalid, "object_not_in_prerequisite_state", message);
-                    let hint = "CREATE OR REPLACE builds it again in all its pools, and keeps its subscribers.";
-                    return Err(Error { sqlstate: "55000", ..error }.hint(hint));
+                Some(Relation::View(view)) if let Some(message) = self.describe_partial_stop(catalog, view) => {
+                    return Err(would_interrupt(message));
                 }
                 Some(relation) if !self.contains(relation) => {
                     // It must still name the right kind of thing.
@@ -105,9 +119,10 @@ impl Stopped {
                 Some(Relation::View(view)) => {
                     self.check_sources(catalog, view)?;
                     let renewed = catalog.with_readers(&[view]);
+                    self.check_readers(catalog, view, &renewed)?;
                     self.views.retain(|view, _| !renewed.contains(view));
                     for stopped in self.in_pools.values_mut() {
-                        stopped.retain(|view| !renewed.contains(view));
+                        stopped.retain(|view, _| !renewed.contains(view));
                     }
                 }
                 _ => {}
@@ -122,6 +137,19 @@ impl Stopped {
             Relation::Table(table) => self.tables.contains_key(&table),
             Relation::View(view) => self.views.contains_key(&view),
         }
+    }
+
+    /// A view's readers are built again with it. One of them may be running in another pool, on that pool's own copy.
+    fn check_readers(&self, catalog: &Catalog, view: ViewId, readers: &BTreeSet<ViewId>) -> Result<()> {
+        for reader in readers {
+            if let Some(pool) = self.pools_serving(catalog, *reader).first() {
+                let (name, reader) = (&catalog.views[&view].name, &catalog.views[reader].name);
+                return Err(would_interrupt(format!(
+                    "\"{name}\" is read by \"{reader}\", which the pool \"{pool}\" still serves"
+                )));
+            }
+        }
+        Ok(())
     }
 
     /// A view can't be resumed while something that it reads is stopped, be it only in one of the view's own pools.
@@ -157,20 +185,21 @@ impl Stopped {
 
     /// A pool of one of these replicas that has stopped `view`.
     fn pool_that_lacks(&self, view: ViewId, replicas: &[Replica]) -> Option<Name> {
-        let has_stopped = |pool: &&Name| self.in_pools.get(*pool).is_some_and(|stopped| stopped.contains(&view));
-        replicas.iter().map(|replica| &replica.pool).find(has_stopped).cloned()
+        replicas.iter().map(|replica| &replica.pool).find(|pool| self.is_in_pool(view, pool)).cloned()
     }
 }
 
-/// Those of a pool's views that it has stopped, and those that read any of them there.
-fn stopped_in(pool: &PoolStatus, catalog: &Catalog) -> BTreeSet<ViewId> {
-    let is_here = |view: &ViewId| catalog.replicas(*view).iter().any(|replica| replica.pool == pool.name);
-    let stopped: Vec<ViewId> = pool.stopped_views.iter().copied().filter(is_here).collect();
-    catalog.with_readers(&stopped).into_iter().filter(is_here).collect()
+/// The stops of tables that are in force in any pool, but for those that only keep a dropped table out of a replay.
+fn table_stops(status: &Status) -> impl Iterator<Item = &StoppedTable> + Clone {
+    status.pools.iter().flat_map(|pool| &pool.table_stops).filter(|stop| stop.is_stopped() && stop.code != DROPPED)
 }
 
-fn stopped_replica(view: &str, pool: &str) -> String {
-    format!("the pool \"{pool}\" has stopped \"{view}\", which another pool still serves")
+/// Refuses a `RESUME` that would build a running view again. That would end the view's subscriptions, and lose what it
+/// covers beyond its tables' retention.
+fn would_interrupt(message: String) -> Error {
+    let error = Error::new(Kind::Invalid, "object_not_in_prerequisite_state", message);
+    Error { sqlstate: "55000", ..error }
+        .hint("CREATE OR REPLACE builds it again in all its pools from what is retained, and keeps its subscribers.")
 }
 
 impl Error {
@@ -188,6 +217,12 @@ impl Gateway {
         Stopped::of(&status, catalog)
     }
 
+    /// Whether one of these tables is stopped in any pool, by the coordinator's last word.
+    pub(crate) fn has_stopped_any(&self, tables: &[TableId]) -> bool {
+        let cluster = self.uplink.cluster();
+        cluster.status().is_some_and(|status| table_stops(status).any(|stop| tables.contains(&stop.table)))
+    }
+
     /// Waits until the tables that have just been resumed have caught up. Gives an epoch at which they can be read.
     pub(crate) async fn until_resumed(&self, names: &[String], epoch: Epoch) -> Result<Epoch> {
         let version = self.delivery.catalogs().newest().await?;
@@ -197,7 +232,7 @@ impl Gateway {
             let resumed: CatalogVersion = version.catalog.resumed.get(&table).copied().unwrap_or_default();
             let outcome = self.uplink.until(|cluster| {
                 let status = cluster.status()?;
-                let mut stops = status.table_stops.iter().filter(|stop| stop.table == table && stop.is_stopped());
+                let mut stops = table_stops(status).filter(|stop| stop.table == table);
                 match stops.clone().find(|stop| stop.version >= resumed) {
                     Some(again) => {
                         Some(Err(Error::table_stopped(format!("\"{name}\" was stopped again: {}", again.message))))
@@ -214,25 +249,107 @@ impl Gateway {
 
 #[cfg(test)]
 mod tests {
+    use freshet_protocol::status::PoolStatus;
+
     use super::*;
+
+    /// A catalog, and the status of its pools `default` and `adhoc`.
+    struct Scene {
+        catalog: Catalog,
+        status: Status,
+    }
+
+    impl Scene {
+        fn new(sql: &str) -> Scene {
+            let mut catalog = Catalog { version: CatalogVersion(1), ..Catalog::default() };
+            freshet_sql::define(&mut catalog, &freshet_sql::parse(sql).unwrap()).unwrap();
+            freshet_sharing::update_pools(&Catalog::default(), &mut catalog, None, |_| Vec::new()).unwrap();
+            let pool =
+                |name: &str| PoolStatus { name: name.into(), state: ClusterState::Healthy, ..Default::default() };
+            Scene { catalog, status: Status { pools: ["default", "adhoc"].map(pool).into(), ..Status::default() } }
+        }
+
+        fn pool(&mut self, name: &str) -> &mut PoolStatus {
+            self.status.pools.iter_mut().find(|pool| *pool.name == *name).unwrap()
+        }
+
+        fn stop(&mut self, pool: &str, name: &str, code: &str) {
+            let (code, version) = (code.to_owned(), self.catalog.version);
+            match self.catalog.find(name).unwrap() {
+                Relation::View(view) => self.pool(pool).view_stops.push(Failure::stopped(view, &code, "")),
+                Relation::Table(table) => self.pool(pool).table_stops.push(StoppedTable {
+                    table,
+                    code,
+                    message: String::new(),
+                    generation: Default::default(),
+                    version,
+                    resumed: None,
+                }),
+            }
+        }
+
+        fn stopped(&self) -> Stopped {
+            Stopped::of(&self.status, &self.catalog)
+        }
+
+        fn listed(&self) -> Vec<String> {
+            self.stopped().list(&self.catalog).into_iter().map(|stop| stop.name).collect()
+        }
+
+        /// Whether `RESUME` would build the view again, or why it is refused.
+        fn resumes(&self, view: &str) -> Result<bool, String> {
+            let statements = freshet_sql::parse(&format!("ALTER MATERIALIZED VIEW {view} RESUME")).unwrap();
+            let needed = self.stopped().without_needless_resumes(&self.catalog, &statements);
+            needed.map(|needed| !needed.is_empty()).map_err(|error| error.message)
+        }
+    }
+
+    const VIEWS: &str = "CREATE TABLE t (n INT) WITH (retention = '1 second');
+        CREATE MATERIALIZED VIEW here AS SELECT count(*) FROM t;
+        CREATE MATERIALIZED VIEW there WITH (pool = 'adhoc') AS SELECT count(*) FROM t;
+        CREATE MATERIALIZED VIEW twice WITH (pool = 'adhoc,default') AS SELECT count(*) FROM t";
 
     #[test]
     fn a_dropped_table_is_not_listed_by_a_catalog_that_still_has_it() {
-        let (mut catalog, sql) =
-            (Catalog::default(), "CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS SELECT n FROM t");
-        freshet_sql::define(&mut catalog, &freshet_sql::parse(sql).unwrap()).unwrap();
-        let listed = |code: &str| {
-            let stop = StoppedTable {
-                table: *catalog.tables.keys().next().unwrap(),
-                code: code.to_owned(),
-                message: String::new(),
-                generation: Default::default(),
-                version: catalog.version,
-                resumed: None,
-            };
-            let status = Status { table_stops: vec![stop], ..Status::default() };
-            Stopped::of(&status, &catalog).list(&catalog).len()
-        };
-        assert_eq!((listed("out_of_memory"), listed(DROPPED)), (2, 0));
+        for (code, listed) in [("out_of_memory", &["t", "v"][..]), (DROPPED, &[])] {
+            let mut scene = Scene::new("CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS SELECT n FROM t");
+            scene.stop("default", "t", code);
+            assert_eq!(scene.listed(), listed);
+        }
+    }
+
+    #[test]
+    fn a_table_that_one_pool_has_stopped_stops_only_the_views_in_that_pool() {
+        let mut scene = Scene::new(VIEWS);
+        scene.stop("adhoc", "t", "out_of_memory");
+        assert_eq!(scene.listed(), ["t", "there"]);
+        scene.pool("adhoc").table_stops[0].resumed = Some(CatalogVersion(2));
+        assert_eq!(scene.listed(), ["there"]);
+        assert_eq!((scene.resumes("here"), scene.resumes("there")), (Ok(false), Ok(true)));
+        assert!(scene.resumes("twice").unwrap_err().contains("another pool still serves"));
+    }
+
+    #[test]
+    fn another_pool_is_said_to_serve_a_view_only_if_it_does() {
+        let mut scene = Scene::new(VIEWS);
+        scene.stop("default", "twice", "out_of_memory");
+        assert!(scene.stopped().problems(&scene.catalog).concat().contains("another pool still serves"));
+        scene.pool("adhoc").state = ClusterState::Unavailable;
+        assert!(scene.stopped().problems(&scene.catalog).concat().contains("\"adhoc\" is unavailable"));
+        scene.stop("adhoc", "t", "out_of_memory");
+        assert_eq!(scene.stopped().problems(&scene.catalog), [""; 0]);
+        assert_eq!(scene.listed(), ["t", "there", "twice"]);
+    }
+
+    #[test]
+    fn a_view_that_another_pool_only_reads_is_stopped_and_is_not_resumed_under_its_reader() {
+        let reader = "CREATE MATERIALIZED VIEW reader WITH (pool = 'adhoc') AS SELECT * FROM here";
+        let mut scene = Scene::new(&format!("{VIEWS}; {reader}"));
+        scene.stop("default", "here", "out_of_memory");
+        assert_eq!(scene.listed(), ["here"]);
+        assert_eq!(scene.stopped().problems(&scene.catalog), [""; 0]);
+        assert!(scene.resumes("here").unwrap_err().contains("is read by \"reader\""));
+        scene.stop("adhoc", "here", "out_of_memory");
+        assert_eq!(scene.resumes("here"), Ok(true));
     }
 }

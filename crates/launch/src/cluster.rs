@@ -1,4 +1,5 @@
-//! Starts nodes by name, on loopback. A name's first letter is its role (`c1`, `w3`, `g2`), and it keeps its address.
+//! Starts a cluster's nodes as child processes on loopback. Each node is named after its role and a number (`c1`, `w3`,
+//! `g2`), and keeps its address across restarts.
 
 use std::{
     collections::BTreeMap,
@@ -18,6 +19,7 @@ use crate::{Process, Spawner, free_address};
 const SETTLE_WAIT_MAX: Duration = Duration::from_secs(90);
 const POLL_PAUSE: Duration = Duration::from_millis(50);
 
+/// The three kinds of node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Role {
     Coordinator,
@@ -35,28 +37,28 @@ impl Role {
     }
 }
 
-/// What to start.
+/// Describes the cluster to start.
 #[derive(Clone, Debug)]
 pub struct Layout {
     /// The `freshet` binary.
     pub binary: PathBuf,
     pub store: String,
-    /// Gets a file for each node.
+    /// The directory in which each node gets a log file.
     pub logs: PathBuf,
     pub coordinators: usize,
     pub workers: usize,
     pub gateways: usize,
-    /// For each worker.
+    /// The number of threads of each worker.
     pub threads: usize,
-    /// The first gateway's HTTP address. Without it, a free port is taken, as for all other nodes.
+    /// The first gateway's HTTP address. If it is `None`, that gateway gets a free port, as all other nodes do.
     pub listen: Option<SocketAddr>,
-    /// For every node. Each flag of a node is also a variable.
+    /// Environment variables for every node. Any flag of a node can be given as a `FRESHET_*` variable.
     pub environment: Vec<(String, String)>,
     /// More flags for the first gateway.
     pub gateway_flags: Vec<String>,
     /// More flags for every worker.
     pub worker_flags: Vec<String>,
-    /// An administrator's token, which every gateway then asks for.
+    /// An administrator's token. If it is set, every gateway requires a token.
     pub token: Option<String>,
 }
 
@@ -84,12 +86,13 @@ struct Node {
     role: Role,
     address: SocketAddr,
     process: Option<Process>,
-    /// Of a worker that is not in the default pool.
+    /// The worker's pool, unless that is the default one.
     pool: Option<String>,
-    /// It was asked to leave, so its exit is no surprise.
+    /// Whether the node was asked to leave, so that its exit is expected.
     leaving: bool,
 }
 
+/// A running cluster of child processes. Dropping it kills them all.
 pub struct Cluster {
     layout: Layout,
     nodes: BTreeMap<String, Node>,
@@ -113,39 +116,46 @@ impl Cluster {
         Ok(cluster)
     }
 
+    /// The settings with which new nodes are started.
     pub fn layout(&self) -> &Layout {
         &self.layout
     }
 
-    /// The nodes that are started from now on run this binary.
+    /// Sets the flags for the workers that are started from now on.
+    pub fn set_worker_flags(&mut self, flags: &[&str]) {
+        self.layout.worker_flags = flags.iter().map(|flag| (*flag).to_owned()).collect();
+    }
+
+    /// Sets the binary for the nodes that are started from now on.
     pub fn set_binary(&mut self, binary: impl Into<PathBuf>) {
         self.layout.binary = binary.into();
     }
 
-    /// Of all gateways, whether they run now or not.
+    /// A client that knows all gateways, whether or not they are running at the moment.
     pub fn client(&self) -> Client {
         let gateways = self.nodes.values().filter(|node| node.role == Role::Gateway);
         let addresses: Vec<_> = gateways.map(|node| node.address.to_string()).collect();
         Client::new(&addresses, self.layout.token.clone()).expect("a cluster has a gateway")
     }
 
+    /// A client that uses only the gateway of this name.
     pub fn client_of(&self, gateway: &str) -> Client {
         Client::new(&[self.nodes[gateway].address.to_string()], self.layout.token.clone()).expect("it has an address")
     }
 
-    /// The nodes that have been started, and neither killed nor asked to leave since.
+    /// The names of the nodes of this role that have been started, and have not been killed or asked to leave since.
     pub fn running(&self, role: Role) -> Vec<String> {
         let running =
             self.nodes.iter().filter(|(_, node)| node.role == role && node.process.is_some() && !node.leaving);
         running.map(|(name, _)| name.clone()).collect()
     }
 
-    /// Starts a node under a new name, and returns that.
+    /// Starts a new node, and returns its name.
     pub fn add(&mut self, role: Role) -> Result<String> {
         self.add_node(role, None)
     }
 
-    /// Starts a worker of this pool under a new name, and returns that.
+    /// Starts a new worker in this pool, and returns its name.
     pub fn add_to_pool(&mut self, pool: &str) -> Result<String> {
         self.add_node(Role::Worker, Some(pool.to_owned()))
     }
@@ -178,7 +188,8 @@ impl Cluster {
         }
         command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log);
         let process = self.spawner.spawn(command).with_context(|| format!("can't run {}", layout.binary.display()))?;
-        (node.process, node.leaving) = (Some(process), false);
+        node.process = Some(process);
+        node.leaving = false;
         Ok(())
     }
 
@@ -187,37 +198,47 @@ impl Cluster {
         self.process(name).map(|process| process.id())
     }
 
-    /// SIGKILL.
+    /// Kills a node with SIGKILL, if it is running.
     pub fn kill(&mut self, name: &str) -> Result<()> {
-        self.node(name).map(|node| node.process = None)
+        self.node(name)?.process = None;
+        Ok(())
     }
 
-    /// Kills all nodes at the same moment, and returns the names of those that ran.
+    /// Kills all nodes at the same moment. Returns the names of those that were running and had not been asked to
+    /// leave.
     pub fn kill_all(&mut self) -> Vec<String> {
         let staying = [Role::Coordinator, Role::Worker, Role::Gateway].map(|role| self.running(role)).concat();
         let mut processes: Vec<_> = self.nodes.values_mut().filter_map(|node| node.process.take()).collect();
-        processes.iter_mut().for_each(|process| process.signal(Signal::KILL));
+        for process in &mut processes {
+            process.signal(Signal::KILL);
+        }
         staying
     }
 
-    /// SIGTERM: the node hands over its work and exits.
+    /// Sends SIGTERM to a node, which then hands over its work and exits.
     pub fn drain(&mut self, name: &str) -> Result<()> {
         self.resume(name)?;
         self.process(name)?.signal(Signal::TERM);
-        self.node(name).map(|node| node.leaving = true)
+        self.node(name)?.leaving = true;
+        Ok(())
     }
 
+    /// Freezes a node with SIGSTOP, until [`Cluster::resume`].
     pub fn pause(&mut self, name: &str) -> Result<()> {
-        self.process(name).map(|process| process.signal(Signal::STOP))
+        self.process(name)?.signal(Signal::STOP);
+        Ok(())
     }
 
+    /// Makes a node a straggler, which runs only 1/`factor` of the time, until [`Cluster::resume`].
     pub fn slow(&mut self, name: &str, factor: u32) -> Result<()> {
-        self.process(name).map(|process| process.slow(factor))
+        self.process(name)?.slow(factor);
+        Ok(())
     }
 
-    /// Ends a pause or a slowing.
+    /// Lets a paused or slowed node run normally again.
     pub fn resume(&mut self, name: &str) -> Result<()> {
-        self.process(name).map(|process| process.signal(Signal::CONT))
+        self.process(name)?.signal(Signal::CONT);
+        Ok(())
     }
 
     /// Waits for a node to exit by itself.
@@ -226,11 +247,12 @@ impl Cluster {
         self.kill(name).map(|()| status)
     }
 
-    /// Fails, with its last words, if a node has ended without being asked to. It is reported only once.
+    /// Fails if a node has exited without being asked to. The error has the end of its log, and each exit is reported
+    /// once.
     pub fn check_alive(&mut self) -> Result<()> {
         let death = self.nodes.iter_mut().find_map(|(name, node)| {
             let status = node.process.as_mut()?.exit_status()?;
-            // A worker may also be drained through a gateway.
+            // A worker that exits successfully was drained, perhaps through a gateway and without our knowledge.
             node.leaving |= node.role == Role::Worker && status.success();
             (!node.leaving || !status.success()).then(|| (name.clone(), status))
         });
@@ -241,7 +263,8 @@ impl Cluster {
         bail!("{name} ended ({status}):\n{}", lines[lines.len().saturating_sub(5)..].join("\n"))
     }
 
-    /// Waits until every running gateway says that the cluster is healthy, with all running workers at work.
+    /// Waits until every running gateway reports that the cluster is healthy, and that every running worker owns
+    /// vnodes.
     pub async fn settle(&mut self) -> Result<Status> {
         let deadline = Instant::now() + SETTLE_WAIT_MAX;
         loop {
@@ -290,7 +313,7 @@ impl Cluster {
 }
 
 impl Drop for Cluster {
-    /// Whatever was acknowledged is durable, so there is nothing to gain from leaving gracefully.
+    /// Kills all nodes. Everything that was acknowledged is durable, so a graceful shutdown would gain nothing.
     fn drop(&mut self) {
         self.kill_all();
     }

@@ -7,20 +7,20 @@ use tokio::{sync::oneshot, time::Instant};
 
 use crate::{Cluster, Role};
 
-/// Unless the fault gives another.
+/// How many times slower a `slow` fault makes a node, unless the fault gives a factor.
 const SLOW_FACTOR: u32 = 5;
 const WATCH_PAUSE: Duration = Duration::from_millis(20);
 
-/// Something that happens to a cluster. A node is given by its name, or as `leader`.
+/// A fault to inject into a cluster. A node is given by its name, or as `leader` for the leading coordinator.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Fault {
-    /// A new worker.
+    /// Adds a worker.
     Join,
     Drain(String),
     Kill(String),
     Restart(String),
     Pause(String),
-    /// The node runs for one part in so many of the time.
+    /// Lets the node run only 1/n of the time.
     Slow(String, u32),
     Resume(String),
     /// Kills all nodes at once, and starts them again.
@@ -35,6 +35,7 @@ pub struct Step {
 }
 
 impl Cluster {
+    /// Injects a fault now.
     pub async fn inflict(&mut self, fault: &Fault) -> Result<()> {
         match fault {
             Fault::Join => self.add(Role::Worker).map(drop),
@@ -48,7 +49,8 @@ impl Cluster {
         }
     }
 
-    /// Inflicts each step's fault at its time after `start`. Returns only if that fails, or a node dies unasked.
+    /// Injects each step's fault at its time, counted from the instant that `start` delivers. It returns only if a
+    /// fault can't be injected, or if a node exits unexpectedly.
     pub async fn play(&mut self, script: &[Step], mut start: oneshot::Receiver<Instant>) -> anyhow::Error {
         let mut script = script.to_vec();
         script.sort_by_key(|step| step.at);

@@ -1,7 +1,7 @@
-//! Loopback ports for nodes that have yet to start.
+//! Reserves loopback ports for nodes that have not started yet.
 //!
-//! A node binds its port some time after it was chosen, and again after each restart. So that no other launcher chooses
-//! it meanwhile, this process holds the UDP port of the same number until it exits.
+//! A node binds its TCP port some time after the port was chosen, and again after each restart. To keep other launchers
+//! from choosing the port meanwhile, this process binds the UDP port of the same number, and holds it until it exits.
 
 use std::{
     io,
@@ -12,10 +12,11 @@ use std::{
 use anyhow::{Context, Result};
 use tokio::net::TcpSocket;
 
-/// Below the ephemeral range, so that no client takes one while its node is down.
+/// The ports to choose from. They are below the ephemeral range, so that no outgoing connection takes one while its
+/// node is down.
 const PORTS: Range<u16> = 10_000..32_000;
 
-/// An address that nobody listens on, and that no launcher on this machine hands out again while this process lives.
+/// Reserves an address that nobody listens on. No launcher on this machine hands it out again while this process lives.
 pub fn free_address() -> Result<SocketAddr> {
     let first = rand::random_range(PORTS);
     (first..PORTS.end)
@@ -25,14 +26,15 @@ pub fn free_address() -> Result<SocketAddr> {
         .context("no loopback port is free")
 }
 
-/// This address if it is as free as one from [`free_address`], or else such a one.
+/// Reserves the preferred address if it is free, and otherwise any free address.
 pub fn address_or_free(preferred: SocketAddr) -> Result<SocketAddr> {
     claim(preferred).map(|()| preferred).or_else(|_| free_address())
 }
 
 fn claim(address: SocketAddr) -> io::Result<()> {
     let claim = UdpSocket::bind(address)?;
-    // The probe never listens: a child that another thread forks right now would keep the port until its exec.
+    // The probe only binds, and never listens. If it listened, a child that another thread forks at this moment would
+    // inherit the socket, and block the port until it calls exec.
     let probe = TcpSocket::new_v4()?;
     probe.set_reuseaddr(true)?;
     probe.bind(address)?;

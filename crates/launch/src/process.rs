@@ -11,10 +11,13 @@ use std::{
 
 use rustix::process::{Pid, Signal, kill_process};
 
-/// A slowed process runs once in each period.
+/// A slowed process is stopped and continued once in each period of this length.
 const THROTTLE_PERIOD: Duration = Duration::from_millis(100);
 
-/// Linux ties a child's life to the *thread* that started it, so all are started from one that outlives them.
+/// Starts child processes that die when this process does.
+///
+/// Linux ties a child's life to the *thread* that started it. So all children are started from one dedicated thread,
+/// which lives as long as the spawner.
 pub struct Spawner(mpsc::SyncSender<(Command, mpsc::SyncSender<io::Result<Child>>)>);
 
 impl Default for Spawner {
@@ -26,8 +29,9 @@ impl Default for Spawner {
 }
 
 impl Spawner {
+    /// Starts the command as a child process.
     pub fn spawn(&self, mut command: Command) -> io::Result<Process> {
-        // In a group of its own, so that Ctrl-C reaches only the parent.
+        // Give the child a process group of its own, so that Ctrl-C reaches only the parent.
         command.process_group(0);
         #[cfg(target_os = "linux")]
         {
@@ -46,19 +50,21 @@ impl Spawner {
     }
 }
 
-/// Killed when it is dropped.
+/// A child process, which is killed when this handle is dropped.
 pub struct Process {
     child: Child,
-    /// Ends when its sender is dropped. It is ended before the child is reaped, so it never signals a reused id.
+    /// The thread that slows the process down, and a sender whose drop ends that thread. The thread is always ended
+    /// before the child is reaped, so it never signals a process id that has been reused.
     throttle: Option<(mpsc::SyncSender<()>, JoinHandle<()>)>,
 }
 
 impl Process {
+    /// The operating system's id for the process.
     pub fn id(&self) -> u32 {
         self.child.id()
     }
 
-    /// Also ends any slowing.
+    /// Sends a signal, and ends any slowing down.
     pub fn signal(&mut self, signal: Signal) {
         self.unthrottle();
         if self.exit_status().is_none() {
@@ -66,7 +72,7 @@ impl Process {
         }
     }
 
-    /// Lets the process run for only one part in `factor` of the time.
+    /// Lets the process run only 1/`factor` of the time.
     pub fn slow(&mut self, factor: u32) {
         self.unthrottle();
         let (pid, running) = (Pid::from_child(&self.child), THROTTLE_PERIOD / factor);
@@ -81,11 +87,13 @@ impl Process {
         self.throttle = Some((stop, thread));
     }
 
-    /// `None` while it runs, or is being slowed.
+    /// The exit status, or `None` if the process is still running. It is also `None` while the process is being slowed
+    /// down.
     pub fn exit_status(&mut self) -> Option<ExitStatus> {
         if self.throttle.is_some() { None } else { self.child.try_wait().ok().flatten() }
     }
 
+    /// Waits until the process has exited.
     pub async fn exited(&mut self) -> ExitStatus {
         loop {
             match self.exit_status() {

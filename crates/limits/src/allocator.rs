@@ -4,15 +4,26 @@ use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 
 thread_local! {
-    /// Allocated less freed. Only differences mean anything, since a thread may free what another allocated.
+    /// The bytes that this thread has allocated, minus those that it has freed. Only the difference between two
+    /// readings is meaningful, since a thread may free what another allocated.
     static BALANCE: Cell<isize> = const { Cell::new(0) };
 }
 
-/// Wraps the process's allocator. Without it, a supervisor is told only of what [`crate::before_allocating`] announces.
+/// Wraps the process's allocator, and counts each thread's allocations. If it is not installed, a supervisor sees only
+/// the allocations that are announced with [`crate::before_allocating`].
 pub struct CountingAllocator<A>(pub A);
 
-pub(crate) fn balance() -> isize {
+/// The bytes that this thread has allocated and not freed. Only the difference between two readings is meaningful.
+#[inline]
+pub fn held_bytes() -> isize {
     BALANCE.get()
+}
+
+/// Adds to [`held_bytes`] without allocating. With it, a buffer's spare capacity can count when it is filled, and not when
+/// it is reserved.
+#[inline]
+pub fn adjust_held_bytes(bytes: isize) {
+    count(bytes);
 }
 
 #[inline]

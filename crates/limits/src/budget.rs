@@ -1,7 +1,7 @@
-//! Bytes that many holders share.
+//! A memory budget that many holders share.
 //!
-//! Much of what a gateway holds is held for a client that has yet to read it. So a budget that runs short says so, and
-//! those who have waited a while for their client then hang up and give their bytes back.
+//! Much of a gateway's memory holds replies that clients have not read yet. So when a budget runs short, it notifies
+//! its holders. A holder whose client has stalled then closes the connection, and gives its bytes back.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -16,7 +16,7 @@ const STALL_MIN: Duration = Duration::from_millis(1500);
 const ROOM_WAIT_MAX: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
-/// A number of bytes. Its clones share them.
+/// A number of bytes from which [`Claim`]s are made. Clones refer to the same budget.
 #[derive(Clone, Debug)]
 pub struct Budget(Arc<Account>);
 
@@ -39,12 +39,12 @@ pub struct Claim {
 pub enum Exhausted {
     /// Others hold too much of the budget at the moment.
     ForNow,
-    /// It would be larger than the whole budget.
+    /// The claim would be larger than the whole budget, so waiting can't help.
     ForGood,
 }
 
 impl Budget {
-    /// A budget of which nothing is claimed.
+    /// A budget of `capacity` bytes, of which none are claimed.
     pub fn new(capacity: usize) -> Budget {
         Budget(Arc::new(Account { capacity, claimed: AtomicUsize::new(0), shortage: Notify::new() }))
     }
@@ -59,7 +59,7 @@ impl Budget {
         self.0.claimed.load(Relaxed)
     }
 
-    /// A claim of no bytes.
+    /// Starts an empty claim, which [`Claim::resize`] can grow.
     pub fn claim(&self) -> Claim {
         Claim { budget: self.clone(), bytes: 0 }
     }
@@ -69,7 +69,8 @@ impl Budget {
         self.0.shortage.notify_waiters();
     }
 
-    /// Race this against a write to a client for whom memory is held. If it wins, hang up on that client.
+    /// Completes at the first shortage that occurs after `STALL_MIN` has passed. Race it against a write to a client
+    /// for which memory is held, and disconnect that client if this finishes first.
     pub async fn eviction(&self) {
         sleep(STALL_MIN).await;
         self.0.shortage.notified().await;
@@ -77,17 +78,17 @@ impl Budget {
 }
 
 impl Claim {
-    /// What it is a part of.
+    /// The budget that this claim is part of.
     pub fn budget(&self) -> &Budget {
         &self.budget
     }
 
-    /// Its size.
+    /// The claim's size in bytes.
     pub fn bytes(&self) -> usize {
         self.bytes
     }
 
-    /// Changes its size, unless that takes more than is free. Shrinking always works.
+    /// Changes the claim's size, unless the budget has too little room. Shrinking always succeeds.
     pub fn resize(&mut self, bytes: usize) -> Result<(), Exhausted> {
         let Account { capacity, claimed, .. } = &*self.budget.0;
         if bytes <= self.bytes {
@@ -106,7 +107,8 @@ impl Claim {
         Ok(())
     }
 
-    /// As [`Claim::resize`], but waits a few seconds for room. Only the time limit keeps two who wait from a deadlock.
+    /// Like [`Claim::resize`], but waits up to `ROOM_WAIT_MAX` for room. Two holders may each be waiting for the
+    /// other's bytes, and only that time limit resolves such a deadlock.
     pub async fn resize_patiently(&mut self, bytes: usize) -> Result<(), Exhausted> {
         let deadline = Instant::now() + ROOM_WAIT_MAX;
         loop {
@@ -117,7 +119,7 @@ impl Claim {
         }
     }
 
-    /// Changes its size although that may overdraw the budget. It is for memory that is already held.
+    /// Changes the claim's size even if that overdraws the budget. Use it for memory that is already allocated.
     pub fn force(&mut self, bytes: usize) {
         let Account { capacity, claimed, .. } = &*self.budget.0;
         if bytes < self.bytes {

@@ -1,39 +1,46 @@
-//! Stops a computation from outside.
+//! Cooperative cancellation of a long computation.
 //!
-//! Long computations call [`interruption_point`] every so often. If their thread has a supervisor and it objects, the
-//! stack unwinds to [`supervise`]. So the code in between needs no error for it, and an interruption can never be
-//! mistaken for the error of a row. Whatever the computation was changing is half done and must be thrown away.
+//! The computation calls [`interruption_point`] regularly. If its thread has a supervisor, and the supervisor's check
+//! fails, the stack unwinds to [`supervise`]. So the code in between needs no error type for cancellation, and a
+//! cancellation can't be mistaken for an error in a row. Whatever the computation was changing is left half done, and
+//! must be discarded.
 
 use std::cell::{Cell, RefCell};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::rc::Rc;
 
-use crate::allocator::balance;
+use crate::allocator::held_bytes;
 
-/// Is given the bytes that are about to be allocated, and tells whether the computation may go on.
+/// Takes the size in bytes of an imminent allocation, and returns whether the computation may go on.
 type Supervisor = Box<dyn FnMut(usize) -> bool>;
 
 thread_local! {
-    /// Whether there is a supervisor. It is all that an unsupervised thread looks at.
+    /// Whether this thread has a supervisor. On an unsupervised thread, an interruption point reads only this flag.
     static SUPERVISED: Cell<bool> = const { Cell::new(false) };
     static SUPERVISOR: RefCell<Option<Supervisor>> = const { RefCell::new(None) };
+    /// The rows that [`note_stored_rows`] has counted, and the supervisor has not taken yet.
+    static STORED_ROWS: Cell<usize> = const { Cell::new(0) };
 }
 
-/// Runs `work` on this thread until it ends or `check` fails.
+/// [`note_stored_rows`] is an interruption point once for so many rows.
+const STORED_ROWS_PER_CHECK: usize = 4096;
+
+/// Runs `work` on this thread until it finishes or `check` fails.
 ///
-/// `check` is called at each interruption point, with the bytes that the work has allocated and not freed. It may block.
-/// Its first error is the outcome even if the work catches the unwinding. Calls can't be nested.
+/// `check` is called at each interruption point, with the number of bytes that the work has allocated and not freed. It
+/// may block. Its first error is returned, even if the work catches the unwinding. Calls can't be nested.
 pub fn supervise<T, E: 'static>(
     mut check: impl FnMut(usize) -> Result<(), E> + 'static,
     work: impl FnOnce() -> T,
 ) -> Result<T, E> {
     assert!(!SUPERVISED.replace(true), "this thread is already supervised");
-    let (objection, start) = (Rc::new(RefCell::new(None)), balance());
+    STORED_ROWS.set(0);
+    let (objection, start) = (Rc::new(RefCell::new(None)), held_bytes());
     let noted = objection.clone();
     SUPERVISOR.set(Some(Box::new(move |announced| {
         let mut noted = noted.borrow_mut();
         if noted.is_none() {
-            let held = balance().wrapping_sub(start).max(0) as usize;
+            let held = held_bytes().wrapping_sub(start).max(0) as usize;
             *noted = check(held.saturating_add(announced)).err();
         }
         noted.is_none()
@@ -48,18 +55,39 @@ pub fn supervise<T, E: 'static>(
     }
 }
 
-/// Lets this thread's supervisor, if it has one, stop the computation here. Without one it costs one load.
+/// Lets this thread's supervisor cancel the computation here. On an unsupervised thread, it costs one memory load.
 #[inline]
 pub fn interruption_point() {
     before_allocating(0);
 }
 
-/// An [`interruption_point`] before an allocation that may be too large to find out about afterwards.
+/// An [`interruption_point`] that also announces an allocation of `bytes`. Call it before an allocation that is so
+/// large that noticing it afterwards would be too late.
 #[inline]
 pub fn before_allocating(bytes: usize) {
     if SUPERVISED.get() {
         consult_supervisor(bytes);
     }
+}
+
+/// Tells the supervisor that the computation has read so many more stored rows, so that it can allow time and memory in
+/// proportion. Call it in a loop over a whole group, but not in one that may read the same rows over and over.
+#[inline]
+pub fn note_stored_rows(rows: usize) {
+    if !SUPERVISED.get() {
+        return;
+    }
+    let before = STORED_ROWS.get();
+    STORED_ROWS.set(before + rows);
+    if before / STORED_ROWS_PER_CHECK != (before + rows) / STORED_ROWS_PER_CHECK {
+        interruption_point();
+    }
+}
+
+/// For a supervisor: the rows that this thread has given to [`note_stored_rows`] since the last call of this.
+#[inline]
+pub fn take_stored_rows() -> usize {
+    STORED_ROWS.replace(0)
 }
 
 #[cold]

@@ -2,13 +2,13 @@
 
 use freshet_plan::{Column, Counting, Expr, ExprKind, Function, Op, Plan, TopN, Type};
 use freshet_protocol::results::Source;
-use freshet_rows::Codec;
 use freshet_rows::lookup::{Condition, Lookup, RowLayout, SortColumn, Test};
+use freshet_rows::{Changes, Codec};
 use freshet_scalar::{can_fail, fold, text};
 
 use crate::conditions;
 use crate::page::Paging;
-use crate::stage::Stage;
+use crate::stage::{self, ErrorCounts, Stage};
 
 /// An expression with more nodes than this is not light.
 const LIGHT_NODES_MAX: usize = 100;
@@ -136,6 +136,18 @@ impl Query {
             .conditions
             .iter()
             .any(|condition| matches!(&condition.test, Test::OneOf(values) if values.is_empty()))
+    }
+
+    /// Whether its lookup can find rows that the reader may not see, because the conditions cover only part of the
+    /// row filter.
+    pub fn finds_hidden_rows(&self) -> bool {
+        self.first_stages.first().is_some_and(Stage::hides_rows)
+    }
+
+    /// Takes rows that the lookup found, and returns those that the reader may see.
+    pub fn without_hidden_rows(&self, found: Changes) -> Changes {
+        let hiding_stages = &self.first_stages[..usize::from(self.finds_hidden_rows())];
+        stage::apply(hiding_stages, found, &mut ErrorCounts::default())
     }
 
     /// Whether it runs without the engine's dataflow, which takes a while to set up.

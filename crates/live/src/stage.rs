@@ -70,6 +70,11 @@ impl Stage {
         Stage::Compute(Computation { input: Codec::rows(input), names: names.to_vec(), step }.into())
     }
 
+    /// Whether this stage applies a row filter.
+    pub fn hides_rows(&self) -> bool {
+        matches!(self, Stage::Compute(computation) if matches!(computation.step, Step::Hide(_)))
+    }
+
     fn apply(&self, changes: &Changes, errors: &mut ErrorCounts) -> Changes {
         let mut output = Changes::with_capacity(changes.as_bytes().len());
         match self {

@@ -1,6 +1,7 @@
-//! Keeps a worker or gateway connected to whichever coordinator leads.
+//! Keeps a worker or a gateway connected to whichever coordinator is the leader.
 //!
-//! The store is asked only while the leader is silent or unsure, so a healthy cluster makes no requests for this.
+//! The leader's address is looked up in the store, but only while the leader is silent or says that it may have been
+//! replaced. So a healthy cluster makes no store requests for this.
 
 use std::pin::Pin;
 use std::time::Duration;
@@ -16,49 +17,58 @@ use tokio::time::{Instant, Sleep, sleep, sleep_until};
 
 use crate::{Event, Network};
 
-/// A leader speaks several times in this long.
+/// After the leader has been silent for this long, the store is checked for a new one. A healthy leader sends several
+/// messages in this time.
 const SILENCE: Duration = Duration::from_millis(800);
-/// After this the connection itself is suspect, even if the leader is the same.
+/// After this much silence, the connection is replaced even if the store still names the same leader.
 const REDIAL_AFTER: Duration = Duration::from_secs(3);
+/// The pause between two lookups of the leader in the store.
 const LOOKUP_INTERVAL: Duration = Duration::from_millis(150);
 
+/// What [`LeaderLink::recv`] reports.
 #[derive(Debug)]
 pub enum LinkEvent {
-    /// A new connection to the supposed leader is being made: greet it. The last one is over, as after `Lost`.
+    /// A new connection is being made to the presumed leader, and the caller should send its greeting. Any earlier
+    /// connection has ended, as with `Lost`.
     Connecting,
     /// The connection to the leader ended.
     Lost,
+    /// A message from the leader.
     Leader(Message),
-    /// Anything that does not concern the leader.
+    /// An event on any other connection.
     Other(Event),
 }
 
+/// A node's connection to the leader, which follows changes of leadership.
 pub struct LeaderLink {
     store: Store,
     peer: Option<Peer>,
-    /// The highest that we have seen. Anybody with a lower one is deposed.
+    /// The highest term seen so far. A coordinator with a lower term has been replaced, and its messages are ignored.
     term: Term,
+    /// When the leader was last heard from.
     heard: Instant,
-    /// The leader speaks, but says that it can't write, so another may have taken over.
+    /// Whether the leader has said that it can't write to the store. Another coordinator may then have taken over.
     doubtful: bool,
     silence: Pin<Box<Sleep>>,
     lookup: Option<BoxFuture<'static, Option<LeaderHint>>>,
 }
 
 impl LeaderLink {
+    /// A link that is not connected yet. The first call of [`LeaderLink::recv`] looks for the leader.
     pub fn new(store: Store) -> LeaderLink {
         let silence = Box::pin(sleep(Duration::ZERO));
         LeaderLink { store, peer: None, term: Term(0), heard: Instant::now(), doubtful: false, silence, lookup: None }
     }
 
-    /// Without a connection the message is dropped. Greet again at [`LinkEvent::Connecting`].
+    /// Sends a message to the leader. If there is no connection, the message is dropped, so the caller must send its
+    /// state again on [`LinkEvent::Connecting`].
     pub fn send(&self, network: &mut Network, message: Message) {
         if let Some(peer) = &self.peer {
             network.send(peer, message);
         }
     }
 
-    /// Use in place of [`Network::recv`]. Safe to cancel.
+    /// Waits for the next event. Call this in place of [`Network::recv`]. It is safe to cancel.
     pub async fn recv(&mut self, network: &mut Network) -> LinkEvent {
         loop {
             let looking = self.lookup.is_some();
@@ -91,6 +101,8 @@ impl LeaderLink {
         }
     }
 
+    /// Connects to the leader that the hint names, if that is a newer one, or if the connection to the present one is
+    /// missing or silent.
     fn follow(&mut self, hint: LeaderHint, network: &mut Network) -> Option<LinkEvent> {
         let stuck = self.peer.is_none() || self.heard.elapsed() > REDIAL_AFTER;
         if hint.term < self.term || hint.term == self.term && !stuck {
@@ -99,24 +111,28 @@ impl LeaderLink {
         if let Some(old) = self.peer.replace(Peer::Dialed(hint.address)) {
             network.close(&old);
         }
-        (self.term, self.heard) = (hint.term, Instant::now());
+        self.term = hint.term;
+        self.heard = Instant::now();
         Some(LinkEvent::Connecting)
     }
 
+    /// Classifies an event from the network. Returns `None` for a message from a former leader.
     fn sort(&mut self, event: Event) -> Option<LinkEvent> {
         match event {
             Event::Message(peer, message @ (Message::Order(term, _) | Message::Notice(term, _))) => {
-                (self.peer == Some(peer) && term >= self.term).then(|| {
-                    (self.term, self.heard) = (term, Instant::now());
-                    match &message {
-                        Message::Order(_, Order::Tick { sure, .. }) => self.doubtful = !sure,
-                        Message::Notice(_, Notice::Status(status)) => {
-                            self.doubtful = status.state == ClusterState::Unavailable;
-                        }
-                        _ => {}
+                if self.peer != Some(peer) || term < self.term {
+                    return None;
+                }
+                self.term = term;
+                self.heard = Instant::now();
+                match &message {
+                    Message::Order(_, Order::Tick { sure, .. }) => self.doubtful = !sure,
+                    Message::Notice(_, Notice::Status(status)) => {
+                        self.doubtful = status.state == ClusterState::Unavailable;
                     }
-                    LinkEvent::Leader(message)
-                })
+                    _ => {}
+                }
+                Some(LinkEvent::Leader(message))
             }
             Event::Closed(peer) if self.peer.as_ref() == Some(&peer) => {
                 self.peer = None;

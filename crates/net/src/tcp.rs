@@ -1,4 +1,5 @@
-//! The real transport: one task for each connection, which always reads, whatever it has to write.
+//! The production transport. Each connection has one task, which keeps reading even while its writes are blocked, so
+//! that two nodes can't deadlock by writing to each other.
 
 use std::collections::HashMap;
 use std::io;
@@ -17,19 +18,20 @@ use tokio_rustls::TlsStream;
 use crate::tls::{Tls, agreed_format};
 use crate::{Event, Transport, wire};
 
-/// Messages waiting for one peer. Bulk data is bounded by credits or asked for, so only a peer that has long stopped
-/// reading gets here, and it is disconnected.
+/// The most messages that may wait to be sent to one peer. Bulk data is either limited by credits or sent only on
+/// request, so the queue fills only if the peer has stopped reading. That peer is then disconnected.
 const OUTGOING_MESSAGES_MAX: usize = 16 * 1024;
-/// Messages read but not yet handled, over all connections. When full, reading pauses.
+/// The most messages, over all connections, that have been read and not yet handled. At this limit, reading pauses.
 const INCOMING_MESSAGES_MAX: usize = 1024;
-/// For dialing and the handshake, so that a silent stranger holds no socket.
+/// The time limit for dialing and for the TLS handshake, so that a client that sends nothing can't hold a socket.
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(5);
-/// A connection whose other end has vanished is closed by the kernel after about twice this.
+/// The idle time before TCP keepalive probes start. If the other end has vanished, the kernel closes the connection
+/// after about twice this time.
 const KEEPALIVE: Duration = Duration::from_secs(10);
-/// Accepting fails when files run out, which takes a moment to pass.
+/// The pause after a failed `accept`. The usual cause is a lack of file descriptors, which takes a moment to pass.
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 
-/// Tells a connection from earlier ones to the same peer.
+/// Numbers the connections, so that events from an earlier connection to the same peer can be ignored.
 type Serial = u64;
 
 enum Incoming {
@@ -40,7 +42,7 @@ enum Incoming {
 struct Connection {
     serial: Serial,
     queue: mpsc::Sender<Message>,
-    /// Set by the handshake.
+    /// The wire format that the TLS handshake agreed on, once it has finished.
     format: Arc<OnceLock<Format>>,
     task: AbortHandle,
 }

@@ -1,7 +1,8 @@
-//! Mutual TLS between nodes, with nothing to set up.
+//! Mutual TLS between nodes, which needs no configuration.
 //!
-//! The store holds a secret, from which every node derives the same certificate authority and issues a certificate to
-//! itself. So whoever can read the store is a node, and nobody else can join, listen in or pose as one.
+//! The store holds a secret. Every node derives the same certificate authority from it, and issues a certificate to
+//! itself. So anyone who can read the store can act as a node, and nobody else can join the cluster, eavesdrop on it or
+//! impersonate a node.
 
 use std::io;
 use std::ops::RangeInclusive;
@@ -16,14 +17,15 @@ use tokio_rustls::rustls::server::WebPkiClientVerifier;
 use tokio_rustls::rustls::{self, AlertDescription, ClientConfig, RootCertStore, ServerConfig, crypto, version};
 use tokio_rustls::{TlsAcceptor, TlsConnector, TlsStream};
 
-/// With the number of a format after it, it names that format in the handshake.
+/// The prefix of the ALPN protocol names. The number of a wire format follows it.
 const PROTOCOL: &str = "freshet-format/";
-/// In every node's certificate. Nodes are told apart by what they say, not by their names.
+/// The host name in every node's certificate. Nodes identify themselves in their messages, and not by their
+/// certificates.
 const NODE: &str = "node.freshet.invalid";
-/// What makes 32 bytes an Ed25519 private key in PKCS #8 (RFC 8410).
+/// The PKCS #8 header that turns a 32-byte seed into an Ed25519 private key (RFC 8410).
 const ED25519_PREFIX: [u8; 16] = *b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 
-/// A node that is refused calls again several times a second, and is reported this often.
+/// The shortest time between two log lines about refused handshakes. A refused node retries several times a second.
 const REPORT_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]

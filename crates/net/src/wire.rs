@@ -9,12 +9,16 @@ use freshet_protocol::version::{Format, in_format};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::sync::mpsc;
 
-/// The largest messages are pages of results, each at least one whole vnode.
+/// The largest message that is accepted. It is this high because a page of results always holds at least one whole
+/// vnode.
 const MESSAGE_BYTES_MAX: usize = 1 << 30;
 /// Small messages that are ready together go out in one write of about this size.
 const WRITE_BYTES: usize = 256 * 1024;
-/// A buffer starts this small, since a worker may have a hundred connections that carry little.
+/// The initial size of a read buffer. It is small because a worker may have a hundred connections that carry little.
 const READ_BYTES: usize = 4 * 1024;
+/// After a message that is larger than this, the read buffer's memory is freed, since the connection may last for
+/// months.
+const KEPT_BYTES_MAX: usize = 1 << 20;
 
 fn invalid(what: &str) -> io::Error {
     io::Error::new(io::ErrorKind::InvalidData, what)
@@ -41,12 +45,15 @@ impl<R: AsyncRead + Unpin> Reader<R> {
         let message = in_format(self.format, || postcard::from_bytes(&self.buffer[..length]))
             .map_err(|_| invalid("a message is malformed"));
         self.buffer.advance(length);
+        if length > KEPT_BYTES_MAX {
+            self.buffer = BytesMut::from(&self.buffer[..]);
+        }
         message
     }
 
     async fn fill(&mut self, bytes: usize) -> io::Result<()> {
         while self.buffer.len() < bytes {
-            // Grows with what has come, not with what is claimed.
+            // Grow the buffer as bytes arrive, so that a false length can't make us allocate much.
             self.buffer.reserve((bytes - self.buffer.len()).clamp(READ_BYTES, WRITE_BYTES));
             if self.stream.read_buf(&mut self.buffer).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
@@ -56,7 +63,7 @@ impl<R: AsyncRead + Unpin> Reader<R> {
     }
 }
 
-/// Until the queue is closed and empty.
+/// Writes the queue's messages to the stream, until the queue is closed and empty.
 pub async fn write_all(
     mut stream: impl AsyncWrite + Unpin,
     format: Format,

@@ -25,7 +25,7 @@ mod window;
 pub use evaluate::{Evaluator, Predicate};
 use freshet_plan::{Node, Op, Task, Type, WindowCall};
 pub use operator::*;
-pub use records::{Outbox, Payloads, Record, Records};
+pub use records::{Neighbours, Outbox, Payloads, Record, Records};
 pub use watermark::Watermarks;
 
 use crate::watermark::watermark_of;
@@ -52,7 +52,7 @@ pub fn build(node: &Node, inputs: &[Input]) -> Built {
         Task::Op(Op::Now) => stateful(constant::Now),
         Task::Op(Op::Filter(condition)) => stateless(simple::Filter(Predicate::new(condition))),
         Task::Op(Op::Project(exprs)) => stateless(simple::Project::new(exprs)),
-        Task::Op(Op::Join(join)) => stateful(join::Join::new(join, inputs)),
+        Task::Op(Op::Join(join)) => stateful(join::Join::new(join, inputs, &node.outputs[0])),
         Task::Op(Op::TopN(top)) => stateful(top::Top::new(top, &inputs[0])),
         Task::Op(Op::Window(window)) => match window.calls[..] {
             [WindowCall::Ntile(tiles)] => stateful(window::Tiles::new(window, tiles, &inputs[0])),
@@ -64,6 +64,7 @@ pub fn build(node: &Node, inputs: &[Input]) -> Built {
         Task::Op(Op::Series { start, stop, step }) => stateless(series::Series::new(start, stop, step)),
         Task::Select(members) => stateless(select::Select::new(members)),
         Task::Partials(members) => stateless(aggregate::Partials::new(members)),
+        Task::Totals(totals) if totals.is_distinct() => stateful(aggregate::Distinct::new(totals)),
         Task::Totals(totals) => stateful(aggregate::Totals::new(totals)),
         Task::FactIndex(index) => stateful(star::FactIndex::new(index, inputs, &node.outputs[0])),
         Task::DimensionIndex(index) => stateful(star::DimensionIndex::new(index, &inputs[0])),

@@ -2,7 +2,7 @@
 //!
 //! - What an epoch emits, netted, is a function of the netted input so far: not of how batches are cut, of the order of
 //!   rows or records, or of which vnodes share a worker. A row and its retraction may both come in one epoch, in either
-//!   order, and may both be emitted.
+//!   order, and may both be emitted. The exception is a [`freshet_plan::Ranking`], of which only the first rows are.
 //! - Whatever must outlive a call lives in [`Context::tables`]. An operator is made anew in each generation.
 //! - A node is called only when it has input, or as its [`Wake`] says.
 
@@ -40,6 +40,21 @@ pub trait Emit: Errors {
     fn work(&mut self, _outputs: &[u32]) -> Result<(), OverBudget> {
         Ok(())
     }
+
+    /// A join says which stored rows it has read for its next batch of pairs. Reading each row about once, as for an edit
+    /// of a dimension row, is never held against its views. Reading the same rows over and over is.
+    fn paired(&mut self, _pairing: Pairing) {}
+}
+
+/// The stored rows that a join has read.
+#[derive(Clone, Copy, Default)]
+pub struct Pairing {
+    /// Those that it had not read for other changes in this call.
+    pub first_rows: u64,
+    /// The size of those. A few rows that many changes find are left out.
+    pub first_bytes: u64,
+    /// Those that it may have read for other changes already.
+    pub repeated_rows: u64,
 }
 
 /// A node without state.

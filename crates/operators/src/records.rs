@@ -6,17 +6,33 @@
 
 use bytes::Bytes;
 use freshet_plan::NodeId;
-use freshet_protocol::{Rank, Vnode};
+use freshet_protocol::{Epoch, Rank, Vnode};
 use freshet_rows::{Malformed, key_hash, varint, vnode_of_hash};
 use freshet_scalar::Error;
 
 use crate::Errors;
+
+/// A node's records go on in a new run after this many bytes, since a run's length has 32 bits.
+const RUN_BYTES_MAX: usize = 1 << 30;
 
 /// Bytes whose meaning only the operator knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Record<'a> {
     pub vnode: Vnode,
     pub bytes: &'a [u8],
+}
+
+impl Record<'_> {
+    /// Appends it in the form that [`Records`] reads.
+    pub fn encode(self, out: &mut Vec<u8>) {
+        out.extend_from_slice(&self.vnode.0.to_le_bytes());
+        varint::put_bytes(out, self.bytes);
+    }
+
+    /// How many bytes [`Record::encode`] appends.
+    pub fn encoded_bytes(self) -> usize {
+        size_of::<Vnode>() + (self.bytes.len() | 1).ilog2() as usize / 7 + 1 + self.bytes.len()
+    }
 }
 
 /// One level's payloads while they are written, one for each rank.
@@ -51,6 +67,11 @@ impl Payloads {
         Self((0..members).map(|_| Payload { bytes: Vec::with_capacity(bytes), run: None }).collect())
     }
 
+    /// The bytes that have been allocated and not filled yet.
+    pub fn spare_bytes(&self) -> usize {
+        self.0.iter().map(|payload| payload.bytes.capacity() - payload.bytes.len()).sum()
+    }
+
     pub fn finish(mut self) -> Vec<Bytes> {
         self.0.iter_mut().for_each(Payload::end_run);
         self.0.into_iter().map(|payload| payload.bytes.into()).collect()
@@ -62,9 +83,21 @@ pub struct Outbox<'a> {
     node: NodeId,
     owners: &'a [Rank],
     local: Option<Vnode>,
+    neighbours: Neighbours<'a>,
     payloads: &'a mut Payloads,
     errors: &'a mut dyn Errors,
     sent: usize,
+}
+
+/// The threads with which one thread may pool work that any of them could do.
+#[derive(Clone, Copy, Default)]
+pub struct Neighbours<'a> {
+    /// This worker.
+    pub me: Rank,
+    /// For each rank, a vnode of the thread that corresponds to this one, if it owns any.
+    pub vnodes: &'a [Option<Vnode>],
+    /// The epoch that is running. Neighbours take turns by it.
+    pub epoch: Epoch,
 }
 
 impl<'a> Outbox<'a> {
@@ -76,7 +109,24 @@ impl<'a> Outbox<'a> {
         payloads: &'a mut Payloads,
         errors: &'a mut dyn Errors,
     ) -> Self {
-        Self { node, owners, local, payloads, errors, sent: 0 }
+        Self { node, owners, local, neighbours: Neighbours::default(), payloads, errors, sent: 0 }
+    }
+
+    /// Without this, [`Outbox::pooling_vnode`] is always the local one.
+    #[must_use]
+    pub fn among(self, neighbours: Neighbours<'a>) -> Self {
+        Self { neighbours, ..self }
+    }
+
+    /// Where to send records that any thread can handle, so that those of `workers` workers, a power of two, meet on one.
+    ///
+    /// Workers with adjacent ranks form a group, and `task` and the epoch choose one of them. Whoever is chosen in a group
+    /// is also chosen in the half of it that it belongs to, so workers that differ in `workers` still choose few threads.
+    pub fn pooling_vnode(&self, workers: usize, task: u64) -> Vnode {
+        let Neighbours { me, vnodes, epoch } = self.neighbours;
+        let turn = key_hash(&(task << 32 ^ epoch.0).to_le_bytes()) as usize;
+        let chosen = me.index() & !(workers - 1) | turn & (workers - 1);
+        vnodes.get(chosen).copied().flatten().unwrap_or(self.local_vnode())
     }
 
     /// Where to send records that should stay on this thread. It is the same throughout a generation, and is some other
@@ -88,6 +138,17 @@ impl<'a> Outbox<'a> {
     /// Whether records for [`Outbox::local_vnode`] come back to this very operator.
     pub fn owns_local_vnode(&self) -> bool {
         self.local.is_some()
+    }
+
+    /// Where to send records that any thread can handle, so that they go to the worker `distance` ranks after this one.
+    pub fn distant_vnode(&self, distance: usize) -> Vnode {
+        let Neighbours { me, vnodes, .. } = self.neighbours;
+        vnodes.get((me.index() + distance) % self.workers()).copied().flatten().unwrap_or(self.local_vnode())
+    }
+
+    /// The epoch that the records are for.
+    pub fn epoch(&self) -> Epoch {
+        self.neighbours.epoch
     }
 
     /// Counts bytes that the operator keeps in place of a record, until its receiving half runs, as if they had been sent.
@@ -104,7 +165,8 @@ impl<'a> Outbox<'a> {
             None => &mut self.payloads.0[..],
         };
         for payload in payloads {
-            if payload.run.is_none_or(|(node, _)| node != self.node) {
+            if payload.run.is_none_or(|(node, start)| node != self.node || payload.bytes.len() - start > RUN_BYTES_MAX)
+            {
                 payload.start_run(self.node);
             }
             let bytes = &mut payload.bytes;
@@ -143,6 +205,11 @@ impl Errors for Outbox<'_> {
 pub struct Records<'a>(&'a [u8]);
 
 impl<'a> Records<'a> {
+    /// Those that [`Record::encode`] has written.
+    pub fn new(bytes: &'a [u8]) -> Self {
+        Self(bytes)
+    }
+
     /// Their size.
     pub fn bytes(self) -> usize {
         self.0.len()
@@ -165,5 +232,37 @@ impl<'a> Records<'a> {
             self.0 = rest;
         }
         if self.0.is_empty() { Ok(()) } else { Err(Malformed("a record is cut short, or for no vnode".into())) }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use super::*;
+
+    struct NoErrors;
+
+    impl Errors for NoErrors {
+        fn error(&mut self, _output: Option<u32>, _error: &Error, _count: i64) {}
+    }
+
+    /// The vnodes that 64 workers choose in an epoch, if each owns the vnode of its own number.
+    fn chosen(epoch: u64, workers_of: impl Fn(u16) -> usize) -> BTreeSet<Vnode> {
+        let vnodes: Vec<_> = (0..64).map(|rank| Some(Vnode(rank))).collect();
+        let choose = |rank: u16| {
+            let (mut payloads, mut errors) = (Payloads::new(64, 0), NoErrors);
+            let outbox = Outbox::new(NodeId(1), &[], Some(Vnode(rank)), &mut payloads, &mut errors);
+            let neighbours = Neighbours { me: Rank(rank), vnodes: &vnodes, epoch: Epoch(epoch) };
+            outbox.among(neighbours).pooling_vnode(workers_of(rank), 7)
+        };
+        (0..64).map(choose).collect()
+    }
+
+    #[test]
+    fn pooled_work_meets_on_few_workers_and_they_take_turns() {
+        assert_eq!([1, 4, 16].map(|workers| chosen(1, |_| workers).len()), [64, 16, 4]);
+        assert!(chosen(1, |rank| 4 << (rank % 3)).is_subset(&chosen(1, |_| 4)));
+        assert_eq!((0..200).flat_map(|epoch| chosen(epoch, |_| 16)).collect::<BTreeSet<_>>().len(), 64);
     }
 }

@@ -1,13 +1,14 @@
-//! Decides which worker holds each vnode: straws choose, quotas balance.
+//! Decides which worker owns each vnode, by weighted rendezvous hashing (Ceph's straw2) within quotas.
 //!
-//! Weights give each worker a quota of vnodes. A worker over its quota gives up the vnodes for which it drew the
-//! shortest straws, and each free vnode goes to the longest straw that has room.
+//! Each worker's weight gives it a quota of vnodes. Each worker also draws a *straw*, a pseudo-random score, for each
+//! vnode. A worker over its quota gives up the vnodes for which it drew the shortest straws, and each free vnode goes
+//! to the worker with the longest straw among those that have room.
 //! - Workers of equal weight hold equally many vnodes, give or take one.
 //! - When one worker joins, leaves or changes its weight, vnodes move only to it or only from it.
 //! - The result depends on names, weights and the previous table alone. All arithmetic is on integers.
 //!
-//! That takes all vnodes to cost alike. When measurements say otherwise, [`relieve`] moves some. If the workers are then
-//! given weights in proportion to their numbers of vnodes, [`place`] leaves them as they are.
+//! [`place`] assumes that all vnodes cost the same. When measurements say otherwise, [`relieve`] moves some. If the
+//! workers are then given weights in proportion to their numbers of vnodes, [`place`] leaves that assignment as it is.
 
 mod quota;
 mod skew;
@@ -25,7 +26,7 @@ use crate::straw::Drawer;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Candidate {
     pub name: Name,
-    /// In any unit that all candidates share. Never zero.
+    /// The worker's capacity, in any unit that all candidates share. It is never zero.
     pub weight: u32,
 }
 
@@ -43,14 +44,15 @@ pub fn place(before_names: &[Name], before: &[Rank], after: &[Candidate]) -> Vec
     settle(&drawers, &longest_first(&drawers, held))
 }
 
-/// Orders holdings by their holder's straw, so that those left over when a quota is full are the shortest.
+/// Sorts the owned vnodes by their owners' straws, longest first, so that a worker whose quota is full gives up its
+/// shortest.
 fn longest_first(drawers: &[Drawer], held: impl Iterator<Item = (Vnode, Rank)>) -> Vec<(Vnode, Rank)> {
     let mut held: Vec<_> = held.collect();
     held.sort_by_cached_key(|&(vnode, holder)| std::cmp::Reverse(drawers[holder.index()].draw(vnode)));
     held
 }
 
-/// Lets holders keep what their quotas allow, then deals out the rest.
+/// Lets each owner keep as many vnodes as its quota allows, and then assigns the others.
 fn settle(drawers: &[Drawer], held: &[(Vnode, Rank)]) -> Vec<Rank> {
     let mut quotas = Quotas::new(&drawers.iter().map(|drawer| drawer.weight).collect::<Vec<_>>());
 

@@ -1,10 +1,10 @@
 //! How many vnodes each worker may hold.
 //!
 //! Vnodes are apportioned by D'Hondt's method: each goes to the worker that would then have the fewest for its weight.
-//! That keeps the busiest worker, who sets the pace of every epoch, as idle as can be. And unlike rounding the shares,
-//! it never moves a vnode between two workers because a third came or went.
+//! That minimizes the load of the busiest worker, which sets the pace of every epoch. And unlike rounding each share,
+//! it never moves a vnode between two workers because a third joined or left.
 //!
-//! Ties are left open: the places that several workers deserve equally go to those who fill them first.
+//! Ties are left open: a place that several workers deserve equally goes to the one that fills it first.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -12,9 +12,9 @@ use std::collections::BinaryHeap;
 use freshet_protocol::{Rank, VNODES};
 
 pub struct Quotas {
-    /// The places that each worker is sure of, and has not filled.
+    /// For each worker, the number of places that it is guaranteed and has not filled yet.
     room: Vec<u32>,
-    /// Whether it may also take one of the `contested` places.
+    /// For each worker, whether it may also take one of the `contested` places.
     contends: Vec<bool>,
     contested: u32,
 }
@@ -23,7 +23,7 @@ impl Quotas {
     pub fn new(weights: &[u32]) -> Self {
         let total: u64 = weights.iter().copied().map(u64::from).sum();
         assert!(total > 0, "vnodes need a worker to hold them");
-        // Exact enough that different ratios of a count to a 32-bit weight never compare equal.
+        // A fixed-point ratio, exact enough that different ratios of a count to a 32-bit weight never compare as equal.
         let load = |count: u32, worker: usize| (u128::from(count) << 64) / u128::from(weights[worker]);
 
         // The method gives nobody less than its share rounded down, so only the remainder is dealt one by one.
@@ -36,7 +36,9 @@ impl Quotas {
         while left > 0 {
             let lowest = pop_lowest(&mut bids);
             if lowest.len() > left {
-                lowest.into_iter().for_each(|worker| contends[worker] = true);
+                for worker in lowest {
+                    contends[worker] = true;
+                }
                 break;
             }
             left -= lowest.len();

@@ -1,49 +1,52 @@
-//! Evens out a placement by what its vnodes cost.
+//! Corrects skew: evens out a placement by the measured costs of its vnodes.
 //!
-//! A worker's *score* is its time or its state for each of its threads, over the mean: whichever is worse. The worker
-//! with the worst score gives one vnode at a time to the one with the most room, choosing the vnode after which the
-//! worse of the two is best off. So a vnode that is too hot for anybody stays where it is, and the others leave it.
+//! A worker's *score* is its compute time or its state size for each thread, divided by the mean, whichever is higher.
+//! The worker with the highest score gives one vnode at a time to the worker with the most room. It chooses the vnode
+//! that minimizes the higher of their two scores afterwards. So a vnode that is too hot for any worker stays where it
+//! is, and that worker's other vnodes move away.
 
 use freshet_protocol::{Rank, VNODES};
 
-/// A worker whose score is higher than this, by more than an average vnode, is worth a move.
+/// A worker is overloaded if its score exceeds this by more than an average vnode's share.
 const SKEWED: f64 = 1.25;
-/// So is one with less than this share of both the mean time and the mean number of vnodes: a machine that was slow, and
-/// has recovered.
+/// A worker is underused if it has less than this share of both the mean time and the mean number of vnodes. That is
+/// typical of a straggler that was relieved, and has since recovered.
 const UNDERUSED: f64 = 0.7;
 /// A worker gives up vnodes until its score is down to this, or to the mean if the move is also for an underused worker.
 const EVEN: f64 = 1.05;
-/// State may be this much more uneven than time, since every epoch waits for time.
+/// State may be this much more uneven than compute time, since only uneven time delays every epoch.
 const STATE_SLACK: f64 = 1.15;
-/// A move must bring one of the workers that it is for this much nearer to the mean.
+/// A move is made only if it brings an overloaded or underused worker's score this much nearer to the mean.
 const GAIN_MIN: f64 = 0.08;
-/// One move takes at most 5% of the vnodes. The next sees what came of it.
+/// One move takes at most 5% of the vnodes, so that the next can be based on measurements of its effect.
 const MOVED_VNODES_MAX: usize = VNODES / 20;
 
-/// What a vnode costs its present owner, each in any one unit. A resource that is zero for all vnodes is ignored.
+/// The compute time and the state size of a vnode on its present owner. Each may be in any unit. A resource that is
+/// zero for all vnodes is ignored.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Cost {
     pub time: f64,
     pub state: f64,
 }
 
-/// A better placement.
+/// A more even placement, as [`relieve`] proposes it.
 #[derive(Debug)]
 pub struct Relief {
+    /// The new owner of each vnode.
     pub owners: Vec<Rank>,
-    /// The uneven workers that it helps, the worst off first. There is at least one.
+    /// The overloaded or underused workers that the move helps, the worst first. There is at least one.
     pub helped: Vec<Rank>,
 }
 
 struct Worker {
     vnodes: Vec<usize>,
     total: Cost,
-    /// Its share of each resource, if all were even.
+    /// The worker's share of each resource, if the load were even.
     fair: Cost,
 }
 
 impl Worker {
-    /// Its time and its state over their fair shares, if it had `sign` times `cost` more.
+    /// The worker's time and state, each divided by its fair share, after adding `sign` times `cost`.
     fn ratios(&self, cost: Cost, sign: f64) -> [f64; 2] {
         let ratio = |amount: f64, fair: f64| if fair > 0.0 { amount / fair } else { 0.0 };
         let time = ratio(self.total.time + sign * cost.time, self.fair.time);
@@ -69,7 +72,9 @@ impl Worker {
     }
 }
 
-/// `None` if the placement is even enough, or no move would help. `threads` is by rank. Every worker keeps a vnode.
+/// Proposes moves that even out the measured load. `None` if the placement is even enough, or no move would help.
+///
+/// `owners` and `costs` are by vnode, and `threads` is by rank. Every worker keeps at least one vnode.
 pub fn relieve(owners: &[Rank], costs: &[Cost], threads: &[u16]) -> Option<Relief> {
     assert_eq!((owners.len(), costs.len()), (VNODES, VNODES), "there is an owner and a cost for every vnode");
     let all_threads: f64 = threads.iter().copied().map(f64::from).sum();
@@ -83,7 +88,8 @@ pub fn relieve(owners: &[Rank], costs: &[Cost], threads: &[u16]) -> Option<Relie
         workers[owner.index()].vnodes.push(vnode);
         workers[owner.index()].add(costs[vnode], 1.0);
     }
-    // Those that are worth a move, each with how far it is from the mean, and the measure of that.
+    // Find the overloaded and underused workers. Each is listed with its distance from the mean, and the function that
+    // measures it.
     let excess: fn(&Worker) -> f64 = |worker| worker.score() - 1.0;
     let shortfall: fn(&Worker) -> f64 = |worker| 1.0 - worker.ratio(0);
     let (mut uneven, mut even) = (Vec::new(), EVEN);
@@ -118,14 +124,14 @@ pub fn relieve(owners: &[Rank], costs: &[Cost], threads: &[u16]) -> Option<Relie
     (!helped.is_empty()).then_some(Relief { owners, helped })
 }
 
-/// Moves the best vnode, if any helps. Returns it and its taker.
+/// Moves the vnode that helps `giver` most, if any helps. Returns the vnode and the worker that takes it.
 fn give_one(workers: &mut [Worker], giver: usize, costs: &[Cost]) -> Option<(usize, usize)> {
     let from = &workers[giver];
     let resource = usize::from(from.ratio(1) > from.ratio(0));
     let (taker, to) = workers.iter().enumerate().min_by(|a, b| a.1.ratio(resource).total_cmp(&b.1.ratio(resource)))?;
     let worse_after = |&vnode: &usize| from.score_with(costs[vnode], -1.0).max(to.score_with(costs[vnode], 1.0));
     let (position, after) = from.vnodes.iter().map(worse_after).enumerate().min_by(|a, b| a.1.total_cmp(&b.1))?;
-    // A vnode must do at least a tenth of what an average one would, or it is not worth its move.
+    // A vnode is worth moving only if it lowers the score by a tenth of what an average vnode would.
     let gain_min = 0.1 * workers.len() as f64 / VNODES as f64;
     if from.vnodes.len() == 1 || after > from.score() - gain_min {
         return None;

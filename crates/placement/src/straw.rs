@@ -1,4 +1,5 @@
-//! Straw2: each worker draws a straw for each vnode, and has the longest with a chance in proportion to its weight.
+//! Straw2, as in Ceph's CRUSH: each worker draws a straw for each vnode, and its chance of having the longest is
+//! proportional to its weight.
 //!
 //! A straw's length is `log(u) / weight`, for a uniform `u` in (0, 1] that depends only on the name and the vnode.
 
@@ -9,7 +10,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Candidate;
 
-/// A worker, ready to draw.
+/// A worker's seed and weight, from which its straws are computed.
 pub struct Drawer {
     seed: u64,
     pub weight: u32,
@@ -27,7 +28,7 @@ impl Drawer {
     }
 }
 
-/// Its length is `-shortfall / weight`, which is compared without dividing.
+/// One worker's straw for one vnode. Its length is `-shortfall / weight`, and lengths are compared without dividing.
 pub struct Straw {
     shortfall: u32,
     weight: u32,
@@ -68,7 +69,9 @@ const LOG2: [u32; 257] = {
         while bit < FRACTION_BITS {
             x = (x * x) >> 60;
             let carry = (x >> 61) as u32;
-            (x, log, bit) = (x >> carry, log << 1 | carry, bit + 1);
+            x >>= carry;
+            log = log << 1 | carry;
+            bit += 1;
         }
         table[i] = log;
         i += 1;

@@ -1,66 +1,71 @@
-//! Everything that DDL has made. A version is stored whole, and never changes.
+//! The catalog: everything that DDL has created. Each version is stored whole, and never changes afterwards.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use freshet_protocol::results::{Failure, Source};
-use freshet_protocol::stop::StoppedTable;
+use freshet_protocol::status::PoolStatus;
+use freshet_protocol::stop::{DROPPED, StoppedTable};
 use freshet_protocol::version::{self, Unreadable};
 use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
 use crate::{Column, Graph, Plan, Policy, Pools, PostgresDatabase, PostgresSource, Statistics, TableSource, Token};
 
+/// One version of the cluster's tables, views, access rules and dataflow graphs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Catalog {
     pub version: CatalogVersion,
     pub tables: BTreeMap<TableId, Table>,
-    /// Of the tables that gateways feed by themselves.
+    /// The external source of each table that gateways feed from Kafka or PostgreSQL.
     pub sources: BTreeMap<TableId, TableSource>,
     /// Databases that no table follows any more. Each stays here until a gateway has dropped its replication slot.
     pub unused_slots: Vec<PostgresDatabase>,
     pub views: BTreeMap<ViewId, View>,
-    /// Materialized views that are gone, so that a subscriber who comes back is told. Only the latest are kept.
+    /// Materialized views that were dropped, so that a returning subscriber can be told. Only the latest are kept.
     pub dropped: Vec<Dropped>,
     /// The names that materialized views had before they were renamed, for their subscribers. A name stays here until its
     /// view is dropped, or something else takes it.
     pub former_names: BTreeMap<String, FormerName>,
-    /// A request whose new views are being built, and that takes effect when they are.
+    /// A request that replaces views. It takes effect once the new views have been backfilled.
     pub pending: Option<PendingSwap>,
-    /// The first epoch of earlier versions, as far as anything here refers to them. A version can't know its own.
+    /// The epoch at which each earlier version took effect, for the versions that this catalog still refers to. A
+    /// version can't list its own epoch, which is decided only after it has been stored.
     pub epochs: BTreeMap<CatalogVersion, Epoch>,
-    /// The last version that changed what a relation's readers see other than by its rows: a table's making, name or
-    /// columns, or who may see which rows. Subscribers who are affected plan again and get a snapshot.
+    /// For each relation, the last version that changed anything but its rows for its readers: a table's creation, name
+    /// or columns, or a row policy. Affected subscribers plan their query again and get a snapshot.
     pub redefined: BTreeMap<Relation, CatalogVersion>,
     /// The version in which each table was last resumed, if it ever was.
     pub resumed: BTreeMap<TableId, CatalogVersion>,
     /// The next table or view gets this number.
     pub next_id: u32,
-    /// By name.
+    /// The access tokens, by name.
     pub tokens: BTreeMap<String, Token>,
-    /// Of the materialized views and keyed tables that have any, by their names. All but administrators see only the
-    /// rows that one of a relation's policies passes.
+    /// The row policies of each materialized view or keyed table that has any, by the policies' names. Every reader but
+    /// an administrator sees only the rows that pass one of the relation's policies.
     pub policies: BTreeMap<Relation, BTreeMap<String, Policy>>,
     pub pools: Pools,
-    /// What the views were last planned by.
+    /// The table statistics with which the views were last planned.
     pub statistics: Statistics,
-    /// What became of the last attempt to plan the views again by new statistics.
+    /// The outcome of the last attempt to plan the views again with new statistics.
     pub replan: Option<Replan>,
-    /// The default pool's dataflow once the newest build has ended.
+    /// The default pool's dataflow, as it runs once the newest backfill has ended.
     pub graph: Graph,
-    /// The default pool's newest build.
+    /// The default pool's newest backfill, which may have ended already.
     pub build: Option<Build>,
 }
 
+/// The definition of a table. A table with a primary key takes upserts and deletes; one without is append-only.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Table {
     pub name: String,
-    /// All that it has ever had, so that a position keeps its meaning in stored rows and plans. A dropped column has no name.
-    /// A row that was written before a column was added ends before it, and is read as NULL there.
+    /// Every column that the table has ever had, so that a position keeps its meaning in stored rows and plans. A
+    /// dropped column has an empty name. A row that was written before a column was added is shorter, and reads as NULL
+    /// there.
     pub columns: Vec<Column>,
-    /// `None` for an append-only table.
+    /// The positions of the primary key's columns, or `None` for an append-only table.
     pub key: Option<Vec<usize>>,
-    /// The columns that refuse NULL, the key's among them.
+    /// The positions of the `NOT NULL` columns, which include the key's.
     pub required: Vec<usize>,
     pub watermark: Option<Watermark>,
     pub retention: Option<Duration>,
@@ -70,9 +75,11 @@ pub struct Table {
 /// What `ALTER TABLE` has done to a table.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Alterations {
-    /// The last version that changed its name or its columns. A batch that was read with an earlier one is refused.
+    /// The last version that changed the table's name or columns. A batch that was decoded with an earlier version is
+    /// refused.
     pub version: CatalogVersion,
-    /// For each column that was added, in order: the number that it took from [`Catalog::next_id`].
+    /// For each added column, in order, the number that it took from [`Catalog::next_id`]. That dates it relative to
+    /// the views.
     pub added: Vec<u32>,
 }
 
@@ -82,32 +89,35 @@ impl Table {
         self.columns.iter().enumerate().filter(|(_, column)| !column.name.is_empty())
     }
 
-    /// How many columns it had when [`Catalog::next_id`] was this.
+    /// How many columns the table had when [`Catalog::next_id`] had the given value.
     pub fn width_before(&self, next_id: u32) -> usize {
         self.columns.len() - self.alterations.added.iter().filter(|added| **added >= next_id).count()
     }
 }
 
+/// A table's event-time column, and how far the watermark stays behind that column's values. A row behind the watermark
+/// is late.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Watermark {
     pub column: usize,
     pub delay: Duration,
 }
 
+/// The definition of a plain view, a materialized view or an index.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct View {
     pub name: String,
-    /// Its query as written, but with the present names of the relations that it reads.
+    /// The view's query as it was written, except that the relations that it reads have their current names.
     pub sql: String,
     pub definition: Definition,
     pub columns: Vec<Column>,
     /// The tables and views that its SQL names.
     pub reads: Vec<Relation>,
     pub created: CatalogVersion,
-    /// `None` for a view that only names a query.
+    /// `None` for a plain view, which is expanded into each query that reads it.
     pub materialized: Option<Materialized>,
-    /// An index is a materialized copy of the one relation that it `reads`, filed by the columns of these names. So it
-    /// is built, moved and stopped as any view is. No statement can read it by its name.
+    /// If this is an index, the names of the indexed columns. An index is a materialized copy of the one relation that
+    /// it `reads`, so it is backfilled, moved and stopped like any view. No statement can read it by its name.
     pub index: Option<Vec<String>>,
 }
 
@@ -118,44 +128,49 @@ pub struct Definition {
     pub column_names: Vec<String>,
     /// [`Catalog::next_id`] when its SQL was written. The SQL does not see the columns that were added later.
     pub next_id: u32,
-    /// The version since which its name stands for it.
+    /// The version in which the view got its current name.
     pub named: CatalogVersion,
 }
 
-/// A name by which a view can still be followed.
+/// A name that a view had before it was renamed, and under which subscribers can still follow it.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FormerName {
     pub view: ViewId,
-    /// As [`Definition::named`].
+    /// The version in which the view got that name.
     pub named: CatalogVersion,
 }
 
-/// A request that replaces views, between the version that starts to build the new ones and the version that swaps them in.
+/// A request that replaces views, from the version that starts to backfill the new views until the version that swaps
+/// them in.
 ///
-/// Until then the catalog is as it was before the request, but that it also has the request's new tables and views, which
-/// are *staged*. They go by temporary names, which only `DROP` accepts.
+/// Meanwhile the catalog is as it was before the request, except that it also has the request's new tables and views.
+/// These are *staged*: they have temporary names, which only `DROP` accepts.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PendingSwap {
-    /// The version that staged it.
+    /// The version that staged the request.
     pub version: CatalogVersion,
     /// The request's statements. The swap applies them again.
     pub statements: Vec<String>,
     /// [`Catalog::next_id`] before the request.
     pub first_id: u32,
     pub staged: BTreeSet<Relation>,
-    /// The tables to which it adds columns, each with its earlier width. Until the swap those columns have no names.
+    /// The tables to which the request adds columns, each with its earlier number of columns. The new columns have no
+    /// names until the swap.
     pub widened: Vec<(TableId, usize)>,
 }
 
+/// What a materialized view has beyond a plain view's definition.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Materialized {
     pub plan: Plan,
-    /// The columns that identify a row: none if there is at most one, `None` if the view is a bag.
+    /// The columns that identify a row. The list is empty if the view has at most one row, and `None` if no key is
+    /// known.
     pub key: Option<Vec<usize>>,
-    /// The pools that it names, sorted. If there are none, it is in the default pool.
+    /// The pools that the view is assigned to, sorted. If the list is empty, the view is in the default pool.
     pub pools: Vec<Name>,
 }
 
+/// A table or a view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Relation {
     Table(TableId),
@@ -172,6 +187,7 @@ impl From<Source> for Relation {
     }
 }
 
+/// A materialized view that was dropped, with the versions between which it existed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Dropped {
     pub id: ViewId,
@@ -180,58 +196,78 @@ pub struct Dropped {
     pub dropped: CatalogVersion,
 }
 
-/// A build that only changes how views are computed.
+/// The state of a replan, which is a backfill that changes how views are computed but not their results.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Replan {
-    /// Its build has this version, and may have ended since.
+    /// The replan's backfill began in this version, and may have ended since. Cancelling it restores the earlier
+    /// statistics.
     Begun { version: CatalogVersion, earlier_statistics: Statistics },
-    /// The one by these statistics was cancelled, because the workers had no room for it.
+    /// The replan for these statistics was cancelled, because the workers had no room for it.
     DidNotFit(Statistics),
 }
 
-/// New views, while they are fed the data that came before them.
+/// A backfill: the period in which new operators are fed the rows that arrived before they existed.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Build {
     pub version: CatalogVersion,
-    /// The dataflow to run until the build ends: the older views as they were, and the new ones on nodes of their own.
-    /// At its end a node that [`Catalog::graph`] also has keeps its state, though its inputs may change to older
-    /// nodes that by then hold the same; the others go.
+    /// The dataflow to run until the backfill ends: the older views as they were, and the new ones on nodes of their
+    /// own. At the end, each node that is also in [`Catalog::graph`] keeps its state, although its inputs may be
+    /// switched to older nodes that by then have the same contents. All other nodes are dropped.
     pub graph: Graph,
 }
 
 impl Catalog {
-    /// Has the views planned again by these statistics, in a build with this catalog's version.
+    /// Records that the views are planned again with these statistics, in a backfill that has this catalog's version.
     pub fn begin_replan(&mut self, statistics: Statistics) {
         let earlier_statistics = std::mem::replace(&mut self.statistics, statistics);
         self.replan = Some(Replan::Begun { version: self.version, earlier_statistics });
     }
 
-    /// Whether the build with this version is a replan.
+    /// Whether the backfill with this version is a replan.
     pub fn is_replan(&self, build: CatalogVersion) -> bool {
         matches!(self.replan, Some(Replan::Begun { version, .. }) if version == build)
     }
 
-    /// If the `running` build is a replan, restores the earlier statistics, which cancels it. Returns whether it was one.
+    /// If the `running` backfill is a replan, restores the earlier statistics, which cancels it. Returns whether it was
+    /// a replan.
     pub fn cancel_replan(&mut self, running: CatalogVersion) -> bool {
         let is_replan = self.is_replan(running);
-        if let Some(Replan::Begun { earlier_statistics, .. }) = self.replan.take_if(|_| is_replan) {
+        if is_replan && let Some(Replan::Begun { earlier_statistics, .. }) = self.replan.take() {
             self.statistics = earlier_statistics;
         }
         is_replan
     }
 
+    /// The table or view of this name, unless it is only staged.
     pub fn find(&self, name: &str) -> Option<Relation> {
         let table = || self.tables.iter().find(|(_, table)| table.name == name).map(|(id, _)| Relation::Table(*id));
         let view = || self.views.iter().find(|(_, view)| view.name == name).map(|(id, _)| Relation::View(*id));
         table().or_else(view).filter(|relation| !self.is_staged(*relation))
     }
 
-    /// Whether it belongs to the [`PendingSwap`], so that no statement can use it yet.
+    /// Whether the relation belongs to the [`PendingSwap`], so that no statement can use it yet.
     pub fn is_staged(&self, relation: Relation) -> bool {
         self.pending.as_ref().is_some_and(|pending| pending.staged.contains(&relation))
     }
 
-    /// The table of PostgreSQL that a table follows. Such a table takes no other writes.
+    /// Whether the relation has a row policy, or is computed from one that has. Its error messages could then quote a
+    /// row that the reader must not see.
+    pub fn derives_from_protected(&self, relation: Relation) -> bool {
+        let (mut seen, mut unvisited) = (BTreeSet::new(), vec![relation]);
+        while let Some(relation) = unvisited.pop() {
+            if self.policies.contains_key(&relation) {
+                return true;
+            }
+            if let Relation::View(id) = relation
+                && let Some(view) = self.views.get(&id)
+            {
+                unvisited.extend(view.reads.iter().filter(|read| seen.insert(**read)));
+            }
+        }
+        false
+    }
+
+    /// The PostgreSQL table that this table replicates, if any. Such a table takes no other writes.
     pub fn followed(&self, table: TableId) -> Option<&PostgresSource> {
         match self.sources.get(&table)? {
             TableSource::Postgres(source) => Some(source),
@@ -239,7 +275,7 @@ impl Catalog {
         }
     }
 
-    /// The version since which a relation has been to its readers what it is now. `None` if it does not exist.
+    /// The version that created the relation or last [redefined](Catalog::redefined) it. `None` if it does not exist.
     pub fn defined_in(&self, relation: Relation) -> Option<CatalogVersion> {
         let created = match relation {
             Relation::Table(id) => self.tables.get(&id).map(|_| CatalogVersion(0))?,
@@ -248,7 +284,8 @@ impl Catalog {
         Some(self.redefined.get(&relation).map_or(created, |redefined| created.max(*redefined)))
     }
 
-    /// Brings [`Catalog::redefined`] up to date with how the tables differ from those of the version before.
+    /// Updates [`Catalog::redefined`] for the tables whose name or columns differ from those in `old`, the previous
+    /// version.
     pub fn note_redefinitions(&mut self, old: &Catalog) {
         for (id, table) in &self.tables {
             if old.tables.get(id).is_none_or(|old| old.columns != table.columns || old.name != table.name) {
@@ -277,10 +314,10 @@ impl Catalog {
             .map(|(id, view)| (*id, view))
     }
 
-    /// These views, and all that read them, directly or not.
+    /// These views, and all views that read them, directly or indirectly.
     pub fn with_readers(&self, views: &[ViewId]) -> BTreeSet<ViewId> {
         let mut found: BTreeSet<_> = views.iter().copied().collect();
-        // A view is younger than those that it reads, so one pass in the order of their numbers finds all.
+        // A view has a higher id than the views that it reads, so one pass in the order of ids finds them all.
         for (id, view) in self.views.iter().filter(|_| !views.is_empty()) {
             if view.reads.iter().any(|read| matches!(read, Relation::View(read) if found.contains(read))) {
                 found.insert(*id);
@@ -289,11 +326,33 @@ impl Catalog {
         found
     }
 
-    /// The views that are stopped, each with the reason: those that the cluster has stopped, those that have missed the
-    /// input of a stopped table, and all that read any of them.
+    /// The views that are stopped, each with the reason: the views that the pool has stopped, the views that have
+    /// missed input of a stopped table, and all readers of either. Call this on the result of [`Catalog::into_pool`].
     pub fn stopped_views(&self, views: &[Failure], tables: &[StoppedTable]) -> BTreeMap<ViewId, Failure> {
+        self.stopped_among(views, tables, |id| {
+            self.views.get(&id).filter(|view| view.materialized.is_some()).map(|view| view.created)
+        })
+    }
+
+    /// Like [`Catalog::stopped_views`], but for a catalog that still covers all pools.
+    pub fn stopped_in(&self, pool: &PoolStatus) -> BTreeMap<ViewId, Failure> {
+        // A dropped table is marked as stopped so that a replay skips it. That must not stop its readers in a catalog
+        // which is older than the status, and so still has the table.
+        let tables: Vec<_> = pool.table_stops.iter().filter(|stop| stop.code != DROPPED).cloned().collect();
+        self.stopped_among(&pool.view_stops, &tables, |id| {
+            self.replicas(id).iter().find(|replica| replica.pool == pool.name).map(|replica| replica.since)
+        })
+    }
+
+    /// `computed_since` gives the version from which the pool computes a view, or `None` if it does not compute it.
+    fn stopped_among(
+        &self,
+        views: &[Failure],
+        tables: &[StoppedTable],
+        computed_since: impl Fn(ViewId) -> Option<CatalogVersion>,
+    ) -> BTreeMap<ViewId, Failure> {
         let mut stopped = BTreeMap::new();
-        for failure in views.iter().filter(|failure| self.views.contains_key(&failure.view)) {
+        for failure in views.iter().filter(|failure| computed_since(failure.view).is_some()) {
             for view in self.with_readers(&[failure.view]) {
                 stopped.insert(view, Failure { view, ..failure.clone() });
             }
@@ -303,22 +362,21 @@ impl Catalog {
             let message = format!("it reads the table \"{}\", which was stopped", table.name);
             let readers = self.views.iter().filter(|(_, view)| view.reads.contains(&Relation::Table(stop.table)));
             let readers = self.with_readers(&readers.map(|(id, _)| *id).collect::<Vec<_>>());
-            let has_missed_input =
-                |view: &ViewId| self.views[view].materialized.is_some() && stop.stops_view_of(self.views[view].created);
+            let has_missed_input = |view: &ViewId| computed_since(*view).is_some_and(|since| stop.stops_view_of(since));
             for view in self.with_readers(&readers.into_iter().filter(has_missed_input).collect::<Vec<_>>()) {
                 stopped.entry(view).or_insert_with(|| Failure::stopped(view, "source_stopped", &message));
             }
         }
-        stopped.retain(|view, _| self.views[view].materialized.is_some());
+        stopped.retain(|view, _| computed_since(*view).is_some());
         stopped
     }
 
-    /// The bytes begin with the version of their format.
+    /// The catalog in its stored form, which begins with the version of the format.
     pub fn encode(&self) -> Vec<u8> {
         version::encode(self)
     }
 
-    /// No bytes are the empty catalog.
+    /// Reads a stored catalog. An empty slice stands for the empty catalog.
     pub fn decode(bytes: &[u8]) -> Result<Catalog, Unreadable> {
         if bytes.is_empty() { Ok(Catalog::default()) } else { version::decode(bytes) }
     }

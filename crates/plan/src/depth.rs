@@ -1,11 +1,11 @@
-//! Bounds the recursion of decoding, so that bytes that nest without end are an error and not a stack overflow.
+//! Bounds the recursion of decoding, so that endlessly nested input is an error and not a stack overflow.
 
 use std::cell::Cell;
 
 use serde::de::Error;
 use serde::{Deserialize, Deserializer};
 
-/// Of plans and the expressions in them together. The planner allows a few hundred levels.
+/// The most levels of nesting, counting a plan's and its expressions' together. The planner allows only a few hundred.
 const DEPTH_MAX: usize = 1000;
 
 /// Decodes the children of a plan or an expression.

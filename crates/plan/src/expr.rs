@@ -4,12 +4,14 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Type, Value};
 
+/// A scalar expression, with the type of its result.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Expr {
     pub kind: ExprKind,
     pub ty: Type,
 }
 
+/// The form of an [`Expr`]. A column is identified by its position in the operator's input.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum ExprKind {
     Column(usize),
@@ -17,24 +19,25 @@ pub enum ExprKind {
     Call(Function, #[serde(deserialize_with = "crate::depth::nested")] Vec<Expr>),
 }
 
-/// All are deterministic. `now()` is not a function but a relation, [`crate::Op::Now`].
+/// A scalar function or operator. All are deterministic: `now()` is not a function but a relation, [`crate::Op::Now`].
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Function {
-    /// Of any number of arguments. A false one makes the result false even if another fails, so order is irrelevant.
+    /// Takes any number of arguments. A false one makes the result false even if another fails, so their order is
+    /// irrelevant.
     And,
-    /// Likewise, with a true one.
+    /// Takes any number of arguments. A true one makes the result true even if another fails.
     Or,
     Not,
     IsNull,
-    /// Of two arguments of one type.
+    /// Compares two arguments of the same type.
     Compare(Comparison),
     IsNotDistinctFrom,
-    /// The first argument among the others.
+    /// Whether the first argument equals any of the others.
     In,
-    /// Conditions and results in turn, then the `ELSE`. Only the branch taken can fail.
+    /// The arguments are conditions and results in turn, and then the `ELSE`. Only the branch that is taken can fail.
     Case,
     Coalesce,
-    /// To the expression's type.
+    /// Casts its argument to the expression's type.
     Cast,
     Add,
     Subtract,
@@ -42,14 +45,16 @@ pub enum Function {
     Divide,
     Modulo,
     Negate,
-    /// Any other, by PostgreSQL's name for it (`date_trunc`, `like`, `textcat`).
+    /// Any other function, by PostgreSQL's name for it (`date_trunc`, `like`, `textcat`).
     Named(String),
-    /// Its argument, or NULL where that fails. In SQL it is `TRY`.
+    /// Yields its argument, or NULL where evaluating that fails. In SQL it is written `TRY`.
     OrNull,
-    /// Whether one half of a star join's [`crate::star::Readers`] has any of these bits. SQL has no word for it either.
+    /// Whether the argument, which is one half of a star join's [`crate::star::Readers`], has any of these bits set.
+    /// Only the optimizer creates this call.
     Concerns(i64),
 }
 
+/// A comparison operator.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Comparison {
     Eq,
@@ -75,27 +80,32 @@ impl Comparison {
 }
 
 impl Expr {
+    /// A reference to the input's column at `index`.
     pub fn column(index: usize, ty: Type) -> Self {
         Self { kind: ExprKind::Column(index), ty }
     }
 
+    /// A constant.
     pub fn literal(value: Value, ty: Type) -> Self {
         Self { kind: ExprKind::Literal(value), ty }
     }
 
+    /// A call whose arguments already have the types that the function needs.
     pub fn call(function: Function, args: Vec<Expr>, ty: Type) -> Self {
         Self { kind: ExprKind::Call(function, args), ty }
     }
 
+    /// The column's position, if the expression is a bare column.
     pub fn as_column(&self) -> Option<usize> {
         if let ExprKind::Column(index) = self.kind { Some(index) } else { None }
     }
 
-    /// The conjunction of these, or `None` of none.
+    /// The conjunction of these conditions, or `None` if there are none.
     pub fn all(mut conjuncts: Vec<Expr>) -> Option<Expr> {
         if conjuncts.len() > 1 { Some(Self::call(Function::And, conjuncts, Type::Bool)) } else { conjuncts.pop() }
     }
 
+    /// The operands of this expression's nested `AND`s, or else the expression itself.
     pub fn conjuncts(&self) -> Vec<&Expr> {
         match &self.kind {
             ExprKind::Call(Function::And, args) => args.iter().flat_map(Expr::conjuncts).collect(),
@@ -103,7 +113,7 @@ impl Expr {
         }
     }
 
-    /// The columns that it reads, in order and once each.
+    /// The columns that the expression reads.
     pub fn columns(&self) -> std::collections::BTreeSet<usize> {
         match &self.kind {
             ExprKind::Column(index) => [*index].into(),
@@ -124,7 +134,7 @@ impl Expr {
         }
     }
 
-    /// Renumbers its columns.
+    /// Renumbers the columns that the expression reads.
     #[must_use]
     pub fn remap(&self, column: &impl Fn(usize) -> usize) -> Expr {
         self.substitute(&|index, ty| Self::column(column(index), ty))

@@ -1,4 +1,4 @@
-//! The one dataflow that computes all views.
+//! The physical dataflow graph, which computes all views of a pool.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use crate::star::{DimensionIndex, FactIndex, StarJoin};
 use crate::{Aggregate, AggregateCall, AggregateFunction, Expr, Op, SortKey, TopN, Type, Value};
 
-/// Names a node and its state for as long as it lives. Never reused.
+/// Identifies a node and its state. An id is never reused.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(pub u32);
 
@@ -19,7 +19,8 @@ impl NodeId {
     }
 }
 
-/// A hash of what a relation contains, however it is computed.
+/// A hash that identifies a relation's contents, however they are computed. Nodes with equal fingerprints can be
+/// shared.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Fingerprint(pub u128);
 
@@ -30,34 +31,36 @@ pub struct Stream {
     pub output: u32,
 }
 
+/// An acyclic graph of physical operators.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Graph {
     pub nodes: BTreeMap<NodeId, Node>,
-    /// Of the nodes that later views may share.
+    /// The fingerprint of each node that later views may share.
     pub contents: BTreeMap<NodeId, Fingerprint>,
     /// No node so far has had this id, or a greater one.
     pub next: NodeId,
 }
 
+/// One physical operator in a [`Graph`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Node {
     pub task: Task,
     pub inputs: Vec<Stream>,
-    /// The columns of each output.
+    /// The column types of each output.
     pub outputs: Vec<Vec<Type>>,
-    /// Why the planner chose it, where it had a choice. It is only for people.
+    /// Why the planner chose this operator, where it had a choice. The text is only shown to people.
     pub reason: Option<String>,
 }
 
 impl Node {
-    /// The inputs that its readers depend on, as [`Task::depends_on`] says.
+    /// The inputs that all of this node's readers depend on. See [`Task::depends_on`].
     pub fn dependencies(&self) -> impl Iterator<Item = &Stream> {
         self.inputs.iter().enumerate().filter(|(input, _)| self.task.depends_on(*input)).map(|(_, stream)| stream)
     }
 
-    /// A copy that spends nothing on the outputs that are not read. They keep their numbers and types, and yield no rows.
+    /// A copy of the node that does no work for unread outputs. Those keep their numbers and types, but yield no rows.
     ///
-    /// Stopping one view of a fused operator helps only if the operator then leaves that view's expressions alone.
+    /// This matters when a view is stopped: an operator that it shares must no longer evaluate that view's expressions.
     pub fn for_outputs(&self, is_read: impl Fn(u32) -> bool) -> Node {
         let never = || vec![Expr::literal(Value::Bool(false), Type::Bool)];
         let mut node = self.clone();
@@ -74,6 +77,7 @@ impl Node {
                     member.filter = never();
                     member.aggregate.group.clear();
                     member.aggregate.calls.clear();
+                    member.is_distinct = false;
                 }
             }
             _ => {}
@@ -82,6 +86,7 @@ impl Node {
     }
 }
 
+/// What a [`Node`] computes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Task {
     Op(Op),
@@ -89,10 +94,11 @@ pub enum Task {
     Select(Vec<Selection>),
     /// Pre-aggregates its input in many ways at once, with an output for each.
     Partials(Vec<Partial>),
-    /// Adds up outputs of [`Task::Partials`], and yields the aggregate's rows.
+    /// The final half of an aggregate: merges the records from [`Task::Partials`] after the shuffle, and yields the
+    /// aggregate's rows.
     Totals(Totals),
-    /// Yields at least those rows of its input that this top-N needs to see. It spreads each partition over many
-    /// vnodes, so that a large one does not fall to a single worker.
+    /// A partial top-N, which yields at least the rows that the final top-N needs to see. It spreads each partition
+    /// over many vnodes, so that a large partition does not fall to a single worker.
     Shortlist(TopN),
     /// Stores a star join's facts for one lookup.
     FactIndex(FactIndex),
@@ -104,26 +110,27 @@ pub enum Task {
     StarJoin(StarJoin),
     /// Keeps a view's rows, recent changes and errors, and yields its net changes.
     Sink(ViewId),
-    /// During a build, yields its one input as if all that it ever held arrived only now, a step at a time. The input is
-    /// an [`Op::Table`], an [`Op::Late`] or an older view's sink.
+    /// The source of a backfill. It yields its one input's existing rows a step at a time, as if they arrived only now.
+    /// The input is an [`Op::Table`], an [`Op::Late`] or an older view's sink.
     Gate,
 }
 
 impl Task {
-    /// Whether it is one of the nodes of a star join.
+    /// Whether the task is part of a star join.
     pub fn is_of_star(&self) -> bool {
         matches!(self, Self::FactIndex(_) | Self::StarRows | Self::DimensionIndex(_) | Self::StarJoin(_))
     }
 
     /// Whether every reader of this node depends on the input with this number.
     ///
-    /// That is not so for the stars that share a [`DimensionIndex`]. Each affects only its own output, and the one reader of
-    /// that output reads the star's rows as well. So the views of one star have nothing to do with another star.
+    /// The exception is a [`DimensionIndex`] that several stars share. Each star's input affects only that star's
+    /// output, whose one reader also reads the star's rows directly. So the views of one star do not depend on another
+    /// star.
     pub fn depends_on(&self, input: usize) -> bool {
         input == 0 || !matches!(self, Self::DimensionIndex(_))
     }
 
-    /// One word for what it does, for profiles.
+    /// A one-word name for the operator, as profiles show it.
     pub fn kind(&self) -> &'static str {
         match self {
             Self::Op(Op::Join(join)) if join.keys.is_empty() => "CrossJoin",
@@ -134,7 +141,7 @@ impl Task {
             Self::Select(_) => "Select",
             Self::Partials(_) => "Partials",
             Self::Totals(totals) if totals.calls.is_empty() => "Distinct",
-            Self::Totals(totals) if !totals.cutoffs.is_empty() => "Ranking",
+            Self::Totals(totals) if !totals.rankings.is_empty() => "Ranking",
             Self::Totals(_) => "Totals",
             Self::Shortlist(_) => "Shortlist",
             Self::FactIndex(_) => "FactIndex",
@@ -146,21 +153,24 @@ impl Task {
     }
 }
 
+/// One output of a [`Task::Select`]: a filter, and then a projection.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Selection {
-    /// A row passes if all are true. If one is false or NULL, the row can't make another fail.
+    /// A row passes if all conditions are true. If one is false or NULL for a row, errors of the others are ignored.
     pub filter: Vec<Expr>,
     pub columns: Vec<Expr>,
-    /// A row for which the filter fails passes, without an error: whoever wants it will test it again.
+    /// If set, a row for which the filter raises an error passes instead. The operators downstream test it again.
     pub lenient: bool,
 }
 
 impl Selection {
+    /// The types of the output's columns.
     pub fn types(&self) -> Vec<Type> {
         self.columns.iter().map(|column| column.ty).collect()
     }
 }
 
+/// One output of a [`Task::Partials`]: a filter, and then the half of an aggregate that runs before the shuffle.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Partial {
     /// As [`Selection::filter`].
@@ -169,42 +179,55 @@ pub struct Partial {
     pub aggregate: Aggregate,
     /// As [`Totals::append_only`].
     pub append_only: bool,
+    /// As [`Totals::is_distinct`].
+    pub is_distinct: bool,
 }
 
 impl Partial {
-    /// A row is a record that only the aggregate's [`Task::Totals`] can read.
+    /// The output has one column, an opaque record that only the aggregate's [`Task::Totals`] can read.
     pub const TYPES: [Type; 1] = [Type::Bytea];
 }
 
-/// An [`Aggregate`] without its expressions. It has no row for no input, even without a group.
+/// The half of an [`Aggregate`] that runs after the shuffle, and so needs only types and no expressions. For an empty
+/// input it yields no row, even without `GROUP BY`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Totals {
     pub group: Vec<Type>,
     pub calls: Vec<TotalsCall>,
-    /// No input row is ever retracted, so of a minimum nothing need be kept but itself.
+    /// No input row is ever retracted, so `min` and `max` need to keep only their current value.
     pub append_only: bool,
-    /// One for each output. Without any there is one output, which has all rows and calls.
-    pub cutoffs: Vec<Cutoff>,
+    /// One ranking for each output. If there are none, there is a single output with all groups and calls.
+    pub rankings: Vec<Ranking>,
+    /// Set for a DISTINCT whose last column is only counted, as in `count(DISTINCT x)`. That column then comes out as a
+    /// boolean, true unless the value was NULL, so that all of a group's new values collapse into one row with a count.
+    pub only_counted: bool,
 }
 
-/// Lets an output of an aggregate leave out rows, as long as it yields the first so many and their ties.
+/// An output of an aggregate that only a top-N reads. It may leave out groups (top-N pruning), as long as it yields the
+/// first `rows` of them and their ties.
 ///
-/// Which others it yields depends on its history. So whoever keeps them must have read this very node from the start.
+/// Which other groups it yields depends on its history and placement. So a stateful reader must have read this very
+/// node from the start, and can't be switched to an equivalent one.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub struct Cutoff {
-    /// Its columns are the group and then these calls.
+pub struct Ranking {
+    /// The output's columns are the group's and then these calls, given by their positions in [`Totals::calls`].
     pub calls: Vec<usize>,
-    /// A count. The groups for which it is zero are not this output's.
+    /// The position of a count. A group for which it is zero does not belong to this output.
     pub presence: Option<usize>,
+    /// Only the groups for which this condition is true are ranked. The condition can't raise an error.
+    pub having: Option<Expr>,
+    /// A group for which any of these keys fails is not ranked, since the top-N drops it.
     pub order: Vec<SortKey>,
     pub rows: u64,
-    /// Over how many vnodes the groups are spread: at most [`Cutoff::SALTS_MAX`], and the same for all outputs. Each of those
-    /// yields its own first rows, so more of them spread a large aggregate more evenly but hold back less.
+    /// The number of vnodes over which the groups are spread: at most [`Ranking::SALTS_MAX`], and the same for all
+    /// outputs. Each thread that owns any of them yields its own top rows, so more salts spread a large aggregate more
+    /// evenly but prune less.
     pub salts: u16,
-    /// Evaluated for every row, so that no error is left out with it.
+    /// Expressions that are evaluated for every group, so that pruning a group does not hide its error.
     pub checks: Vec<Expr>,
 }
 
+/// An [`AggregateCall`] with only the type of its argument.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TotalsCall {
     pub function: AggregateFunction,
@@ -212,13 +235,16 @@ pub struct TotalsCall {
     pub ty: Type,
 }
 
-impl Cutoff {
+impl Ranking {
+    /// The upper limit of [`Ranking::salts`].
     pub const SALTS_MAX: u16 = 256;
 }
 
 impl TotalsCall {
+    /// The part of `call` that is needed after the shuffle.
     pub fn of(call: &AggregateCall) -> Self {
-        // Once its rows are pre-aggregated, it makes no difference that they were sums already.
+        // A call that merges partial results sends the same records as the function itself, so it is finished in the
+        // same way.
         if let AggregateFunction::Final { function, arg } = &call.function {
             return Self { function: (**function).clone(), arg: Some(*arg), ty: call.ty };
         }
@@ -227,13 +253,22 @@ impl TotalsCall {
 }
 
 impl Totals {
-    /// The columns of each output.
+    /// Whether the aggregate only finds the distinct rows of its input. Its records and state then have a format of
+    /// their own.
+    pub fn is_distinct(&self) -> bool {
+        !self.group.is_empty() && self.calls.is_empty() && self.rankings.is_empty()
+    }
+
+    /// The column types of each output.
     pub fn outputs(&self) -> Vec<Vec<Type>> {
+        if self.only_counted {
+            return vec![[&self.group[..self.group.len() - 1], &[Type::Bool]].concat()];
+        }
         let types =
             |calls: &[usize]| self.group.iter().copied().chain(calls.iter().map(|call| self.calls[*call].ty)).collect();
-        if self.cutoffs.is_empty() {
+        if self.rankings.is_empty() {
             return vec![types(&Vec::from_iter(0..self.calls.len()))];
         }
-        self.cutoffs.iter().map(|cutoff| types(&cutoff.calls)).collect()
+        self.rankings.iter().map(|ranking| types(&ranking.calls)).collect()
     }
 }

@@ -1,7 +1,8 @@
 //! Queries as plain data, after binding and before execution.
 //!
-//! SQL becomes one [`Plan`] for each view; sharing folds all plans into one [`Graph`]; the [`Catalog`] holds both and is
-//! what gateways and workers read from the store. Nothing here evaluates anything, and nothing depends on Arrow.
+//! The crate `sql` turns each view's SQL into a [`Plan`]. The multi-query optimizer merges all plans into one [`Graph`]
+//! of physical operators. The [`Catalog`] holds both, and is what gateways and workers read from the store. Nothing
+//! here evaluates anything, and nothing depends on Arrow.
 
 mod catalog;
 mod depth;

@@ -5,23 +5,24 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Expr, Type, Value};
 
-/// One view's query.
+/// A tree of relational operators: the logical plan of one view or query.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Plan {
     pub op: Op,
     #[serde(deserialize_with = "crate::depth::nested")]
     pub inputs: Vec<Plan>,
-    /// Of its output.
+    /// The types of the output's columns.
     pub types: Vec<Type>,
 }
 
+/// A relational operator. Its expressions refer to its input's columns by position.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Op {
     /// All columns of a table, without its late rows.
     Table(TableId),
-    /// The rows of a table that came behind its watermark.
+    /// The rows of a table that arrived behind its watermark.
     Late(TableId),
-    /// A materialized view. Whoever reads it fails when it does.
+    /// The rows of a materialized view. While that view is in error, so are its readers.
     View(ViewId),
     Values(Vec<Vec<Value>>),
     /// One row with one `timestamptz`: the epoch's time.
@@ -37,8 +38,8 @@ pub enum Op {
         step: Expr,
     },
     /// Each row once for each item of an array, with the item and its position (a `bigint`, from 1) as two more columns.
-    /// In a finished plan the array is a column that nothing else reads. It comes out as NULL, or it would be copied for
-    /// each of its own items.
+    /// In an optimized plan the array is a column that nothing else reads. That column comes out as NULL, since the
+    /// array would otherwise be copied once for each of its items.
     Unnest(Expr),
     Join(Join),
     Aggregate(Aggregate),
@@ -46,16 +47,20 @@ pub enum Op {
     Window(Window),
 }
 
-/// Yields the left columns, then (but for `Semi` and `Anti`) the right ones.
+/// A join of two inputs. It yields the left columns and then, except for `Semi` and `Anti`, the right ones.
+///
+/// In a [`crate::Graph`], an `Inner` join may also yield only the left columns. It then has each left row once for each
+/// match, and its output does not change when a right row is replaced by another that matches.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Join {
     pub kind: JoinKind,
     pub keys: Vec<JoinKey>,
-    /// What else a pair must satisfy, over the left columns and then the right ones. The operator itself finds the
-    /// comparisons in it that let it probe a range, or forget rows behind a watermark.
+    /// The rest of the join condition, over the left columns and then the right ones. The operator itself looks in it
+    /// for comparisons that let it probe a range, or drop state behind a watermark.
     pub condition: Option<Expr>,
 }
 
+/// The kinds of join. A right join is planned as a left join with its inputs exchanged.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum JoinKind {
     Inner,
@@ -65,7 +70,7 @@ pub enum JoinKind {
     Anti,
 }
 
-/// Each side is over its own input's columns, and both have one type.
+/// One equality of an equi-join. Each side reads its own input's columns, and both have the same type.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct JoinKey {
     pub left: Expr,
@@ -73,13 +78,15 @@ pub struct JoinKey {
     pub nulls_equal: bool,
 }
 
-/// Yields the group, then the calls. Without a group it yields one row even for no input.
+/// A `GROUP BY`. It yields the grouping columns and then the calls. Without grouping columns it yields one row even for
+/// an empty input.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Aggregate {
     pub group: Vec<Expr>,
     pub calls: Vec<AggregateCall>,
 }
 
+/// One call of an aggregate function, with its `DISTINCT` and `FILTER`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct AggregateCall {
     pub function: AggregateFunction,
@@ -91,6 +98,7 @@ pub struct AggregateCall {
     pub ty: Type,
 }
 
+/// The aggregate functions that the operators implement. The binder rewrites all others as formulas over these.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum AggregateFunction {
     Count,
@@ -119,24 +127,26 @@ pub enum AggregateFunction {
     ArrayAgg {
         order: Vec<SortKey>,
     },
-    /// The exact sums from which this function's result is made, as a `bytea`. Only [`AggregateFunction::Final`] reads them.
+    /// The exact intermediate sums of this function, as a `bytea`. Only [`AggregateFunction::Final`] can read them.
     Partial(Box<AggregateFunction>),
-    /// The result of `function` over values of the type `arg`, from its [`AggregateFunction::Partial`]s over parts of them.
+    /// Merges the [`AggregateFunction::Partial`] results of `function`, whose original argument had the type `arg`.
     Final {
         function: Box<AggregateFunction>,
         arg: Type,
     },
-    /// The most frequent value. Of several, the first in this direction.
+    /// The most frequent value. Among equally frequent values, it is the first in this direction.
     Mode {
         descending: bool,
     },
-    /// The value of the row with so many before it, NULL or not. Ties in `order` break on the argument.
+    /// The argument's value, NULL or not, in the row that follows `skipped` others. Ties in `order` break on the
+    /// argument.
     Nth {
         skipped: u32,
         order: Vec<SortKey>,
     },
 }
 
+/// One key of an `ORDER BY`.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct SortKey {
     pub expr: Expr,
@@ -144,7 +154,7 @@ pub struct SortKey {
     pub nulls_first: bool,
 }
 
-/// Yields some of each partition's rows, unchanged. Ties break on the whole row.
+/// An `ORDER BY` with `OFFSET` and `LIMIT` within each partition. Rows pass unchanged, and ties break on the whole row.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct TopN {
     pub partition: Vec<Expr>,
@@ -172,7 +182,8 @@ impl TopN {
     }
 }
 
-/// Yields each row, then the calls. Ties break on the whole row wherever they matter.
+/// Window functions over one partitioning and order. It yields each row followed by the calls' results. Where ties
+/// matter, they break on the whole row.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Window {
     pub partition: Vec<Expr>,
@@ -180,12 +191,13 @@ pub struct Window {
     pub calls: Vec<WindowCall>,
 }
 
+/// One call of a window function.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum WindowCall {
     RowNumber,
     Rank,
     DenseRank,
-    /// It is the only call of its [`Window`].
+    /// `ntile(n)`, which must be the only call of its [`Window`].
     Ntile(u32),
     /// `lead` for a positive offset, `lag` for a negative one.
     Shift {
@@ -198,19 +210,21 @@ pub enum WindowCall {
     Aggregate(AggregateCall, Frame),
 }
 
+/// The rows around the current one that a window function reads, with both bounds included.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Frame {
     pub start: Bound,
     pub end: Bound,
 }
 
+/// The start or the end of a [`Frame`].
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Bound {
     Unbounded,
-    /// So many rows after the current one; negative for before it.
+    /// This many rows after the current one, or before it if the number is negative.
     Rows(i64),
     /// The current row's first or last peer.
     Peers,
-    /// The first or last row whose only sort key is within this value, computed from the current row.
+    /// The first or last row whose single sort key does not pass this value, which is computed from the current row.
     Range(Expr),
 }

@@ -12,15 +12,16 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Build, Catalog, Graph};
 
-/// All that the catalog says of pools. It is empty in a cluster that uses only the default pool.
+/// The catalog's information about pools. It is empty in a cluster that uses only the default pool.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Pools {
     /// What `ALTER POOL` has set.
     pub settings: BTreeMap<Name, PoolSettings>,
-    /// Where materialized views are computed. One that is not listed has been in the default pool alone since its
-    /// creation. This follows from [`crate::Materialized::pools`], and is filled in with the graphs.
+    /// The pools that compute each materialized view. A view that is not listed has been only in the default pool since
+    /// its creation. The planner derives this from [`crate::Materialized::pools`] when it builds the graphs.
     pub replicas: BTreeMap<ViewId, Vec<Replica>>,
-    /// Of each pool that has views, but for the default pool, whose are [`Catalog::graph`] and [`Catalog::build`].
+    /// The dataflow of each pool that has views. The default pool's is in [`Catalog::graph`] and [`Catalog::build`]
+    /// instead.
     pub dataflows: BTreeMap<Name, PoolDataflow>,
     /// After [`Catalog::into_pool`]: the views that only other pools compute.
     #[serde(skip)]
@@ -31,10 +32,11 @@ pub struct Pools {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Replica {
     pub pool: Name,
-    /// The version whose build gave it to the pool.
+    /// The version whose backfill added the view to the pool.
     pub since: CatalogVersion,
-    /// The name under which the pool keeps its rows. It is the view's own id unless the pool got the view later. Then
-    /// the pool's checkpoints may still hold older rows under that id, which must not be added to.
+    /// The id under which the pool stores the view's rows. It is the view's own id, unless the pool got the view after
+    /// its creation. In that case the pool's checkpoints may still hold stale rows under the view's id, so a fresh id
+    /// is used.
     pub stored_as: ViewId,
     pub purpose: Purpose,
 }
@@ -42,29 +44,30 @@ pub struct Replica {
 /// Why a pool computes a view.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
-    /// The view names the pool.
+    /// The view is assigned to the pool.
     Serving,
     /// The view has been moved, and the pool serves it until the new pools have taken over.
     Leaving,
-    /// Other views of the pool read it. Gateways do not ask for it there.
+    /// Other views of the pool read the view. Gateways do not ask this pool for it.
     Input,
 }
 
-/// As [`Catalog::graph`] and [`Catalog::build`], for one pool. No two pools' nodes have the same id.
+/// One pool's equivalent of [`Catalog::graph`] and [`Catalog::build`]. Node ids are unique across all pools.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct PoolDataflow {
     pub graph: Graph,
     pub build: Option<Build>,
 }
 
-/// Whether `name` can be that of a pool. A view lists its pools with commas between them.
+/// Whether `name` is a valid name for a pool. Commas are excluded because a view lists its pools with commas between
+/// them.
 pub fn is_pool_name(name: &str) -> bool {
     let is_allowed = |letter: char| letter.is_ascii_lowercase() || letter.is_ascii_digit() || "_-".contains(letter);
     (1..=63).contains(&name.len()) && name.chars().all(is_allowed)
 }
 
 impl Catalog {
-    /// Every computation of a materialized view. There is none of a plain view, or of one that does not exist.
+    /// All replicas of a materialized view. A plain view, or one that does not exist, has none.
     pub fn replicas(&self, id: ViewId) -> Cow<'_, [Replica]> {
         match (self.pools.replicas.get(&id), self.views.get(&id)) {
             (Some(replicas), Some(_)) => Cow::Borrowed(replicas),
@@ -78,14 +81,14 @@ impl Catalog {
         self.replicas(id).iter().filter(|replica| replica.purpose != Purpose::Input).cloned().collect()
     }
 
-    /// The version that started the newest build of any pool.
+    /// The version that started the newest backfill of any pool.
     pub fn newest_build(&self) -> Option<CatalogVersion> {
         let others = self.pools.dataflows.values().map(|dataflow| &dataflow.build);
         others.chain([&self.build]).flatten().map(|build| build.version).max()
     }
 
-    /// The catalog as one pool sees it: with only the materialized views that it computes, each as if it had been
-    /// created when the pool got it, and with the pool's own `graph` and `build`.
+    /// The catalog as one pool sees it. It has the pool's own `graph` and `build`, and only the materialized views that
+    /// the pool computes. Each of those appears to have been created when the pool got it.
     pub fn into_pool(mut self, pool: &str) -> Catalog {
         if pool != DEFAULT_POOL {
             let PoolDataflow { graph, build } = self.pools.dataflows.remove(pool).unwrap_or_default();
@@ -119,14 +122,14 @@ impl Catalog {
         }
     }
 
-    /// After [`Catalog::into_pool`]: the name under which the pool keeps a view's rows.
+    /// The id under which the pool stores a view's rows. Call this on the result of [`Catalog::into_pool`].
     pub fn stored_as(&self, view: ViewId) -> ViewId {
         self.pools.replicas.get(&view).and_then(|replicas| replicas.first()).map_or(view, |replica| replica.stored_as)
     }
 }
 
 impl Replica {
-    /// That of a view which has been in the default pool alone since its creation.
+    /// The replica of a view that has been only in the default pool since its creation.
     pub fn original(view: ViewId, created: CatalogVersion) -> Replica {
         Replica { pool: DEFAULT_POOL.into(), since: created, stored_as: view, purpose: Purpose::Serving }
     }

@@ -1,4 +1,4 @@
-//! Where the gateways get the rows of a table that they feed by themselves.
+//! External sources: the systems from which gateways pull a table's rows.
 
 use std::collections::BTreeMap;
 
@@ -14,7 +14,7 @@ pub enum TableSource {
     Postgres(PostgresSource),
 }
 
-/// A table of PostgreSQL, which is followed by logical replication.
+/// A PostgreSQL table that is followed by logical replication.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PostgresSource {
     pub database: PostgresDatabase,
@@ -22,17 +22,18 @@ pub struct PostgresSource {
     pub table: String,
 }
 
-/// How to reach a database of PostgreSQL.
+/// How to connect to a PostgreSQL database.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PostgresDatabase {
-    /// Numbers the replication slot. All tables that follow one database share it, and so apply its transactions whole.
+    /// The number of the replication slot. All tables that follow one database share a slot, so that each of its
+    /// transactions is applied atomically.
     pub slot: u32,
     pub host: String,
     pub port: u16,
     pub name: String,
-    /// The user and the settings of TLS, by libpq's names.
+    /// The user and the TLS settings, under libpq's names for them.
     pub settings: BTreeMap<String, String>,
-    /// The name of the gateways' secret that is the user's password.
+    /// The name of the secret, kept on the gateways, that holds the user's password.
     pub password_secret: Option<String>,
 }
 
@@ -40,28 +41,30 @@ pub struct PostgresDatabase {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct SchemaRegistry {
     pub url: String,
-    /// A user, and the name of the gateways' secret that is its password.
+    /// A user name, and the name of the gateways' secret that holds the password.
     pub login: Option<(String, String)>,
 }
 
-/// A topic of Kafka.
+/// A Kafka topic that feeds a table.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct KafkaSource {
     pub topic: String,
-    /// How to reach the brokers, by the names that Kafka's clients use.
+    /// The connection settings, under the names that Kafka's clients use.
     pub settings: BTreeMap<String, String>,
-    /// More settings, each with the name of the gateways' secret that is its value. No name leads out of a folder.
+    /// The settings whose values are secret, each with the name of the gateways' secret that holds it. Secrets are
+    /// files, so a name is never a path that could lead out of their folder.
     pub secrets: BTreeMap<String, String>,
-    /// With one, keys and values are Avro in Confluent's framing. Without, they are JSON.
+    /// If there is a registry, keys and values are Avro in Confluent's framing. Otherwise they are JSON.
     pub registry: Option<SchemaRegistry>,
-    /// Whether a value is a change event of Debezium's, and not a row.
+    /// Whether each value is a Debezium change event rather than a row.
     pub debezium: bool,
-    /// Where the records go that are no rows. It is a [`KafkaSource::errors_table`].
+    /// The dead-letter table, for records that can't be decoded as rows. See [`KafkaSource::errors_table`].
     pub errors: TableId,
 }
 
 impl KafkaSource {
-    /// Its key makes it harmless to write a record's row twice.
+    /// The definition of the dead-letter table for the table named `of`. It is keyed by partition and offset, so
+    /// writing a record's error twice is harmless.
     pub fn errors_table(of: &str) -> Table {
         let columns = [("partition", Type::Int4), ("offset", Type::Int8), ("error", Type::Text), ("value", Type::Text)];
         Table {

@@ -19,42 +19,48 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Expr, Type};
 
-/// The cause, and then the two halves of the [`Readers`].
+/// The types of the columns that follow a fact's own: the cause, and then the two halves of the [`Readers`].
 pub const HEADER: [Type; 3] = [Type::Int4, Type::Int8, Type::Int8];
 
 /// A set of a star join's readers, with one bit for each. Several readers may share a bit.
 ///
-/// It only saves work. A replayed fact that does not concern a reader looks the same to it before and after, so the
-/// retraction and the addition cancel if it reads them anyway.
+/// The set only saves work, and is not needed for correctness. A replayed fact that does not concern a reader looks the
+/// same to it before and after the change, so the retraction and the addition cancel out if it reads them anyway.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Readers(pub u128);
 
 impl Readers {
-    /// How many bits there are.
+    /// The number of bits in a set.
     pub const BITS: usize = 128;
+    /// The set of all readers.
     pub const ALL: Self = Self(u128::MAX);
 
+    /// The set with only this bit.
     pub fn only(bit: usize) -> Self {
         Self(1 << bit)
     }
 
+    /// Whether the set has no readers.
     pub fn is_empty(self) -> bool {
         self.0 == 0
     }
 
+    /// Whether the two sets have a bit in common.
     pub fn overlaps(self, other: Self) -> bool {
         self.0 & other.0 != 0
     }
 
+    /// Whether `other` is a subset of this set.
     pub fn covers(self, other: Self) -> bool {
         other.0 & !self.0 == 0
     }
 
-    /// As the last two columns of the [`HEADER`].
+    /// The set as the last two columns of the [`HEADER`]: the low half, and then the high one.
     pub fn halves(self) -> [i64; 2] {
         [self.0 as i64, (self.0 >> 64) as i64]
     }
 
+    /// The inverse of [`Readers::halves`].
     pub fn from_halves([low, high]: [i64; 2]) -> Self {
         Self(u128::from(low as u64) | u128::from(high as u64) << 64)
     }
@@ -69,12 +75,13 @@ impl std::ops::BitOrAssign for Readers {
 /// Stores the facts for one lookup, and replays those whose dimension row changes.
 ///
 /// Its first input is the facts, with the columns that it stores. Its second is the dimension: the key, and then the
-/// values. Its output has the star's fact columns, NULL where no reader concerned needs them, and the [`HEADER`].
+/// values. Its output has the star's fact columns and then the [`HEADER`]. A column is NULL if none of the affected
+/// readers needs it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FactIndex {
-    /// The number of its lookup.
+    /// The number of this index's lookup.
     pub cause: u32,
-    /// Positions in the first input. A sliding window has no key.
+    /// The positions of the lookup's key in the first input. A sliding window has no key.
     pub key: Vec<usize>,
     /// The position of the column that the facts of a key are ordered by. A sliding window always has one.
     pub order: Option<usize>,
@@ -86,37 +93,39 @@ pub struct FactIndex {
     pub watches: Vec<Watch>,
 }
 
+/// A column that a [`FactIndex`] stores, and the readers that need it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StoredColumn {
-    /// Its position among the star's fact columns.
+    /// The column's position among the star's fact columns.
     pub position: usize,
     pub readers: Readers,
 }
 
-/// An expression over a dimension's values. A change of the dimension concerns these readers if it changes the
-/// expression. For a sliding window the expression is a bound, and only the facts that it passes are concerned.
+/// An expression over a dimension's values. A change of the dimension concerns these readers only if it changes the
+/// expression's result. For a sliding window the expression is a bound, and only the facts that the bound moves past
+/// are concerned.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Watch {
     pub expr: Expr,
     pub readers: Readers,
 }
 
-/// One of a star's lookups, as its rows see it.
+/// One of a star's lookups: the fact columns that form its key, and the dimension's values that it adds.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StarLookup {
-    /// Positions among the fact columns.
+    /// The positions of the key among the fact columns.
     pub key: Vec<usize>,
     /// The type of each of the dimension's values, and the readers that need it.
     pub values: Vec<(Type, Readers)>,
-    /// Those that need it.
+    /// The readers that need this lookup.
     pub readers: Readers,
 }
 
 /// Stores a dimension, and answers with the old and the new row of each key that is asked for.
 ///
-/// It may serve a lookup in each of several stars. Its first input is the dimension, as for a [`FactIndex`] but with the values
-/// that any of them needs. For each lookup it has one more input, which is that star's rows, and an output. A row of that is
-/// a record that only the [`StarJoin`] can read.
+/// One index may serve a lookup in each of several stars. Its first input is the dimension, as for a [`FactIndex`],
+/// with all values that any of the stars needs. For each lookup it has one more input, which is that star's rows, and
+/// one output. The output's rows are opaque records that only the [`StarJoin`] can read.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct DimensionIndex {
     pub key_columns: usize,
@@ -124,10 +133,12 @@ pub struct DimensionIndex {
 }
 
 impl DimensionIndex {
+    /// The column types of each output: one opaque record.
     pub const TYPES: [Type; 1] = [Type::Bytea];
 }
 
-/// Adds to the star's rows, which are its first input, the values of each lookup, which the other inputs bring.
+/// Appends each lookup's values to the star's rows. The rows are its first input, and the [`DimensionIndex`]es' answers
+/// are the others.
 ///
 /// The added columns are dictionary-encoded, and batches are large. So only a [`crate::Task::Select`] or a
 /// [`crate::Task::Partials`] may read it.

@@ -1,6 +1,7 @@
 //! What the cluster has learned about its tables, as far as plans depend on it.
 //!
-//! The figures are rough, and they only ever grow. So plans are a pure function of the catalog, and can't flap.
+//! The figures are rough, and they only ever grow. They are kept in the catalog, so that plans remain a pure function
+//! of it, and can't flap between two choices.
 
 use std::collections::BTreeMap;
 
@@ -8,28 +9,30 @@ use freshet_protocol::TableId;
 use freshet_protocol::samples::{DistinctSketch, TableSample};
 use serde::{Deserialize, Serialize};
 
-/// Nothing is known yet of a table that is not listed.
+/// The statistics of each table. Nothing is known yet about a table that is not listed.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Statistics(pub BTreeMap<TableId, TableStatistics>);
 
+/// The estimated size of one table and of its columns.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableStatistics {
     /// How many rows a keyed table has had, or how many were added to an append-only one.
     pub rows: u64,
-    /// By position. Columns that were added lately may be missing.
+    /// The columns' statistics, by position. Recently added columns may be missing.
     pub columns: Vec<ColumnStatistics>,
 }
 
+/// Estimates for one column.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ColumnStatistics {
-    /// How many different values it has had.
+    /// How many distinct values the column has had.
     pub distinct: u64,
     /// How often a row of a keyed table was replaced by one with another value in this column.
     pub edits: u64,
 }
 
 impl Statistics {
-    /// From the merged samples of all workers.
+    /// Computes the statistics from the merged samples of all workers.
     pub fn of(samples: &BTreeMap<TableId, TableSample>) -> Self {
         let table = |sample: &TableSample| TableStatistics {
             rows: sample.keys.as_ref().map_or(sample.changes, DistinctSketch::estimate),
@@ -42,20 +45,23 @@ impl Statistics {
         Self(samples.iter().map(|(id, sample)| (*id, table(sample))).collect())
     }
 
+    /// A table's [`TableStatistics::rows`], if it is known.
     pub fn rows(&self, table: TableId) -> Option<u64> {
         self.0.get(&table).map(|table| table.rows)
     }
 
+    /// The statistics of the column at this position, if they are known.
     pub fn column(&self, table: TableId, column: usize) -> Option<ColumnStatistics> {
         self.0.get(&table)?.columns.get(column).copied()
     }
 
+    /// The total number of rows in all tables.
     pub fn all_rows(&self) -> u64 {
         self.0.values().map(|table| table.rows).sum()
     }
 
-    /// Whether there are at least `factor` times as many rows as `earlier`, or as many edits of some table's busiest column
-    /// for each of its rows.
+    /// Whether the total number of rows, or the churn, is at least `factor` times that of `earlier`. The churn is the
+    /// highest number of edits per row in any column of any table.
     pub fn has_outgrown(&self, earlier: &Statistics, factor: u64) -> bool {
         let churn = |statistics: &Statistics| {
             let edits = |table: &TableStatistics| table.columns.iter().map(|column| column.edits).max().unwrap_or(0);

@@ -1,29 +1,32 @@
-//! Who may do what. The catalog holds tokens so that they are made and revoked like everything else in it.
+//! Access tokens. They are kept in the catalog, so that creating or revoking one works like any other DDL.
 
 use freshet_protocol::Timestamp;
 use serde::{Deserialize, Serialize};
 
+/// An access token, with the rights of whoever presents its secret.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Token {
     /// SHA-256 of the secret, which is stored nowhere.
     pub digest: [u8; 32],
     pub rights: Rights,
-    /// `None` if it holds until it is revoked.
+    /// `None` if the token is valid until it is revoked.
     pub expires: Option<Timestamp>,
 }
 
-/// They go by name, and so outlive a table or view that is made anew. A name that ends in `*` is a prefix.
+/// What a token allows. Tables and views are listed by name, so a right survives when one is dropped and created again.
+/// A name that ends in `*` is a prefix.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Rights {
-    /// Everything.
+    /// An administrator may do everything.
     pub admin: bool,
-    /// The tables that it may write.
+    /// The tables that the holder may write to.
     pub ingest: Vec<String>,
-    /// The views that it may follow, and the views and tables that it may select from.
+    /// The views that the holder may subscribe to, and the views and tables that it may select from.
     pub subscribe: Vec<String>,
-    /// Its streams, PostgreSQL connections and requests under way, on one gateway. `None` for the default.
+    /// The most streams, PostgreSQL connections and open requests that the holder may have on one gateway. `None` means
+    /// the default.
     pub max_connections: Option<u32>,
-    /// Its running statements, on one gateway. `None` for the default.
+    /// The most statements that the holder may run at once on one gateway. `None` means the default.
     pub max_queries: Option<u32>,
 }

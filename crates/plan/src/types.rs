@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// Each variant names the Arrow array that holds it.
+/// A SQL type. Each variant's comment names the Arrow array that holds its values.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Type {
     /// `Boolean`
@@ -99,7 +99,8 @@ macro_rules! held_as_bytes {
 }
 
 impl Type {
-    /// Whether equal values are the same value. Not so `0` and `-0`, `1 day` and `24 hours`, or JSON's `1` and `1.0`.
+    /// Whether values that compare as equal always have the same representation. Counterexamples are `0` and `-0`, `1
+    /// day` and `24 hours`, and JSON's `1` and `1.0`.
     pub fn has_one_form(self) -> bool {
         match self {
             Self::Float4 | Self::Float8 | Self::Interval | Self::Jsonb => false,
@@ -118,7 +119,7 @@ pub enum Value {
     Int(i64),
     /// The bits of an `f64`, for either float type.
     Float(u64),
-    /// Unscaled.
+    /// The digits as an integer. The type's scale says where the decimal point is.
     Numeric(i128),
     Text(String),
     /// A UUID, or a value of a type that is [`held_as_bytes`](crate::held_as_bytes).
@@ -130,6 +131,7 @@ pub enum Value {
     },
 }
 
+/// The name and type of a column of a table, a view or a result.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Column {
     pub name: String,

@@ -1,19 +1,21 @@
-//! The expressions inside operators, for those who rewrite them.
+//! Iterators over the expressions inside operators, for passes that inspect or rewrite them.
 
 use crate::{Aggregate, AggregateCall, AggregateFunction, Bound, Expr, Frame, SortKey, Window, WindowCall};
 
 impl Aggregate {
+    /// The grouping expressions, and then those of the calls.
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
         self.group.iter().chain(self.calls.iter().flat_map(AggregateCall::exprs))
     }
 
+    /// The same expressions as [`Aggregate::exprs`], for rewriting.
     pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
         self.group.iter_mut().chain(self.calls.iter_mut().flat_map(AggregateCall::exprs_mut))
     }
 }
 
 impl AggregateFunction {
-    /// The order in which it takes its rows, if that is not their argument's.
+    /// The `ORDER BY` inside the call. It is empty for a function that does not have one.
     pub fn order(&self) -> &[SortKey] {
         if let Self::StringAgg { order, .. } | Self::ArrayAgg { order } | Self::Nth { order, .. } = self {
             order
@@ -22,6 +24,7 @@ impl AggregateFunction {
         }
     }
 
+    /// The same keys as [`AggregateFunction::order`], for rewriting.
     pub fn order_mut(&mut self) -> &mut [SortKey] {
         if let Self::StringAgg { order, .. } | Self::ArrayAgg { order } | Self::Nth { order, .. } = self {
             order
@@ -32,16 +35,19 @@ impl AggregateFunction {
 }
 
 impl AggregateCall {
+    /// The call's argument, filter and sort keys.
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
         self.arg.iter().chain(&self.filter).chain(self.function.order().iter().map(|key| &key.expr))
     }
 
+    /// The same expressions as [`AggregateCall::exprs`], for rewriting.
     pub fn exprs_mut(&mut self) -> impl Iterator<Item = &mut Expr> {
         self.arg.iter_mut().chain(&mut self.filter).chain(self.function.order_mut().iter_mut().map(|key| &mut key.expr))
     }
 }
 
 impl Window {
+    /// All expressions of the partitioning, the order, the calls and their frames.
     pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
         let mut exprs: Vec<_> =
             self.partition.iter_mut().chain(self.order.iter_mut().map(|key| &mut key.expr)).collect();

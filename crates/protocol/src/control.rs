@@ -190,6 +190,8 @@ pub enum Order {
     Host(Hosting),
     /// Keep the sorted runs of exactly these vnodes, which others own, on your disk as far as there is room.
     Mirror(Sources),
+    /// Each of these groups of your vnodes is likely to be read by one other worker, so write it side by side from now on.
+    Arrange(Vec<Vec<Vnode>>),
     /// Say what you did since this epoch was sealed, which was so long ago.
     Trace(Epoch, Duration),
     /// Behave as on SIGTERM.
@@ -210,7 +212,7 @@ pub struct SaveOrder {
     pub epoch: Epoch,
     /// Whether chains may be merged and rewritten. Not in a move, whose guests would have to read them again.
     pub compact: bool,
-    /// The members save one after another over this long, so that the epochs' reads do not queue behind a burst.
+    /// The members upload one after another over this long, so that the epochs' reads do not queue behind a burst.
     pub spread: Duration,
 }
 

@@ -5,8 +5,8 @@
 //! - [`Engine::restart`], then [`Engine::load`] for what is missing, then epochs from the checkpoint's successor on.
 //! - Each level sees epochs in order, and each epoch its levels in order. Level 0 of a later epoch may run before
 //!   deeper levels of an earlier one.
-//! - An epoch whose `catalog` or `built` differs from its predecessor's, or that has a build step, begins only when all
-//!   earlier epochs have finished.
+//! - An epoch whose `catalog` or `built` differs from its predecessor's, or that [`Work::builds_on_finished_epochs`],
+//!   begins only when all earlier epochs have finished.
 
 use std::collections::BTreeSet;
 
@@ -87,10 +87,22 @@ pub trait Engine: Send {
         Vec::new()
     }
 
+    /// A handle by which another thread can answer some questions, whatever the engine is doing.
+    fn concurrent_reader(&self) -> Option<Box<dyn ConcurrentReader>> {
+        None
+    }
+
     /// A handle by which another thread can watch and interrupt [`Engine::begin`] and [`Engine::resume`].
     fn watchdog(&self) -> Option<Box<dyn Watchdog>> {
         None
     }
+}
+
+/// Reads an engine's state from outside, while the engine works.
+pub trait ConcurrentReader: Send {
+    /// As [`Engine::answer`], or `None` if the engine itself must be asked. The reply is for the engine's layout at the
+    /// time, so the caller must discard it if the engine may have been restarted since the question came.
+    fn answer(&mut self, question: &Question) -> Option<Reply>;
 }
 
 /// Watches an engine from outside, while it runs a level of an epoch.
@@ -98,7 +110,7 @@ pub trait Watchdog: Send {
     /// Has the running level, and all later ones until the next [`Engine::restart`], end with [`Halt::Interrupted`].
     fn interrupt(&mut self);
 
-    /// Called about every 10 ms. The engine measures its views' CPU time by these calls.
+    /// Called about every 10 ms while a long job runs. The engine measures its views' CPU time by these calls.
     fn inspect(&mut self) -> Inspection;
 }
 

@@ -191,6 +191,7 @@ pub enum Notice {
     /// The owner of each vnode, as an index into `names`, since `epoch`: on connecting, and for each new generation.
     Placement {
         pool: Name,
+        generation: Generation,
         epoch: Epoch,
         names: Vec<Name>,
         owners: crate::Owners,

@@ -64,6 +64,22 @@ number! {
     CatalogVersion(u64)
 }
 
+impl ViewId {
+    /// No real view has a number with this bit.
+    const REPLAN_BIT: u32 = 1 << 31;
+
+    /// Stands for the new operators of the replan that began with this version. No view reads them until their backfill
+    /// ends, so they are blamed and stopped as if they were a view of their own.
+    pub fn of_replan(version: CatalogVersion) -> ViewId {
+        ViewId(Self::REPLAN_BIT | version.0 as u32)
+    }
+
+    /// Whether it comes from [`ViewId::of_replan`].
+    pub fn is_replan(self) -> bool {
+        self.0 & Self::REPLAN_BIT != 0
+    }
+}
+
 /// How many vnodes are placed on workers.
 pub const VNODES: usize = 4096;
 

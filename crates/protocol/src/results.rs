@@ -4,12 +4,10 @@
 //! answers together cover every vnode. Since epochs are deterministic, a complete set of answers is right even if the
 //! generation has ended meanwhile; answers of different generations are never mixed.
 
-use std::collections::BTreeMap;
-
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::samples::TableSample;
+use crate::samples::Samples;
 use crate::{Epoch, Generation, TableId, ViewId, ViewSet, Vnode};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,15 +20,18 @@ pub struct Query {
 /// A worker answers once it has finished the epoch asked for, however long that takes.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Question {
-    /// What changed in these views in each epoch of `after + 1 ..= upto`.
-    Changes { views: ViewSet, after: Epoch, upto: Epoch },
+    /// What changed in these views in each epoch of `after + 1 ..= upto`. The worker leaves out the views with the most
+    /// changes, until the rest fit into `bytes_max`.
+    Changes { views: ViewSet, after: Epoch, upto: Epoch, bytes_max: u64 },
+    /// A page of about `bytes_max` of one view's changes in `after + 1 ..= upto`. The first page is `from` 0.
+    ChangesPage { view: ViewId, after: Epoch, upto: Epoch, from: u64, bytes_max: u64 },
     /// A page of the rows at `epoch`: whole vnodes, from `from` upwards.
-    Contents { source: Source, epoch: Epoch, from: Vnode },
+    Contents { source: Source, epoch: Epoch, from: Vnode, on_error: OnError },
     /// All rows at `epoch` of those of these views that are small. It saves a question for each.
     SmallViews { views: Vec<ViewId>, epoch: Epoch },
     /// Some rows at `epoch` of a keyed view, an index or a keyed table. Each is a `freshet_rows::lookup::Lookup` that
     /// names the keys to look under.
-    Lookups { source: Source, epoch: Epoch, lookups: Vec<Bytes> },
+    Lookups { source: Source, epoch: Epoch, lookups: Vec<Bytes>, on_error: OnError },
     /// What this worker has seen of each table's changes, once `epoch` has finished.
     Samples { epoch: Epoch },
     /// What each operator has done here, once `epoch` has finished.
@@ -41,13 +42,28 @@ impl Question {
     /// The epoch that must have finished.
     pub fn epoch(&self) -> Epoch {
         match *self {
-            Question::Changes { upto, .. } => upto,
+            Question::Changes { upto, .. } | Question::ChangesPage { upto, .. } => upto,
             Question::Samples { epoch } | Question::Profile { epoch } => epoch,
             Question::Contents { epoch, .. } | Question::SmallViews { epoch, .. } | Question::Lookups { epoch, .. } => {
                 epoch
             }
         }
     }
+
+    /// Whether it asks about changes, which workers keep for a minute. All else is read from their state.
+    pub fn is_about_changes(&self) -> bool {
+        matches!(self, Question::Changes { .. } | Question::ChangesPage { .. })
+    }
+}
+
+/// What a question for a view's rows gets if the view is in error at that epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum OnError {
+    /// [`Reply::InError`].
+    Refuse,
+    /// The rows that do not fail. They are no answer to the view's query and must not be shown. But taking the view's
+    /// changes back from them gives its rows at an epoch before the error.
+    GiveRemainingRows,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -88,6 +104,13 @@ pub enum Reply {
         changes: Vec<Change>,
         failures: Vec<Failure>,
         errors: Vec<ErrorChange>,
+        /// The changes that did not fit. A view's are either all here or all in `changes`.
+        left_out: Vec<ChangeSize>,
+    },
+    /// `next` is where the following page starts. It means something only to this worker, in this generation.
+    ChangesPage {
+        changes: Vec<Change>,
+        next: Option<u64>,
     },
     /// `next` is where the following page starts. `failure` is set if the view is stopped or dropped.
     Contents {
@@ -103,10 +126,10 @@ pub enum Reply {
         rows: Vec<(ViewId, Bytes)>,
         left_out: Vec<ViewId>,
     },
-    /// By the lookup's position in the question. Of one that is not listed this worker has no rows. If the relation has
+    /// By the lookup's position in the question, which may be listed once for each of the worker's threads. Of one that is not listed this worker has no rows. If the relation has
     /// failed or is in error, the reply is the one to [`Question::Contents`].
     Lookups(Vec<(u32, Found)>),
-    Samples(BTreeMap<TableId, TableSample>),
+    Samples(Samples),
     Profile(Vec<OperatorProfile>),
     /// That is no longer retained. Ask about a later epoch.
     TooOld,
@@ -147,7 +170,7 @@ impl Reply {
             Reply::Changes { failures, .. } => failures.iter().map(of).max().unwrap_or(Shortfall::Nothing),
             Reply::Contents { failure, .. } => failure.as_ref().map_or(Shortfall::Nothing, of),
             Reply::InError(_) | Reply::Lookups(_) | Reply::SmallViews { .. } => Shortfall::Nothing,
-            Reply::Samples(_) | Reply::Profile(_) => Shortfall::Nothing,
+            Reply::ChangesPage { .. } | Reply::Samples(_) | Reply::Profile(_) => Shortfall::Nothing,
             Reply::TooOld | Reply::Superseded => Shortfall::TooOld,
         }
     }
@@ -156,7 +179,8 @@ impl Reply {
     pub fn small_views(views: &[ViewId], epoch: Epoch, mut answer: impl FnMut(&Question) -> Reply) -> Reply {
         let (mut small, mut left_out, mut bytes) = (Vec::new(), Vec::new(), 0);
         for &view in views {
-            let first_page = Question::Contents { source: Source::View(view), epoch, from: Vnode(0) };
+            let first_page =
+                Question::Contents { source: Source::View(view), epoch, from: Vnode(0), on_error: OnError::Refuse };
             let Some(Reply::Contents { rows, next, failure: None }) =
                 (bytes < SMALL_VIEWS_BYTES_MAX).then(|| answer(&first_page))
             else {
@@ -180,6 +204,15 @@ pub struct Change {
     pub rows: Bytes,
 }
 
+/// Stands for a [`Change`] that was not sent.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ChangeSize {
+    pub epoch: Epoch,
+    pub view: ViewId,
+    /// Its rows take no more than this.
+    pub bytes: u64,
+}
+
 /// From this epoch on, a view is in this error, or in none. Its changes go on meanwhile, without the rows that fail.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ErrorChange {
@@ -200,6 +233,9 @@ pub struct ViewError {
 }
 
 impl ViewError {
+    /// The vnode that keeps the errors of all views. Only its owner can say that a view is in error.
+    pub const VNODE: Vnode = Vnode(0);
+
     /// The same error for somebody who may not see the data: its message has only the code and the expression.
     #[must_use]
     pub fn without_value(&self) -> ViewError {
@@ -223,6 +259,7 @@ pub struct Failure {
 
 impl Failure {
     const ELSEWHERE: &str = "view_in_other_pool";
+    const NO_ROOM: &str = "this gateway has no room for a snapshot of";
 
     /// A pool's answer for a view that exists, and that it does not compute. No client sees it.
     pub fn elsewhere(view: ViewId) -> Failure {
@@ -244,6 +281,23 @@ impl Failure {
 
     pub fn out_of_memory(view: ViewId) -> Failure {
         Failure::stopped(view, "out_of_memory", "the view, or one that it reads, was stopped for lack of memory")
+    }
+
+    /// The view is running, but the gateway has no memory for a snapshot of it.
+    pub fn snapshot_too_large(view: ViewId, name: &str) -> Failure {
+        let message = format!("{} \"{name}\"; the view itself is running", Failure::NO_ROOM);
+        Failure { view, code: "out_of_memory".into(), message }
+    }
+
+    /// What the user can do about it.
+    pub fn hint(&self) -> &'static str {
+        if self.message.starts_with(Failure::NO_ROOM) {
+            "Subscribe to a part of the view, with a filter or a live query, or give the gateway more --memory."
+        } else if self.code == "query_too_costly" {
+            "Narrow the live query, or make a materialized view of it. The view that it reads is running."
+        } else {
+            "Remove the rows that cause it or add workers, and then send ALTER MATERIALIZED VIEW name RESUME."
+        }
     }
 }
 

@@ -35,6 +35,11 @@ pub trait RunWriter {
 
     /// A number that nobody else draws, to identify a run.
     fn nonce(&mut self) -> u64;
+
+    /// A job should write the runs of vnodes with equal numbers one after another, since they will be read together.
+    fn group_of(&self, _vnode: Vnode) -> u32 {
+        0
+    }
 }
 
 /// A flush or a merge. It shares nothing mutable with the engine, so any thread may run it.

@@ -1,6 +1,27 @@
 //! What a worker has seen of a table's changes. The samples of all workers merge into the statistics that plans use.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
+
+use crate::TableId;
+
+/// Since the worker started.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Samples {
+    pub tables: BTreeMap<TableId, TableSample>,
+    /// How many stored rows its joins have gone over again, as they do when a dimension row is edited.
+    pub replayed_rows: u64,
+}
+
+impl Samples {
+    pub fn merge(&mut self, other: &Self) {
+        for (table, sample) in &other.tables {
+            self.tables.entry(*table).or_default().merge(sample);
+        }
+        self.replayed_rows += other.replayed_rows;
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct TableSample {

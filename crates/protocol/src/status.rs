@@ -46,11 +46,6 @@ pub struct Status {
     pub problems: Vec<String>,
     /// The views that are in error. They are still computed, and heal when the cause is gone.
     pub failing_views: Vec<FailingView>,
-    /// The views that the cluster has stopped. Those that read them are stopped too, but only the catalog can tell which
-    /// those are. A gateway shows them all by name, as `stopped_views`.
-    pub view_stops: Vec<Failure>,
-    /// The tables that are stopped in any pool, or once were.
-    pub table_stops: Vec<StoppedTable>,
     /// The costliest views lately, in cores.
     pub view_costs: Vec<(ViewId, f32)>,
     /// The views that lately missed the cache the most, in blocks read from disk a second.
@@ -76,8 +71,11 @@ pub struct PoolStatus {
     pub workers_needed: u32,
     /// Whether it holds producers back when it falls behind.
     pub backpressure: bool,
-    /// The views that are stopped in this pool. Another pool may still compute them.
-    pub stopped_views: Vec<ViewId>,
+    /// The views that this pool has stopped. Those that read them here are stopped too, but only the catalog can tell
+    /// which those are. Another pool may still compute any of them.
+    pub view_stops: Vec<Failure>,
+    /// The tables that this pool has stopped, also those that it has resumed since.
+    pub table_stops: Vec<StoppedTable>,
     /// The latest, oldest first. Those of the default pool are in [`Status::rebalances`] instead.
     pub rebalances: Vec<Rebalance>,
 }

@@ -14,6 +14,12 @@
 //! - Put a new variant last, and use it only if [`in_use`] is new enough.
 //! - For any other change, raise [`OLDEST`] too. This build then refuses older stores and nodes.
 //!
+//! The format also covers what is encoded by hand: rows, each operator's state, sections and sorted runs, and the records
+//! that operators exchange. To lay out an operator's state or records differently, raise [`NEWEST`] and add a new variant
+//! of its task to the plan, which the planner chooses only if [`in_use`] is new enough. Standing views keep the old operator
+//! until a replan builds the new one beside it. The golden stores in `crates/freshet/tests/golden` catch a change that
+//! was made in place.
+//!
 //! Then run `scripts/record-formats`. A test fails until that has been done. A format that no release has yet may be
 //! changed freely, with `scripts/record-formats --unreleased`.
 

@@ -80,6 +80,12 @@ impl Work {
         if self.build.as_ref().is_none_or(|step| step.last) { self.catalog.version } else { self.built }
     }
 
+    /// Whether its build step needs all earlier epochs to have finished: it reads their state, or it completes the views.
+    /// Any other step only adds input, and overlaps with earlier epochs as live input does.
+    pub fn builds_on_finished_epochs(&self) -> bool {
+        self.build.as_ref().is_some_and(|step| step.last || !step.vnodes.is_empty())
+    }
+
     /// The live inputs, then the build's.
     pub fn all_inputs(&self) -> impl Iterator<Item = &Input> {
         self.inputs.iter().chain(self.build.iter().flat_map(|step| &step.inputs))

@@ -1,6 +1,7 @@
-//! Arrays as bytes: their items end to end, each encoded as a [`Field::row`].
+//! The encoding of a SQL array: its items one after another, each encoded as a [`Field::row`].
 //!
-//! A NULL item is the greatest and a prefix comes first, so the bytes sort as PostgreSQL sorts arrays.
+//! A NULL item sorts after every value, and an array sorts before any longer one that it is a prefix of. So the bytes
+//! sort as PostgreSQL sorts arrays.
 
 use std::borrow::Cow;
 
@@ -12,7 +13,7 @@ use crate::{Codec, Field, array_of, jsonb};
 /// The encoding of an item that is NULL.
 pub const NULL_ITEM: &[u8] = &[0xff];
 
-/// One array that is not NULL.
+/// A view of one encoded array that is not NULL.
 #[derive(Clone, Copy, Debug)]
 pub struct List<'a> {
     pub bytes: &'a [u8],
@@ -20,7 +21,7 @@ pub struct List<'a> {
 }
 
 impl<'a> List<'a> {
-    /// The bytes of each item. Any sequence of them is an array again.
+    /// The bytes of each item. Concatenating any of them gives a valid array again.
     pub fn items(self) -> impl Iterator<Item = &'a [u8]> + Clone {
         let (field, mut rest) = (Field::row(self.element.ty()), self.bytes);
         std::iter::from_fn(move || if rest.is_empty() { None } else { rest.split_off(..field.len(rest)) })
@@ -41,7 +42,7 @@ impl<'a> List<'a> {
         Codec::rows(&[self.element.ty()]).decode(self.items()).remove(0)
     }
 
-    /// The same array with one form for all items that SQL calls equal.
+    /// The array with each item in its canonical form, so that arrays which are equal in SQL get equal bytes.
     pub fn canonical(self) -> Cow<'a, [u8]> {
         let ty = self.element.ty();
         if ty.has_one_form() {
@@ -63,7 +64,8 @@ pub fn of_values(element: Element, values: impl IntoIterator<Item = Value>) -> V
     of_column(element, &array_of(element.ty(), &values.into_iter().collect::<Vec<_>>()))
 }
 
-/// A value of a type that is held as bytes, in the one form that all values equal to it share.
+/// The canonical form of a `jsonb` value or an array, in which values that are equal in SQL have equal bytes. Values of
+/// other types are returned unchanged.
 pub fn canonical_bytes(ty: Type, bytes: &[u8]) -> Cow<'_, [u8]> {
     match ty {
         Type::Jsonb => jsonb::Jsonb(bytes).canonical(),

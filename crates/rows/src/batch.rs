@@ -6,13 +6,15 @@ use freshet_plan::{Type, Value};
 
 use crate::{array_of, value_at};
 
-/// Operators cut their output at about this many rows: enough to hide the cost of a call, few enough to stay in cache.
+/// Operators split their output into batches of about this many rows. That is enough to amortize the cost of a call,
+/// and few enough to stay in the CPU's cache.
 pub const BATCH_ROWS_MAX: usize = 4096;
 
-/// They cut it at about this many bytes too, since a few thousand copies of a wide row would not fit in memory.
+/// Operators also end a batch at about this many bytes, since a few thousand copies of a wide row might not fit in
+/// memory.
 pub const BATCH_BYTES_MAX: usize = 4 << 20;
 
-/// A change to a bag of rows: row `i` is added `counts[i]` times, or removed if that is negative.
+/// A Z-set in columnar form: a change that adds row `i` `counts[i]` times, or removes it if that count is negative.
 #[derive(Clone, Debug)]
 pub struct Batch {
     pub columns: Vec<ArrayRef>,
@@ -20,36 +22,42 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// A batch of these columns, which must all have one value for each count.
     pub fn new(columns: Vec<ArrayRef>, counts: impl Into<ScalarBuffer<i64>>) -> Self {
         let counts = counts.into();
         debug_assert!(columns.iter().all(|column| column.len() == counts.len()));
         Self { columns, counts }
     }
 
-    /// Adds each of `len` rows once.
+    /// A batch that adds each of its `len` rows once.
     pub fn inserts(columns: Vec<ArrayRef>, len: usize) -> Self {
         Self::new(columns, vec![1; len])
     }
 
+    /// Builds a batch from rows of values, each with its count.
     pub fn from_values(types: &[Type], rows: &[(Vec<Value>, i64)]) -> Self {
         let column = |(index, ty): (usize, &Type)| array_of(*ty, rows.iter().map(|(row, _)| &row[index]));
         Self::new(types.iter().enumerate().map(column).collect(), rows.iter().map(|row| row.1).collect::<Vec<_>>())
     }
 
+    /// Each row's values and its count.
     pub fn to_values(&self) -> Vec<(Vec<Value>, i64)> {
         let row = |index| self.columns.iter().map(|column| value_at(column, index)).collect();
         self.counts.iter().enumerate().map(|(index, count)| (row(index), *count)).collect()
     }
 
+    /// The number of rows, regardless of their counts.
     pub fn len(&self) -> usize {
         self.counts.len()
     }
 
+    /// Whether the batch has no rows.
     pub fn is_empty(&self) -> bool {
         self.counts.is_empty()
     }
 
-    /// About how many bytes its own rows take, also if its columns are slices of longer ones.
+    /// Estimates the size of the batch's rows in bytes. If its columns are slices of longer arrays, only the sliced
+    /// part counts.
     pub fn bytes(&self) -> usize {
         let variable = |column: &ArrayRef| {
             let of_text = column.as_string_opt::<i32>().map(|texts| texts.value_offsets());
@@ -59,7 +67,7 @@ impl Batch {
         8 * self.len() * self.columns.len() + self.columns.iter().filter_map(variable).sum::<usize>()
     }
 
-    /// The bytes that one row has in its columns of variable width.
+    /// The size in bytes of one row's strings and other values of variable width.
     pub fn variable_bytes(&self, row: usize) -> usize {
         let bytes_in = |column: &ArrayRef| match column.as_string_opt::<i32>() {
             Some(texts) => texts.value_length(row),
@@ -89,19 +97,19 @@ impl Batch {
         Self::new(columns.collect(), counts)
     }
 
-    /// Its rows in runs of at most [`BATCH_ROWS_MAX`], without copying.
+    /// Splits the batch into batches of at most [`BATCH_ROWS_MAX`] rows, without copying.
     pub fn chunks(&self) -> impl Iterator<Item = Batch> {
         (0..self.len()).step_by(BATCH_ROWS_MAX).map(|start| self.slice(start..self.len().min(start + BATCH_ROWS_MAX)))
     }
 
-    /// A run of its rows, without copying.
+    /// A range of the batch's rows, without copying.
     #[must_use]
     pub fn slice(&self, rows: std::ops::Range<usize>) -> Batch {
         let columns = self.columns.iter().map(|column| column.slice(rows.start, rows.len()));
         Self::new(columns.collect(), self.counts.slice(rows.start, rows.len()))
     }
 
-    /// The rows of these batches, end to end. There must be at least one, and all must have the same types.
+    /// Concatenates batches. There must be at least one, and all must have the same column types.
     pub fn concat<'a>(batches: impl ExactSizeIterator<Item = &'a Batch> + Clone) -> Batch {
         let first = batches.clone().next().expect("there is a batch");
         if batches.len() == 1 {

@@ -1,24 +1,27 @@
-//! Numbers a column's distinct values.
+//! Dictionary encoding: gives each distinct value of a column a number, its *code*.
 
 use std::hash::{BuildHasher, Hash};
 
 use arrow::array::{Array, StringArray};
 use foldhash::fast::RandomState;
 
-/// Most columns have few values, so the table starts with a size that is quick to clear.
+/// The initial size of the hash table. Most columns have few distinct values, so it is small enough to be cleared
+/// quickly.
 const SLOTS_MIN: usize = 4096;
 const FREE: u32 = u32::MAX;
 
-/// Values are numbered in the order in which they first appear. NULL counts as one.
+/// A column's dictionary encoding. Codes are assigned in the order in which values first appear, and NULL counts as a
+/// value.
 pub struct Distinct {
-    /// For each row.
+    /// The code of each row.
     pub codes: Vec<u32>,
-    /// For each code, its first row.
+    /// For each code, the first row that has it.
     pub examples: Vec<u32>,
 }
 
 impl Distinct {
-    /// `key` is equal just for equal values. Gives up if there are more than `limit`.
+    /// Encodes a column by `key`, which must give two rows equal keys exactly if their values are equal. Returns `None`
+    /// if there are more than `limit` distinct values.
     pub fn by<K: Copy + Eq + Hash>(array: &dyn Array, limit: usize, key: impl Fn(usize) -> K) -> Option<Self> {
         let (nulls, hasher) = (array.nulls().filter(|nulls| nulls.null_count() > 0), RandomState::default());
         let mut slots = vec![FREE; (4 * array.len()).next_power_of_two().min(SLOTS_MIN)];
@@ -44,7 +47,8 @@ impl Distinct {
             slots[slot] = *code;
             keys.push(key);
             examples.push(row as u32);
-            // At most a quarter full, since a collision between frequent values is a branch that is often mispredicted.
+            // Keep the table at most a quarter full, since a collision between frequent values causes mispredicted
+            // branches.
             if 4 * keys.len() > slots.len() {
                 slots = vec![FREE; (4 * limit.min(array.len())).next_power_of_two().max(2 * slots.len())];
                 for (key, code) in keys.iter().zip(0..) {
@@ -56,7 +60,8 @@ impl Distinct {
         Some(Self { codes, examples })
     }
 
-    /// Also gives up unless all texts are under 16 bytes. Such a text and its length make one number.
+    /// Like [`Distinct::by`], for text. It also returns `None` if any text has 16 bytes or more, because each text and
+    /// its length are packed into one 128-bit key.
     pub fn short_texts(texts: &StringArray, limit: usize) -> Option<Self> {
         let (offsets, bytes) = (texts.value_offsets(), texts.value_data());
         if offsets.windows(2).fold(0, |longest, ends| longest.max(ends[1] - ends[0])) >= 16 {

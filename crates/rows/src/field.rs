@@ -6,21 +6,22 @@ pub struct Field {
     pub ty: Type,
     pub descending: bool,
     pub nulls_first: bool,
-    /// Values that SQL calls equal get equal bytes: `-0` becomes `0`, and `1 month` becomes `30 days`.
+    /// Whether values that are equal in SQL get equal bytes. If so, `-0` becomes `0`, and `1 month` becomes `30 days`.
     pub canonical: bool,
 }
 
 impl Field {
-    /// Decodes to exactly what was encoded.
+    /// A field that decodes to exactly the value that was encoded.
     pub fn row(ty: Type) -> Self {
         Self { ty, descending: false, nulls_first: false, canonical: false }
     }
 
-    /// For grouping and joining.
+    /// A field for grouping and joining, in which values that are equal in SQL have equal bytes.
     pub fn key(ty: Type) -> Self {
         Self::sort(ty, false, false)
     }
 
+    /// A field whose bytes sort as `ORDER BY` does with this direction and this position of NULLs.
     pub fn sort(ty: Type, descending: bool, nulls_first: bool) -> Self {
         Self { ty, descending, nulls_first, canonical: true }
     }
@@ -32,12 +33,13 @@ impl Field {
         }
     }
 
-    /// The one byte that stands for NULL. No value starts with either choice, inverted or not.
+    /// The single byte that encodes NULL. No encoded value begins with `0x00` or `0xff`, whether ascending or
+    /// descending.
     pub(crate) fn null(self) -> u8 {
         if self.nulls_first { 0x00 } else { 0xff }
     }
 
-    /// What every byte of a value is XORed with.
+    /// The mask that every byte of a value is XORed with. Inverting the bytes reverses their order.
     pub(crate) fn mask(self) -> u8 {
         if self.descending { 0xff } else { 0x00 }
     }

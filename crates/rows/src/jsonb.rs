@@ -47,7 +47,7 @@ pub struct Number {
     pub places: u16,
 }
 
-/// Exactly one value's bytes.
+/// A view of the encoding of exactly one JSON value.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Jsonb<'a>(pub &'a [u8]);
 
@@ -71,7 +71,7 @@ impl<'a> Jsonb<'a> {
         self.length() * if self.kind() == Kind::Object { 2 } else { 1 }
     }
 
-    /// The bytes of a scalar, or of a container up to its first child.
+    /// The length in bytes of a scalar, or of a container's header, which ends where its first child begins.
     fn head_len(self) -> usize {
         let end =
             |from: usize, byte: u8| from + self.0[from..].iter().position(|it| *it == byte).expect("a whole value") + 1;
@@ -84,7 +84,7 @@ impl<'a> Jsonb<'a> {
         }
     }
 
-    /// The scalars and the heads of the containers in it, in the order of their text.
+    /// The scalars and the containers' headers in this value, in the order in which they would be printed.
     pub fn tokens(self) -> impl Iterator<Item = Jsonb<'a>> {
         let mut rest = self.0;
         std::iter::from_fn(
@@ -132,7 +132,7 @@ impl<'a> Jsonb<'a> {
         })
     }
 
-    /// The same value without the zeros at the ends of its fractions.
+    /// The same value without trailing zeros in its numbers' fractions, so that equal values have equal bytes.
     pub fn canonical(self) -> Cow<'a, [u8]> {
         let (mut canonical, mut end) = (Cow::Borrowed(self.0), 0);
         for token in self.tokens() {
@@ -175,12 +175,12 @@ pub fn put_head(out: &mut Vec<u8>, kind: Kind, length: usize) {
     }
 }
 
-/// The order of an object's keys.
+/// Compares two keys of an object as PostgreSQL does: by length first, and then by their bytes.
 pub fn compare_keys(a: &str, b: &str) -> Ordering {
     (a.len(), a).cmp(&(b.len(), b))
 }
 
-/// Puts members in the order of their keys. Of several with one key, the last stays.
+/// Sorts an object's members by their keys. If a key is repeated, only its last member is kept.
 pub fn sort_members<K: AsRef<str>, V>(members: &mut Vec<(K, V)>) {
     members.reverse();
     members.sort_by(|(a, _), (b, _)| compare_keys(a.as_ref(), b.as_ref()));

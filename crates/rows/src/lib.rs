@@ -1,11 +1,12 @@
-//! Rows with signed counts: as columns to compute on, and as bytes to hash, order, send and keep.
+//! Z-sets, which are collections of rows with signed counts. They have a columnar form for computing, and a byte form
+//! for hashing, sorting, sending and storing.
 //!
-//! - [`Batch`] is the columnar form, and [`Codec`] turns its columns into bytes and back.
-//! - [`Changes`] is a run of encoded rows with their counts, which is how results travel.
-//! - [`lookup`] finds rows by their bytes.
-//! - [`mod@array`] and [`jsonb`] are the bytes of one nested value.
-//! - [`vnode_of`] places an encoded key.
-//! - [`encode_slice`] is how input lies in the store.
+//! - [`Batch`] is the columnar form, and [`Codec`] converts its columns to encoded rows and back.
+//! - [`Changes`] is a sequence of encoded rows with their counts. Results are sent in this form.
+//! - [`lookup`] filters and sorts encoded rows without decoding them.
+//! - [`mod@array`] and [`jsonb`] encode nested values.
+//! - [`vnode_of`] assigns an encoded key to a vnode.
+//! - [`encode_slice`] and [`decode_slice`] implement the format in which input batches are stored.
 
 pub mod array;
 mod batch;
@@ -29,7 +30,7 @@ pub use hash::{key_hash, vnode_of, vnode_of_hash};
 pub use slice::{decode_slice, encode_slice};
 pub use values::{array_of, data_type, value_at};
 
-/// Bytes from outside that are not what they should be.
+/// The error for bytes from another node or from the store that can't be decoded.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("malformed rows: {0}")]
 pub struct Malformed(pub String);

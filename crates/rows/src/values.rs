@@ -1,4 +1,4 @@
-//! Between the plan's types and values, and Arrow's.
+//! Conversions between the plan's types and values, and Arrow's.
 
 use std::sync::Arc;
 
@@ -8,6 +8,7 @@ use arrow::array::{
 use arrow::datatypes::*;
 use freshet_plan::{Type, Value, held_as_bytes};
 
+/// The Arrow type in which columns of this SQL type are held.
 pub fn data_type(ty: Type) -> DataType {
     match ty {
         Type::Bool => DataType::Boolean,
@@ -27,7 +28,7 @@ pub fn data_type(ty: Type) -> DataType {
     }
 }
 
-/// The array must be of some [`data_type`].
+/// The value in one row of an array, whose Arrow type must be one that [`data_type`] returns.
 pub fn value_at(array: &dyn Array, row: usize) -> Value {
     if array.is_null(row) {
         return Value::Null;
@@ -54,7 +55,7 @@ pub fn value_at(array: &dyn Array, row: usize) -> Value {
     }
 }
 
-/// Each value must be NULL or of the type.
+/// Builds an array from values, each of which must be NULL or of the type `ty`.
 pub fn array_of<'a>(ty: Type, values: impl IntoIterator<Item = &'a Value>) -> ArrayRef {
     macro_rules! each {
         ($pattern:pat => $native:expr) => {

@@ -2,6 +2,7 @@
 //!
 //! Each `take` advances its input, and gives `None` if that ends too soon.
 
+/// Appends an unsigned integer, in 1 to 10 bytes.
 #[inline]
 pub fn put(out: &mut Vec<u8>, mut value: u64) {
     while value >= 0x80 {
@@ -17,6 +18,7 @@ pub fn len(value: u64) -> usize {
     (value | 1).ilog2() as usize / 7 + 1
 }
 
+/// Reads an integer that [`put`] wrote.
 #[inline]
 pub fn take(bytes: &mut &[u8]) -> Option<u64> {
     let first = *bytes.split_off_first()?;
@@ -34,11 +36,13 @@ pub fn take(bytes: &mut &[u8]) -> Option<u64> {
     None
 }
 
+/// Appends a signed integer in zigzag encoding, so that small negative numbers are short too.
 #[inline]
 pub fn put_signed(out: &mut Vec<u8>, value: i64) {
     put(out, ((value << 1) ^ (value >> 63)) as u64);
 }
 
+/// Reads an integer that [`put_signed`] wrote.
 #[inline]
 pub fn take_signed(bytes: &mut &[u8]) -> Option<i64> {
     take(bytes).map(|zigzag| (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64))
@@ -51,6 +55,20 @@ pub fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
     out.extend_from_slice(bytes);
 }
 
+/// As [`put_bytes`], for bytes that have been written in place already, after one spare byte at `start`.
+#[inline]
+pub fn close_bytes(out: &mut Vec<u8>, start: usize) {
+    let written = out.len() - start - 1;
+    if len(written as u64) == 1 {
+        out[start] = written as u8;
+    } else {
+        let bytes = out.split_off(start + 1);
+        out.pop();
+        put_bytes(out, &bytes);
+    }
+}
+
+/// Reads bytes that [`put_bytes`] wrote, without copying them.
 #[inline]
 pub fn take_bytes<'a>(bytes: &mut &'a [u8]) -> Option<&'a [u8]> {
     let len = usize::try_from(take(bytes)?).ok()?;

@@ -4,13 +4,19 @@
 
 use crate::{Code, Error, Result};
 
+/// The microseconds in a second.
 pub const SECOND: i64 = 1_000_000;
+/// The microseconds in a minute.
 pub const MINUTE: i64 = 60 * SECOND;
+/// The microseconds in an hour.
 pub const HOUR: i64 = 60 * MINUTE;
+/// The microseconds in a day.
 pub const DAY: i64 = 24 * HOUR;
 
-/// Small enough that the difference of any two timestamps fits 64 bits.
+/// The last year that a date can be in. It is low enough that the difference of any two timestamps fits in 64 bits.
 pub const YEAR_MAX: i64 = 99_999;
+/// The start of the year 1, in microseconds since 1970. No timestamp is earlier.
+pub const EARLIEST_TIMESTAMP: i64 = FIRST_DAY * DAY;
 
 const FIRST_DAY: i64 = Civil { year: 1, month: 1, day: 1 }.days();
 const LAST_DAY: i64 = Civil { year: YEAR_MAX, month: 12, day: 31 }.days();
@@ -19,6 +25,7 @@ const LAST_DAY: i64 = Civil { year: YEAR_MAX, month: 12, day: 31 }.days();
 const CYCLE_START_TO_1970: i64 = 719_468;
 pub(crate) const DAYS_IN_400_YEARS: i64 = 146_097;
 
+/// A date as its year, month and day. Months and days count from 1.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Civil {
     pub year: i64,
@@ -60,7 +67,7 @@ impl Civil {
         self.days() - Self { month: 1, day: 1, ..self }.days() + 1
     }
 
-    /// The same day so many months on, or that month's last.
+    /// The same day of the month, this many months later. If that month is too short, its last day is used.
     pub fn plus_months(self, months: i64) -> Option<Self> {
         let months = self.year * 12 + self.month - 1 + months;
         let (year, month) = (months.div_euclid(12), months.rem_euclid(12) + 1);
@@ -95,17 +102,17 @@ pub(crate) fn iso_week(days: i64) -> (i64, i64) {
     (thursday.year, (thursday.day_of_year() - 1) / 7 + 1)
 }
 
-/// The date, if it is in range.
+/// Checks that a number of days since 1970 is in the range of dates.
 #[inline]
 pub fn date(days: i64) -> Result<i32> {
     Code::DatetimeOverflow.unless((FIRST_DAY..=LAST_DAY).contains(&days), "date out of range")?;
     Ok(days as i32)
 }
 
-/// The timestamp, if it is in range.
+/// Checks that a number of microseconds since 1970 is in the range of timestamps.
 #[inline]
 pub fn timestamp(micros: i64) -> Result<i64> {
-    if (FIRST_DAY * DAY..(LAST_DAY + 1) * DAY).contains(&micros) { Ok(micros) } else { Err(timestamp_overflow()) }
+    if (EARLIEST_TIMESTAMP..(LAST_DAY + 1) * DAY).contains(&micros) { Ok(micros) } else { Err(timestamp_overflow()) }
 }
 
 pub(crate) fn timestamp_overflow() -> Error {

@@ -1,8 +1,8 @@
-//! Exact decimal arithmetic in 38 digits.
+//! Exact decimal arithmetic with 38 digits.
 //!
-//! PostgreSQL's `numeric` has a scale for each value; ours has one for each expression. Intermediate results are 256
-//! bits wide where they need to be, so an operation fails only if its rounded result does not fit. All rounding is
-//! half away from zero.
+//! In PostgreSQL each `numeric` value has its own scale, but here all values of an expression have the same.
+//! Intermediate results use 256 bits where necessary, so an operation fails only if its rounded result does not fit.
+//! Halves are always rounded away from zero.
 
 use std::fmt;
 
@@ -16,8 +16,8 @@ pub(crate) const DIGITS_MAX: u8 = 38;
 /// The largest scale that leaves room for every `bigint` before the point.
 pub(crate) const QUOTIENT_SCALE: u8 = 18;
 
-/// The type of a `numeric` whose scale nothing bounds: a quotient, an average, a square root. Its places mean nothing,
-/// so it is printed without trailing zeros.
+/// The type of a `numeric` that has no natural scale, such as a quotient, an average or a square root. Its 18 decimal
+/// places are arbitrary, so it is printed without trailing zeros.
 pub const QUOTIENT: Type = numeric(QUOTIENT_SCALE);
 
 /// The type of a computed `numeric`.
@@ -48,7 +48,7 @@ pub(crate) fn overflow() -> Error {
     Code::OutOfRange.error("numeric field overflow")
 }
 
-/// `units` times ten to the power of `-scale`.
+/// A decimal number, whose value is `units` times ten to the power of `-scale`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Decimal {
     pub units: i128,
@@ -56,11 +56,13 @@ pub struct Decimal {
 }
 
 impl Decimal {
+    /// A whole number, with a scale of 0.
     #[inline]
     pub fn integer(value: impl Into<i128>) -> Self {
         Self { units: value.into(), scale: 0 }
     }
 
+    /// The same number with another scale. It is rounded if the scale is smaller, and fails if it no longer fits.
     #[inline]
     pub fn rescale(self, scale: u8) -> Result<Self> {
         let units = match scale.cmp(&self.scale) {
@@ -73,13 +75,14 @@ impl Decimal {
         Ok(Self { units, scale })
     }
 
-    /// Its units as a value of `numeric(precision, scale)`.
+    /// Converts the number to the units of a `numeric(precision, scale)`, or fails if it has too many digits.
     #[inline]
     pub fn fit(self, precision: u8, scale: u8) -> Result<i128> {
         let units = self.rescale(scale)?.units;
         if units.unsigned_abs() < power_of_ten(precision).unsigned_abs() { Ok(units) } else { Err(overflow()) }
     }
 
+    /// The sum, with the greater of the two scales.
     #[inline]
     pub fn plus(self, other: Self) -> Result<Self> {
         let scale = self.scale.max(other.scale);
@@ -87,13 +90,14 @@ impl Decimal {
         Ok(Self { units, scale })
     }
 
+    /// The number with its sign reversed.
     #[inline]
     #[must_use]
     pub fn negated(self) -> Self {
         Self { units: -self.units, ..self }
     }
 
-    /// The product, rounded to a `scale` between the greater of the two and their sum.
+    /// The product, rounded to `scale`. That must be at least the greater of the two scales, and at most their sum.
     #[inline]
     pub fn multiply(self, other: Self, scale: u8) -> Result<Self> {
         let excess = self.scale + other.scale - scale;
@@ -105,7 +109,7 @@ impl Decimal {
         Ok(Self { units, scale })
     }
 
-    /// The quotient, rounded to a `scale` that is at least its own.
+    /// The quotient, rounded to `scale`, which must be at least the dividend's scale.
     pub fn divide(self, other: Self, scale: u8) -> Result<Self> {
         if other.units == 0 {
             return Err(Error::division_by_zero());
@@ -173,7 +177,7 @@ impl Decimal {
     /// The nearest float.
     #[inline]
     pub fn to_f64(self) -> f64 {
-        // While both operands are exact, so is the rounding of their quotient.
+        // If both operands are exact as floats, the division rounds correctly.
         if self.units.unsigned_abs() < 1 << f64::MANTISSA_DIGITS && self.scale <= 18 {
             self.units as i64 as f64 / power_of_ten(self.scale) as i64 as f64
         } else {

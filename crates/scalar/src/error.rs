@@ -4,16 +4,20 @@ use std::borrow::Cow;
 
 use crate::Site;
 
+/// The result of typing or evaluating an expression.
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
-/// The message depends only on the expression and the row. The common ones allocate nothing, because a `CASE` that
-/// guards a division still computes it.
+/// An error in typing or evaluating an expression.
+///
+/// Its message depends only on the expression and the row, so that retracting the row gives an equal error. The common
+/// errors allocate nothing, because all branches of a `CASE` are computed, so a guarded division still raises its error
+/// before that is discarded.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, thiserror::Error)]
 #[error("{message}")]
 pub struct Error {
     pub code: Code,
     pub message: Cow<'static, str>,
-    /// Which call failed, and on what. Errors that differ only in this are equal.
+    /// Which call failed, and on which values. It is ignored when errors are compared.
     pub site: Site,
 }
 
@@ -33,6 +37,7 @@ macro_rules! codes {
                 }
             }
 
+            /// The condition that has this name.
             pub fn named(name: &str) -> Option<Code> {
                 match name {
                     $($name => Some(Self::$variant),)*
@@ -40,6 +45,7 @@ macro_rules! codes {
                 }
             }
 
+            /// The condition's five-character SQLSTATE, such as `22012`.
             pub fn sqlstate(self) -> &'static str {
                 match self {
                     $(Self::$variant => $sqlstate,)*
@@ -76,6 +82,7 @@ codes! {
 }
 
 impl Code {
+    /// An error with this code and message.
     pub fn error(self, message: impl Into<Cow<'static, str>>) -> Error {
         Error { code: self, message: message.into(), site: Site::UNKNOWN }
     }
@@ -88,19 +95,21 @@ impl Code {
 }
 
 impl Error {
-    /// The one error that is no row's own. The same rows may succeed in smaller batches, so it does not cancel.
+    /// The error for a batch whose results together are too large. It is the only error that does not belong to a
+    /// single row. The same rows might succeed in smaller batches, so retracting them would not cancel it.
     pub const OF_BATCH: Self = Self {
         code: Code::LimitExceeded,
         message: Cow::Borrowed("an expression makes too much text for one batch"),
         site: Site::UNKNOWN,
     };
 
+    /// The error for a division by zero.
     pub fn division_by_zero() -> Self {
         Code::DivisionByZero.error("division by zero")
     }
 }
 
-/// Some text from outside, quoted and cut to a length that suits a message.
+/// Quotes a user's text for an error message, and shortens it to 64 characters.
 pub(crate) fn quoted(text: &str) -> String {
     const CHARS_MAX: usize = 64;
     match text.char_indices().nth(CHARS_MAX) {

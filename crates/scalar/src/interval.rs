@@ -5,10 +5,11 @@ use arrow::datatypes::IntervalMonthDayNano;
 use crate::calendar::{self, Civil, DAY, SECOND};
 use crate::{Code, Error, Result};
 
-/// What a month counts for wherever intervals are compared or split.
+/// The number of days that a month counts as, wherever intervals are compared or split.
 pub(crate) const DAYS_IN_MONTH: i64 = 30;
 
-/// Arrow holds the microseconds as nanoseconds, so they reach about 292 years either way.
+/// A SQL `interval`. Arrow stores the microseconds as nanoseconds, which limits them to about 292 years in either
+/// direction.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Interval {
     pub months: i32,
@@ -21,6 +22,7 @@ pub(crate) fn overflow() -> Error {
 }
 
 impl Interval {
+    /// An interval of these parts, or an error if one of them is out of range.
     #[inline]
     pub fn new(months: i64, days: i64, micros: i64) -> Result<Self> {
         match (months.try_into(), days.try_into(), micros.checked_mul(1000)) {
@@ -40,7 +42,7 @@ impl Interval {
         (self.months.into(), self.days.into(), self.micros)
     }
 
-    /// Its length in microseconds, by which intervals compare.
+    /// The interval's total length in microseconds, with months of 30 days. Intervals are compared by this.
     #[inline]
     pub fn span(self) -> i128 {
         let (months, days, micros) = self.parts();
@@ -62,6 +64,7 @@ impl Interval {
         self.scale(|part| part * factor)
     }
 
+    /// Divides the interval by a number. Fractions of months and days are carried into the smaller parts.
     pub fn divide(self, divisor: f64) -> Result<Self> {
         if divisor == 0.0 { Err(Error::division_by_zero()) } else { self.scale(|part| part / divisor) }
     }
@@ -78,7 +81,7 @@ impl Interval {
         if micros.is_finite() { Self::new(months as i64, days as i64, micros as i64) } else { Err(overflow()) }
     }
 
-    /// The timestamp that is this much later.
+    /// Adds the interval to a timestamp, in microseconds since 1970.
     #[inline]
     pub fn after(self, mut timestamp: i64) -> Result<i64> {
         let (months, days, micros) = self.parts();
@@ -120,7 +123,7 @@ impl Interval {
         Self::new(months, days, micros)
     }
 
-    /// Does both, and gives all parts one sign.
+    /// Turns hours into days and days into months, and gives all parts the same sign.
     pub(crate) fn justify(self) -> Result<Self> {
         let (days, micros) = ((self.span() / i128::from(DAY)) as i64, (self.span() % i128::from(DAY)) as i64);
         Self::new(days / DAYS_IN_MONTH, days % DAYS_IN_MONTH, micros)

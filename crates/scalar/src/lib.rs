@@ -1,8 +1,8 @@
-//! PostgreSQL's scalar expressions: how they are typed, and what they evaluate to.
+//! PostgreSQL's scalar expressions: how they are typed, and how they are evaluated.
 //!
-//! A binder builds expressions with [`resolve`], [`binary`] and their kin, which make every coercion an explicit cast.
-//! A [`Program`] evaluates one over Arrow columns. A row's result, be it a value or an error, depends on that row
-//! alone, so the row that retracts it yields the same again.
+//! The binder builds expressions with [`resolve`], [`binary`] and similar functions, which turn every implicit
+//! conversion into an explicit cast. A [`Program`] evaluates an expression over Arrow columns. A row's result, whether
+//! a value or an error, depends only on that row. So retracting the row produces the same result again, and cancels it.
 
 mod builtins;
 pub mod calendar;

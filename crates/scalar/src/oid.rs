@@ -1,18 +1,18 @@
-//! The numbers and short names by which PostgreSQL's catalog and protocol know each type.
+//! The object ids (OIDs) and short names by which PostgreSQL's catalog and protocol identify each type.
 
 use freshet_plan::{Element, Type};
 
 use crate::QUOTIENT;
 
-/// One of PostgreSQL's types, and the type that stands for it here.
+/// One of PostgreSQL's types, and the Freshet type that represents it.
 #[derive(Clone, Copy, Debug)]
 pub struct KnownType {
     /// As in `pg_type.typname`.
     pub name: &'static str,
     pub oid: u32,
-    /// Of the array of it.
+    /// The OID of the type's array type.
     pub array_oid: u32,
-    /// The bytes of its binary form, or -1 if that varies.
+    /// The size in bytes of the type's binary form, or -1 if that varies.
     pub size: i16,
     pub ty: Type,
 }
@@ -21,7 +21,8 @@ const fn known(name: &'static str, oid: u32, array_oid: u32, size: i16, ty: Type
     KnownType { name, oid, array_oid, size, ty }
 }
 
-/// Where several have one type here, the first is what that type is called.
+/// All types that clients may name. If several are represented by the same Freshet type, the first of them gives that
+/// type its name and OID.
 pub const KNOWN_TYPES: &[KnownType] = &[
     known("bool", 16, 1000, 1, Type::Bool),
     known("bytea", 17, 1001, -1, Type::Bytea),
@@ -64,12 +65,12 @@ pub fn known_type(ty: Type) -> &'static KnownType {
     KNOWN_TYPES.iter().find(|known| known.ty == ty).expect("every type is known")
 }
 
-/// A type's number.
+/// A type's OID.
 pub fn oid_of(ty: Type) -> u32 {
     if let Type::Array(_) = ty { known_type(ty).array_oid } else { known_type(ty).oid }
 }
 
-/// The type that stands for the one of this number.
+/// The Freshet type that represents the PostgreSQL type with this OID.
 pub fn type_of(oid: u32) -> Option<Type> {
     let known = KNOWN_TYPES.iter().find(|known| known.oid == oid || known.array_oid == oid)?;
     if known.oid == oid { Some(known.ty) } else { known.ty.array() }
@@ -89,7 +90,7 @@ pub fn modifier_of(ty: Type) -> i32 {
     }
 }
 
-/// The SQL for a type, from its number and its modifier.
+/// Implements `format_type`: the SQL name of the type with this OID and modifier.
 pub fn format_type(oid: u32, modifier: i32) -> String {
     let Some(known) = KNOWN_TYPES.iter().find(|known| known.oid == oid || known.array_oid == oid) else {
         return if oid == 0 { "-" } else { "???" }.to_owned();

@@ -1,7 +1,7 @@
-//! Where in an expression a row failed, and on which values.
+//! Records which call in an expression failed for a row, and on which values.
 //!
-//! Many failures are never reported, because a `CASE` or a filter guards them. So a site only points into the batch, and
-//! nothing is printed until somebody asks.
+//! Many failures are never reported, because a `CASE` or a filter discards them. So a site only refers to the batch,
+//! and no text is formatted until an error is shown.
 
 use std::cmp::Ordering;
 use std::hash::{Hash, Hasher};
@@ -13,7 +13,8 @@ use freshet_rows::value_at;
 
 use crate::text::literal;
 
-/// The call that failed, and the row of its batch. All sites are equal, so that they play no part in comparing errors.
+/// The call that failed, and the row of its batch. All sites compare as equal, so that they have no effect on comparing
+/// errors.
 #[derive(Clone, Debug)]
 pub struct Site(Option<(Arc<FailedCall>, usize)>);
 
@@ -26,7 +27,7 @@ pub(crate) struct FailedCall {
 }
 
 impl Site {
-    /// Of an error that did not come from evaluating a call.
+    /// The site of an error that did not come from evaluating a call.
     pub const UNKNOWN: Site = Site(None);
 
     pub(crate) fn new(call: Arc<FailedCall>, row: usize) -> Site {

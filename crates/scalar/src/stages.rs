@@ -1,4 +1,5 @@
-//! An aggregate in two stages: over finer groups first, and then over those.
+//! Splits an aggregate into two phases. The first aggregates by finer groups, and the second combines those partial
+//! results.
 
 use freshet_plan::{AggregateCall, AggregateFunction, Expr, Function, Type, Value};
 
@@ -8,32 +9,35 @@ use crate::decimal::numeric;
 const FIRST: usize = 0;
 const SECOND: usize = 1;
 
-/// The calls of both stages. The second's combine the results of the first's.
+/// The aggregate calls of both phases. Those of the second take the results of the first as their arguments.
 pub struct Stages {
-    /// How many columns each stage's groups have.
+    /// The number of grouping columns in each phase. A phase's results follow its grouping columns.
     widths: [usize; 2],
     pub calls: [Vec<AggregateCall>; 2],
 }
 
 impl Stages {
+    /// Starts without any calls. `widths` gives the number of grouping columns in each phase.
     pub fn new(widths: [usize; 2]) -> Self {
         Self { widths, calls: Default::default() }
     }
 
-    /// The call's result over the output of the second stage, if it can be had so. A sum of floats is rounded twice.
+    /// Splits a call over the two phases. Returns an expression for its result over the second phase's output, or
+    /// `None` if the call can't be split. A sum of floats is rounded in both phases.
     pub fn add(&mut self, call: &AggregateCall) -> Option<Expr> {
         self.add_filtered(call, Vec::new())
     }
 
-    /// As [`Stages::add`], for a call that only takes the finer groups for which all of `filter` is true.
+    /// Like [`Stages::add`], but the second phase takes only the finer groups for which every condition in `filter` is
+    /// true.
     pub fn add_filtered(&mut self, call: &AggregateCall, filter: Vec<Expr>) -> Option<Expr> {
         self.combine(call, filter, |stages, function, ty| {
             Some(stages.call(FIRST, AggregateCall { function, ty, ..call.clone() }))
         })
     }
 
-    /// As [`Stages::add_filtered`], for a sum, an average or a variance. The first stage passes on its exact sums, so nothing
-    /// is rounded or can overflow before the end.
+    /// Like [`Stages::add_filtered`], for a sum, an average or a variance. The first phase passes on its exact internal
+    /// sums, so nothing is rounded and nothing can overflow before the final result.
     pub fn add_exactly(&mut self, call: &AggregateCall, filter: Vec<Expr>) -> Option<Expr> {
         use AggregateFunction::*;
         if call.distinct || !matches!(call.function, Sum | Avg | VarPop | VarSamp | StddevPop | StddevSamp) {
@@ -46,7 +50,8 @@ impl Stages {
         Some(self.call(SECOND, AggregateCall { function, arg: Some(sums), distinct: false, filter, ty: call.ty }))
     }
 
-    /// As [`Stages::add_filtered`], for a call whose argument is `arg` over the finer groups. The first stage only counts.
+    /// Like [`Stages::add_filtered`], for a call whose argument is the same for all rows of a finer group. `arg`
+    /// computes it from the first phase's output, so that phase only has to count rows.
     pub fn add_late(&mut self, call: &AggregateCall, arg: Expr, mut filter: Vec<Expr>) -> Option<Expr> {
         let count = AggregateCall { function: AggregateFunction::Count, arg: None, ty: Type::Int8, ..call.clone() };
         let copies = self.call(FIRST, count);
@@ -65,7 +70,8 @@ impl Stages {
         })
     }
 
-    /// `partial` gives a function's result for one finer group, in the type that it is asked for.
+    /// Adds the second phase's calls for `call`. `partial` must give a function's result for one finer group, in the
+    /// type that it is asked for.
     fn combine(
         &mut self,
         call: &AggregateCall,

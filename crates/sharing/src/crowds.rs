@@ -11,18 +11,24 @@ use freshet_plan::Fingerprint;
 pub enum Rewrite {
     /// If the keys are many, each such aggregate costs about as much as all would by sharing the lookups.
     AggregateBeforeLookups,
+    /// Views that differ only in their HAVING share one aggregate, unless it is pruned for each of them.
+    PruneAfterHaving,
     /// Many top-Ns spread over the workers by themselves.
     Shortlist,
     /// Views whose constants stay below an aggregate or the like each have the joins above it to themselves.
     KeepPins,
+    /// Views that join the same two sources each get a join of their own if they look up other things beforehand.
+    SeparateJoins,
 }
 
 impl Rewrite {
     fn uses_max(self) -> usize {
         match self {
             Self::AggregateBeforeLookups => 4,
+            Self::PruneAfterHaving => 4,
             Self::Shortlist => 32,
             Self::KeepPins => 4,
+            Self::SeparateJoins => 8,
         }
     }
 }
@@ -43,11 +49,17 @@ impl Crowds {
         self.uses.entry((rewrite, source)).or_default().insert(made);
     }
 
-    /// Forbids the rewrites that were used too often, and starts counting anew. Returns whether there were any.
-    pub fn thin(&mut self) -> bool {
+    /// Forbids the rewrites that were used too often or in vain, and starts counting anew. Returns whether there were any.
+    ///
+    /// Aggregating first is in vain for a source that `is_stored` for other views anyway.
+    pub fn thin(&mut self, is_stored: impl Fn(Fingerprint) -> bool) -> bool {
         let before = self.crowded.len();
         let uses = std::mem::take(&mut self.uses).into_iter();
-        self.crowded.extend(uses.filter(|((rewrite, _), made)| made.len() > rewrite.uses_max()).map(|(used, _)| used));
+        for ((rewrite, source), made) in uses {
+            if made.len() > rewrite.uses_max() || rewrite == Rewrite::AggregateBeforeLookups && is_stored(source) {
+                self.crowded.insert((rewrite, source));
+            }
+        }
         self.crowded.len() > before
     }
 }

@@ -1,14 +1,15 @@
 //! Decides what each join keeps: the columns that any reader needs, of the rows that any reader may want.
 //!
 //! With one reader this puts its filters back below the join, where they were. The lookups of a source with many readers
-//! become one [`Star`]. Those of a source with few form a chain of joins, narrow tables first, in which each join can drop
-//! the rows that nobody wants. A reader asks nothing of the chain after the last lookup that it needs.
+//! become one [`Star`]. Those of a source with few form a chain of joins, in which each join can drop the rows that
+//! nobody wants. The lookups that are likely to drop the most come first, and otherwise those in narrow tables.
+//! A reader asks nothing of the chain after the last lookup that it needs.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use freshet_plan::{Expr, Fingerprint, JoinKey, JoinKind};
 
-use crate::predicates::{can_fail, implied, is_not_null};
+use crate::predicates::{can_fail, implied, is_not_null, selectivity};
 use crate::sources::{Columns, Conjuncts, Join, Rows, Source, Sources, aliased, columns_of};
 use crate::star::{SharedDimension, Star};
 
@@ -47,10 +48,15 @@ impl Read {
         sources.lookups_for(self.rows.source, &columns)
     }
 
+    /// Of the lookups that it needs, the one that comes last in a chain.
+    fn last_lookup(&self, sources: &Sources, order: &ChainOrder) -> Option<usize> {
+        self.lookups(sources).into_iter().max_by_key(|lookup| order.get(lookup))
+    }
+
     /// Where it is served.
     pub fn tap(&self, sources: &Sources, shapes: &Shapes) -> Place {
         let source = self.rows.source;
-        match self.lookups(sources).last().and_then(|last| sources.lookups.get_index(*last)) {
+        match self.last_lookup(sources, &shapes.chain_order).and_then(|last| sources.lookups.get_index(last)) {
             None => Place::Source(source),
             Some(_) if shapes.stars.contains_key(&source) => Place::Star(source),
             Some((alias, _)) => Place::Lookup(*alias),
@@ -79,10 +85,16 @@ pub struct Shape {
     pub alias: Fingerprint,
     /// True of every row that it yields.
     pub holds: Conjuncts,
+    /// Whether its output has the columns of its right input.
+    pub yields_right: bool,
 }
+
+/// For each lookup in a chain, by its position in [`Sources::lookups`], how many joins of the chain come before it.
+type ChainOrder = HashMap<usize, usize>;
 
 #[derive(Default)]
 pub struct Shapes {
+    chain_order: ChainOrder,
     /// Of each join by its fingerprint, and of each lookup in a chain by its alias.
     pub joins: HashMap<Fingerprint, Shape>,
     /// By source.
@@ -92,7 +104,7 @@ pub struct Shapes {
 }
 
 pub fn shapes(sources: &Sources) -> Shapes {
-    let mut demand = Demand { sources, reads: HashMap::new() };
+    let mut demand = Demand { sources, reads: HashMap::new(), chain_order: ChainOrder::new() };
     let mut shapes = Shapes::default();
     let mut chains: HashMap<Fingerprint, Vec<usize>> = HashMap::new();
     for (index, lookup) in sources.lookups.values().enumerate() {
@@ -119,7 +131,7 @@ pub fn shapes(sources: &Sources) -> Shapes {
             }
             shapes.stars.insert(contents, star);
         }
-        for index in lookups.into_iter().rev() {
+        for index in demand.order_chain(contents, lookups).into_iter().rev() {
             shapes.joins.extend(demand.lookup(index).map(|shape| (shape.alias, shape)));
         }
         match source {
@@ -137,18 +149,39 @@ pub fn shapes(sources: &Sources) -> Shapes {
             }
         }
     }
-    shapes
+    Shapes { chain_order: demand.chain_order, ..shapes }
 }
 
 struct Demand<'a> {
     sources: &'a Sources,
     /// By source and last lookup.
     reads: HashMap<(Fingerprint, Option<usize>), Vec<Read>>,
+    chain_order: ChainOrder,
 }
 
 impl Demand<'_> {
     fn add(&mut self, read: Read) {
-        self.reads.entry((read.rows.source, read.lookups(self.sources).pop_last())).or_default().push(read);
+        self.reads.entry((read.rows.source, read.last_lookup(self.sources, &self.chain_order))).or_default().push(read);
+    }
+
+    /// Orders the lookups of a source by the share of the rows that its readers are likely to want after each.
+    fn order_chain(&mut self, source: Fingerprint, mut lookups: Vec<usize>) -> Vec<usize> {
+        let sources = self.sources;
+        let reads: Vec<Read> =
+            lookups.iter().filter_map(|last| self.reads.remove(&(source, Some(*last)))).flatten().collect();
+        let wanted_share = |lookup: &usize| {
+            let (alias, _) = sources.lookups.get_index(*lookup).expect("a lookup of this source");
+            let tests_it = |conjunct: &&Expr| {
+                conjunct.columns().into_iter().all(|name| sources.on_the_right(*alias, name).is_some())
+            };
+            let of_read = |read: &Read| read.rows.filter.iter().filter(tests_it).map(selectivity).product::<f64>();
+            reads.iter().map(of_read).sum::<f64>().min(1.0)
+        };
+        // The bits of floats that are not negative sort as the floats do.
+        lookups.sort_by_cached_key(|lookup| wanted_share(lookup).to_bits());
+        self.chain_order.extend(lookups.iter().copied().zip(0..));
+        reads.into_iter().for_each(|read| self.add(read));
+        lookups
     }
 
     /// Takes all reads of these lookups of a source, if a star join is the better way to serve them.
@@ -210,9 +243,14 @@ impl Demand<'_> {
             (right.rows.filter, right.lenient) = (push(true).iter().map(inner).collect(), true);
         }
 
-        let mut columns =
-            columns_of(readers.iter().flat_map(|reader| reader.rows.filter.difference(&holds)).chain(&join.condition));
+        let mut columns = columns_of(readers.iter().flat_map(|reader| reader.rows.filter.difference(&holds)));
         columns.extend(readers.iter().flat_map(|reader| &reader.columns));
+        let yields_right = match join.kind {
+            JoinKind::Semi | JoinKind::Anti => false,
+            JoinKind::Inner if join.condition.is_some() => columns.keys().any(|name| on_the_right(*name).is_some()),
+            _ => true,
+        };
+        columns.extend(columns_of(&join.condition));
         for (name, ty) in columns {
             match on_the_right(name) {
                 Some(inner) => right.columns.insert(inner, ty),
@@ -226,6 +264,15 @@ impl Demand<'_> {
         self.add(left.clone());
         self.add(right.clone());
         let Join { kind, alias, .. } = *join;
-        Shape { kind, left, right, keys: join.keys.clone(), condition: join.condition.clone(), alias, holds }
+        Shape {
+            kind,
+            left,
+            right,
+            keys: join.keys.clone(),
+            condition: join.condition.clone(),
+            alias,
+            holds,
+            yields_right,
+        }
     }
 }

@@ -4,15 +4,15 @@ use std::collections::{BTreeMap, HashMap};
 
 use freshet_plan::star::{DimensionIndex, FactIndex, HEADER, Readers, StarJoin, StarLookup, StoredColumn, Watch};
 use freshet_plan::{
-    Aggregate, Cutoff, Expr, ExprKind, Fingerprint, Function, Join, JoinKey, JoinKind, Op, Partial, Selection, Task,
-    Totals, TotalsCall, Type, Value,
+    Aggregate, Expr, ExprKind, Fingerprint, Function, Join, JoinKey, Op, Partial, Ranking, Selection, Task, Totals,
+    TotalsCall, Type, Value,
 };
 use indexmap::IndexMap;
 
 use crate::circuit::{Edge, Part, Via};
-use crate::demand::{Place, Read, Shapes, shapes};
-use crate::leagues::{leagues, merge};
+use crate::demand::{Place, Read, Shapes};
 use crate::predicates::can_fail;
+use crate::shared_rankings::{merge, shared_rankings};
 use crate::sources::{Columns, Conjuncts, Name, Query, Rows, Source, Sources, aliased, fingerprint};
 use crate::star::{Arm, SharedDimension, Star};
 
@@ -24,10 +24,9 @@ pub type Draft = IndexMap<Fingerprint, Part<Fingerprint>>;
 const UNNAMED: Name = Name::MAX >> 1;
 
 /// The nodes that these sources need.
-pub fn draft(sources: &Sources, roots: impl IntoIterator<Item = Fingerprint>) -> Draft {
-    let shapes = &shapes(sources);
-    let leagues = leagues(sources, shapes);
-    let mut drafter = Drafter { sources, shapes, leagues, taps: HashMap::new(), draft: Draft::new() };
+pub fn draft(sources: &Sources, shapes: &Shapes, roots: impl IntoIterator<Item = Fingerprint>) -> Draft {
+    let shared_rankings = shared_rankings(sources, shapes);
+    let mut drafter = Drafter { sources, shapes, shared_rankings, taps: HashMap::new(), draft: Draft::new() };
     roots.into_iter().for_each(|root| _ = drafter.tap_of(Place::Source(root)));
     drafter.draft
 }
@@ -56,7 +55,7 @@ impl Tap {
 struct Drafter<'a> {
     sources: &'a Sources,
     shapes: &'a Shapes,
-    leagues: HashMap<Fingerprint, Vec<Fingerprint>>,
+    shared_rankings: HashMap<Fingerprint, Vec<Fingerprint>>,
     taps: HashMap<Place, Tap>,
     draft: Draft,
 }
@@ -83,10 +82,12 @@ impl Drafter<'_> {
             Source::Sink(view, input) => {
                 (contents, Part::new(Task::Sink(*view), vec![self.query(input)], vec![input.types()]))
             }
-            Source::Aggregate { .. } if self.leagues.contains_key(&contents) => return self.league(contents),
-            Source::Aggregate { parts, append_only, cutoff } => {
+            Source::Aggregate { .. } if self.shared_rankings.contains_key(&contents) => {
+                return self.shared_ranking(contents);
+            }
+            Source::Aggregate { parts, append_only, ranking, only_counted } => {
                 let partials = parts.iter().map(|(rows, part)| self.partial(rows, part, *append_only)).collect();
-                (contents, totals(partials, cutoff.iter().cloned().collect()))
+                (contents, totals(partials, ranking.iter().cloned().collect(), *only_counted))
             }
         };
         self.draft.insert(node, Part { reason: self.sources.reasons.get(&contents).cloned(), ..part });
@@ -104,24 +105,24 @@ impl Drafter<'_> {
         let (read, mut aggregate) = (Read::new(rows, aggregate.exprs()), aggregate.clone());
         let (tap, filter) = self.read(&read);
         aggregate.exprs_mut().for_each(|expr| *expr = tap.place(expr));
-        (tap.edge(Via::Whole), Partial { filter, aggregate, append_only })
+        (tap.edge(Via::Whole), Partial { filter, aggregate, append_only, is_distinct: false })
     }
 
-    fn league(&mut self, member: Fingerprint) -> Tap {
-        let (sources, members) = (self.sources, self.leagues[&member].clone());
+    fn shared_ranking(&mut self, member: Fingerprint) -> Tap {
+        let (sources, members) = (self.sources, self.shared_rankings[&member].clone());
         let placed = |member| {
-            let Source::Aggregate { parts, append_only, cutoff: Some(cutoff) } = &sources.sources[member] else {
-                unreachable!("a league is of aggregates with cutoffs")
+            let Source::Aggregate { parts, append_only, ranking: Some(ranking), .. } = &sources.sources[member] else {
+                unreachable!("only aggregates that are ranked share a ranking")
             };
             let (edge, partial) = self.partial(&parts[0].0, &parts[0].1, *append_only);
-            (edge, (partial, cutoff.clone()))
+            (edge, (partial, ranking.clone()))
         };
         let (edges, placed): (Vec<_>, Vec<_>) = members.iter().map(placed).unzip();
         let concerns: Vec<Expr> =
             placed.iter().flat_map(|(partial, _)| &partial.filter).filter(|it| is_concern(it)).cloned().collect();
-        let (mut partial, cutoffs) = merge(placed);
+        let (mut partial, rankings) = merge(placed);
         partial.filter.extend(any_concern(concerns));
-        let part = totals(vec![(edges[0].clone(), partial)], cutoffs);
+        let part = totals(vec![(edges[0].clone(), partial)], rankings, false);
         // Which of the members' calls are merged depends on what the join before it has already filtered.
         let node = fingerprint(&(&members, &part.task));
         self.draft.insert(node, part);
@@ -148,7 +149,7 @@ impl Drafter<'_> {
         let mut columns = left.clone();
         columns.extend(right.iter().map(|&(inner, ty)| (aliased(shape.alias, inner), ty)));
         let condition = shape.condition.as_ref().map(|condition| condition.remap(&|name| position(&columns, name)));
-        if matches!(shape.kind, JoinKind::Semi | JoinKind::Anti) {
+        if !shape.yields_right {
             columns.truncate(left.len());
         }
         let node = fingerprint(shape);
@@ -334,15 +335,21 @@ fn position_of(exprs: &[Expr], wanted: &Expr) -> usize {
     exprs.iter().position(|expr| expr == wanted).expect("a star keeps what its readers need")
 }
 
-fn totals(partials: Vec<(Edge<Fingerprint>, Partial)>, cutoffs: Vec<Cutoff>) -> Part<Fingerprint> {
+fn totals(
+    partials: Vec<(Edge<Fingerprint>, Partial)>,
+    rankings: Vec<Ranking>,
+    only_counted: bool,
+) -> Part<Fingerprint> {
     let Partial { aggregate, append_only, .. } = &partials[0].1;
     let totals = Totals {
         group: aggregate.group.iter().map(|expr| expr.ty).collect(),
         calls: aggregate.calls.iter().map(TotalsCall::of).collect(),
         append_only: *append_only,
-        cutoffs,
+        rankings,
+        only_counted,
     };
-    let inputs = partials.into_iter().map(|(edge, partial)| Edge { via: Via::Partial(partial), ..edge }).collect();
+    let via = |partial| Via::Partial(Partial { is_distinct: totals.is_distinct(), ..partial });
+    let inputs = partials.into_iter().map(|(edge, partial)| Edge { via: via(partial), ..edge }).collect();
     let outputs = totals.outputs();
     Part::new(Task::Totals(totals), inputs, outputs)
 }

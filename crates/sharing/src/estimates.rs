@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use freshet_plan::{Aggregate, Catalog, Cutoff, Expr, ExprKind, Fingerprint, Function, Op, Task, Type};
+use freshet_plan::{Aggregate, Catalog, Expr, ExprKind, Fingerprint, Function, Op, Ranking, Task, Type};
 use freshet_protocol::TableId;
 
 use crate::sources::{Columns, Name, Source, Sources};
@@ -93,8 +93,10 @@ impl<'a> Estimator<'a> {
         match self.groups(source, group).map(|groups| groups * history) {
             Some(..=2048.0) => 1,
             Some(..=32_768.0) => 8,
-            Some(..=2_000_000.0) => 48,
-            _ => Cutoff::SALTS_MAX,
+            // Each worker that has a salt passes its own first rows to the one top-N. So the most salts, which in a large
+            // cluster reach hundreds of workers, are only for rankings that are known to need them.
+            Some(..=2_000_000.0) | None => 48,
+            Some(_) => Ranking::SALTS_MAX,
         }
     }
 

@@ -70,8 +70,8 @@ impl Explainer<'_> {
             Task::Op(op) => (describe(op), None),
             Task::Sink(view) => (describe(&Op::View(*view)), None),
             Task::Shortlist(top) => (format!("Partial {}", describe(&Op::TopN(top.clone()))), None),
-            Task::Totals(totals) => match totals.cutoffs.get(stream.output as usize) {
-                Some(cutoff) => (format!("Totals near the top {}", cutoff.rows), None),
+            Task::Totals(totals) => match totals.rankings.get(stream.output as usize) {
+                Some(ranking) => (format!("Totals near the top {}", ranking.rows), None),
                 None => ("Totals".to_owned(), None),
             },
             Task::StarJoin(join) => (format!("Star join of {} lookups", join.lookups.len()), None),

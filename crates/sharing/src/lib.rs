@@ -2,7 +2,7 @@
 //!
 //! Views pass through these modules in turn:
 //! 1. `normalize` rewrites each plan, by itself, over `sources`: relations named by a fingerprint of their contents.
-//! 2. `demand` decides which rows and columns each join must keep to serve all its readers, and `leagues` which
+//! 2. `demand` decides which rows and columns each join must keep to serve all its readers, and `shared_rankings` which
 //!    aggregates are kept as one.
 //! 3. `draft` turns the sources into a `circuit` of nodes, with filters and pre-aggregations on its edges.
 //! 4. `update` gives each node the id of an older one with the same contents, or has it built on `scaffolding`.
@@ -18,12 +18,12 @@ mod demand;
 mod draft;
 mod estimates;
 mod explain;
-mod leagues;
 pub mod narrowing;
 mod normalize;
 mod pools;
 mod predicates;
 mod scaffolding;
+mod shared_rankings;
 mod sources;
 mod star;
 mod update;
@@ -39,7 +39,7 @@ pub fn lower(plan: &Plan) -> (Graph, Stream) {
     let catalog = Catalog::default();
     let mut sources = sources::Sources::default();
     let result = normalize::query(&mut sources, &catalog, plan);
-    let draft = draft::draft(&sources, [result]);
+    let draft = draft::draft(&sources, &demand::shapes(&sources), [result]);
     let id = |contents| NodeId(draft.get_index_of(&contents).expect("a node of the draft") as u32);
     let circuit = draft.iter().map(|(contents, part)| (id(*contents), part.renamed(id))).collect();
     let graph = circuit::fuse(&circuit, &mut NodeId(draft.len() as u32));

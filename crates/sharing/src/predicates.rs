@@ -50,6 +50,21 @@ pub fn alternatives(expr: &Expr) -> usize {
     }
 }
 
+/// A guess at the share of the rows that satisfy a condition, from its form alone. The figures are the customary ones.
+pub fn selectivity(condition: &Expr) -> f64 {
+    const OF_EQUALITY: f64 = 0.1;
+    const OF_RANGE: f64 = 1.0 / 3.0;
+    let ExprKind::Call(function, args) = &condition.kind else { return 1.0 };
+    match function {
+        Function::And => args.iter().map(selectivity).product(),
+        Function::Or => args.iter().map(selectivity).sum::<f64>().min(1.0),
+        Function::Compare(Comparison::Eq) | Function::IsNull => OF_EQUALITY,
+        Function::In => (OF_EQUALITY * alternatives(condition) as f64).min(0.5),
+        Function::Compare(Comparison::NotEq) | Function::Not => 1.0,
+        _ => OF_RANGE,
+    }
+}
+
 /// What every row satisfies that passes any of these filters. It includes the conjuncts that they have in common.
 pub fn implied(filters: &BTreeSet<Conjuncts>) -> Conjuncts {
     let Some(first) = filters.first() else { return Conjuncts::new() };

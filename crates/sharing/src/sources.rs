@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use freshet_plan::{Aggregate, Cutoff, Expr, ExprKind, Fingerprint, JoinKey, JoinKind, Op, Task, Type};
+use freshet_plan::{Aggregate, Expr, ExprKind, Fingerprint, JoinKey, JoinKind, Op, Ranking, Task, Type};
 use freshet_protocol::{CatalogVersion, TableId, ViewId};
 use indexmap::IndexMap;
 use serde::Serialize;
@@ -72,7 +72,9 @@ pub enum Source {
     Aggregate {
         parts: Vec<(Rows, Aggregate)>,
         append_only: bool,
-        cutoff: Option<Cutoff>,
+        ranking: Option<Ranking>,
+        /// As [`freshet_plan::Totals::only_counted`].
+        only_counted: bool,
     },
     Sink(ViewId, Query),
 }

@@ -106,6 +106,11 @@ impl Star {
         Self { facts, columns, holds, arms, reason, bits }
     }
 
+    /// Whether it has any lookup but sliding windows.
+    pub fn looks_up_by_key(&self) -> bool {
+        self.arms.iter().any(|arm| !arm.key.is_empty())
+    }
+
     /// The bit of one of the reads that it was planned for.
     pub fn bit(&self, sources: &Sources, read: &Read) -> Readers {
         Readers::only(self.bits[&watched(sources, read)])

@@ -9,6 +9,7 @@
 //! A DROP removes the nodes that no view reads any more. If the joins that are left keep much that only the dropped
 //! views wanted, narrower ones are built in their place.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use freshet_plan::{Build, Catalog, Fingerprint, Graph, NodeId, Op, Plan, Task};
@@ -17,12 +18,14 @@ use freshet_protocol::gateway::BuildChange;
 
 use crate::circuit::{Circuit, Edge, Part, Via, fuse, prune, split, upstream};
 use crate::crowds::Crowds;
+use crate::demand::shapes;
 use crate::draft::{Draft, draft};
 use crate::narrowing::without_narrowed;
 use crate::normalize;
 use crate::predicates::{ALTERNATIVES_MAX, alternatives};
 use crate::scaffolding::{erect, start};
 use crate::sources::{Sources, fingerprint};
+use crate::star::Star;
 
 /// Sets `graph` and `build` for the views of `new`. The state of `stopped` views is gone, so nobody shares it.
 pub fn update(old: &Catalog, new: &mut Catalog, old_build_running: bool, stopped: &[ViewId]) -> BuildChange {
@@ -153,13 +156,13 @@ impl Change {
         scaffolding
     }
 
-    /// What a cutoff has shown depends on its history. So an aggregate that has any, and the nodes that read it, stay
+    /// What a ranking has shown depends on its history. So an aggregate that has any, and the nodes that read it, stay
     /// only if all of them are there and have been together. Returns those that must be built anew.
     fn parted(&self, draft: &Draft, ids: &HashMap<Fingerprint, NodeId>) -> Vec<Fingerprint> {
         let mut readers: BTreeMap<Fingerprint, Vec<Fingerprint>> = BTreeMap::new();
         for (contents, from) in draft.iter().filter_map(|(contents, part)| Some((contents, part.inputs.first()?.from)))
         {
-            if matches!(&draft[&from].task, Task::Totals(totals) if !totals.cutoffs.is_empty()) {
+            if matches!(&draft[&from].task, Task::Totals(totals) if !totals.rankings.is_empty()) {
                 readers.entry(from).or_default().push(*contents);
             }
         }
@@ -216,9 +219,11 @@ fn draft_of(catalog: &Catalog, views: &[ViewId], crowds: &mut Crowds) -> Draft {
         let sinks: Vec<_> =
             views.iter().map(|id| normalize::view(&mut sources, catalog, *id, &catalog.views[id])).collect();
         std::mem::swap(&mut sources.crowds, crowds);
-        if !crowds.thin() {
-            sources.order_lookups();
-            return draft(&sources, sinks);
+        sources.order_lookups();
+        let shapes = LazyCell::new(|| shapes(&sources));
+        let has_lookups_stored = |source| shapes.stars.get(&source).is_some_and(Star::looks_up_by_key);
+        if !crowds.thin(has_lookups_stored) {
+            return draft(&sources, &shapes, sinks);
         }
     }
 }

@@ -33,6 +33,7 @@ use tokio::sync::mpsc;
 
 pub use crate::drill::{DRILLS, Drill, Stall, drill};
 use crate::scenario::Scenario;
+pub use crate::sql::Changed;
 use crate::world::{Dice, World};
 
 /// A run in which every promise held.
@@ -86,7 +87,24 @@ pub fn run_with_runaways(seed: u64, workers: Option<usize>) -> Result<Outcome, S
 pub fn run_with_sql(seed: u64, workers: Option<usize>) -> Result<usize, String> {
     let mut dice = Dice::new(seed);
     let workers = Some(workers.unwrap_or(dice.within(1..6)));
-    let scenario = Scenario { real_engine: true, spilling: seed % 2 == 1, ..Scenario::draw(&mut dice, workers) };
+    let scenario = Scenario { spilling: seed % 2 == 1, ..Scenario::draw(&mut dice, workers) };
+    simulate_real_engine(scenario, dice, sql::use_cluster)
+}
+
+/// As [`run_with_sql`], with several pools. Views are moved between them and replaced, while a subscriber follows them.
+pub fn run_with_changes(seed: u64, workers: Option<usize>) -> Result<Changed, String> {
+    let mut dice = Dice::new(seed);
+    let workers = Some(workers.unwrap_or(dice.within(2..7)));
+    let scenario = Scenario { spilling: seed % 2 == 1, ..Scenario::with_pools(&mut dice, workers) };
+    simulate_real_engine(scenario, dice, sql::change_views)
+}
+
+fn simulate_real_engine<T>(
+    scenario: Scenario,
+    mut dice: Dice,
+    client: impl AsyncFnOnce(&World, Dice) -> T,
+) -> Result<T, String> {
+    let scenario = Scenario { real_engine: true, ..scenario };
     on_simulated_clock(async {
         tracing::info!(?scenario);
         let (panics, mut panicked) = mpsc::channel(1);
@@ -95,7 +113,7 @@ pub fn run_with_sql(seed: u64, workers: Option<usize>) -> Result<usize, String> 
             biased;
             Some(panic) = panicked.recv() => resume_unwind(panic),
             () = calm::restart_after(world, faults::storm(world, dice.fork())) => panic!("the cluster does not recover"),
-            checked = sql::use_cluster(world, dice.fork()) => checked,
+            outcome = client(world, dice.fork()) => outcome,
         }
     })
 }

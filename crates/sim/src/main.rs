@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::sync::OnceLock;
 
 use clap::Parser;
-use freshet_sim::{Drill, Stall, for_each_seed};
+use freshet_sim::{Changed, Drill, Stall, for_each_seed};
 use tokio::time::Instant;
 use tracing_subscriber::fmt::format::Writer;
 
@@ -32,6 +32,12 @@ struct Flags {
     /// Keep the state in sorted runs, which are flushed, merged and collected all the time
     #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql"])]
     spill: bool,
+    /// Move SQL views between pools and replace them, on the real engine, while a subscriber follows them
+    #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill"])]
+    changes: bool,
+    /// Give the vnodes uneven costs, so that they are moved for their load
+    #[arg(long, conflicts_with_all = ["drill", "pools", "runaways", "sql", "spill", "changes", "workers"])]
+    skew: bool,
     /// Start with this many workers, whatever the seed would choose
     #[arg(long)]
     workers: Option<usize>,
@@ -59,6 +65,7 @@ fn main() -> ExitCode {
     let failed = match &flags {
         Flags { drill: true, .. } => drills(&flags),
         Flags { sql: true, .. } => storms_with_sql(&flags),
+        Flags { changes: true, .. } => storms_with_changes(&flags),
         _ => storms(&flags),
     };
     println!("{failed} of {} seeds failed", flags.count);
@@ -84,6 +91,7 @@ fn storms(flags: &Flags) -> usize {
         Flags { pools: true, .. } => freshet_sim::run_with_pools,
         Flags { runaways: true, .. } => freshet_sim::run_with_runaways,
         Flags { spill: true, .. } => freshet_sim::run_with_spilling,
+        Flags { skew: true, .. } => |seed, _| freshet_sim::run_with_skew(seed),
         _ => freshet_sim::run,
     });
     let outcomes = || passed.iter().map(|(_, outcome)| outcome);
@@ -106,6 +114,15 @@ fn storms(flags: &Flags) -> usize {
 fn storms_with_sql(flags: &Flags) -> usize {
     let passed = flags.run(freshet_sim::run_with_sql);
     println!("{} checked answers", passed.iter().map(|(_, checked)| checked).sum::<usize>());
+    flags.count as usize - passed.len()
+}
+
+/// Returns how many failed.
+fn storms_with_changes(flags: &Flags) -> usize {
+    let passed = flags.run(freshet_sim::run_with_changes);
+    let total = |count: fn(&Changed) -> usize| passed.iter().map(|(_, changed)| count(changed)).sum::<usize>();
+    let (moves, swaps, messages) = (total(|it| it.moves), total(|it| it.swaps), total(|it| it.messages));
+    println!("{moves} moves, {swaps} swaps and {messages} checked messages");
     flags.count as usize - passed.len()
 }
 

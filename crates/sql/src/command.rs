@@ -4,6 +4,7 @@ use freshet_plan::{Column, Plan, SortKey, Type, Value};
 use freshet_protocol::work::Operation;
 use freshet_protocol::{TableId, ViewId};
 
+/// A planned statement, as the gateway has to carry it out.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Command {
     /// DDL, which [`crate::define`] applies.
@@ -18,7 +19,7 @@ pub enum Command {
 /// A query to run once. Its plan reads only materialized views and tables.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Select {
-    /// Yields `columns`, and after them any that are only there for `order`.
+    /// Yields `columns`, followed by any extra columns that only `order` needs.
     pub plan: Plan,
     pub columns: Vec<Column>,
     /// How to sort the plan's rows. Every key is one of its columns.
@@ -30,14 +31,15 @@ pub struct Select {
 pub struct Write {
     pub table: TableId,
     pub operation: Operation,
-    /// Yields all of the table's columns, in their types. NOT NULL is still to be checked.
-    /// For a plain `INSERT .. VALUES` it is one `Op::Values`, with the rows in the order written.
+    /// Yields all of the table's columns, in their types. The caller must still check `NOT NULL`. For a plain `INSERT
+    /// .. VALUES` it is one `Op::Values`, with the rows in the order written.
     pub plan: Plan,
 }
 
+/// What an `EXPLAIN` shows.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Explain {
-    /// The plan of a query, an operator a line.
+    /// The plan of a query, with one operator on each line.
     Text(String),
     /// `EXPLAIN MATERIALIZED VIEW name` asks for the view's part of the shared dataflow.
     View(ViewId),
@@ -48,15 +50,15 @@ pub enum Explain {
 /// The value of a `$n`.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Parameter {
-    /// Takes its type from where it stands, as a quoted literal does. `None` is NULL.
+    /// Text that takes its type from its context, as a quoted literal does. `None` is NULL.
     Unknown(Option<String>),
     Typed(Value, Type),
 }
 
-/// What a statement takes and gives, whatever its parameters' values.
+/// The types of a statement's parameters and result, whatever the parameters' values are.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Description {
     pub parameters: Vec<Type>,
-    /// Empty unless it gives rows.
+    /// The result's columns. The list is empty for a statement that returns no rows.
     pub columns: Vec<Column>,
 }

@@ -14,15 +14,15 @@ pub type Evaluate<'a> = dyn Fn(&Plan) -> Result<Vec<(Vec<Value>, i64)>> + 'a;
 
 /// The session in which a statement is planned.
 pub struct Environment<'a> {
-    /// A query changes them if it calls `set_config`.
+    /// The session's settings. Planning a query changes them if it calls `set_config`.
     pub settings: RefCell<Settings>,
     /// Whether the session may read the table or view of this name. The system catalog lists only what it may read or write.
     pub may_read: &'a dyn Fn(&str) -> bool,
-    /// Whether it may write to the table of this name.
+    /// Whether the session may write to the table of this name.
     pub may_write: &'a dyn Fn(&str) -> bool,
-    /// Its client, whose claims a query may ask for.
+    /// The session's client, whose claims a query may ask for.
     pub reader: Reader<'a>,
-    /// For `WITH RECURSIVE`.
+    /// Runs the steps of a `WITH RECURSIVE` while the query is planned.
     pub evaluate: &'a Evaluate<'a>,
 }
 
@@ -45,7 +45,8 @@ impl Environment<'_> {
         self.plan(catalog, statement, Parameters::Given(parameters)).map(|(command, _)| command)
     }
 
-    /// `declared` has the types that the client gave for the first parameters; the others are inferred.
+    /// Finds the types of a statement's parameters and result. `declared` has the types that the client gave for the
+    /// first parameters, and the others are inferred.
     pub fn describe(&self, catalog: &Catalog, statement: &Statement, declared: &[Option<Type>]) -> Result<Description> {
         let (command, parameters) = self.plan(catalog, statement, Parameters::Inferred(declared.to_vec()))?;
         let columns = match command {
@@ -56,7 +57,7 @@ impl Environment<'_> {
         Ok(Description { parameters, columns })
     }
 
-    /// Also gives the parameters' types, if they were to be inferred.
+    /// Plans a statement. Also returns the parameters' types, if they were to be inferred.
     fn plan(&self, catalog: &Catalog, statement: &Statement, parameters: Parameters) -> Result<(Command, Vec<Type>)> {
         let zone = self.settings.borrow().time_zone();
         let plan = || {

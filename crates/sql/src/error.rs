@@ -6,9 +6,10 @@ use sqlparser::parser::ParserError;
 
 use crate::limits::too_complex;
 
+/// The result of parsing, binding or applying a statement.
 pub type Result<T> = std::result::Result<T, Error>;
 
-/// Always the statement's fault: sending it again unchanged gives the same error.
+/// Why a statement was refused. The statement is always at fault: sending it again unchanged gives the same error.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("{message}")]
 pub struct Error {
@@ -20,16 +21,19 @@ pub struct Error {
 /// One of PostgreSQL's error conditions.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Condition {
-    /// Such as `undefined_table`.
+    /// The condition's name, such as `undefined_table`.
     pub code: &'static str,
-    /// Such as `42P01`.
+    /// The SQLSTATE, such as `42P01`.
     pub sqlstate: &'static str,
 }
 
 macro_rules! conditions {
     ($($name:ident $sqlstate:literal $code:literal,)*) => {
         impl Condition {
-            $(pub const $name: Self = Self { code: $code, sqlstate: $sqlstate };)*
+            $(
+                #[doc = concat!("`", $code, "`, which is SQLSTATE ", $sqlstate, ".")]
+                pub const $name: Self = Self { code: $code, sqlstate: $sqlstate };
+            )*
         }
     };
 }
@@ -38,7 +42,7 @@ conditions! {
     UNSUPPORTED "0A000" "feature_not_supported",
     INVALID_PARAMETER "22023" "invalid_parameter_value",
     READ_ONLY "25006" "read_only_sql_transaction",
-DEPENDENT_OBJECTS "2BP01" "dependent_objects_still_exist",
+    DEPENDENT_OBJECTS "2BP01" "dependent_objects_still_exist",
     SYNTAX "42601" "syntax_error",
     DUPLICATE_COLUMN "42701" "duplicate_column",
     AMBIGUOUS_COLUMN "42702" "ambiguous_column",
@@ -92,10 +96,10 @@ impl Condition {
     /// What to try, for an error that has no hint of its own.
     pub fn advice(self) -> &'static str {
         match self {
-            Self::UNSUPPORTED => "docs/sql.md lists what Freshet supports, and what it refuses.",
+            Self::UNSUPPORTED => "docs/reference/sql-differences.md lists what Freshet does not support.",
             Self::SYNTAX => "Freshet reads PostgreSQL's dialect. Strings take single quotes, and names double ones.",
             Self::UNDEFINED_TABLE => {
-                "SHOW TABLES lists the tables and views. A name without quotes is read in lower case."
+                "SHOW TABLES lists the tables and views, and pg_indexes the indexes. A name without quotes is read in lower case."
             }
             Self::READ_ONLY => "End the transaction, or SET default_transaction_read_only = off.",
             Self::UNDEFINED_COLUMN => "Check the spelling. A name without quotes is read in lower case.",
@@ -109,11 +113,14 @@ impl Condition {
             Self::DATATYPE_MISMATCH | Self::UNDEFINED_FUNCTION => {
                 "Check the types, and add a cast where one is needed."
             }
-            Self::UNDEFINED_PARAMETER => "Send a value for each parameter. Only PostgreSQL's protocol has parameters.",
+            Self::UNDEFINED_PARAMETER => {
+                "Send a value for each parameter. Over HTTP, that is a JSON array in `params`."
+            }
+            Self::INVALID_PARAMETER => "Correct the argument, option or setting that the message names.",
             _ if self.sqlstate.starts_with("22") => {
                 "Correct the value. To get NULL in place of an error, use TRY or TRY_CAST."
             }
-            _ => "Nothing was changed. docs/sql.md describes each statement.",
+            _ => "Nothing was changed. docs/reference/sql.md describes each statement.",
         }
     }
 
@@ -124,16 +131,18 @@ impl Condition {
 }
 
 impl Error {
+    /// An error without a hint.
     pub fn new(condition: Condition, message: impl Into<String>) -> Self {
         Self { condition, message: message.into(), hint: None }
     }
 
+    /// Adds a hint that tells the user what to try.
     #[must_use]
     pub fn hint(self, hint: impl Into<String>) -> Self {
         Self { hint: Some(hint.into()), ..self }
     }
 
-    /// `what` may be a whole syntax tree, of which the beginning is enough.
+    /// The error for an unsupported feature. `what` may print a whole syntax tree, so only its beginning is quoted.
     pub(crate) fn unsupported(what: impl Display) -> Self {
         const CHARS_MAX: usize = 120;
         let what: String = what.to_string().chars().take(CHARS_MAX).collect();

@@ -1,5 +1,5 @@
-//! A plan as text: an operator a line, above its inputs. `#n` is an input's column by position; a join counts its left
-//! columns first.
+//! Prints a plan as text, with one operator on each line, above its inputs. `#n` is an input's column by position. A
+//! join counts its left columns first.
 
 use freshet_plan::{
     AggregateCall, AggregateFunction, Bound, Catalog, Counting, Expr, Frame, Op, Plan, SortKey, WindowCall,
@@ -17,7 +17,7 @@ pub fn explain(catalog: &Catalog, plan: &Plan) -> String {
     text
 }
 
-/// One line, given how many columns the first input has.
+/// Describes an operator in one line. `width` is the number of columns of its first input.
 pub fn describe_operator(catalog: &Catalog, op: &Op, width: usize) -> String {
     match op {
         Op::Table(id) => format!("Table {}", catalog.tables[id].name),
@@ -69,7 +69,7 @@ fn list<T>(items: impl IntoIterator<Item = T>, show: impl Fn(T) -> String) -> St
     items.into_iter().map(show).collect::<Vec<_>>().join(", ")
 }
 
-/// Nothing for no items.
+/// Prints ` label=[items]`, or nothing if there are no items.
 fn labelled<T>(label: &str, items: impl IntoIterator<Item = T>, show: impl Fn(T) -> String) -> String {
     let items = list(items, show);
     if items.is_empty() { items } else { format!(" {label}=[{items}]") }

@@ -1,7 +1,8 @@
 //! Turns SQL in PostgreSQL's dialect into plans and changes of the catalog.
 //!
-//! A query passes through `syntax`, `bind` (which makes a `rel`) and `optimize`. Planning a view reads nothing but the statement
-//! and the catalog, so every gateway makes the same plan of it; and `limits` bounds what any statement can cost.
+//! A query passes through `syntax` (the parser), `bind` (which makes a `rel`) and `optimize`. Planning a view reads
+//! nothing but the statement and the catalog, so every gateway makes the same plan for it. `limits` bounds what any
+//! statement can cost.
 
 mod bind;
 mod command;
@@ -22,7 +23,7 @@ use freshet_plan::{Catalog, Expr, Reader, Relation, Type};
 
 pub use command::*;
 use define::Definer;
-pub use define::swap::{abandon_swap, define_or_stage, swap};
+pub use define::swap::{abandon_swap, define_or_stage, name_after_swap, swap};
 pub use environment::{Environment, Evaluate};
 pub use error::{Condition, Error, Result};
 pub use explain::describe_operator;
@@ -39,11 +40,12 @@ pub struct Statement {
     tag: &'static str,
     directive: Option<Box<Directive>>,
     control: Option<Control>,
-    /// It says `OR REPLACE`.
+    /// Whether the statement says `OR REPLACE`.
     replaces: bool,
 }
 
 impl Statement {
+    /// The statement's text.
     pub fn sql(&self) -> &str {
         &self.sql
     }
@@ -53,37 +55,49 @@ impl Statement {
         self.tag
     }
 
-    /// Such a statement is not bound, but carried out by the connection that it came on.
+    /// The statement as a [`Directive`], if it is one. A directive is not planned, but carried out by the connection
+    /// that received it.
     pub fn directive(&self) -> Option<&Directive> {
         self.directive.as_deref()
     }
 
-    /// The table or view that it resumes, if it is an `ALTER .. RESUME`.
+    /// The name of the table or view to resume, if the statement is an `ALTER .. RESUME`.
     pub fn resumes(&self) -> Option<String> {
-        if !self.tag.starts_with("ALTER") {
-            return None;
-        }
-        match on_large_stack(|| syntax::parse_statement(&self.sql)) {
-            Ok(syntax::Syntax::Resume(_, name)) => Some(name),
+        match self.alteration()? {
+            syntax::Syntax::Resume(_, name) => Some(name),
             _ => None,
         }
     }
 
-    /// Such a statement is carried out by [`Settings::apply`].
+    /// The name of the view whose pools are set, if the statement is an `ALTER MATERIALIZED VIEW .. SET`.
+    pub fn moves(&self) -> Option<String> {
+        match self.alteration()? {
+            syntax::Syntax::SetViewOptions(options) => Some(options.name),
+            _ => None,
+        }
+    }
+
+    /// The statement's syntax tree, if it is an `ALTER`.
+    fn alteration(&self) -> Option<syntax::Syntax> {
+        self.tag.starts_with("ALTER").then(|| on_large_stack(|| syntax::parse_statement(&self.sql)).ok())?
+    }
+
+    /// The statement as a [`Control`], if it only concerns the session. [`Settings::apply`] carries those out.
     pub fn control(&self) -> Option<&Control> {
         self.control.as_ref()
     }
 
-    /// Whether it is a query or a write.
+    /// Whether the statement is a query or a write.
     pub fn touches_rows(&self) -> bool {
         matches!(self.tag, "SELECT" | "INSERT" | "UPDATE" | "DELETE")
     }
 
+    /// Whether the statement changes the catalog.
     pub fn is_ddl(&self) -> bool {
         ["CREATE", "ALTER", "DROP", "TRUNCATE"].iter().any(|verb| self.tag.starts_with(verb))
     }
 
-    /// Whether it is DDL that leaves all existing tables and views as they are.
+    /// Whether the statement is DDL that leaves all existing tables and views as they are.
     pub fn only_creates(&self) -> bool {
         self.tag.starts_with("CREATE") && !self.replaces
     }
@@ -94,16 +108,19 @@ pub fn parse(sql: &str) -> Result<Vec<Statement>> {
     on_large_stack(|| syntax::split(sql))
 }
 
-/// Applies DDL statements in order, to all but the catalog's `graph`, `build` and `epochs`, and tells whether anything
-/// changed. The caller first sets `catalog.version` to the new version, and throws the catalog away after an error.
+/// Applies DDL statements in order, and returns whether anything changed. It leaves the catalog's `graph`, `build` and
+/// `epochs` alone. The caller must first set `catalog.version` to the new version, and must discard the catalog after
+/// an error.
 ///
-/// A view that they replace is gone at once. A running cluster uses [`define_or_stage`], so that it is never without one.
+/// A replaced view is removed at once. A running cluster uses [`define_or_stage`] instead, which keeps it until its
+/// successor is ready.
 pub fn define(catalog: &mut Catalog, statements: &[Statement]) -> Result<bool> {
     Definer::new(catalog).apply_all(statements)
 }
 
-/// The condition that a row must pass for this reader to see it, or `None` if the relation has no policy. Its columns
-/// are the relation's, by position. Whoever evaluates it must take an error for false, since it would betray a hidden row.
+/// The condition that a row must pass for this reader to see it, or `None` if the relation has no policy. It refers to
+/// the relation's columns by position. The caller must treat an error in evaluating it as false, since the error could
+/// reveal a hidden row.
 pub fn row_filter(catalog: &Catalog, relation: Relation, reader: Reader) -> Option<Expr> {
     let policies = catalog.policies.get(&relation)?.values();
     Some(on_large_stack(|| bind::any_policy(catalog, relation, policies, reader)))

@@ -4,35 +4,36 @@ use std::cell::Cell;
 
 use crate::{Condition, Error, Result};
 
-/// A script is tokenized whole, which can take eighty times its size.
+/// The longest script. It is tokenized whole, which can take eighty times its size in memory.
 pub const SCRIPT_BYTES_MAX: usize = 8 << 20;
 
-/// Enough for an `INSERT` of some 50,000 rows. Larger loads belong to the ingest endpoint.
+/// The most tokens in one statement: enough for an `INSERT` of some 50,000 rows. Larger loads should use the ingest
+/// endpoint.
 pub const STATEMENT_TOKENS_MAX: usize = 1_000_000;
 
 /// How deeply the parser may recurse: about one step for each pair of parentheses, two for a subquery.
 pub const SYNTAX_DEPTH_MAX: usize = 200;
 
-/// A chain of operators without commas: enough for `a = 1 OR ..` of 5,000 terms.
+/// The most tokens in a chain of operators without commas: enough for `a = 1 OR ..` with 5,000 terms.
 pub const CHAIN_TOKENS_MAX: usize = 25_000;
 
 /// How deep an expression or a plan may be, with plain views inlined. Other crates recurse over both on small stacks.
 pub const DEPTH_MAX: usize = 200;
 
-/// A plan's operators, with plain views and CTEs inlined.
+/// The most operators in a plan, with plain views and CTEs inlined.
 pub const OPERATORS_MAX: usize = 5_000;
 
-/// `CUBE` of eight columns. Each set is an aggregate of its own.
+/// The most grouping sets, which is a `CUBE` of eight columns. Each set is an aggregate of its own.
 pub const GROUPING_SETS_MAX: usize = 256;
 
 /// How often the step of a `WITH RECURSIVE` may run. It is planned again each time, which costs far more than its few
 /// expression nodes take from the [`Budget`].
 pub const RECURSION_STEPS_MAX: usize = 10_000;
 
-/// As in PostgreSQL.
+/// The most columns of a table or a result, as in PostgreSQL.
 pub const COLUMNS_MAX: usize = 1_600;
 
-/// As in PostgreSQL's protocol.
+/// The most parameters of a statement, as in PostgreSQL's protocol.
 pub const PARAMETERS_MAX: usize = 65_535;
 
 /// An expression larger than this is computed once rather than copied to where it is used. Copies of copies would
@@ -42,10 +43,11 @@ pub const INLINED_NODES_MAX: usize = 200;
 /// The expression nodes and columns that planning one statement may make or copy.
 const WORK_MAX: usize = 4_000_000;
 
-/// For recursion over [`CHAIN_TOKENS_MAX`] levels of syntax. Only the pages that are touched cost memory.
+/// The stack that planning needs, to recurse over [`CHAIN_TOKENS_MAX`] levels of syntax. Only the pages that are
+/// touched cost memory.
 pub const STACK_BYTES: usize = 256 << 20;
 
-/// Syntax trees are made, used and dropped only inside this call.
+/// Runs `work` on a stack of [`STACK_BYTES`]. Syntax trees must be made, used and dropped only inside this call.
 pub fn on_large_stack<T>(work: impl FnOnce() -> T) -> T {
     // Mapping a stack costs more than planning a short query, so a thread that has one of this size uses its own.
     stacker::maybe_grow(STACK_BYTES - (16 << 20), STACK_BYTES, work)

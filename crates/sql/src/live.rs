@@ -14,20 +14,21 @@ use crate::rel::{Context, Rel};
 use crate::syntax::{Syntax, parse_statement, tokenize};
 use crate::{Condition, Error, Parameter, Result, Statement};
 
-/// A query that a subscriber brings.
+/// A planned live query, which one subscriber has sent.
 #[derive(Clone, Debug, PartialEq)]
 pub struct LiveSelect {
-    /// It reads nothing but `source`, and not even that if it can have no rows.
+    /// The plan reads nothing but `source`. If the optimizer finds that the result is always empty, it reads nothing at
+    /// all.
     pub plan: Plan,
     pub source: Source,
     pub columns: Vec<Column>,
     /// As [`freshet_plan::Materialized::key`].
     pub key: Option<Vec<usize>>,
-    /// The relation that its SQL names, and those that this reads if it is a plain view, down to `source`.
+    /// The relation that the SQL names and, if that is a plain view, the relations that it reads, down to `source`.
     pub relations: Vec<Relation>,
 }
 
-/// Anything but one `SELECT` from one materialized view or keyed table is refused.
+/// Plans a live query. Anything but one `SELECT` from one materialized view or keyed table is refused.
 pub fn bind_live(
     catalog: &Catalog,
     statement: &Statement,
@@ -102,7 +103,8 @@ fn only_source(catalog: &Catalog, rel: &Rel) -> Result<Source> {
     }
 }
 
-/// A relation is found more than once under grouping sets, which are a union of aggregates.
+/// Collects the views and tables that `rel` reads. One appears several times under grouping sets, which are a union of
+/// aggregates.
 fn find_sources(catalog: &Catalog, rel: &Rel, sources: &mut Vec<Source>) -> Result<()> {
     match rel.op {
         Op::View(id) => sources.push(Source::View(id)),

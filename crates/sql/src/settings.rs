@@ -7,10 +7,11 @@ use freshet_scalar::Zone;
 
 use crate::{Condition, Error, Result};
 
-/// How a setting takes a new value.
+/// Which values a setting accepts.
 #[derive(Clone, Copy)]
 enum Rule {
-    /// Only its default, or these other spellings of it, in lower case and without signs.
+    /// Only the default is accepted, or one of these other spellings of it, which are in lower case and without
+    /// punctuation.
     Fixed(&'static [&'static str]),
     /// Any text.
     Any,
@@ -54,7 +55,8 @@ const UNREPORTED: &[(&str, &str, Rule)] = &[
     ("transaction_read_only", "off", Rule::Switch),
 ];
 
-/// These tune a planner, locks, a log or features that Freshet does not have. So does any that begins with `enable_`.
+/// Settings that are accepted and ignored, as is any whose name begins with `enable_`. They tune a planner, locks, a
+/// log or features that Freshet does not have.
 const HARMLESS: &[(&str, &str, Rule)] = &[
     ("check_function_bodies", "on", Rule::Switch),
     ("client_min_messages", "notice", Rule::Any),
@@ -75,8 +77,10 @@ const HARMLESS: &[(&str, &str, Rule)] = &[
     ("xmloption", "content", Rule::Any),
 ];
 
-/// What a client may keep in the settings of its own, whose names have a dot.
+/// The most settings that a session may hold. The bound is needed because a client can invent settings, whose names
+/// have a dot.
 const SETTINGS_MAX: usize = 128;
+/// The longest that a setting's name and value may be together.
 const SETTING_BYTES_MAX: usize = 1024;
 
 fn all_known() -> impl Iterator<Item = &'static (&'static str, &'static str, Rule)> {
@@ -87,13 +91,13 @@ fn known(name: &str) -> Option<&'static (&'static str, &'static str, Rule)> {
     all_known().find(|(known, ..)| known.eq_ignore_ascii_case(name))
 }
 
-/// What `SET` says of one setting.
+/// One assignment of a `SET` statement.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Assignment {
     pub name: String,
-    /// `None` is the value that the session began with.
+    /// `None` resets the setting to the value that the session began with.
     pub value: Option<String>,
-    /// It lasts until the transaction ends.
+    /// Whether the value lasts only until the transaction ends, as with `SET LOCAL`.
     pub is_local: bool,
 }
 
@@ -102,13 +106,13 @@ pub struct Assignment {
 pub enum Control {
     Set(Vec<Assignment>),
     ResetAll,
-    /// With the transaction's modes.
+    /// `BEGIN`, with the transaction's modes as assignments.
     Begin(Vec<Assignment>),
     Commit,
     Rollback,
     RollbackToSavepoint,
     DiscardAll,
-    /// It asks for something that is always so, as `REFRESH MATERIALIZED VIEW` does.
+    /// A statement that has nothing to do, such as `REFRESH MATERIALIZED VIEW`.
     Nothing,
 }
 
@@ -132,12 +136,14 @@ impl Settings {
         Ok(())
     }
 
-    /// Carries out a statement, and gives a warning if it is not obeyed to the letter.
+    /// Carries out a statement. Returns a warning for the client if Freshet does not do exactly what it asks for.
     pub fn apply(&mut self, control: &Control) -> Result<Option<&'static str>> {
         let isolation = self.isolation().to_owned();
         match control {
             Control::Set(assignments) | Control::Begin(assignments) => {
-                assignments.iter().try_for_each(|assignment| self.assign(assignment))?;
+                for assignment in assignments.iter() {
+                    self.assign(assignment)?;
+                }
                 if let Control::Begin(_) = control {
                     self.before_transaction.get_or_insert_with(|| self.session.clone());
                 }
@@ -178,14 +184,14 @@ impl Settings {
         Ok(())
     }
 
-    /// Ends what `SET LOCAL` has done, unless a transaction is open.
+    /// Ends an implicit transaction: discards the values of `SET LOCAL`, unless an explicit transaction is open.
     pub fn end_exchange(&mut self) {
         if self.before_transaction.is_none() {
             self.local.clear();
         }
     }
 
-    /// The value of a setting, and its name as PostgreSQL spells it.
+    /// A setting's name as PostgreSQL spells it, and its value.
     pub(crate) fn get<'a>(&'a self, name: &'a str) -> Result<(&'a str, &'a str)> {
         let lower_case = name.to_ascii_lowercase();
         let value = [&self.local, &self.session, &self.initial].into_iter().find_map(|values| values.get(&lower_case));
@@ -218,12 +224,12 @@ impl Settings {
         self.value("TimeZone").parse().expect("it was checked when it was set")
     }
 
-    /// How long a statement may take to its first row.
+    /// How long a statement may take to produce its first row.
     pub fn statement_timeout(&self) -> Option<Duration> {
         milliseconds(self.value("statement_timeout")).filter(|count| *count > 0).map(Duration::from_millis)
     }
 
-    /// Fails if the session has promised only to read.
+    /// Fails if the transaction is read-only. `tag` names the statement in the error.
     pub fn check_writable(&self, tag: &str) -> Result<()> {
         let is_writable = self.value("transaction_read_only") == "off";
         Condition::READ_ONLY.unless(is_writable, format_args!("cannot execute {tag} in a read-only transaction"))
@@ -245,7 +251,7 @@ fn unrecognized(name: &str) -> Error {
         .hint("SHOW ALL lists the settings.")
 }
 
-/// The value as it is kept and shown.
+/// Validates a setting's value, and returns the form in which it is stored and shown.
 fn checked(name: &str, value: &str, default: &str, rule: Rule) -> Result<String> {
     let invalid = || Condition::INVALID_PARAMETER.error(format!("invalid value for parameter \"{name}\": \"{value}\""));
     let bare = |text: &str| text.to_ascii_lowercase().replace([' ', ',', '_', '\''], "").replace("utf-8", "utf8");
@@ -286,7 +292,7 @@ fn checked(name: &str, value: &str, default: &str, rule: Rule) -> Result<String>
     })
 }
 
-/// With their lengths in milliseconds.
+/// The units of a duration, with their lengths in milliseconds.
 const UNITS: [(&str, u64); 5] = [("ms", 1), ("s", 1000), ("min", 60_000), ("h", 3_600_000), ("d", 86_400_000)];
 
 fn milliseconds(text: &str) -> Option<u64> {

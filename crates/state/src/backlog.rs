@@ -12,13 +12,15 @@ use hashbrown::HashTable;
 use hashbrown::hash_table::Entry;
 
 use crate::key::{self, Key};
-use crate::memory::prefetch;
+use crate::memory::{block_size, prefetch};
 use crate::record::{Reader, write_bytes, write_signed};
 use crate::shard::Weight;
 
 /// Pages grow with the backlog, between these sizes. A record starts within the first 64 KiB of its page.
 const PAGE_BYTES_MIN: usize = 128;
 const PAGE_BYTES_MAX: usize = 16 * 1024;
+/// The first page grows by copying up to this size. Most shards are small, and a list of tiny pages would double their memory.
+const GROWN_PAGE_BYTES_MAX: usize = 8 * 1024;
 /// About so many scans cost as much as filing.
 const SCANS_PER_FILING: usize = 256;
 /// The records that a backlog may hold before it is first netted.
@@ -122,7 +124,15 @@ impl Backlog {
 
     #[cold]
     fn turn_page(&mut self, needed: usize) {
-        let bytes = (self.weight.size / 4).next_power_of_two().clamp(PAGE_BYTES_MIN, PAGE_BYTES_MAX).max(needed);
+        let grown = block_size((self.last.bytes.len() * 9 / 8 + needed).max(PAGE_BYTES_MIN));
+        if grown <= GROWN_PAGE_BYTES_MAX && self.full.is_empty() {
+            let before = self.last.weight();
+            let Page { slots, bytes } = &mut self.last;
+            slots.reserve_exact((grown - bytes.len()) * slots.len() / (bytes.len() + 1) + 2);
+            bytes.reserve_exact(grown - bytes.len());
+            return self.weight.adjust(before, self.last.weight());
+        }
+        let bytes = block_size(self.weight.size / 4).clamp(GROWN_PAGE_BYTES_MAX / 4, PAGE_BYTES_MAX).max(needed);
         let slots = bytes * self.len / (self.weight.size + 1) + 4;
         let page = Page { slots: Vec::with_capacity(slots), bytes: Vec::with_capacity(bytes) };
         self.weight.adjust(Weight::default(), page.weight());

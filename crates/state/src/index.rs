@@ -1,26 +1,27 @@
 //! A table with an ordered multiset of rows for each key.
 
-use std::cell::{Cell, RefMut};
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::Bound::{self, Included, Unbounded};
 
 use freshet_protocol::{Epoch, Vnode};
 
 use crate::disk::{Stored, StoredKey};
-use crate::key::{Key, PREFETCH_KEYS};
+use crate::key::Key;
 use crate::merged::Merged;
 use crate::record::{Reader, Record, write_bytes};
 use crate::run::Run;
 use crate::shard::Shard;
+use crate::shared::OpenTable;
 use crate::sorted::scan::Item;
-use crate::table::{Table, Vnodes};
+use crate::table::Vnodes;
 use crate::tree::Tree;
 
 /// Key bytes to rows with signed counts, in byte order, open for one epoch. A row whose count is zero is not there.
 ///
 /// A key with few rows is one entry, as in a map. One with millions is a B-tree.
 pub struct Index<'a> {
-    pub(crate) table: RefMut<'a, Table>,
+    pub(crate) table: OpenTable<'a>,
     pub(crate) vnodes: &'a Vnodes,
     pub(crate) epoch: Epoch,
 }
@@ -35,8 +36,12 @@ pub struct Rows<'a> {
 }
 
 impl<'a> Index<'a> {
-    /// Announces the next probes, so that their misses overlap, in the processor's caches and on disk. Give it about
-    /// [`PREFETCH_KEYS`] keys at a time.
+    /// How many keys to give [`Index::prefetch`] at a time. It is more once the table is partly on disk.
+    pub fn prefetch_keys(&self) -> usize {
+        self.table.prefetch_keys()
+    }
+
+    /// Announces the next probes, so that their misses overlap, in the processor's caches and on disk.
     pub fn prefetch(&self, keys: &[Key]) {
         self.table.shards.prefetch(keys);
         self.fetch(keys);
@@ -146,7 +151,7 @@ impl<'a> Index<'a> {
         });
         let mut input = Reader(disk.hold(encoded));
         let mut keys: Vec<Key> = std::iter::from_fn(|| Some(Key::new(vnode, input.bytes()?))).collect();
-        for keys in keys.chunks(PREFETCH_KEYS) {
+        for keys in keys.chunks(self.prefetch_keys()) {
             self.fetch(keys);
         }
         keys.retain(|key| shard.is_none_or(|shard| shard.entries.find(*key).is_none()));

@@ -8,9 +8,12 @@ use freshet_protocol::{Epoch, Vnode};
 
 use crate::record::{Reader, Record, write_bytes};
 
+/// An epoch's changes go on in a new buffer once they have passed this size, so that growing it never copies much.
+const BUFFER_BYTES: usize = 4 << 20;
+
 #[derive(Default)]
 pub(crate) struct Journal {
-    /// Only those that changed something, oldest first.
+    /// Only those that changed something, oldest first. A large one has several entries.
     epochs: VecDeque<(Epoch, Vec<u8>)>,
 }
 
@@ -26,7 +29,7 @@ impl Journal {
     /// `old` is the value that a map's key had before.
     #[inline]
     pub fn write(&mut self, epoch: Epoch, vnode: Vnode, record: Record, old: Option<&[u8]>) {
-        if self.epochs.back().is_none_or(|(last, _)| *last != epoch) {
+        if self.epochs.back().is_none_or(|(last, bytes)| *last != epoch || bytes.len() >= BUFFER_BYTES) {
             self.begin(epoch);
         }
         let (_, out) = self.epochs.back_mut().expect("the epoch has begun");
@@ -42,7 +45,7 @@ impl Journal {
     fn begin(&mut self, epoch: Epoch) {
         let mut expected = 0;
         if let Some((last, bytes)) = self.epochs.back() {
-            assert!(*last < epoch, "a table changed in epoch {epoch} after {last}");
+            assert!(*last <= epoch, "a table changed in epoch {epoch} after {last}");
             expected = bytes.len() + bytes.len() / 8;
         }
         self.epochs.push_back((epoch, Vec::with_capacity(expected)));

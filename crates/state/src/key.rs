@@ -11,6 +11,9 @@ use crate::order::compare;
 /// How many keys to prefetch at once: enough to overlap their cache misses, and few enough to stay in the first cache.
 pub const PREFETCH_KEYS: usize = 64;
 
+/// The same for a table that is partly on disk. Only some of the keys need a read, and a disk wants a hundred at once.
+pub(crate) const SPILLED_PREFETCH_KEYS: usize = 512;
+
 /// A key, hashed once for any number of probes of any table. Equal bytes in two vnodes are two keys.
 ///
 /// Keys have an order, which brings equal ones together and means nothing else.

@@ -1,6 +1,5 @@
 //! A table with one value for each key.
 
-use std::cell::RefMut;
 use std::collections::BTreeMap;
 
 use freshet_protocol::{Epoch, Vnode};
@@ -8,11 +7,12 @@ use freshet_protocol::{Epoch, Vnode};
 use crate::disk::Stored;
 use crate::key::Key;
 use crate::record::{Reader, Record, write_bytes};
-use crate::table::{Table, Vnodes};
+use crate::shared::OpenTable;
+use crate::table::Vnodes;
 
 /// Key bytes to value bytes, open for one epoch. An entry costs about 16 bytes more than its key and value.
 pub struct Map<'a> {
-    pub(crate) table: RefMut<'a, Table>,
+    pub(crate) table: OpenTable<'a>,
     pub(crate) vnodes: &'a Vnodes,
     pub(crate) epoch: Epoch,
 }
@@ -27,8 +27,12 @@ pub enum Update {
 }
 
 impl<'a> Map<'a> {
-    /// Announces the next probes, so that their misses overlap, in the processor's caches and on disk. Give it about
-    /// [`crate::PREFETCH_KEYS`] keys at a time.
+    /// How many keys to give [`Map::prefetch`] at a time. It is more once the table is partly on disk.
+    pub fn prefetch_keys(&self) -> usize {
+        self.table.prefetch_keys()
+    }
+
+    /// Announces the next probes, so that their misses overlap, in the processor's caches and on disk.
     pub fn prefetch(&self, keys: &[Key]) {
         self.table.shards.prefetch(keys);
         if self.table.has_spilled() {

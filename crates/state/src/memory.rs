@@ -1,5 +1,8 @@
 //! What tables know of the allocator and the cache.
 
+/// What one [`prefetch`] brings in.
+pub(crate) const CACHE_LINE_BYTES: usize = 64;
+
 /// Larger blocks are not rounded up. Large shards hardly differ, so all of a table's would outgrow a size at once.
 const ROUNDED_BYTES_MAX: usize = 16 * 1024;
 

@@ -76,7 +76,7 @@ impl State {
             }
         }
         for node in self.nodes.values().filter(|node| node.dropped.is_none_or(|dropped| dropped > upto)) {
-            for table in node.tables() {
+            for table in node.tables_to_read() {
                 let name = table.name;
                 for change in table.journal.between(after, upto).filter(|change| !is_whole[change.vnode.index()]) {
                     sections[change.vnode.index()][0].of(name).extend_from_slice(change.forward);

@@ -26,8 +26,6 @@ const STEADY_FLUSH_PERCENT: u64 = 35;
 const CACHED_PERCENT: u64 = 78;
 /// But they may always have this much.
 const CACHE_PERCENT_MIN: u64 = 16;
-/// Of the caches' memory, this much is the hash table. It is right for records of about 50 bytes.
-const CACHE_TABLE_PERCENT: u64 = 4;
 /// Past this a checkpoint should come early, and a flush does not wait for the end of a move.
 const URGENT_PERCENT: u64 = 65;
 /// The smallest tables are never flushed, as long as they take no more than this together.
@@ -36,6 +34,9 @@ const SMALL_TABLES_PERCENT: u64 = 15;
 const UNFLUSHED_PERCENT_MIN: u64 = 14;
 /// One checkpoint flushes at most this much, since a copy of it is in memory meanwhile.
 const FLUSH_PERCENT_MAX: u64 = 20;
+/// Unless it is urgent, a flush waits until it would free this much. However few its vnodes, it visits all shards and
+/// recent changes, and writes an object that every heir must fetch a part of.
+const FLUSH_PERCENT_MIN: u64 = 6;
 
 /// A vnode is flushed without need of memory once its newer entries hide this share of its runs, in percent. Only then can
 /// a merge drop what they hide, so this is how deletes give back disk.
@@ -46,8 +47,6 @@ const SUPERSEDED_PERCENT_MAX: u64 = 50;
 const FLUSH_BYTES_ALLOWED: u64 = 32 << 20;
 /// But it may always flush this much.
 const FLUSH_BYTES_MIN: u64 = 1 << 20;
-/// The cache's hash table is allocated at one go.
-const CACHE_TABLE_BYTES_MAX: u64 = 256 << 20;
 
 /// How much memory a state holds.
 #[derive(Clone, Copy, Debug, Default)]
@@ -82,9 +81,7 @@ impl State {
     pub fn spill_beyond(&mut self, budget: u64, reader: Arc<dyn RunReader>) {
         assert!(self.vnodes.disk.stacks.is_empty(), "spilling is set up before anything is loaded");
         self.budget = Some(budget);
-        let table_bytes = self.share(CACHE_TABLE_PERCENT).min(CACHE_TABLE_BYTES_MAX);
-        self.vnodes.disk = Disk::new(reader, table_bytes as usize);
-        self.vnodes.disk.cache_bytes_max = self.share(CACHE_PERCENT_MIN) as usize;
+        self.vnodes.disk = Disk::new(reader, self.share(CACHE_PERCENT_MIN) as usize);
     }
 
     fn share(&self, percent: u64) -> u64 {
@@ -135,8 +132,7 @@ impl State {
     pub fn balance_memory(&mut self, other_bytes: u64) -> Memory {
         let survey = self.survey(other_bytes);
         let left = self.share(CACHED_PERCENT).saturating_sub(survey.pinned_bytes);
-        self.vnodes.disk.cache_bytes_max = left.max(self.allowance(CACHE_PERCENT_MIN, survey.fixed_bytes)) as usize;
-        self.vnodes.disk.trim();
+        self.vnodes.disk.limit_caches(left.max(self.allowance(CACHE_PERCENT_MIN, survey.fixed_bytes)) as usize);
         let can_be_freed = self.excess(&survey) + survey.journal_bytes;
         Memory {
             resident_bytes: survey.pinned_bytes - other_bytes + self.vnodes.disk.cache_bytes() as u64,
@@ -150,8 +146,11 @@ impl State {
     /// The vnodes to flush, in order.
     fn plan_flush(&self, survey: &Survey) -> Vec<Vnode> {
         let ration = self.share(FLUSH_PERCENT_MAX).min(survey.journal_bytes.max(FLUSH_BYTES_ALLOWED));
-        let mut wanted = self.excess(survey).min(ration.max(FLUSH_BYTES_MIN));
-        if wanted == 0 {
+        // What is beyond the budget is in the swap file, and holds producers back until it has been flushed.
+        let overflow = survey.pinned_bytes.saturating_sub(self.share(100)).min(FLUSH_BYTES_ALLOWED);
+        let mut wanted = self.excess(survey).min(ration.max(overflow).max(FLUSH_BYTES_MIN));
+        let is_small = wanted < self.share(FLUSH_PERCENT_MIN).min(FLUSH_BYTES_ALLOWED / 2);
+        if wanted == 0 || is_small && survey.pinned_bytes <= self.share(URGENT_PERCENT) {
             return Vec::new();
         }
         let mut sizes = vec![0; VNODES + 1];
@@ -214,8 +213,11 @@ impl State {
             let stack = self.vnodes.disk.stacks.get(vnode.index());
             Flush { vnode, section, superseded_bytes: stack.map_or(0, |stack| stack.superseded_bytes.take()) }
         };
-        let (flushes, live): (Vec<Flush>, _) = (set_aside.into_iter().map(flush).collect(), self.live_tables());
-        let job: RunJob = Box::new(move |out| flushes.into_iter().map(|flush| flush.run(&live, out)).collect());
+        let (mut flushes, live): (Vec<Flush>, _) = (set_aside.into_iter().map(flush).collect(), self.live_tables());
+        let job: RunJob = Box::new(move |out| {
+            flushes.sort_by_key(|flush| out.group_of(flush.vnode));
+            flushes.into_iter().map(|flush| flush.run(&live, out)).collect()
+        });
         Capture { sections, flushed, jobs: vec![job], job_bytes, journal_bytes }
     }
 

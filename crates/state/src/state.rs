@@ -1,16 +1,20 @@
 //! Every table of one worker thread.
 
-use std::cell::{OnceCell, RefCell, RefMut};
+use std::cell::{Cell, OnceCell};
 use std::collections::BTreeMap;
+use std::ops::Deref;
 
 use freshet_plan::NodeId;
 use freshet_protocol::{Epoch, VNODES, Vnode};
 
+use crate::shared::{OpenTable, OwnedTable, SharedTable};
 use crate::table::{Kind, Table, TableName, Vnodes};
 use crate::{Bag, Index, Map};
 
 /// How many tables of each kind a node may have.
 pub const SLOTS: u8 = 12;
+const _: () =
+    assert!(Kind::ALL.len() * (SLOTS as usize) < u64::BITS as usize, "`Node::opened` has a bit for each table");
 
 /// A new one is empty and owns every vnode.
 #[derive(Default)]
@@ -26,20 +30,43 @@ pub struct State {
 #[derive(Default)]
 pub(crate) struct Node {
     /// By kind, then by slot.
-    tables: [[OnceCell<Box<RefCell<Table>>>; SLOTS as usize]; Kind::ALL.len()],
+    tables: [[OnceCell<OwnedTable>; SLOTS as usize]; Kind::ALL.len()],
+    /// A bit for each of those that was ever opened. Every survey of the memory visits all nodes, and most have one table.
+    opened: Cell<u64>,
     /// The first epoch without it. Its tables stay for as long as an earlier one can be returned to.
     pub dropped: Option<Epoch>,
 }
 
 impl Node {
-    pub fn table(&self, name: TableName) -> RefMut<'_, Table> {
+    pub fn table(&self, name: TableName) -> OpenTable<'_> {
+        self.owned_table(name).open()
+    }
+
+    fn owned_table(&self, name: TableName) -> &OwnedTable {
         let cell = &self.tables[name.kind() as usize][usize::from(name.slot())];
-        cell.get_or_init(|| Box::new(RefCell::new(Table::new(name)))).borrow_mut()
+        cell.get_or_init(|| {
+            self.opened.update(|bits| bits | 1 << (name.kind() as u8 * SLOTS + name.slot()));
+            OwnedTable::new(name)
+        })
+    }
+
+    fn opened_tables(&self) -> impl Iterator<Item = &OwnedTable> {
+        let mut bits = self.opened.get();
+        std::iter::from_fn(move || {
+            let table = self.tables.as_flattened().get(bits.trailing_zeros() as usize)?;
+            bits &= bits - 1;
+            table.get()
+        })
     }
 
     /// Those that were ever opened, in the order of their names.
-    pub fn tables(&self) -> impl Iterator<Item = RefMut<'_, Table>> {
-        self.tables.as_flattened().iter().filter_map(|table| Some(table.get()?.borrow_mut()))
+    pub fn tables(&self) -> impl Iterator<Item = OpenTable<'_>> {
+        self.opened_tables().map(OwnedTable::open)
+    }
+
+    /// As [`Node::tables`], but other threads can read a shared table meanwhile.
+    pub fn tables_to_read(&self) -> impl Iterator<Item = impl Deref<Target = Table>> {
+        self.opened_tables().map(OwnedTable::read)
     }
 }
 
@@ -55,7 +82,7 @@ pub struct Tables<'a> {
 }
 
 impl<'a> Tables<'a> {
-    fn open(&self, kind: Kind, slot: u8) -> RefMut<'a, Table> {
+    fn open(&self, kind: Kind, slot: u8) -> OpenTable<'a> {
         self.node.table(TableName::new(self.id, kind, slot))
     }
 
@@ -69,6 +96,16 @@ impl<'a> Tables<'a> {
 
     pub fn bag(&self, slot: u8) -> Bag<'a> {
         Bag(Index { table: self.open(Kind::Bag, slot), vnodes: self.vnodes, epoch: self.epoch })
+    }
+
+    /// A handle by which other threads can read a map.
+    pub fn share_map(&self, slot: u8) -> SharedTable {
+        self.node.owned_table(TableName::new(self.id, Kind::Map, slot)).share()
+    }
+
+    /// A handle by which other threads can read an index.
+    pub fn share_index(&self, slot: u8) -> SharedTable {
+        self.node.owned_table(TableName::new(self.id, Kind::Index, slot)).share()
     }
 
     /// Whether any of them has a part in sorted runs. None may be open.
@@ -156,7 +193,8 @@ impl State {
     /// How many blocks of sorted runs were read for each node since the last call. Those with none are left out.
     pub fn take_misses(&mut self) -> impl Iterator<Item = (NodeId, u64)> {
         let nodes = self.nodes.iter().filter(|_| !self.vnodes.disk.stacks.is_empty());
-        let misses = nodes.map(|(id, node)| (*id, node.tables().map(|table| table.misses.take()).sum()));
+        let misses =
+            nodes.map(|(id, node)| (*id, node.tables().map(|mut table| std::mem::take(table.misses.get_mut())).sum()));
         misses.filter(|(_, misses)| *misses > 0)
     }
 

@@ -2,13 +2,14 @@
 
 use std::cell::Cell;
 use std::collections::VecDeque;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use freshet_plan::NodeId;
 use freshet_protocol::{Epoch, VNODES, Vnode};
 
 use crate::disk::{Disk, SMALL_BYTES_MAX, Stored};
 use crate::journal::{Change, Journal};
-use crate::key::{Key, PREFETCH_KEYS};
+use crate::key::{Key, PREFETCH_KEYS, SPILLED_PREFETCH_KEYS};
 use crate::record::{Reader, Record};
 use crate::run::Run;
 use crate::shard::{Shard, Shards, Weight};
@@ -102,7 +103,7 @@ impl Default for Vnodes {
 pub(crate) struct Table {
     pub name: TableName,
     /// The blocks of sorted runs that were read for it since this was last taken.
-    pub misses: Cell<u64>,
+    pub misses: AtomicU64,
     stored: Option<Box<StoredPart>>,
     pub shards: Shards,
     pub journal: Journal,
@@ -143,6 +144,12 @@ impl Table {
         self.stored.is_some()
     }
 
+    /// How many keys to announce at a time.
+    #[inline]
+    pub fn prefetch_keys(&self) -> usize {
+        if self.has_spilled() { SPILLED_PREFETCH_KEYS } else { PREFETCH_KEYS }
+    }
+
     /// Whether this vnode's may.
     #[inline]
     pub fn is_stored(&self, vnode: Vnode) -> bool {
@@ -170,7 +177,8 @@ impl Table {
     pub fn counting_misses<T>(&self, disk: &Disk, task: impl FnOnce() -> T) -> T {
         let before = disk.reads.get();
         let result = task();
-        self.misses.update(|misses| misses + disk.reads.get() - before);
+        // Only the table's own thread counts, so this need not be one atomic step.
+        self.misses.store(self.misses.load(Relaxed) + disk.reads.get() - before, Relaxed);
         result
     }
 

@@ -1,4 +1,5 @@
-//! The envelope of all stored bytes: `format u8, length u32, checksum u64, payload`, little-endian.
+//! The envelope around stored bytes. Its layout is `format: u8, length: u32, checksum: u64, payload`, in little-endian
+//! order. `format` says how the payload is compressed, and `length` is its size before compression.
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -9,20 +10,24 @@ const LZ4: u8 = 1;
 const PLAIN: u8 = 2;
 const HEADER_BYTES: usize = 13;
 
-/// Bytes that are compressed and checksummed, but not yet placed.
+/// Bytes that are ready to be stored: compressed, and with a header and a checksum. [`Block::place`] then ties the
+/// checksum to where they are stored.
 pub struct Block(Vec<u8>);
 
 impl Block {
+    /// Compresses the bytes with LZ4.
     pub fn pack(bytes: &[u8]) -> Block {
         Block::seal(lz4::compress(HEADER_BYTES, bytes), LZ4, bytes.len())
     }
 
-    /// For bytes that are compact already. The pieces are joined.
+    /// Concatenates the pieces without compressing them. Use this for bytes that are compact already.
     pub fn plain(pieces: &[impl AsRef<[u8]>]) -> Block {
         let length = pieces.iter().map(|piece| piece.as_ref().len()).sum();
         let mut joined = Vec::with_capacity(HEADER_BYTES + length);
         joined.resize(HEADER_BYTES, 0);
-        pieces.iter().for_each(|piece| joined.extend_from_slice(piece.as_ref()));
+        for piece in pieces {
+            joined.extend_from_slice(piece.as_ref());
+        }
         Block::seal(joined, PLAIN, length)
     }
 
@@ -35,24 +40,28 @@ impl Block {
         Block(packed)
     }
 
-    /// The value, after the format that it is in.
+    /// Serializes and compresses a value. The bytes begin with the number of the storage format that they are in.
     pub fn of(value: &impl serde::Serialize) -> Block {
         Block::pack(&freshet_protocol::version::encode(value))
     }
 
-    /// As stored.
+    /// The number of bytes that the block takes in the store, including its header.
     pub fn size(&self) -> usize {
         self.0.len()
     }
 
-    /// Ties the checksum to a place, so that an intact block in the wrong place is damage too.
+    /// Returns the bytes to store at `offset` in the object `path`. The location is mixed into the checksum, so that an
+    /// intact block that is read from the wrong place counts as damaged too.
     pub fn place(mut self, path: &str, offset: u64) -> Vec<u8> {
         let place = xxh3_64_with_seed(path.as_bytes(), offset).to_le_bytes();
-        self.0[5..HEADER_BYTES].iter_mut().zip(place).for_each(|(byte, mask)| *byte ^= mask);
+        for (byte, mask) in self.0[5..HEADER_BYTES].iter_mut().zip(place) {
+            *byte ^= mask;
+        }
         self.0
     }
 
-    /// The bytes that were packed and stored at this place, or what is wrong. Plain ones share `stored`'s memory.
+    /// Verifies and decompresses a block that was read from `offset` in the object `path`. The error says what is wrong
+    /// with it. An uncompressed block is not copied: the result shares `stored`'s memory.
     pub fn unpack(stored: &Bytes, path: &str, offset: u64) -> Result<Bytes, &'static str> {
         let (header, payload) = stored.split_first_chunk::<HEADER_BYTES>().ok_or("it is cut short")?;
         let [format, l0, l1, l2, l3, checksum @ ..] = *header;

@@ -1,8 +1,8 @@
-//! Which cluster a store belongs to, and whether nodes may run on it.
+//! Records which cluster a store belongs to, and whether nodes may run on it.
 //!
-//! Nodes admit each other by a secret that is in the store, so a copy of the store would admit its nodes to the
-//! original's cluster. The secret is therefore kept together with the place where it was made, and no node starts on
-//! a store that is somewhere else. Restoring a copy gives it a new secret.
+//! Nodes authenticate each other with a secret that is in the store. Nodes that ran on a copy of the store would
+//! therefore be admitted to the original's cluster. To prevent that, the secret is stored together with the store's
+//! location, and no node starts on a store that is somewhere else. Restoring a copy gives it a new secret.
 
 use std::fmt;
 use std::os::unix::fs::MetadataExt;
@@ -11,25 +11,25 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
-/// Names one cluster among all. A restored cluster has another than its original. It is no secret.
+/// A random number that identifies one cluster. A restored cluster gets a new one. It need not be kept secret.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
 
 impl fmt::Display for ClusterId {
-    /// Sixteen hexadecimal digits, which are fit for the name of a file or of a replication slot.
+    /// Writes sixteen hexadecimal digits, which can be used in the name of a file or of a replication slot.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:016x}", self.0)
     }
 }
 
-/// What a store is for.
+/// What a store is used for.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Identity {
-    /// A cluster runs on it, as long as it is at `home`.
+    /// The store of a cluster. Nodes may run on it only while it is at `home`.
     Cluster { id: ClusterId, secret: [u8; 32], home: Place },
-    /// It holds backups of this cluster. It lacks the secret.
+    /// A backup of the cluster `of`. It does not contain that cluster's secret.
     Backup { of: ClusterId },
-    /// A restore into it has begun, and has not finished.
+    /// A restore into this store has begun, and has not finished.
     Restoring,
 }
 
@@ -39,10 +39,10 @@ impl Identity {
     }
 }
 
-/// Where a store is, in terms that a copy does not take along.
+/// The location of a store, described by properties that a copy of it would not have.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Place {
-    /// The endpoint is left out, since nodes may reach one bucket by different names.
+    /// A prefix in an S3 bucket. The endpoint is left out, since nodes may reach one bucket under different names.
     Bucket {
         bucket_and_prefix: String,
     },
@@ -69,8 +69,9 @@ impl Place {
         })
     }
 
-    /// A directory stays the same when it is renamed, or mounted elsewhere. One that has taken the original's path on
-    /// the original's host counts as the same too, since the original can't be running there any more.
+    /// Whether both describe the same store. A directory is recognized by its inode, so it may be renamed or mounted
+    /// elsewhere. A different directory at the same path on the same host also counts as the same, since the original
+    /// cluster can't be running there any more.
     pub(crate) fn is_same_as(&self, other: &Place) -> bool {
         match (self, other) {
             (

@@ -1,10 +1,12 @@
-//! The cluster's only durable state: a directory or an S3 bucket.
+//! Reads and writes the cluster's only durable state, which is a directory or an S3 bucket.
 //!
-//! - Every stored byte is inside a [`Block`], whose checksum also covers where it belongs. Damage is an error that
-//!   names the object, never data. Only sorted runs are stored plain, since they have checksums of their own.
-//! - A request that fails or dawdles is repeated until it succeeds, so the only errors are those that waiting can't
-//!   cure. Drop the future to give up, and ask [`Store::trouble`] why it takes so long.
-//! - A write that was given up may still land, at any later time.
+//! - Stored bytes are wrapped in a [`Block`], whose checksum also covers the block's location. Damage is reported as an
+//!   error that names the object, and is never returned as data. Only sorted runs are stored without a block, since
+//!   they have checksums of their own.
+//! - An [`Object`] also ends with a checksum of all its bytes, which backups verify.
+//! - A request that fails or is slow is retried until it succeeds, so the only errors are those that waiting can't
+//!   cure. To give up, drop the future. [`Store::trouble`] says why requests are failing.
+//! - A write that was given up may still take effect, at any later time.
 
 mod block;
 mod identity;
@@ -31,6 +33,7 @@ pub use objects::Object;
 pub use open::bucket_from_environment;
 pub use open::{Found, OpenError};
 
+/// Why an object can't be read. Retrying does not help with any of these.
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum StoreError {
     #[error("the object {0} is missing from the store; restore it from a backup")]
@@ -49,18 +52,19 @@ impl StoreError {
         }
     }
 
-    /// For an object that passed its checksum, but can't be understood.
+    /// The error for an object whose checksum is right, but whose contents can't be decoded.
     pub fn senseless(path: impl ToString) -> StoreError {
         StoreError::Damaged { path: path.to_string(), reason: "its contents make no sense" }
     }
 }
 
+/// A handle to a store. Its clones share their connections and statistics.
 #[derive(Clone)]
 pub struct Store(Arc<Shared>);
 
 struct Shared {
     backend: Arc<dyn ObjectStore>,
-    /// Only a bucket has them.
+    /// Lists objects one page at a time. `None` if the store is a directory.
     pages: Option<listing::Pages>,
     random: Mutex<SmallRng>,
     reads: persist::Lane,
@@ -71,7 +75,8 @@ struct Shared {
 }
 
 impl Store {
-    /// Over any backend, unchecked. The seed must differ between processes, since it names their objects.
+    /// Wraps any backend, without checking its identity or format, as tests and the simulator need. The seed must
+    /// differ between processes, since the keys of new objects are drawn from it.
     pub fn over(backend: Arc<dyn ObjectStore>, seed: u64) -> Store {
         Store::new(backend, None, seed, true)
     }
@@ -88,17 +93,17 @@ impl Store {
         }))
     }
 
-    /// A number that no other process draws.
+    /// A random 64-bit number, for names that must not collide with those of other processes.
     pub fn nonce(&self) -> u64 {
         self.0.random.lock().expect("drawing can't panic").random()
     }
 
-    /// The latest error, unless a request of its kind has succeeded since.
+    /// The error of the latest failed write or read, unless a request of the same kind has succeeded since.
     pub fn trouble(&self) -> Option<String> {
         self.0.writes.trouble().or_else(|| self.0.reads.trouble())
     }
 
-    /// This process's requests so far. The other figures are left zero.
+    /// Counts this process's requests to the store so far. The fields for CPU time and memory are left at zero.
     pub fn usage(&self) -> Usage {
         Usage {
             store_reads: self.0.reads.requests(),

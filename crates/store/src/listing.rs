@@ -1,5 +1,5 @@
-//! Lists a folder. A bucket answers in pages, and each is a request of its own: were the whole listing repeated for one
-//! page that fails, a long one might never end.
+//! Lists a folder. A bucket answers in pages, and each page is retried by itself. If one failed page restarted the
+//! whole listing, a long listing on an unreliable store might never finish.
 
 use std::sync::Arc;
 
@@ -10,13 +10,15 @@ use object_store::path::Path;
 
 use crate::Store;
 
-/// A page counts as slow only after the time that this many bytes would take, and a listing in one piece after this.
+/// A request's time limits grow with its size in bytes, but a listing's size is not known beforehand. So one page is
+/// treated as a read of `PAGE_BYTES`, and a directory's whole listing as a read of `WHOLE_BYTES`.
 const PAGE_BYTES: usize = 10_000_000;
 const WHOLE_BYTES: usize = 200_000_000;
 
+/// Access to a bucket's paginated listing.
 pub(crate) struct Pages {
     pub bucket: Arc<dyn PaginatedListStore>,
-    /// Where in the bucket the store is.
+    /// The store's prefix within the bucket.
     pub root: Path,
 }
 

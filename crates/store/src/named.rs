@@ -1,4 +1,5 @@
-//! Small objects with well-known names, each one serialized value: log entries, snapshots and the leader's address.
+//! Small objects with well-known names, each of which holds one serialized value. They include the log's entries and
+//! snapshots, and the leader's address.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -15,7 +16,7 @@ use crate::{Block, Store, StoreError};
 const LEADER: &str = "leader";
 const COMPLAINT: &str = "complaint";
 
-/// Where the leader was last known to be. It may be stale: only the log says who leads.
+/// The last known leader, and its address. The hint may be stale, because only the log decides who leads.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct LeaderHint {
     pub term: Term,
@@ -28,6 +29,7 @@ fn encode(path: &str, value: &impl Serialize) -> Bytes {
 }
 
 impl Store {
+    /// Reads the value at `path`. Returns `None` if there is no such object.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, StoreError> {
         let Some(bytes) = self.get_unpacked(path).await? else { return Ok(None) };
         version::decode(&bytes).map(Some).map_err(|why| StoreError::unreadable(path, why))
@@ -52,25 +54,29 @@ impl Store {
         self.0.reads.persist(0, request).await
     }
 
+    /// Writes the value at `path`, replacing any earlier one, and returns once it is durable.
     pub async fn set(&self, path: &str, value: &impl Serialize) {
         self.write(path, encode(path, value).into(), 1).await;
     }
 
-    /// Creates the object unless it exists, and says whether it now holds this value. An earlier attempt that landed
-    /// although it seemed to fail is recognised by its bytes, so rival writers' values must differ.
+    /// Creates the object unless it exists, and returns whether it now holds this value.
+    ///
+    /// An attempt can take effect although it seemed to fail, so the object is read back and compared with the value.
+    /// Writers that compete for one path must therefore write different values, or both would think that they had won.
     pub async fn create(&self, path: &str, value: &impl Serialize) -> bool {
         let bytes = encode(path, value);
         self.create_bytes(path, &bytes).await || self.get_bytes(path).await.is_some_and(|found| found == bytes)
     }
 
-    /// Whether the store said that this request made the object.
+    /// Creates the object unless it exists. Returns `true` only if the store confirmed that this request created it.
     pub(crate) async fn create_bytes(&self, path: &str, bytes: &Bytes) -> bool {
         let path = Path::from(path);
         self.0.bytes_written.fetch_add(bytes.len() as u64, Relaxed);
         let request = || async {
             match self.0.backend.put_opts(&path, PutPayload::from(bytes.clone()), PutMode::Create.into()).await {
                 Ok(_) => Ok(true),
-                // S3 says the same of a race that nobody has won yet, so look before believing it.
+                // S3 also gives this answer while another write to the key is in progress, and that write may yet fail.
+                // So check that the object really exists.
                 Err(object_store::Error::AlreadyExists { .. }) => self.0.backend.head(&path).await.map(|_| false),
                 Err(error) => Err(error),
             }
@@ -78,7 +84,7 @@ impl Store {
         self.0.writes.persist(bytes.len(), request).await
     }
 
-    /// Makes one attempt. What is left is garbage that the next collection finds again.
+    /// Tries once to delete these objects. Any that remain are found again by the next garbage collection.
     pub async fn delete(&self, paths: Vec<String>) {
         let paths = stream::iter(paths).map(|path| Ok(Path::from(path))).boxed();
         let failed = self.0.backend.delete_stream(paths).filter(|outcome| std::future::ready(outcome.is_err()));
@@ -88,26 +94,30 @@ impl Store {
         }
     }
 
-    /// A damaged hint is as good as none, since the leader rewrites it.
+    /// Reads the hint about who leads. A damaged hint is treated as missing, since the leader will write it again.
     pub async fn leader(&self) -> Option<LeaderHint> {
         self.get(LEADER).await.ok().flatten()
     }
 
-    /// Why a coordinator could not take the lead, unless one has since. Without a leader nobody else can say it.
+    /// The reason why a coordinator could not take the lead, unless one has succeeded since. It is kept in the store
+    /// because without a leader, gateways have nobody to ask.
     pub async fn complaint(&self) -> Option<String> {
         self.get(COMPLAINT).await.ok().flatten()
     }
 
+    /// Records why this coordinator can't take the lead. See [`Store::complaint`].
     pub async fn set_complaint(&self, complaint: &str) {
         self.set(COMPLAINT, &complaint).await;
     }
 
+    /// Removes the record that [`Store::set_complaint`] wrote, if there is one.
     pub async fn withdraw_complaint(&self) {
         if self.complaint().await.is_some() {
             self.delete(vec![COMPLAINT.to_owned()]).await;
         }
     }
 
+    /// Publishes the leader's address, for the other nodes to find.
     pub async fn set_leader(&self, hint: &LeaderHint) {
         self.set(LEADER, hint).await;
     }

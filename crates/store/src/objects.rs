@@ -1,4 +1,7 @@
 //! Objects that are written once under a fresh key, and read block by block.
+//!
+//! Each ends with a checksum of its key and of all its other bytes. So a backup can verify an object without knowing
+//! what is in it. A reader of blocks never looks at that checksum.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,6 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{GetOptions, ObjectStoreExt, PutPayload, PutPayloadMut};
 use serde::de::DeserializeOwned;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::{Block, Store, StoreError};
 
@@ -16,31 +20,46 @@ use crate::{Block, Store, StoreError};
 const GAP_BYTES_MAX: u64 = 128 * 1024;
 /// Keeps a request's unpacking to a few milliseconds, and spreads a large read over several connections.
 const REQUEST_BYTES_MAX: u64 = 4 * 1024 * 1024;
-/// Requests in flight for one call of [`Store::read`].
-const REQUESTS_MAX: usize = 16;
+/// One call of [`Store::read`] keeps about this many bytes in flight, but within these numbers of requests. Small ones
+/// take as long as the store's latency however many there are.
+const IN_FLIGHT_BYTES: u64 = 16 * 1024 * 1024;
+const REQUESTS_MIN: u64 = 16;
+const REQUESTS_MAX: u64 = 64;
 /// An object is gathered in chunks, each of which is one write. So a checkpoint's thousands of blocks are not a system
 /// call each, and are never held twice.
 const CHUNK_BYTES: usize = 512 * 1024;
-/// All workers upload a checkpoint at once, so its bytes may take so many times as long as others. A second copy of a
-/// large one is the last thing that a crowded store needs.
+/// A write of a checkpoint is allowed this many times as long as other writes before it is hedged. All workers upload
+/// their checkpoints at once, and duplicating large uploads would only slow the store down further.
 const CHECKPOINT_PATIENCE: usize = 8;
 
-/// An object in the making.
+/// An object that is being assembled in memory. [`Store::put`] writes it.
 pub struct Object {
     key: ObjectKey,
     payload: PutPayloadMut,
     size: u64,
 }
 
+/// The checksum that ends an object. It covers the object's key, and `pieces`, which are all its other bytes.
+fn trailer<'a>(key: ObjectKey, pieces: impl IntoIterator<Item = &'a Bytes>) -> [u8; 8] {
+    let mut hasher = Xxh3::with_seed(xxh3_64(key.to_string().as_bytes()));
+    for piece in pieces {
+        hasher.update(piece);
+    }
+    hasher.digest().to_le_bytes()
+}
+
 impl Object {
+    /// The key under which the object will be stored.
     pub fn key(&self) -> ObjectKey {
         self.key
     }
 
+    /// The number of bytes that have been added so far.
     pub fn size(&self) -> u64 {
         self.size
     }
 
+    /// Appends a block, and returns the extent from which [`Store::read`] can read it back.
     pub fn push(&mut self, block: Block) -> Extent {
         let extent = Extent { object: self.key, offset: self.size, len: block.size() as u32 };
         self.size += u64::from(extent.len);
@@ -66,6 +85,7 @@ struct Request {
     serves: Vec<usize>,
 }
 
+/// Merges extents that lie close together in one object into single ranged reads.
 fn coalesce(extents: &[Extent]) -> Vec<Request> {
     let mut order: Vec<usize> = (0..extents.len()).collect();
     order.sort_unstable_by_key(|&i| extents[i]);
@@ -98,30 +118,35 @@ impl Store {
         }
     }
 
-    /// Returns once the object is durable.
+    /// Writes the object, and returns once it is durable.
     pub async fn put(&self, object: Object) {
         let patience = if object.key.kind == Kind::State { CHECKPOINT_PATIENCE } else { 1 };
-        self.write(&object.key.to_string(), object.payload.freeze(), patience).await;
+        let contents = object.payload.freeze();
+        let trailer = Bytes::copy_from_slice(&trailer(object.key, &contents));
+        self.write(&object.key.to_string(), contents.into_iter().chain([trailer]).collect(), patience).await;
     }
 
-    /// It counts as slow only after the time for `patience` times its bytes.
+    /// Writes bytes at `path`. The request is allowed `patience` times as long as is usual for its size, before it is
+    /// hedged or abandoned.
     pub(crate) async fn write(&self, path: &str, payload: PutPayload, patience: usize) {
         let path = Path::from(path);
         self.0.bytes_written.fetch_add(payload.content_length() as u64, Relaxed);
         self.0.writes.persist(payload.content_length() * patience, || self.0.backend.put(&path, payload.clone())).await;
     }
 
-    /// The unpacked blocks, in the order asked for.
+    /// Reads, verifies and decompresses the blocks at these extents, and returns them in the same order.
     pub async fn read(&self, extents: &[Extent]) -> Result<Vec<Bytes>, StoreError> {
         self.read_noting(extents, || ()).await
     }
 
-    /// As [`Store::read`], with a call for each reply: a large read is slow without being stuck.
+    /// Like [`Store::read`], but calls `note_reply` whenever a part of the data has arrived. That lets the caller tell
+    /// a large read that is making progress from one that is stuck.
     pub async fn read_noting(&self, extents: &[Extent], note_reply: impl Fn()) -> Result<Vec<Bytes>, StoreError> {
         self.read_with(extents, note_reply, Block::unpack).await
     }
 
-    /// These ranges as they are stored, unchecked. One that passes its object's end is cut short.
+    /// Reads these byte ranges as they are stored, without verifying them. A range that extends past the end of its
+    /// object is cut short.
     pub async fn read_plain(&self, extents: &[Extent]) -> Result<Vec<Bytes>, StoreError> {
         self.read_with(extents, || (), |stored, _, _| Ok(stored.clone())).await
     }
@@ -133,13 +158,16 @@ impl Store {
         unpack: fn(&Bytes, &str, u64) -> Result<Bytes, &'static str>,
     ) -> Result<Vec<Bytes>, StoreError> {
         let mut blocks = vec![Bytes::new(); extents.len()];
-        let mut replies = stream::iter(coalesce(extents))
+        let requests = coalesce(extents);
+        let largest = requests.iter().map(|request| request.range.end - request.range.start).max().unwrap_or(0);
+        let in_flight = (IN_FLIGHT_BYTES / largest.max(1)).clamp(REQUESTS_MIN, REQUESTS_MAX);
+        let mut replies = stream::iter(requests)
             .map(|request| async move {
                 let path = request.object.to_string();
                 let bytes = self.read_range(&path, request.range.clone()).await?;
                 Ok::<_, StoreError>((request, path, bytes))
             })
-            .buffer_unordered(REQUESTS_MAX);
+            .buffer_unordered(in_flight as usize);
         while let Some((request, path, bytes)) = replies.try_next().await? {
             note_reply();
             // Blocks share the reply's memory, unless they would keep much more of it alive than they need.
@@ -160,6 +188,7 @@ impl Store {
         Ok(blocks)
     }
 
+    /// Like [`Store::read`], for a single block.
     pub async fn read_one(&self, extent: Extent) -> Result<Bytes, StoreError> {
         Ok(self.read(&[extent]).await?.remove(0))
     }
@@ -169,7 +198,7 @@ impl Store {
         version::decode(&self.read_one(extent).await?).map_err(|why| StoreError::unreadable(extent.object, why))
     }
 
-    /// Fewer bytes than asked for if the object is too short.
+    /// Reads a byte range. The result is shorter than the range if the object ends before the range does.
     async fn read_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
         let (backend, path) = (&self.0.backend, Path::from(name));
         let request = || async {
@@ -188,8 +217,21 @@ impl Store {
         bytes.ok_or_else(|| StoreError::Missing(name.to_owned()))
     }
 
-    /// Writes the object to another store, under the same key, and gives its size.
+    /// Verifies the object, writes it to another store under the same key, and gives its size.
     pub async fn copy_object(&self, key: ObjectKey, to: &Store) -> Result<u64, StoreError> {
+        let bytes = self.read_verified(key).await?;
+        let size = bytes.len() as u64;
+        to.write(&key.to_string(), bytes.into(), CHECKPOINT_PATIENCE).await;
+        Ok(size)
+    }
+
+    /// Reads the whole object, makes sure that it is as it was written, and gives its size.
+    pub async fn verify_object(&self, key: ObjectKey) -> Result<u64, StoreError> {
+        Ok(self.read_verified(key).await?.len() as u64)
+    }
+
+    /// All of an object, with its trailer.
+    async fn read_verified(&self, key: ObjectKey) -> Result<Bytes, StoreError> {
         let (name, path) = (key.to_string(), Path::from(key.to_string()));
         let size = || async {
             match self.0.backend.head(&path).await {
@@ -200,10 +242,13 @@ impl Store {
         };
         let size = self.0.reads.persist(0, size).await.ok_or_else(|| StoreError::Missing(name.clone()))?;
         let bytes = self.read_range(&name, 0..size).await?;
-        to.write(&name, bytes.into(), CHECKPOINT_PATIENCE).await;
-        Ok(size)
+        match bytes.split_last_chunk() {
+            Some((contents, stored)) if *stored == trailer(key, [&bytes.slice_ref(contents)]) => Ok(bytes),
+            _ => Err(StoreError::Damaged { path: name, reason: "its checksum is wrong" }),
+        }
     }
 
+    /// The keys of all objects of one kind.
     pub async fn list_objects(&self, kind: Kind) -> Vec<ObjectKey> {
         let parse = |name: &String| {
             let (born, nonce) = name.split_once('-')?;

@@ -1,4 +1,4 @@
-//! Opens `--store`, and makes sure that it is Freshet's and fit for the log.
+//! Opens the location given in `--store`, and checks that it is a Freshet store that this build can use.
 
 use std::fs::Permissions;
 use std::os::unix::fs::PermissionsExt;
@@ -24,11 +24,13 @@ const MAGIC: [u8; 7] = *b"freshet";
 const IDENTITY: &str = "identity";
 const UPGRADE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const PROBE: &str = "probe";
-/// How often a node that is waiting for its store says so.
+/// How often a node logs that it is still waiting for its store.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
-/// Errors that say that the store is there, and that we have asked for it wrongly.
+/// Parts of error messages which mean that the store is reachable, but that our configuration or credentials are wrong.
+/// Waiting would not help with these.
 const REFUSALS: [&str; 5] = ["403 Forbidden", "401 Unauthorized", "NoSuchBucket", "Permission denied", "Read-only"];
 
+/// Why a node can't use a location as its store. Each message tells the operator what to do.
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
     #[error("can't use {location} as a store: {reason}. Give a directory, or s3://bucket/prefix with AWS_* set")]
@@ -59,7 +61,7 @@ pub enum OpenError {
 
 fn bucket(location: &str) -> Result<(Store, Place), String> {
     let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
-    // Retries are ours, so that they are counted and hedged.
+    // The library's own retries are turned off, because `persist` retries, hedges and counts the requests.
     let builder = bucket_from_environment(bucket).with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
     let bucket = builder.build().map_err(|error| error.to_string())?;
     let pages = Pages { bucket: Arc::new(bucket.clone()), root: prefix.into() };
@@ -67,7 +69,8 @@ fn bucket(location: &str) -> Result<(Store, Place), String> {
     Ok((store, Place::of_bucket(location)))
 }
 
-/// A bucket, as the `AWS_*` variables say to reach it. An endpoint that starts with `http://` needs no further leave.
+/// Configures access to a bucket from the `AWS_*` environment variables. If the endpoint starts with `http://`,
+/// unencrypted connections are allowed without `AWS_ALLOW_HTTP`.
 pub fn bucket_from_environment(name: &str) -> AmazonS3Builder {
     let plain = ["AWS_ENDPOINT", "AWS_ENDPOINT_URL", "AWS_ENDPOINT_URL_S3"]
         .iter()
@@ -87,8 +90,7 @@ fn directory(location: &str) -> Result<(Store, Place), String> {
     Ok((Store::new(Arc::new(files), None, rand::random(), false), place))
 }
 
-/// Takes all rights on a directory away from users who neither own it nor are in its group. It is to hold the cluster's
-/// secret and all its data.
+/// Removes the permissions of "others" from a directory, because it will hold the cluster's secret and all its data.
 fn close_to_others(path: &str) {
     let closed = std::fs::metadata(path).and_then(|metadata| {
         std::fs::set_permissions(path, Permissions::from_mode(metadata.permissions().mode() & !0o007))
@@ -98,19 +100,21 @@ fn close_to_others(path: &str) {
     }
 }
 
-/// A store that answers and is in this version's format, whatever it is for.
+/// A store that is reachable, and is either empty or in a format that this build supports. It may be a cluster's store
+/// or a backup.
 pub struct Found {
     pub store: Store,
     pub place: Place,
-    /// `None` if it has no purpose yet.
+    /// What the store is used for. `None` if nobody has claimed it yet.
     pub identity: Option<Identity>,
-    /// `None` if it is empty.
+    /// The store's format. `None` if the store is empty.
     pub format: Option<Format>,
     location: String,
 }
 
 impl Found {
-    /// Writes nothing. A store that is down is waited for, so that nodes can start in an outage.
+    /// Inspects the store at `location`, without writing any object. If the store is down, this waits for it, so that
+    /// nodes can start during an outage.
     pub async fn at(location: &str) -> Result<Found, OpenError> {
         let (store, place) = (location.strip_prefix("s3://").map_or_else(|| directory(location), bucket))
             .map_err(|reason| OpenError::Unusable { location: location.to_owned(), reason })?;
@@ -118,7 +122,8 @@ impl Found {
         Ok(Found { store, place, identity, format, location: location.to_owned() })
     }
 
-    /// Gives the store this identity unless it has one, perhaps from a rival, and returns the one that it has then.
+    /// Gives the store this identity, unless it already has one. Returns the identity that the store ends up with,
+    /// which may be that of another process that claimed it at the same time.
     pub async fn claim(&self, identity: Identity) -> Result<Identity, OpenError> {
         if let Some(identity) = &self.identity {
             return Ok(identity.clone());
@@ -136,15 +141,15 @@ impl Found {
         self.store.complaining(&self.location, claim).await
     }
 
-    /// Has this process write in the store's format.
+    /// Makes this process write its values in the store's format.
     pub async fn put_format_in_use(&self) -> Result<(), OpenError> {
         let format = self.store.format(&self.location).await?.ok_or_else(|| StoreError::Missing(MARKER.to_owned()))?;
         version::put_in_use(format);
         Ok(())
     }
 
-    /// Puts the store into this format unless it is in a newer one, and has this process write in it. From then on,
-    /// builds that do not know the format refuse the store.
+    /// Raises the store's format to `format`, unless it is already newer, and makes this process write in it. From then
+    /// on, builds that do not support that format refuse the store.
     pub async fn raise_format(&self, format: Format) -> Result<(), OpenError> {
         self.put_format_in_use().await?;
         if version::in_use() < format {
@@ -178,7 +183,8 @@ impl Store {
         }
     }
 
-    /// Waits for a step of opening the store, and says so now and then. Gives up if the store refuses us.
+    /// Waits for one step of opening the store, and logs the reason every [`COMPLAINT_INTERVAL`] while it lasts. Fails
+    /// if the reason is one of the [`REFUSALS`].
     async fn complaining<T>(
         &self,
         location: &str,
@@ -241,18 +247,19 @@ impl Store {
         }
     }
 
-    /// Whatever a node keeps outside the store, such as cached files, must be named by this. It is zero unless the
-    /// store came from [`Store::open`].
+    /// The id of the cluster that owns this store. Anything that a node keeps outside the store, such as cached files,
+    /// must have this id in its name. It is zero unless the store came from [`Store::open`].
     pub fn cluster_id(&self) -> ClusterId {
         self.0.cluster.get().map(|(id, _)| *id).unwrap_or_default()
     }
 
-    /// Known to whoever can read the store, and so to exactly the cluster's nodes.
+    /// The secret from which nodes derive their TLS keys. Anybody who can read the store has it.
     pub fn secret(&self) -> [u8; 32] {
         self.0.cluster.get().expect("a node's store comes from `Store::open`").1
     }
 
-    /// Checks that a second create of one object fails. Whoever writes the log does this first.
+    /// Checks that the store honours conditional creates, by creating one object twice. The log depends on them, so a
+    /// coordinator calls this before it writes the log.
     pub async fn probe(&self, location: &str) -> Result<(), OpenError> {
         let bytes = Bytes::from_static(b"freshet");
         if self.create_bytes(PROBE, &bytes).await && self.create_bytes(PROBE, &bytes).await {

@@ -1,4 +1,5 @@
-//! Repeats a request until it succeeds, and races a second one against a first that is unusually slow.
+//! Retries a request until it succeeds, and *hedges* it: if an attempt is unusually slow, another is started beside it,
+//! and the first answer wins.
 
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
@@ -7,23 +8,25 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{Instant, sleep_until, timeout};
 
-/// Attempts of one request at a time. Beyond this, more would only load a store that is slow for everyone.
+/// The most attempts of one request that run at the same time. More would only add load to a store that is slow for
+/// everyone.
 const ATTEMPTS_MAX: usize = 3;
 /// An attempt is abandoned after this, to make room for one on a new connection.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(20);
-/// Every epoch waits for the slowest of its reads, so a second attempt comes early.
+/// The shortest wait before a request is hedged. It is short because every epoch waits for the slowest of its reads.
 const HEDGE_AFTER_MIN: Duration = Duration::from_millis(30);
-/// Each so many requests in flight add that time again. They are slow because of each other, and more would not help.
+/// The wait before hedging is multiplied by one more for every this many requests in flight. Concurrent requests slow
+/// each other down, and hedging them would make that worse.
 const CROWD: u32 = 8;
-/// A large request gets the time that it would take at this speed before it counts as slow.
+/// A request gets extra time for its size, at this assumed speed, before it is hedged.
 const BYTES_PER_SECOND_MIN: f64 = 20e6;
 const BACKOFF_MIN: Duration = Duration::from_millis(20);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
 
-/// Requests of one kind, whose latencies are alike.
+/// The retry policy and the statistics for one kind of request, reads or writes, whose latencies are similar.
 pub(crate) struct Lane {
     hedged: bool,
-    /// Each request in flight holds a clone.
+    /// Counts the requests in flight: each of them holds a clone.
     open: Arc<()>,
     record: Mutex<Record>,
 }
@@ -31,6 +34,7 @@ pub(crate) struct Lane {
 #[derive(Default)]
 struct Record {
     requests: u64,
+    /// A moving average of the latency of successful attempts, less the extra time for their size.
     typical: Duration,
     trouble: Option<String>,
 }
@@ -52,7 +56,8 @@ impl Lane {
         self.record().trouble.clone()
     }
 
-    /// `request` must be safe to run several times, also at once.
+    /// Runs `request` until it succeeds. `bytes` is the amount of data that it transfers, which extends its time
+    /// limits. The request must be safe to run several times, even concurrently.
     pub async fn persist<T, F>(&self, bytes: usize, request: impl Fn() -> F) -> T
     where
         F: Future<Output = object_store::Result<T>>,

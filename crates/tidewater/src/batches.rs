@@ -1,4 +1,4 @@
-//! Slices of the stream as Arrow batches.
+//! Generates ranges of the event stream as Arrow record batches.
 
 use std::{ops::Range, sync::Arc};
 
@@ -10,6 +10,7 @@ use crate::{
     sizes::PORTS,
 };
 
+/// Tidewater's tables. The last three are used only by the BI mix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Table {
     Ports,
@@ -22,17 +23,19 @@ pub enum Table {
 }
 
 impl Table {
+    /// The table's name in SQL.
     pub fn name(self) -> &'static str {
         ["ports", "pings", "moves", "shipments", "carriers", "customers", "trucks"][self as usize]
     }
 
-    /// A keyed table's key is its first column.
+    /// Whether the table has a primary key, which is then its first column.
     pub fn is_keyed(self) -> bool {
         !matches!(self, Table::Pings | Table::Moves)
     }
 }
 
-/// One producer's part of a stream. A key always falls to the same share, so its rows stay in order.
+/// One producer's part of the stream: number `index` of `count`. A key always belongs to the same share, so that its
+/// rows are sent in order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Share {
     pub index: u64,
@@ -40,15 +43,17 @@ pub struct Share {
 }
 
 impl Share {
+    /// The whole stream.
     pub const ALL: Share = Share { index: 0, count: 1 };
 
+    /// Whether this share has the rows with this key.
     pub fn owns(self, key: u64) -> bool {
         self.count == 1 || key % self.count == self.index
     }
 }
 
 impl Fleet {
-    /// What a table holds before the first event, if anything.
+    /// The rows that a table holds before the first event, if it has any.
     pub fn initial_rows(&self, table: Table) -> Option<RecordBatch> {
         match table {
             Table::Ports => Some(ports(0..PORTS)),
@@ -57,7 +62,7 @@ impl Fleet {
         }
     }
 
-    /// A share of a table's rows among the events with these sequence numbers, in order.
+    /// One share's rows for a table, among the events whose sequence numbers are in `events`, in order.
     pub fn rows(&self, table: Table, events: Range<u64>, share: Share) -> RecordBatch {
         let sequence = self.sequence(table, events.clone(), share);
         match table {
@@ -69,7 +74,8 @@ impl Fleet {
         }
     }
 
-    /// The sequence numbers of a share of the pings, moves or shipments. Other tables have no events of their own.
+    /// The sequence numbers in `events` that are this share's pings, moves or shipments. For any other table there are
+    /// none.
     pub fn sequence(&self, table: Table, events: Range<u64>, share: Share) -> impl Iterator<Item = u64> {
         let (digits, by_ten) = match table {
             Table::Pings => (0..7, share),

@@ -1,4 +1,5 @@
-//! The keyed tables of the BI mix. Their updates come on top of the events, each on a key drawn evenly.
+//! The dimension tables of the BI mix. Their updates are sent in addition to the events, and each is for a uniformly
+//! random key.
 
 use std::{ops::Range, sync::Arc};
 
@@ -17,7 +18,8 @@ pub const MAKES: [&str; 8] = ["volvo", "scania", "daf", "man", "iveco", "mack", 
 pub const FUELS: [&str; 4] = ["diesel", "lng", "electric", "hydrogen"];
 pub const MANAGERS: i64 = 60;
 
-/// A row as of an update. Some columns follow from `key` alone, and the others change with `draw`.
+/// One version of a row. Some of its columns are derived from `key` alone, and the others from `draw`, which differs
+/// for each update.
 struct Version {
     key: u64,
     draw: u64,

@@ -1,34 +1,48 @@
-//! The events. Of each ten, seven are pings, two are gate moves and one is a shipment upsert.
+//! Generates the events. Of every ten, seven are trucks' pings, two are moves through a port's gate, and one is an
+//! upsert of a shipment.
 
 use sizes::*;
 use time::*;
 
 use crate::random::Dice;
 
-/// How many there are of each. Ids count from zero.
+/// How many there are of each kind of entity. Their ids count from zero.
 pub mod sizes {
+    /// The number of ports.
     pub const PORTS: i64 = 500;
+    /// The number of terminals in each port.
     pub const TERMINALS: i64 = 8;
+    /// The number of carriers, which operate the trucks.
     pub const CARRIERS: i64 = 150;
+    /// The number of customers.
     pub const CUSTOMERS: i64 = 20_000;
+    /// The number of trucks.
     pub const TRUCKS: i64 = 2_000_000;
+    /// The number of containers.
     pub const CONTAINERS: i64 = 20_000_000;
+    /// The number of shipments.
     pub const SHIPMENTS: i64 = 20_000_000;
 }
 
 /// Event time, in microseconds.
 pub mod time {
-    /// 2027-01-01.
+    /// The time of the first event: the start of 2027-01-01.
     pub const START: i64 = 1_798_761_600_000_000;
+    /// The microseconds in a second.
     pub const SECOND: i64 = 1_000_000;
+    /// The microseconds in a minute.
     pub const MINUTE: i64 = 60 * SECOND;
+    /// The microseconds in an hour.
     pub const HOUR: i64 = 60 * MINUTE;
 }
 
+/// The kinds of cargo.
 pub const CARGO: [&str; 5] = ["dry", "reefer", "tank", "hazmat", "empty"];
+/// The directions of a move through a gate.
 pub const KINDS: [&str; 2] = ["gate_in", "gate_out"];
+/// The states that a shipment can be in.
 pub const STATUSES: [&str; 5] = ["booked", "loaded", "in_transit", "customs", "delivered"];
-/// A port's region is its id modulo ten.
+/// The regions. A port is in the region whose index is the port's id modulo ten.
 pub const REGIONS: [&str; 10] =
     ["baltic", "gulf", "north-sea", "med", "pacific", "atlantic", "china", "asean", "india", "africa"];
 
@@ -36,15 +50,18 @@ const FIRST_VISIT: u64 = 1_000_000_000_000;
 /// How long one key stays hot, in minutes of event time.
 const HOT_KEY_MINUTES: u64 = 20;
 
+/// The generator of the event stream.
 #[derive(Clone, Copy, Debug)]
 pub struct Fleet {
     pub seed: u64,
-    /// Events in one minute of event time.
+    /// The number of events in one minute of event time.
     pub per_minute: u64,
-    /// The share of each table's events that fall on one key: a truck, a port and container, or a shipment.
+    /// The fraction of each table's events that have the current hot key, which is a truck, a port and a container, or
+    /// a shipment.
     pub hot_share: f64,
 }
 
+/// One event of the stream.
 #[derive(Clone, Copy, Debug)]
 pub enum Event {
     Ping(Ping),
@@ -52,6 +69,7 @@ pub enum Event {
     Shipment(Shipment),
 }
 
+/// A truck's report of its speed and temperature.
 #[derive(Clone, Copy, Debug)]
 pub struct Ping {
     pub seen_at: i64,
@@ -64,6 +82,7 @@ pub struct Ping {
     pub temp_c: Option<f64>,
 }
 
+/// A container's move into or out of a port.
 #[derive(Clone, Copy, Debug)]
 pub struct Move {
     pub seen_at: i64,
@@ -77,6 +96,7 @@ pub struct Move {
     pub weight_kg: i32,
 }
 
+/// The new state of a shipment.
 #[derive(Clone, Copy, Debug)]
 pub struct Shipment {
     pub shipment_id: i64,
@@ -91,10 +111,12 @@ pub struct Shipment {
 }
 
 impl Fleet {
+    /// A stream without hot keys, with `per_minute` events in each minute of event time.
     pub fn new(seed: u64, per_minute: u64) -> Fleet {
         Fleet { seed, per_minute: per_minute.max(1), hot_share: 0.0 }
     }
 
+    /// The event with this sequence number.
     #[inline]
     pub fn event(&self, seq: u64) -> Event {
         match seq % 10 {
@@ -104,7 +126,7 @@ impl Fleet {
         }
     }
 
-    /// The sequence number of the move by which a visit came in, unless that was before the stream began.
+    /// The sequence number of the `gate_in` move that began a visit. `None` if that was before the stream began.
     pub fn arrival(&self, visit_id: i64) -> Option<u64> {
         (visit_id as u64).checked_sub(FIRST_VISIT).map(|slot| slot * 10 + 7)
     }
@@ -114,13 +136,13 @@ impl Fleet {
         Dice { seed: self.seed }
     }
 
-    /// Event time follows the send order, up to ten seconds out of order.
+    /// An event's time. It rises with the sequence number, but is up to ten seconds out of order.
     #[inline]
     fn clock(&self, seq: u64) -> i64 {
         START + (seq as f64 * (MINUTE as f64 / self.per_minute as f64)) as i64 - self.dice().below(10 * SECOND, seq, 0)
     }
 
-    /// The key below `n` that is hot around `seq`, if the event falls on it.
+    /// The current hot key among `n` keys, if this event is one of those that have it.
     #[inline]
     fn hot(&self, n: i64, seq: u64) -> Option<i64> {
         let is_hot = self.hot_share > 0.0 && self.dice().uniform(seq, 22) < self.hot_share;
@@ -148,7 +170,8 @@ impl Fleet {
     #[inline]
     pub(crate) fn gate_move(&self, seq: u64) -> Move {
         let (dice, leaving, slot) = (self.dice(), seq % 10 == 8, seq / 10);
-        // A visit leaves 1 to 25 minutes after it came, by its lane; each leaves exactly once.
+        // A visit ends 1 to 25 minutes after it began. The length of the stay depends only on the slot modulo 25, and
+        // is a multiple of 25 slots, so each visit ends exactly once.
         let stay = (slot % 25 + 1) * (self.per_minute / 250).max(1) * 25;
         let visit = FIRST_VISIT + slot - if leaving { stay } else { 0 };
         // Both moves of a visit must agree on whether it is hot.

@@ -1,8 +1,8 @@
-//! Tidewater, the reference workload: a freight company's trucks, port gates and shipments.
+//! Tidewater, the reference workload, which models a freight company's trucks, port gates and shipments.
 //!
-//! Every event is a pure function of a seed and its sequence number, so any producer can make any slice of the stream
-//! and a checker can make it again. Start at [`Fleet`] for the events and [`Mix`] for the SQL. The engine must never
-//! depend on this crate, except in its tests.
+//! Every event is a pure function of a seed and its sequence number. So any producer can generate any part of the
+//! stream, and a checker can generate it again. Start at [`Fleet`] for the events, and at [`Mix`] for the SQL. The
+//! engine must never depend on this crate, except in its tests.
 
 mod batches;
 mod bi;

@@ -1,4 +1,6 @@
-//! The sets of views that can be run, and who follows which.
+//! The sets of views that a benchmark can run, and which of them each subscriber follows.
+//!
+//! A *family* is a set of views that differ only in their constants. A *one-off* is a view that is in no family.
 
 use std::str::FromStr;
 
@@ -13,17 +15,19 @@ use crate::{
 pub struct View {
     pub name: String,
     pub query: String,
-    /// Subscribers draw their views by family. A one-off has none.
+    /// The index of the view's family, or `None` for a one-off. Subscribers choose their views by family.
     pub family: Option<usize>,
 }
 
+/// A set of tables and views.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mix {
     /// All 1,200 views.
     Standard,
     /// The one-offs and one member of each family: 27 views.
     Core,
-    /// The one-offs and this many family views. Beyond the number of ports and carriers, they are all of customers.
+    /// The one-offs, and this many family views. Once every port and carrier has its views, the rest are views of
+    /// customers.
     Families(usize),
     /// The standard views whose state stops growing early, over tables that keep five minutes of history.
     Bounded,
@@ -32,17 +36,18 @@ pub enum Mix {
 }
 
 impl Mix {
+    /// The tables that the mix sends rows to.
     pub fn tables(self) -> &'static [Table] {
         use Table::*;
         match self {
             Mix::Bi => &[Ports, Pings, Moves, Shipments, Carriers, Customers, Trucks],
-            // Shipments and all that reads them grow for hours, towards 20 million keys.
+            // Leave out shipments: that table and the views over it grow for hours, towards 20 million keys.
             Mix::Bounded => &[Ports, Pings, Moves],
             _ => &[Ports, Pings, Moves, Shipments],
         }
     }
 
-    /// One statement a line.
+    /// The `CREATE TABLE` statements, one on each line.
     pub fn create_tables(self) -> String {
         let schema = include_str!("../sql/schema.sql");
         match self {
@@ -52,12 +57,13 @@ impl Mix {
         }
     }
 
-    /// The views that are not materialized, one statement a line. Each would grow as large as its input.
+    /// The `CREATE VIEW` statements for the plain views that other views read, one on each line. They are not
+    /// materialized, because each would grow as large as its input.
     pub fn create_building_blocks(self) -> &'static str {
         include_str!("../sql/building_blocks.sql")
     }
 
-    /// Each comes after the views that it reads.
+    /// The materialized views. Each comes after the views that it reads.
     pub fn views(self) -> Vec<View> {
         let with_members = |counts: [usize; FAMILIES.len()]| {
             let members =
@@ -78,14 +84,14 @@ impl Mix {
         }
     }
 
-    /// All of the above as one script.
+    /// One script that creates the tables, the plain views and the materialized views.
     pub fn script(self) -> String {
         let views: String = self.views().iter().map(View::create).collect();
         [&self.create_tables(), self.create_building_blocks(), &views].concat()
     }
 }
 
-/// In the standard proportions, as far as each family can grow.
+/// Divides `total` views among the families in the standard proportions, up to the most that each family can have.
 fn family_sizes(total: usize) -> [usize; FAMILIES.len()] {
     let standard: usize = FAMILIES.iter().map(|(_, _, count)| count).sum();
     let mut sizes = FAMILIES.map(|(family, _, count)| (count * total / standard).min(family.members_max()));
@@ -94,11 +100,13 @@ fn family_sizes(total: usize) -> [usize; FAMILIES.len()] {
 }
 
 impl View {
+    /// The statement that creates the view.
     pub fn create(&self) -> String {
         format!("CREATE MATERIALIZED VIEW {} AS {};\n", self.name, self.query)
     }
 
-    /// What each subscriber follows: three family views, drawn with the events' skew, and for one in ten a one-off.
+    /// Returns a function from a subscriber's number to the views that it follows. Those are three family views, drawn
+    /// with the same skew as the events. One subscriber in ten also follows a one-off.
     pub fn draw_dashboards(views: &[View], seed: u64) -> impl Fn(u64) -> Vec<String> {
         let of_family = |family| views.iter().filter(|view| view.family == family).collect::<Vec<_>>();
         let family_count = views.iter().filter_map(|view| view.family).max().map_or(0, |last| last + 1);

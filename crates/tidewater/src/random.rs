@@ -1,4 +1,4 @@
-//! Random numbers without state: each is a function of a seed, an id and a field.
+//! Stateless random numbers. Each is a hash of a seed, an id and a field number.
 
 #[derive(Clone, Copy, Debug)]
 pub struct Dice {
@@ -6,7 +6,7 @@ pub struct Dice {
 }
 
 impl Dice {
-    /// In [0, 1), and independent between fields (SplitMix64's finalizer).
+    /// A uniform number in [0, 1). Different fields of one id are independent. The hash is SplitMix64's finalizer.
     #[inline]
     pub fn uniform(self, id: u64, field: u64) -> f64 {
         let x = id.wrapping_mul(0x9E37_79B9_7F4A_7C15).wrapping_add(self.seed << 40 | field << 32);
@@ -20,14 +20,16 @@ impl Dice {
         (self.uniform(id, field) * n as f64) as i64
     }
 
-    /// Log-uniform below `n`, which is close to Zipf(1): of 500 ports the busiest has 11% of the traffic.
+    /// A log-uniform number below `n`, which is close to a Zipf distribution with exponent 1. Of 500 ports, the busiest
+    /// gets 11% of the traffic.
     #[inline]
     pub fn skewed(self, n: i64, id: u64, field: u64) -> i64 {
         ((self.uniform(id, field) * ((n + 1) as f64).ln()).exp() - 1.0) as i64
     }
 }
 
-/// A sequence of choices. It is spelled out here so that a library's upgrade can't change a frozen mix.
+/// A sequence of random choices. It is implemented here, and not with a library, so that an upgrade can't change the
+/// frozen BI mix.
 #[derive(Clone, Debug)]
 pub struct Choices {
     dice: Dice,

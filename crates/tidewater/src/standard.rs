@@ -4,6 +4,7 @@ use crate::{REGIONS, View};
 
 const LATE: &str = "status <> 'delivered' AND eta > due_at";
 
+/// A set of views that differ only in their constants.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Family {
     DwellPort,
@@ -26,6 +27,7 @@ pub const FAMILIES: [(Family, &str, usize); 7] = [
     (Family::TrucksPort, "trucks_port", 80),
 ];
 
+/// The twenty views that are in no family.
 pub fn one_offs() -> impl Iterator<Item = View> {
     include_str!("../sql/one_offs.sql").lines().map(|statement| {
         let definition = statement.trim_start_matches("CREATE MATERIALIZED VIEW ").trim_end_matches(';');
@@ -45,6 +47,7 @@ pub fn desk(member: usize) -> (usize, usize) {
 }
 
 impl Family {
+    /// The family's view number `n`.
     pub fn member(self, n: usize) -> View {
         let query = match self {
             Family::DwellPort => format!(
@@ -82,7 +85,7 @@ impl Family {
         View { name: format!("{}_{n}", FAMILIES[self as usize].1), query, family: Some(self as usize) }
     }
 
-    /// How many members can have rows: there are only so many ports, carriers and values.
+    /// The most members that can have any rows, since there are only so many ports, carriers and values.
     pub fn members_max(self) -> usize {
         match self {
             Family::DwellPort | Family::GatesPort | Family::TrucksPort => 500,

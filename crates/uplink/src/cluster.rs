@@ -52,6 +52,16 @@ impl Cluster {
         self.sealed.range(epoch..).next().map(|(_, sealed)| *sealed)
     }
 
+    /// Whether an epoch's changes are at least this old, in the way that workers count it. No clock of ours enters into it.
+    pub fn has_aged(&self, epoch: Epoch, age: Duration) -> bool {
+        let newest_first = || self.sealed.range(epoch..).rev().map(|(_, sealed)| sealed);
+        let mut total = Duration::ZERO;
+        newest_first().zip(newest_first().skip(1)).any(|(later, earlier)| {
+            total += later.time.aging_since(earlier.time, later.epoch.0 - earlier.epoch.0);
+            total >= age
+        })
+    }
+
     /// The last one heard, however old.
     pub fn status(&self) -> Option<&Arc<Status>> {
         self.status.as_ref().map(|(status, _)| status)

@@ -1,7 +1,7 @@
 //! Reads a view or table page by page. At most one page from each worker is held at a time.
 
 use bytes::Bytes;
-use freshet_protocol::results::{Answer, Failure, Question, Reply, Source, ViewError};
+use freshet_protocol::results::{Answer, Failure, OnError, Question, Reply, Source, ViewError};
 use freshet_protocol::{Epoch, Generation, Rank, Vnode};
 use futures::future::join_all;
 
@@ -22,6 +22,7 @@ pub struct Contents {
     uplink: Uplink,
     source: Source,
     epoch: Epoch,
+    on_error: OnError,
     /// Set by the first pages. Where a member left off means nothing in another generation.
     generation: Option<Generation>,
     unfinished: Vec<(Rank, Vnode)>,
@@ -29,12 +30,19 @@ pub struct Contents {
 
 impl Contents {
     pub(crate) fn new(uplink: Uplink, source: Source, epoch: Epoch) -> Contents {
-        Contents { uplink, source, epoch, generation: None, unfinished: Vec::new() }
+        Contents { uplink, source, epoch, on_error: OnError::Refuse, generation: None, unfinished: Vec::new() }
+    }
+
+    /// Says what to read of a view that is in error. Without this, the read ends with [`Unread::InError`].
+    #[must_use]
+    pub fn on_error(self, on_error: OnError) -> Contents {
+        Contents { on_error, ..self }
     }
 
     /// The next pages, of whole rows with counts, or `None` after the last.
     pub async fn next(&mut self) -> Result<Option<Vec<Bytes>>, Unread> {
-        let question = |from| Question::Contents { source: self.source, epoch: self.epoch, from };
+        let question =
+            |from| Question::Contents { source: self.source, epoch: self.epoch, from, on_error: self.on_error };
         let answers: Vec<(Rank, Answer)> = match self.generation {
             None => {
                 let first = self.uplink.ask(question(Vnode(0))).await;

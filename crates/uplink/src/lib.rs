@@ -6,7 +6,7 @@
 //! - Only a numbered batch is ever sent to a coordinator twice. If a verdict does not come, the caller hears
 //!   [`Unanswered::Unknown`] and decides what to do.
 //! - Batches are offered in the order in which they were handed in, and only once their segment is durable.
-//! - A question's answers all come from one generation, one from each member.
+//! - A question's answers all come from one generation, one from each member that was asked.
 
 mod cluster;
 mod contents;
@@ -25,7 +25,7 @@ use std::time::Duration;
 use freshet_net::{Clock, Network};
 use freshet_protocol::gateway::{BuildChange, CatalogChange, PoolRules, Request, TableRules, Ticket, Verdict, Write};
 use freshet_protocol::results::{Answer, Question, Shortfall, Source};
-use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Generation, Kind, Name, Rank, TableId, Timestamp};
+use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Generation, Kind, Name, Rank, TableId, Timestamp, Vnode};
 use freshet_store::{Block, Store};
 use futures::StreamExt;
 use futures::future::select_ok;
@@ -65,7 +65,7 @@ pub enum Unanswered {
     Unknown,
 }
 
-/// One answer from each member of a generation, by rank.
+/// One answer from each member of a generation that was asked, in the order of their ranks.
 #[derive(Debug)]
 pub struct Answers {
     pub generation: Generation,
@@ -197,7 +197,17 @@ impl Uplink {
     ///
     /// Of several pools, the first whose answers lack nothing counts, or else the one that falls least short.
     pub async fn ask(&self, question: Question) -> Answers {
-        let ask = |pool: &Name| self.inquire(pool, question.clone(), Audience::Everyone);
+        self.ask_audience(question, Audience::Everyone).await
+    }
+
+    /// As [`Uplink::ask`], but it may leave out the workers that own none of these vnodes.
+    pub async fn ask_owners(&self, vnodes: Arc<[Vnode]>, question: Question) -> Answers {
+        assert!(!vnodes.is_empty(), "a question needs somebody to answer it");
+        self.ask_audience(question, Audience::OwnersOf(vnodes)).await
+    }
+
+    async fn ask_audience(&self, question: Question, audience: Audience) -> Answers {
+        let ask = |pool: &Name| self.inquire(pool, question.clone(), audience.clone());
         let mut asked: FuturesUnordered<_> = self.pools.iter().map(ask).collect();
         let mut lacking = Vec::new();
         while let Some(answers) = asked.next().await {
@@ -211,7 +221,7 @@ impl Uplink {
     }
 
     /// Asks one member. `None` if its generation ends first.
-    async fn ask_member(&self, generation: Generation, rank: Rank, question: Question) -> Option<Answer> {
+    pub async fn ask_member(&self, generation: Generation, rank: Rank, question: Question) -> Option<Answer> {
         // Only the pool that is in this generation takes the question.
         let asked =
             self.pools.iter().map(|pool| self.inquire(pool, question.clone(), Audience::Member(generation, rank)));

@@ -157,7 +157,8 @@ impl Node {
                 }
                 self.cluster.send_modify(|cluster| cluster.set_status(status));
             }
-            Notice::Placement { pool, epoch, names, owners } => {
+            Notice::Placement { pool, generation, epoch, names, owners } => {
+                self.questions_of(pool.clone()).set_owners(generation, owners.clone());
                 let placement = Placement { epoch, names, owners }.into();
                 self.cluster.send_modify(|cluster| drop(cluster.placements.insert(pool, placement)));
             }

@@ -6,10 +6,11 @@
 //! does not help, the member is asked by a detour.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::results::{Answer, Query, Question, Reply};
-use freshet_protocol::{Address, Epoch, Generation, Rank};
+use freshet_protocol::{Address, Epoch, Generation, Owners, Rank, Vnode};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
@@ -20,10 +21,12 @@ use crate::detours::Detours;
 const PATIENCE: Duration = Duration::from_secs(2);
 const PATIENCE_MAX: Duration = Duration::from_secs(32);
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Debug)]
 pub(crate) enum Audience {
     /// The members of whichever generation is the newest.
     Everyone,
+    /// Those of them that own any of these vnodes, or all if the owners are not known yet. There is at least one vnode.
+    OwnersOf(Arc<[Vnode]>),
     Member(Generation, Rank),
 }
 
@@ -53,6 +56,8 @@ pub(crate) struct Questions {
     generation: Generation,
     members: Vec<Address>,
     ranks: BTreeMap<Address, Rank>,
+    /// Of the vnodes in this generation, once the coordinator has named them.
+    owners: Option<Owners>,
     open: BTreeMap<u64, Inquiry>,
     last_id: u64,
     detours: Detours,
@@ -71,9 +76,12 @@ impl Questions {
     }
 
     pub fn ask(&mut self, question: Question, audience: Audience, reply: oneshot::Sender<Answers>) {
-        let unasked = match audience {
-            Audience::Everyone => self.ranks.values().copied().collect(),
-            Audience::Member(generation, rank) if generation == self.generation => [rank].into(),
+        let unasked = match &audience {
+            Audience::OwnersOf(vnodes) if let Some(owners) = &self.owners => {
+                vnodes.iter().map(|vnode| owners[vnode.index()]).collect()
+            }
+            Audience::Everyone | Audience::OwnersOf(_) => self.ranks.values().copied().collect(),
+            Audience::Member(generation, rank) if *generation == self.generation => [*rank].into(),
             Audience::Member(..) => return,
         };
         let (answers, awaited) = Default::default();
@@ -93,8 +101,16 @@ impl Questions {
         self.actions.extend(gone.map(Action::Close));
         self.detours.retain(|address| ranks.contains_key(address));
         (self.generation, self.members, self.ranks) = (generation, members, ranks);
+        self.owners = None;
         for inquiry in std::mem::take(&mut self.open).into_values() {
             self.ask(inquiry.question, inquiry.audience, inquiry.reply);
+        }
+    }
+
+    /// Takes the owner of each vnode in a generation whose members have been set.
+    pub fn set_owners(&mut self, generation: Generation, owners: Owners) {
+        if generation == self.generation && !self.members.is_empty() {
+            self.owners = Some(owners);
         }
     }
 
@@ -200,7 +216,7 @@ mod tests {
 
     fn asking() -> (Questions, oneshot::Receiver<Answers>) {
         let (mut questions, (reply, answers)) = (Questions::default(), oneshot::channel());
-        let question = Question::Changes { views: Default::default(), after: Epoch(4), upto: Epoch(5) };
+        let question = Question::Changes { views: Default::default(), after: Epoch(4), upto: Epoch(5), bytes_max: 0 };
         questions.ask(question, Audience::Everyone, reply);
         questions.set_members(Generation(1), vec!["a".into(), "b".into()]);
         (questions, answers)
@@ -232,6 +248,24 @@ mod tests {
         assert!(answers.try_recv().is_err());
         answer(&mut questions, "b", 3, Reply::TooOld);
         assert_eq!(answers.try_recv().unwrap().generation, Generation(2));
+    }
+
+    #[test]
+    fn only_the_owners_are_asked_and_never_those_of_another_generation() {
+        let (mut questions, (reply, mut answers)) = (Questions::default(), oneshot::channel());
+        let owners = || Vnode::all().map(|vnode| Rank(vnode.0 % 2)).collect();
+        let question = Question::SmallViews { views: Default::default(), epoch: Epoch(5) };
+        questions.set_members(Generation(1), vec!["a".into(), "b".into()]);
+        questions.set_owners(Generation(1), owners());
+        questions.ask(question.clone(), Audience::OwnersOf([Vnode(1), Vnode(3)].into()), reply);
+        assert_eq!(actions(&mut questions), ["ask b 1"]);
+        answer(&mut questions, "b", 1, Reply::TooOld);
+        assert_eq!(answers.try_recv().unwrap().answers.len(), 1);
+
+        questions.set_members(Generation(2), vec!["a".into(), "b".into()]);
+        questions.set_owners(Generation(1), owners());
+        questions.ask(question, Audience::OwnersOf([Vnode(1)].into()), oneshot::channel().0);
+        assert_eq!(actions(&mut questions), ["ask a 2", "ask b 2"]);
     }
 
     #[test]

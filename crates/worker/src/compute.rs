@@ -1,7 +1,9 @@
 use freshet_protocol::control::Pace;
 use freshet_protocol::engine::{Engine, Inspection};
+use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::status::Usage;
 use freshet_store::Store;
+use tokio::sync::oneshot;
 
 pub type Job = Box<dyn FnOnce(&mut dyn Engine) + Send>;
 
@@ -9,6 +11,12 @@ pub type Job = Box<dyn FnOnce(&mut dyn Engine) + Send>;
 pub trait Compute: Send {
     /// Runs the job, now or later. The next is submitted only when this one has run.
     fn submit(&mut self, job: Job);
+
+    /// Has a question answered beside the jobs, by a [`freshet_protocol::engine::ConcurrentReader`]. If no reply comes
+    /// of it, the question needs a job.
+    fn read_concurrently(&mut self, _question: &Question) -> Option<oneshot::Receiver<Reply>> {
+        None
+    }
 
     /// Since the last call.
     fn pace(&mut self) -> Pace;

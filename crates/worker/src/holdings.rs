@@ -112,12 +112,19 @@ impl Holdings {
         self.held.extract_if(.., unwanted).map(|(vnode, _)| vnode).collect()
     }
 
-    /// Where the sorted runs of all held vnodes are.
-    pub fn runs(&self) -> impl Iterator<Item = Extent> {
-        self.held.values().flat_map(|held| &held.chain.runs).copied()
+    /// Takes what the engine must be told of our newest part, if it has not been yet.
+    pub fn take_adoption(&mut self) -> Option<Adoption> {
+        self.adoption.take().inspect(|_| self.version += 1)
     }
 
-    /// The same, without the guests'.
+    /// Where the sorted runs of all held vnodes are. Those that merges have replaced count until the adoption is taken,
+    /// since the engine may be in the middle of a stage that reads them.
+    pub fn runs(&self) -> impl Iterator<Item = Extent> {
+        let replaced = self.adoption.iter().flat_map(|adoption| &adoption.changes).flat_map(|change| &change.removed);
+        self.held.values().flat_map(|held| &held.chain.runs).chain(replaced).copied()
+    }
+
+    /// Where the sorted runs of the owned vnodes are.
     pub fn owned_runs(&self) -> impl Iterator<Item = Extent> {
         self.held.values().filter(|held| held.owned).flat_map(|held| &held.chain.runs).copied()
     }

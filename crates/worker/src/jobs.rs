@@ -2,13 +2,13 @@
 //!
 //! In order of urgency: adopting sorted runs, and chores, which are short or must come first; changes that a gateway waits for; a checkpoint,
 //! which a move or a later recovery waits for; epochs; and only then snapshots and guests, which get a turn at least
-//! once an epoch so that a saturated worker still serves them.
+//! once an epoch so that a saturated worker still serves them. Most lookups need no job, since another thread answers them.
 
 use std::time::Duration;
 
 use freshet_protocol::control::{Fault, Report};
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Meter, Step};
-use freshet_protocol::results::{Answer, Query, Reply};
+use freshet_protocol::results::{Answer, Query, Question, Reply};
 use freshet_protocol::runs::RunJob;
 use freshet_protocol::trace::{Activity, Hotspot, VnodeLoad};
 use freshet_protocol::{Epoch, Generation, Level, Message, Peer, ViewId, Vnode};
@@ -141,6 +141,33 @@ impl Worker {
         self.member.as_mut().filter(|member| member.is_running() && !halted(member))
     }
 
+    /// A lookup at a finished epoch is tried beside the engine's jobs. All other questions wait for one.
+    pub(crate) fn take_question(&mut self, peer: Peer, query: Query) {
+        let is_due = self.done_in(query.generation).is_some_and(|done| query.question.epoch() <= done);
+        if is_due
+            && matches!(query.question, Question::Lookups { .. })
+            && let Some(reply) = self.compute.read_concurrently(&query.question)
+        {
+            self.questions.await_read(peer, query, reply);
+        } else {
+            self.questions.push(peer, query);
+        }
+    }
+
+    /// The reply counts only if the generation has lasted, since it may otherwise be for the vnodes of the next.
+    pub(crate) fn finish_read(&mut self, peer: Peer, query: Query, reply: Option<Reply>) {
+        match reply.zip(self.done_in(query.generation)) {
+            Some((reply, done)) => self.network.send(&peer, Message::Answer(Answer { id: query.id, done, reply })),
+            None => self.questions.push(peer, query),
+        }
+    }
+
+    /// The newest finished epoch, if this is a sound member of that generation.
+    fn done_in(&mut self, generation: Generation) -> Option<Epoch> {
+        let is_current = generation == self.generation;
+        self.sound_member().filter(|_| is_current).map(|member| member.pipeline.done())
+    }
+
     fn answer(&mut self, live: bool) -> Option<Task> {
         let (done, readable) = self.sound_member().map(|member| (member.pipeline.done(), member.readable))?;
         // Every gateway waits for the same epoch, and handing a job over costs more than such an answer.
@@ -161,7 +188,7 @@ impl Worker {
     fn save(&mut self) -> Option<Task> {
         let links_max = self.config.chain_links_max;
         let member = self.sound_member().filter(|member| member.pipeline.done() >= member.save_ordered)?;
-        let (order, _) = member.save_pending.take_if(|(_, turn)| *turn <= Instant::now())?;
+        let order = member.save_pending.take()?;
         let save = Save {
             after: member.committed[0],
             upto: member.save_ordered,
@@ -224,16 +251,24 @@ impl Worker {
             }
             (Outcome::Ran(.., Err(halt)), Some(member)) => member.halted(halt),
             (Outcome::Captured(captured), Some(member)) if captured.epoch() == member.save_ordered => {
-                member.uploading = Some((Instant::now(), captured.allowance()));
-                let destination = Destination::new(self.store.clone(), &self.config);
-                member.io.push(captured.upload(destination).map(Io::Uploaded).boxed());
+                let turn = member.upload_turn.max(Instant::now());
+                member.uploading = Some((turn, captured.allowance()));
+                let destination = Destination::new(self.store.clone(), &self.config, self.arrangement.clone());
+                let upload = async move {
+                    if turn > Instant::now() {
+                        tokio::time::sleep_until(turn).await;
+                    }
+                    Io::Uploaded(captured.upload(destination).await)
+                };
+                member.io.push(upload.boxed());
             }
             (Outcome::Ran(epoch, level, Ok(Step::Send(payloads))), Some(member)) => {
                 member.exchange.send(epoch, level.next(), payloads);
                 member.pipeline.wait_at(epoch, level.next());
             }
             (Outcome::Ran(epoch, _, Ok(Step::Done { late_rows })), Some(member)) => {
-                member.pipeline.finish(epoch, late_rows);
+                let time = member.pipeline.finish(epoch, late_rows);
+                self.housekeeping.after_epoch(Instant::now(), time, &mut self.chores);
                 self.vitals.problem = None;
                 if !self.chores.iter().any(|chore| matches!(chore, Chore::Background)) {
                     self.chores.push_back(Chore::Background);

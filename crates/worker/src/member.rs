@@ -64,8 +64,10 @@ pub struct Member {
     pub readable: Epoch,
     /// The newest epoch that we were told to save.
     pub save_ordered: Epoch,
-    /// That save, until it begins, and when our turn for it comes.
-    pub save_pending: Option<(SaveOrder, Instant)>,
+    /// That save, until it begins. All members capture their state as soon as they can, and so at the same time.
+    pub save_pending: Option<SaveOrder>,
+    /// When it is our turn to upload what was captured.
+    pub upload_turn: Instant,
     pub merging: Option<Merging>,
     pub fault: Option<Fault>,
     /// Whom the coordinator is to suspect if this process dies.
@@ -97,6 +99,7 @@ impl Member {
             readable: checkpoint,
             save_ordered: checkpoint,
             save_pending: None,
+            upload_turn: Instant::now(),
             merging: None,
             fault: None,
             suspect: None,

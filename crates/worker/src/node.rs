@@ -12,17 +12,18 @@ use freshet_protocol::engine::Inspection;
 use freshet_protocol::peer::Envelope;
 use freshet_protocol::results::{Answer, Reply};
 use freshet_protocol::runs::RunError;
-use freshet_protocol::trace::{Activity, LOADS_INTERVAL};
+use freshet_protocol::trace::Activity;
 use freshet_protocol::{Epoch, Generation, Message, Peer};
 use freshet_store::{Store, StoreError};
 use futures::future::FusedFuture;
 use futures::{FutureExt, StreamExt};
 use tokio::sync::oneshot;
-use tokio::time::{Instant, MissedTickBehavior, interval};
+use tokio::time::{Instant, sleep_until};
 
-use crate::checkpoint::Waste;
+use crate::checkpoint::{Arrangement, Waste};
 use crate::courier::Courier;
 use crate::holdings::Holdings;
+use crate::housekeeping::{self, Housekeeping};
 use crate::jobs::{Chore, Finished};
 use crate::loader::Loader;
 use crate::member::{DAMAGE_RETRY, Io, Member};
@@ -33,10 +34,6 @@ use crate::vitals::{Pulse, TICK};
 use crate::{Compute, Config};
 
 const HEARTBEAT: Duration = Duration::from_millis(200);
-/// Measuring the state visits every operator, however little they have done. A worker that is less busy than this, and far
-/// from its memory budget, does so less often than at each heartbeat.
-const AT_EASE_BUSY: f32 = 0.3;
-const AT_EASE_METER_INTERVAL: Duration = Duration::from_millis(700);
 /// A worker that is asked to leave, and finds nobody to hand over to for this long, just goes: the store has it all.
 const LEADERLESS_EXIT: Duration = Duration::from_secs(5);
 /// A worker whose engine is lost stays for this long, so that its report gets out. If that is lost, the replay repeats it.
@@ -56,8 +53,7 @@ pub(crate) struct Worker {
     pub timeline: Timeline,
     /// For the leader, beside the progress and the heartbeats.
     pub reports: Vec<Report>,
-    /// When the engine was last asked what its vnodes cost.
-    pub loads_taken: Instant,
+    pub housekeeping: Housekeeping,
     pub chores: VecDeque<Chore>,
     /// The newest that we were a member of, or were told to sit out.
     pub generation: Generation,
@@ -68,6 +64,7 @@ pub(crate) struct Worker {
     pub holdings: Holdings,
     pub cache_orders: CacheOrders,
     pub waste: Waste,
+    pub arrangement: Arrangement,
     /// For the owned vnodes while the generation is loading, and for guests afterwards.
     pub loader: Option<Loader>,
     pub no_loading_until: Instant,
@@ -104,9 +101,10 @@ enum Wake {
     Loaded(Result<(), StoreError>),
 }
 
-/// Lets heartbeats and frames through in the middle of a long computation, after so many bytes of it.
+/// Lets heartbeats, frames and lookups through in the middle of a long computation, after so many bytes of it. Of smaller
+/// pieces, tokio lets 128 pass between two turns, which is still under a millisecond.
 pub(crate) async fn breathe(bytes: usize) {
-    if bytes > 64 * 1024 {
+    if bytes > 2048 {
         tokio::task::yield_now().await;
     } else {
         tokio::task::coop::consume_budget().await;
@@ -125,21 +123,21 @@ pub async fn run(
     let mut worker = Worker::new(config, store, network, Box::new(compute));
     let (mut pulse, mut leader_heard) = (Pulse::new(Instant::now()), Instant::now());
     let mut reported = Progress::default();
-    let (mut shutdown, mut ticks) = (pin!(shutdown.fuse()), interval(TICK));
-    ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let (mut shutdown, mut next_tick) = (pin!(shutdown.fuse()), pin!(sleep_until(pulse.due())));
     while !worker.exit {
         let has_more_to_send = worker.member.as_ref().is_some_and(|member| member.peers.has_more_to_send);
         if has_more_to_send {
             // The connections' tasks share this thread, the one to the leader among them.
             tokio::task::yield_now().await;
         }
-        let Worker { network, job, member, loader, holdings, cache_orders, .. } = &mut worker;
+        let Worker { network, job, member, loader, holdings, cache_orders, questions, .. } = &mut worker;
         tokio::select! {
             biased;
             () = &mut shutdown, if !shutdown.is_terminated() => worker.progress.draining = true,
-            _ = ticks.tick() => {
+            () = &mut next_tick => {
                 let now = Instant::now();
-                worker.tick(now, pulse.tick(now));
+                worker.tick(now, pulse.tick(now, worker.job.is_some()));
+                next_tick.as_mut().reset(pulse.due());
                 if pulse.window(now) >= HEARTBEAT {
                     worker.note_traffic(pulse.window(now));
                     let vitals = worker.take_vitals(now, pulse.take_frozen(now));
@@ -151,6 +149,7 @@ pub async fn run(
                 worker.exit |= worker.progress.draining && now - leader_heard > LEADERLESS_EXIT;
             }
             wake = poll_fn(|cx| poll_job(cx, job)) => worker.wake(wake),
+            (peer, query, reply) = poll_fn(|cx| questions.poll_read(cx)) => worker.finish_read(peer, query, reply),
             event = leader.recv(network) => match event {
                 LinkEvent::Connecting => {
                     worker.leader_tick = None;
@@ -173,6 +172,8 @@ pub async fn run(
             leader.send(&mut worker.network, Message::Report(report));
         }
         if worker.progress != reported {
+            // An epoch or a checkpoint counts once it is reported, and must not come from memory that a disk has spoiled.
+            freshet_limits::check_swap_file();
             reported = worker.progress.clone();
             leader.send(&mut worker.network, Message::Report(Report::Progress(reported.clone())));
         }
@@ -217,7 +218,7 @@ impl Worker {
             job_began: now,
             timeline: Timeline::default(),
             reports: Vec::new(),
-            loads_taken: now,
+            housekeeping: Housekeeping::new(now),
             chores: [Chore::empty_engine()].into(),
             generation: Generation(0),
             pool_opened: None,
@@ -226,6 +227,7 @@ impl Worker {
             holdings: Holdings::default(),
             cache_orders: CacheOrders::default(),
             waste: Waste::default(),
+            arrangement: Arrangement::default(),
             loader: None,
             no_loading_until: now,
             to_host: None,
@@ -256,7 +258,7 @@ impl Worker {
                 }
                 self.early.push_back(envelope);
             }
-            (Event::Message(peer, Message::Query(query)), _) => self.questions.push(peer, query),
+            (Event::Message(peer, Message::Query(query)), _) => self.take_question(peer, query),
             (Event::Message(gateway, Message::QueryFor(to, query)), Some(_)) => {
                 let (peer, message) = self.courier.carry(gateway, to, query);
                 self.network.send(&peer, message);
@@ -366,15 +368,9 @@ impl Worker {
 
     fn take_vitals(&mut self, now: Instant, frozen: f32) -> Vitals {
         let pace = self.compute.pace();
-        let is_at_ease = pace.busy < AT_EASE_BUSY && self.vitals.resident_bytes < self.config.memory_budget / 4;
-        let is_due = !is_at_ease || now - self.metered >= AT_EASE_METER_INTERVAL;
-        if is_due && !self.chores.iter().any(|chore| matches!(chore, Chore::Meter)) {
-            self.chores.push_back(Chore::Meter);
-        }
-        if now - self.loads_taken >= LOADS_INTERVAL && !self.chores.iter().any(|chore| matches!(chore, Chore::Loads)) {
-            self.loads_taken = now;
-            self.chores.push_back(Chore::Loads);
-        }
+        let is_at_ease = housekeeping::is_at_ease(&self.config, pace.busy, self.vitals.resident_bytes);
+        let is_idle = self.member.as_ref().is_none_or(|member| member.pipeline.is_idle());
+        self.housekeeping.at_heartbeat(now, is_at_ease, is_idle, &mut self.chores);
         self.note_cache();
         let stuck = self.member.as_ref().and_then(|member| member.stuck_since(&self.store));
         let waiting = stuck.map_or(self.store_served, |stuck| stuck.min(self.store_served));

@@ -26,7 +26,8 @@ impl Worker {
             (Order::Save(save), Some(member)) if save.epoch > member.save_ordered => {
                 let turn =
                     save.spread * u32::from(member.assignment.me.0) / member.assignment.topology.hub_of.len() as u32;
-                (member.save_ordered, member.save_pending) = (save.epoch, Some((save, Instant::now() + turn)));
+                (member.save_ordered, member.save_pending) = (save.epoch, Some(save));
+                member.upload_turn = Instant::now() + turn;
             }
             (Order::Committed(part), _) => self.commit(part),
             (Order::Host(hosting), _) => self.to_host = Some(hosting),
@@ -34,6 +35,7 @@ impl Worker {
                 self.reports.push(Report::Timeline(epoch, self.timeline.report(epoch, age)))
             }
             (Order::Mirror(sources), _) => self.mirror(&sources),
+            (Order::Arrange(groups), _) => self.arrangement.regroup(&groups),
             (Order::Drain, _) => self.progress.draining = true,
             (Order::Exit, _) => self.exit = true,
             (Order::Tick { stamp, .. }, _) => self.leader_tick = Some((stamp, Instant::now())),

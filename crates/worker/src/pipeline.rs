@@ -1,7 +1,7 @@
 //! The open epochs of one generation, and which level of which may run next.
 //!
 //! - Each level sees the epochs in order, and the oldest epoch that can run goes first.
-//! - An epoch that changes the dataflow, or feeds a build, begins only when all before it have finished.
+//! - An epoch that changes the dataflow, or feeds a build from state, begins only when all before it have finished.
 //! - The oldest open epoch never waits for a later one, so the cluster can't deadlock on the limits here.
 
 use std::collections::VecDeque;
@@ -10,7 +10,7 @@ use bytes::Bytes;
 use freshet_exchange::Arrivals;
 use freshet_protocol::engine::BEGUN_EPOCHS_MAX;
 use freshet_protocol::work::Work;
-use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Level};
+use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, Extent, Level, Timestamp};
 
 /// Epochs whose input is read or being read. A few more than may begin, so that the store's latency is hidden too.
 const FETCHED_EPOCHS_MAX: usize = 12;
@@ -108,7 +108,8 @@ impl Pipeline {
             return;
         }
         let before = std::mem::replace(&mut self.dataflow, (work.catalog.version, work.built));
-        let (new_catalog, alone) = (before.0 != self.dataflow.0, before != self.dataflow || work.build.is_some());
+        let new_catalog = before.0 != self.dataflow.0;
+        let alone = before != self.dataflow || work.builds_on_finished_epochs();
         self.open.push_back(Open { work, new_catalog, alone, stage: Stage::Unfetched });
     }
 
@@ -156,7 +157,9 @@ impl Pipeline {
         self.epoch(epoch).enter(Stage::Waiting(level));
     }
 
-    pub fn finish(&mut self, epoch: Epoch, late_rows: u64) {
+    /// Returns the epoch's time.
+    pub fn finish(&mut self, epoch: Epoch, late_rows: u64) -> Timestamp {
+        let time = self.epoch(epoch).work.time;
         self.epoch(epoch).enter(Stage::Finished { late_rows });
         tracing::debug!(%epoch, "finished");
         while let Some(&Open { stage: Stage::Finished { late_rows }, .. }) = self.open.front() {
@@ -166,6 +169,7 @@ impl Pipeline {
                 self.late_rows.push_back((self.done, self.late_rows(self.done) + late_rows));
             }
         }
+        time
     }
 
     fn epoch(&mut self, epoch: Epoch) -> &mut Open {

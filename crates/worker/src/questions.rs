@@ -1,10 +1,13 @@
 //! Gateways' questions that wait for their epoch, and the epochs that paged reads keep readable.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use freshet_protocol::results::{Query, Question};
+use freshet_protocol::results::{Query, Reply};
 use freshet_protocol::{Epoch, Generation, Peer};
+use futures::FutureExt;
+use tokio::sync::oneshot;
 use tokio::time::Instant;
 
 /// Over all gateways, each of which has only a few open. Beyond it the oldest is turned away, and asked again.
@@ -25,12 +28,28 @@ struct Pin {
 #[derive(Default)]
 pub struct Questions {
     waiting: VecDeque<(Peer, Query)>,
+    /// The lookups that are being answered beside the engine's jobs, in the order of their replies. The queue of the
+    /// thread that answers them bounds them.
+    being_read: VecDeque<(Peer, Query, oneshot::Receiver<Reply>)>,
     pins: BTreeMap<Epoch, Pin>,
 }
 
 impl Questions {
     pub fn push(&mut self, peer: Peer, query: Query) {
         self.waiting.push_back((peer, query));
+    }
+
+    /// Keeps a lookup until the reply comes that [`crate::Compute::read_concurrently`] has promised.
+    pub fn await_read(&mut self, peer: Peer, query: Query, reply: oneshot::Receiver<Reply>) {
+        self.being_read.push_back((peer, query, reply));
+    }
+
+    /// The next such lookup, with its reply unless it needs a job after all.
+    pub fn poll_read(&mut self, cx: &mut Context<'_>) -> Poll<(Peer, Query, Option<Reply>)> {
+        let Some((_, _, reply)) = self.being_read.front_mut() else { return Poll::Pending };
+        let reply = ready!(reply.poll_unpin(cx)).ok();
+        let (peer, query, _) = self.being_read.pop_front().expect("it was just there");
+        Poll::Ready((peer, query, reply))
     }
 
     pub fn closed(&mut self, peer: &Peer) {
@@ -47,7 +66,7 @@ impl Questions {
     /// One that can be answered now: about changes if `live`, otherwise about contents.
     pub fn next_due(&mut self, generation: Generation, done: Epoch, live: bool) -> Option<(Peer, Query)> {
         let position = self.waiting.iter().position(|(_, Query { generation: asked, question, .. })| {
-            *asked == generation && question.epoch() <= done && matches!(question, Question::Changes { .. }) == live
+            *asked == generation && question.epoch() <= done && question.is_about_changes() == live
         })?;
         self.waiting.remove(position)
     }
@@ -65,7 +84,7 @@ impl Questions {
     pub fn oldest_needed(&mut self, now: Instant, is_memory_full: bool) -> Option<Epoch> {
         let idle_max = if is_memory_full { PIN_IDLE_WHEN_FULL } else { PIN_IDLE };
         self.pins.retain(|_, pin| now - pin.last < idle_max && now - pin.first < PIN_MAX);
-        let reads = self.waiting.iter().filter(|(_, query)| !matches!(query.question, Question::Changes { .. }));
+        let reads = self.waiting.iter().filter(|(_, query)| !query.question.is_about_changes());
         reads.map(|(_, query)| query.question.epoch()).chain(self.pins.keys().next().copied()).min()
     }
 }

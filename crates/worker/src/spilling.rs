@@ -84,7 +84,7 @@ impl Worker {
 
     /// After each of our checkpoints: the engine adopts its runs, and may then plan merges.
     pub(crate) fn adopt(&mut self) -> Option<Task> {
-        let adoption = self.holdings.adoption.take()?;
+        let adoption = self.holdings.take_adoption()?;
         if self.vitals.resident_bytes > self.config.memory_budget / 2 {
             // The journals can now be cut and the caches may grow, which should not wait for the next heartbeat.
             self.chores.push_back(Chore::Meter);
@@ -108,7 +108,8 @@ impl Worker {
     pub(crate) fn start_merges(&mut self, generation: Generation, jobs: Vec<RunJob>) {
         if let Some(member) = self.member.as_mut().filter(|_| generation == self.generation && !jobs.is_empty()) {
             let since = member.committed[0].next();
-            let running = Destination::new(self.store.clone(), &self.config).run(jobs, since).boxed();
+            let running =
+                Destination::new(self.store.clone(), &self.config, self.arrangement.clone()).run(jobs, since).boxed();
             member.merging = Some(Merging { since, running: Some(running), changes: Vec::new() });
         }
     }
@@ -167,7 +168,7 @@ mod tests {
     use freshet_net::Network;
     use freshet_protocol::control::{Assignment, Fault, Order, Pace, Topology};
     use freshet_protocol::engine::Inspection;
-    use freshet_protocol::{CatalogRef, CatalogVersion, Rank, VNODES, Vnode};
+    use freshet_protocol::{CatalogRef, CatalogVersion, Kind, Rank, VNODES, Vnode};
     use freshet_store::Store;
     use object_store::memory::InMemory;
 
@@ -209,6 +210,19 @@ mod tests {
             built: CatalogVersion(0),
         })));
         worker
+    }
+
+    #[tokio::test]
+    async fn a_replaced_run_stays_on_the_disk_until_the_engine_has_adopted_its_merge() {
+        let mut worker = only_member();
+        let run = Extent { object: worker.store.object(Kind::State, Epoch(1)).key(), offset: 0, len: 1 };
+        let merge = RunChange { vnode: Vnode(0), section: Default::default(), added: Vec::new(), removed: vec![run] };
+        worker.holdings.adoption =
+            Some(Adoption { checkpoint: Epoch(2), changes: vec![merge], includes_merges: true, may_compact: true });
+        let version = worker.holdings.version;
+        assert_eq!(Vec::from_iter(worker.holdings.runs()), [run]);
+        assert!(worker.adopt().is_some());
+        assert!(worker.holdings.runs().next().is_none() && worker.holdings.version > version);
     }
 
     /// Such a member still saves the epochs that it has finished. A chain that had a merge twice could never be loaded.

@@ -8,9 +8,12 @@ use std::time::{Duration, Instant};
 use freshet_net::{process_cpu_time, process_usage, thread_cpu_time};
 use freshet_protocol::control::Pace;
 use freshet_protocol::engine::{Engine, Inspection, Watchdog};
+use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::status::Usage;
 use freshet_store::Store;
+use tokio::sync::oneshot;
 
+use crate::lookup_thread::LookupThread;
 use crate::{Compute, DiskCache, Job};
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(500);
@@ -33,6 +36,7 @@ struct Tally {
 pub struct ComputeThread {
     jobs: SyncSender<Job>,
     watchdog: Option<Box<dyn Watchdog>>,
+    lookups: Option<LookupThread>,
     tally: Arc<Mutex<Tally>>,
     since: Instant,
     /// Wall time over CPU time, of the latest jobs.
@@ -54,6 +58,7 @@ impl ComputeThread {
     /// `cache` is the one through which the engine reads its sorted runs.
     pub fn spawn(mut engine: impl Engine + 'static, cache: Option<Arc<DiskCache>>) -> std::io::Result<ComputeThread> {
         let watchdog = engine.watchdog();
+        let lookups = engine.concurrent_reader().map(LookupThread::spawn).transpose()?;
         let (jobs, queue) = sync_channel::<Job>(1);
         let shared = Arc::new(Mutex::new(Tally::default()));
         let tally = Arc::clone(&shared);
@@ -84,6 +89,7 @@ impl ComputeThread {
         Ok(ComputeThread {
             jobs,
             watchdog,
+            lookups,
             tally,
             since: Instant::now(),
             stretch: 1.0,
@@ -98,6 +104,10 @@ impl Compute for ComputeThread {
         self.jobs.send(job).expect("the engine's thread outlives the worker");
     }
 
+    fn read_concurrently(&mut self, question: &Question) -> Option<oneshot::Receiver<Reply>> {
+        self.lookups.as_ref()?.ask(question)
+    }
+
     fn pace(&mut self) -> Pace {
         let now = Instant::now();
         let mut tally = self.tally.lock().expect("tallying can't panic");
@@ -106,6 +116,8 @@ impl Compute for ComputeThread {
         tally.waited += self.cache.as_ref().map(|cache| cache.take_waited()).unwrap_or_default();
         let (wall, cpu) = (std::mem::take(&mut tally.wall), std::mem::take(&mut tally.cpu));
         let before = std::mem::replace(&mut self.process_cpu, process_cpu_time());
+        // Waiting for lookups is no sign of a slow processor. A hot key would get each of its owners removed in turn.
+        let wall = wall.saturating_sub(self.lookups.as_ref().map(LookupThread::take_cpu_time).unwrap_or_default());
         if !cpu.is_zero() {
             self.stretch = wall.saturating_sub(std::mem::take(&mut tally.waited)).max(cpu).div_duration_f32(cpu);
         } else if let Some(running) = running.filter(|_| tally.waited.is_zero()) {

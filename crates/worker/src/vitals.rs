@@ -6,25 +6,40 @@ use tokio::time::Instant;
 
 /// Short enough to notice a process that is stopped and continued many times a second.
 pub const TICK: Duration = Duration::from_millis(10);
+/// While the engine is idle and no tick has lately been late, ticks are this far apart. In a large cluster with little to do,
+/// waking up is much of what a worker costs.
+const IDLE_TICK: Duration = Duration::from_millis(40);
+/// After a late tick, the short ones go on for this long.
+const WATCHFUL_FOR: Duration = Duration::from_secs(1);
 /// A timer is this late without anything being wrong.
 const JITTER: Duration = Duration::from_millis(5);
 
 pub struct Pulse {
-    last: Instant,
+    due: Instant,
+    watchful_until: Instant,
     since: Instant,
     frozen: Duration,
 }
 
 impl Pulse {
     pub fn new(now: Instant) -> Pulse {
-        Pulse { last: now, since: now, frozen: Duration::ZERO }
+        Pulse { due: now, watchful_until: now, since: now, frozen: Duration::ZERO }
     }
 
-    /// Gives the time that was lost since the last tick.
-    pub fn tick(&mut self, now: Instant) -> Duration {
-        let late = (now - std::mem::replace(&mut self.last, now)).saturating_sub(TICK);
+    /// When the next tick should come.
+    pub fn due(&self) -> Instant {
+        self.due
+    }
+
+    /// Gives the time that was lost since the last tick. A running job is inspected at each tick, so it keeps them short.
+    pub fn tick(&mut self, now: Instant, is_job_running: bool) -> Duration {
+        let late = now.saturating_duration_since(self.due);
         let lost = if late > JITTER { late } else { Duration::ZERO };
         self.frozen += lost;
+        if late > TICK {
+            self.watchful_until = now + WATCHFUL_FOR;
+        }
+        self.due = now + if is_job_running || now < self.watchful_until { TICK } else { IDLE_TICK };
         lost
     }
 

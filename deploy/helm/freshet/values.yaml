@@ -54,7 +54,7 @@ workers:
     volumeSize: 50Gi
     # With a class, each worker keeps its volume when it restarts. Without, the cache is on the node's own disk.
     storageClass: ""
-  # Follows the gauge freshet_workers_needed. It needs an adapter for external metrics; see docs/deploying.md.
+  # Follows the gauge freshet_workers_needed. It needs an adapter for external metrics; see docs/how-to/deploying.md.
   autoscaling:
     enabled: false
     minReplicas: 2

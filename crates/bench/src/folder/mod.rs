@@ -1,4 +1,4 @@
-//! A workload in a folder: anybody's schema, views and Parquet files. docs/bench-and-check.md describes the layout.
+//! A workload in a folder: anybody's schema, views and Parquet files. docs/how-to/bench-and-check.md describes the layout.
 
 mod cursor;
 

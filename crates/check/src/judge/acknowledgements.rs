@@ -1,12 +1,15 @@
-//! What producers were told. Whether it was true shows in the results.
+//! Checks the answers that producers got. Whether an acknowledged batch really took effect is checked in `results`.
 
 use super::{Promise, Verdict};
 use crate::{Answer, History, Sent};
 
 pub fn judge(history: &History, verdict: &mut Verdict) {
-    history.producers.iter().flatten().for_each(|sent| judge_batch(sent, verdict));
+    for sent in history.producers.iter().flatten() {
+        judge_batch(sent, verdict);
+    }
 
-    // A batch that sets out after another's acknowledgement can't be in an earlier epoch. One clock timed both.
+    // A batch that was first sent after another was acknowledged can't be in an earlier epoch than that one. Both times
+    // are from this process's clock, so they can be compared.
     let acknowledged = || history.producers.iter().flatten().filter_map(|sent| Some((sent, sent.ack()?.epoch)));
     let mut newest: Vec<_> =
         acknowledged().map(|(sent, epoch)| (sent.attempts[sent.attempts.len() - 1].ended_ms, epoch)).collect();

@@ -1,4 +1,4 @@
-//! Holds histories against the promises of the public interface.
+//! Checks histories against the promises of the public interface.
 
 mod acknowledgements;
 mod placement;
@@ -15,6 +15,7 @@ use crate::History;
 
 const BREACHES_SHOWN: usize = 3;
 
+/// One property that is checked. `Promise::ALL` describes each.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Promise {
@@ -45,21 +46,25 @@ impl Promise {
     ];
 }
 
+/// How often one promise was checked, and a description of each violation.
 #[derive(Debug, Default, Serialize)]
 pub struct Finding {
     pub checks: u64,
     pub breaches: Vec<String>,
 }
 
+/// The result of judging a run.
 #[derive(Debug, Default, Serialize)]
 pub struct Verdict {
     pub findings: BTreeMap<Promise, Finding>,
     pub stalls: Vec<Stall>,
-    /// Allowed after a long absence or a restart of the whole cluster, so they are only counted.
+    /// How many times a subscriber got a second snapshot. That is allowed after a long absence or a restart of the
+    /// whole cluster, so it is only counted.
     pub extra_snapshots: u64,
 }
 
-/// `histories` must be those of all shards of one run.
+/// Judges a run. `histories` must have the history of each of its shards. With `stall_max`, a result that was later
+/// than that is a violation too.
 pub fn judge(histories: &[History], stall_max: Option<Duration>) -> Result<Verdict> {
     let options = &histories.first().context("there is no history")?.options;
     let mut shards: Vec<_> = histories.iter().map(|history| history.options.shard).collect();
@@ -85,11 +90,12 @@ pub fn judge(histories: &[History], stall_max: Option<Duration>) -> Result<Verdi
 }
 
 impl Verdict {
+    /// The promises that were violated.
     pub fn broken(&self) -> Vec<Promise> {
         self.findings.iter().filter(|(_, finding)| !finding.breaches.is_empty()).map(|(promise, _)| *promise).collect()
     }
 
-    /// A run that shows nothing does not pass.
+    /// Whether no promise was violated. A run in which no batch or no result could be checked does not pass.
     pub fn passes(&self) -> bool {
         let shown = [Promise::Acknowledged, Promise::Exact].iter().all(|promise| self.findings.contains_key(promise));
         shown && self.broken().is_empty()
@@ -98,7 +104,9 @@ impl Verdict {
     fn check(&mut self, promise: Promise, holds: bool, breach: impl FnOnce() -> String) {
         let finding = self.findings.entry(promise).or_default();
         finding.checks += 1;
-        finding.breaches.extend((!holds).then(breach));
+        if !holds {
+            finding.breaches.push(breach());
+        }
     }
 }
 

@@ -1,4 +1,4 @@
-//! Who held which vnodes.
+//! Checks that vnodes were shared evenly, and that a join or a leave moved only that worker's vnodes.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,9 +12,11 @@ const VNODES: usize = 4096;
 pub fn judge(history: &History, verdict: &mut Verdict) {
     let statuses = || history.looks.iter().map(|look| &look.status);
     for status in statuses().filter(|status| is_settled(status)) {
-        let mut by_weight: BTreeMap<u64, BTreeSet<u16>> = BTreeMap::new();
-        for worker in status.workers.iter().filter(|worker| worker.state == "active") {
-            by_weight.entry(worker.weight.to_bits()).or_default().insert(worker.vnodes);
+        let mut by_weight: BTreeMap<(&str, u64), BTreeSet<u16>> = BTreeMap::new();
+        // Each pool shares all vnodes among its own workers, and the status's state is only that of the default pool.
+        let is_unsettled = |name: &str| status.pools.iter().any(|pool| pool.name == name && pool.state != "healthy");
+        for worker in status.workers.iter().filter(|worker| worker.state == "active" && !is_unsettled(&worker.pool)) {
+            by_weight.entry((&worker.pool, worker.weight.to_bits())).or_default().insert(worker.vnodes);
         }
         let uneven = by_weight.values().find(|counts| counts.first().map(|least| least + 1) < counts.last().copied());
         let breach = || format!("at epoch {} equal workers held {:?} vnodes", status.sealed_epoch, uneven.unwrap());
@@ -28,7 +30,7 @@ pub fn judge(history: &History, verdict: &mut Verdict) {
         let (old, new) = (pair[0], pair[1]);
         let between: Vec<_> =
             rebalances.iter().filter(|(epoch, ..)| (old.epoch + 1..=new.epoch).contains(epoch)).collect();
-        // When several rebalances fall between two looks, there is no telling which moved what.
+        // If several rebalances happened between two polls, we can't tell which one moved which vnode.
         let [(epoch, cause @ ("join" | "leave"), worker)] = between[..] else { continue };
         let moves: Vec<_> = old.owners.iter().zip(&new.owners).filter(|(from, to)| from != to).collect();
         let only_its_own = moves.iter().all(|(from, to)| *worker == if *cause == "join" { *to } else { *from });

@@ -1,7 +1,7 @@
-//! What subscribers held and SELECTs gave, against the model at that very epoch.
+//! Compares what subscribers held and what `SELECT`s returned with the model, at the same epoch.
 //!
-//! The acknowledgements say which batches each epoch has. So a batch that was lost, applied twice, applied in part or
-//! shown in another epoch than its own makes some result differ.
+//! The acknowledgements say which batches each epoch has. So if a batch was lost, applied twice, applied in part or
+//! shown in the wrong epoch, some result differs from the model.
 
 use std::collections::BTreeMap;
 
@@ -10,10 +10,12 @@ use freshet_client::{Epoch, Message, Replica, Row};
 use super::{Promise, Verdict};
 use crate::{History, Model, Sent, Stream, VIEWS};
 
+/// The right answers at every epoch.
 struct Truth {
-    /// The views from each epoch on in which they may have changed.
+    /// The rows of all views, for each epoch that has a batch. They hold until the next such epoch.
     views: BTreeMap<Epoch, [Vec<Vec<i64>>; VIEWS.len()]>,
-    /// From here on a batch that was never acknowledged may or may not count, so nothing can be said.
+    /// The first epoch that might include a batch that was never acknowledged. The right answers from there on are
+    /// unknown.
     unknown_from: Epoch,
 }
 
@@ -88,7 +90,9 @@ impl Truth {
         }
         let mut model = Model::default();
         let views = epochs.into_iter().map(|(epoch, changes)| {
-            changes.into_iter().for_each(|change| model.apply(change));
+            for change in changes {
+                model.apply(change);
+            }
             (epoch, model.views())
         });
         Truth { views: views.collect(), unknown_from }

@@ -1,4 +1,5 @@
-//! When results were late: from a batch's first attempt until every prompt subscriber of the same process held it.
+//! Finds the times at which results were late. A batch's delay runs from its first attempt until every prompt
+//! subscriber in the same process has received its epoch.
 
 use std::{fmt, time::Duration};
 
@@ -10,13 +11,13 @@ use crate::History;
 /// Shorter delays are not listed.
 const STALL_MIN_MS: u64 = 1000;
 
-/// A stretch of time in which batches were late, on one shard's clock.
+/// A period in which batches were late, by one shard's clock.
 #[derive(Debug, Serialize)]
 pub struct Stall {
     pub shard: u64,
     pub from_ms: u64,
     pub until_ms: u64,
-    /// The longest that one batch took.
+    /// The longest delay of any one batch in the period.
     pub worst_ms: u64,
 }
 
@@ -44,7 +45,8 @@ pub fn judge(history: &History, stall_max: Option<Duration>, verdict: &mut Verdi
         match stalls.last_mut() {
             _ if worst_ms < STALL_MIN_MS => {}
             Some(last) if from_ms <= last.until_ms => {
-                (last.until_ms, last.worst_ms) = (last.until_ms.max(until_ms), last.worst_ms.max(worst_ms));
+                last.until_ms = last.until_ms.max(until_ms);
+                last.worst_ms = last.worst_ms.max(worst_ms);
             }
             _ => stalls.push(Stall { shard, from_ms, until_ms, worst_ms }),
         }

@@ -47,6 +47,7 @@ fn faultless() -> Vec<History> {
             duration: Duration::ZERO,
             grace: Duration::ZERO,
             seed: 0,
+            pools: None,
         },
         producers: vec![Vec::new()],
         streams: vec![Stream { name: "s".into(), prompt: true, lasting: true, messages: Vec::new(), failure: None }],

@@ -74,6 +74,7 @@ impl Leader {
             gateways,
             &Notice::Placement {
                 pool: pool.clone(),
+                generation: members.generation,
                 epoch: members.start.next(),
                 names,
                 owners: members.owners.clone(),

@@ -62,6 +62,11 @@ impl Leader {
         let building = || self.pools.values().filter(|pool| self.ledger.pool(&pool.name).is_building());
         let built = building().map(|pool| pool.admission.computed()).min();
         self.sealer.builder.observe(now, built.unwrap_or(self.ledger.sealed().epoch));
+        if self.ledger.build.is_none() {
+            self.sealer.builder.usual_latency = self.pools[DEFAULT_POOL].admission.latency();
+        }
+        let sizes = building().map(|pool| self.ledger.pool(&pool.name).members.workers.len() as u64);
+        self.sealer.builder.workers = sizes.min().unwrap_or(0);
         let is_short = |pool: &Pool| pool.admission.short_of_memory.is_some() || pool.admission.needs_checkpoint();
         self.sealer.builder.short_of_memory = building().any(is_short);
         self.sealer.builder.rows_that_fit = building().map(|pool| pool.admission.rows_that_fit() as u64).min();

@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use freshet_protocol::results::Failure;
 use freshet_protocol::status::{
     BuildStatus, ClusterState, FailingView, PoolStatus, Status, Timings, WorkerState, WorkerStatus,
 };
@@ -62,8 +61,6 @@ impl Leader {
             }),
             coverage: ledger.coverage.clone(),
             problems: problems.into_iter().take(PROBLEMS_MAX).collect(),
-            view_stops: self.view_stops(&pools),
-            table_stops: self.ledger.pools().flat_map(|pool| &pool.members.stopped_tables).cloned().collect(),
             pools,
             failing_views: self.failing_views(),
             view_costs: self.costliest(|known| &known.vitals.view_costs),
@@ -97,20 +94,10 @@ impl Leader {
             checkpoint_epoch: ledger.checkpoint.epoch,
             backlog_rows: pool.admission.backlog_rows(),
             backpressure: ledger.settings_of(&pool.name).backpressure,
-            stopped_views: ledger.members.stopped.iter().map(|failure| failure.view).collect(),
+            view_stops: ledger.members.stopped.clone(),
+            table_stops: ledger.members.stopped_tables.clone(),
             rebalances: if is_default { Vec::new() } else { ledger.state.rebalances.iter().cloned().collect() },
         }
-    }
-
-    /// The views that are stopped in some pool, and that no other pool still computes.
-    fn view_stops(&self, pools: &[PoolStatus]) -> Vec<Failure> {
-        let computes = |pool: &PoolStatus, view: ViewId| {
-            let rules = self.ledger.rules_of(&pool.name);
-            rules.is_some_and(|rules| rules.views.contains(view)) && !pool.stopped_views.contains(&view)
-        };
-        let stopped = self.ledger.pools().flat_map(|pool| &pool.members.stopped);
-        let stopped: BTreeMap<ViewId, &Failure> = stopped.map(|failure| (failure.view, failure)).collect();
-        stopped.into_values().filter(|it| !pools.iter().any(|pool| computes(pool, it.view))).cloned().collect()
     }
 
     fn state(&self, now: Instant, pool: &Pool, workers: &[WorkerStatus]) -> ClusterState {
@@ -171,7 +158,7 @@ impl Pool {
                 state,
                 vnodes: owner.map_or(0, |(_, count)| count),
                 weight,
-                busy: known.busy,
+                busy: if state == WorkerState::Down { 0.0 } else { known.busy },
                 state_bytes: known.vitals.state_bytes,
                 resident_bytes: known.vitals.resident_bytes,
                 disk_bytes: known.vitals.disk_bytes,

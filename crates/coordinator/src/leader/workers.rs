@@ -40,7 +40,7 @@ impl Pool {
         let mut admission = Admission::new(now, ledger.checkpoint.epoch, ledger.window);
         for work in ledger.epochs_after(ledger.checkpoint.epoch) {
             // The backlog keeps its age, or each change of leader would admit a few more seconds of input.
-            admission.sealed(now.checked_sub(ledger.sealed().time.since(work.time)).unwrap_or(now), &work);
+            admission.inherit(now.checked_sub(ledger.sealed().time.since(work.time)).unwrap_or(now), &work);
         }
         let mut pool = Pool {
             tracer: Tracer::new(name.clone(), now),
@@ -98,7 +98,7 @@ impl Pool {
             PoolRecord::Checkpoint(checkpoint) => {
                 let members = ledger.members.workers.iter().filter_map(|worker| self.steering.roster.process(worker));
                 let pressures = members.filter_map(|known| {
-                    Some(pressure(&known.identity, known.progress.saved.as_ref()?, known.vitals.resident_bytes))
+                    Some(pressure(&known.identity, known.progress.saved.as_ref()?, known.charged_bytes()))
                 });
                 self.admission.saved(checkpoint.epoch, pressures.fold(0.0, f64::max));
                 self.checkpoint_ms = (now - self.steering.last_save).as_millis() as u32;
@@ -189,7 +189,9 @@ impl Pool {
         self.late_rows = self.late_rows.max(late_rows);
 
         let (mut busiest, mut mean_just_now, mut short_of_memory) = (0.0f32, 0.0, None);
+        let mut costliest_view = 0.0f32;
         for known in members.workers.iter().filter_map(|worker| roster.process(worker)) {
+            costliest_view = costliest_view.max(known.vitals.view_costs.first().map_or(0.0, |(_, share)| *share));
             busiest = busiest.max(known.busy);
             mean_just_now += known.vitals.pace.busy / members.workers.len() as f32;
             if known.is_short_of_memory() {
@@ -213,6 +215,7 @@ impl Pool {
         self.admission.interval = self.pacing.interval();
         self.admission.short_of_memory = short_of_memory;
         self.admission.unsaved_limit.allowance = members.workers.iter().map(allowance).reduce(|a, b| a + b);
+        self.admission.observe_costliest_view(now, computed, costliest_view);
         self.admission.observe(now, computed, members.workers.len(), (!stalled).then_some(busiest.max(mean_just_now)));
         if let Some((epoch, age)) = self.tracer.observe(now, computed, members.workers.len()) {
             for worker in &members.workers {

@@ -6,6 +6,7 @@
 //! - A snapshot is written after all objects that it refers to, so an interrupted backup leaves the last one intact.
 //! - The cluster knows nothing of a backup, and goes on collecting. If an object is gone before it has been copied,
 //!   the backup moves on to a newer ledger, which does not need it.
+//! - Every object is verified as it is copied. A restore verifies all of them before it writes anything.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -31,10 +32,21 @@ pub enum BackupError {
     Occupied(String),
     #[error("the backup is newer than the store, which must be an old copy. Give an empty directory or prefix")]
     Ahead,
+    #[error("{location} can't be restored, because {}. Nothing was written", flaw(.error))]
+    Unsound { location: String, error: StoreError },
     #[error(transparent)]
     Open(#[from] OpenError),
     #[error(transparent)]
     Store(#[from] StoreError),
+}
+
+/// What is wrong with an object, without the advice to restore it from a backup.
+fn flaw(error: &StoreError) -> String {
+    match error {
+        StoreError::Missing(path) => format!("it lacks the object {path}"),
+        StoreError::Damaged { path, reason } => format!("its object {path} is damaged ({reason})"),
+        StoreError::OtherFormat { .. } => error.to_string(),
+    }
 }
 
 /// What a backup or a restore has done.
@@ -45,24 +57,55 @@ pub struct Copied {
     /// Not counting those that the destination had already.
     pub objects: u64,
     pub bytes: u64,
+    /// How many objects of the earlier backup were found damaged, and were copied again if they are still needed.
+    pub damaged: u64,
 }
 
 /// Brings the backup at `to` up to date with the store at `from`. It then holds every batch acknowledged before the call.
-pub async fn back_up(from: &str, to: &str) -> Result<Copied, BackupError> {
+///
+/// With `verify`, it also reads the objects that the backup has already, and replaces those that are damaged.
+pub async fn back_up(from: &str, to: &str, verify: bool) -> Result<Copied, BackupError> {
     let (source, cluster) = open_source(from).await?;
     let (backup, purpose) = (Found::at(to).await?, Identity::Backup { of: cluster });
     if backup.place == source.place || backup.claim(purpose.clone()).await? != purpose {
         return Err(BackupError::Occupied(to.to_owned()));
     }
     backup.raise_format(source.format.expect("it has an identity")).await?;
-    extend_backup(&usual_config(), &source.store, &backup.store).await
+    let damaged = if verify { damaged_objects(&backup.store).await } else { BTreeSet::new() };
+    extend(&usual_config(), &source.store, &backup.store, &damaged).await
+}
+
+async fn all_objects(store: &Store) -> BTreeSet<ObjectKey> {
+    let mut objects = BTreeSet::new();
+    for kind in Kind::ALL {
+        objects.extend(store.list_objects(kind).await);
+    }
+    objects
+}
+
+async fn damaged_objects(store: &Store) -> BTreeSet<ObjectKey> {
+    let verify = |key| async move { store.verify_object(key).await.is_err().then_some(key) };
+    let outcomes = stream::iter(all_objects(store).await).map(verify).buffer_unordered(COPIES_MAX);
+    outcomes.filter_map(std::future::ready).collect().await
 }
 
 /// As [`back_up`], between stores that are known to be fit for it. `config` is that of the cluster's coordinators.
 pub async fn extend_backup(config: &Config, from: &Store, to: &Store) -> Result<Copied, BackupError> {
+    extend(config, from, to, &BTreeSet::new()).await
+}
+
+/// The `damaged` objects of the backup count as absent.
+async fn extend(
+    config: &Config,
+    from: &Store,
+    to: &Store,
+    damaged: &BTreeSet<ObjectKey>,
+) -> Result<Copied, BackupError> {
     let log = log_of(config, to);
     let earlier = log.numbers(SNAPSHOTS).await;
-    let (ledger, copied) = copy_live_objects(config, from, to).await?;
+    let present = &all_objects(to).await - damaged;
+    let (ledger, copied) =
+        visit_live_objects(config, from, present, async |key| from.copy_object(key, to).await).await?;
     if ledger.next_entry == 0 {
         return Err(BackupError::NothingToCopy);
     }
@@ -76,13 +119,16 @@ pub async fn extend_backup(config: &Config, from: &Store, to: &Store) -> Result<
     let mut collector = Collector::new(log, config.orphan_epochs);
     collector.collect(&ledger).await?;
     collector.delete_garbage().await;
-    Ok(copied)
+    Ok(Copied { damaged: damaged.len() as u64, ..copied })
 }
 
 /// Makes `to` the store of a new cluster, from a backup or from any other copy of a store. `now` is the time of day.
 pub async fn restore(from: &str, to: &str, now: Timestamp) -> Result<Copied, BackupError> {
     let ((source, _), config) = (open_source(from).await?, usual_config());
-    if log_of(&config, &source.store).load().await?.next_entry == 0 {
+    let verify = async |key| source.store.verify_object(key).await;
+    let verified = visit_live_objects(&config, &source.store, BTreeSet::new(), verify).await;
+    let (ledger, _) = verified.map_err(|error| BackupError::Unsound { location: from.to_owned(), error })?;
+    if ledger.next_entry == 0 {
         return Err(BackupError::NothingToCopy);
     }
     let restored = Found::at(to).await?;
@@ -94,7 +140,10 @@ pub async fn restore(from: &str, to: &str, now: Timestamp) -> Result<Copied, Bac
     let stale = log_of(&config, &restored.store).numbers(SNAPSHOTS).await;
     restored.store.delete(stale.into_iter().map(|number| path(SNAPSHOTS, number)).collect()).await;
 
-    let (mut ledger, copied) = copy_live_objects(&config, &source.store, &restored.store).await?;
+    // What an earlier attempt left may be of another backup, but an object's key names its contents for good.
+    let present = all_objects(&restored.store).await;
+    let copy = async |key| source.store.copy_object(key, &restored.store).await;
+    let (mut ledger, copied) = visit_live_objects(&config, &source.store, present, copy).await?;
     ledger.begin_new_cluster(now);
     restored.store.set(&path(SNAPSHOTS, ledger.next_entry), &ledger).await;
     restored.become_new_cluster().await;
@@ -121,19 +170,22 @@ fn log_of(config: &Config, store: &Store) -> Log {
     Log { store: store.clone(), block_entries: config.log_block_entries }
 }
 
-/// Gives a ledger that is at least as new as the call, once all that it refers to is in `to`.
-async fn copy_live_objects(config: &Config, from: &Store, to: &Store) -> Result<(Ledger, Copied), StoreError> {
-    let mut present = BTreeSet::new();
-    for kind in Kind::ALL {
-        present.extend(to.list_objects(kind).await);
-    }
+/// Gives a ledger that is at least as new as the call, once `visit` has succeeded for every object that it refers to.
+/// `visit` copies or verifies an object and gives its size. It is not called for the objects that are `done`.
+async fn visit_live_objects(
+    config: &Config,
+    from: &Store,
+    mut done: BTreeSet<ObjectKey>,
+    visit: impl AsyncFn(ObjectKey) -> Result<u64, StoreError>,
+) -> Result<(Ledger, Copied), StoreError> {
     let log = log_of(config, from);
     let mut collector = Collector::new(log.clone(), config.orphan_epochs);
     let (mut copied, mut vanished) = (Copied::default(), Vec::new());
     loop {
         let ledger = log.load().await?;
+        tracing::info!(epoch = %ledger.sealed().epoch, "reading the objects of an epoch");
         let errors = match collector.live(&ledger).await {
-            Ok(live) => copy_objects(from, to, live, &mut present, &mut copied).await,
+            Ok(live) => visit_objects(live, &mut done, &mut copied, &visit).await,
             Err(error) => vec![error],
         };
         if errors.is_empty() {
@@ -144,28 +196,27 @@ async fn copy_live_objects(config: &Config, from: &Store, to: &Store) -> Result<
         if let Some(lost) = errors.iter().find(|error| vanished.contains(*error)) {
             return Err(lost.clone());
         }
-        tracing::info!(objects = errors.len(), "some objects were collected meanwhile; going on to a newer epoch");
+        tracing::info!(objects = errors.len(), "some objects can't be read; a newer epoch may not need them");
         vanished = errors;
     }
 }
 
-/// Copies those of the objects that are not yet `present`, and gives the errors of those that can't be read.
-async fn copy_objects(
-    from: &Store,
-    to: &Store,
+/// Visits those of the objects that are not yet `done`, and gives the errors of those that can't be read.
+async fn visit_objects(
     objects: BTreeSet<ObjectKey>,
-    present: &mut BTreeSet<ObjectKey>,
+    done: &mut BTreeSet<ObjectKey>,
     copied: &mut Copied,
+    visit: &impl AsyncFn(ObjectKey) -> Result<u64, StoreError>,
 ) -> Vec<StoreError> {
-    let mut wanted: Vec<ObjectKey> = objects.difference(present).copied().collect();
+    let mut wanted: Vec<ObjectKey> = objects.difference(done).copied().collect();
     // Young objects are the first to become garbage, and the input may be large and is mostly kept for long.
     wanted.sort_by_key(|key| (key.kind == Kind::Segment, std::cmp::Reverse(key.born)));
-    let copy = |key| async move { (key, from.copy_object(key, to).await) };
+    let copy = |key| async move { (key, visit(key).await) };
     let (mut copies, mut errors) = (stream::iter(wanted).map(copy).buffer_unordered(COPIES_MAX), Vec::new());
     while let Some((key, outcome)) = copies.next().await {
         match outcome {
             Ok(bytes) => {
-                present.insert(key);
+                done.insert(key);
                 copied.objects += 1;
                 copied.bytes += bytes;
             }

@@ -48,6 +48,7 @@ pub struct PoolState {
 #[derive(Clone, Copy)]
 pub struct PoolLedger<'a> {
     ledger: &'a Ledger,
+    name: &'a str,
     pub state: &'a PoolState,
     pub members: &'a Arc<Members>,
     pub checkpoint: &'a Arc<Checkpoint>,
@@ -78,6 +79,18 @@ impl<'a> PoolLedger<'a> {
         self.build.as_ref().is_some_and(|build| self.state.builds.contains(&build.version))
     }
 
+    /// Whether the newest catalog gives the pool this view.
+    pub fn computes(&self, view: ViewId) -> bool {
+        self.rules_of(self.name).is_some_and(|rules| rules.views.contains(view))
+    }
+
+    /// Whether only other pools have the view, and this pool has not had it since its checkpoint.
+    pub fn has_moved_away(&self, view: ViewId) -> bool {
+        !self.computes(view)
+            && self.pool_rules.iter().any(|rules| rules.views.contains(view))
+            && !self.state.dropped.iter().any(|(_, dropped)| *dropped == view)
+    }
+
     /// Leaves out the step of a build that only other pools take part in, and the input of stopped tables. Adds the held
     /// input of tables that are being resumed.
     fn own_part(&self, work: &'a Work) -> Cow<'a, Work> {
@@ -106,8 +119,12 @@ impl<'a> PoolLedger<'a> {
 impl Ledger {
     /// The pool must be open.
     pub fn pool(&self, name: &str) -> PoolLedger<'_> {
-        let state = if name == DEFAULT_POOL { &self.default_pool } else { &self.other_pools[name] };
-        PoolLedger { ledger: self, state, members: &state.members, checkpoint: &state.checkpoint }
+        let (name, state) = match self.other_pools.get_key_value(name) {
+            Some((name, state)) => (&**name, state),
+            None if name == DEFAULT_POOL => (DEFAULT_POOL, &self.default_pool),
+            None => panic!("the pool {name} is not open"),
+        };
+        PoolLedger { ledger: self, name, state, members: &state.members, checkpoint: &state.checkpoint }
     }
 
     pub fn is_open(&self, pool: &str) -> bool {

@@ -11,6 +11,7 @@ use freshet_protocol::work::{Operation, Work};
 use freshet_protocol::{Epoch, Name, TableId};
 use tokio::time::Instant;
 
+use super::row_cost::RowCost;
 use super::unsaved::UnsavedLimit;
 
 /// The backlog that is allowed for each member unless they have been seen at their limit, and however slow they are.
@@ -89,12 +90,18 @@ pub struct Admission {
     unsaved: VecDeque<Admitted>,
     pub unsaved_limit: UnsavedLimit,
     computed: Epoch,
+    /// The last epoch that was sealed before this leader began to watch.
+    inherited: Epoch,
     /// The rows that the workers can do in a second.
     window: f64,
     /// The time between two epochs that are not full.
     pub interval: Duration,
+    /// From the sealing of an epoch with rows until it was computed, on average over the last few.
+    latency: Duration,
     /// The least window, for each member.
     floor: f64,
+    /// Keeps the floor from rising past what the costliest view can do. `None` until workers have reported on their views.
+    row_cost: Option<RowCost>,
     observed: Instant,
     measured: Instant,
     /// Since the last measurement, and before it.
@@ -117,9 +124,12 @@ impl Admission {
             unsaved: VecDeque::new(),
             unsaved_limit: UnsavedLimit::default(),
             computed,
+            inherited: Epoch(0),
             window: floor,
             interval: Duration::ZERO,
+            latency: Duration::ZERO,
             floor,
+            row_cost: None,
             observed: now,
             measured: now,
             recent: Effort::default(),
@@ -139,8 +149,23 @@ impl Admission {
         self.window as u64
     }
 
+    /// How long recent epochs took from being sealed to being computed.
+    pub fn latency(&self) -> Duration {
+        self.latency
+    }
+
+    /// Adds an epoch that an earlier leader sealed at that time. It says nothing about the workers' speed, since they may
+    /// have done most or all of it already.
+    pub fn inherit(&mut self, sealed: Instant, work: &Work) {
+        self.sealed(sealed, work);
+        self.inherited = work.epoch;
+    }
+
     pub fn sealed(&mut self, now: Instant, work: &Work) {
         self.unsaved_limit.note_catalog(work.catalog.version);
+        if let Some(row_cost) = &mut self.row_cost {
+            row_cost.note_catalog(work.catalog.version);
+        }
         let rows = work.all_inputs().map(|input| u64::from(input.slice.rows)).sum();
         let scanned_rows = work.build.as_ref().map_or(0, |step| step.scanned_rows);
         if rows > 0 || work.build.is_some() {
@@ -173,10 +198,17 @@ impl Admission {
         !self.unsaved.is_empty()
     }
 
+    /// Call it just before [`Admission::observe`]. `share` is the most of some worker's time that one view takes.
+    pub fn observe_costliest_view(&mut self, now: Instant, computed: Epoch, share: f32) {
+        let rows = if self.computed < self.inherited { 0 } else { self.rows_upto(computed) };
+        self.row_cost.get_or_insert_default().observe(rows, now - self.observed, share);
+    }
+
     /// `computed` goes back in a recovery. `busy` is the busiest worker's share, or `None` while the cluster is
     /// stalled for a reason that says nothing about its speed.
     pub fn observe(&mut self, now: Instant, computed: Epoch, members: usize, busy: Option<f32>) {
         let elapsed = (now - std::mem::replace(&mut self.observed, now)).as_secs_f64();
+        let busy = busy.filter(|_| self.computed >= self.inherited);
         let is_idle = self.backlog().next().is_none() && now - self.measured > LULL;
         if let Some(busy) = busy.filter(|_| !is_idle) {
             self.recent.rows += self.rows_upto(computed) as f64;
@@ -184,6 +216,9 @@ impl Admission {
             self.recent.elapsed += elapsed;
         }
         let is_slow = self.backlog_age(now) > SLOW_EPOCH;
+        if busy.is_some() && self.rows_upto(computed) > 0 {
+            self.latency = (self.latency * 3 + self.backlog_age(now)) / 4;
+        }
         self.computed = computed;
         if self.recent.rows > 0.0 {
             (self.earlier, self.measured) = (std::mem::take(&mut self.recent).after(self.earlier), now);
@@ -191,7 +226,9 @@ impl Admission {
             self.floor = if is_at_limit { MEMBER_ROWS_MIN } else { MEMBER_ROWS_PRESUMED.min(self.floor * RELIEF) };
         }
         let rate = self.earlier.rows / self.earlier.seconds.max(SECONDS_MIN);
-        self.window = rate.max(self.floor * members.clamp(2, COUNTED_MEMBERS_MAX) as f64);
+        let members = members.clamp(2, COUNTED_MEMBERS_MAX) as f64;
+        let proven = self.row_cost.as_ref().map_or(f64::INFINITY, RowCost::rows_per_second);
+        self.window = rate.max(proven.clamp(MEMBER_ROWS_MIN * members, self.floor * members));
     }
 
     /// Notes whether the pool is getting anywhere. A replay of what had been computed before does not count.
@@ -317,6 +354,15 @@ mod tests {
     }
 
     #[test]
+    fn a_new_leader_does_not_take_what_was_computed_before_it_for_speed() {
+        let (now, mut admission) = (Instant::now(), Admission::new(Instant::now(), Epoch(10), 6_000));
+        admission.inherit(now, &Work { epoch: Epoch(11), ..Work::default() });
+        admission.unsaved.push_back(Admitted { epoch: Epoch(11), rows: 15_000, scanned_rows: 0, sealed: now });
+        admission.observe(now + Duration::from_millis(10), Epoch(11), 3, Some(1.0));
+        assert!(admission.window() <= 6_000, "{}", admission.window());
+    }
+
+    #[test]
     fn epochs_that_finish_in_a_bunch_are_not_taken_for_speed() {
         assert!(window_after(&[(25_000, 0.0, 10.0), (300_000, 0.0, 10.5)], 1.0) <= 55_000.0);
     }
@@ -325,6 +371,21 @@ mod tests {
     fn costly_rows_shrink_the_window_but_a_trickle_does_not() {
         assert!(window_after(&steady(5_000, 1.0, 0.1), 1.0) < 6_000.0);
         assert_eq!(window_after(&steady(5_000, 1.0, 0.1), 0.1), 2.0 * MEMBER_ROWS_PRESUMED);
+    }
+
+    #[test]
+    fn a_trickle_into_a_costly_view_does_not_open_the_window_for_a_flood() {
+        let window = |share| {
+            let (start, mut admission) = (Instant::now(), admission_after(&[], 0.0));
+            for epoch in 1..200 {
+                let now = start + Duration::from_secs(20) + Duration::from_millis(100 * epoch);
+                admission.unsaved.push_back(Admitted { epoch: Epoch(epoch), rows: 10, scanned_rows: 0, sealed: now });
+                admission.observe_costliest_view(now, Epoch(epoch), share);
+                admission.observe(now, Epoch(epoch), 2, Some(share));
+            }
+            admission.window
+        };
+        assert_eq!((window(0.1), window(0.001)), (2.0 * MEMBER_ROWS_MIN, 2.0 * MEMBER_ROWS_PRESUMED));
     }
 
     #[test]

@@ -5,21 +5,34 @@
 use std::time::Duration;
 
 use freshet_protocol::work::{BuildStep, Input};
-use freshet_protocol::{CatalogRef, Epoch, Extent, TableId, Timestamp, VNODES};
+use freshet_protocol::{CatalogRef, Epoch, Extent, TableId, Timestamp, VNODES, ViewId};
 use tokio::time::Instant;
 
 use crate::log::{Build, Ledger, Page, PageRef, PastEpoch};
 
 const FIRST_STEP_ROWS: u64 = 10_000;
 const STEP_ROWS_MIN: u64 = 2_000;
-/// Steps grow until an epoch with one takes about this long.
-const STEP_TIME: Duration = Duration::from_millis(400);
+/// A step also has this many rows for each worker. A smaller one would keep only a few of them busy, for just as long.
+const STEP_ROWS_PER_WORKER_MIN: u64 = 250;
+/// Steps grow until an epoch with one takes about this much longer than epochs did before the build. Measured against a fixed
+/// time, they would stay at their least on a large cluster, where even an empty epoch is slow.
+const STEP_TIME: Duration = Duration::from_millis(350);
+/// Epochs that took longer than this before the build were waiting in a queue, and count as having taken this long.
+const USUAL_LATENCY_MAX: Duration = Duration::from_millis(800);
 
 #[derive(Default)]
 pub struct Builder {
     step_rows: u64,
+    /// The rows of the replayed tables when the last step was made.
+    rows_at_last_step: Option<u64>,
+    /// How many workers the smallest pool has that takes part in the build.
+    pub workers: u64,
+    /// How long epochs took when no build was running.
+    pub usual_latency: Duration,
     /// The last epoch that fed anything, until it has been computed.
     feeding: Option<(Epoch, Instant)>,
+    /// The newest epoch whose step had any rows, until it has been computed.
+    uncomputed: Option<Epoch>,
     page: Option<(Extent, Page)>,
     /// Whether a worker of a pool that takes part in the build is near its memory budget.
     pub short_of_memory: bool,
@@ -79,7 +92,8 @@ impl Builder {
         replay: &[TableId],
         scan: &[TableId],
     ) -> Build {
-        *self = Builder { short_of_memory: self.short_of_memory, ..Builder::default() };
+        *self =
+            Builder { short_of_memory: self.short_of_memory, usual_latency: self.usual_latency, ..Builder::default() };
         let rows = |tables: &[TableId]| tables.iter().filter_map(|id| ledger.tables.get(id)).map(|t| t.rows).sum();
         let scan_rows = rows(scan);
         Build {
@@ -108,19 +122,38 @@ impl Builder {
 
     /// Sizes the next step by how long the last one took.
     pub fn observe(&mut self, now: Instant, computed: Epoch) {
+        self.uncomputed.take_if(|epoch| *epoch <= computed);
         if let Some((_, sealed)) = self.feeding.take_if(|(epoch, _)| *epoch <= computed) {
-            let factor = STEP_TIME.div_duration_f64(now - sealed).clamp(0.5, 2.0);
+            let wanted = self.usual_latency.min(USUAL_LATENCY_MAX) + STEP_TIME;
+            let factor = wanted.div_duration_f64(now - sealed).clamp(0.5, 2.0);
             self.step_rows = ((self.step_rows as f64 * factor) as u64).max(STEP_ROWS_MIN);
         }
     }
 
     /// Nothing is fed until the last step has been computed, nor to a worker that is short of memory.
+    ///
+    /// A replan that a pool has stopped is fed no more, and never ends: its views would switch to operators without state.
+    /// Any step may yet get it stopped, so a build ends only once all its rows have been computed.
     pub fn step(&mut self, now: Instant, ledger: &Ledger, build: &mut Build) -> BuildStep {
         let (first_vnode, mut inputs, mut scanned_rows, mut last) = (build.next_vnode, Vec::new(), 0, false);
-        if self.feeding.is_none() && !self.short_of_memory {
+        let is_stopped = ledger.pools().any(|pool| pool.members.has_stopped(ViewId::of_replan(build.version)));
+        if self.feeding.is_none() && !self.short_of_memory && !is_stopped {
             if self.step_rows == 0 {
                 self.step_rows = FIRST_STEP_ROWS;
+                if build.fed_rows > 0 {
+                    // An earlier leader has fed those, perhaps in the very last epoch.
+                    self.uncomputed = Some(ledger.sealed().epoch);
+                }
             }
+            let rows: u64 =
+                build.replay.iter().filter_map(|table| ledger.tables.get(table)).map(|table| table.rows).sum();
+            let arrived = rows.saturating_sub(self.rows_at_last_step.replace(rows).unwrap_or(rows));
+            // In a cluster that was overloaded before the build, all epochs are slow and the steps would stay at their least.
+            // There a step is as large as what has arrived since the last, so that the build ends.
+            if self.usual_latency > USUAL_LATENCY_MAX {
+                self.step_rows = self.step_rows.max(arrived);
+            }
+            self.step_rows = self.step_rows.max(self.workers * STEP_ROWS_PER_WORKER_MIN);
             self.step_rows = self.step_rows.min(self.rows_that_fit.unwrap_or(u64::MAX));
             let mut room = self.step_rows;
             // Keyed tables go first: a small one fed last would meet all the history that joins it in a single epoch.
@@ -129,7 +162,12 @@ impl Builder {
             scanned_rows = build.scan_rows * u64::from(build.next_vnode - first_vnode) / VNODES as u64;
             build.fed_rows += scanned_rows;
             room = if usize::from(build.next_vnode) == VNODES { room.saturating_sub(scanned_rows) } else { 0 };
-            last = usize::from(build.next_vnode) == VNODES && self.feed_history(ledger, build, &mut inputs, &mut room);
+            let is_all_fed =
+                usize::from(build.next_vnode) == VNODES && self.feed_history(ledger, build, &mut inputs, &mut room);
+            if scanned_rows > 0 || !inputs.is_empty() {
+                self.uncomputed = Some(ledger.sealed().epoch.next());
+            }
+            last = is_all_fed && self.uncomputed.is_none();
             // A step that was cut short by the end of a page says nothing about how large one may be.
             if room == 0 {
                 self.feeding = Some((ledger.sealed().epoch.next(), now));
@@ -150,5 +188,58 @@ impl Builder {
             build.cursor = (wanted.last.next(), 0);
         }
         ledger.epochs.iter().all(|work| build.feed(ledger, &PastEpoch::from(&**work), step, room))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The size at which steps settle, if an epoch takes `latency` without one and 2 µs more for each row of one.
+    fn settled_rows(latency: Duration) -> u64 {
+        let mut builder = Builder { step_rows: FIRST_STEP_ROWS, usual_latency: latency, ..Builder::default() };
+        let sealed = Instant::now();
+        for _ in 0..50 {
+            builder.feeding = Some((Epoch(1), sealed));
+            builder.observe(sealed + latency + Duration::from_micros(2 * builder.step_rows), Epoch(1));
+        }
+        builder.step_rows
+    }
+
+    #[test]
+    fn a_build_ends_only_once_its_rows_are_computed_and_a_stopped_replan_never() {
+        for is_stopped in [false, true] {
+            let (now, mut ledger, mut builder) = (Instant::now(), Ledger::default(), Builder::default());
+            let started = builder.start(&ledger, CatalogRef::default(), Timestamp(0), &[], &[]);
+            let mut build = Build { scan_rows: 100, ..started };
+            let first = builder.step(now, &ledger, &mut build);
+            assert_eq!((first.scanned_rows, first.last), (100, false));
+            assert!(!builder.step(now, &ledger, &mut build).last);
+            if is_stopped {
+                let stop = freshet_protocol::results::Failure::out_of_memory(ViewId::of_replan(build.version));
+                std::sync::Arc::make_mut(&mut ledger.default_pool.members).stopped.push(stop);
+            }
+            builder.observe(now, ledger.sealed().epoch.next());
+            assert_eq!(builder.step(now, &ledger, &mut build).last, !is_stopped);
+        }
+    }
+
+    #[test]
+    fn a_new_leader_too_ends_a_build_only_once_its_rows_are_computed() {
+        let (now, ledger, mut builder) = (Instant::now(), Ledger::default(), Builder::default());
+        let mut build =
+            Build { scan_rows: 100, ..builder.start(&ledger, CatalogRef::default(), Timestamp(0), &[], &[]) };
+        builder.step(now, &ledger, &mut build);
+        let mut successor = Builder::default();
+        assert!(!successor.step(now, &ledger, &mut build).last);
+        successor.observe(now, ledger.sealed().epoch.next());
+        assert!(successor.step(now, &ledger, &mut build).last);
+    }
+
+    #[test]
+    fn steps_are_as_large_where_every_epoch_is_slow() {
+        for millis in [20, 600] {
+            assert!((170_000..180_000).contains(&settled_rows(Duration::from_millis(millis))));
+        }
     }
 }

@@ -6,6 +6,7 @@ mod admission;
 mod build;
 mod fairness;
 mod pacing;
+mod row_cost;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;

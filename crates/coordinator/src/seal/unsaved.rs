@@ -11,7 +11,7 @@ use freshet_protocol::control::{Identity, Saved};
 /// A worker's journals of unsaved epochs may take this fraction of its memory budget, and this much more. All that
 /// goes with them is about four times as much.
 const JOURNAL_SHARE: u64 = 8;
-const JOURNAL_BYTES_MIN: u64 = 2 << 20;
+const JOURNAL_BYTES_MIN: u64 = 6 << 20;
 /// A worker that spills holds up to this share of its budget. Beyond it, the allowance is divided by up to this factor.
 const RESIDENT_SHARE_EXPECTED: f64 = 0.8;
 const OVERRUN_FACTOR_MAX: f64 = 4.0;

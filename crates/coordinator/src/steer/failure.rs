@@ -28,6 +28,8 @@ const DYING_MAX: Duration = Duration::from_secs(1);
 /// Survivors are given state that needs at most this multiple of their memory budgets. They move the excess to disk within
 /// a few checkpoints. With more they would be killed, or views would be stopped that have done nothing wrong.
 const OVERCOMMIT_MAX: f64 = 1.25;
+/// For this long after they have loaded their vnodes, members may still report the size of those that they had before.
+const METERING_LAG: Duration = Duration::from_secs(3);
 /// Complaints about peers are collected for this long, so that the one whom most of them name can be told.
 const HEARING: Duration = Duration::from_millis(250);
 /// A lost connection is put down to chance, unless the same worker was involved in one this recently.
@@ -58,6 +60,8 @@ struct Case {
     misreading: Option<Misreading>,
     /// How many members are lost, and when that last rose.
     losses: Option<(usize, Instant)>,
+    /// When all members had loaded their vnodes, and [`Doctor::essential_bytes`] until then.
+    loaded: Option<(Instant, u64)>,
 }
 
 /// A run of complaints about damage, all by one member.
@@ -142,7 +146,12 @@ impl Doctor {
             (self.case.ailing_since, self.case.losses, self.shortage) = (None, None, None);
             if roster.progress(members).all(|progress| progress.is_some_and(|progress| progress.done.is_some())) {
                 let known = members.workers.iter().filter_map(|worker| roster.process(worker));
-                self.essential_bytes = known.map(|known| known.vitals.essential_bytes).sum();
+                let reported_bytes: u64 = known.map(|known| known.vitals.essential_bytes).sum();
+                // The first reports of heirs leave out what they have inherited. If those were believed, each of several
+                // deaths in a row would seem to take its share of the state with it.
+                let (loaded_at, earlier_bytes) = *self.case.loaded.get_or_insert((now, self.essential_bytes));
+                self.essential_bytes =
+                    if now - loaded_at < METERING_LAG { reported_bytes.max(earlier_bytes) } else { reported_bytes };
             }
             return Diagnosis::Sound;
         }

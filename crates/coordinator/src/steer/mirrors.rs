@@ -2,6 +2,8 @@
 //!
 //! An heir without them would read every miss from the store, at tens of milliseconds each. Unlike a guest, a mirror
 //! takes no memory and none of the engine's time. It is only a cache, so a wrong guess at the heir costs only time.
+//!
+//! Each owner is told too, so that it writes the vnodes of one heir side by side. That makes mirroring and recovery read less.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -18,6 +20,8 @@ use crate::log::PoolLedger;
 const FOLLOW_INTERVAL: Duration = Duration::from_secs(2);
 /// Finding one member's heirs takes a whole placement, so only this many are found at each checkpoint.
 const OWNERS_A_CHECKPOINT: usize = 16;
+/// With more members than this, an heir gets so few of an owner's vnodes that their order in an object hardly matters.
+const ARRANGED_MEMBERS_MAX: usize = 64;
 
 /// For one generation.
 #[derive(Default)]
@@ -29,22 +33,25 @@ pub struct Mirrors {
 }
 
 impl Mirrors {
-    /// A checkpoint is in the log. A pool whose state fits in memory has nothing to mirror, and is sent nothing.
+    /// A checkpoint is in the log. A pool whose state fits in memory has nothing to mirror.
     pub fn follow(&mut self, now: Instant, roster: &mut Roster, ledger: &PoolLedger) {
         let workers = &ledger.members.workers;
-        let has_runs = workers.iter().filter_map(|it| roster.process(it)).any(|known| known.vitals.disk_bytes > 0);
-        if workers.len() < 2 || !has_runs {
+        let has_runs = roster.any_has_runs(workers);
+        if workers.len() < 2 || !has_runs && workers.len() > ARRANGED_MEMBERS_MAX {
             return;
         }
         for owner in workers.iter().skip(self.known_ranks).take(OWNERS_A_CHECKPOINT) {
             let others = workers.iter().filter(|other| other.name != owner.name).cloned().collect();
             let without_owner = Target::new(ledger.members, others, Vec::new(), |_| Cause::Crash, roster);
-            for (heir, vnodes) in without_owner.gains(ledger.members) {
+            let gains = without_owner.gains(ledger.members);
+            roster.order_member(owner, Order::Arrange(gains.values().cloned().collect()));
+            for (heir, vnodes) in gains {
                 self.by_heir.entry(heir).or_default().extend(vnodes);
             }
             self.known_ranks += 1;
         }
-        if self.known_ranks < workers.len() || self.followed.is_some_and(|last| now - last < FOLLOW_INTERVAL) {
+        let is_early = self.followed.is_some_and(|last| now - last < FOLLOW_INTERVAL);
+        if !has_runs || self.known_ranks < workers.len() || is_early {
             return;
         }
         self.followed = Some(now);

@@ -46,7 +46,7 @@ const IDLE_CHECKPOINT_INTERVAL: Duration = Duration::from_secs(10);
 /// A member that is short of memory gets checkpoints this often, since they shorten its journals and flush its tables.
 const PRESSED_CHECKPOINT_INTERVAL: Duration = Duration::from_millis(250);
 /// Between two members' uploads of a checkpoint that nothing waits for.
-const UPLOAD_SPACING: Duration = Duration::from_millis(5);
+const UPLOAD_SPACING: Duration = Duration::from_millis(2);
 /// A move begins once no worker has come or gone for this long, so that many become one.
 const SETTLE: Duration = Duration::from_millis(150);
 /// But it is not put off for longer than this.
@@ -165,7 +165,7 @@ impl Steering {
         records.extend(checkpoint.clone().map(PoolRecord::Checkpoint));
         let checkpoint = checkpoint.unwrap_or_else(|| Arc::clone(ledger.checkpoint));
 
-        let mut tables = TableChanges::default();
+        let (mut tables, mut lifted) = (TableChanges::default(), Vec::new());
         let (target, began, after_failure) =
             match self.doctor.examine(now, &mut self.roster, ledger, admission.standstill(now)) {
                 Diagnosis::Unclear => return records,
@@ -173,7 +173,7 @@ impl Steering {
                     for failure in &stops.views {
                         tracing::warn!(view = %failure.view, code = %failure.code, "stopping a view");
                     }
-                    tables = stops.tables;
+                    (tables, lifted) = (stops.tables, stops.lifted);
                     (Target::new(ledger.members, workers, stops.views, |_| Cause::Crash, &self.roster), since, true)
                 }
                 Diagnosis::Sound => {
@@ -199,6 +199,7 @@ impl Steering {
         records.extend(self.finish_catch_up(now));
         let (mut members, rebalances) = target.into_members(unused, ledger.members, &checkpoint, &self.traffic);
         tables.apply(&mut members, ledger);
+        members.stopped.retain(|stop| !lifted.contains(&stop.view));
         tracing::info!(
             pool = %members.workers[0].pool,
             generation = %members.generation,
@@ -285,6 +286,10 @@ impl Steering {
     fn begin_move(&mut self, now: Instant, ledger: &PoolLedger, target: Target) {
         let round = self.guests.next_round();
         self.roster.take_loaded_bytes();
+        // The move pauses while the new owners read the last checkpoints, so those should be quick to read.
+        for (owner, groups) in target.losses(ledger.members) {
+            self.roster.order(&owner, Order::Arrange(groups.into_values().collect()));
+        }
         self.moving = Some(Move { target, began: now, round, last_epoch: None, preloaded: None });
         self.choose_guests(ledger);
     }
@@ -293,7 +298,9 @@ impl Steering {
         // A checkpoint is a write for each member, so a large cluster takes up to twice as long between two.
         let (uploads, usual) = (UPLOAD_SPACING * ledger.members.workers.len() as u32, self.config.checkpoint_interval);
         let members = || ledger.members.workers.iter().filter_map(|worker| self.roster.process(worker));
-        let has_news = admission.has_unsaved() || members().any(|known| known.vitals.is_merging);
+        // What was dropped or deleted is freed only by checkpoints, so a member that is full needs them without any input.
+        let has_news =
+            admission.has_unsaved() || members().any(|known| known.vitals.is_merging || known.is_short_of_memory());
         let interval = if has_news { (uploads * 3 / 2).clamp(usual, usual * 2) } else { IDLE_CHECKPOINT_INTERVAL };
         let is_wanted = now - self.last_save >= PRESSED_CHECKPOINT_INTERVAL.max(uploads)
             && members().any(|known| known.vitals.wants_checkpoint);
@@ -331,7 +338,7 @@ impl Steering {
         self.last_save = now;
         self.mirrors = Mirrors::default();
         self.suspects.clear();
-        self.skew.restart(now);
+        self.skew.note_placement(now);
         self.choose_guests(ledger);
     }
 

@@ -15,7 +15,7 @@ const PRELOAD_MAX: Duration = Duration::from_secs(120);
 /// A slow worker gets this long to write its last checkpoint. Then the move starts from the one before, and replays.
 const SLOW_HANDOVER_MAX: Duration = Duration::from_millis(600);
 /// One that is this far behind would not make it, and is not waited for.
-const FAR_BEHIND: Duration = Duration::from_secs(2);
+const FAR_BEHIND: Duration = Duration::from_secs(1);
 /// A joiner that the store has kept waiting for this long is stuck.
 const JOINER_STORE_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Or for this long, while a member is waiting to go.

@@ -97,6 +97,11 @@ impl Roster {
         self.workers.get_mut(name)
     }
 
+    /// Whether any of these workers has sorted runs on its disk.
+    pub fn any_has_runs(&self, workers: &[Identity]) -> bool {
+        workers.iter().filter_map(|worker| self.process(worker)).any(|known| known.vitals.disk_bytes > 0)
+    }
+
     /// That very process, not a successor of the same name.
     pub fn process(&self, identity: &Identity) -> Option<&Known> {
         self.get(&identity.name).filter(|known| known.identity.incarnation == identity.incarnation)

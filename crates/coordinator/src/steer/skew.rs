@@ -22,8 +22,11 @@ const DOUBLINGS_MAX: u32 = 4;
 /// Moves are in a row if there is less than this between them.
 const MOVES_FORGOTTEN_AFTER: Duration = Duration::from_secs(300);
 /// Time is evened out only if some worker is this busy, and state only if some worker has this much.
-const BUSY_MIN: f64 = 0.3;
+const BUSY_MIN: f64 = 0.5;
 const STATE_BYTES_MIN: u64 = 256 * 1024 * 1024;
+/// In a pool that spills, nothing is measured for this many windows after a change of placement. The vnodes that moved
+/// are slow until their keys are cached again, and moving them once more would only make others slow.
+const WARM_UP_WINDOWS: u32 = 5;
 
 /// The measurements of one window, within one generation.
 struct Window {
@@ -80,15 +83,29 @@ pub struct Skew {
     streaks: Vec<u32>,
     /// How many moves there have been in a row, and when the last was.
     moves: Option<(u32, Instant)>,
+    /// When the present generation began.
+    placed: Instant,
 }
 
 impl Skew {
     pub fn new(config: &Config, now: Instant) -> Skew {
-        Skew { window: Window::new(now), window_length: config.skew_window, streaks: Vec::new(), moves: None }
+        Skew {
+            window: Window::new(now),
+            window_length: config.skew_window,
+            streaks: Vec::new(),
+            moves: None,
+            placed: now,
+        }
+    }
+
+    /// A generation has begun.
+    pub fn note_placement(&mut self, now: Instant) {
+        self.placed = now;
+        self.restart(now);
     }
 
     /// Forgets the measurements, since they are of another placement or of a time of trouble.
-    pub fn restart(&mut self, now: Instant) {
+    fn restart(&mut self, now: Instant) {
         self.window = Window::new(now);
         self.streaks.clear();
     }
@@ -106,6 +123,9 @@ impl Skew {
 
     /// To be called often while the members are the right ones and have caught up.
     pub fn review(&mut self, now: Instant, roster: &Roster, members: &Members) -> Option<Relief> {
+        if now - self.placed < self.window_length * WARM_UP_WINDOWS && roster.any_has_runs(&members.workers) {
+            return None;
+        }
         if now - self.window.sampled > self.window_length {
             self.restart(now);
         }

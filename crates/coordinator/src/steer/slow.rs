@@ -19,7 +19,7 @@ const WELL: f32 = 1.6;
 const SLOW_FOR: Duration = Duration::from_secs(3);
 /// One that is stopped for all but one part in so many of the time needs only this long, once an epoch has waited for
 /// [`HELD_UP`]. Its computing must be slower by far more: on a crowded machine any thread gets a fifth for a second.
-const CRAWLING: f32 = 3.5;
+const CRAWLING: f32 = 3.0;
 const STUCK: f32 = 12.0;
 const CRAWLING_FOR: Duration = Duration::from_millis(800);
 const HELD_UP: Duration = Duration::from_millis(500);

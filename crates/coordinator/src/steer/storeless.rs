@@ -25,6 +25,8 @@ const DOUBT_FOR: Duration = Duration::from_secs(30);
 const DOUBTFUL_WAIT_MAX: Duration = Duration::from_secs(15);
 /// A bad path concerns one machine, or one in this many.
 const MACHINES_PER_BAD_PATH: usize = 16;
+/// When more machines than this have lately been served late, the store is slow, whoever is waiting for it now.
+const LATE_MACHINES_MAX: usize = 2;
 
 /// A member's present wait for the store.
 pub struct Wait<'a> {
@@ -48,6 +50,10 @@ pub struct StoreWaits {
     /// Who was put out lately, and when.
     put_out: BTreeMap<u64, Instant>,
     doubted: Option<Instant>,
+    /// The machines whose overdue requests were served in the end, and when the last of them was.
+    served_late: BTreeMap<String, Instant>,
+    /// The members that had a request overdue in the last review.
+    was_overdue: BTreeSet<u64>,
 }
 
 fn machines<'a>(waits: impl Iterator<Item = &'a Wait<'a>>) -> usize {
@@ -67,6 +73,7 @@ impl StoreWaits {
             let total = before + elapsed.min(wait.waited - OVERDUE);
             self.arrears.insert(wait.incarnation, Arrears { total, last: now });
         }
+        self.note_late_service(now, waits);
         if overdue.is_empty() {
             return Vec::new();
         }
@@ -76,7 +83,9 @@ impl StoreWaits {
             return Vec::new();
         }
         let bad_paths_max = (machines(waits.iter()) / MACHINES_PER_BAD_PATH).max(1);
-        let is_widespread = machines(overdue.iter().map(|(_, wait)| *wait)) > bad_paths_max;
+        // An overloaded store need not keep many waiting at once. It may as well keep one after another waiting.
+        let is_widespread = machines(overdue.iter().map(|(_, wait)| *wait)) > bad_paths_max
+            || self.served_late.len() > LATE_MACHINES_MAX;
         let is_cut_off = |&Wait { incarnation, waited, .. }: &Wait| {
             let on_probation = self.put_out.contains_key(&incarnation);
             if is_widespread || self.doubted.is_some() && !on_probation {
@@ -92,6 +101,13 @@ impl StoreWaits {
             self.doubted = Some(now);
         }
         cut_off
+    }
+
+    fn note_late_service(&mut self, now: Instant, waits: &[Wait]) {
+        self.served_late.retain(|_, when| now - *when < DOUBT_FOR);
+        let served = waits.iter().filter(|wait| wait.waited <= OVERDUE && self.was_overdue.contains(&wait.incarnation));
+        self.served_late.extend(served.map(|wait| (wait.machine.to_owned(), now)));
+        self.was_overdue = waits.iter().filter(|wait| wait.waited > OVERDUE).map(|wait| wait.incarnation).collect();
     }
 }
 
@@ -146,6 +162,23 @@ mod tests {
     fn the_last_in_the_queue_of_an_overloaded_store_are_not_put_out() {
         assert_eq!(put_out([1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 12, 16]), 0);
         assert_eq!(put_out([0, 0, 0, 0, 0, 0, 0, 0, 0, 9, 9, 9]), 0);
+    }
+
+    #[test]
+    fn a_store_that_keeps_one_machine_after_another_waiting_gets_nobody_put_out() {
+        let (start, mut judge) = (Instant::now(), StoreWaits::default());
+        let machines: Vec<String> = (0..12).map(|machine| machine.to_string()).collect();
+        let turns = [(0, 1500), (1, 1200), (2, 2000), (3, 6000), (4, 4000)];
+        let moments = turns.into_iter().flat_map(|(member, millis)| (0..=millis / 100).map(move |step| (member, step)));
+        for (review, (waiter, step)) in (0..).zip(moments) {
+            let wait = |member: usize| Wait {
+                incarnation: member as u64,
+                machine: &machines[member],
+                waited: Duration::from_millis(if member == waiter { step * 100 } else { 0 }),
+            };
+            let now = start + Duration::from_millis(review * 100);
+            assert_eq!(judge.review(now, &(0..12).map(wait).collect::<Vec<_>>()), []);
+        }
     }
 
     #[test]

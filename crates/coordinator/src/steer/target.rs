@@ -32,7 +32,16 @@ fn candidates(before: &Members, workers: &[Identity]) -> Vec<Candidate> {
         let weight = weights.get(&(&it.name, it.threads)).map_or(initial_weight(it), |weight| **weight);
         Candidate { name: it.name.clone(), weight }
     };
-    workers.iter().map(candidate).collect()
+    let mut candidates: Vec<Candidate> = workers.iter().map(candidate).collect();
+    // One that was left with a single hot vnode has next to no weight. It would lose that vnode to a joiner and stay idle.
+    if candidates.len() <= VNODES / 2 {
+        let total: u64 = candidates.iter().map(|candidate| u64::from(candidate.weight)).sum();
+        let one_vnode = u32::try_from(total.div_ceil((VNODES - candidates.len()) as u64)).unwrap_or(u32::MAX);
+        for candidate in &mut candidates {
+            candidate.weight = candidate.weight.max(one_vnode);
+        }
+    }
+    candidates
 }
 
 /// The hosts of their addresses.
@@ -119,6 +128,17 @@ impl Target {
         let mut gains: BTreeMap<Name, Vec<Vnode>> = BTreeMap::new();
         self.moves(before).for_each(|(vnode, _, to)| gains.entry(to.name.clone()).or_default().push(vnode));
         gains
+    }
+
+    /// The vnodes that each present owner would lose, by their new owners.
+    pub fn losses(&self, before: &Members) -> BTreeMap<Name, BTreeMap<Name, Vec<Vnode>>> {
+        let mut losses: BTreeMap<Name, BTreeMap<Name, Vec<Vnode>>> = BTreeMap::new();
+        for (vnode, from, to) in self.moves(before) {
+            if let Some(from) = from {
+                losses.entry(from.name.clone()).or_default().entry(to.name.clone()).or_default().push(vnode);
+            }
+        }
+        losses
     }
 
     /// The rebalances still lack their bytes and duration.

@@ -4,7 +4,7 @@
 //! 1. A worker halts, and names the culprit.
 //! 2. Workers keep dying while they report the same suspect. This finds what the kernel kills them for.
 //! 3. Something has been dropped, and an older epoch, which still has it, is stuck.
-//! 4. A view keeps a worker's memory or disk full.
+//! 4. A view keeps a worker's memory or disk full, although its input is held back and checkpoints go on.
 //!
 //! A stop lasts until somebody resumes the view, so a shortage of memory just after workers were lost is first put down to
 //! that. But it is excused for long only where results stay fresh meanwhile.
@@ -15,7 +15,7 @@ use std::time::Duration;
 use freshet_protocol::control::Fault;
 use freshet_protocol::results::Failure;
 use freshet_protocol::stop::{Culprit, Evidence, StoppedTable, Suspect};
-use freshet_protocol::{Generation, TableId, ViewId};
+use freshet_protocol::{Epoch, Generation, TableId, ViewId};
 use tokio::time::Instant;
 
 use super::{Known, Roster};
@@ -23,8 +23,21 @@ use crate::log::{Members, PoolLedger};
 
 /// Batches are withheld from a worker that has used this share of its memory budget.
 const MEMORY_SHARE_MAX: f64 = 0.9;
-/// If it stays there for this long, the views that it names as hogs are stopped.
+/// This much of its journals, recent changes and caches does not count towards that, but no more than half of the budget.
+/// They swell while a checkpoint is written, which takes no less time for a small worker. Withholding batches then only
+/// leaves it idle afterwards. It comes out of the 200 MiB that a process may take beyond its budget.
+const EXCUSED_BYTES_MAX: u64 = 32 << 20;
+/// If it stays there for this long without relief, the views that it names as hogs are stopped. During a backfill it is
+/// twice as long, so that a gateway has time to cancel a replan that does not fit.
 const MEMORY_PATIENCE: Duration = Duration::from_secs(10);
+/// And so many checkpoints must have come meanwhile. The second frees what was dropped, and the third what merges left out.
+const CHECKPOINTS_WITHOUT_RELIEF: u32 = 3;
+/// It counts as relief if the memory, the state or the stored bytes fall by one part in so many.
+const RELIEF_PARTS: u64 = 100;
+/// The spell also begins anew if the memory or the state passes its peak by one part in so many, as it does while a very large epoch
+/// is still being computed. Otherwise nothing would count as relief until all of that epoch had been flushed.
+/// The stored bytes do not count here, since every checkpoint adds to them.
+const GROWTH_PARTS: u64 = 20;
 /// But for this long after a loss of workers it counts as overload.
 const SHORT_HANDED_FOR: Duration = Duration::from_secs(60);
 /// After losing half of the workers or more, ignore out-of-memory faults for this long, in case they restart.
@@ -36,6 +49,9 @@ const DEATHS_WHILE_GROWING: usize = 3;
 const DEATHS_WHILE_RUNNING: usize = 5;
 /// What has been dropped is stopped in older epochs too, once no epoch has finished for this long.
 const STUCK_AFTER: Duration = Duration::from_secs(1);
+/// Or for this long, if the workers suspect only what has not been dropped. The replay would most likely just add to the delay,
+/// but a suspect from an earlier epoch can hide what is running now.
+const STUCK_ON_OTHERS_AFTER: Duration = Duration::from_secs(5);
 
 /// The interface's error code, and a message that follows "was stopped:".
 type Reason = (&'static str, &'static str);
@@ -47,9 +63,19 @@ const BUG: Reason = ("internal_error", "its input met a bug, which a worker has 
 const DROPPED: Reason = (freshet_protocol::stop::DROPPED, "it was dropped");
 
 impl Known {
+    /// The memory that counts against the worker's budget when producers are admitted.
+    pub fn charged_bytes(&self) -> u64 {
+        let passing_bytes = self.vitals.resident_bytes.saturating_sub(self.vitals.essential_bytes);
+        self.vitals.resident_bytes - passing_bytes.min(EXCUSED_BYTES_MAX).min(self.identity.memory_budget / 2)
+    }
+
     pub fn is_short_of_memory(&self) -> bool {
-        self.vitals.is_cache_full
-            || self.vitals.resident_bytes as f64 > self.identity.memory_budget as f64 * MEMORY_SHARE_MAX
+        self.vitals.is_cache_full || self.charged_bytes() as f64 > self.identity.memory_budget as f64 * MEMORY_SHARE_MAX
+    }
+
+    /// The figures of which one falls while a shortage is passing by itself.
+    fn sizes(&self) -> [u64; 3] {
+        [self.vitals.resident_bytes, self.vitals.state_bytes, self.vitals.stored_bytes]
     }
 }
 
@@ -58,6 +84,8 @@ impl Known {
 pub struct Stops {
     pub views: Vec<Failure>,
     pub tables: TableChanges,
+    /// The stops to lift, because their views have moved to other pools. Such a view is built afresh if it comes back.
+    pub lifted: Vec<ViewId>,
 }
 
 /// The tables to stop, and those that have caught up after `RESUME` and are to run again.
@@ -69,7 +97,10 @@ pub struct TableChanges {
 
 impl Stops {
     pub fn is_empty(&self) -> bool {
-        self.views.is_empty() && self.tables.stopped.is_empty() && self.tables.resumed.is_empty()
+        self.views.is_empty()
+            && self.lifted.is_empty()
+            && self.tables.stopped.is_empty()
+            && self.tables.resumed.is_empty()
     }
 
     fn add(&mut self, culprit: &Culprit, reason: Reason) {
@@ -106,11 +137,63 @@ impl TableChanges {
     }
 }
 
+/// A spell in which some worker's memory or disk has been full, and nothing has brought relief.
+struct Shortage {
+    generation: Generation,
+    since: Instant,
+    is_building: bool,
+    /// The newest checkpoint, and how many have come in this spell.
+    checkpoint: Epoch,
+    checkpoints: u32,
+    /// The lowest that each of [`Known::sizes`] has been on the fullest worker, to within [`RELIEF_PARTS`].
+    sizes: [u64; 3],
+    /// The highest, to within [`GROWTH_PARTS`]. The lowest is counted from then on.
+    peaks: [u64; 3],
+}
+
+impl Shortage {
+    fn new(now: Instant, ledger: &PoolLedger, sizes: [u64; 3]) -> Shortage {
+        let (generation, checkpoint) = (ledger.members.generation, ledger.checkpoint.epoch);
+        Shortage {
+            generation,
+            since: now,
+            is_building: ledger.is_building(),
+            checkpoint,
+            checkpoints: 0,
+            sizes,
+            peaks: sizes,
+        }
+    }
+
+    /// Returns whether waiting any longer is of no use.
+    fn is_lasting(&mut self, now: Instant, checkpoint: Epoch, is_building: bool, sizes: [u64; 3]) -> bool {
+        // The end of a backfill frees either the old plans or the new ones.
+        let mut begins_anew = std::mem::replace(&mut self.is_building, is_building) && !is_building;
+        let growth_counts = [true, true, false];
+        for (((lowest, peak), size), counts) in self.sizes.iter_mut().zip(&mut self.peaks).zip(sizes).zip(growth_counts)
+        {
+            if counts && size > *peak + *peak / GROWTH_PARTS {
+                (*lowest, *peak, begins_anew) = (size, size, true);
+            } else if size < *lowest - *lowest / RELIEF_PARTS {
+                (*lowest, begins_anew) = (size, true);
+            }
+        }
+        if std::mem::replace(&mut self.checkpoint, checkpoint) != checkpoint {
+            self.checkpoints += 1;
+        }
+        if begins_anew {
+            (self.since, self.checkpoints) = (now, 0);
+        }
+        let patience = if is_building { 2 * MEMORY_PATIENCE } else { MEMORY_PATIENCE };
+        now - self.since > patience && self.checkpoints >= CHECKPOINTS_WITHOUT_RELIEF
+    }
+}
+
 #[derive(Default)]
 pub struct Warden {
     /// How many members there were before the last loss, and when that was.
     before_loss: Option<(usize, Instant)>,
-    short_of_memory_since: Option<(Generation, Instant)>,
+    shortage: Option<Shortage>,
     /// What the members that died were busy with, once for each generation and culprit.
     deaths: Vec<(Generation, Suspect)>,
     /// The generations in which a member has died, since an epoch last finished.
@@ -149,13 +232,15 @@ impl Warden {
                 stops.add(culprit, KILLS_WORKERS);
             }
         }
-        let has_suspect = || roster.progress(members).flatten().any(|progress| progress.suspect.is_some());
-        if standstill > STUCK_AFTER && (has_suspect() || self.fatal_generations.len() > 1) {
+        let mut suspects = roster.progress(members).flatten().filter_map(|progress| progress.suspect.as_ref());
+        let may_be_the_cause = |suspect| standstill > STUCK_ON_OTHERS_AFTER || names_dropped(suspect, ledger);
+        if standstill > STUCK_AFTER && (suspects.any(may_be_the_cause) || self.fatal_generations.len() > 1) {
             stop_dropped(ledger, &mut stops);
         }
-        stops.add(&Culprit::Views(self.hogs(now, roster, members)), OUT_OF_MEMORY);
+        stops.add(&Culprit::Views(self.hogs(now, roster, ledger)), OUT_OF_MEMORY);
         let caught_up = |stop: &&StoppedTable| ledger.is_resuming(stop) && ledger.state.held.is_caught_up(stop.table);
         stops.tables.resumed.extend(members.stopped_tables.iter().filter(caught_up).map(|stop| stop.table));
+        stops.lifted.extend(members.stopped.iter().map(|stop| stop.view).filter(|view| ledger.has_moved_away(*view)));
         stops
     }
 
@@ -195,29 +280,106 @@ impl Warden {
     }
 
     /// The views that keep a worker at its budget, and so keep the ingestion of their tables shut.
-    fn hogs(&mut self, now: Instant, roster: &Roster, members: &Members) -> Vec<ViewId> {
+    fn hogs(&mut self, now: Instant, roster: &Roster, ledger: &PoolLedger) -> Vec<ViewId> {
+        let members = ledger.members;
         let short = members.workers.iter().filter_map(|worker| roster.process(worker));
         let short: Vec<&Known> = short.filter(|known| known.is_short_of_memory()).collect();
-        let is_to_blame = !short.is_empty() && !self.had(now, members.workers.len() + 1, SHORT_HANDED_FOR);
-        self.short_of_memory_since.take_if(|(generation, _)| !is_to_blame || *generation != members.generation);
-        if !is_to_blame
-            || now - self.short_of_memory_since.get_or_insert((members.generation, now)).1 <= MEMORY_PATIENCE
-        {
+        let running =
+            |known: &&Known| known.vitals.hogs.iter().copied().filter(|it| !members.has_stopped(*it)).collect();
+        // A worker names none while a long read holds its memory, and that time must not count against any view.
+        let hogs: Vec<ViewId> = short.iter().map(running).find(|hogs: &Vec<_>| !hogs.is_empty()).unwrap_or_default();
+        let is_to_blame = !hogs.is_empty() && !self.had(now, members.workers.len() + 1, SHORT_HANDED_FOR);
+        self.shortage.take_if(|shortage| !is_to_blame || shortage.generation != members.generation);
+        if !is_to_blame {
             return Vec::new();
         }
-        let running =
-            |known: &Known| known.vitals.hogs.iter().copied().filter(|it| !members.has_stopped(*it)).collect();
-        short.into_iter().map(running).find(|hogs: &Vec<ViewId>| !hogs.is_empty()).unwrap_or_default()
+        let sizes = std::array::from_fn(|figure| short.iter().map(|known| known.sizes()[figure]).max().unwrap_or(0));
+        let shortage = self.shortage.get_or_insert_with(|| Shortage::new(now, ledger, sizes));
+        if shortage.is_lasting(now, ledger.checkpoint.epoch, ledger.is_building(), sizes) { hogs } else { Vec::new() }
+    }
+}
+
+/// Whether a suspect may be something that has been dropped.
+fn names_dropped(suspect: &Suspect, ledger: &PoolLedger) -> bool {
+    match &suspect.culprit {
+        Culprit::Views(views) => views.is_empty() || views.iter().any(|view| !ledger.computes(*view)),
+        Culprit::Table(table) => !ledger.tables.contains_key(table),
     }
 }
 
 /// Adds the views and tables that have been dropped, but that a replay from the checkpoint would still compute.
 fn stop_dropped(ledger: &PoolLedger, stops: &mut Stops) {
-    let views = ledger.state.dropped.iter().map(|(_, view)| *view).filter(|view| !ledger.members.has_stopped(*view));
+    // A view that was moved away may have been moved back since.
+    let is_due = |view: &ViewId| !ledger.members.has_stopped(*view) && !ledger.computes(*view);
+    let views = ledger.state.dropped.iter().map(|(_, view)| *view).filter(is_due);
     stops.add(&Culprit::Views(views.collect()), DROPPED);
     for work in ledger.epochs_after(ledger.checkpoint.epoch) {
         for input in work.inputs.iter().filter(|input| !ledger.tables.contains_key(&input.table)) {
             stops.add(&Culprit::Table(input.table), DROPPED);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_protocol::DEFAULT_POOL;
+    use freshet_protocol::gateway::PoolRules;
+
+    use super::*;
+    use crate::log::Ledger;
+
+    /// The second at which views would be stopped, if any within five minutes. `at` gives, for each second, the newest
+    /// checkpoint, whether a backfill runs, and the worker's memory.
+    fn stopped_at(at: impl Fn(u64) -> (u64, bool, u64)) -> Option<u64> {
+        let (since, (_, is_building, bytes)) = (Instant::now(), at(0));
+        let (generation, checkpoint) = (Generation(1), Epoch(0));
+        let mut shortage = Shortage {
+            generation,
+            since,
+            is_building,
+            checkpoint,
+            checkpoints: 0,
+            sizes: [bytes; 3],
+            peaks: [bytes; 3],
+        };
+        (1..300).find(|second| {
+            let (checkpoint, is_building, bytes) = at(*second);
+            shortage.is_lasting(since + Duration::from_secs(*second), Epoch(checkpoint), is_building, [bytes; 3])
+        })
+    }
+
+    #[test]
+    fn a_view_that_is_merely_slow_gets_no_dropped_view_stopped() {
+        let (name, views) = (DEFAULT_POOL.into(), [ViewId(1)].into_iter().collect());
+        let rules = PoolRules { name, settings: Default::default(), views, replicates: false, builds: false };
+        let ledger = Ledger { pool_rules: vec![rules], ..Ledger::default() };
+        let calls_for_stops = |view, evidence| {
+            let suspect = Suspect { epoch: Epoch(1), culprit: Culprit::Views(vec![ViewId(view)]), evidence };
+            names_dropped(&suspect, &ledger.pool(DEFAULT_POOL))
+        };
+        assert!(!calls_for_stops(1, Evidence::Running) && !calls_for_stops(1, Evidence::Growing));
+        assert!(calls_for_stops(2, Evidence::Running) && calls_for_stops(2, Evidence::Growing));
+    }
+
+    #[test]
+    fn a_view_that_keeps_a_worker_full_is_stopped_although_the_figures_waver() {
+        assert_eq!(stopped_at(|second| (second, false, 1000)), Some(11));
+        assert_eq!(stopped_at(|second| (second, false, 1000 - second % 2 * 50)), Some(12));
+    }
+
+    #[test]
+    fn no_view_is_stopped_while_a_large_epoch_drains_or_the_store_takes_no_checkpoint() {
+        assert_eq!(stopped_at(|second| (second, false, 1000 - 3 * second)), None);
+        assert_eq!(stopped_at(|second| (second.min(2), false, 1000)), None);
+    }
+
+    #[test]
+    fn an_epoch_that_grows_after_the_worker_is_full_may_drain_too() {
+        assert_eq!(stopped_at(|second| (second, false, if second < 8 { 100 } else { 1000 - 3 * second })), None);
+    }
+
+    #[test]
+    fn a_cancelled_replan_gets_time_to_give_its_disk_back() {
+        assert_eq!(stopped_at(|second| (second, second < 15, 1000)), Some(26));
     }
 }

@@ -1,7 +1,7 @@
 //! The rows of each epoch: Tidewater's, or those of a folder of Parquet files.
 
 use std::fs::File;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use arrow::array::{ArrayRef, AsArray, RecordBatch};
 use arrow::compute::{cast, concat_batches};
@@ -13,16 +13,36 @@ use parquet::arrow::arrow_reader::{ParquetRecordBatchReader, ParquetRecordBatchR
 
 pub enum Events {
     Tidewater(Mix, Fleet),
-    /// One file for each table, in the catalog's order.
-    Files(Vec<TableFile>),
+    Files {
+        /// For each table in the catalog's order, its file if it has events.
+        events: Vec<Option<TableFile>>,
+        /// A folder with the rows that tables start with. It need not exist.
+        initial: PathBuf,
+    },
 }
 
 impl Events {
     /// The columns of the rows that a table starts with, if it has any.
     pub fn initial_rows(&self, table: &Table) -> Option<Vec<ArrayRef>> {
-        let Self::Tidewater(mix, fleet) = self else { return None };
-        let source = mix.tables().iter().find(|source| source.name() == table.name)?;
-        Some(fleet.initial_rows(*source)?.columns().to_vec())
+        match self {
+            Self::Tidewater(mix, fleet) => {
+                let source = mix.tables().iter().find(|source| source.name() == table.name)?;
+                Some(fleet.initial_rows(*source)?.columns().to_vec())
+            }
+            Self::Files { initial, .. } => {
+                let batches = open(initial, table)?.map(Result::unwrap).collect::<Vec<_>>();
+                columns(table, &batches)
+            }
+        }
+    }
+
+    /// A row with the key of a keyed table's first row, and the other values of its last one.
+    pub fn edit(&mut self, table: &Table) -> Option<Vec<ArrayRef>> {
+        let key = table.key.as_ref()?;
+        let row = |(position, column): (usize, &ArrayRef)| {
+            column.slice(if key.contains(&position) { 0 } else { column.len() - 1 }, 1)
+        };
+        Some(self.initial_rows(table)?.iter().enumerate().map(row).collect())
     }
 
     /// The columns of a table's events with sequence numbers in `first..end`. Ranges must be asked for in order.
@@ -32,7 +52,7 @@ impl Events {
                 let source = mix.tables().iter().find(|source| source.name() == table.name)?;
                 Some(fleet.rows(*source, first..end, Share::ALL).columns().to_vec())
             }
-            Self::Files(files) => files[index].take(table, end),
+            Self::Files { events, .. } => events[index].as_mut()?.take(table, end),
         }
     }
 }
@@ -44,10 +64,8 @@ pub struct TableFile {
 }
 
 impl TableFile {
-    pub fn open(folder: &Path, table: &Table) -> Self {
-        let file = File::open(folder.join(format!("{}.parquet", table.name))).expect("a file for each table");
-        let reader = ParquetRecordBatchReaderBuilder::try_new(file).unwrap().with_batch_size(8192).build().unwrap();
-        Self { reader, unread: None }
+    pub fn open(folder: &Path, table: &Table) -> Option<Self> {
+        Some(Self { reader: open(folder, table)?, unread: None })
     }
 
     fn take(&mut self, table: &Table, end: u64) -> Option<Vec<ArrayRef>> {
@@ -60,7 +78,17 @@ impl TableFile {
                 break;
             }
         }
-        let rows = concat_batches(&batches.first()?.schema(), &batches).unwrap();
-        Some(table.columns.iter().map(|column| cast(&rows[&column.name], &data_type(column.ty)).unwrap()).collect())
+        columns(table, &batches)
     }
+}
+
+fn open(folder: &Path, table: &Table) -> Option<ParquetRecordBatchReader> {
+    let file = File::open(folder.join(format!("{}.parquet", table.name))).ok()?;
+    Some(ParquetRecordBatchReaderBuilder::try_new(file).unwrap().with_batch_size(8192).build().unwrap())
+}
+
+/// The table's columns in these batches, or `None` if there is no batch.
+fn columns(table: &Table, batches: &[RecordBatch]) -> Option<Vec<ArrayRef>> {
+    let rows = concat_batches(&batches.first()?.schema(), batches).unwrap();
+    Some(table.columns.iter().map(|column| cast(&rows[&column.name], &data_type(column.ty)).unwrap()).collect())
 }

@@ -15,7 +15,8 @@ use freshet_dataflow::Dataflow;
 use freshet_plan::{Catalog, NodeId, Statistics, Task};
 use freshet_protocol::engine::{Engine, Layout, Step};
 use freshet_protocol::results::{OperatorProfile, Question, Reply};
-use freshet_protocol::samples::TableSample;
+use freshet_protocol::samples::Samples;
+use freshet_protocol::trace::Hotspot;
 use freshet_protocol::work::{BuildStep, Input, Operation, Slice, Work};
 use freshet_protocol::*;
 use freshet_rows::{Changes, encode_slice, key_hash};
@@ -27,7 +28,7 @@ use rand::seq::SliceRandom;
 use crate::events::{Events, TableFile};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: freshet_allocator::Allocator = freshet_allocator::Allocator;
 
 #[derive(Parser)]
 struct Flags {
@@ -40,7 +41,8 @@ struct Flags {
     /// A file of SQL that makes tables and views, to run in place of Tidewater.
     #[arg(long, requires = "data")]
     sql: Option<PathBuf>,
-    /// A folder with a Parquet file for each of those tables, whose column `_seq` orders all events.
+    /// A folder with a Parquet file for each of those tables, whose column `_seq` orders all events. The rows in
+    /// a folder `initial` beside it are loaded first.
     #[arg(long)]
     data: Option<PathBuf>,
     /// Write a line for each operator to this file: its CPU time, rows and state, and a view that reads it.
@@ -76,6 +78,9 @@ struct Flags {
     /// The share of events that go to one key.
     #[arg(long, default_value_t = 0.0)]
     hot_share: f64,
+    /// After the run, give this keyed table's first row the values of its last one, and say what that costs.
+    #[arg(long)]
+    edit: Vec<String>,
 }
 
 fn mix(name: &str) -> Result<Mix, std::num::ParseIntError> {
@@ -96,6 +101,10 @@ struct Cost {
     /// The sum over the epochs of the busiest member's time, for which all others wait.
     busiest: Duration,
     bytes: usize,
+    /// The operator that took the most time on the member that was the busiest so far in the current epoch.
+    hotspot: Option<Hotspot>,
+    /// The sum of those over the epochs, in microseconds, by operator and view.
+    hotspots: BTreeMap<String, u32>,
 }
 
 impl Cost {
@@ -107,7 +116,16 @@ impl Cost {
         result
     }
 
+    fn note_hotspot(&mut self, member: usize, hotspot: Option<Hotspot>) {
+        if self.lately.iter().all(|time| *time <= self.lately[member]) {
+            self.hotspot = hotspot;
+        }
+    }
+
     fn close_epoch(&mut self) {
+        if let Some(Hotspot { operator, view, micros, .. }) = self.hotspot.take() {
+            *self.hotspots.entry(format!("{operator} ({})", view.unwrap_or_default())).or_default() += micros;
+        }
         self.busiest += self.lately.iter().max().copied().unwrap_or_default();
         self.members.resize(self.members.len().max(self.lately.len()), Duration::ZERO);
         self.members.iter_mut().zip(self.lately.drain(..)).for_each(|(sum, time)| *sum += time);
@@ -181,9 +199,10 @@ impl Bench {
         let (engines, (levels, answers, saves, digests)) =
             ((0..members as u16).map(engine).collect(), Default::default());
         let events = match &flags.data {
-            Some(folder) => {
-                Events::Files(catalog.tables.values().map(|table| TableFile::open(folder, table)).collect())
-            }
+            Some(folder) => Events::Files {
+                events: catalog.tables.values().map(|table| TableFile::open(folder, table)).collect(),
+                initial: folder.join("../initial"),
+            },
             None => {
                 Events::Tidewater(flags.mix, Fleet { hot_share: flags.hot_share, ..Fleet::new(flags.seed, 2_000_000) })
             }
@@ -192,11 +211,14 @@ impl Bench {
     }
 
     /// The first epoch builds the views, the second fills the dimensions, and the rest have the events.
-    fn seal(&mut self, epoch: u64) -> (Work, Vec<Bytes>) {
+    /// With a table to `edit`, the epoch has only that edit.
+    fn seal(&mut self, epoch: u64, edit: Option<&str>) -> (Work, Vec<Bytes>) {
         let first = epoch.saturating_sub(3) * self.flags.epoch_events;
-        let watermark = Timestamp(time::START + first as i64 * (time::MINUTE / 2_000_000) - 16 * time::MINUTE);
+        // The clock follows Tidewater's event time, so that windows over `now()` slide as they would in a paced run.
+        let now = time::START + first as i64 * (time::MINUTE / 2_000_000);
+        let watermark = Timestamp(now - 16 * time::MINUTE);
         let (mut work, mut slices) = (Work::default(), Vec::new());
-        (work.epoch, work.time) = (Epoch(epoch), Timestamp(time::START + epoch as i64 * time::SECOND / 5));
+        (work.epoch, work.time) = (Epoch(epoch), Timestamp(now + epoch as i64));
         match epoch {
             1 => {
                 work.build = Some(BuildStep {
@@ -215,6 +237,8 @@ impl Bench {
             let columns = match epoch {
                 1 => None,
                 2 => self.events.initial_rows(definition),
+                _ if edit == Some(&definition.name) => self.events.edit(definition),
+                _ if edit.is_some() => None,
                 _ => self.events.rows(index, definition, first, first + self.flags.epoch_events),
             };
             let Some(columns) = columns else { continue };
@@ -238,6 +262,16 @@ impl Bench {
         (work, slices)
     }
 
+    /// Runs one epoch, and returns the CPU-seconds that the engines took.
+    fn step(&mut self, epoch: u64, edit: Option<&str>) -> f64 {
+        let seconds =
+            |this: &Self| this.levels.iter().chain([&this.answers, &this.saves]).map(Cost::seconds).sum::<f64>();
+        let ((work, slices), before) = (self.seal(epoch, edit), seconds(self));
+        self.run(&work, &slices);
+        self.finish(work.epoch);
+        seconds(self) - before
+    }
+
     fn run(&mut self, work: &Work, slices: &[Bytes]) {
         let members = self.engines.len();
         let mut inboxes = vec![Vec::new(); members];
@@ -254,6 +288,7 @@ impl Bench {
                 } else {
                     cost.time(me, || engine.resume(work.epoch, Level(level as u8), payloads))
                 };
+                cost.note_hotspot(me, engine.take_hotspot());
                 match step.unwrap() {
                     Step::Send(payloads) => {
                         cost.bytes += payloads.iter().map(Bytes::len).sum::<usize>();
@@ -271,7 +306,8 @@ impl Bench {
 
     fn finish(&mut self, epoch: Epoch) {
         let views = self.catalog.views.iter().filter(|(_, view)| view.materialized.is_some()).map(|(id, _)| *id);
-        let question = Question::Changes { views: views.collect(), after: Epoch(epoch.0 - 1), upto: epoch };
+        let question =
+            Question::Changes { views: views.collect(), after: Epoch(epoch.0 - 1), upto: epoch, bytes_max: u64::MAX };
         for (me, engine) in self.engines.iter_mut().enumerate() {
             let Reply::Changes { changes, failures, .. } = self.answers.time(me, || engine.answer(&question)) else {
                 panic!()
@@ -299,14 +335,21 @@ impl Bench {
         let levels = self.levels.iter().enumerate().map(|(level, cost)| (format!("level {level}"), cost));
         let costs: Vec<_> = levels.chain([("answers".into(), &self.answers), ("saves".into(), &self.saves)]).collect();
         let all = costs.iter().fold(Cost::default(), |all, (_, cost)| all.plus(cost));
-        println!("            CPU s  us a member and epoch  busiest/mean  in an epoch   MB out");
+        println!("            CPU s  us a member and epoch  busiest/mean  in an epoch   MB out  waited for");
         for (name, cost) in costs.iter().chain([&("all".into(), &all)]) {
             let (total, members) = (cost.seconds(), self.flags.members as f64);
             let [busiest, in_an_epoch] = [cost.members.iter().max().copied().unwrap_or_default(), cost.busiest]
                 .map(|time| time.as_secs_f64() * members / total);
             let (each, megabytes) = (total * 1e6 / members / epochs as f64, cost.bytes as f64 / 1e6);
-            println!("{name:9} {total:7.3} {each:22.0} {busiest:13.2} {in_an_epoch:12.2} {megabytes:8.1}");
+            print!("{name:9} {total:7.3} {each:22.0} {busiest:13.2} {in_an_epoch:12.2} {megabytes:8.1}");
+            let mut hotspots = Vec::from_iter(&cost.hotspots);
+            hotspots.sort_by_key(|(_, micros)| std::cmp::Reverse(**micros));
+            for (operator, micros) in hotspots.into_iter().take(3) {
+                print!("  {} ms in {operator}", u64::from(*micros) / 1000 / epochs);
+            }
+            println!();
         }
+        println!("with a core for each member, an epoch computes for {:.0?}", all.busiest / epochs as u32);
         let memory = self.engines.iter_mut().map(|engine| engine.meter().bytes).sum::<u64>() as f64 / 1e6;
         let rate = events as f64 / all.seconds();
         let digest = self.digests.values().fold(0u64, |sum, digest| sum.wrapping_add(*digest));
@@ -316,28 +359,35 @@ impl Bench {
             std::fs::write(file, self.digests.iter().map(line).collect::<String>()).unwrap();
         }
         if let Some(file) = &self.flags.save_statistics {
-            let mut samples: BTreeMap<TableId, TableSample> = BTreeMap::new();
+            let mut samples = Samples::default();
             for engine in &mut self.engines {
                 let Reply::Samples(own) = engine.answer(&Question::Samples { epoch: Epoch(0) }) else { panic!() };
-                own.iter().for_each(|(table, sample)| samples.entry(*table).or_default().merge(sample));
+                samples.merge(&own);
             }
-            std::fs::write(file, postcard::to_stdvec(&Statistics::of(&samples)).unwrap()).unwrap();
+            std::fs::write(file, postcard::to_stdvec(&Statistics::of(&samples.tables)).unwrap()).unwrap();
         }
-        if let Some(file) = self.flags.profile.clone() {
-            std::fs::write(file, self.profile()).unwrap();
+        let profiles = self.profiles();
+        if let Some(file) = &self.flags.profile {
+            std::fs::write(file, self.profile_table(&profiles)).unwrap();
         }
-        for (id, _) in self.catalog.views.iter().filter(|(_, view)| self.flags.explain.contains(&view.name)) {
-            println!("{}", freshet_sharing::explain(&self.catalog, *id, freshet_sql::describe_operator));
+        for (id, view) in self.catalog.views.iter().filter(|(_, view)| self.flags.explain.contains(&view.name)) {
+            let plan = freshet_sharing::explain_with(&self.catalog, *id, freshet_sql::describe_operator, &profiles);
+            println!("{}:\n{plan}", view.name);
         }
     }
 
-    /// A line of values separated by tabs for each operator.
-    fn profile(&mut self) -> String {
-        let mut sums: BTreeMap<u32, OperatorProfile> = BTreeMap::new();
+    /// Each operator's figures, summed over the members.
+    fn profiles(&mut self) -> BTreeMap<NodeId, OperatorProfile> {
+        let mut sums: BTreeMap<NodeId, OperatorProfile> = BTreeMap::new();
         for engine in &mut self.engines {
             let Reply::Profile(profiles) = engine.answer(&Question::Profile { epoch: Epoch(0) }) else { panic!() };
-            profiles.iter().for_each(|profile| sums.entry(profile.node).or_default().add(profile));
+            profiles.iter().for_each(|profile| sums.entry(NodeId(profile.node)).or_default().add(profile));
         }
+        sums
+    }
+
+    /// A line of values separated by tabs for each operator.
+    fn profile_table(&self, profiles: &BTreeMap<NodeId, OperatorProfile>) -> String {
         let nodes = &self.catalog.graph.nodes;
         let mut readers: BTreeMap<NodeId, Vec<&str>> = BTreeMap::new();
         for sink in nodes.values() {
@@ -352,9 +402,9 @@ impl Bench {
             }
         }
         let mut text = "node\tkind\tcpu_us\trows_in\trows_out\tstate_bytes\tviews\tfirst_view\n".to_owned();
-        for (node, OperatorProfile { cpu_micros, rows_in, rows_out, state_bytes, .. }) in sums {
-            let kind = nodes.get(&NodeId(node)).map_or("Relation", |node| node.task.kind());
-            let views = readers.get(&NodeId(node)).map_or(&[][..], Vec::as_slice);
+        for (NodeId(node), OperatorProfile { cpu_micros, rows_in, rows_out, state_bytes, .. }) in profiles {
+            let kind = nodes.get(&NodeId(*node)).map_or("Relation", |node| node.task.kind());
+            let views = readers.get(&NodeId(*node)).map_or(&[][..], Vec::as_slice);
             let (count, first) = (views.len(), views.first().unwrap_or(&"-"));
             writeln!(text, "{node}\t{kind}\t{cpu_micros}\t{rows_in}\t{rows_out}\t{state_bytes}\t{count}\t{first}")
                 .unwrap();
@@ -365,13 +415,22 @@ impl Bench {
 
 fn main() {
     let mut bench = Bench::new(Flags::parse());
-    for epoch in 1..=bench.flags.warm_epochs + bench.flags.epochs + 2 {
-        if epoch == bench.flags.warm_epochs + 3 {
+    let Flags { warm_epochs, epochs, epoch_events, .. } = bench.flags;
+    let (last, mut tenths) = (warm_epochs + epochs + 2, [(0.0, 0); 10]);
+    for epoch in 1..=last {
+        if epoch == warm_epochs + 3 {
             (bench.levels, bench.answers, bench.saves) = Default::default();
         }
-        let (work, slices) = bench.seal(epoch);
-        bench.run(&work, &slices);
-        bench.finish(work.epoch);
+        let seconds = bench.step(epoch, None);
+        if let Some(timed) = epoch.checked_sub(warm_epochs + 3) {
+            let tenth = &mut tenths[(10 * timed / epochs) as usize];
+            *tenth = (tenth.0 + seconds, tenth.1 + epoch_events);
+        }
     }
+    let tenths = tenths.map(|(seconds, events)| format!("{:.2}", seconds * 1e6 / events as f64));
+    println!("us an event, by tenths: {}", tenths.join(" "));
     bench.report();
+    for (table, epoch) in bench.flags.edit.clone().iter().zip(last + 1..) {
+        println!("an edit of the first row of {table}: {:.2} CPU-seconds", bench.step(epoch, Some(table)));
+    }
 }

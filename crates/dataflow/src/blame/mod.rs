@@ -5,35 +5,29 @@
 //!   to that site. It ends the run if a site or a view is past its limit, or if the worker has asked for that.
 //! - The [`watchdog`] runs on the worker's own thread. It reads the lanes' CPU clocks, and notices a lane that comes to no
 //!   interruption point or has aborted.
+//! - [`Credit`] raises the limits for work that is in proportion to the rows that an epoch reads.
 //! - [`Wiring`] says which views or which table a site works for.
 
 mod abort;
+mod credit;
 mod supervisor;
 mod watchdog;
 mod wiring;
 
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicI64, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use freshet_protocol::Epoch;
-use freshet_protocol::stop::Suspect;
+use freshet_protocol::stop::{Culprit, Suspect};
+use freshet_protocol::{Epoch, ViewId};
 use freshet_rows::Batch;
 
 pub use self::abort::catch_aborts;
+pub use self::credit::{Credit, CreditedReader};
 pub use self::supervisor::{Account, supervise};
 pub use self::watchdog::LaneWatchdog;
 pub use self::wiring::Wiring;
-
-/// Each row that is read or received lets a view take this much longer, so that a large epoch alone stops nothing.
-pub const CREDIT_PER_ROW: Duration = Duration::from_micros(2);
-/// A backfill can't choose its rows, and has no freshness to keep, so each of its rows earns this much.
-pub const CREDIT_PER_BACKFILLED_ROW: Duration = Duration::from_micros(100);
-/// Nor can a large replay choose its rows. A star join emits each replayed fact twice, and the two together earn as much
-/// as a backfilled row.
-const CREDIT_PER_REPLAYED_ROW: Duration = Duration::from_micros(50);
-/// The star join's readers may take this much memory beyond the budget for each of those rows, until the epoch ends.
-const BYTES_PER_REPLAYED_ROW: u64 = 256;
 
 /// The batches of an exploding join that are kept to tell which views want its rows.
 const SAMPLES_MAX: usize = 8;
@@ -63,27 +57,36 @@ impl Mark {
 pub struct Limits {
     /// The CPU time that a view may take on one lane in one epoch, besides the credit for the epoch's rows.
     cpu: Duration,
-    /// The bytes that the lanes together may allocate in the running level, and have allocated.
-    pub room: AtomicU64,
-    pub allocated: AtomicI64,
+    /// How many lanes there are.
+    lanes: u64,
+    /// The bytes that the running level can have in memory, and those that were in the swap file when it began.
+    memory_room: AtomicU64,
+    swapped_before: AtomicU64,
+    /// The bytes that the lanes together have allocated in the running level, and the part of those that has no credit.
+    allocated: AtomicI64,
+    unearned: AtomicI64,
     /// The generation has ended, or a lane has halted, so the running level is of no use.
     pub interrupted: AtomicBool,
     /// Until the watchdog passes it on.
     suspect: Mutex<Option<Suspect>>,
+    /// From the last stage that took long.
+    costly: Mutex<Option<credit::CostlyViews>>,
+    /// The newest epoch that was open when a view was stopped, and so is late already.
+    delayed_upto: AtomicU64,
+    /// The views that have taken long in some stage, and have finished it.
+    slow_views: Mutex<BTreeSet<ViewId>>,
 }
 
 /// What one lane shows of itself. The atomics are written by one thread at a time, and cost no more than plain fields.
 #[derive(Default)]
 pub struct Probe {
     mark: AtomicU64,
-    /// One more than the join that is emitting far more rows than it has, or zero.
+    /// One more than the join that is making far more pairs than it has rows, or zero.
     exploding: AtomicUsize,
-    /// In nanoseconds: what the rows of the running epoch have added to the limit on CPU time.
-    credit: AtomicU64,
-    /// What the large replays of the running epoch have added to the limit on memory.
-    credit_bytes: AtomicU64,
-    /// A fact index is receiving. Its memory is in proportion to the facts that it replays, and no view's fault.
-    is_replaying: AtomicBool,
+    /// Of the running epoch.
+    pub credit: Credit,
+    /// In nanoseconds: all CPU time that the watchdog has seen, or that was charged in advance.
+    cpu_nanos: AtomicU64,
     /// In nanoseconds: the CPU time that the watchdog has seen, and the lane has not charged to a site yet.
     uncharged: AtomicU64,
     /// The CPU clock of the thread that is running the lane, or zero while none is.
@@ -102,8 +105,33 @@ struct Details {
 }
 
 impl Limits {
-    pub fn new(cpu: Duration) -> Limits {
-        Limits { cpu, ..Limits::default() }
+    pub fn new(cpu: Duration, lanes: usize) -> Limits {
+        Limits { cpu, lanes: lanes as u64, ..Limits::default() }
+    }
+
+    /// A view has been stopped while this epoch was open.
+    pub fn note_delayed(&self, epoch: Epoch) {
+        self.delayed_upto.fetch_max(epoch.0, Relaxed);
+    }
+
+    /// The CPU time that a culprit may take in an epoch, besides the credit for the epoch's rows.
+    ///
+    /// The runaways of one epoch are found one after another, and the other views wait for them all. So those after the
+    /// first get half of the limit. A view that is known to be slow and yet to finish keeps all of it.
+    fn cpu_limit(&self, epoch: Epoch, culprit: &Culprit) -> Duration {
+        let is_known_slow = || match culprit {
+            Culprit::Views(views) => views.iter().any(|view| lock(&self.slow_views).contains(view)),
+            Culprit::Table(_) => false,
+        };
+        if epoch.0 <= self.delayed_upto.load(Relaxed) && !is_known_slow() { self.cpu / 2 } else { self.cpu }
+    }
+
+    /// A level begins, for which so many bytes of memory are left.
+    pub fn begin_level(&self, memory_room: u64) {
+        self.memory_room.store(memory_room, Relaxed);
+        self.swapped_before.store(freshet_limits::swap_bytes(), Relaxed);
+        self.allocated.store(0, Relaxed);
+        self.unearned.store(0, Relaxed);
     }
 }
 
@@ -116,7 +144,7 @@ impl Probe {
     pub fn reset(&self) {
         self.restore(Mark::default());
         self.calm();
-        self.credit.store(0, Relaxed);
+        self.credit.copy_from(&Credit::default());
         self.uncharged.store(0, Relaxed);
     }
 
@@ -158,21 +186,16 @@ impl Probe {
         Some(Site { vertex: ((mark >> 32) as usize).checked_sub(1)?, outputs })
     }
 
-    /// Raises the epoch's limit on CPU time for so many rows.
+    /// A clock of the lane's CPU time, in nanoseconds. It advances only when the watchdog inspects the lane.
     #[inline]
-    pub fn earn(&self, rows: usize, each: Duration) {
-        self.credit.store(self.credit.load(Relaxed) + rows as u64 * each.as_nanos() as u64, Relaxed);
+    pub fn cpu_nanos(&self) -> u64 {
+        self.cpu_nanos.load(Relaxed)
     }
 
-    /// Raises the epoch's limits on CPU time and memory for so many rows of a large replay.
-    pub fn earn_for_replay(&self, rows: usize) {
-        self.earn(rows, CREDIT_PER_REPLAYED_ROW);
-        self.credit_bytes.store(self.credit_bytes.load(Relaxed) + rows as u64 * BYTES_PER_REPLAYED_ROW, Relaxed);
-    }
-
-    /// A fact index begins to receive. Until [`Probe::calm`], no view is stopped for the memory that is allocated.
-    pub fn begin_replay(&self) {
-        self.is_replaying.store(true, Relaxed);
+    /// Charges the present site with CPU time that it is about to cause on other lanes.
+    pub fn charge_in_advance(&self, nanos: u64) {
+        self.cpu_nanos.fetch_add(nanos, Relaxed);
+        self.uncharged.fetch_add(nanos, Relaxed);
     }
 
     /// Notes that a join has made far more rows than it has, of which these are some.
@@ -195,10 +218,24 @@ impl Probe {
     #[inline]
     pub fn calm(&self) {
         self.exploding.store(0, Relaxed);
-        self.is_replaying.store(false, Relaxed);
     }
 
     fn allowance(&self, limits: &Limits) -> Duration {
-        limits.cpu.saturating_add(Duration::from_nanos(self.credit.load(Relaxed)))
+        self.credit.cpu_allowance(limits.cpu)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_an_epoch_that_a_stop_has_delayed_has_a_lower_limit_and_not_for_views_known_to_be_slow() {
+        let limits = Limits::new(Duration::from_secs(2), 1);
+        let seconds = |epoch, view| limits.cpu_limit(Epoch(epoch), &Culprit::Views(vec![ViewId(view)])).as_secs();
+        assert_eq!(seconds(7, 1), 2);
+        limits.note_delayed(Epoch(7));
+        lock(&limits.slow_views).insert(ViewId(2));
+        assert_eq!([seconds(7, 1), seconds(7, 2), seconds(8, 1)], [1, 2, 2]);
     }
 }

@@ -58,6 +58,7 @@ impl Watched {
         match (std::mem::replace(&mut self.last, now), now) {
             (Some((earlier_clock, earlier)), Some((clock, now))) if earlier_clock == clock => {
                 let used = now.saturating_sub(earlier).min(SAMPLE_MAX).as_nanos() as u64;
+                self.probe.cpu_nanos.fetch_add(used, Relaxed);
                 Duration::from_nanos(self.probe.uncharged.fetch_add(used, Relaxed) + used)
             }
             _ => Duration::ZERO,

@@ -1,7 +1,7 @@
 //! The shape of a circuit without its operators, so that any thread can tell whom a vertex works for.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow::array::AsArray;
 use freshet_plan::{Catalog, NodeId};
@@ -12,13 +12,15 @@ use freshet_scalar::Program;
 use freshet_sharing::narrowing::input_conditions;
 
 use super::Site;
-use crate::circuit::{Circuit, Role, wanting};
+use crate::circuit::{Circuit, Role, built_for, wanting};
 
 #[derive(Default)]
 pub struct Wiring {
     catalog: Arc<Catalog>,
     built: CatalogVersion,
     stopped: BTreeSet<ViewId>,
+    /// During a backfill, the views that it is for. They answer for the scaffolding that no view reads yet.
+    built_for: Option<Vec<ViewId>>,
     vertices: Vec<Wire>,
 }
 
@@ -31,6 +33,9 @@ struct Wire {
     /// If it is there for a table, whether or not any view reads that.
     table: Option<TableId>,
     is_stateful: bool,
+    /// The older views that will read it, if it is scaffolding and [`Wiring::built_for`] is empty. Finding them walks the
+    /// whole graph.
+    wanted_by: OnceLock<Vec<ViewId>>,
 }
 
 impl Wiring {
@@ -41,9 +46,12 @@ impl Wiring {
             view: vertex.view,
             table: vertex.owner,
             is_stateful: matches!(*vertex.role.borrow(), Role::Stateful(_) | Role::Bag(_)),
+            wanted_by: OnceLock::new(),
         });
         let (catalog, stopped) = (circuit.catalog.clone(), circuit.stopped.clone());
-        Wiring { catalog, built: circuit.built, stopped, vertices: wires.collect() }
+        let build = catalog.build.as_ref().filter(|build| build.version > circuit.built);
+        let built_for = build.map(|build| built_for(&catalog, build.version, &stopped));
+        Wiring { catalog, built: circuit.built, stopped, built_for, vertices: wires.collect() }
     }
 
     /// The views that depend on these outputs of a vertex, or on any if there are none.
@@ -73,10 +81,15 @@ impl Wiring {
             // The outputs are those of stopped views, which the operator can't leave out.
             views = self.views_after(site.vertex, &[]);
         }
-        if views.is_empty() {
-            return Culprit::Views(wanting(&self.catalog, self.built, &self.stopped, wire.node));
+        // Outside a backfill, the circuit shows all who depend on a vertex.
+        let Some(built_for) = self.built_for.as_ref().filter(|_| views.is_empty()) else {
+            return Culprit::Views(views.into_iter().collect());
+        };
+        if !built_for.is_empty() {
+            return Culprit::Views(built_for.clone());
         }
-        Culprit::Views(views.into_iter().collect())
+        let find = || wanting(&self.catalog, self.built, &self.stopped, wire.node);
+        Culprit::Views(wire.wanted_by.get_or_init(find).clone())
     }
 
     /// Whether a site stands for the separate work of many views, which an operator has only fused.

@@ -251,7 +251,6 @@ impl Compiler<'_> {
             history: None,
             owner: None,
             kind: Kind::Other,
-            state_bytes: Default::default(),
             role: role.into(),
         });
         vertex

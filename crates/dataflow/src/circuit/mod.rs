@@ -8,7 +8,7 @@ mod compile;
 pub mod narrowed;
 mod select;
 
-use std::cell::{Cell, OnceCell, RefCell};
+use std::cell::{OnceCell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
@@ -28,7 +28,7 @@ use crate::gate::Gate;
 use crate::late::Retention;
 use crate::ledger::Ledger;
 use crate::meter::Costs;
-use crate::sampling::Samples;
+use crate::sampling::Samplers;
 
 /// The code and the message for a view that can't be computed.
 type Reason = (&'static str, &'static str);
@@ -37,7 +37,7 @@ const BUG: Reason = ("internal_error", "the view, or one that it reads, met a bu
 pub const TOO_MANY_ROWS: Reason = ("numeric_value_out_of_range", "the query makes more rows than a bigint can count");
 pub const TOO_SLOW: Reason = (
     "cpu_limit_exceeded",
-    "the view, or one that it reads, took more CPU time in one epoch than the workers' --view-cpu-limit",
+    "the view, or one that it reads, needed more CPU time in one epoch than the workers' --view-cpu-limit",
 );
 const TOO_DEEP: Reason = ("statement_too_complex", "the view and those that it reads are nested too deeply");
 const STRANDED: Reason =
@@ -56,15 +56,13 @@ pub fn bug(culprit: Culprit) -> Halt {
 }
 
 /// The views to stop so as to be rid of a node of the graph. Scaffolding that no view reads yet is first blamed on
-/// the views being built, and only then on the older ones that would come to share it.
+/// [those that it is built for](built_for), and only then on the older ones that would come to share it.
 pub fn wanting(catalog: &Catalog, built: CatalogVersion, stopped: &BTreeSet<ViewId>, node: NodeId) -> Vec<ViewId> {
     let mut views = Vec::new();
     if let Some(build) = catalog.build.as_ref().filter(|build| build.version > built) {
         views = select::dependents(&build.graph, node, stopped);
         if views.is_empty() {
-            let new = catalog.views.iter().filter(|(_, view)| view.created == build.version);
-            let new = new.filter(|(id, view)| view.materialized.is_some() && !stopped.contains(id));
-            views.extend(new.map(|(id, _)| *id));
+            views = built_for(catalog, build.version, stopped);
         }
     }
     if views.is_empty() {
@@ -72,6 +70,13 @@ pub fn wanting(catalog: &Catalog, built: CatalogVersion, stopped: &BTreeSet<View
     }
     views.sort_unstable();
     views
+}
+
+/// The views that a build makes and that are not stopped, in order. A replan makes none, and answers for itself.
+pub fn built_for(catalog: &Catalog, build: CatalogVersion, stopped: &BTreeSet<ViewId>) -> Vec<ViewId> {
+    let new = catalog.views.iter().filter(|(_, view)| view.created == build && view.materialized.is_some());
+    let replan = catalog.is_replan(build).then(|| ViewId::of_replan(build));
+    new.map(|(id, _)| *id).chain(replan).filter(|id| !stopped.contains(id)).collect()
 }
 
 #[derive(Default)]
@@ -89,7 +94,7 @@ pub struct Circuit {
     /// The operators whose receiving halves have left something to send.
     pub unsent: RefCell<BTreeSet<usize>>,
     /// They are handed on from one circuit to the next.
-    pub samples: RefCell<Samples>,
+    pub samples: RefCell<Samplers>,
     pub entrances: BTreeMap<TableId, Entrance>,
     pub gates: Vec<usize>,
     pub sinks: BTreeMap<ViewId, usize>,
@@ -130,8 +135,6 @@ pub struct Vertex {
     /// The table that it is there for, if it is not there for views.
     pub owner: Option<TableId>,
     pub kind: Kind,
-    /// The size of its state on this lane, when that was last measured.
-    pub state_bytes: Cell<u64>,
     /// A vertex calls only later ones, so this is never borrowed twice.
     pub role: RefCell<Role>,
 }

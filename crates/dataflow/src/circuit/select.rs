@@ -9,6 +9,10 @@ use freshet_protocol::{CatalogVersion, ViewId};
 pub fn nodes<'a>(catalog: &'a Catalog, built: CatalogVersion, stopped: &BTreeSet<ViewId>) -> (&'a Graph, Vec<NodeId>) {
     let after_build = needed(&catalog.graph, stopped, &[]);
     match catalog.build.as_ref().filter(|build| build.version > built) {
+        // The views go on with their old plans until a gateway cancels the replan.
+        Some(build) if stopped.contains(&ViewId::of_replan(build.version)) => {
+            (&build.graph, needed(&build.graph, stopped, &[]))
+        }
         Some(build) => (&build.graph, needed(&build.graph, stopped, &after_build)),
         None => (&catalog.graph, after_build),
     }

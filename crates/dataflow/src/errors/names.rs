@@ -66,8 +66,8 @@ impl Names<'_> {
             }
             Task::Totals(totals) => {
                 let call = at.checked_sub(totals.group.len());
-                let call = match totals.cutoffs.get(stream.output as usize) {
-                    Some(cutoff) => call.and_then(|call| cutoff.calls.get(call).copied()),
+                let call = match totals.rankings.get(stream.output as usize) {
+                    Some(ranking) => call.and_then(|call| ranking.calls.get(call).copied()),
                     None => call,
                 };
                 self.partial(node).and_then(|(partials, partial)| match call {

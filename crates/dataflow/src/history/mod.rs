@@ -9,7 +9,6 @@
 mod sections;
 
 use std::collections::{BTreeMap, VecDeque};
-use std::mem::replace;
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -31,8 +30,10 @@ const VIEW_SHARE_MIN: usize = 1 << 20;
 pub struct History {
     views: BTreeMap<ViewId, Log>,
     floor: Epoch,
-    /// Of the epochs that began here and are above the floor.
+    /// Of the epochs that began here and are above the floor. These times advance like the epochs' own, but never jump.
     times: VecDeque<(Epoch, Timestamp)>,
+    /// The epoch that began last, and its own time.
+    newest: Option<(Epoch, Timestamp)>,
     /// Sections that were loaded and not yet merged into the logs. Those of guests stay here.
     loaded: BTreeMap<Vnode, Vec<Vec<u8>>>,
     unmerged: bool,
@@ -52,6 +53,45 @@ struct Log {
     newest: Epoch,
     bytes: usize,
     floor: Epoch,
+    /// The newest epoch that was too large to record. A checkpoint that may hold it must have the floor in every vnode.
+    skipped: Epoch,
+}
+
+/// Some of one view's changes in one epoch, as a log holds them.
+#[derive(Clone, Copy)]
+pub struct Logged<'a> {
+    pub epoch: Epoch,
+    pub view: ViewId,
+    run: &'a [u8],
+}
+
+impl<'a> Logged<'a> {
+    /// Its size in the log, which is a little more than it takes in a reply.
+    pub fn bytes(&self) -> usize {
+        self.run.len()
+    }
+
+    /// The changes that begin in a range of its bytes. The range must start where a change begins.
+    pub fn part(self, from: usize, bytes: usize) -> Logged<'a> {
+        let (rest, mut len) = (&self.run[from..], 0);
+        for (_, change) in entries(rest) {
+            if len >= bytes {
+                break;
+            }
+            len += size_of::<Vnode>() + change.len();
+        }
+        Logged { run: &rest[..len], ..self }
+    }
+
+    /// Copies changes for a reply, all into one allocation.
+    pub fn copy_all(logged: &[Logged]) -> Vec<results::Change> {
+        let mut rows = BytesMut::with_capacity(logged.iter().map(Logged::bytes).sum());
+        let copy = |&Logged { epoch, view, run }: &Logged| {
+            entries(run).for_each(|(_, change)| rows.extend_from_slice(change));
+            results::Change { epoch, view, rows: rows.split().freeze() }
+        };
+        logged.iter().map(copy).collect()
+    }
 }
 
 fn put_entry(run: &mut Vec<u8>, vnode: Vnode, change: &[u8]) {
@@ -80,7 +120,14 @@ impl Log {
 impl History {
     pub fn note_time(&mut self, epoch: Epoch, time: Timestamp) {
         self.merge();
-        self.times.push_back((epoch, time));
+        let previous = self.newest.replace((epoch, time));
+        let aging =
+            previous.map_or(Duration::ZERO, |(last, then)| time.aging_since(then, epoch.0.saturating_sub(last.0)));
+        self.times.push_back((epoch, self.now() + aging));
+    }
+
+    fn now(&self) -> Timestamp {
+        self.times.back().map_or(Timestamp(0), |(_, time)| *time)
     }
 
     pub fn record(&mut self, view: ViewId, epoch: Epoch, changes: &[Change]) {
@@ -100,24 +147,28 @@ impl History {
         }
     }
 
-    /// The views' changes in `after + 1 ..= upto`, or `None` if some may be missing.
-    pub fn changes(&mut self, views: &ViewSet, after: Epoch, upto: Epoch) -> Option<Vec<results::Change>> {
+    /// As [`History::record`], unless the changes are more than anybody could resume from. Readers then get a snapshot.
+    pub fn record_unless_too_large(&mut self, view: ViewId, epoch: Epoch, changes: &[Change]) {
+        if changes.iter().map(|(_, row, _)| row.len()).sum::<usize>() <= VIEW_BYTES_MAX {
+            return self.record(view, epoch, changes);
+        }
+        let log = self.views.entry(view).or_default();
+        (log.floor, log.skipped) = (log.floor.max(epoch), log.skipped.max(epoch));
+    }
+
+    /// The views' changes in `after + 1 ..= upto`, or `None` if some may be missing. Within a generation, the same
+    /// finished epochs always give the same bytes in the same order.
+    pub fn changes(&mut self, views: &ViewSet, after: Epoch, upto: Epoch) -> Option<Vec<Logged<'_>>> {
         self.merge();
-        let (mut rows, mut ends) = (BytesMut::with_capacity(4096), Vec::with_capacity(64));
+        let mut logged = Vec::new();
         let news = self.views.iter().filter(|(_, log)| log.newest.max(log.floor) > after);
-        for (view, log) in news.filter(|(view, _)| views.contains(**view)) {
+        for (&view, log) in news.filter(|(view, _)| views.contains(**view)) {
             if after < log.floor {
                 return None;
             }
-            for (epoch, run) in log.between(after, upto) {
-                entries(run).for_each(|(_, change)| rows.extend_from_slice(change));
-                ends.push((*epoch, *view, rows.len()));
-            }
+            logged.extend(log.between(after, upto).map(|(epoch, run)| Logged { epoch: *epoch, view, run }));
         }
-        let (rows, mut start) = (rows.freeze(), 0);
-        let change =
-            |(epoch, view, end)| results::Change { epoch, view, rows: rows.slice(replace(&mut start, end)..end) };
-        (after >= self.floor).then(|| ends.into_iter().map(change).collect())
+        (after >= self.floor).then_some(logged)
     }
 
     /// Forgets everything. It is for a lane that nobody saves or resumes from.
@@ -129,7 +180,7 @@ impl History {
     /// Later epochs may yet be saved, so they stay whatever their age or size.
     pub fn forget(&mut self, before: Epoch) {
         self.merge();
-        let now = self.times.back().map_or(Timestamp(0), |(_, time)| *time);
+        let now = self.now();
         while let Some((epoch, _)) =
             self.times.pop_front_if(|(epoch, time)| *epoch <= before && now.since(*time) > AGE_MAX)
         {
@@ -176,5 +227,44 @@ impl History {
     pub fn footprint(&self) -> u64 {
         let logs = self.views.values().map(|log| log.bytes + log.epochs.capacity() * size_of::<(Epoch, Box<[u8]>)>());
         logs.chain(self.loaded.values().flatten().map(Vec::len)).sum::<usize>() as u64
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+
+    use super::*;
+
+    #[test]
+    fn a_leader_whose_clock_is_ahead_does_not_shorten_the_time_for_resuming() {
+        let (mut history, views) = (History::default(), ViewSet::from_iter([ViewId(1)]));
+        history.restart(Epoch(0), &[], &[true; freshet_protocol::VNODES + 1], 1);
+        for second in 1..=70 {
+            let ahead = Duration::from_secs(if second > 10 { 3600 } else { 0 });
+            history.note_time(Epoch(second), Timestamp(0) + Duration::from_secs(second) + ahead);
+            history.record(ViewId(1), Epoch(second), &[(Vnode(7), &[1][..], 1)]);
+            history.forget(Epoch(second));
+            let can_resume = history.changes(&views, Epoch(0), Epoch(second)).is_some();
+            assert_eq!(can_resume, second <= 65, "after {second} s");
+        }
+    }
+
+    #[test]
+    fn the_next_owner_of_a_vnode_knows_that_an_epoch_was_too_large_to_record() {
+        let (table, vnode, row) = (ViewId(1), Vnode(7), vec![0; 1 << 20]);
+        let [mut first, mut next] = [(); 2].map(|()| History::default());
+        first.restart(Epoch(0), &[], &[true; freshet_protocol::VNODES + 1], 1);
+        next.restart(Epoch(2), &[], &[true; freshet_protocol::VNODES + 1], 1);
+        first.record_unless_too_large(table, Epoch(1), &vec![(vnode, &row[..], -1); 65]);
+        first.record_unless_too_large(table, Epoch(2), &[(vnode, &row[..], 1)]);
+        assert!(first.footprint() < 2 << 20);
+        let (_, section) = first.save(Epoch(0), Epoch(2), &[]).find(|(saved, _)| *saved == vnode).unwrap();
+        next.load(vnode, true, &[Bytes::from(section)]).unwrap();
+        let tables = ViewSet::from_iter([table]);
+        for mut history in [first, next] {
+            assert!(history.changes(&tables, Epoch(0), Epoch(2)).is_none());
+            assert_eq!(history.changes(&tables, Epoch(1), Epoch(2)).unwrap().len(), 1);
+        }
     }
 }

@@ -93,7 +93,9 @@ impl History {
                 }
             }
         }
-        whole.iter().for_each(|vnode| sections[vnode.index()].extend_from_slice(&floors));
+        let has_skipped = self.views.values().any(|log| log.skipped > after);
+        let with_floors = if has_skipped && after < upto { Vnode::all().filter(is_here).collect() } else { whole };
+        with_floors.iter().for_each(|vnode| sections[vnode.index()].extend_from_slice(&floors));
         (0..).map(Vnode).zip(sections).filter(|(_, section)| !section.is_empty())
     }
 

@@ -16,6 +16,7 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, SliceRandom};
 
 use super::log::Log;
+use super::transcript::Call;
 use crate::Dataflow;
 
 const OPEN_EPOCHS_MAX: usize = 4;
@@ -28,7 +29,7 @@ pub struct Cluster {
     pub stopped: Vec<Failure>,
     /// Engines that were given up, and may come back with whatever they held.
     spares: Vec<Dataflow>,
-    owners: Owners,
+    pub owners: Owners,
     checkpoint: Epoch,
     /// Of the checkpoint, oldest first.
     sections: BTreeMap<Vnode, Vec<Bytes>>,
@@ -43,6 +44,8 @@ pub struct Cluster {
     runs: Vec<Extent>,
     /// For each rank, the merges that have ended and are in no checkpoint yet.
     merged: BTreeMap<usize, Vec<RunChange>>,
+    /// What each member has been given, if that is being recorded.
+    pub calls: Option<Vec<(Rank, Call)>>,
 }
 
 struct Open {
@@ -75,6 +78,7 @@ impl Cluster {
             store,
             runs,
             merged,
+            calls: None,
         };
         cluster.crash(log, members);
         cluster
@@ -90,7 +94,8 @@ impl Cluster {
         let free = |index: &usize| *index == 0 || self.open[index - 1].level > self.open[*index].level;
         let mut choices: Vec<_> = (0..self.open.len()).filter(free).map(Some).collect();
         if let Some([previous, next, ..]) = log.epochs.get(self.begun.0 as usize..) {
-            let waits = next.catalog != previous.catalog || next.built != previous.built || next.build.is_some();
+            let waits =
+                next.catalog != previous.catalog || next.built != previous.built || next.builds_on_finished_epochs();
             choices.extend((self.open.len() < if waits { 1 } else { OPEN_EPOCHS_MAX }).then_some(None));
         }
         let result = match choices.choose(&mut self.rng) {
@@ -124,11 +129,14 @@ impl Cluster {
         }
         let live = self.deal(&work.inputs);
         let old = self.deal(work.build.as_ref().map_or(&[], |step| &step.inputs));
-        let steps = self.engines.iter_mut().zip(live.into_iter().zip(old)).map(|(engine, (inputs, old))| {
+        let members = self.engines.iter_mut().zip((0..).map(Rank));
+        let steps = members.zip(live.into_iter().zip(old)).map(|((engine, rank), (inputs, old))| {
             let build = work.build.clone().map(|step| BuildStep { inputs: old, ..step });
             let work = Work { inputs, build, ..work.clone() };
             let slices = work.all_inputs().map(|input| log.slices[input.slice.extent.offset as usize].clone());
-            engine.begin(&work, slices.collect())
+            let slices: Vec<Bytes> = slices.collect();
+            record(&mut self.calls, rank, || Call::Begin(work.clone().into(), slices.clone()));
+            engine.begin(&work, slices)
         });
         if let Some(payloads) = exchange(steps.collect::<Result<_, _>>()?, &mut self.rng) {
             self.open.push_back(Open { epoch: self.begun, level: Level(1), payloads });
@@ -144,8 +152,11 @@ impl Cluster {
 
     fn resume(&mut self, index: usize) -> Result<(), Halt> {
         let Open { epoch, level, payloads } = &mut self.open[index];
-        let members = self.engines.iter_mut().zip(std::mem::take(payloads));
-        let steps = members.map(|(engine, payloads)| engine.resume(*epoch, *level, payloads));
+        let members = self.engines.iter_mut().zip((0..).map(Rank)).zip(std::mem::take(payloads));
+        let steps = members.map(|((engine, rank), payloads)| {
+            record(&mut self.calls, rank, || Call::Resume(*epoch, *level, payloads.clone()));
+            engine.resume(*epoch, *level, payloads)
+        });
         match exchange(steps.collect::<Result<_, _>>()?, &mut self.rng) {
             Some(next) => (*level, *payloads) = (level.next(), next),
             None => assert!(self.open.pop_front().is_some() && index == 0, "epochs finish in order"),
@@ -155,8 +166,10 @@ impl Cluster {
 
     fn set_catalog(&mut self, log: &Log, version: CatalogVersion) {
         self.catalog = version;
-        for engine in &mut self.engines {
-            engine.set_catalog(log.catalogs[version.0 as usize].clone()).expect("it was just encoded");
+        let catalog = &log.catalogs[version.0 as usize];
+        for (engine, rank) in self.engines.iter_mut().zip((0..).map(Rank)) {
+            record(&mut self.calls, rank, || Call::SetCatalog(catalog.clone()));
+            engine.set_catalog(catalog.clone()).expect("it was just encoded");
         }
     }
 
@@ -320,6 +333,12 @@ impl Cluster {
                 engine.meter();
             }
         }
+    }
+}
+
+fn record(calls: &mut Option<Vec<(Rank, Call)>>, rank: Rank, call: impl FnOnce() -> Call) {
+    if let Some(calls) = calls {
+        calls.push((rank, call()));
     }
 }
 

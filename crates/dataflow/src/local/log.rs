@@ -133,9 +133,12 @@ impl Log {
     fn build_step(&mut self) -> Option<BuildStep> {
         let Build { version, inputs, fed } = self.build.as_mut()?;
         let last = self.rng.random_bool(0.4);
-        let (left, upto) = match last {
-            true => (0, VNODES as u16),
-            false => (self.rng.random_range(0..=inputs.len()), self.rng.random_range(*fed..=VNODES as u16)),
+        let (left, upto) = if last {
+            (0, VNODES as u16)
+        } else {
+            // Only a step that feeds no vnode overlaps with earlier epochs, so such steps must be common.
+            let choices = [*fed, self.rng.random_range(*fed..=VNODES as u16), VNODES as u16];
+            (self.rng.random_range(0..=inputs.len()), choices[self.rng.random_range(0..choices.len())])
         };
         let step =
             BuildStep { version: *version, inputs: inputs.split_off(left), vnodes: *fed..upto, scanned_rows: 0, last };

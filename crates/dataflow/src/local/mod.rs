@@ -10,31 +10,37 @@
 
 mod cluster;
 mod log;
+mod transcript;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use arrow::array::ArrayRef;
-use freshet_plan::{Catalog, Value};
+use freshet_plan::{Catalog, Op, Plan, Value};
 use freshet_protocol::engine::Engine;
-use freshet_protocol::results::{Failure, Question, Reply, Source, ViewError};
+use freshet_protocol::results::{Failure, OnError, Question, Reply, Source, ViewError};
 use freshet_protocol::work::Operation;
 use freshet_protocol::{Epoch, TableId, Timestamp, ViewId, Vnode};
-use freshet_rows::{Changes, Codec, array_of};
+use freshet_rows::{Batch, Changes, Codec, array_of};
 use freshet_state::MemoryStore;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use cluster::Cluster;
 use log::Log;
+pub use transcript::Transcript;
 
-/// How many members [`Local::shake`] may leave.
+use crate::OneShot;
+
+/// How many members [`Local::shake`] may leave, unless the cluster began with more.
 const MEMBERS_MAX: usize = 5;
 
 pub struct Local {
     log: Log,
     cluster: Cluster,
     rng: SmallRng,
+    /// The most members that [`Local::shake`] leaves.
+    members_max: usize,
     /// What each view held when it was last read.
     seen: BTreeMap<ViewId, (Epoch, Changes)>,
 }
@@ -72,7 +78,7 @@ impl Local {
         let mut rng = SmallRng::seed_from_u64(seed);
         let log = Log::new(SmallRng::from_rng(&mut rng));
         let cluster = Cluster::new(members, budget, store, SmallRng::from_rng(&mut rng), &log);
-        Self { log, cluster, rng, seen: BTreeMap::new() }
+        Self { log, cluster, rng, members_max: members.max(MEMBERS_MAX), seen: BTreeMap::new() }
     }
 
     pub fn catalog(&self) -> &Catalog {
@@ -126,7 +132,7 @@ impl Local {
 
     /// Runs some of the sealed epochs' levels, and then one of: nothing, a checkpoint, a move, or a crash.
     pub fn shake(&mut self) {
-        let (log, members) = (&self.log, self.rng.random_range(1..=MEMBERS_MAX));
+        let (log, members) = (&self.log, self.rng.random_range(1..=self.members_max));
         for _ in 0..self.rng.random_range(0..24) {
             self.cluster.step(log);
         }
@@ -186,6 +192,28 @@ impl Local {
         Ok(rows.iter().map(|(row, count)| (codec.values(row), count)).collect())
     }
 
+    /// Runs a plan once on the last sealed epoch, as a gateway does. It can't read an append-only table.
+    pub fn run_once(&mut self, plan: &Plan) -> Result<Vec<Vec<Value>>, freshet_scalar::Error> {
+        if let Op::Values(rows) = &plan.op {
+            return Ok(rows.clone());
+        }
+        let mut shot = OneShot::new(plan, self.time());
+        let (mut unvisited, mut sources) = (vec![plan], BTreeMap::new());
+        while let Some(plan) = unvisited.pop() {
+            match plan.op {
+                Op::Table(table) => _ = sources.insert(Source::Table(table), &plan.types),
+                Op::Late(table) => _ = sources.insert(Source::Late(table), &plan.types),
+                Op::View(view) => _ = sources.insert(Source::View(view), &plan.types),
+                _ => unvisited.extend(&plan.inputs),
+            }
+        }
+        for (source, types) in sources {
+            shot.feed(source, Batch::from_values(types, &self.rows(source).expect("a healthy source")));
+        }
+        let counted: Vec<_> = shot.finish()?.iter().flat_map(Batch::to_values).collect();
+        Ok(counted.into_iter().flat_map(|(row, count)| std::iter::repeat_n(row, count as usize)).collect())
+    }
+
     fn follow(&mut self, view: ViewId, epoch: Epoch, rows: &Changes) {
         let Some((after, mut held)) = self.seen.insert(view, (epoch, rows.clone())) else { return };
         if let Ok(epochs) = self.changes(view, after, epoch) {
@@ -200,7 +228,7 @@ impl Local {
         for engine in self.engines() {
             let mut page = Some(Vnode(0));
             while let Some(from) = page.take() {
-                match engine.answer(&Question::Contents { source, epoch, from }) {
+                match engine.answer(&Question::Contents { source, epoch, from, on_error: OnError::Refuse }) {
                     Reply::Contents { failure: Some(failure), .. } => return Err(Unread::Failed(failure)),
                     Reply::InError(ViewError { code, message, .. }) => {
                         let Source::View(view) = source else { panic!("{source:?} can't be in error") };
@@ -222,7 +250,7 @@ impl Local {
     pub fn changes(&mut self, view: ViewId, after: Epoch, upto: Epoch) -> Result<BTreeMap<Epoch, Changes>, Unread> {
         let mut epochs = BTreeMap::<Epoch, Changes>::new();
         for engine in self.engines() {
-            let question = Question::Changes { views: [view].into_iter().collect(), after, upto };
+            let question = Question::Changes { views: [view].into_iter().collect(), after, upto, bytes_max: u64::MAX };
             let Reply::Changes { changes, mut failures, .. } = engine.answer(&question) else {
                 return Err(Unread::TooOld);
             };

@@ -2,9 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_operators::{Outbox, Payloads};
+use freshet_limits::{adjust_held_bytes, held_bytes};
+use freshet_operators::{Neighbours, Outbox, Payloads};
 use freshet_plan::NodeId;
 use freshet_protocol::engine::Layout;
 use freshet_protocol::work::Work;
@@ -12,6 +14,11 @@ use freshet_protocol::{Epoch, TableId, Timestamp, ViewId, Vnode};
 
 use crate::blame::Account;
 use crate::errors::Raised;
+
+/// No payload starts out larger, since an epoch may be far smaller than the last.
+const EXPECTED_BYTES_MAX: usize = 4 << 20;
+/// If sending allocates this much, a payload has probably grown.
+const GROWTH_BYTES_MIN: isize = 1 << 20;
 
 /// An open epoch.
 #[derive(Default)]
@@ -29,6 +36,8 @@ pub struct Flight {
     pub births: BTreeSet<ViewId>,
     /// A vnode that this thread owns, if there is any.
     pub local_vnode: Option<Vnode>,
+    /// As [`Neighbours::vnodes`].
+    pub neighbours: Arc<[Option<Vnode>]>,
     pub late_rows: u64,
     /// The CPU time that it has taken.
     pub account: Account,
@@ -45,6 +54,8 @@ struct Waiting {
     payloads: Option<Payloads>,
     /// A guess at the size of each, to save growing them.
     expected_bytes: usize,
+    /// The part of their spare capacity that no view has been charged for.
+    uncharged_bytes: usize,
     /// How many of their bytes are for each vertex.
     bytes: BTreeMap<usize, u64>,
 }
@@ -59,7 +70,10 @@ impl Flight {
             feeding: work.build.as_ref().map_or(0..0, |step| step.vnodes.clone()),
             waiting: payload_bytes
                 .iter()
-                .map(|bytes| Waiting { expected_bytes: bytes + bytes / 4, ..Waiting::default() })
+                .map(|bytes| Waiting {
+                    expected_bytes: (bytes + bytes / 4).min(EXPECTED_BYTES_MAX),
+                    ..Waiting::default()
+                })
                 .collect(),
             ..Self::default()
         }
@@ -80,12 +94,20 @@ impl Flight {
         level: usize,
         write: impl FnOnce(&mut Outbox),
     ) -> u64 {
-        let Waiting { payloads, expected_bytes, .. } = &mut self.waiting[level];
+        let Waiting { payloads, expected_bytes, uncharged_bytes, .. } = &mut self.waiting[level];
+        let held_before = held_bytes();
         let payloads = payloads.get_or_insert_with(|| Payloads::new(layout.members, *expected_bytes));
         let mut errors = self.raised.by(node, input);
-        let mut outbox = Outbox::new(node, &layout.owners, self.local_vnode, payloads, &mut errors);
+        let neighbours = Neighbours { me: layout.me, vnodes: &self.neighbours, epoch: self.epoch };
+        let mut outbox = Outbox::new(node, &layout.owners, self.local_vnode, payloads, &mut errors).among(neighbours);
         write(&mut outbox);
-        outbox.sent() as u64
+        let sent = outbox.sent();
+        // All views write to the same payloads. Each is charged for the bytes that it writes, and not for the doubling
+        // that it happens to set off.
+        let has_grown = held_bytes().wrapping_sub(held_before) >= GROWTH_BYTES_MIN;
+        let spare_bytes = if has_grown { payloads.spare_bytes() } else { uncharged_bytes.saturating_sub(sent) };
+        adjust_held_bytes(std::mem::replace(uncharged_bytes, spare_bytes) as isize - spare_bytes as isize);
+        sent as u64
     }
 
     /// Counts records that wait for a vertex against the memory budget.

@@ -2,42 +2,42 @@
 //! stateless vertices until it reaches sending halves. Only vertices with input are touched.
 
 mod flight;
+mod grouping;
 mod limits;
 mod watermarks;
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::time::Instant;
 
 use bytes::Bytes;
-use freshet_limits::{before_allocating, interruption_point};
-use freshet_operators::{Context, Emit, Errors, Outbox, OverBudget, Record, Records, Wake, Watermarks};
-use freshet_protocol::VNODES;
+use freshet_limits::{interruption_point, swap_bytes};
+use freshet_operators::{Context, Emit, Errors, Outbox, OverBudget, Pairing, Record, Records, Wake, Watermarks};
 use freshet_protocol::engine::Layout;
 use freshet_rows::{Batch, Malformed};
 use freshet_scalar::Error;
 use freshet_state::State;
 
 pub use self::flight::Flight;
+use self::grouping::GROUP_BYTES;
 pub use self::limits::Room;
-use crate::blame::{CREDIT_PER_ROW, Probe};
+use crate::blame::Probe;
 use crate::circuit::{Circuit, Kind, Port, Role};
 use crate::history::History;
 use crate::lane::Stop;
 use crate::ledger::{self, Ledger};
 
-/// A table or a sink takes its records in parts of about this size, since each costs many times its bytes while it does.
-const PART_BYTES: usize = 4 << 20;
-/// Each part takes a pass over all records.
-const PARTS_MAX: usize = 32;
-/// A join is exploding once it has emitted this many rows more than it has received and holds.
-const EXPLOSION_ROWS: u64 = 256 * 1024;
+/// A join is exploding once it has read stored rows again for this many pairs, and for so many times as many as it has
+/// read for the first time.
+const EXPLOSION_PAIRS: u64 = 256 * 1024;
+const EXPLOSION_FACTOR: u64 = 8;
 /// One in so many of its batches is kept as a sample.
 const SAMPLE_INTERVAL: u64 = 61;
-/// The rows that a star join emits on one lane beyond so many are taken for a large replay, which admission can't limit.
-const LARGE_REPLAY_ROWS: u64 = 64 * 1024;
-/// About the least that a row takes in state.
-const STORED_ROW_BYTES_MIN: u64 = 16;
+/// About what it costs to store a row and each of its bytes. The receiver can't tell which of its records come from a
+/// runaway, so it has credit for all. The sender is charged instead, and so is stopped before any state has changed.
+const STORING_NANOS_PER_ROW: u64 = 500;
+const STORING_NANOS_PER_BYTE: u64 = 8;
+/// That is charged in steps of this size.
+const STORING_NANOS_MIN: u64 = 5_000_000;
 
 pub struct Run<'a> {
     pub circuit: &'a Circuit,
@@ -50,6 +50,12 @@ pub struct Run<'a> {
     runaway: Option<usize>,
     /// The vertex that the time since then is charged to.
     running: Option<(usize, Instant)>,
+    /// The [`Probe::cpu_nanos`] up to which the time has been set against the credit of rows.
+    settled_nanos: u64,
+    /// The operator that is receiving works for a table. No view is charged for its time, so none gets credit for it.
+    is_table_receiving: bool,
+    /// What storing the records that were sent will cost, as far as that has not been charged.
+    storing_nanos: u64,
 }
 
 impl<'a> Run<'a> {
@@ -61,7 +67,19 @@ impl<'a> Run<'a> {
         room: Room,
         probe: &'a Probe,
     ) -> Self {
-        Self { circuit, flight, layout, owned, room, probe, runaway: None, running: None }
+        Self {
+            circuit,
+            flight,
+            layout,
+            owned,
+            room,
+            probe,
+            runaway: None,
+            running: None,
+            settled_nanos: probe.cpu_nanos(),
+            is_table_receiving: false,
+            storing_nanos: 0,
+        }
     }
 
     pub fn level(
@@ -78,7 +96,7 @@ impl<'a> Run<'a> {
                 let (node, records) = Records::take(&mut payload)?;
                 match circuit.find(node).filter(|vertex| circuit.vertices[*vertex].level == level) {
                     Some(vertex) => runs.push((vertex, Some(records))),
-                    None if node == ledger::NODE => self.read_records(records, 0..VNODES + 1, &mut errors)?,
+                    None if node == ledger::NODE => self.read_records(records, &mut errors)?,
                     None => return Err(Stop::Malformed(format!("level {level} has no {node:?}"))),
                 }
             }
@@ -92,27 +110,25 @@ impl<'a> Run<'a> {
             let runs = || runs.iter().filter_map(|(_, run)| *run);
             let (this, bytes) = (&circuit.vertices[vertex], runs().map(|run| run.bytes()).sum::<usize>());
             let (node, followed_table) = (this.node, this.history.filter(|_| this.owner.is_some()));
-            let kind = this.kind;
+            self.is_table_receiving = this.owner.is_some();
             let takes_parts = this.owner.is_some() || this.view.is_some();
-            let parts = if takes_parts { bytes.div_ceil(PART_BYTES).clamp(1, PARTS_MAX) } else { 1 };
+            // A star join's records all stay on one vnode, and it reads them in order.
+            let is_grouped = bytes > GROUP_BYTES && (takes_parts || this.kind != Kind::StarJoin && swap_bytes() > 0);
             self.timed(vertex, |this| {
-                for part in 0..parts {
-                    let vnodes = part * (VNODES + 1) / parts..(part + 1) * (VNODES + 1) / parts;
+                if !is_grouped {
                     records.clear();
-                    runs().try_for_each(|run| this.read_records(run, vnodes.clone(), &mut records))?;
-                    this.probe.earn(records.len(), CREDIT_PER_ROW);
-                    if bytes > PART_BYTES && kind != Kind::StarJoin {
-                        // The payloads were allocated by another thread, but they are this vertex's doing. Those of a
-                        // star join were allocated here, and have been judged in an earlier level.
-                        before_allocating(records.iter().map(|record| record.bytes.len()).sum());
-                    }
-                    let began = Instant::now();
-                    if kind == Kind::FactIndex {
-                        interruption_point();
-                        this.probe.begin_replay();
-                    }
+                    runs().try_for_each(|run| this.read_records(run, &mut records))?;
                     this.receive(vertex, &mut records, state, history, &mut watermarks)?;
-                    circuit.costs.attribution.charge_records(&records, this.flight.local_vnode, began.elapsed());
+                } else {
+                    let mut groups = this.group_by_vnode(&runs().collect::<Vec<_>>())?;
+                    // Any other operator must get all of an epoch's records in one call.
+                    let groups_per_call = if takes_parts { 1 } else { groups.len() };
+                    for groups in groups.chunks_mut(groups_per_call) {
+                        let mut records = Vec::new();
+                        groups.iter().try_for_each(|group| this.read_records(Records::new(group), &mut records))?;
+                        this.receive(vertex, &mut records, state, history, &mut watermarks)?;
+                        groups.fill(Vec::new());
+                    }
                 }
                 if let Some(name) = followed_table {
                     crate::keyed::record_changes(state.tables(node, epoch), name, epoch, history);
@@ -146,18 +162,29 @@ impl<'a> Run<'a> {
         Ok(())
     }
 
-    /// Only those for this lane, and in this range of vnodes.
-    fn read_records<'p>(
-        &self,
-        run: Records<'p>,
-        vnodes: Range<usize>,
-        records: &mut Vec<Record<'p>>,
-    ) -> Result<(), Malformed> {
-        let is_wanted = |vnode: usize| self.owned[vnode] && vnodes.contains(&vnode);
-        run.visit(|record| records.extend(is_wanted(record.vnode.index()).then_some(record)))
+    /// Only those for this lane.
+    fn read_records<'p>(&self, run: Records<'p>, records: &mut Vec<Record<'p>>) -> Result<(), Malformed> {
+        run.visit(|record| records.extend(self.owned[record.vnode.index()].then_some(record)))
     }
 
+    /// Has a vertex work on records, with the credit that they earn.
     fn receive(
+        &mut self,
+        vertex: usize,
+        records: &mut [Record],
+        state: &mut State,
+        history: &mut History,
+        known: &mut watermarks::Known,
+    ) -> Result<(), OverBudget> {
+        self.begin_receiving(records.len(), records.iter().map(|record| record.bytes.len()).sum());
+        let began = Instant::now();
+        self.apply(vertex, records, state, history, known)?;
+        self.end_receiving();
+        self.circuit.costs.attribution.charge_records(records, self.flight.local_vnode, began.elapsed());
+        Ok(())
+    }
+
+    fn apply(
         &mut self,
         vertex: usize,
         records: &mut [Record],
@@ -176,9 +203,15 @@ impl<'a> Run<'a> {
                 let wanted = operator.wake() == Wake::OnWatermark;
                 let watermarks = &if wanted { self.input_watermarks(vertex, known) } else { Watermarks::default() };
                 let context = Context { epoch, time, tables, watermarks };
-                let linear_rows = 2 * records.len() as u64 + this.state_bytes.get() / STORED_ROW_BYTES_MIN;
-                let mut out = Emitter { linear_rows, ..Emitter::new(self, vertex) };
+                let mut out = Emitter { is_receiving: true, ..Emitter::new(self, vertex) };
                 let outcome = operator.receive(&context, records, &mut out);
+                let replayed_rows = match this.kind {
+                    Kind::FactIndex => out.rows,
+                    // A join emits each stored row twice: with the old version of the edited row, and with the new one.
+                    Kind::Join => out.rows.saturating_sub(records.len() as u64) / 2,
+                    _ => 0,
+                };
+                self.circuit.samples.borrow_mut().replayed_rows += replayed_rows;
                 if operator.has_unsent() {
                     self.circuit.unsent.borrow_mut().insert(vertex);
                 }
@@ -219,8 +252,10 @@ impl<'a> Run<'a> {
         self.circuit.costs.count_input(vertex, batch.len());
         self.timed(vertex, |run| match &mut *run.circuit.vertices[vertex].role.borrow_mut() {
             Role::Stateless(transform) => transform.push(index, batch, &mut Emitter::new(run, vertex)),
-            Role::Stateful(operator) => run.send(vertex, Some(index), |outbox| operator.push(index, batch, outbox)),
-            Role::Bag(bag) => run.send(vertex, None, |outbox| bag.push(batch, outbox)),
+            Role::Stateful(operator) => {
+                run.send(vertex, Some(index), batch.len(), |outbox| operator.push(index, batch, outbox))
+            }
+            Role::Bag(bag) => run.send(vertex, None, batch.len(), |outbox| bag.push(batch, outbox)),
             Role::Gate(gate) => run.emit(Port { vertex, index: 0 }, &gate.admit(batch, run.flight.feeding.end)),
             Role::Source(_) => unreachable!("a source has no input"),
         })
@@ -229,19 +264,65 @@ impl<'a> Run<'a> {
     fn flush(&mut self, vertex: usize) -> Result<(), OverBudget> {
         match &mut *self.circuit.vertices[vertex].role.borrow_mut() {
             Role::Stateless(transform) => transform.flush(&mut Emitter::new(self, vertex)),
-            Role::Stateful(operator) => self.send(vertex, None, |outbox| operator.flush(outbox)),
+            Role::Stateful(operator) => self.send(vertex, None, 0, |outbox| operator.flush(outbox)),
             Role::Source(_) | Role::Gate(_) | Role::Bag(_) => Ok(()),
         }
     }
 
-    fn send(&mut self, vertex: usize, input: Option<usize>, write: impl FnOnce(&mut Outbox)) -> Result<(), OverBudget> {
+    fn send(
+        &mut self,
+        vertex: usize,
+        input: Option<usize>,
+        rows: usize,
+        write: impl FnOnce(&mut Outbox),
+    ) -> Result<(), OverBudget> {
         let this = &self.circuit.vertices[vertex];
         let sent = self.flight.send(self.layout, this.node, input, this.level, write);
         // What goes to a table is bounded by the epoch's input, and no view's fault.
         if sent > 0 && this.owner.is_none() {
             self.flight.charge(vertex, this.level, sent);
+            self.storing_nanos += rows as u64 * STORING_NANOS_PER_ROW + sent * STORING_NANOS_PER_BYTE;
+            if self.storing_nanos >= STORING_NANOS_MIN {
+                // All lanes will share that work, so only a lane's share of it delays the epoch.
+                let own_vnodes = self.owned.iter().filter(|is_owned| **is_owned).count() as u64;
+                self.probe
+                    .charge_in_advance(std::mem::take(&mut self.storing_nanos) * own_vnodes / self.owned.len() as u64);
+            }
         }
         if self.flight.bytes() > self.room.bytes && !self.culprits().is_empty() { Err(OverBudget) } else { Ok(()) }
+    }
+
+    /// Works on rows that were read from the input or from state, and lets their credit cover the time since the last ones.
+    pub fn earning<T>(&mut self, rows: usize, stored_bytes: usize, task: impl FnOnce(&mut Self) -> T) -> T {
+        let credit = &self.probe.credit;
+        let uncovered = self.settle_receiver();
+        let advance = credit.replace_advance(0);
+        credit.read(rows, stored_bytes);
+        let result = task(self);
+        credit.spend(uncovered + self.take_unsettled_nanos());
+        credit.replace_advance(advance);
+        result
+    }
+
+    fn take_unsettled_nanos(&mut self) -> u64 {
+        let now = self.probe.cpu_nanos();
+        now - std::mem::replace(&mut self.settled_nanos, now)
+    }
+
+    /// Sets the receiving operator's own time against the credit of its records, and returns what is left of that time.
+    fn settle_receiver(&mut self) -> u64 {
+        let nanos = self.take_unsettled_nanos();
+        if self.is_table_receiving { 0 } else { self.probe.credit.spend_advance(nanos) }
+    }
+
+    fn begin_receiving(&mut self, records: usize, bytes: usize) {
+        self.probe.credit.begin_receiving(records, bytes);
+        self.take_unsettled_nanos();
+    }
+
+    fn end_receiving(&mut self) {
+        self.settle_receiver();
+        self.probe.credit.replace_advance(0);
     }
 
     /// Charges a task's time and memory to a vertex, but for what it spends in others.
@@ -268,15 +349,31 @@ struct Emitter<'r, 'a> {
     run: &'r mut Run<'a>,
     vertex: usize,
     rows: u64,
-    /// As many rows as it could emit by going over its records and its state once. They earn it more CPU time.
-    linear_rows: u64,
+    /// It is a receiving half, so the rows that it emits come from its records and its state.
+    is_receiving: bool,
+    /// The sums of what a join has told [`Emit::paired`].
+    pairing: Pairing,
+    /// So many rows of its next batch have earned their credit already, as pairs.
+    credited_rows: usize,
     /// The batches that it has emitted while exploding.
     excess_batches: u64,
 }
 
 impl<'r, 'a> Emitter<'r, 'a> {
     fn new(run: &'r mut Run<'a>, vertex: usize) -> Self {
-        Self { run, vertex, rows: 0, linear_rows: 0, excess_batches: 0 }
+        Self {
+            run,
+            vertex,
+            rows: 0,
+            is_receiving: false,
+            pairing: Pairing::default(),
+            credited_rows: 0,
+            excess_batches: 0,
+        }
+    }
+
+    fn is_exploding(&self) -> bool {
+        self.pairing.repeated_rows > EXPLOSION_PAIRS + EXPLOSION_FACTOR * self.pairing.first_rows
     }
 }
 
@@ -293,19 +390,33 @@ impl Emit for Emitter<'_, '_> {
             self.run.runaway = Some(self.vertex);
             return Err(OverBudget);
         }
-        let kind = self.run.circuit.vertices[self.vertex].kind;
-        if kind == Kind::FactIndex {
-            self.run.probe.earn(batch.len(), CREDIT_PER_ROW);
-        } else if kind == Kind::StarJoin && self.rows > LARGE_REPLAY_ROWS {
-            self.run.probe.earn_for_replay(batch.len());
-        } else if self.rows <= self.linear_rows {
-            self.run.probe.earn(batch.len(), CREDIT_PER_ROW / 4);
-        } else if self.rows > self.linear_rows + EXPLOSION_ROWS && kind == Kind::Join {
+        let this = &self.run.circuit.vertices[self.vertex];
+        let port = Port { vertex: self.vertex, index: output as usize };
+        if self.is_exploding() {
             self.run.probe.explode(self.vertex, self.excess_batches.is_multiple_of(SAMPLE_INTERVAL).then_some(&batch));
             self.excess_batches += 1;
         }
         interruption_point();
-        self.run.emit(Port { vertex: self.vertex, index: output as usize }, &batch)
+        if !self.is_receiving || self.is_exploding() {
+            return self.run.emit(port, &batch);
+        }
+        // The rows of any other operator may be far wider than what it has stored.
+        let emits_stored_rows = this.kind == Kind::FactIndex || this.owner.is_some();
+        let stored_bytes = if emits_stored_rows { batch.bytes() } else { 0 };
+        let rows = batch.len().saturating_sub(std::mem::take(&mut self.credited_rows));
+        self.run.earning(rows, stored_bytes, |run| run.emit(port, &batch))
+    }
+
+    fn paired(&mut self, pairing: Pairing) {
+        self.pairing.first_rows += pairing.first_rows;
+        self.pairing.repeated_rows += pairing.repeated_rows;
+        if self.is_exploding() {
+            self.run.end_receiving();
+        } else {
+            // The join's condition may reject them all, and then no emitted row earns for them.
+            self.run.earning(pairing.first_rows as usize, pairing.first_bytes as usize, |_| {});
+            self.credited_rows = pairing.first_rows as usize;
+        }
     }
 
     fn work(&mut self, outputs: &[u32]) -> Result<(), OverBudget> {

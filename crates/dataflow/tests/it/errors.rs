@@ -4,9 +4,13 @@ use std::time::Duration;
 
 use freshet_dataflow::local::Local;
 use freshet_plan::Value;
+use freshet_protocol::Epoch;
 use freshet_protocol::engine::Engine;
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
+use freshet_rows::Changes;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use crate::Sql;
 
@@ -210,4 +214,66 @@ fn a_reader_of_a_star_join_fails_alone_names_its_columns_and_heals() {
     local.settle();
     assert_eq!(local.select("v3").unwrap(), [[60]]);
     assert!(local.select("v5").is_err());
+}
+
+/// Each can fail on a `v` or a `w` that is zero. `$` is a constant in which its neighbours differ from it.
+const FAILING_QUERIES: &[&str] = &[
+    "SELECT k, 12 / v FROM t WHERE d < $",
+    "SELECT k FROM t WHERE 12 / v > 3 AND d < $",
+    "SELECT k FROM t WHERE 12 / v > 3 OR d = $",
+    "SELECT d, count(*), sum(12 / v), max(12 / v) FROM t WHERE k > $ GROUP BY d",
+    "SELECT 12 / v, count(*) FROM t WHERE k > $ GROUP BY 1",
+    "SELECT d, 12 / min(v), count(DISTINCT 12 / v) FROM t WHERE k > $ GROUP BY d",
+    "SELECT d, sum(k) FROM t WHERE k > $ GROUP BY d ORDER BY 12 / min(v), d LIMIT 2",
+    "SELECT k FROM t WHERE k > $ ORDER BY 12 / v, k LIMIT 3",
+    "SELECT k, sum(12 / v) OVER (PARTITION BY d ORDER BY k) FROM t WHERE k > $",
+    "SELECT k, w FROM t JOIN u ON d = id WHERE 12 / v > 3 AND w < $",
+    "SELECT k, w FROM t LEFT JOIN u ON 12 / v = id WHERE k > $",
+    "SELECT k, w FROM t JOIN u ON d = id WHERE v / w < $",
+    "SELECT w, count(*), sum(12 / v) FROM t JOIN u ON d = id WHERE w < $ GROUP BY w",
+    "SELECT 12 / w, count(*), sum(v) FROM t JOIN u ON d = id WHERE v < $ GROUP BY 1",
+    "SELECT d, count(*), sum(v / w) FROM t LEFT JOIN u ON d = id WHERE k > $ GROUP BY d",
+    "SELECT w, count(*) FROM t JOIN u ON d = id WHERE 12 / w > 3 AND v < $ GROUP BY w",
+    "SELECT x, count(*) FROM (SELECT at, 12 / w AS x FROM e JOIN u ON d = id WHERE v < $) s GROUP BY x",
+    "SELECT w, count(*), sum(12 / v) FROM e JOIN u ON d = id WHERE w < $ GROUP BY w",
+    "SELECT k FROM t WHERE k > $ AND d IN (SELECT 12 / w FROM u)",
+    "SELECT k FROM t WHERE k > $ AND NOT EXISTS (SELECT FROM u WHERE id = d AND 12 / w > 3)",
+];
+
+/// A gateway adds up a view's changes from whichever of its pools is first, through an error too. Each pool plans the view
+/// together with other views, so that must not decide which rows remain while it is in error.
+#[test]
+fn a_view_in_error_has_the_same_changes_whatever_it_shares_with_other_views() {
+    for (seed, query) in (0..).zip(FAILING_QUERIES) {
+        let mut pools = [Local::new(1, seed), Local::new(3, seed)];
+        let view = |name: &str, query: &str, constant: usize| {
+            format!("CREATE MATERIALIZED VIEW {name} AS {};", query.replace('$', &constant.to_string()))
+        };
+        let alike = (1..6).map(|constant| view(&format!("alike{constant}"), query, constant));
+        let others = FAILING_QUERIES.iter().enumerate().map(|(at, other)| view(&format!("other{at}"), other, 2));
+        for (pool, neighbours) in pools.iter_mut().zip([String::new(), alike.chain(others).collect()]) {
+            pool.define(&format!(
+                "CREATE TABLE t (k INT PRIMARY KEY, d INT, v INT); CREATE TABLE u (id INT PRIMARY KEY, w INT);
+                 CREATE TABLE e (at INT, d INT, v INT); {neighbours} {}",
+                view("watched", query, 3)
+            ));
+            pool.settle();
+        }
+        let (mut random, mut was_in_error) = (SmallRng::seed_from_u64(seed), false);
+        for _ in 0..12 {
+            let facts: [_; 8] = std::array::from_fn(|_| [20, 5, 5].map(|end| random.random_range(0..end)));
+            let dimensions: [_; 2] = std::array::from_fn(|_| [5, 4].map(|end| random.random_range(0..end)));
+            let [alone, shared] = pools.each_mut().map(|pool| {
+                pool.insert("t", &facts);
+                pool.insert("e", &facts);
+                pool.insert("u", &dimensions);
+                let (epoch, view) = (pool.seal(), pool.view("watched"));
+                was_in_error |= pool.contents(Source::View(view), epoch).is_err();
+                let changes = pool.changes(view, Epoch(epoch.0 - 1), epoch).unwrap();
+                changes.into_values().filter(|rows| !rows.is_empty()).collect::<Vec<Changes>>()
+            });
+            assert!(alone == shared, "{query}");
+        }
+        assert!(was_in_error, "{query} never failed");
+    }
 }

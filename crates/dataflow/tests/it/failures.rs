@@ -1,5 +1,6 @@
 use freshet_dataflow::local::Local;
-use freshet_plan::Value;
+use freshet_plan::{ColumnStatistics, Statistics, TableStatistics, Value};
+use freshet_protocol::ViewId;
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
 
@@ -22,6 +23,63 @@ fn an_exploding_join_is_stopped_by_name() {
     assert_eq!(local.select("reader").unwrap_err().code, "out_of_memory");
     assert_eq!(local.select("counted").unwrap_err().code, "out_of_memory");
     assert_eq!(local.select("total").unwrap(), [[5000]]);
+}
+
+fn begin_replan(local: &mut Local, statistics: Statistics) {
+    let begin = |catalog: &mut freshet_plan::Catalog| {
+        catalog.begin_replan(statistics);
+        Ok::<_, ()>(())
+    };
+    local.alter(begin).unwrap();
+}
+
+/// Begins a replan from a plan that sums the sales first to one that joins them all, for which the budget is too small.
+fn begin_costly_replan(seed: u64) -> Local {
+    let mut local = Local::with_budget(1, seed, 256 << 10);
+    local.define(
+        "CREATE TABLE shops (shop INT PRIMARY KEY, rent INT); CREATE TABLE sales (sale INT PRIMARY KEY, shop INT);
+         CREATE MATERIALIZED VIEW by_rent AS SELECT rent, count(sale) FROM sales JOIN shops USING (shop) GROUP BY 1",
+    );
+    local.settle();
+    let column = |distinct, edits| ColumnStatistics { distinct, edits };
+    let shops = TableStatistics { rows: 2, columns: vec![column(2, 0), column(2, 1 << 30)] };
+    let sales = TableStatistics { rows: 1 << 20, columns: vec![column(1 << 20, 0), column(2, 0)] };
+    let often_edited = Statistics(local.catalog().tables.keys().copied().zip([shops, sales]).collect());
+    begin_replan(&mut local, often_edited);
+    local.settle();
+    local.insert("shops", &[[0, 5], [1, 5]]);
+    for batch in 0..200 {
+        local.insert("sales", &(0..500).map(|n| [batch * 500 + n, n % 2]).collect::<Vec<_>>());
+        local.seal();
+    }
+    local.checkpoint();
+    begin_replan(&mut local, Statistics::default());
+    local
+}
+
+#[test]
+fn a_replan_that_costs_too_much_is_stopped_in_place_of_its_views() {
+    let mut stopped_replans = 0;
+    for seed in 0..6 {
+        let mut local = begin_costly_replan(seed);
+        let version = local.catalog().version;
+        local.seal();
+        if !local.is_building() {
+            // The coordinator never ends a replan that has been stopped. If it did, the view must not be wrong.
+            local.seal();
+            assert!(local.select("by_rent").is_err());
+            continue;
+        }
+        local.insert("shops", &[[2, 6]]);
+        local.checkpoint();
+        stopped_replans += usize::from(local.stopped() == [ViewId::of_replan(version)]);
+        assert_eq!(local.select("by_rent").unwrap(), [[5, 100_000]]);
+        assert_eq!(local.alter(|catalog| Ok::<_, ()>(catalog.cancel_replan(version))), Ok(true));
+        local.insert("sales", &[[-1, 2]]);
+        local.settle();
+        assert_eq!(local.select("by_rent").unwrap(), [[5, 100_000], [6, 1]]);
+    }
+    assert!(stopped_replans > 0);
 }
 
 /// The count of `four` once wrapped around, and was shown as a negative number.

@@ -1,8 +1,10 @@
 mod changes;
+mod distinct;
 mod errors;
 mod failures;
 mod histories;
 mod hot_keys;
+mod lookups;
 mod rankings;
 mod results;
 mod tables;

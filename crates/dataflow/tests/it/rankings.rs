@@ -1,4 +1,4 @@
-//! Rankings of more groups than a cutoff shows, and extremes of more values than a head holds, against a model.
+//! Rankings of more groups than pruning lets through, and extremes of more values than a head holds, against a model.
 
 use std::collections::BTreeMap;
 
@@ -108,7 +108,7 @@ fn rankings_stay_right_while_they_come_and_go_and_their_leaders_leave() {
 
 /// The second top-N was once built on a copy of the aggregate, whose lanes showed other rows than the first's.
 #[test]
-fn a_new_reader_of_an_old_cutoff_is_right() {
+fn a_new_reader_of_an_old_ranking_is_right() {
     let (mut local, mut rng, mut rows) = (Local::new(3, 1), SmallRng::seed_from_u64(1), Rows::new());
     let ranking = |offset, limit| Ranking { coarseness: 1, above: -1, score: 2, descending: true, offset, limit };
     local.define(TABLE);

@@ -2,8 +2,10 @@ use std::time::Duration;
 
 use freshet_dataflow::local::{Local, Unread};
 use freshet_protocol::engine::Engine;
-use freshet_protocol::results::Source;
+use freshet_protocol::results::{OnError, Question, Reply, Source};
+use freshet_protocol::work::Operation;
 use freshet_protocol::{Epoch, Vnode};
+use freshet_rows::Changes;
 
 use crate::Sql;
 
@@ -58,6 +60,59 @@ fn contents_come_in_pages_and_at_older_epochs() {
 }
 
 #[test]
+fn a_page_of_an_older_epoch_is_small_although_its_rows_have_been_deleted_since() {
+    let mut local = with_copy();
+    local.insert("t", &(0..200_000).map(|k| [k, i64::MAX]).collect::<Vec<_>>());
+    let epoch = local.seal();
+    local.send("t", Operation::Delete, &(0..200_000).map(|k| [k, 0]).collect::<Vec<_>>());
+    local.seal();
+    for source in [Source::View(local.view("copy")), Source::Table(local.table("t"))] {
+        assert_eq!(local.contents(source, epoch).unwrap().iter().count(), 200_000);
+        for engine in local.engines() {
+            let reply = engine.answer(&Question::Contents { source, epoch, from: Vnode(0), on_error: OnError::Refuse });
+            assert!(matches!(reply, Reply::Contents { rows, next: Some(_), .. } if rows.len() < 600 << 10));
+        }
+    }
+}
+
+#[test]
+fn the_view_with_the_most_changes_is_left_out_and_comes_whole_in_pages() {
+    let mut local = with_copy();
+    local.define("CREATE MATERIALIZED VIEW few AS SELECT * FROM t WHERE k < 50");
+    let after = local.settle();
+    let mut upto = after;
+    for v in 0..3 {
+        local.insert("t", &(0..2000).map(|k| [k, v]).collect::<Vec<_>>());
+        upto = local.seal();
+    }
+    let (view, few) = (local.view("copy"), local.view("few"));
+    for engine in local.engines() {
+        let views = || [view, few].into_iter().collect();
+        let whole = engine.answer(&Question::Changes { views: views(), after, upto, bytes_max: u64::MAX });
+        let Reply::Changes { changes: mut whole, .. } = whole else { panic!("{whole:?}") };
+        let bounded = engine.answer(&Question::Changes { views: views(), after, upto, bytes_max: 10_000 });
+        let Reply::Changes { changes, left_out, .. } = bounded else { panic!("{bounded:?}") };
+        assert_eq!(changes, whole.extract_if(.., |change| change.view == few).collect::<Vec<_>>());
+        assert_eq!(left_out.len(), whole.len());
+        assert!(left_out.iter().zip(&whole).all(|(size, change)| size.bytes >= change.rows.len() as u64));
+
+        let (mut paged, mut page) = (Vec::new(), Some(0));
+        while let Some(from) = page {
+            let reply = engine.answer(&Question::ChangesPage { view, after, upto, from, bytes_max: 999 });
+            let Reply::ChangesPage { changes, next } = reply else { panic!("{reply:?}") };
+            assert!(changes.iter().map(|change| change.rows.len()).sum::<usize>() <= 999 + 20);
+            paged.extend(changes);
+            page = next;
+        }
+        let rows = |changes: &[freshet_protocol::results::Change]| -> Vec<(Epoch, Vec<u8>, i64)> {
+            let each = changes.iter().flat_map(|it| Changes::read(&it.rows).map(|(row, n)| (it.epoch, row.into(), n)));
+            each.collect()
+        };
+        assert_eq!(rows(&paged), rows(&whole));
+    }
+}
+
+#[test]
 fn a_write_that_changes_nothing_is_no_change() {
     let mut local = with_copy();
     local.insert("t", &[[1, 1]]);
@@ -79,8 +134,10 @@ fn what_is_dropped_is_freed_and_never_looks_unchanged() {
 
     local.rebalance(3);
     for _ in 0..3 {
-        local.seal();
-        local.pass_time(Duration::from_secs(100));
+        for _ in 0..100 {
+            local.seal();
+            local.pass_time(Duration::from_secs(1));
+        }
         local.checkpoint();
     }
     assert!(local.engines().all(|engine| Vnode::all().all(|vnode| engine.size(vnode) == 0)));

@@ -1,7 +1,8 @@
 //! A live query's state at one epoch: how it is loaded, and how it is brought forward.
 //!
 //! Workers can read rows only at recent epochs, but they keep changes for a minute. So a query is loaded at any epoch by
-//! looking its rows up at the newest one, and taking back the changes in between.
+//! looking its rows up at the newest one, and taking back the changes in between. That works across an error of the view
+//! too, since its rows and its changes both go on without the rows that fail.
 
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
@@ -9,12 +10,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_limits::{Claim, supervise};
-use freshet_live::{Arrangement, Evaluator, Probe, Query, Stall};
-use freshet_protocol::results::{Failure, ViewError};
+use freshet_live::{Arrangement, Evaluator, Probe, Stall};
+use freshet_protocol::results::{Failure, OnError, ViewError};
 use freshet_protocol::{Epoch, Timestamp};
 use freshet_rows::Changes;
 use freshet_rows::lookup::Collected;
 use freshet_uplink::Unread;
+use futures::future::Either;
 use tokio::time::Instant;
 
 use super::LiveQuery;
@@ -27,6 +29,12 @@ const INLINE_BYTES_MAX: usize = 32 * 1024;
 /// An epoch with up to so many bytes of changes is sorted, or looked through, on the thread that asks. That takes a few
 /// milliseconds once, and spares thousands of queries from being woken twice.
 const INLINE_EPOCH_BYTES_MAX: usize = 1 << 20;
+/// What a query may select from an epoch without claiming the memory.
+const UNCLAIMED_BYTES_MAX: usize = 32 * 1024;
+/// A change's length and count take about this much, beside its row.
+const CHANGE_OVERHEAD_BYTES: usize = 4;
+/// A step that holds more than this is ended if the gateway's memory is overdrawn. Smaller ones are not to blame for that.
+const BLAMELESS_BYTES_MAX: usize = 4 << 20;
 /// For loading a query, or for one epoch's changes.
 const STEP_TIME_MAX: Duration = Duration::from_secs(10);
 /// A query may use half of a thread. It is ended when it has used this much more than that.
@@ -83,9 +91,9 @@ impl Instance {
             memory: live.shared.memory.main.claim(),
             solvent_at: Instant::now(),
         };
-        let mut lookup = live.query.lookup.clone();
+        let (mut lookup, mut on_error) = (live.query.lookup.clone(), OnError::Refuse);
         loop {
-            let (read_at, found) = live.read(&lookup, epoch).await?;
+            let (read_at, found) = live.read(&lookup, epoch, on_error).await?;
             let has_bound = found.as_ref().is_ok_and(|found| found.bound.is_some());
             instance.probe = Probe::new(&lookup, has_bound).into();
             let (error_then, since) = live.source_epochs(epoch, read_at, &instance.probe).await?;
@@ -98,12 +106,20 @@ impl Instance {
                     });
                 }
                 (_, Some(error)) => return Ok(Instance { error: Some(error), is_source_in_error: true, ..instance }),
-                (Err(_), None) => return Err(Halt::Lost),
+                // The error began after the epoch wanted.
+                (Err(_), None) if live.source.state().ring.errors_are_barriers() => return Err(Halt::Lost),
+                (Err(_), None) => {
+                    on_error = OnError::GiveRemainingRows;
+                    continue;
+                }
                 (Ok(found), None) => found,
             };
             for later in &since {
-                let changes = select(&live.query, &instance.probe, bound.as_deref(), later).await;
+                let (changes, _memory) = live.select(&instance.probe, bound.as_deref(), later).await?;
                 rows.extend(changes.iter().map(|(row, count)| (row, -count)));
+                if instance.memory.resize_patiently(rows.as_bytes().len()).await.is_err() {
+                    return Err(live.out_of_memory());
+                }
             }
             let (query, time) = (live.query.clone(), live.time_of(epoch));
             let started = instance.run(live, rows.as_bytes().len(), move || {
@@ -168,7 +184,7 @@ impl Instance {
                 Box::pin(self.reload(live, source.epoch)).await
             };
         };
-        let changes = select(&live.query, &self.probe, evaluator.bound(), source).await;
+        let (changes, _memory) = live.select(&self.probe, evaluator.bound(), source).await?;
         if changes.is_empty() && !live.query.follows_time {
             return Ok(changes);
         }
@@ -241,11 +257,13 @@ impl Instance {
             Memory,
         }
         let thread = live.shared.live.heavy_threads.clone().acquire_owned().await;
-        let mut memory = live.shared.memory.main.claim();
+        let (shared, mut memory) = (live.shared.clone(), live.shared.memory.main.claim());
         let supervised = tokio::task::spawn_blocking(move || {
             let (began, _thread) = (std::time::Instant::now(), thread);
             let check = move |held: usize| {
-                if held > memory.budget().capacity() / MEMORY_SHARE {
+                let overdraws = held > BLAMELESS_BYTES_MAX.max(memory.bytes())
+                    && !shared.memory.can_overdraw_by(held - memory.bytes());
+                if overdraws || held > memory.budget().capacity() / MEMORY_SHARE {
                     return Err(Excess::Memory);
                 }
                 memory.force(held);
@@ -270,35 +288,84 @@ async fn difference(old: Changes, new: Changes) -> Changes {
     compute(bytes, move || Changes::net(new.iter().chain(old.iter().map(|(row, count)| (row, -count))))).await
 }
 
-/// An epoch's changes of the rows that pass a query's lookup and are within a bound.
-async fn select(query: &Arc<Query>, probe: &Arc<Probe>, bound: Option<&[u8]>, source: &SourceEpoch) -> Changes {
-    let (mut selected, bytes) = (Changes::default(), source.changes.len());
-    let is_large = bytes > INLINE_EPOCH_BYTES_MAX;
-    let arranged = source.arrangement.as_ref().zip(probe.key());
-    if is_large && let Some((shared, key)) = arranged {
-        let arrange = || {
-            let (shared, query, rows, key) = (shared.clone(), query.clone(), source.changes.clone(), key.clone());
-            compute(bytes, move || _ = shared.cell.get_or_init(|| Arrangement::new(rows, &query.layout, &key)))
-        };
-        Box::pin(shared.filled.get_or_init(arrange)).await;
-    } else if is_large {
-        let (query, probe, bound, rows) =
-            (query.clone(), probe.clone(), bound.map(<[u8]>::to_vec), source.changes.clone());
-        let look_through = move || {
-            probe.select((&query.lookup, &query.layout), bound.as_deref(), (&rows, None), |row, n| {
-                selected.push(row, n)
-            });
-            selected
-        };
-        return Box::pin(compute(bytes, look_through)).await;
+/// Collects changes up to a size, and beyond that only measures them.
+struct Selection {
+    changes: Changes,
+    /// Of all that was added, whether or not it was kept.
+    bytes: usize,
+    bytes_max: usize,
+}
+
+impl Selection {
+    fn up_to(bytes_max: usize) -> Selection {
+        Selection { changes: Changes::default(), bytes: 0, bytes_max }
     }
-    let arrangement = arranged
-        .map(|(shared, key)| shared.cell.get_or_init(|| Arrangement::new(source.changes.clone(), &query.layout, key)));
-    probe.select((&query.lookup, &query.layout), bound, (&source.changes, arrangement), |row, n| selected.push(row, n));
-    selected
+
+    fn add(&mut self, row: &[u8], count: i64) {
+        self.bytes += row.len() + CHANGE_OVERHEAD_BYTES;
+        if self.bytes <= self.bytes_max {
+            self.changes.push(row, count);
+        }
+    }
 }
 
 impl LiveQuery {
+    /// An epoch's changes of the rows that pass the query's lookup and are within a bound. If they are many, their memory is
+    /// claimed before they are copied, since thousands of queries may want the same large epoch.
+    async fn select(
+        &self,
+        probe: &Arc<Probe>,
+        bound: Option<&[u8]>,
+        source: &SourceEpoch,
+    ) -> Result<(Changes, Option<Claim>), Halt> {
+        let few = self.fill(Selection::up_to(UNCLAIMED_BYTES_MAX), probe, bound, source).await;
+        if few.bytes <= UNCLAIMED_BYTES_MAX {
+            return Ok((few.changes, None));
+        }
+        let (bytes, mut memory) = (few.bytes, self.shared.memory.main.claim());
+        drop(few);
+        Box::pin(memory.resize_patiently(bytes)).await.map_err(|_| self.out_of_memory())?;
+        let all = Selection { changes: Changes::with_capacity(bytes), ..Selection::up_to(usize::MAX) };
+        Ok((Box::pin(self.fill(all, probe, bound, source)).await.changes, Some(memory)))
+    }
+
+    async fn fill(
+        &self,
+        mut selection: Selection,
+        probe: &Arc<Probe>,
+        bound: Option<&[u8]>,
+        source: &SourceEpoch,
+    ) -> Selection {
+        let (query, bytes) = (&self.query, source.changes.len());
+        let is_large = bytes > INLINE_EPOCH_BYTES_MAX;
+        let arranged = source.arrangement.as_ref().zip(probe.key());
+        if is_large && let Some((shared, key)) = arranged {
+            let arrange = || {
+                let (shared, query, rows, key) = (shared.clone(), query.clone(), source.changes.clone(), key.clone());
+                compute(bytes, move || _ = shared.cell.get_or_init(|| Arrangement::new(rows, &query.layout, &key)))
+            };
+            Box::pin(shared.filled.get_or_init(arrange)).await;
+        } else if is_large {
+            let (query, probe, bound, rows) =
+                (query.clone(), probe.clone(), bound.map(<[u8]>::to_vec), source.changes.clone());
+            let look_through = move || {
+                probe.select((&query.lookup, &query.layout), bound.as_deref(), (&rows, None), |row, n| {
+                    selection.add(row, n)
+                });
+                selection
+            };
+            let _thread = Box::pin(self.shared.live.heavy_threads.acquire()).await;
+            return Box::pin(compute(bytes, look_through)).await;
+        }
+        let arrangement = arranged.map(|(shared, key)| {
+            shared.cell.get_or_init(|| Arrangement::new(source.changes.clone(), &query.layout, key))
+        });
+        probe.select((&query.lookup, &query.layout), bound, (&source.changes, arrangement), |row, n| {
+            selection.add(row, n)
+        });
+        selection
+    }
+
     /// The source's error as the subscribers may see it. Its value may be of a row that is hidden from them.
     fn shown(&self, error: &Arc<ViewError>) -> Arc<ViewError> {
         if self.identity.0.row_filter.is_some() { error.without_value().into() } else { error.clone() }
@@ -312,7 +379,7 @@ impl LiveQuery {
         probe: &Probe,
     ) -> Result<(Option<Arc<ViewError>>, Vec<SourceEpoch>), Halt> {
         loop {
-            let mut recalled = {
+            let news = {
                 let state = &mut *self.source.state();
                 if let Some(end) = state.ring.end().filter(|end| end.last < upto) {
                     return Err(Halt::Ended(end.failure.clone()));
@@ -320,7 +387,12 @@ impl LiveQuery {
                 match state.ring.coverage(after) {
                     _ if after == upto => return Ok((None, Vec::new())),
                     Coverage::Lost => return Err(Halt::Lost),
-                    Coverage::Missing => self.shared.recall.want_changes(&self.source, state, after),
+                    // The source has a backlog, so the workers have newer rows than its ring has changes.
+                    _ if state.ring.head() < upto => Either::Left(self.shared.visible.subscribe()),
+                    Coverage::Missing => {
+                        self.shared.recall.want_changes(&self.source, state, after);
+                        Either::Right(self.source.recalled.subscribe())
+                    }
                     Coverage::Held => {
                         let (ring, arrangements) = (&state.ring, &mut state.arrangements);
                         let mut changed = ring.between(after, upto).peekable();
@@ -339,9 +411,11 @@ impl LiveQuery {
                         return Ok((ring.error_at(after).map(|error| self.shown(error)), epochs.collect()));
                     }
                 }
-                self.source.recalled.subscribe()
             };
-            recalled.changed().await.ok();
+            match news {
+                Either::Left(mut published) => published.changed().await.ok(),
+                Either::Right(mut recalled) => recalled.changed().await.ok(),
+            };
         }
     }
 
@@ -350,6 +424,7 @@ impl LiveQuery {
         &self,
         lookup: &freshet_rows::lookup::Lookup,
         mut least: Epoch,
+        on_error: OnError,
     ) -> Result<(Epoch, Result<Collected, ViewError>), Halt> {
         let (definition, defined_in) = &*self.identity;
         loop {
@@ -363,9 +438,10 @@ impl LiveQuery {
             if version.catalog.defined_in(definition.source.into()) != *defined_in {
                 return Err(Halt::Ended(Failure::dropped(self.source.id)));
             }
-            let found = match self.shared.look_up(&version, definition.source, lookup, at, Some(&route)).await {
+            let found = match self.shared.look_up(&version, definition.source, lookup, at, Some(&route), on_error).await
+            {
                 Some(found) => found,
-                None => self.shared.scan(definition.source, route, &self.query, lookup, at.epoch).await,
+                None => self.shared.scan(definition.source, route, &self.query, lookup, at.epoch, on_error).await,
             };
             match found {
                 (epoch, Ok(found)) => return Ok((epoch, Ok(found))),

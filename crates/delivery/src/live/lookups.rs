@@ -10,10 +10,10 @@ use foldhash::HashMap;
 use freshet_limits::Claim;
 use freshet_live::{Arrangement, Probe, Query};
 use freshet_protocol::gateway::Sealed;
-use freshet_protocol::results::{Failure, Found, Question, Reply, Source};
-use freshet_protocol::{Epoch, Name};
-use freshet_rows::Changes;
+use freshet_protocol::results::{Failure, Found, OnError, Question, Reply, Source, ViewError};
+use freshet_protocol::{Epoch, Name, Vnode};
 use freshet_rows::lookup::{Collected, Collector, Lookup};
+use freshet_rows::{Changes, vnode_of};
 use freshet_uplink::{Unread, Uplink};
 use tokio::sync::oneshot;
 
@@ -30,8 +30,13 @@ const LOOKUPS_A_QUESTION_MAX: usize = 4096;
 /// A page is sorted for the scans of one kind if there are at least this many.
 const SORTING_SCANS_MIN: usize = 8;
 
-/// What is read, and from which pools.
-type Place = (Source, Vec<Name>);
+/// What is read, and from which pools. Only requests that agree on all of it can share a question.
+#[derive(Clone, PartialEq, Eq, Hash)]
+struct Place {
+    source: Source,
+    pools: Vec<Name>,
+    on_error: OnError,
+}
 
 #[derive(Default)]
 pub(super) struct Lookups {
@@ -86,6 +91,8 @@ struct KeyRequest {
     /// the workers' memory of epochs would have all refused as too old and queued again, for ever.
     follows: Option<Route>,
     lookup: Bytes,
+    /// Of its keys.
+    vnodes: Vec<Vnode>,
     /// The epoch that was read, and each worker's part.
     reply: oneshot::Sender<(Epoch, Result<Vec<Found>, Unread>)>,
 }
@@ -109,7 +116,7 @@ impl Delivery {
         lookup: &Lookup,
         at: Sealed,
     ) -> Option<Result<Collected, Unread>> {
-        Some(self.0.look_up(version, source, lookup, at, None).await?.1)
+        Some(self.0.look_up(version, source, lookup, at, None, OnError::Refuse).await?.1)
     }
 }
 
@@ -122,6 +129,7 @@ impl Shared {
         lookup: &Lookup,
         at: Sealed,
         follows: Option<&Route>,
+        on_error: OnError,
     ) -> Option<(Epoch, Result<Collected, Unread>)> {
         let usable = version.access_paths(source).iter().filter(|path| path.layout.keys(lookup).is_some());
         let is_built = |path: &&crate::catalogs::AccessPath| {
@@ -131,10 +139,13 @@ impl Shared {
         // A whole key finds one row, so nothing beats it.
         let best =
             usable.filter(is_built).max_by_key(|it| (it.stored_in == source, it.layout.range(lookup).columns_used))?;
-        let (place, encoded) = ((best.stored_in, best.route.pools().collect()), Bytes::from(lookup.encode()));
+        let place = Place { source: best.stored_in, pools: best.route.pools().collect(), on_error };
+        let encoded = Bytes::from(lookup.encode());
+        let vnodes: Vec<Vnode> = best.layout.keys(lookup)?.iter().map(|key| vnode_of(key)).collect();
         let (epoch, parts) = loop {
             let (reply, parts) = oneshot::channel();
-            let request = KeyRequest { at, follows: follows.cloned(), lookup: encoded.clone(), reply };
+            let request =
+                KeyRequest { at, follows: follows.cloned(), lookup: encoded.clone(), vnodes: vnodes.clone(), reply };
             if self.live.lookups.by_key.push(&place, request, QUESTIONS_IN_FLIGHT_MAX) {
                 tokio::spawn(self.clone().serve_keys(place.clone()));
             }
@@ -160,7 +171,7 @@ impl Shared {
     }
 
     async fn serve_keys(self: Arc<Self>, place: Place) {
-        let uplink = self.uplink.among(place.1.clone());
+        let uplink = self.uplink.among(place.pools.clone());
         let of_one_epoch = |waiting: &mut Vec<KeyRequest>| {
             let visible = self.visible.borrow();
             for KeyRequest { at, follows, .. } in waiting.iter_mut().take(LOOKUPS_A_QUESTION_MAX) {
@@ -173,8 +184,19 @@ impl Shared {
         };
         while let Some(requests) = self.live.lookups.by_key.take(&place, of_one_epoch) {
             let lookups = requests.iter().map(|request| request.lookup.clone()).collect();
-            let question = Question::Lookups { source: place.0, epoch: requests[0].at.epoch, lookups };
-            let replies = uplink.ask(question).await.answers.into_iter().map(|answer| answer.reply);
+            let question = Question::Lookups {
+                source: place.source,
+                epoch: requests[0].at.epoch,
+                lookups,
+                on_error: place.on_error,
+            };
+            let mut vnodes: Vec<Vnode> = requests.iter().flat_map(|request| &request.vnodes).copied().collect();
+            // A table is never in error, but somebody must say whether it is stopped.
+            if vnodes.is_empty() || matches!(place.source, Source::View(_)) {
+                vnodes.push(ViewError::VNODE);
+            }
+            let replies =
+                uplink.ask_owners(vnodes.into(), question).await.answers.into_iter().map(|answer| answer.reply);
             let mut parts = gather(replies, requests.len()).map(Vec::into_iter);
             for request in requests {
                 let own = parts.as_mut().map(|parts| parts.next().unwrap_or_default()).map_err(|unread| unread.clone());
@@ -191,8 +213,9 @@ impl Shared {
         query: &Arc<Query>,
         lookup: &Lookup,
         least: Epoch,
+        on_error: OnError,
     ) -> (Epoch, Result<Collected, Unread>) {
-        let ((reply, found), place) = (oneshot::channel(), (source, route.pools().collect()));
+        let ((reply, found), place) = (oneshot::channel(), Place { source, pools: route.pools().collect(), on_error });
         let (probe, collector) = (Probe::new(lookup, false), Collector::new(lookup.clone(), query.layout.clone()));
         let request =
             ScanRequest { least, query: query.clone(), probe, collector, memory: self.memory.main.claim(), reply };
@@ -203,10 +226,10 @@ impl Shared {
     }
 
     async fn serve_scans(self: Arc<Self>, place: Place) {
-        let uplink = self.uplink.among(place.1.clone());
+        let uplink = self.uplink.among(place.pools.clone());
         while let Some(mut requests) = self.live.lookups.scans.take(&place, std::mem::take) {
             let epoch = requests.iter().map(|request| request.least).max().expect("some wait");
-            let outcome = scan_together(&uplink, place.0, epoch, &mut requests).await;
+            let outcome = scan_together(&uplink, &place, epoch, &mut requests).await;
             let bytes = requests.iter().map(|request| request.collector.bytes()).sum();
             let reply = move || {
                 for ScanRequest { collector, reply, .. } in requests {
@@ -241,11 +264,11 @@ fn gather(replies: impl Iterator<Item = Reply>, lookups: usize) -> Result<Vec<Ve
 /// Requests that outgrow their memory are answered and removed on the way.
 async fn scan_together(
     uplink: &Uplink,
-    source: Source,
+    &Place { source, on_error, .. }: &Place,
     epoch: Epoch,
     requests: &mut Vec<ScanRequest>,
 ) -> Result<(), Unread> {
-    let mut contents = uplink.contents(source, epoch);
+    let mut contents = uplink.contents(source, epoch).on_error(on_error);
     while let Some(pages) = contents.next().await? {
         let (mut taken, bytes) = (std::mem::take(requests), pages.iter().map(Bytes::len).sum::<usize>());
         let collected = compute(bytes.saturating_mul(taken.len()), move || {
@@ -285,8 +308,20 @@ fn collect_page(page: &Bytes, requests: &mut [ScanRequest]) {
         shared.map(|(key, (_, query))| (key.clone(), Arrangement::new(page.clone(), &query.layout, key))).collect();
     for ScanRequest { query, probe, collector, .. } in requests {
         let rows = (&page[..], probe.key().and_then(|key| arrangements.get(key)));
+        // Hidden rows must not count towards the query's memory. A reader could tune her query to the limit, and then
+        // learn from a refusal whether one more hidden row passes her conditions.
+        let (finds_hidden_rows, mut unchecked) = (query.finds_hidden_rows(), Changes::default());
         probe.select((&query.lookup, &query.layout), None, rows, |row, count| {
-            collector.add(row, count);
+            if finds_hidden_rows {
+                unchecked.push(row, count);
+            } else {
+                collector.add(row, count);
+            }
         });
+        if !unchecked.is_empty() {
+            for (row, count) in query.without_hidden_rows(unchecked).iter() {
+                collector.add(row, count);
+            }
+        }
     }
 }

@@ -46,6 +46,9 @@ const HEAVY_THREADS: usize = 4;
 
 /// Plans one subscriber's live queries. Delivery knows neither SQL nor who may see what.
 pub trait Planner: Debug + Send + Sync {
+    /// Whether policies apply to her. They do not to an administrator.
+    fn obeys_policies(&self) -> bool;
+
     /// Gives her own queries, and one for each of `views` of which she may see only some rows, under that view's name.
     /// It is called again when a relation that she reads has been redefined.
     fn plan(
@@ -274,8 +277,7 @@ impl LiveQuery {
         if now >= state.spared_until && state.base.is_none() {
             state.ring.trim(floor.min(needed), recent.min(needed), RING_BYTES_MAX);
         }
-        let bytes = state.ring.bytes();
-        state.ring_memory.force(bytes);
+        state.claim_ring();
         state.recent = recent;
         state.forget_merges(before);
     }
@@ -305,6 +307,7 @@ impl LiveQuery {
         match outcome {
             Ok(run) => {
                 state.ring.prepend(run, after, upto);
+                state.claim_ring();
                 state.spared_until = Instant::now() + crate::recall::SPARING;
             }
             Err(_) => state.ring.lose(after),

@@ -7,7 +7,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use freshet_limits::Claim;
 use freshet_protocol::results::{Failure, Question, Reply, Source};
 use freshet_protocol::{Epoch, ViewId};
 use freshet_uplink::Unread;
@@ -107,7 +106,9 @@ impl Reader<'_> {
         let mut contents = self.recaller.uplink.contents(Source::View(channel.id), epoch);
         let (mut pages, mut memory) = (Vec::new(), self.shared.memory.main.claim());
         while let Some(more) = contents.next().await? {
-            make_room(&mut memory, channel, &more).await.map_err(Unread::Failed)?;
+            if !self.shared.memory.grow_for_view(&mut memory, more.iter().map(Bytes::len).sum()).await {
+                return Err(Unread::Failed(Failure::snapshot_too_large(channel.id, &channel.shape.name)));
+            }
             pages.extend(more);
         }
         Ok(Base::new(epoch, pages, memory))
@@ -118,17 +119,6 @@ impl Reader<'_> {
             |visible: &Visible| self.recaller.pools.iter().filter_map(|pool| Some(visible.of(pool)?.epoch)).max();
         self.shared.until(|visible| foremost(visible).filter(|epoch| *epoch > tried)).await
     }
-}
-
-async fn make_room(memory: &mut Claim, channel: &Channel, pages: &[Bytes]) -> Result<(), Failure> {
-    let bytes = memory.bytes() + pages.iter().map(Bytes::len).sum::<usize>();
-    memory.resize_patiently(bytes).await.map_err(|_| {
-        let message = format!(
-            "this gateway has no room for a snapshot of \"{}\"; the view itself is running, so give the gateway more --memory",
-            channel.shape.name
-        );
-        Failure { view: channel.id, code: "out_of_memory".into(), message }
-    })
 }
 
 type Pages = BTreeMap<ViewId, Vec<Bytes>>;

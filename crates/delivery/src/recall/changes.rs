@@ -4,15 +4,17 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use freshet_limits::Claim;
 use freshet_protocol::results::Failure;
 use freshet_protocol::{DEFAULT_POOL, Epoch, ViewId};
+use freshet_uplink::Uplink;
 use futures::{FutureExt, StreamExt, stream};
 use tokio::time::{Instant, timeout};
 
 use super::{Queue, Recaller, rounds};
 use crate::Shared;
+use crate::changes::{self, Survey};
 use crate::channel::Channel;
-use crate::feed::ask_changes;
 use crate::ring::Run;
 
 /// Each goes to every worker, and shares their time with the epochs.
@@ -23,6 +25,8 @@ pub(crate) const SPARING: Duration = Duration::from_secs(3);
 const RECALL_EPOCHS_MAX: u64 = 64;
 /// So much is taken however full the budget is. It is about what a newly watched view has missed.
 const SMALL_RECALL_BYTES: usize = 64 * 1024;
+/// The answers to one question take at most one in so many of the budget's bytes. Larger views are read in pages.
+const ANSWERS_SHARE: usize = 32;
 /// How long the workers keep changes, unless a view is over its budget.
 const RETENTION: Duration = Duration::from_secs(60);
 
@@ -53,57 +57,109 @@ async fn recall(recaller: &Recaller<'_>, after: Epoch, channels: Vec<Arc<Channel
     while let Some(group) = groups.pop() {
         let upto = group.iter().map(|channel| channel.state().ring.floor()).fold(after.next(), Epoch::max);
         // What is past retention is asked for whole, only to be told that it is gone.
-        let reach = if shared.age(after) < RETENTION { upto.0.saturating_sub(RECALL_EPOCHS_MAX) } else { 0 };
+        let is_retained = |epoch| !shared.uplink.cluster().has_aged(epoch, RETENTION);
+        let reach = if is_retained(after) { upto.0.saturating_sub(RECALL_EPOCHS_MAX) } else { 0 };
         let mut after = after.max(Epoch(reach));
         let views = group.iter().map(|channel| channel.id).collect();
-        let asked = ask_changes(&recaller.uplink, views, after, upto);
+        let asked =
+            changes::ask(&recaller.uplink, views, after, upto, shared.answer_bytes_max(&recaller.pools, ANSWERS_SHARE));
         let Some((mut runs, _)) = recaller.unless_rerouted(group, asked).await else {
-            // Their subscribers will ask again.
-            for channel in group {
-                channel.state().changes_wanted = None;
-                channel.recalled.send_replace(());
-            }
+            group.iter().for_each(|channel| finish(channel));
             continue;
         };
         // A pool that lacks a view does not end it. The feeds know whether another pool has it.
         let is_lacking = |failure: &Failure| failure.is_elsewhere() || recaller.pools.len() > 1;
+        let mut uplink = recaller.uplink.clone();
         let lacking = runs.take_if(|runs| runs.values().filter_map(|run| run.failure.as_ref()).any(is_lacking));
         if lacking.is_some()
             && let [channel] = group
             && let Some((nearer, found)) = recall_across_moves(shared, channel.id, after, upto).await
         {
-            after = nearer;
-            runs = Some(found);
+            (after, runs, uplink) = (nearer, Some(found), any_pool(shared).0);
         }
         // One view over its budget spoils the answer for all, so find it by halves.
-        if runs.is_none() && group.len() > 1 && shared.age(after) < RETENTION {
+        if runs.is_none() && group.len() > 1 && is_retained(after) {
             groups.extend(group.chunks(group.len().div_ceil(2)));
             continue;
         }
         let recalled =
             runs.iter().flat_map(|runs| runs.values()).flat_map(|run| &run.changes).map(|(_, rows)| rows.len());
         let (bytes, mut memory) = (recalled.sum::<usize>(), shared.memory.main.claim());
-        if memory.resize_patiently(bytes.saturating_sub(SMALL_RECALL_BYTES)).await.is_err() {
+        if !shared.memory.grow_for_view(&mut memory, bytes.saturating_sub(SMALL_RECALL_BYTES)).await {
             // Those who wanted these changes get a snapshot, which they can share.
             runs = None;
         }
-        drop(memory);
+        let mut left_out = Vec::new();
         for channel in group {
-            let mut state = channel.state();
-            match &mut runs {
-                Some(runs) => {
-                    state.ring.prepend(runs.remove(&channel.id).unwrap_or_default(), after, upto);
-                    state.spared_until = Instant::now() + SPARING;
-                    let bytes = state.ring.bytes();
-                    state.ring_memory.force(bytes);
-                }
-                None => state.ring.lose(after),
+            match runs.as_mut().map(|runs| runs.remove(&channel.id).unwrap_or_default()) {
+                Some(run) if run.is_left_out => left_out.push(channel),
+                run => deliver(channel, run, after, upto),
             }
-            state.changes_wanted = None;
-            drop(state);
-            channel.recalled.send_replace(());
+        }
+        drop(memory);
+        for channel in left_out {
+            let read = read_in_pages(shared, &uplink, channel.id, after, upto);
+            match recaller.unless_rerouted(std::slice::from_ref(channel), read).await {
+                Some(Some((run, _memory))) => deliver(channel, Some(run), after, upto),
+                Some(None) => deliver(channel, None, after, upto),
+                None => finish(channel),
+            }
         }
     }
+}
+
+/// A view's changes of `after + 1 ..= upto`, and the memory that they take. `None` if they are gone or do not fit.
+async fn read_in_pages(
+    shared: &Shared,
+    uplink: &Uplink,
+    view: ViewId,
+    after: Epoch,
+    upto: Epoch,
+) -> Option<(Run, Claim)> {
+    loop {
+        let survey = Survey::take(uplink, view, after, upto).await?;
+        if survey.run.failure.is_some() || survey.sizes.values().any(|bytes| *bytes > shared.memory.epoch_bytes_max()) {
+            return None;
+        }
+        let mut memory = shared.memory.main.claim();
+        if !shared.memory.grow_for_view(&mut memory, survey.bytes()).await {
+            return None;
+        }
+        if let Some(run) = survey.read(uplink, &memory).await {
+            return Some((run, memory));
+        }
+    }
+}
+
+/// Adds the changes of `after + 1 ..= upto` to a view's ring. Without them, those who wanted them get a snapshot.
+fn deliver(channel: &Channel, run: Option<Run>, after: Epoch, upto: Epoch) {
+    let mut state = channel.state();
+    match run {
+        Some(run) => {
+            state.ring.prepend(run, after, upto);
+            state.spared_until = Instant::now() + SPARING;
+            state.claim_ring();
+        }
+        None => state.ring.lose(after),
+    }
+    drop(state);
+    finish(channel);
+}
+
+/// Wakes the subscribers who wait for a view's recall. Those who still lack changes ask again.
+fn finish(channel: &Channel) {
+    channel.state().changes_wanted = None;
+    channel.recalled.send_replace(());
+}
+
+/// An uplink that asks every pool, and what each of their workers may send.
+fn any_pool(shared: &Shared) -> (Uplink, u64) {
+    // A gateway that has just started knows from the status of pools that have shown it no epoch yet.
+    let status = shared.uplink.cluster().status().cloned().unwrap_or_default();
+    let others = status.pools.iter().map(|pool| pool.name.clone()).filter(|name| **name != *DEFAULT_POOL);
+    let pools: Vec<_> = others.chain([DEFAULT_POOL.into()]).collect();
+    let bytes_max = shared.answer_bytes_max(&pools, ANSWERS_SHARE);
+    (shared.uplink.among(pools), bytes_max)
 }
 
 /// For a view that has moved since `after`: gives its changes up to `upto`, from as far back as any one pool has them,
@@ -114,10 +170,12 @@ async fn recall_across_moves(
     mut after: Epoch,
     upto: Epoch,
 ) -> Option<(Epoch, BTreeMap<ViewId, Run>)> {
-    let others: Vec<_> = shared.visible.borrow().others.keys().cloned().collect();
-    let anywhere = shared.uplink.among(others.into_iter().chain([DEFAULT_POOL.into()]));
+    let (anywhere, bytes_max) = any_pool(shared);
     while after < upto {
-        let asked = timeout(FORMER_POOL_WAIT_MAX, ask_changes(&anywhere, [view].into_iter().collect(), after, upto));
+        let asked = timeout(
+            FORMER_POOL_WAIT_MAX,
+            changes::ask(&anywhere, [view].into_iter().collect(), after, upto, bytes_max),
+        );
         if let Ok((Some(runs), _)) = asked.await
             && runs.values().all(|run| run.failure.is_none())
         {

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use freshet_client::{Message, Replica};
 use freshet_delivery::{Delivery, Interest, Json, Subscription};
-use freshet_protocol::Epoch;
+use freshet_protocol::{Epoch, ViewId};
 use futures::future::{join_all, try_join_all};
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
@@ -73,11 +73,21 @@ impl Reader {
 
 #[test]
 fn every_message_is_right_whatever_the_cluster_and_the_readers_do() {
+    wander_through_mishaps(&[]);
+}
+
+#[test]
+fn every_message_is_right_when_changes_must_be_read_in_pages() {
+    wander_through_mishaps(&[0, 1, 4, 7].map(ViewId));
+}
+
+fn wander_through_mishaps(large_views: &[ViewId]) {
     for seed in 0..12 {
         println!("seed {seed}");
         let runtime = tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
         runtime.block_on(async {
             let (world, delivery) = world::start(seed).await;
+            world.world().large_views = large_views.into();
             let readers =
                 (0..2 + seed * 2).map(|reader| wander(&world, &delivery, SmallRng::seed_from_u64(seed << 8 | reader)));
             tokio::select! {
@@ -138,6 +148,54 @@ async fn a_snapshot_comes_again_only_to_one_whose_changes_nobody_has() {
     };
     // The first two come back together, and the view that is over its budget must not spoil it for the other.
     assert_eq!(join_all([absence(0, 55), absence(1, 55), absence(2, 5), absence(3, 65)]).await, [1, 0, 0, 1]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_view_whose_pages_are_slow_to_come_holds_up_only_its_own_subscribers() {
+    let (world, delivery) = world::start(5).await;
+    world.world().large_views = vec![ViewId(0)];
+    let mut large = Reader::new(&world, &delivery, &[0, 1], None).await;
+    let mut small = Reader::new(&world, &delivery, &[1], None).await;
+    tokio::join!(large.catch_up(), small.catch_up());
+    world.world().loses_pages = true;
+    sleep(SECOND).await;
+    let held = large.next().await.epoch();
+    for _ in 0..50 {
+        assert_eq!(timeout(SECOND, small.catch_up()).await, Ok(0));
+    }
+    assert!(matches!(large.next().await, Message::Progress { epoch, .. } if epoch == held));
+    world.world().loses_pages = false;
+    assert_eq!(large.catch_up().await, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_view_can_be_followed_while_others_hold_the_whole_budget() {
+    let (world, delivery) = world::start(6).await;
+    sleep(10 * SECOND).await;
+    // Both the rows and the changes of this view come in pages.
+    world.world().large_views = vec![ViewId(3)];
+    let mut reader = Reader::new(&world, &delivery, &[3], None).await;
+    let mut others = reader.subscription.memory().claim();
+    others.force(others.budget().capacity());
+    assert!(matches!(reader.next().await, Message::Snapshot { .. }));
+    for _ in 0..100 {
+        assert_eq!(timeout(2 * SECOND, reader.catch_up()).await, Ok(0));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_view_whose_changes_never_fit_is_followed_by_snapshots() {
+    let (world, delivery) = world::start(7).await;
+    sleep(10 * SECOND).await;
+    world.world().large_views = vec![ViewId(0)];
+    world.world().claimed_change_bytes = Some(1 << 40);
+    world.world().page_delay_epochs = 15;
+    for views in [&[0][..], &[1, 0, 2]] {
+        let mut reader = Reader::new(&world, &delivery, views, None).await;
+        for _ in 0..5 {
+            assert!(timeout(20 * SECOND, reader.catch_up()).await.expect("a snapshot comes") > 0);
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]

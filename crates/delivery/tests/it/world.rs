@@ -9,7 +9,7 @@ use freshet_delivery::Delivery;
 use freshet_net::{Clock, Event, Network, Transport};
 use freshet_plan::{Catalog, Column, Materialized, Op, Plan, Type, Value, View};
 use freshet_protocol::gateway::{Notice, Request, Sealed, Verdict};
-use freshet_protocol::results::{Answer, Change, Query, Question, Reply, Source};
+use freshet_protocol::results::{Answer, Change, ChangeSize, Query, Question, Reply, Source};
 use freshet_protocol::status::Status;
 use freshet_protocol::*;
 use freshet_rows::{Changes, Codec};
@@ -27,6 +27,7 @@ pub const RETENTION: u64 = 600;
 const RETENTION_OF_VIEW_0: u64 = 200;
 /// How far back contents can be read.
 const READABLE: u64 = 20;
+const CHANGES_A_PAGE: usize = 4;
 const WORKERS: i64 = 3;
 const KEYS: i64 = 30;
 const TYPES: [Type; 2] = [Type::Int8; 2];
@@ -41,6 +42,14 @@ pub struct World {
     pub stalled: bool,
     /// The share of questions that are lost, refused, or answered by closing the connection.
     pub mishaps: f64,
+    /// The workers leave these views out of their answers, so that their changes must be read in pages.
+    pub large_views: Vec<ViewId>,
+    /// Questions for a page of changes get no answer.
+    pub loses_pages: bool,
+    /// The size that the workers report for each change that they leave out, in place of the real one.
+    pub claimed_change_bytes: Option<u64>,
+    /// A page of a view's rows comes only once so many more epochs are done.
+    pub page_delay_epochs: u64,
     pub questions: usize,
     random: SmallRng,
     clock: Clock,
@@ -75,6 +84,10 @@ pub async fn start(seed: u64) -> (Handle, Delivery) {
         history: vec![vec![Rows::new(); VIEWS as usize]],
         stalled: false,
         mishaps: 0.0,
+        large_views: Vec::new(),
+        loses_pages: false,
+        claimed_change_bytes: None,
+        page_delay_epochs: 0,
         questions: 0,
         random: SmallRng::seed_from_u64(seed),
         clock,
@@ -159,8 +172,12 @@ impl World {
     }
 
     fn consider(&mut self, peer: Peer, query: Query) {
-        if query.question.epoch() > self.done {
+        let delay = if matches!(query.question, Question::Contents { .. }) { self.page_delay_epochs } else { 0 };
+        if query.question.epoch().0 + delay > self.done.0 {
             return self.waiting.push((peer, query));
+        }
+        if self.loses_pages && matches!(query.question, Question::ChangesPage { .. }) {
+            return;
         }
         let reply = match self.random.random_bool(self.mishaps).then(|| self.random.random_range(0..9)) {
             Some(0) => return,
@@ -183,28 +200,44 @@ impl World {
         let net = |rows: Vec<(i64, Vec<u8>, i64)>| {
             Changes::net(rows.iter().map(|(_, row, count)| (&row[..], *count))).into_bytes()
         };
+        let changes = |views: &ViewSet, after: Epoch, upto: Epoch| {
+            let retention = if views.contains(ViewId(0)) { RETENTION_OF_VIEW_0 } else { RETENTION };
+            if !views.is_empty() && after.0 + retention < self.done.0 {
+                return None;
+            }
+            let asked = (after.0 + 1..=upto.0).flat_map(|epoch| views.iter().map(move |view| (epoch, view)));
+            let changed = |(epoch, view): &(u64, ViewId)| {
+                self.history[*epoch as usize][view.0 as usize] != self.history[*epoch as usize - 1][view.0 as usize]
+            };
+            let change = |(epoch, view)| Change {
+                epoch: Epoch(epoch),
+                view,
+                rows: net(rows(view, epoch - 1, -1).chain(rows(view, epoch, 1)).collect()),
+            };
+            Some(asked.filter(changed).map(change).filter(|change| !change.rows.is_empty()).collect::<Vec<_>>())
+        };
         match &query.question {
-            Question::Changes { views, after, upto } => {
-                let retention = if views.contains(ViewId(0)) { RETENTION_OF_VIEW_0 } else { RETENTION };
-                if !views.is_empty() && after.0 + retention < self.done.0 {
-                    return Reply::TooOld;
-                }
-                let asked = (after.0 + 1..=upto.0).flat_map(|epoch| views.iter().map(move |view| (epoch, view)));
-                let changed = |(epoch, view): &(u64, ViewId)| {
-                    self.history[*epoch as usize][view.0 as usize] != self.history[*epoch as usize - 1][view.0 as usize]
-                };
-                let change = |(epoch, view)| Change {
-                    epoch: Epoch(epoch),
+            Question::Changes { views, after, upto, bytes_max } => {
+                let Some(changes) = changes(views, *after, *upto) else { return Reply::TooOld };
+                let fits = |change: &Change| *bytes_max > 0 && !self.large_views.contains(&change.view);
+                let (changes, left_out): (Vec<_>, Vec<_>) = changes.into_iter().partition(fits);
+                let size = |Change { epoch, view, rows }| ChangeSize {
+                    epoch,
                     view,
-                    rows: net(rows(view, epoch - 1, -1).chain(rows(view, epoch, 1)).collect()),
+                    bytes: self.claimed_change_bytes.unwrap_or(rows.len() as u64),
                 };
-                Reply::Changes {
-                    changes: asked.filter(changed).map(change).collect(),
-                    failures: Vec::new(),
-                    errors: Vec::new(),
+                let left_out = left_out.into_iter().map(size).collect();
+                Reply::Changes { changes, failures: Vec::new(), errors: Vec::new(), left_out }
+            }
+            &Question::ChangesPage { view, after, upto, from, .. } => {
+                let Some(all) = changes(&[view].into_iter().collect(), after, upto) else { return Reply::TooOld };
+                let (from, end) = (from as usize, from as usize + CHANGES_A_PAGE);
+                Reply::ChangesPage {
+                    changes: all[from..end.min(all.len())].into(),
+                    next: (end < all.len()).then_some(end as u64),
                 }
             }
-            Question::Contents { source: Source::View(view), epoch, from } if epoch.0 + READABLE >= self.done.0 => {
+            Question::Contents { source: Source::View(view), epoch, from, .. } if epoch.0 + READABLE >= self.done.0 => {
                 let cut = if view.0 % 3 == 0 { KEYS / 2 } else { KEYS };
                 let page = rows(*view, epoch.0, 1).filter(|(key, ..)| (*key < cut) == (*from == Vnode(0)));
                 Reply::Contents {

@@ -173,7 +173,7 @@ impl Cluster {
     }
 }
 
-/// With five members to a machine.
+/// The route for a cluster with five members on each machine.
 pub fn route(members: usize, routing: Routing) -> Route {
     Route::new(&routing.topology(&(0..members).map(|rank| rank % members.div_ceil(5)).collect::<Vec<_>>()))
 }
@@ -182,7 +182,7 @@ pub fn any_route(members: usize, rng: &mut StdRng) -> Route {
     route(members, Routing::ALL[rng.random_range(0..Routing::ALL.len())])
 }
 
-/// Epochs 1 to `count`, all equally deep.
+/// Epochs 1 to `count`, all with the same number of stages.
 pub fn epochs(count: u64, levels: u8) -> Vec<(Epoch, u8)> {
     (1..=count).map(|epoch| (Epoch(epoch), levels)).collect()
 }

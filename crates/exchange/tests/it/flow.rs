@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 
 use crate::cluster::{Cluster, Sizes, any_route, epochs, route};
 
-/// Mostly empty or small, and now and then `most`.
+/// Payload sizes that are mostly zero or small, and now and then `most` bytes.
 fn skewed(seed: u64, most: usize) -> Sizes {
     Box::new(move |epoch, level, from, to| {
         let key = [epoch.0, level.0.into(), from as u64, to as u64];
@@ -17,7 +17,7 @@ fn skewed(seed: u64, most: usize) -> Sizes {
     })
 }
 
-/// Epochs that skip numbers and change their depth.
+/// Epochs that skip numbers and differ in their number of stages.
 fn uneven_epochs(rng: &mut StdRng) -> Vec<(Epoch, u8)> {
     let (mut epoch, mut levels) = (0, 3);
     let next = |_| {
@@ -77,7 +77,7 @@ fn a_slow_sender_among_300_neither_floods_the_receiver_nor_stops_the_others() {
             assert_eq!(cluster.exchanges[0].waiting_for(), [Rank(SLOW as u16)]);
         }
         if tick == 12 {
-            // Now the budget is used up, and all senders feel it alike.
+            // Now the budget is used up, and all senders are held back equally.
             let queued = || (1..301).filter(|&w| w != SLOW).map(|w| cluster.exchanges[w].queued_bytes());
             let (least, most) = (queued().min().unwrap(), queued().max().unwrap());
             assert!(least > 0 && most - least <= 1000, "{least} to {most}");

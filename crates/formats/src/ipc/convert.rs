@@ -1,7 +1,7 @@
-//! Turns whatever Arrow type a client chose into the column's own.
+//! Converts an array of whatever Arrow type the client chose into the column's own type.
 //!
-//! Arrow's cast is used where it is known to be right and every value survives it. All else goes through text, value
-//! by value, which gives the answers of the other formats and finds the row to blame.
+//! Arrow's cast is used where it is known to be right, and preserves every value. Anything else is converted through
+//! text, one value at a time. That gives the same results as the text formats, and finds the row that is at fault.
 
 use arrow::array::{Array, ArrayRef, AsArray, make_array, new_null_array};
 use arrow::compute::{cast, take};
@@ -51,7 +51,8 @@ pub(super) fn convert(array: ArrayRef, column: usize, ty: Type, target: &mut Tar
     }
 }
 
-/// The bytes of the strings of a dictionary or of views, where many rows can share one.
+/// The number of bytes that the array's strings will take once each row has its own copy. In a dictionary or a view
+/// array, many rows can share one string, so this can be far more than the array's own size.
 pub(super) fn expansion(array: &dyn Array) -> usize {
     fn lengths(values: &dyn Array, rows: impl Iterator<Item = usize>) -> usize {
         match values.data_type() {
@@ -78,7 +79,8 @@ pub(super) fn expansion(array: &dyn Array) -> usize {
     }
 }
 
-/// Without a dictionary or a time zone. A zoned timestamp already counts from UTC.
+/// Expands a dictionary array, and removes a timestamp's time zone. That changes no value, since Arrow's zoned
+/// timestamps already count from UTC.
 fn plain(array: ArrayRef) -> Result<ArrayRef, ArrowError> {
     match (array.as_any_dictionary_opt(), array.data_type()) {
         (_, DataType::Dictionary(..)) if array.null_count() == array.len() => {
@@ -95,7 +97,7 @@ fn plain(array: ArrayRef) -> Result<ArrayRef, ArrowError> {
 fn cast_whole(array: &ArrayRef, ty: Type) -> Option<ArrayRef> {
     let (from, to) = (array.data_type(), data_type(ty));
     let is_safe = match ty {
-        // Their bytes are an encoding of ours, which a client can't be trusted to have made.
+        // These types are stored in an encoding of our own, and a client's bytes can't be trusted to be valid in it.
         Type::Json | Type::Jsonb | Type::Array(_) => false,
         _ if *from == to => return Some(array.clone()),
         Type::Int2 | Type::Int4 | Type::Int8 => from.is_integer() || from.is_floating(),
@@ -108,13 +110,14 @@ fn cast_whole(array: &ArrayRef, ty: Type) -> Option<ArrayRef> {
         Type::Interval => matches!(from, DataType::Duration(_) | DataType::Interval(_)),
         _ => false,
     };
-    // A value that does not fit becomes NULL, but a float loses its fraction or range silently.
+    // Arrow's cast turns a value that does not fit into NULL, which the count of NULLs reveals. But a float silently
+    // loses its fraction or range, so floats are cast back and compared.
     let converted = is_safe.then(|| cast(array, &to).ok())??;
     let is_exact = || !from.is_floating() || cast(&converted, from).is_ok_and(|back| *back == **array);
     (converted.null_count() == array.null_count() && is_exact()).then_some(converted)
 }
 
-/// Whether all values are ones that the type can have, which is fewer than its array can hold.
+/// Whether all values are within the SQL type's range, which is narrower than that of its Arrow type.
 fn is_in_range(array: &ArrayRef, ty: Type) -> bool {
     fn all<T: arrow::datatypes::ArrowPrimitiveType>(array: &ArrayRef, test: impl Fn(T::Native) -> bool) -> bool {
         let array = array.as_primitive::<T>();
@@ -135,7 +138,7 @@ fn is_in_range(array: &ArrayRef, ty: Type) -> bool {
     }
 }
 
-/// Fails with a row, from 0, and the reason.
+/// Converts each value by printing and parsing it. The error has the offending row, counted from 0, and the reason.
 fn through_text(array: &ArrayRef, ty: Type) -> Result<ArrayRef, (usize, String)> {
     if is_binary(array.data_type()) && ty != Type::Uuid {
         let culprit =
@@ -152,7 +155,8 @@ fn through_text(array: &ArrayRef, ty: Type) -> Result<ArrayRef, (usize, String)>
         }
         text.clear();
         formatter.value(row).write(&mut text).map_err(|error| (row, error.to_string()))?;
-        // A whole float is an integer too: data frames turn a column of integers into floats to hold its NULLs.
+        // Accept a whole float as an integer, because data frames turn a column of integers into floats in order to
+        // hold NULLs.
         let text = text.strip_suffix(".0").filter(|_| array.data_type().is_floating()).unwrap_or(&text);
         let is_milliseconds = array.data_type().is_numeric() && matches!(ty, Type::Timestamp | Type::TimestampTz);
         let pushed = if is_milliseconds { builder.push_json(text) } else { builder.push(text) };

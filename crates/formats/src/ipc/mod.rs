@@ -1,7 +1,7 @@
-//! Arrow's streaming format.
+//! Reads Arrow's IPC streaming format.
 //!
-//! Arrow's own stream reader believes the sizes that a stream declares. So we cut the stream into messages ourselves,
-//! account for what each will take, and only then let Arrow decode it.
+//! Arrow's own stream reader trusts the sizes that a stream declares. So we split the stream into messages ourselves,
+//! charge the memory that each will need against the batch's limit, and only then let Arrow decode it.
 
 mod convert;
 mod nested;
@@ -20,7 +20,7 @@ use freshet_rows::data_type;
 use crate::RowError;
 use crate::target::Target;
 
-/// What an array costs apart from its values. Counting it bounds a stream of many tiny batches.
+/// The estimated overhead of one array, apart from its values. Charging it limits a stream of many tiny record batches.
 const ARRAY_BYTES: usize = 256;
 
 fn malformed(reason: impl std::fmt::Display) -> RowError {
@@ -28,7 +28,8 @@ fn malformed(reason: impl std::fmt::Display) -> RowError {
 }
 
 pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
-    // Arrow validates what it decodes, but asserts some of it. A target that saw a panic is never used again.
+    // Arrow checks some of its input with assertions, so a malformed stream can cause a panic. The caller discards
+    // `target` after any error, so it does not matter what state the panic left it in.
     catch_unwind(AssertUnwindSafe(|| read_messages(body, target)))
         .unwrap_or_else(|_| Err(malformed("its buffers contradict its schema")))
 }
@@ -65,7 +66,7 @@ fn next_message<'a>(rest: &mut &'a [u8]) -> Result<Option<(Message<'a>, &'a [u8]
 
 /// Which of a schema's fields go to which of a table's columns.
 pub(crate) struct Fields {
-    /// Of the fields that name a column, in order.
+    /// The positions in the schema of the fields that name a column, in order.
     pub positions: Vec<usize>,
     columns: Vec<usize>,
 }
@@ -87,7 +88,8 @@ impl Fields {
         Ok(Self { positions, columns })
     }
 
-    /// Adds rows that have just these fields, and that have been reserved.
+    /// Adds a record batch's rows to the target. The batch must have exactly the fields at `positions`, and its rows
+    /// must already have been charged with [`Target::reserve_rows`].
     pub fn append(&self, batch: &RecordBatch, target: &mut Target) -> Result<(), RowError> {
         let mut start = 0;
         while start < batch.num_rows() {
@@ -124,7 +126,7 @@ impl Stream {
         let version = message.version();
         if let Some(dictionary) = message.header_as_dictionary_batch() {
             reserve(dictionary.data().ok_or_else(|| malformed("a dictionary has no values"))?, body, target)?;
-            // An addition copies all that came before it.
+            // Applying a delta to a dictionary copies the whole earlier dictionary.
             let earlier = self.dictionaries.get(&dictionary.id()).filter(|_| dictionary.isDelta());
             target.reserve(earlier.map_or(0, |earlier| earlier.get_buffer_memory_size()))?;
             return read_dictionary(&Buffer::from(body), dictionary, &self.schema, &mut self.dictionaries, &version)

@@ -1,4 +1,5 @@
-//! Arrow's lists, structs and maps. A list becomes an array, item by item. For a JSON or text column any of them becomes JSON.
+//! Converts Arrow's lists, structs and maps. For an array column, a list is converted item by item. For a JSON or text
+//! column, any of the three becomes JSON.
 
 use std::sync::Arc;
 
@@ -22,7 +23,8 @@ pub(super) fn convert(array: &ArrayRef, column: usize, ty: Type, target: &mut Ta
     match (ty, items(array)) {
         (Type::Array(element), Some((items, offsets))) => {
             target.reserve(items.len().saturating_mul(ITEM_BYTES))?;
-            // The error names an item as if it were a row.
+            // An error from converting the items counts items as rows, so it must be mapped back to the row that has
+            // the item.
             let first_row = target.error(0, None, "").row.unwrap_or(1);
             let row_of = |item: usize| first_row + offsets[1..].partition_point(|end| *end <= item - first_row);
             let items = convert::convert(items, column, element.ty(), target);
@@ -66,7 +68,8 @@ fn to_arrays(lists: &ArrayRef, element: Element, items: ArrayRef, offsets: &[usi
     Arc::new(arrays.finish())
 }
 
-/// What JSON adds to the bytes that came: the name of each field in each row, and every use of a shared string.
+/// Estimates how many bytes converting the array to JSON will allocate. JSON repeats each field's name in every row,
+/// and every shared string wherever it is used.
 fn json_expansion(array: &dyn Array) -> usize {
     let of_children = match (items(array), array.as_struct_opt()) {
         (Some((items, _)), _) => json_expansion(&items),

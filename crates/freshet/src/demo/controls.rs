@@ -1,6 +1,7 @@
 //! What the console's buttons do in the demo. The gateway relays each press to a socket that only the demo has.
 //!
-//! A connection sends one fault, or nothing, and is answered with the board and the workers that run, as JSON.
+//! Each connection sends one fault to inject, or nothing. The answer is JSON with the board's panels and the running
+//! workers.
 
 use anyhow::{Result, bail, ensure};
 use freshet_launch::{Cluster, Fault, Role};
@@ -12,7 +13,7 @@ use tokio::{
 
 use super::BOARD;
 
-/// Each is a process on this machine, and a button is easily pressed.
+/// The most workers that the buttons can start. Each is a process on this machine, and a button is easily pressed.
 const WORKERS_MAX: usize = 32;
 
 pub async fn serve(listener: UnixListener, cluster: &mut Cluster) -> Result<()> {

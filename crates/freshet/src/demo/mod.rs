@@ -29,7 +29,7 @@ use crate::{
 struct Panel {
     view: &'static str,
     title: &'static str,
-    /// Ordered by its last column, greatest first.
+    /// Whether the panel is a ranking, which is ordered by its last column, greatest first.
     is_league: bool,
 }
 
@@ -105,7 +105,7 @@ async fn poll_status(client: &Client, status: &watch::Sender<Status>) -> std::co
 
 async fn show_board(client: &Client, status: watch::Receiver<Status>, postgres: SocketAddr) -> Result<()> {
     let terminal = Term::stdout();
-    // Frames that can't be written over each other come seldom.
+    // Without a terminal, frames can't overwrite each other, so they are printed only every two seconds.
     let every = (!terminal.is_term()).then_some(Duration::from_secs(2));
     let mut subscription = Subscription::new(client.clone(), &BOARD.map(|panel| panel.view)).every(every);
     let (mut replica, console) = (Replica::default(), &client.gateways()[0]);
@@ -137,7 +137,7 @@ fn greatest_last_first(left: &[Value], right: &[Value]) -> Ordering {
     left.last().zip(right.last()).map_or(Ordering::Equal, |(left, right)| table::compare(right, left))
 }
 
-/// In as many columns as fit.
+/// Lays out the panels in as many columns as fit the width.
 fn side_by_side(panels: &[String], width: usize) -> String {
     const PANEL_WIDTH_MIN: usize = 40;
     let widest = panels.iter().flat_map(|panel| panel.lines()).map(measure_text_width).max().unwrap_or(0);

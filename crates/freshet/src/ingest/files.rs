@@ -7,7 +7,7 @@ use futures::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, buffered::BufReader};
 use tokio::io::{AsyncRead, AsyncSeek};
 
-/// Of one request to S3.
+/// The size of one read from S3.
 const READ_BYTES: usize = 8 * 1024 * 1024;
 
 pub trait Contents: AsyncRead + AsyncSeek + Send + Unpin {}
@@ -30,7 +30,7 @@ impl File {
     }
 }
 
-/// A folder's files come in the order of their names, so that a load can resume.
+/// Finds the files under a path. They are sorted by name, so that a load can resume in the same order.
 pub async fn find(path: &str) -> Result<Vec<File>> {
     let mut files = Vec::new();
     match path.strip_prefix("s3://") {
@@ -43,7 +43,7 @@ pub async fn find(path: &str) -> Result<Vec<File>> {
     Ok(files)
 }
 
-/// Such as `_SUCCESS` and `.part-0.crc`, which Spark leaves beside its data.
+/// Whether a file is not data, such as the `_SUCCESS` and `.part-0.crc` that Spark leaves beside its output.
 fn is_hidden(name: &str) -> bool {
     name.starts_with(['.', '_'])
 }

@@ -15,13 +15,15 @@ use tokio::{
 
 use crate::{gateways, process::print};
 
-/// Well under a gateway's limit, and large enough that waiting for each acknowledgement costs little.
+/// The size of a batch. It is well under a gateway's limit, and large enough that waiting for each acknowledgement
+/// costs little.
 const BATCH_BYTES: usize = 16 * 1024 * 1024;
-/// How long a row from a pipe waits for company.
+/// How long a row from a pipe waits for more rows to share its batch.
 const LINGER: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Flags {
+    /// The table to send the rows to
     table: String,
     /// Files, folders, or s3://bucket/prefix. Without any, standard input
     paths: Vec<String>,
@@ -70,11 +72,11 @@ pub async fn run(flags: Flags) -> Result<()> {
     }
 }
 
-/// One run of the command. All its files are one producer's.
+/// One run of the command. All its files are sent by one producer.
 struct Load<'a> {
     flags: &'a Flags,
     producer: Producer,
-    /// In bytes of the files.
+    /// The progress, in bytes of the files.
     progress: ProgressBar,
     rows: u64,
     epoch: Epoch,
@@ -120,14 +122,15 @@ impl Load<'_> {
     }
 }
 
-/// Cuts only between rows. A file is always cut in the same places, which is what lets a load resume.
+/// Cuts text into batches, only between rows. A file is always cut in the same places, which is what lets a load
+/// resume.
 struct Cutter<R> {
     input: BufReader<R>,
     format: Format,
     is_pipe: bool,
     /// CSV's first line, which every batch repeats.
     header: Vec<u8>,
-    /// The start of a row whose end has not come yet.
+    /// The start of a row whose end has not arrived yet.
     partial: Vec<u8>,
 }
 
@@ -158,7 +161,8 @@ impl<R: AsyncRead + Unpin> Cutter<R> {
         Ok((body.len() > self.header.len()).then_some(body))
     }
 
-    /// Empty at the end of the input. Safe to cancel. An Arrow stream can't be cut, and counts as one row.
+    /// The next row, which is empty at the end of the input. It is safe to cancel. An Arrow stream can't be cut, and
+    /// counts as one row.
     async fn next_row(&mut self) -> Result<Vec<u8>> {
         if self.format == Format::Arrow {
             self.input.read_to_end(&mut self.partial).await?;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use ::parquet::arrow::async_reader::{ParquetRecordBatchStream, ParquetRecordBatchStreamBuilder};
-use anyhow::Result;
+use anyhow::{Context, Result};
 use arrow::{
     array::{ArrayRef, RecordBatch, StringArray},
     ipc::writer::StreamWriter,
@@ -13,7 +13,8 @@ use percent_encoding::percent_decode_str;
 
 use super::{BATCH_BYTES, files::Contents};
 
-/// Few enough that a batch stays under a gateway's limit even if each row takes 40 KB.
+/// How many rows are added to a batch at a time. With so few, a batch stays under a gateway's limit even if each row
+/// takes 40 KB.
 const STEP_ROWS: usize = 1024;
 /// How Hive and Spark write NULL in a folder's name.
 const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
@@ -28,7 +29,8 @@ pub struct Cutter {
 
 impl Cutter {
     pub async fn new(contents: Box<dyn Contents>, path: &str) -> Result<Cutter> {
-        let builder = ParquetRecordBatchStreamBuilder::new(contents).await?;
+        let builder =
+            ParquetRecordBatchStreamBuilder::new(contents).await.context("it could not be read as a Parquet file")?;
         let decoded = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
         let folders = path.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
         let partitions = folders

@@ -9,6 +9,7 @@ use freshet_client::{Batch, Client, Format, Message};
 use freshet_launch::{Cluster, Layout};
 use serde_json::json;
 
+use crate::loaded::until;
 use crate::s3::S3;
 use crate::support::{BINARY, cluster, fails, freshet, succeeds};
 
@@ -132,4 +133,47 @@ async fn a_copy_made_by_hand_is_restored_and_nothing_is_overwritten() {
 
     std::fs::remove_dir_all(directory.path().join("copy/segments")).unwrap();
     assert!(fails(&mut in_directory("backup --store copy --to incomplete")).contains("segments/"));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_damaged_or_incomplete_backup_is_refused_before_anything_is_written() {
+    let (directory, mut cluster) = cluster(|layout| Layout { workers: 1, ..layout }).await;
+    let client = cluster.client();
+    client.sql(SCHEMA).await.unwrap();
+    let sent = client.ingest("p", 1, &batch(1), PATIENCE).await.unwrap().epoch;
+    until("a checkpoint", async || client.status().await.unwrap().checkpoint_epoch >= sent).await;
+    cluster.kill_all();
+    let path = |name: &str| directory.path().join(name);
+    let back_up = |flags: &str| freshet(&format!("backup --store store --to backup {flags}"));
+    let restore = || freshet("restore --from backup --store new");
+    succeeds(back_up("").current_dir(&directory));
+
+    let folders = ["segments", "catalogs", "state", "snapshots"].map(|name| path("backup").join(name));
+    let files = folders.iter().flat_map(|folder| std::fs::read_dir(folder).unwrap());
+    for file in files.map(|file| file.unwrap().path()).collect::<Vec<_>>() {
+        let (name, sound) = (file.file_name().unwrap().to_str().unwrap(), std::fs::read(&file).unwrap());
+        let mut flipped = sound.clone();
+        flipped[sound.len() / 2] ^= 1;
+        for damaged in [&flipped, &sound[..sound.len() - 1]] {
+            std::fs::write(&file, damaged).unwrap();
+            let complaint = fails(restore().current_dir(&directory));
+            assert!(complaint.contains(name) && complaint.contains("damaged"), "{complaint}");
+        }
+        std::fs::remove_file(&file).unwrap();
+        fails(restore().current_dir(&directory));
+        assert!(!path("new").exists());
+
+        std::fs::write(&file, flipped).unwrap();
+        succeeds(back_up("--verify").current_dir(&directory));
+        assert_eq!(std::fs::read(&file).unwrap(), sound, "{name}");
+    }
+
+    // Damage in the original does not get into a backup.
+    for file in std::fs::read_dir(path("store/segments")).unwrap() {
+        std::fs::write(file.unwrap().path(), "overwritten").unwrap();
+    }
+    assert!(fails(freshet("backup --store store --to other").current_dir(&directory)).contains("damaged"));
+    succeeds(restore().current_dir(&directory));
+    let second = start_beside(directory.path(), path("new").to_str().unwrap(), &[]).await;
+    assert_eq!(whole_batches(&second.client(), "totals", 0).await, 1);
 }

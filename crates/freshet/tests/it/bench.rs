@@ -42,9 +42,10 @@ fn workloads_in_folders_agree_with_duckdb() {
         assert!(report.contains("right: 2 of 2 views"), "{report}");
     }
     assert!(fails(&mut bench("shop", "--rate 1M --duration 1s")).contains("needs 1000000 events"));
-    fs::write(directory.path().join("shop/views.sql"), "CREATE MATERIALIZED VIEW v AS SELECT sum(n / 2) FROM sales")
-        .unwrap();
-    assert!(fails(&mut bench("shop", "--rate max --step 0")).contains("wrong"), "DuckDB's / keeps the fraction");
+    // DuckDB counts a negative position from the end of the text, and PostgreSQL does not.
+    let differing = "CREATE MATERIALIZED VIEW v AS SELECT sum(n), substr('abc', -1, 2) FROM sales";
+    fs::write(directory.path().join("shop/views.sql"), differing).unwrap();
+    assert!(fails(&mut bench("shop", "--rate max --step 0")).contains("wrong"));
 }
 
 #[tokio::test]

@@ -37,7 +37,7 @@ async fn promtool_accepts_the_metrics_the_alerts_and_the_dashboard() {
         }
     };
     assert!(metrics.contains("freshet_worker_vnodes{worker=\"w2\"} 2048\n"), "{metrics}");
-    let (page, rules) = (directory.path().join("metrics"), in_repository("docs/alerts.yml"));
+    let (page, rules) = (directory.path().join("metrics"), in_repository("deploy/alerts.yml"));
     fs::write(&page, &metrics).unwrap();
     succeeds(Command::new("promtool").args(["check", "metrics"]).stdin(fs::File::open(page).unwrap()));
     succeeds(Command::new("promtool").args(["check", "rules"]).arg(&rules));
@@ -51,7 +51,8 @@ async fn promtool_accepts_the_metrics_the_alerts_and_the_dashboard() {
     fs::write(&as_rules, json!({"groups": [{"name": "dashboard", "rules": queries}]}).to_string()).unwrap();
     succeeds(Command::new("promtool").args(["check", "rules"]).arg(as_rules));
 
-    let (rules, guide) = (fs::read_to_string(rules).unwrap(), fs::read_to_string(in_repository("docs/operations.md")));
+    let (rules, guide) =
+        (fs::read_to_string(rules).unwrap(), fs::read_to_string(in_repository("docs/how-to/alerts.md")));
     for word in format!("{rules} {dashboard}").split(|letter: char| !letter.is_alphanumeric() && letter != '_') {
         assert!(!word.starts_with("freshet_") || metrics.contains(&format!("\n{word}")), "there is no metric {word}");
     }

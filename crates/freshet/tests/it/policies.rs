@@ -3,9 +3,10 @@
 use std::process::Command;
 
 use freshet_launch::{Cluster, Layout, free_address};
+use serde_json::{Value, json};
 use tempfile::TempDir;
 
-use crate::support::{in_repository, succeeds};
+use crate::support::{cluster, in_repository, succeeds};
 
 /// A cluster that accepts the script's JWTs, and the command that runs one of its checks there.
 async fn prepare(check: &str) -> (TempDir, Cluster, Command) {
@@ -52,4 +53,58 @@ async fn open_streams_follow_their_policies_through_every_change() {
 async fn a_read_that_races_a_change_of_the_catalog_betrays_no_hidden_row() {
     let (_directory, _cluster, mut script) = prepare("races").await;
     succeeds(&mut script);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_answer_is_the_same_with_and_without_the_hidden_rows() {
+    let (_directory, _cluster, mut script) = prepare("hidden_rows_change_nothing").await;
+    succeeds(&mut script);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resuming_from_any_epoch_betrays_no_hidden_row() {
+    let (_directory, _cluster, mut script) = prepare("resuming").await;
+    succeeds(&mut script);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_error_of_a_view_over_a_protected_one_quotes_no_hidden_row() {
+    let (_directory, _cluster, mut script) = prepare("inherited_errors").await;
+    succeeds(&mut script);
+}
+
+/// If hidden rows counted towards the limit, a reader could find their values by searching for where refusals begin.
+#[tokio::test(flavor = "multi_thread")]
+async fn hidden_rows_do_not_make_the_scan_of_a_live_query_too_costly() {
+    let small_gateway = |layout| Layout { gateways: 1, gateway_flags: vec!["--memory=256MiB".into()], ..layout };
+    let (_directory, cluster) = cluster(small_gateway).await;
+    let (client, http) = (cluster.client(), reqwest::Client::new());
+    let ddl = "CREATE TABLE t (id INT PRIMARY KEY, filler TEXT); CREATE POLICY few ON t USING (id % 20000 = 0)";
+    client.sql(ddl).await.unwrap();
+    for first in (1..60_000).step_by(5000) {
+        let rows = format!("SELECT i, repeat(md5(i::text), 30) FROM generate_series({first}, {first} + 4999) AS s(i)");
+        let written = client.sql(&format!("INSERT INTO t {rows}")).await.unwrap().epoch;
+        client.select("SELECT id FROM t WHERE id = 1", written).await.unwrap();
+    }
+    let url = |path: &str| client.gateways()[0].join(path).unwrap();
+    let create = http.post(url("/v1/tokens")).body(json!({"name": "reader", "subscribe": ["t"]}).to_string());
+    let token = reply_to(create.header("content-type", "application/json")).await;
+
+    for (query, expected) in [
+        ("SELECT id FROM t WHERE id > 0", json!([[20_000], [40_000], [60_000]])),
+        ("SELECT id FROM t ORDER BY id LIMIT 1 OFFSET 1", json!([[40_000]])),
+    ] {
+        let mut fetch = url("/v1/fetch?wait_ms=60000");
+        fetch.query_pairs_mut().append_pair("query.q", query);
+        let request = http.get(fetch).bearer_auth(token["token"].as_str().unwrap());
+        let mut reply = reply_to(request).await;
+        if let Some(Value::Array(rows)) = reply.pointer_mut("/messages/0/views/q/rows") {
+            rows.sort_by_key(|row| row[0].as_i64());
+        }
+        assert_eq!(reply["messages"][0]["views"]["q"]["rows"], expected, "{query}: {reply}");
+    }
+}
+
+async fn reply_to(request: reqwest::RequestBuilder) -> Value {
+    serde_json::from_slice(&request.send().await.unwrap().bytes().await.unwrap()).unwrap()
 }

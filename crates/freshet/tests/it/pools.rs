@@ -1,11 +1,14 @@
 //! Pools follow one log at their own pace.
 
+use std::path::Path;
 use std::time::Duration;
 
-use freshet_client::Message;
+use freshet_client::{Message, Subscription};
+use freshet_store::Block;
 use serde_json::json;
 
 use crate::loaded::{Loaded, QUERY, soon, totals, until};
+use crate::support::{cluster, until_problem};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_frozen_pool_holds_up_only_those_who_read_it() {
@@ -102,6 +105,14 @@ async fn subscribers_do_not_notice_moves() {
     moving.abort();
     it.cluster.kill("g1").unwrap();
     until("its end", async || it.pools_of("plain").await == json!(["default"])).await;
+
+    // A statement that is sent again during its move is answered only at the move's end.
+    let (client, statement) = (it.client.clone(), "ALTER MATERIALIZED VIEW plain SET (pool = 'adhoc')");
+    let first = tokio::spawn(async move { client.sql(statement).await });
+    until("the move", async || it.pools_of("plain").await != json!(["default"])).await;
+    it.sql(statement).await;
+    assert_eq!(it.pools_of("plain").await, json!(["adhoc"]));
+    first.await.unwrap().unwrap();
     it.keeps_up(&screen).await;
     assert_eq!(screen.snapshots(), 1);
     it.finish().await;
@@ -255,5 +266,92 @@ async fn what_would_lose_rows_or_names_no_pool_is_refused() {
     // A pool that has the state already loses nothing.
     it.sql("ALTER MATERIALIZED VIEW from_birth SET (pool = 'adhoc')").await;
     it.sql("CREATE MATERIALIZED VIEW v WITH (pool = 'adhoc') AS SELECT * FROM from_birth").await;
+    it.finish().await;
+}
+
+/// Rewrites a word in the one batch that has it, and gives the batch a right checksum, as faulty memory might.
+fn falsify(store: &Path, from: &[u8; 4], to: &[u8; 4]) {
+    let falsified = std::fs::read_dir(store.join("segments")).unwrap().filter(|file| {
+        let path = file.as_ref().unwrap().path();
+        let (name, stored) = (path.strip_prefix(store).unwrap().to_str().unwrap(), std::fs::read(&path).unwrap());
+        let unpack = |end: usize| Block::unpack(&stored[..end].to_vec().into(), name, 0).ok().map(|rows| (end, rows));
+        let (end, rows) = (1..=stored.len()).find_map(unpack).expect("a segment begins with a block");
+        let Some(position) = rows.windows(4).position(|word| word == from) else { return false };
+        let block = Block::plain(&[&rows[..position], to, &rows[position + 4..]]).place(name, 0);
+        assert_eq!(block.len(), end);
+        std::fs::write(&path, [&block, &stored[end..]].concat()).unwrap();
+        true
+    });
+    assert_eq!(falsified.count(), 1);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_difference_between_two_pools_is_a_problem_until_the_view_is_replaced() {
+    let (_directory, mut cluster) = cluster(|layout| freshet_launch::Layout { workers: 1, ..layout }).await;
+    let (client, late) = (cluster.client(), cluster.add_to_pool("late").unwrap());
+    cluster.settle().await.unwrap();
+    let view = "MATERIALIZED VIEW twice WITH (pool = 'default,late') AS SELECT port, count(*) FROM t GROUP BY port";
+    client.sql(&format!("CREATE TABLE t (port TEXT); CREATE {view}")).await.unwrap();
+    let mut subscription = Subscription::new(client.clone(), &["twice"]);
+    subscription.next().await.unwrap();
+    tokio::spawn(async move { while subscription.next().await.is_ok() {} });
+    // A gateway compares from the next question on that it asks each pool, and one is always under way.
+    let watched = client.status().await.unwrap().sealed_epoch;
+    let is_past = |pool: &freshet_client::PoolStatus| pool.visible_epoch > watched + 1;
+    until("both pools", async || client.status().await.unwrap().pools.iter().all(is_past)).await;
+
+    // One pool reads the batch as it was sent, and the other after it has been falsified.
+    cluster.pause(&late).unwrap();
+    let sent = client.sql("INSERT INTO t VALUES ('Oslo')").await.unwrap().epoch;
+    assert_eq!(json!(client.select("SELECT * FROM twice", sent).await.unwrap().rows), json!([["Oslo", 1]]));
+    falsify(cluster.layout().store.as_ref(), b"Oslo", b"Riga");
+    cluster.resume(&late).unwrap();
+    until_problem(&cluster, &["\"twice\"", "disagree", "late"]).await;
+    let metrics = reqwest::get(client.gateways()[0].join("/metrics").unwrap()).await.unwrap().text().await.unwrap();
+    assert!(metrics.lines().any(|line| line == "freshet_problems 1"), "{metrics}");
+
+    client.sql(&format!("CREATE OR REPLACE {view}")).await.unwrap();
+    until("the problem's end", async || client.status().await.unwrap().problems.is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_view_can_be_moved_back_to_a_pool_that_once_stopped_it() {
+    let mut it = Loaded::start(&["adhoc"]).await;
+    it.sql(&format!(
+        "ALTER POOL adhoc SET (max_lag = '3 seconds'); CREATE MATERIALIZED VIEW v WITH (pool = 'adhoc,default') AS {QUERY}"
+    ))
+    .await;
+    let screen = it.watch(&["v"]).await;
+    it.cluster.pause("w3").unwrap();
+    until_problem(&it.cluster, &["has stopped \"v\""]).await;
+    it.cluster.resume("w3").unwrap();
+    it.sql("ALTER POOL adhoc SET (max_lag = '1 hour'); ALTER MATERIALIZED VIEW v SET (pool = 'default')").await;
+
+    let has_stops =
+        async || it.client.status().await.unwrap().pools.iter().any(|pool| pool.others["view_stops"] != json!([]));
+    until("the stop is lifted", async || !has_stops().await).await;
+    it.sql("ALTER MATERIALIZED VIEW v SET (pool = 'adhoc')").await;
+    it.keeps_up(&screen).await;
+    assert_eq!(screen.snapshots(), 1);
+    it.finish().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_replacement_may_be_tried_again_while_the_pool_of_its_view_is_down() {
+    let mut it = Loaded::start(&["adhoc"]).await;
+    it.sql(&format!("CREATE MATERIALIZED VIEW v WITH (pool = 'adhoc') AS {QUERY}")).await;
+    it.cluster.kill("w3").unwrap();
+    until("the loss", async || it.client.status().await.unwrap().pools[0].state == "unavailable").await;
+    let url = it.client.gateways()[0].join("/v1/sql").unwrap();
+    let status =
+        async |sql: &str| reqwest::Client::new().post(url.clone()).body(sql.to_owned()).send().await.unwrap().status();
+    let replace = format!("CREATE OR REPLACE MATERIALIZED VIEW v AS {QUERY}");
+    assert_eq!(status(&replace).await, 503);
+    assert_eq!(status("CREATE MATERIALIZED VIEW w WITH (pool = 'adhoc') AS SELECT 1").await, 400);
+
+    it.cluster.restart("w3").unwrap();
+    it.cluster.settle().await.unwrap();
+    it.sql(&replace).await;
+    it.selects("SELECT * FROM v").await;
     it.finish().await;
 }

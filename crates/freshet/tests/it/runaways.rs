@@ -21,10 +21,41 @@ const DIMENSION: &str = "CREATE TABLE ports (id INT PRIMARY KEY, name TEXT); CRE
     CREATE MATERIALIZED VIEW named AS SELECT m.id, p.name FROM moves m JOIN ports p ON p.id = m.port;
     CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM moves m JOIN ports p ON p.id = m.port WHERE p.name <> ''";
 
-fn resident_mib(process: u32) -> u64 {
+/// How far a worker may pass its `--memory`.
+const SLACK_MIB: u64 = 200;
+
+fn status_mib(process: u32, field: &str) -> u64 {
     let status = std::fs::read_to_string(format!("/proc/{process}/status")).unwrap();
-    let kib = status.lines().find_map(|line| line.strip_prefix("VmRSS:")?.trim().strip_suffix(" kB")?.parse().ok());
+    let kib = status.lines().find_map(|line| line.strip_prefix(field)?.trim().strip_suffix(" kB")?.parse().ok());
     kib.unwrap_or(0) >> 10
+}
+
+fn resident_mib(process: u32) -> u64 {
+    status_mib(process, "VmRSS:")
+}
+
+/// Runs `work`, and fails if the process meanwhile passes its budget with memory that the kernel can't take back.
+async fn within_budget(process: u32, budget_mib: u64, work: impl Future<Output = ()>) {
+    let watch = async {
+        loop {
+            let heap_mib = status_mib(process, "RssAnon:");
+            assert!(heap_mib <= budget_mib + SLACK_MIB, "a worker of {budget_mib} MiB has {heap_mib} MiB");
+            sleep(Duration::from_millis(2)).await;
+        }
+    };
+    tokio::select! {
+        () = watch => {}
+        () = work => {}
+    }
+}
+
+/// A batch that does not fit in 32 MiB. Each of 5,000 keys is written a thousand times, and the last write must win.
+fn many_writes_of_few_keys() -> String {
+    let mut csv = "id,n,x,y\n".to_owned();
+    for row in 0..5_000_000 {
+        writeln!(csv, "{},{},1,1", row % 5000, row / 5000).unwrap();
+    }
+    csv
 }
 
 /// A cluster with a table and a view that have nothing to do with what the test does.
@@ -44,10 +75,14 @@ impl Scene {
     }
 
     async fn with_disk(workers: usize, memory: &str, disk: &str, cpu_limit: &str) -> Scene {
+        Scene::with_threads(workers, 1, memory, disk, cpu_limit).await
+    }
+
+    async fn with_threads(workers: usize, threads: usize, memory: &str, disk: &str, cpu_limit: &str) -> Scene {
         let settings = [("MEMORY", memory), ("CACHE_SIZE", disk), ("VIEW_CPU_LIMIT", cpu_limit)];
         let environment = settings.map(|(name, value)| (format!("FRESHET_{name}"), value.to_owned())).into();
         let gateway_flags = vec!["--memory=1GiB".to_owned()];
-        let layout = |layout| Layout { workers, environment, gateway_flags, ..layout };
+        let layout = |layout| Layout { workers, threads, environment, gateway_flags, ..layout };
         let (_directory, cluster) = crate::support::cluster(layout).await;
         let mut scene = Scene { client: cluster.client(), cluster, epoch: 0, beats: 0, batches: 0, _directory };
         scene.run("CREATE TABLE beat (n INT); CREATE MATERIALIZED VIEW beats AS SELECT count(*) FROM beat").await;
@@ -174,6 +209,141 @@ async fn an_edit_that_replays_a_million_facts_stops_no_view() {
     assert_eq!(scene.run("SELECT * FROM noted").await, json!([["Lima", 1_000_000, 32]]));
 }
 
+/// The facts are one key on disk, and the edit's rows, records, journal and changes each take more than the budget.
+#[tokio::test]
+async fn an_ordinary_join_replays_a_large_spilled_key_within_the_budget_and_stops_no_view() {
+    let mut scene = Scene::with_disk(1, "32MiB", "4GiB", "500ms").await;
+    // Without a primary key, `ports` is no dimension of a star join.
+    scene
+        .run(
+            "CREATE TABLE ports (id INT, name TEXT); CREATE TABLE moves (at INT, port INT, note TEXT);
+             CREATE MATERIALIZED VIEW listed AS SELECT at, note, name FROM moves JOIN ports ON ports.id = port;
+             CREATE MATERIALIZED VIEW different AS SELECT name, count(DISTINCT note) FROM listed GROUP BY name",
+        )
+        .await;
+    for batch in 0..20 {
+        let numbers = format!("generate_series({}, {}) n", batch * 10_000 + 1, (batch + 1) * 10_000);
+        scene.run(&format!("INSERT INTO moves SELECT n, 1, repeat(md5(n::text), 16) FROM {numbers}")).await;
+    }
+    within_budget(scene.cluster.process_id("w1").unwrap(), 32, async {
+        scene.run("INSERT INTO ports VALUES (1, 'Oslo')").await;
+        assert_eq!(scene.run("SELECT * FROM different").await, json!([["Oslo", 200_000]]));
+        // This gets in only when the worker has flushed what that epoch made.
+        scene.run("INSERT INTO moves VALUES (0, 1, 'one more')").await;
+        assert_eq!(scene.stops().await, [""; 0]);
+    })
+    .await;
+    assert_eq!(scene.run("SELECT * FROM different").await, json!([["Oslo", 200_001]]));
+}
+
+#[tokio::test]
+async fn one_large_batch_of_ordinary_rows_stops_no_view_of_a_small_worker() {
+    let mut scene = Scene::with_disk(1, "32MiB", "4GiB", "500ms").await;
+    scene
+        .run(
+            "CREATE TABLE t (id INT);
+             CREATE MATERIALIZED VIEW hashed AS SELECT sum(length(md5(repeat(id::text, 500)))) FROM t;
+             CREATE MATERIALIZED VIEW padded AS SELECT id, lpad(id::text, 600) FROM t",
+        )
+        .await;
+    within_budget(scene.cluster.process_id("w1").unwrap(), 32, async {
+        scene.run("INSERT INTO t SELECT generate_series(1, 300000)").await;
+        assert_eq!(scene.stops().await, [""; 0]);
+    })
+    .await;
+    assert_eq!(scene.run("SELECT * FROM hashed").await, json!([[32 * 300_000]]));
+}
+
+#[tokio::test]
+async fn a_row_that_renumbers_a_large_partition_stops_no_view() {
+    let mut scene = Scene::with_disk(1, "1GiB", "4GiB", "500ms").await;
+    scene
+        .run(
+            "CREATE TABLE t (id INT); CREATE MATERIALIZED VIEW numbered AS SELECT sum(a + b + c + d)::bigint FROM (
+             SELECT row_number() OVER w AS a, rank() OVER w AS b, count(*) OVER w AS c, sum(sign(id + 1)) OVER w AS d
+             FROM t WINDOW w AS (ORDER BY id)) numbers",
+        )
+        .await;
+    scene.run("INSERT INTO t SELECT generate_series(1, 499999)").await;
+    scene.run("SELECT * FROM numbered").await;
+    scene.run("INSERT INTO t VALUES (0)").await;
+    assert_eq!(scene.stops().await, [""; 0]);
+    assert_eq!(scene.run("SELECT * FROM numbered").await, json!([[2 * 500_000_u64 * 500_001]]));
+}
+
+/// Each of these views reads all of a group for one more row.
+#[tokio::test]
+async fn a_row_in_a_large_group_stops_no_view() {
+    let mut scene = Scene::with_disk(1, "2GiB", "4GiB", "200ms").await;
+    scene
+        .run(
+            "CREATE TABLE t (id INT); CREATE MATERIALIZED VIEW whole AS SELECT length(string_agg(id::text, '' ORDER BY id)),
+             cardinality(array_agg(id ORDER BY id)), mode() WITHIN GROUP (ORDER BY id) FROM t",
+        )
+        .await;
+    for part in 0..4 {
+        scene
+            .run(&format!("INSERT INTO t SELECT generate_series({part} * 250000 + 1, {part} * 250000 + 250000)"))
+            .await;
+    }
+    scene.run("INSERT INTO t VALUES (7)").await;
+    assert_eq!(scene.stops().await, [""; 0]);
+    assert_eq!(scene.run("SELECT * FROM whole").await, json!([[5_888_897, 1_000_001, 7]]));
+}
+
+/// They all write to the same payloads, and whichever made those double was once charged for it.
+#[tokio::test]
+async fn many_modest_views_that_fill_the_memory_together_are_not_stopped() {
+    let mut scene = Scene::with_disk(1, "64MiB", "8GiB", "1h").await;
+    let view = |n| format!("CREATE MATERIALIZED VIEW v{n} AS SELECT id % 2 AS parity, repeat('x', 900 + {n}) FROM t;");
+    scene.run(&format!("CREATE TABLE t (id INT); {}", (0..32).map(view).collect::<String>())).await;
+    scene.run("INSERT INTO t SELECT generate_series(1, 20000)").await;
+    assert_eq!(scene.stops().await, [""; 0]);
+}
+
+#[tokio::test]
+async fn an_array_of_a_billion_copies_is_stopped_before_it_is_made() {
+    let mut scene = Scene::new(1, "256MiB", "1h").await;
+    scene
+        .run(
+            "CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW listed AS
+             SELECT cardinality(array_agg(a.n)) FROM t a JOIN t b USING (n) JOIN t c USING (n)",
+        )
+        .await;
+    within_budget(scene.cluster.process_id("w1").unwrap(), 256, async {
+        scene.run("INSERT INTO t SELECT 1 FROM generate_series(1, 1000)").await;
+        assert_eq!(scene.stops().await, ["listed out_of_memory"]);
+    })
+    .await;
+}
+
+/// The payloads of the next epoch once began as large as those of the last, at the expense of the first view to send.
+#[tokio::test]
+async fn the_epoch_after_a_very_large_one_stops_no_view() {
+    let mut scene = Scene::with_disk(1, "64MiB", "8GiB", "1h").await;
+    scene
+        .run(
+            "CREATE TABLE t (id INT);
+             CREATE MATERIALIZED VIEW padded AS SELECT id % 2 AS parity, repeat((id % 2)::text, 2000) FROM t",
+        )
+        .await;
+    scene.run("INSERT INTO t SELECT generate_series(1, 250000)").await;
+    scene.run("SELECT 1").await;
+    scene.run("INSERT INTO t VALUES (1)").await;
+    assert_eq!(scene.stops().await, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_worker_stays_within_its_budget_while_a_runaway_is_found_although_it_has_disk_to_spare() {
+    let mut scene = Scene::with_disk(1, "256MiB", "8GiB", "1h").await;
+    within_budget(scene.cluster.process_id("w1").unwrap(), 256, async {
+        scene.widen_the_dimension().await;
+        assert_eq!(scene.stops().await, ["named out_of_memory"]);
+    })
+    .await;
+    assert_eq!(scene.run("SELECT * FROM counted").await, json!([[10_000]]));
+}
+
 #[tokio::test]
 async fn a_slow_filter_in_a_family_of_views_stops_no_other_member() {
     let mut scene = Scene::new(1, "1GiB", "500ms").await;
@@ -249,6 +419,23 @@ async fn a_window_whose_results_grow_with_its_frame_is_stopped_before_it_kills_a
     assert!(resident_mib(scene.cluster.process_id("w1").unwrap()) < 1000);
 }
 
+/// No thread sees more than a small part of what it allocates.
+#[tokio::test]
+async fn a_runaway_that_is_spread_over_many_threads_is_stopped_within_the_budget() {
+    let mut scene = Scene::with_threads(1, 32, "256MiB", "4GiB", "1h").await;
+    scene
+        .run(
+            "CREATE TABLE t (part INT, id INT, body TEXT);
+             CREATE MATERIALIZED VIEW stories AS SELECT string_agg(body, '') OVER (PARTITION BY part ORDER BY id) FROM t",
+        )
+        .await;
+    within_budget(scene.cluster.process_id("w1").unwrap(), 256, async {
+        scene.run("INSERT INTO t SELECT n % 128, n, repeat('x', 200) FROM generate_series(1, 128000) n").await;
+        assert_eq!(scene.stops().await, ["stories out_of_memory"]);
+    })
+    .await;
+}
+
 /// The workers believe that they have far more memory than the kernel lets them have.
 #[tokio::test]
 async fn a_view_that_gets_its_workers_killed_is_found() {
@@ -317,12 +504,7 @@ async fn a_batch_that_does_not_fit_stops_its_table_and_is_kept_until_that_is_res
         )
         .await;
     scene.run("INSERT INTO t VALUES (-1, 1000000, 0, 0)").await;
-    // Each key is written a thousand times, and the last write must win.
-    let mut csv = "id,n,x,y\n".to_owned();
-    for row in 0..5_000_000 {
-        writeln!(csv, "{},{},1,1", row % 5000, row / 5000).unwrap();
-    }
-    scene.send("t", csv, WAIT_MAX).await.unwrap();
+    scene.send("t", many_writes_of_few_keys(), WAIT_MAX).await.unwrap();
     assert_eq!(scene.stops().await, ["t out_of_memory", "total source_stopped"]);
     for refused in ["SELECT * FROM t", "INSERT INTO t VALUES (1, 1, 0, 0)"] {
         assert_eq!(scene.ask(refused).await.unwrap_err(), "table_stopped");
@@ -341,6 +523,34 @@ async fn a_batch_that_does_not_fit_stops_its_table_and_is_kept_until_that_is_res
 }
 
 #[tokio::test]
+async fn a_table_that_one_pool_has_stopped_costs_the_other_pools_no_view() {
+    let mut scene = Scene::new(1, "2GiB", "1h").await;
+    scene.cluster.set_worker_flags(&["--memory=32MiB", "--cache-size=32MiB"]);
+    scene.cluster.add_to_pool("small").unwrap();
+    scene.cluster.settle().await.unwrap();
+    let query = "SELECT count(*) FROM brief JOIN t USING (id)";
+    scene
+        .run(&format!(
+            "CREATE TABLE t (id BIGINT PRIMARY KEY, n BIGINT, x FLOAT, y FLOAT);
+             CREATE TABLE brief (id BIGINT) WITH (retention = '1 second');
+             CREATE MATERIALIZED VIEW here AS {query}; CREATE MATERIALIZED VIEW there WITH (pool = 'small') AS {query}"
+        ))
+        .await;
+    scene.run("INSERT INTO brief VALUES (1), (2), (3)").await;
+    scene.send("t", many_writes_of_few_keys(), WAIT_MAX).await.unwrap();
+    assert_eq!(scene.ask("SELECT * FROM there").await.unwrap_err(), "view_failed");
+    assert_eq!(scene.stops().await, ["t out_of_memory", "there source_stopped"]);
+
+    scene.run("ALTER TABLE t RESUME").await;
+    while scene.run("SELECT count(*) FROM brief").await != json!([[0]]) {
+        sleep(Duration::from_millis(100)).await;
+    }
+    scene.run("ALTER MATERIALIZED VIEW here RESUME; ALTER MATERIALIZED VIEW there RESUME").await;
+    assert_eq!(scene.run("SELECT * FROM here, there").await, json!([[3, 0]]));
+    assert_eq!(scene.stops().await, [""; 0]);
+}
+
+#[tokio::test]
 async fn a_full_table_holds_up_no_other_and_takes_deletes() {
     let mut scene = Scene::new(1, "32MiB", "1h").await;
     scene.run("CREATE TABLE k (id INT PRIMARY KEY, body TEXT)").await;
@@ -355,6 +565,16 @@ async fn a_full_table_holds_up_no_other_and_takes_deletes() {
 
 #[tokio::test]
 async fn a_lone_survivor_is_not_given_more_than_it_can_hold() {
+    lose_all_workers_but_one(Duration::ZERO).await;
+}
+
+/// Each death begins a generation, whose members at first report the sizes that they had in the last.
+#[tokio::test]
+async fn neither_is_the_survivor_of_workers_that_die_one_after_another() {
+    lose_all_workers_but_one(Duration::from_millis(150)).await;
+}
+
+async fn lose_all_workers_but_one(pause: Duration) {
     let mut scene = Scene::new(8, "64MiB", "1h").await;
     scene.run("CREATE TABLE k (id INT PRIMARY KEY, body TEXT)").await;
     for part in 0..10 {
@@ -364,7 +584,10 @@ async fn a_lone_survivor_is_not_given_more_than_it_can_hold() {
     scene.run("SELECT id FROM k WHERE id = 0").await;
     sleep(Duration::from_secs(1)).await;
     let victims = scene.cluster.running(Role::Worker).split_off(1);
-    victims.iter().for_each(|name| scene.cluster.kill(name).unwrap());
+    for name in &victims {
+        scene.cluster.kill(name).unwrap();
+        std::thread::sleep(pause);
+    }
     let told = async {
         while !scene.client.status().await.unwrap().problems.concat().contains("add workers") {
             sleep(Duration::from_millis(50)).await;

@@ -86,8 +86,20 @@ async fn until_status(cluster: &Cluster, what: &str, holds: impl Fn(&Status) -> 
 
 #[tokio::test(flavor = "multi_thread")]
 async fn answers_are_exact_through_crashes_moves_and_bad_disks() {
+    trade_through_faults(&[]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn answers_are_as_exact_past_the_page_cache() {
+    match freshet_worker::DiskCache::check_direct_io() {
+        Ok(()) => trade_through_faults(&["--direct-io"]).await,
+        Err(error) => eprintln!("skipped: {error}"),
+    }
+}
+
+async fn trade_through_faults(worker_flags: &[&str]) {
     let cache = tempfile::tempdir().unwrap();
-    let (_directory, mut cluster) = spilling_cluster(cache.path(), 2, &[]).await;
+    let (_directory, mut cluster) = spilling_cluster(cache.path(), 2, worker_flags).await;
     let mut shop = Shop::open(&cluster).await;
     shop.trade(100).await;
     shop.check(&cluster).await;

@@ -9,7 +9,7 @@ use crate::support::{BINARY, eventually, in_repository, spawn, succeeds};
 
 #[test]
 fn each_dispatcher_logs_in_and_sees_her_own_live_page() {
-    let mut text = fs::read_to_string(in_repository("docs/tutorial.md")).unwrap();
+    let mut text = fs::read_to_string(in_repository("docs/tutorial/live-page.md")).unwrap();
     let ports = ["7878", "8000", "9400"].map(|usual| (usual, free_address().unwrap().port()));
     // In two steps, since a free port's number may contain a usual one.
     for (usual, _) in ports {

@@ -32,6 +32,11 @@ pub fn run_dashboards(campaign: &Campaign, server: &Server) -> anyhow::Result<Re
     run_scenarios(campaign, server, generate::dashboards::scenario)
 }
 
+/// Plays scenarios with thousands of rows and groups, on clusters of up to 64 members.
+pub fn run_large(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
+    run_scenarios(campaign, server, generate::large::scenario)
+}
+
 fn run_scenarios(campaign: &Campaign, server: &Server, generate: fn(u64) -> Scenario) -> anyhow::Result<Report> {
     campaign.run(|| {
         let mut session = server.connect()?;

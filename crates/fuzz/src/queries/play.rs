@@ -161,6 +161,8 @@ impl Player<'_> {
                 Task::FactIndex(index) if !index.expiry.is_empty() => "facts that expire",
                 Task::DimensionIndex(index) if index.lookups.len() > 1 => "shared dimensions",
                 Task::Totals(_) if node.reason.is_some() => "deferred lookups",
+                Task::Totals(totals) if totals.only_counted => "distinct values that are only counted",
+                Task::Totals(totals) if totals.rankings.len() > 1 => "shared rankings",
                 _ => continue,
             };
             self.tally.add(format!("epochs of {kind}"), 1);

@@ -1,4 +1,4 @@
-//! A short run of each fuzzer. The first two need PostgreSQL's programs; see `Server::start`.
+//! A short run of each fuzzer. Those that compare answers need PostgreSQL's programs; see `Server::start`.
 
 use std::time::Duration;
 
@@ -40,6 +40,16 @@ fn views_equal_postgres_at_every_epoch() -> anyhow::Result<()> {
             ("views that healed", 1),
         ],
     );
+    Ok(())
+}
+
+#[test]
+fn large_aggregates_equal_postgres_on_clusters_of_any_size() -> anyhow::Result<()> {
+    let report = queries::run_large(&seeds(8), &Server::start()?)?;
+    let plans = ["shared rankings", "distinct values that are only counted", "star joins"];
+    let plans = plans.map(|plan| format!("epochs of {plan}"));
+    let reached = plans.iter().map(|plan| (&plan[..], 10)).chain([("answers compared: with rows", 500)]);
+    assert_clean(&report, &reached.collect::<Vec<_>>());
     Ok(())
 }
 

@@ -297,6 +297,11 @@ impl Grant {
         self.reader().is_some() && catalog.policies.contains_key(&source.into())
     }
 
+    /// Whether the offending value in a view's error must be kept from her, because it may come from a hidden row.
+    pub(crate) fn hides_error_values(&self, catalog: &Catalog, source: Source) -> bool {
+        self.reader().is_some() && catalog.derives_from_protected(source.into())
+    }
+
     /// The rows of a view or table that she may see, as a predicate over its columns in which all else is folded to
     /// constants. Every way of reading applies it before any expression of hers, and hides a row on which it fails.
     /// Whatever changes its result must also be noted in [`Catalog::redefined`], so that open streams follow.

@@ -4,12 +4,15 @@ use std::convert::Infallible;
 use std::future::poll_fn;
 use std::net::IpAddr;
 use std::pin::pin;
-use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use axum::Router;
+use axum::http::HeaderValue;
 use axum::http::header::CONNECTION;
 use axum::response::IntoResponse;
+use freshet_limits::Budget;
 use futures::FutureExt;
 use hyper::server::conn::http1;
 use hyper::service::service_fn;
@@ -24,6 +27,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::TaskTracker;
 use tower::ServiceExt;
 
+use super::head_limit::{HeadLimit, Signals};
 use super::stream::{Takeover, encode_head};
 use crate::listener::Listener;
 use crate::{Error, Gateway, Options, StartError};
@@ -33,6 +37,10 @@ const HANDSHAKE_MAX: Duration = Duration::from_secs(10);
 const IDLE_MAX: Duration = Duration::from_secs(75);
 /// Closing a socket with unread bytes resets it, and the client may lose our reply. So we first read on for a while.
 const LINGER: Duration = Duration::from_secs(5);
+/// The most that a connection buffers, and so the longest head. A URL may take half of it.
+const BUFFER_BYTES_MAX: usize = 128 << 10;
+/// For each so many bytes of `--memory`, one connection with a large buffer is kept alive. Others are closed after their reply.
+const MEMORY_PER_LARGE_BUFFER: usize = 2 << 20;
 /// One connection in this many is never a subscriber's, so that ingestion and the status outlive a crowd.
 const RESERVED_SHARE: usize = 32;
 
@@ -47,6 +55,10 @@ struct Front {
     routes: Router,
     tls: Option<TlsAcceptor>,
     subscribers: Arc<Semaphore>,
+    /// For long heads.
+    text_memory: Budget,
+    /// A permit for each connection that may be kept alive although its buffer has grown.
+    large_buffers: Arc<Semaphore>,
     delivery_threads: Handle,
     stopping: CancellationToken,
 }
@@ -60,12 +72,17 @@ impl Drop for Threads {
     }
 }
 
+/// They need I/O of their own, because a subscription may read a catalog from the store over a new connection.
+fn start_delivery_threads(count: usize) -> std::io::Result<Runtime> {
+    tokio::runtime::Builder::new_multi_thread().worker_threads(count).thread_name("delivery").enable_all().build()
+}
+
 impl Server {
     pub fn new(gateway: Gateway, listener: Listener, options: &Options) -> Result<Server, StartError> {
-        let mut threads = tokio::runtime::Builder::new_multi_thread();
-        threads.worker_threads(options.delivery_threads.get()).thread_name("delivery").enable_time();
-        let threads = threads.build().map_err(StartError::Threads)?;
+        let threads = start_delivery_threads(options.delivery_threads.get()).map_err(StartError::Threads)?;
         let front = Front {
+            text_memory: gateway.memory.text.clone(),
+            large_buffers: Semaphore::new(options.memory_bytes / MEMORY_PER_LARGE_BUFFER).into(),
             routes: super::routes(gateway, options),
             tls: options.tls.clone().map(TlsAcceptor::from),
             subscribers: Semaphore::new(options.connections_max - options.connections_max.div_ceil(RESERVED_SHARE))
@@ -94,6 +111,12 @@ impl Server {
 }
 
 impl Front {
+    /// Whether a connection may keep its large buffer. If so, it has a `permit` from now on.
+    fn may_keep(&self, permit: &OnceLock<OwnedSemaphorePermit>) -> bool {
+        permit.get().is_some()
+            || self.large_buffers.clone().try_acquire_owned().is_ok_and(|new| permit.set(new).is_ok())
+    }
+
     async fn greet(self: Arc<Self>, socket: TcpStream, client: IpAddr, place: OwnedSemaphorePermit) {
         let Some(tls) = &self.tls else { return self.serve(socket, client, place).await };
         if let Ok(Ok(socket)) = timeout(HANDSHAKE_MAX, tls.accept(socket).boxed()).await {
@@ -106,14 +129,23 @@ impl Front {
         S: AsyncRead + AsyncWrite + Unpin + Send + 'static,
     {
         let (hand_over, mut handed) = mpsc::channel(1);
+        let (signals, large_buffer) = (Arc::new(Signals::default()), Arc::new(OnceLock::new()));
+        let socket = HeadLimit::new(socket, signals.clone(), self.text_memory.claim());
         let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
+            signals.is_handling.store(true, Relaxed);
             request.extensions_mut().insert(client);
             let (response, hand_over) = (self.routes.clone().oneshot(request), hand_over.clone());
-            let subscribers = self.subscribers.clone();
+            let (front, signals, large_buffer) = (self.clone(), signals.clone(), large_buffer.clone());
             let respond = async move {
-                let Ok(response) = response.await;
-                let Some(stream) = response.extensions().get().and_then(Takeover::take) else { return response };
-                let Ok(seat) = subscribers.try_acquire_owned() else {
+                let Ok(mut response) = response.await;
+                signals.is_handling.store(false, Relaxed);
+                let Some(stream) = response.extensions().get().and_then(Takeover::take) else {
+                    if signals.has_large_buffer.load(Relaxed) && !front.may_keep(&large_buffer) {
+                        response.headers_mut().insert(CONNECTION, HeaderValue::from_static("close"));
+                    }
+                    return response;
+                };
+                let Ok(seat) = front.subscribers.clone().try_acquire_owned() else {
                     // Kept alive, the refused connections would use up those that are reserved.
                     let full = Error::unavailable("this gateway has all the subscribers that it can hold");
                     return ([(CONNECTION, "close")], full).into_response();
@@ -124,8 +156,8 @@ impl Front {
             respond.map(Ok::<_, Infallible>).boxed()
         });
         let mut http = http1::Builder::new();
-        let mut connection =
-            http.timer(TokioTimer::new()).header_read_timeout(IDLE_MAX).serve_connection(TokioIo::new(socket), service);
+        http.timer(TokioTimer::new()).header_read_timeout(IDLE_MAX).max_buf_size(BUFFER_BYTES_MAX);
+        let mut connection = http.serve_connection(TokioIo::new(socket), service);
         let mut stopping = pin!(self.stopping.cancelled().fuse());
         let taken = loop {
             tokio::select! {
@@ -135,7 +167,7 @@ impl Front {
                 () = &mut stopping => std::pin::Pin::new(&mut connection).graceful_shutdown(),
             }
         };
-        let mut socket = connection.into_parts().io.into_inner();
+        let mut socket = connection.into_parts().io.into_inner().socket;
         match taken {
             None if self.stopping.is_cancelled() => {}
             None => close(socket).await,
@@ -155,4 +187,17 @@ async fn close(mut socket: impl AsyncRead + AsyncWrite + Unpin) {
         tokio::io::copy(&mut socket, &mut tokio::io::sink()).await
     };
     timeout(LINGER, drain).await.ok();
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_delivery_thread_can_connect_to_the_store() {
+        let (threads, store) =
+            (start_delivery_threads(1).unwrap(), std::net::TcpListener::bind("127.0.0.1:0").unwrap());
+        let connecting = threads.spawn(TcpStream::connect(store.local_addr().unwrap()));
+        threads.block_on(connecting).expect("it does not panic").unwrap();
+    }
 }

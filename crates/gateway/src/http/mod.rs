@@ -4,6 +4,7 @@ mod body;
 mod catalog;
 mod connection;
 mod console;
+mod head_limit;
 mod operations;
 mod origins;
 mod parameters;

@@ -37,7 +37,8 @@ async fn ready(State(gateway): State<Gateway>) -> Result<&'static str> {
     }
 }
 
-/// Any token may read the status, so an error shows its value only to those who may read all rows of the view.
+/// Any token may read the status, so an error shows its value only to those who may read the view, and only if no
+/// policy hides rows of it or of what it is computed from.
 pub(super) async fn status(State(gateway): State<Gateway>, Extension(grant): Extension<Grant>) -> Json<Status> {
     let mut status = if grant.reader().is_some() { gateway.status_without_reasons() } else { gateway.status() };
     if grant.reader().is_some() && !status.cluster.failing_views.is_empty() {
@@ -46,11 +47,10 @@ pub(super) async fn status(State(gateway): State<Gateway>, Extension(grant): Ext
         let sees_all_rows = |id: ViewId| {
             let Some(version) = &version else { return false };
             let (catalog, relation) = (&version.catalog, Relation::View(id));
-            // An index has the rows and the error of its relation, and a staged view those of the one that it will
-            // replace. Neither has their policies.
+            // A staged view does not have the policies of the one that it will replace yet.
             catalog.views.get(&id).is_some_and(|view| view.index.is_none() && grant.may_read(&view.name).is_ok())
                 && !catalog.is_staged(relation)
-                && !catalog.policies.contains_key(&relation)
+                && !catalog.derives_from_protected(relation)
         };
         for failing in &mut status.cluster.failing_views {
             if !sees_all_rows(failing.id) {

@@ -1,6 +1,7 @@
-//! One client's messages, in order, and the simple protocol.
+//! One client's connection: handles its messages in order, and implements the simple query protocol.
 //!
-//! There are no transactions. `BEGIN` and `COMMIT` only say how long cursors and settings live, since drivers count on that.
+//! There are no transactions. `BEGIN` and `COMMIT` only decide how long cursors and settings live, since drivers rely
+//! on that.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -25,10 +26,12 @@ use super::{Front, refusal};
 use crate::limits::{Memory, hold_text};
 use crate::{Error, Grant, Session};
 
-/// A half-read query holds one of the gateway's few turns. If it is not read for so long, it is closed.
+/// A query whose result is not read for this long is closed, since it occupies one of the gateway's few slots for
+/// running statements.
 const IDLE_QUERY_MAX: Duration = Duration::from_secs(60);
 
-/// What a connection may keep of statements without a claim: enough for a driver's cache of them.
+/// The bytes of prepared statements and portals that a connection may keep without charging the gateway's memory
+/// budget. It is enough for a driver's statement cache.
 const FREE_STATEMENT_BYTES: usize = 256 * 1024;
 
 pub struct Connection {
@@ -41,9 +44,9 @@ pub struct Connection {
     pub session: Session,
     pub cancel: Arc<Notify>,
     pub prepared: HashMap<String, Prepared>,
-    /// Cursors are portals too.
+    /// The open portals, by name. A cursor is a portal too.
     pub portals: HashMap<String, Portal>,
-    /// Since `BEGIN`, whether anything has been changed.
+    /// `None` outside a transaction. Inside one, whether anything has been changed since `BEGIN`.
     pub transaction: Option<bool>,
     text_memory: Claim,
 }
@@ -80,7 +83,7 @@ impl Connection {
 
     async fn converse(&mut self) -> Result<()> {
         self.ready().await?;
-        // After an error, the extended protocol ignores all up to the next `Sync`.
+        // After an error, the extended protocol ignores all messages up to the next `Sync`.
         let mut failed = false;
         loop {
             let request = self.receive().await?;
@@ -96,7 +99,7 @@ impl Connection {
                 Request::Execute(execute) => self.execute(execute).await,
                 Request::Close(close) => self.close(close).await,
                 Request::Flush(_) => self.wire.flush().await,
-                // The rest of a `COPY` that has failed.
+                // These are the remaining messages of a `COPY` that has failed.
                 Request::CopyData(_) | Request::CopyDone(_) | Request::CopyFail(_) => Ok(()),
                 _ => Err(violation("this message is out of place")),
             };
@@ -131,7 +134,8 @@ impl Connection {
         }
     }
 
-    /// Has the gateway's budget cover the text of the prepared statements and portals. If it can't, the connection ends.
+    /// Charges the text of the prepared statements and portals to the gateway's memory budget. If it does not fit, the
+    /// connection ends.
     fn account_for_statements(&mut self) -> Result<()> {
         let portals = self.portals.values().map(|portal| portal.bytes);
         let bytes: usize = self.prepared.values().map(Prepared::size).chain(portals).sum();
@@ -169,7 +173,7 @@ impl Connection {
         for run in statements.chunk_by(|first, second| first.is_ddl() && second.is_ddl()) {
             match run {
                 [statement] => self.simple_statement(statement).await?,
-                // DDL that comes together is one change of the catalog, and one build.
+                // Consecutive DDL statements are applied as one change of the catalog, with one backfill.
                 ddl => {
                     self.note_change();
                     unless_cancelled(&self.cancel, &mut self.wire, self.session.run_script(ddl.to_vec())).await?;
@@ -200,7 +204,7 @@ pub fn stopping() -> Fault {
     Fault::Fatal(Error { sqlstate: "57P01", ..Error::unavailable("this gateway is shutting down") })
 }
 
-/// Drops the work, which interrupts it, if the client asks for that or hangs up.
+/// Runs `work`, unless the client cancels it or hangs up first. The future is then dropped, which interrupts the work.
 pub async fn unless_cancelled<T>(
     cancel: &Notify,
     wire: &mut Wire,

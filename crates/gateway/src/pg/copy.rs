@@ -1,4 +1,4 @@
-//! `COPY`'s formats. What comes in is respelled as the CSV that any batch may be sent in.
+//! The formats of `COPY`. Incoming data is converted to CSV, which the ordinary ingest path then decodes.
 
 use bytes::Buf;
 use freshet_plan::{Column, Element, Type};
@@ -10,13 +10,16 @@ use crate::Result;
 
 /// The binary format begins with a signature, no flags, and an extension of no bytes.
 pub const BINARY_HEADER: &[u8] = b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0";
-/// It stands where the next row's number of fields would.
+/// The binary format ends with -1 in place of the next row's number of fields.
 pub const BINARY_TRAILER: &[u8] = &[0xff, 0xff];
 
+/// One row of `COPY`'s text or CSV output. A field is `None` for NULL.
 pub fn line(format: &CopyFormat, fields: impl Iterator<Item = Option<Vec<u8>>>) -> Vec<u8> {
     let mut out = Vec::new();
     for (at, field) in fields.enumerate() {
-        out.extend((at > 0).then_some(format.delimiter));
+        if at > 0 {
+            out.push(format.delimiter);
+        }
         match field {
             None => out.extend(format.null.bytes()),
             Some(text) if format.csv => {
@@ -24,11 +27,15 @@ pub fn line(format: &CopyFormat, fields: impl Iterator<Item = Option<Vec<u8>>>) 
                 let is_plain = text != format.null.as_bytes() && text != b"\\." && !text.iter().any(is_special);
                 if is_plain { out.extend(text) } else { write_quoted(&text, &mut out) }
             }
-            Some(text) => text.into_iter().for_each(|byte| match ESCAPES.iter().find(|(_, meant)| *meant == byte) {
-                Some((letter, _)) => out.extend([b'\\', *letter]),
-                None if byte == b'\\' || byte == format.delimiter => out.extend([b'\\', byte]),
-                None => out.push(byte),
-            }),
+            Some(text) => {
+                for byte in text {
+                    match ESCAPES.iter().find(|(_, meant)| *meant == byte) {
+                        Some((letter, _)) => out.extend([b'\\', *letter]),
+                        None if byte == b'\\' || byte == format.delimiter => out.extend([b'\\', byte]),
+                        None => out.push(byte),
+                    }
+                }
+            }
         }
     }
     out.push(b'\n');
@@ -40,11 +47,17 @@ const ESCAPES: [(u8, u8); 6] = [(b'b', 8), (b't', 9), (b'n', 10), (b'v', 11), (b
 
 fn write_quoted(text: &[u8], out: &mut Vec<u8>) {
     out.push(b'"');
-    text.iter().for_each(|byte| out.extend(std::iter::repeat_n(*byte, 1 + usize::from(*byte == b'"'))));
+    for &byte in text {
+        if byte == b'"' {
+            out.push(b'"');
+        }
+        out.push(byte);
+    }
     out.push(b'"');
 }
 
-/// CSV with these columns as its header, and every value quoted. A `timestamptz` without a zone is in `zone`.
+/// Converts the data of a `COPY FROM` to CSV, with these columns as its header and every value quoted. A `timestamptz`
+/// without a zone is read in `zone`.
 pub fn to_csv(format: &CopyFormat, columns: &[Column], zone: &Zone, mut rest: &[u8]) -> Result<Vec<u8>> {
     let (mut csv, mut field) = (Vec::with_capacity(rest.len() * 3 / 2), Vec::new());
     for column in columns {
@@ -87,7 +100,8 @@ pub fn to_csv(format: &CopyFormat, columns: &[Column], zone: &Zone, mut rest: &[
     Ok(csv)
 }
 
-/// The text of a value for a reader in UTC, if that is another.
+/// Rewrites a `timestamptz` from the session's zone to UTC, which the CSV decoder assumes. `None` if the text needs no
+/// change or is invalid.
 fn in_utc(text: &[u8], ty: Type, zone: &Zone) -> Option<Vec<u8>> {
     if !matches!(ty, Type::TimestampTz | Type::Array(Element::TimestampTz)) || zone.is_utc() {
         return None;
@@ -95,7 +109,7 @@ fn in_utc(text: &[u8], ty: Type, zone: &Zone) -> Option<Vec<u8>> {
     Some(print(&parse_in(str::from_utf8(text).ok()?, ty, zone).ok()?, ty).into_bytes())
 }
 
-/// `None` if they are malformed.
+/// Appends the rows of the binary format as CSV. Returns `None` if they are malformed.
 fn append_binary_rows(columns: &[Column], data: &[u8], csv: &mut Vec<u8>) -> Option<()> {
     let mut rest = data.strip_prefix(BINARY_HEADER)?;
     while !rest.is_empty() && rest != BINARY_TRAILER {
@@ -111,7 +125,7 @@ fn append_binary_rows(columns: &[Column], data: &[u8], csv: &mut Vec<u8>) -> Opt
     Some(())
 }
 
-/// Reads up to a delimiter or the end of a line. False if the input ends inside quotes.
+/// Reads one field, up to a delimiter or the end of a line. Returns false if the input ends inside quotes.
 fn read_field(format: &CopyFormat, rest: &mut &[u8], field: &mut Vec<u8>) -> bool {
     let mut in_quotes = false;
     while let [byte, after @ ..] = *rest {

@@ -1,30 +1,38 @@
 //! Rows that a client has yet to take: a query's, or a subscription's.
 //!
-//! A subscription's rows begin with an epoch and a kind. Each message of the view becomes its `delete`s, its `insert`s and
-//! then one `progress`, which says that the epoch is complete. A `snapshot` row before them says to start from nothing.
-//! An `error` row says that the view has no rows to show until the next `snapshot`.
+//! A subscription's rows begin with an epoch and a kind. Each message becomes its `delete` rows, its `insert` rows, and
+//! then one `progress` row, which says that the epoch is complete. A `snapshot` row before them tells the client to
+//! discard the rows that it has. An `error` row says that the view has no rows to show until the next `snapshot`.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use freshet_delivery::{Body, DeltaRows, InError, Message, Reason, Snapshot, Subscription};
+use freshet_limits::{Budget, Claim};
 use freshet_plan::{Column, Type, Value};
 use freshet_protocol::Epoch;
 use freshet_rows::Batch;
 
-use crate::{Result, Rows};
+use crate::{Error, Result, Rows};
+
+/// The rows that are on their way to a client may take this much without a claim. Only a wide row makes them take more.
+const UNCLAIMED_BYTES_MAX: usize = 512 << 10;
+/// They are held as values, as a message, and in the socket's buffer.
+const COPIES: usize = 3;
 
 pub type Row = Vec<Value>;
 
 pub struct Cursor {
     pub columns: Vec<Column>,
-    /// With how often each is still to be given.
+    /// The rows that are ready to be sent, each with its number of remaining copies.
     ready: VecDeque<(Row, i64)>,
+    /// The claim on the memory budget for the rows in `ready`, if they are wide.
+    memory: Option<Claim>,
     source: Source,
 }
 
 enum Source {
-    /// With when it was last read.
+    /// A query's result, and when it was last read.
     Query(Box<Rows>, Instant),
     Feed(Box<Feed>),
     Exhausted,
@@ -32,7 +40,7 @@ enum Source {
 
 struct Feed {
     subscription: Subscription,
-    /// The rest of the message that is being given.
+    /// The remaining rows of the message that is being sent.
     message: Option<(Epoch, MessageRows)>,
 }
 
@@ -50,7 +58,7 @@ impl MessageRows {
     }
 }
 
-/// The columns of a subscription to a view that has these.
+/// The columns of a subscription to a view with the given columns.
 pub fn feed_columns(view: &[Column]) -> Vec<Column> {
     let own = [("_epoch", Type::Int8), ("_kind", Type::Text), ("_reason", Type::Text)];
     own.into_iter().map(|(name, ty)| Column { name: name.into(), ty }).chain(view.iter().cloned()).collect()
@@ -58,20 +66,30 @@ pub fn feed_columns(view: &[Column]) -> Vec<Column> {
 
 impl Cursor {
     pub fn of_query(rows: Box<Rows>) -> Cursor {
-        Cursor { columns: rows.columns.clone(), ready: VecDeque::new(), source: Source::Query(rows, Instant::now()) }
+        Cursor {
+            columns: rows.columns.clone(),
+            ready: VecDeque::new(),
+            memory: None,
+            source: Source::Query(rows, Instant::now()),
+        }
     }
 
     pub fn of_subscription(subscription: Subscription) -> Cursor {
         let columns = feed_columns(subscription.shapes().next().map_or(&[], |shape| &shape.columns));
-        Cursor { columns, ready: VecDeque::new(), source: Source::Feed(Feed { subscription, message: None }.into()) }
+        Cursor {
+            columns,
+            ready: VecDeque::new(),
+            memory: None,
+            source: Source::Feed(Feed { subscription, message: None }.into()),
+        }
     }
 
-    /// Whether it is a query that has not been read for so long.
+    /// Whether this is a query whose result has not been read for at least `duration`.
     pub fn is_idle_for(&self, duration: Duration) -> bool {
         matches!(self.source, Source::Query(_, read) if read.elapsed() >= duration)
     }
 
-    /// Whether all that has happened so far has been taken, and more will happen.
+    /// Whether this is a subscription that has sent everything it has so far.
     pub fn is_caught_up(&self) -> bool {
         self.ready.is_empty() && matches!(&self.source, Source::Feed(feed) if feed.message.is_none())
     }
@@ -80,7 +98,7 @@ impl Cursor {
         matches!(self.source, Source::Feed(_))
     }
 
-    /// Whether it keeps a result, a snapshot or a delta in memory until the client has taken the rest.
+    /// Whether the cursor keeps a result, a snapshot or a delta in memory until the client has taken the rest.
     pub fn holds_rows(&self) -> bool {
         self.has_source() && !self.is_caught_up()
     }
@@ -95,17 +113,24 @@ impl Cursor {
         if *copies > 0 { Some(row.clone()) } else { self.ready.pop_front().map(|(row, _)| row) }
     }
 
-    /// Waits for more rows. False after the last.
-    pub async fn fill(&mut self) -> Result<bool> {
+    /// Waits for more rows, and returns false after the last. It fails if the rows are wide, and `budget` has no room.
+    pub async fn fill(&mut self, budget: &Budget) -> Result<bool> {
+        self.memory = None;
         match &mut self.source {
             Source::Exhausted => return Ok(false),
             Source::Query(rows, _) => match rows.next().await? {
-                Some(batch) => self.ready.extend(batch.to_values()),
+                Some(batch) => {
+                    self.claim(&batch, budget)?;
+                    self.ready.extend(batch.to_values());
+                }
                 None => self.source = Source::Exhausted,
             },
             Source::Feed(feed) => match &mut feed.message {
                 Some((epoch, rows)) => match (*epoch, rows.next_batch()) {
-                    (epoch, Some(batch)) => self.changes(epoch, batch.to_values()),
+                    (epoch, Some(batch)) => {
+                        self.claim(&batch, budget)?;
+                        self.changes(epoch, batch.to_values());
+                    }
                     (epoch, None) => {
                         feed.message = None;
                         self.mark(epoch, "progress", None);
@@ -121,11 +146,26 @@ impl Cursor {
         Ok(true)
     }
 
+    /// A row can't be divided, so it may overdraw the budget, unless others have done so already.
+    fn claim(&mut self, batch: &Batch, budget: &Budget) -> Result<()> {
+        if batch.bytes() <= UNCLAIMED_BYTES_MAX {
+            return Ok(());
+        }
+        if budget.claimed() > budget.capacity() {
+            budget.report_shortage();
+            // These rows are lost to the cursor, so it must give no later ones.
+            self.source = Source::Exhausted;
+            return Err(Error::overloaded("this gateway has no room for a row this wide at the moment"));
+        }
+        self.memory.insert(budget.claim()).force(batch.bytes() * COPIES);
+        Ok(())
+    }
+
     pub fn has_source(&self) -> bool {
         !matches!(self.source, Source::Exhausted)
     }
 
-    /// Ends a subscription with a row that says why. False for any other cursor.
+    /// Ends a subscription with a row that says why. Returns false for any other cursor.
     pub fn end(&mut self, reason: Reason) -> bool {
         let Source::Feed(feed) = &mut self.source else { return false };
         let message = feed.subscription.end(reason);
@@ -142,7 +182,7 @@ impl Cursor {
             return self.mark(epoch, "progress", None);
         }
         match body {
-            // The protocol can't change a result's columns on its way.
+            // The protocol can't change a result's columns midway, so the subscription must end.
             Body::Snapshot { snapshots, .. }
                 if snapshots.iter().any(|(_, it)| feed_columns(&it.shape.columns) != self.columns) =>
             {

@@ -17,22 +17,25 @@ use super::wire::{Result, fields};
 use super::{refusal, values};
 use crate::{LiveSql, Outcome};
 
-/// Of one connection. Each may hold a subscription, or a query's result.
+/// The most portals that one connection may have open. Each may hold a subscription or a query's result.
 const PORTALS_MAX: usize = 16;
-/// Their statements and parameters together: two of the largest messages.
+/// The most bytes in all of a connection's portals, counting statements and parameters. Two of the largest messages
+/// fit.
 const PORTAL_BYTES_MAX: usize = 17 * 1024 * 1024;
+/// The longest interval that a subscription's `every_ms` can ask for.
 const EVERY_MAX: Duration = Duration::from_secs(3600);
 
 pub struct Portal {
     tag: &'static str,
     pub state: State,
-    /// Of the result's columns. See [`is_binary`].
+    /// The format codes of the result's columns. See [`is_binary`].
     pub formats: Vec<i16>,
-    /// The columns that the client expects, if it has not asked the portal itself.
+    /// The columns that the client was told of when it described the statement, unless it has since described the
+    /// portal itself.
     pub promised: Option<Vec<Column>>,
-    /// It outlives its transaction.
+    /// Whether the portal outlives its transaction, as with `WITH HOLD`.
     pub is_held: bool,
-    /// Of the messages that it was made from.
+    /// The size of the messages that the portal was made from.
     pub bytes: usize,
 }
 
@@ -43,7 +46,8 @@ pub enum State {
     Done,
 }
 
-/// No codes mean text, and one is for all.
+/// Whether the column or parameter at this position is in binary format. No codes mean text, and a single code applies
+/// to all.
 pub fn is_binary(formats: &[i16], at: usize) -> bool {
     formats.get(if formats.len() == 1 { 0 } else { at }) == Some(&1)
 }
@@ -65,12 +69,13 @@ impl Portal {
         Portal::new(tag, State::Open(cursor))
     }
 
-    /// None unless it is open.
+    /// The result's columns. The list is empty unless the portal is open.
     pub fn columns(&self) -> Vec<Column> {
         if let State::Open(cursor) = &self.state { cursor.columns.clone() } else { Vec::new() }
     }
 
-    /// A client that reads binary values would misread those of a view that has been replaced.
+    /// Fails if the columns' types differ from those that the client was told of, as after a view is replaced. The
+    /// client would misread binary values.
     fn check_promise(&self, columns: &[Column]) -> Result<()> {
         let oids = |columns: &[Column]| columns.iter().map(|it| values::oid_and_size(it.ty)).collect::<Vec<_>>();
         match &self.promised {
@@ -108,7 +113,7 @@ impl Connection {
         Ok(())
     }
 
-    /// A query is begun here, so that its columns are certain to be those of its rows.
+    /// Describes a portal's result. A query is started here, so that the columns are certain to be those of its rows.
     pub async fn describe_portal(&mut self, portal: &mut Portal) -> Result<()> {
         self.begin(portal).await?;
         portal.promised = None;
@@ -140,7 +145,7 @@ impl Connection {
         self.wire.send(RowDescription::new(columns.iter().enumerate().map(field).collect())).await
     }
 
-    /// Opens a portal that has rows of its own.
+    /// Starts the portal's statement, if it is one that returns rows of its own.
     async fn begin(&mut self, portal: &mut Portal) -> Result<()> {
         if let State::Bound(statement, parameters) = &portal.state
             && gives_rows(statement)
@@ -176,7 +181,7 @@ impl Connection {
         Ok(Cursor::of_subscription(unless_cancelled(&self.cancel, &mut self.wire, subscribing).await?))
     }
 
-    /// With a `limit` on the rows, it may be suspended, to go on at the next call.
+    /// Runs a portal. If it reaches the `limit` on rows it is suspended, and the next call continues it.
     pub async fn run_portal(&mut self, portal: &mut Portal, limit: Option<u64>) -> Result<()> {
         self.begin(portal).await?;
         portal.check_promise(&self.columns_of(portal))?;
@@ -213,7 +218,7 @@ impl Connection {
         }
     }
 
-    /// Gives the number of rows written.
+    /// Runs a statement that returns no rows. Returns the number of rows that it wrote.
     async fn change(&mut self, statement: &Statement, parameters: &[Parameter]) -> Result<u64> {
         if let Some(control) = statement.control() {
             return self.control(control).await.map(|()| 0);
@@ -236,7 +241,10 @@ impl Connection {
                 self.portals.retain(|_, portal| portal.is_held);
                 self.transaction = None;
             }
-            Control::DiscardAll => (self.portals, self.prepared) = Default::default(),
+            Control::DiscardAll => {
+                self.portals.clear();
+                self.prepared.clear();
+            }
             _ => {}
         }
         let Some(warning) = warning else { return Ok(()) };
@@ -244,7 +252,7 @@ impl Connection {
         self.wire.send(NoticeResponse::new(fields("WARNING", &warning))).await
     }
 
-    /// Gives the number of rows sent or received.
+    /// Carries out a directive. Returns the number of rows sent or received.
     async fn direct(&mut self, directive: &Directive, parameters: &[Parameter], formats: &[i16]) -> Result<u64> {
         match directive {
             Directive::Subscribe(_) => unreachable!("its portal is open"),

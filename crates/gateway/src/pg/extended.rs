@@ -17,13 +17,14 @@ use super::{refusal, values};
 use crate::Error;
 use crate::limits::hold_text;
 
-/// The text of one connection's prepared statements, with a kilobyte for each. Drivers keep a hundred or so.
+/// The most text in one connection's prepared statements, counting an extra kilobyte for each. Drivers keep about a
+/// hundred statements.
 const PREPARED_BYTES_MAX: usize = 10 * 1024 * 1024;
 
 pub struct Prepared {
-    /// `None` for no statement at all.
+    /// `None` for an empty query string.
     statement: Option<Statement>,
-    /// The parameters' types, as the client gave them or was told them. 0 for one that is unknown.
+    /// The OIDs of the parameters' types, as the client gave them or was told them. An unknown type is 0.
     oids: Vec<u32>,
     /// The columns that the client was told of.
     promised: Option<Vec<Column>>,
@@ -85,12 +86,13 @@ impl Connection {
             None => Portal::new("", State::Empty),
         };
         portal.bytes = prepared.size() + bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum::<usize>();
-        (portal.formats, portal.promised) = (bind.result_column_format_codes, prepared.promised.clone());
+        portal.formats = bind.result_column_format_codes;
+        portal.promised = prepared.promised.clone();
         self.add_portal(bind.portal_name.unwrap_or_default(), portal)?;
         self.wire.send(BindComplete::new()).await
     }
 
-    /// Fills in the types of a prepared statement's parameters, and gives its columns.
+    /// Infers the unknown types of a prepared statement's parameters, and returns its result's columns.
     async fn infer(&mut self, name: &str) -> Result<Vec<Column>> {
         let prepared = self.prepared.get_mut(name).ok_or_else(|| no_such_statement(name))?;
         let Some(statement) = &prepared.statement else { return Ok(Vec::new()) };
@@ -138,7 +140,7 @@ impl Connection {
         if columns.is_empty() { self.wire.send(NoData::new()).await } else { self.send_columns(&columns, &[]).await }
     }
 
-    /// A portal that fails is gone.
+    /// Runs a portal. If that fails, the portal is closed.
     pub async fn execute(&mut self, execute: Execute) -> Result<()> {
         let name = execute.name.unwrap_or_default();
         let mut portal = self.take_portal(&name)?;

@@ -1,7 +1,7 @@
-//! PostgreSQL's protocol, simple and extended: a second way in, for `psql` and the drivers.
+//! The front end for PostgreSQL's protocol, both simple and extended, which serves `psql` and the drivers.
 //!
-//! A connection is one task and one [`crate::Session`], so it reads what it wrote. Nothing is queued for it: a row is made
-//! when the socket has taken the ones before.
+//! A connection is one task and one [`crate::Session`], so it reads its own writes. Nothing is queued for it: a row is
+//! produced only when the socket has taken the ones before.
 
 mod connection;
 mod copy;
@@ -30,11 +30,12 @@ use tokio_util::task::TaskTracker;
 use crate::listener::Listener;
 use crate::{Error, Gateway, Kind, Options};
 
-/// For TLS and the password. Until then anybody can hold a connection.
+/// The time allowed for the TLS handshake and the password. It is short because until then, anybody can hold a
+/// connection.
 const STARTUP_MAX: Duration = Duration::from_secs(10);
 
-/// One in so many of the gateway's connections may be of this protocol, but at least [`SEATS_MIN`]. They may be idle for
-/// good, and must not take those that HTTP keeps for ingestion when it is crowded.
+/// One in this many of the gateway's connections may use this protocol, but at least [`SEATS_MIN`]. Such connections
+/// may stay idle forever, and must not take those that a crowded gateway reserves for ingestion over HTTP.
 const SEATS_SHARE: usize = 64;
 const SEATS_MIN: usize = 8;
 
@@ -50,9 +51,9 @@ pub(crate) struct Server {
 /// What every connection needs.
 struct Front {
     gateway: Gateway,
-    /// If there is one, no client is served without it.
+    /// If TLS is configured, clients without it are refused.
     tls: Option<TlsAcceptor>,
-    /// By the random number that a client must know to cancel its statement.
+    /// Each connection's signal for cancelling its statement, by the random key that a cancel request must present.
     cancels: Mutex<HashMap<u64, Weak<Notify>>>,
     seats: Arc<Semaphore>,
     stopping: CancellationToken,
@@ -70,7 +71,7 @@ impl Server {
         Server { listener, front: front.into() }
     }
 
-    /// After `shutdown`, statements that are under way get `grace` to finish.
+    /// Serves clients until `shutdown`. Running statements then get `grace` to finish.
     pub async fn run(self, shutdown: impl Future, grace: Duration) {
         let (tasks, mut shutdown) = (TaskTracker::new(), std::pin::pin!(shutdown));
         loop {

@@ -21,11 +21,12 @@ pub struct Greeted {
     pub settings: Settings,
 }
 
-/// `None` if the client was refused, or came only to cancel.
+/// Runs the startup handshake. `None` if the client was refused, or came only to cancel a statement.
 pub async fn greet(front: &Front, socket: TcpStream, cancel_key: u64) -> Option<(Greeted, OwnedSemaphorePermit)> {
     let mut wire = Wire::new(socket);
     let greeting = async {
-        // A stranger's messages are small, and take nothing from the budget of those who were let in.
+        // An unauthenticated client may send only small messages, and must not use the memory budget of authenticated
+        // ones.
         let budget = Budget::new(0);
         let startup = startup(front, &mut wire, &budget).await?;
         let grant = authenticate(front, &mut wire, &startup, &budget).await?;
@@ -47,7 +48,8 @@ pub async fn greet(front: &Front, socket: TcpStream, cancel_key: u64) -> Option<
     }
 }
 
-/// An open gateway asks for no password, since a client that has none would hang up.
+/// Asks for the password, unless the gateway needs no token. A client without a password would hang up if it were
+/// asked.
 async fn authenticate(front: &Front, wire: &mut Wire, startup: &Startup, budget: &Budget) -> Result<Grant> {
     let extensions: Vec<String> = startup.parameters.keys().filter(|name| name.starts_with("_pq_.")).cloned().collect();
     if startup.protocol_number_minor > 0 || !extensions.is_empty() {
@@ -114,7 +116,9 @@ async fn startup(front: &Front, wire: &mut Wire, budget: &Budget) -> Result<Star
             Request::CancelRequest(request) => {
                 let key = request.secret_key.as_i32().map(|low| (request.pid as u64) << 32 | u64::from(low as u32));
                 let cancel = key.and_then(|key| front.cancels().get(&key)?.upgrade());
-                cancel.inspect(|cancel| cancel.notify_waiters());
+                if let Some(cancel) = cancel {
+                    cancel.notify_waiters();
+                }
                 return Err(Fault::Gone);
             }
             _ => return Err(violation("a startup message must come first")),

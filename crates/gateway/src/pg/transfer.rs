@@ -1,4 +1,4 @@
-//! Rows on their way out of a cursor, and on their way in by `COPY`.
+//! Sends a cursor's rows to the client, and receives rows by `COPY FROM`.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -23,35 +23,37 @@ use super::wire::{Fault, Result, violation};
 use super::{copy, refusal, values};
 use crate::{Destination, Error, Kind};
 
-/// A `COPY` is one batch.
+/// The most data in one `COPY FROM`, which is ingested as a single batch.
 const COPY_BYTES_MAX: usize = 64 * 1024 * 1024;
-/// For all of a `COPY`'s data, which holds room in the ingest buffer meanwhile.
+/// The time allowed for receiving all of a `COPY`'s data, which occupies the ingest buffer meanwhile.
 const COPY_MAX: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy)]
 pub enum Encoding<'a> {
-    /// With the columns' formats.
+    /// Ordinary data rows, with the columns' format codes.
     Rows(&'a [i16]),
     Copy(&'a CopyFormat),
 }
 
 pub struct Limit {
     pub rows: Option<u64>,
-    /// Or else it returns as soon as it has some rows of a subscription and would have to wait for more.
+    /// Whether to wait for the full number of rows. Otherwise sending ends as soon as some rows of a subscription were
+    /// sent and no more are ready.
     pub waits: bool,
 }
 
 impl Connection {
-    /// Gives how many it sent.
+    /// Sends rows from the cursor, and returns how many.
     pub async fn send_rows(&mut self, cursor: &mut Cursor, encoding: Encoding<'_>, limit: Limit) -> Result<u64> {
         let (front, cancel, grant) = (self.front.clone(), self.cancel.clone(), self.grant.clone());
         let (mut cancel, mut sent) = (pin!(cancel.notified().fuse()), 0);
         let memory = &front.gateway.memory;
-        self.wire.holding = Some(if cursor.is_subscription() { &memory.delivery } else { &memory.statements }.clone());
+        let budget = if cursor.is_subscription() { &memory.delivery } else { &memory.statements };
+        self.wire.holding = Some(budget.clone());
         let zone = self.session.settings.time_zone();
         while limit.rows != Some(sent) {
             if let Some(row) = cursor.take() {
-                // PostgreSQL sends the header of the binary format with the first row, and clients count on that.
+                // PostgreSQL sends the header of the binary format with the first row, and clients rely on that.
                 let is_first = sent == 0;
                 self.send_row(&row, &cursor.columns, encoding, &zone, is_first).await?;
                 sent += 1;
@@ -69,7 +71,7 @@ impl Connection {
                 () = &mut cancel => return Err(cancelled()),
                 () = front.stopping.cancelled(), if is_caught_up => return Err(stopping()),
                 () = grant.revoked(), if cursor.has_source() => if !cursor.end(Reason::Unauthorized) { grant.is_valid()? },
-                more = cursor.fill() => if !more? { break },
+                more = cursor.fill(budget) => if !more? { break },
                 () = self.wire.hung_up() => return Err(Fault::Gone),
             }
         }

@@ -1,4 +1,4 @@
-//! Types by PostgreSQL's numbers for them, and values in its text and binary formats.
+//! PostgreSQL's OIDs for types, and values in its text and binary formats.
 
 use bytes::{Buf, BufMut};
 use freshet_plan::{Element, Expr, Type, Value};
@@ -13,7 +13,7 @@ use crate::Result;
 /// The first byte of a binary `jsonb`, whose text follows.
 const JSONB_VERSION: u8 = 1;
 
-/// From 1970 to 2000, where the binary format counts from.
+/// The days from 1970 to 2000, which is the origin of dates and timestamps in the binary format.
 const ORIGIN_DAYS: i64 = 10_957;
 const NUMERIC_NEGATIVE: u16 = 0x4000;
 
@@ -53,7 +53,8 @@ pub fn put_field(out: &mut impl BufMut, field: Option<Vec<u8>>) {
     out.put_slice(&field.unwrap_or_default());
 }
 
-/// Takes what [`put_field`] appends. The outer `None` means that it is cut short.
+/// Reads a field that [`put_field`] wrote. The outer `None` means that the input is truncated, and the inner one is
+/// NULL.
 pub fn take_field<'a>(bytes: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
     match bytes.try_get_i32().ok()? {
         -1 => Some(None),
@@ -61,8 +62,8 @@ pub fn take_field<'a>(bytes: &mut &'a [u8]) -> Option<Option<&'a [u8]>> {
     }
 }
 
-/// The number of dimensions, whether an item is NULL, and the items' type. Then the length and the first subscript of the
-/// one dimension, which an empty array lacks, and the items.
+/// Encodes an array. The header has the number of dimensions, whether any item is NULL, and the items' type. Unless the
+/// array is empty, its length and its first subscript follow, and then the items.
 fn encode_array(list: List, first: u32) -> Vec<u8> {
     let items: Vec<_> = list.values().map(|item| encode(&item, list.element.ty())).collect();
     let head = [
@@ -100,7 +101,8 @@ fn origin(ty: Type) -> i64 {
     }
 }
 
-/// The number of digits, the place of the first, the sign, the decimal places, and then digits in base 10,000.
+/// Encodes a numeric as its number of digits, the weight of the first, the sign, the scale, and then the digits in base
+/// 10,000.
 fn encode_numeric(text: &str) -> Vec<u8> {
     let (sign, digits) = text.strip_prefix('-').map_or((0, text), |digits| (NUMERIC_NEGATIVE, digits));
     let (whole, fraction) = digits.split_once('.').unwrap_or((digits, ""));
@@ -112,7 +114,7 @@ fn encode_numeric(text: &str) -> Vec<u8> {
     head.into_iter().chain(digits).flat_map(u16::to_be_bytes).collect()
 }
 
-/// As text, or `None` if it is malformed, not a number, or far too large.
+/// Decodes a binary numeric to text. `None` if it is malformed, NaN, or far too large.
 fn decode_numeric(bytes: &[u8]) -> Option<String> {
     let words: Vec<u16> = bytes.as_chunks().0.iter().map(|word| u16::from_be_bytes(*word)).collect();
     let &[count, weight, sign @ (0 | NUMERIC_NEGATIVE), places @ ..=1000, ref digits @ ..] = &words[..] else {
@@ -130,7 +132,7 @@ fn decode_numeric(bytes: &[u8]) -> Option<String> {
     })
 }
 
-/// A parameter of no known type is text, which the statement reads as it would a quoted literal.
+/// Decodes a parameter's value. One of unknown type stays text, which the statement reads like a quoted literal.
 pub fn parameter(bytes: Option<&[u8]>, ty: Option<Type>, binary: bool, zone: &Zone) -> Result<Parameter> {
     let malformed = || refusal("22P03", "a parameter is malformed, or binary and of a type that Freshet lacks");
     let text = |bytes: &[u8]| match std::str::from_utf8(bytes) {
@@ -178,7 +180,7 @@ pub fn decode(bytes: &[u8], ty: Type) -> Option<Value> {
         }
         Type::Interval => {
             let (months, days) = (signed(&bytes[12..]) as i32, signed(&bytes[8..12]) as i32);
-            // By way of text, which knows how long an interval can be.
+            // Printing and parsing the interval checks its range.
             let interval = Value::Interval { months, days, micros: signed(&bytes[..8]) };
             freshet_scalar::parse(&print(&interval, ty), ty).ok()?
         }

@@ -1,4 +1,4 @@
-//! A socket, as messages. `pgwire` reads and writes their bytes; what bounds them is here.
+//! Reads and writes a socket's messages. `pgwire` encodes them, and this module bounds their sizes and buffers.
 
 use std::io;
 
@@ -13,12 +13,15 @@ use tokio_rustls::TlsAcceptor;
 use crate::Error;
 use crate::limits::hold_text;
 
-/// A statement with its parameters, or a piece of a `COPY`.
+/// The largest message: a statement with its parameters, or a piece of a `COPY`.
 const MESSAGE_BYTES_MAX: usize = 8 * 1024 * 1024;
-/// What is read at a time, and what is written once so much has gathered.
+/// How many bytes are read at a time, and how many are buffered before they are written.
 const PIECE_BYTES: usize = 16 * 1024;
+/// A buffer that a wide row has made larger than this is not kept for the next.
+const KEPT_BYTES_MAX: usize = 4 * PIECE_BYTES;
 
-/// A client may close its side once it has sent everything, and still read the replies that take no longer than this.
+/// How long a statement runs before a closed socket counts as a hang-up. A client may close its sending side after its
+/// last request, and still wait for the replies.
 const HALF_CLOSE_GRACE: std::time::Duration = std::time::Duration::from_secs(2);
 
 pub trait Socket: AsyncRead + AsyncWrite + Unpin + Send + Sync {}
@@ -52,11 +55,12 @@ pub fn violation(message: impl std::fmt::Display) -> Fault {
 
 pub struct Wire {
     socket: Box<dyn Socket>,
-    /// Which messages may come.
+    /// The phase of the protocol, which decides which messages are valid.
     pub stage: DecodeContext,
     inbound: BytesMut,
     outbound: BytesMut,
-    /// The budget that holds the rows which are being sent. If the client stalls while that is short, it is cut off.
+    /// The memory budget that holds the rows being sent. If the client stalls while that budget is short, it is
+    /// disconnected.
     pub holding: Option<Budget>,
 }
 
@@ -73,7 +77,7 @@ impl Wire {
 
     /// Answers a request for encryption, with one byte and no message.
     pub async fn encrypt(&mut self, tls: Option<&TlsAcceptor>) -> Result<()> {
-        // Bytes that came ahead of the handshake must not pass for encrypted ones.
+        // Plaintext that was injected ahead of the handshake must not be taken for encrypted data.
         if !self.inbound.is_empty() {
             return Err(violation("data came before the answer to a request for encryption"));
         }
@@ -86,7 +90,7 @@ impl Wire {
         Ok(())
     }
 
-    /// Before it waits, it sends all that has been said. It may be cancelled without losing anything.
+    /// Receives the next request. Before it waits, it flushes all buffered replies. It is safe to cancel.
     pub async fn receive(&mut self, budget: &Budget) -> Result<Request> {
         let mut claim = budget.claim();
         loop {
@@ -108,7 +112,8 @@ impl Wire {
         }
     }
 
-    /// Waits for a slow reader, so that no more than a piece is ever held for it.
+    /// Buffers a message, and flushes once [`PIECE_BYTES`] have gathered. So it waits for a slow reader, and never
+    /// holds much for it.
     pub async fn send(&mut self, message: impl Message) -> Result<()> {
         let start = self.outbound.len();
         if let Err(error) = message.encode(&mut self.outbound) {
@@ -120,7 +125,11 @@ impl Wire {
 
     pub async fn flush(&mut self) -> Result<()> {
         let write = async {
+            let is_swollen = self.outbound.len() > KEPT_BYTES_MAX;
             self.socket.write_all_buf(&mut self.outbound).await?;
+            if is_swollen {
+                self.outbound = BytesMut::new();
+            }
             self.socket.flush().await
         };
         tokio::select! {
@@ -130,7 +139,7 @@ impl Wire {
         }
     }
 
-    /// Resolves if the client hangs up. What it sends meanwhile is kept for [`Wire::receive`], up to a piece.
+    /// Resolves if the client hangs up. Up to [`PIECE_BYTES`] that it sends meanwhile are kept for [`Wire::receive`].
     pub async fn hung_up(&mut self) {
         tokio::time::sleep(HALF_CLOSE_GRACE).await;
         while self.inbound.len() < PIECE_BYTES {
@@ -146,7 +155,7 @@ impl Wire {
     }
 }
 
-/// Of an error or a notice.
+/// The fields of an error or a notice, each with the protocol's letter for it.
 pub fn fields(severity: &str, error: &Error) -> Vec<(u8, String)> {
     let fields =
         [(b'S', severity), (b'V', severity), (b'C', error.sqlstate), (b'M', &error.message), (b'H', &error.hint)];

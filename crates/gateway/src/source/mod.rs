@@ -2,8 +2,8 @@
 //!
 //! A source is a producer whose sequence numbers are positions in the other system's log. Freshet's log seals a position
 //! together with the rows up to it, and applies a batch only if it starts where the last one ended. So each change counts
-//! exactly once, whoever crashes, and it is safe for every gateway to run every source. How they avoid doing the same
-//! work is each source's own matter.
+//! exactly once, whoever crashes, and it is safe for every gateway to run every source. Each source has its own way of
+//! keeping the gateways from duplicating the work.
 
 mod kafka;
 mod postgres;
@@ -24,18 +24,18 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::ingest::{FUTURE_MAX, pack};
 use crate::{Error, Gateway, Result};
 
-/// Starts the names of the producers that stand for sources. No client may use it.
+/// The prefix of the names of sources' producers. No client may use it.
 pub(crate) const PRODUCER_PREFIX: &str = "source:";
 
-/// How soon a new table is fed, and a dropped one let go.
+/// How often the catalog is checked for sources to start or stop.
 const CATALOG_INTERVAL: Duration = Duration::from_millis(100);
 
-/// One task of every gateway, such as the reading of a topic. The value holds all that the task needs of the catalog.
+/// A task that every gateway runs, such as reading a topic. The value holds all that the task needs from the catalog.
 trait Source: Clone + PartialEq + Send + 'static {
     /// The tasks that a catalog asks for, each under a number that stays the same in later versions.
     fn in_catalog(catalog: &Catalog) -> BTreeMap<u32, Self>;
 
-    /// Runs until the future is dropped. That happens, at any moment, when the catalog asks for another value or none.
+    /// Runs until the future is dropped. That can happen at any moment, when the catalog changes or removes the source.
     fn run(self, context: Context) -> impl Future<Output = ()> + Send;
 }
 
@@ -69,7 +69,7 @@ async fn supervise<S: Source>(gateway: &Gateway, secrets: &Option<PathBuf>) {
     }
 }
 
-/// What keeps each running source from feeding its tables, for the status.
+/// The problems that keep the running sources from feeding their tables, as the status shows them.
 #[derive(Default)]
 pub(crate) struct Problems(Mutex<Vec<Weak<Mutex<Vec<String>>>>>);
 
@@ -79,7 +79,7 @@ impl Problems {
         sources.iter().filter_map(Weak::upgrade).flat_map(|problems| problems.lock().unwrap().clone()).collect()
     }
 
-    /// A list for one source, which counts for as long as it is held.
+    /// Registers the list of one source's problems. It is shown for as long as the source holds it.
     fn add(&self) -> Arc<Mutex<Vec<String>>> {
         let (problems, mut sources) = (Arc::default(), self.0.lock().unwrap());
         sources.retain(|source| source.strong_count() > 0);
@@ -106,7 +106,7 @@ impl Context {
         *known = problems;
     }
 
-    /// A password or key. It is read anew each time, so a changed one needs no restart.
+    /// Reads a password or key from the secrets folder. It is read again each time, so changing it needs no restart.
     async fn secret(&self, name: &str) -> Result<String, String> {
         let missing = |why: &dyn std::fmt::Display| format!("this gateway has no secret \"{name}\": {why}");
         let folder = self.secrets.as_ref().ok_or_else(|| missing(&"start it with --secrets"))?;
@@ -114,14 +114,15 @@ impl Context {
         Ok(secret.trim_end_matches(['\r', '\n']).to_owned())
     }
 
-    /// Encodes slices for the store. It takes time, so it belongs on the gateway's `cores`.
+    /// Encodes slices for the store. This is CPU-heavy, so call it on the gateway's `cores`.
     fn pack(&self, id: TableId, table: &Table, operation: Operation, slices: Vec<Vec<ArrayRef>>) -> UnstoredWrite {
         pack(id, table, operation, slices, self.gateway.uplink.now() + FUTURE_MAX)
     }
 
-    /// The sealed position of a producer: the `last` of its newest batch, its mark, or 0.
+    /// A producer's sealed position: the `last` of its newest batch, or the mark that a batch has set for it, or else
+    /// 0.
     async fn position(&self, producer: &Arc<str>) -> Result<u64> {
-        // No batch starts at 0, so the refusal of one tells where the next must.
+        // No batch can start at 0, so this empty one is refused, and the refusal says where the next must start.
         let sequence = Some(Sequence { producer: producer.clone(), first: 0, last: 0 });
         match self.offer(Upload { batch: Batch { sequence, ..Batch::default() }, writes: Vec::new() }).await? {
             Verdict::Gap { expected } => Ok(expected - 1),

@@ -1,5 +1,6 @@
 //! DDL: plan the catalog's next version here, store it, and have the coordinator swap it in unless another came first.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -7,7 +8,7 @@ use freshet_delivery::Version;
 use freshet_plan::Catalog;
 use freshet_protocol::gateway::{BuildChange, PoolRules, TableRules, Verdict};
 use freshet_protocol::status::Status;
-use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name};
+use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, ViewId};
 use freshet_sql::{Condition, Statement};
 use freshet_store::Block;
 
@@ -40,8 +41,8 @@ struct Draft {
     tables: Vec<TableRules>,
     build: BuildChange,
     pools: Vec<PoolRules>,
-    /// Whether it takes a view out of a pool that serves it.
-    moves: bool,
+    /// The views that it takes out of a pool that serves them.
+    moves: BTreeSet<ViewId>,
     changes_retention: bool,
 }
 
@@ -55,6 +56,7 @@ impl Gateway {
         let staged = Arc::new(Mutex::new(None));
         let (noted, gateway) = (staged.clone(), self.clone());
         let resumed: Vec<String> = statements.iter().filter_map(Statement::resumes).collect();
+        let moved: Vec<String> = statements.iter().filter_map(Statement::moves).collect();
         let change = move |catalog: &mut Catalog| {
             let statements = gateway.stopped(catalog).without_needless_resumes(catalog, &statements)?;
             let has_changed = freshet_sql::define_or_stage(catalog, &statements)?;
@@ -67,6 +69,7 @@ impl Gateway {
             Some(pending) => self.finish_swap(running, &pending).await?,
             None => epoch,
         };
+        let epoch = if moved.is_empty() { epoch } else { epoch.max(self.until_placed(&moved).await?) };
         let epoch = self.wait_for_copies(&before.catalog).await.map_or(epoch, |copied| copied.max(epoch));
         if resumed.is_empty() { Ok(epoch) } else { self.until_resumed(&resumed, epoch).await }
     }
@@ -122,8 +125,8 @@ impl Gateway {
             };
             // Until then another gateway may take the old catalog for the newest.
             let leases_run_out = tokio::time::sleep(freshet_delivery::CATALOG_LEASE);
-            let epoch = if moves {
-                self.moved(version).await?
+            let epoch = if !moves.is_empty() {
+                self.moved(&moves, version).await?
             } else if starts && builds {
                 // A DROP may start a build too, but nothing waits for that.
                 self.built_in(&building, version).await
@@ -153,7 +156,7 @@ fn draft(
     new.epochs.insert(old.catalog.version, old.since);
     forget_unmentioned_epochs(&mut new);
     let (build, pools) = super::pools::plan(&old.catalog, &mut new, running, status)?;
-    let moves = super::pools::starts_move(&old.catalog, &new);
+    let moves = super::pools::started_moves(&old.catalog, &new);
     let changes_retention = new
         .tables
         .iter()
@@ -179,6 +182,6 @@ fn draft(
 fn forget_unmentioned_epochs(catalog: &mut Catalog) {
     let created = catalog.views.values().map(|view| view.created);
     let dropped = catalog.dropped.iter().flat_map(|dropped| [dropped.created, dropped.dropped]);
-    let mentioned: std::collections::BTreeSet<_> = created.chain(dropped).collect();
+    let mentioned: BTreeSet<_> = created.chain(dropped).collect();
     catalog.epochs.retain(|version, _| mentioned.contains(version));
 }

@@ -3,12 +3,12 @@
 //! A move takes two versions of the catalog. The first builds the view in its new pools while the old ones go on serving
 //! it. The second takes it out of the old ones. Any gateway makes that one, so a move outlives the gateway that began it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use freshet_plan::{Catalog, Purpose, Replica};
+use freshet_plan::{Catalog, Purpose, Relation, Replica, View};
 use freshet_protocol::gateway::{BuildChange, PoolRules};
-use freshet_protocol::status::{Status, WorkerState};
+use freshet_protocol::status::{Status, WorkerState, WorkerStatus};
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, ViewId};
 use freshet_sharing::WouldLoseRows;
 use tokio::time::{sleep, timeout};
@@ -31,16 +31,25 @@ pub(super) fn plan(
     running: Option<CatalogVersion>,
     status: &Status,
 ) -> Result<(BuildChange, Vec<PoolRules>)> {
-    for pool in newly_named(old, new).into_iter().filter(|pool| ***pool != *DEFAULT_POOL) {
-        if !status.workers.iter().any(|worker| worker.pool == *pool && worker.state != WorkerState::Down) {
-            let error = Error::new(Kind::Invalid, "undefined_object", format!("the pool \"{pool}\" has no worker"));
-            return Err(error.hint(format!("Start one with `freshet worker --pool {pool}`.")));
-        }
+    let lacks_workers = |pool: &&Name| {
+        let is_up = |worker: &WorkerStatus| worker.pool == **pool && worker.state != WorkerState::Down;
+        ***pool != *DEFAULT_POOL && !status.workers.iter().any(is_up)
+    };
+    let (named, inherited) = pools_of_new_views(old, new);
+    if let Some(pool) = named.into_iter().chain(pools_with_new_settings(old, new)).find(lacks_workers) {
+        let error = Error::new(Kind::Invalid, "undefined_object", format!("the pool \"{pool}\" has no worker"));
+        return Err(error.hint(format!("Start one with `freshet worker --pool {pool}`.")));
+    }
+    // The statement is right, and may succeed later. To wait for the pool would hold up all other builds.
+    if let Some(pool) = inherited.into_iter().find(lacks_workers) {
+        return Err(Error::unavailable(format!(
+            "a view must be built again in the pool \"{pool}\", which has no worker"
+        ))
+        .hint("Nothing has changed. Try again when the pool has a worker, or move the view out of it first."));
     }
     let stopped = |pool: &str| {
         let pool = status.pools.iter().find(|status| *status.name == *pool);
-        let of_tables = old.stopped_views(&[], &status.table_stops).into_keys();
-        pool.iter().flat_map(|pool| &pool.stopped_views).copied().chain(of_tables).collect()
+        pool.map_or_else(Vec::new, |pool| old.stopped_in(pool).into_keys().collect())
     };
     freshet_sharing::update_pools(old, new, running, stopped).map_err(|WouldLoseRows { view, table, pool }| {
         let (view, table) = (&new.views[&view].name, &new.tables[&table].name);
@@ -54,20 +63,31 @@ pub(super) fn plan(
     })
 }
 
-/// The pools that a view names and did not name before, and those that get settings and were not known before.
-fn newly_named<'a>(old: &Catalog, new: &'a Catalog) -> BTreeSet<&'a Name> {
-    let settings = new
-        .pools
-        .settings
-        .iter()
-        .filter(|(pool, _)| !old.pools.settings.contains_key(*pool) && !old.pools.dataflows.contains_key(*pool));
-    let mut pools: BTreeSet<&Name> = settings.map(|(pool, _)| pool).collect();
+/// The pools that get settings and were not known before.
+fn pools_with_new_settings<'a>(old: &Catalog, new: &'a Catalog) -> impl Iterator<Item = &'a Name> {
+    let is_known = |pool: &Name| old.pools.settings.contains_key(pool) || old.pools.dataflows.contains_key(pool);
+    new.pools.settings.keys().filter(move |pool| !is_known(pool))
+}
+
+/// The pools in which the new catalog has views that the old one has not. First come those that a statement has named.
+/// Then come those that a view has inherited from the one that it replaces.
+fn pools_of_new_views<'a>(old: &Catalog, new: &'a Catalog) -> (BTreeSet<&'a Name>, BTreeSet<&'a Name>) {
+    let has_pool = |view: &View, pool| view.materialized.as_ref().is_some_and(|view| view.pools.contains(pool));
+    let by_name: BTreeMap<&str, &View> = old.views.values().map(|view| (&*view.name, view)).collect();
+    let (mut named, mut inherited) = (BTreeSet::new(), BTreeSet::new());
     for (id, view) in &new.views {
-        let before = old.views.get(id).and_then(|view| view.materialized.as_ref());
-        let named = view.materialized.iter().flat_map(|view| &view.pools);
-        pools.extend(named.filter(|pool| before.is_none_or(|before| !before.pools.contains(pool))));
+        for pool in view.materialized.iter().flat_map(|view| &view.pools) {
+            if old.views.get(id).is_some_and(|before| has_pool(before, pool)) {
+                continue;
+            }
+            if by_name.get(freshet_sql::name_after_swap(new, *id)).is_some_and(|before| has_pool(before, pool)) {
+                inherited.insert(pool);
+            } else {
+                named.insert(pool);
+            }
+        }
     }
-    pools
+    (named, inherited)
 }
 
 /// Each view that is being moved, with a pool that it is leaving.
@@ -77,8 +97,9 @@ fn departures(catalog: &Catalog) -> BTreeSet<(ViewId, Name)> {
     replicas.filter(|(_, replica)| replica.purpose == Purpose::Leaving).map(|(id, it)| (id, it.pool.clone())).collect()
 }
 
-pub(super) fn starts_move(old: &Catalog, new: &Catalog) -> bool {
-    !departures(new).is_subset(&departures(old))
+/// The views that the new catalog begins to take out of a pool that serves them.
+pub(super) fn started_moves(old: &Catalog, new: &Catalog) -> BTreeSet<ViewId> {
+    departures(new).difference(&departures(old)).map(|(view, _)| *view).collect()
 }
 
 impl Gateway {
@@ -97,20 +118,41 @@ impl Gateway {
         epochs.into_iter().min().unwrap_or_default()
     }
 
-    /// Waits until the moves that were under way in this version have ended, and gives an epoch at which they have.
-    pub(super) async fn moved(&self, version: CatalogVersion) -> Result<Epoch> {
+    /// Waits until these views are in all the pools that they name, and in no other. Gives an epoch at which they are.
+    /// It is for a statement that is sent again after its first attempt has begun a move.
+    pub(super) async fn until_placed(&self, names: &[String]) -> Result<Epoch> {
+        let newest = self.delivery.catalogs().newest().await?;
+        let find = |name: &String| match newest.find(name)? {
+            Relation::View(view) => Some(view),
+            Relation::Table(_) => None,
+        };
+        let views: BTreeSet<ViewId> = names.iter().filter_map(find).collect();
+        let mut epoch = self.moved(&views, newest.catalog.version).await?;
+        for replica in views.iter().flat_map(|view| newest.catalog.serving_replicas(*view)) {
+            if self.delivery.visible_in(&replica.pool).is_some_and(|visible| visible.ready < replica.since) {
+                epoch = epoch.max(self.built_in(&[replica.pool], replica.since).await);
+            }
+        }
+        Ok(epoch)
+    }
+
+    /// Waits until the moves of these views that were under way in this version have ended, and gives an epoch at which
+    /// they have.
+    pub(super) async fn moved(&self, views: &BTreeSet<ViewId>, version: CatalogVersion) -> Result<Epoch> {
         let mut awaited: Option<BTreeSet<_>> = None;
         loop {
             self.uplink.until(|cluster| cluster.newest().filter(|sealed| sealed.catalog.version >= version)).await;
             let newest = self.delivery.catalogs().newest().await?;
-            let departures = departures(&newest.catalog);
+            let mut departures = departures(&newest.catalog);
+            departures.retain(|(view, _)| views.contains(view));
             if awaited.get_or_insert_with(|| departures.clone()).is_disjoint(&departures) {
                 return Ok(newest.since);
             }
+            let stopped = self.stopped(&newest.catalog);
             for (view, _) in awaited.iter().flatten().filter(|departure| departures.contains(departure)) {
                 let replicas = newest.catalog.replicas(*view);
-                let mut new = replicas.iter().filter(|replica| replica.purpose == Purpose::Serving);
-                if let Some(Replica { pool, .. }) = new.find(|replica| self.is_stopped_in(*view, &replica.pool)) {
+                let mut new = serving(&replicas);
+                if let Some(Replica { pool, .. }) = new.find(|replica| stopped.is_in_pool(*view, &replica.pool)) {
                     let name = &newest.catalog.views[view].name;
                     let message =
                         format!("the pool \"{pool}\" has stopped \"{name}\", so its old pools go on serving it");
@@ -137,7 +179,7 @@ impl Gateway {
             let moving: BTreeSet<ViewId> = departures(&version.catalog).into_iter().map(|(view, _)| view).collect();
             let moves: Vec<_> =
                 moving.into_iter().map(|view| (view, version.catalog.replicas(view).to_vec())).collect();
-            if !moves.is_empty() && !self.finish(moves).await {
+            if !moves.is_empty() && !self.finish(&version.catalog, moves).await {
                 sleep(RETRY_PAUSE).await;
                 continue;
             }
@@ -146,9 +188,9 @@ impl Gateway {
     }
 
     /// Ends those of the moves that are due, and tells whether those were all.
-    async fn finish(&self, moves: Vec<(ViewId, Vec<Replica>)>) -> bool {
+    async fn finish(&self, catalog: &Catalog, moves: Vec<(ViewId, Vec<Replica>)>) -> bool {
         let count = moves.len();
-        let due: Vec<_> = moves.into_iter().filter(|(view, replicas)| self.has_arrived(*view, replicas)).collect();
+        let mut due: Vec<_> = moves.into_iter().filter(|(_, replicas)| self.has_arrived(replicas)).collect();
         if due.is_empty() {
             return false;
         }
@@ -163,6 +205,12 @@ impl Gateway {
         timeout(OLD_POOL_WAIT_MAX, handover).await.ok();
         sleep(HANDOVER_GRACE).await;
 
+        // A view is not given up for a pool that has stopped it. This is judged last, by the newest status.
+        let stopped = self.stopped(catalog);
+        due.retain(|(view, replicas)| !serving(replicas).any(|replica| stopped.is_in_pool(*view, &replica.pool)));
+        if due.is_empty() {
+            return false;
+        }
         let are_all = due.len() == count;
         let end_moves = move |catalog: &mut Catalog| {
             let mut has_changed = false;
@@ -178,19 +226,15 @@ impl Gateway {
         self.change_catalog(Planner::Own, end_moves).await.is_ok() && are_all
     }
 
-    /// Whether every pool that a view names has built it. The view is not given up for a pool that has stopped it.
-    fn has_arrived(&self, view: ViewId, replicas: &[Replica]) -> bool {
-        let mut new = replicas.iter().filter(|replica| replica.purpose == Purpose::Serving);
-        new.all(|replica| {
-            let is_built =
-                self.delivery.visible_in(&replica.pool).is_some_and(|visible| visible.ready >= replica.since);
-            is_built && !self.is_stopped_in(view, &replica.pool)
+    /// Whether every pool that a view names has built it.
+    fn has_arrived(&self, replicas: &[Replica]) -> bool {
+        serving(replicas).all(|replica| {
+            self.delivery.visible_in(&replica.pool).is_some_and(|visible| visible.ready >= replica.since)
         })
     }
+}
 
-    fn is_stopped_in(&self, view: ViewId, pool: &Name) -> bool {
-        let cluster = self.uplink.cluster();
-        let mut pools = cluster.status().into_iter().flat_map(|status| &status.pools);
-        pools.any(|status| status.name == *pool && status.stopped_views.contains(&view))
-    }
+/// The replicas in the pools that their view names.
+fn serving(replicas: &[Replica]) -> impl Iterator<Item = &Replica> {
+    replicas.iter().filter(|replica| replica.purpose == Purpose::Serving)
 }

@@ -25,7 +25,7 @@ pub(super) enum Keeper {
 }
 
 pub(super) enum Reader {
-    Workers { contents: Contents, has_row_filter: bool },
+    Workers { contents: Contents, hides_error_values: bool },
     Store(RetainedSlices),
 }
 
@@ -49,7 +49,7 @@ impl Reader {
     pub async fn open(gateway: &Gateway, input: &Input, route: &Route, epoch: Epoch) -> Result<Reader, Stop> {
         let (Source::Table(table), Keeper::Store { .. }) = (input.source, input.keeper) else {
             let contents = gateway.uplink.among(route.pools()).contents(input.source, epoch);
-            return Ok(Reader::Workers { contents, has_row_filter: input.row_filter.is_some() });
+            return Ok(Reader::Workers { contents, hides_error_values: input.hides_error_values });
         };
         let slices = gateway.uplink.retained(table, epoch).await.map_err(Error::from)?;
         slices.map(Reader::Store).ok_or(Stop::TooOld)
@@ -57,10 +57,10 @@ impl Reader {
 
     pub async fn next(&mut self) -> Result<Option<Vec<Page>>, Stop> {
         Ok(match self {
-            Reader::Workers { contents, has_row_filter } => {
+            Reader::Workers { contents, hides_error_values } => {
                 let pages = patiently("the workers", contents.next())
                     .await?
-                    .map_err(|unread| Stop::of(unread, *has_row_filter))?;
+                    .map_err(|unread| Stop::of(unread, *hides_error_values))?;
                 pages.map(|pages| pages.into_iter().map(Page::from).collect())
             }
             Reader::Store(slices) => {

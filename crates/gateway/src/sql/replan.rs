@@ -4,22 +4,23 @@
 //! workers for their samples now and then. If the views would be planned differently by those, a gateway stores them in the
 //! catalog, and the new operators are backfilled beside the old ones. No answer changes, and no subscriber notices.
 //!
-//! A backfill reads all history. So there is one only when the history, or the number of edits, has grown by a fixed factor
-//! since the last. All of them together then cost about as much as the last one. And it waits until the workers have time
-//! to spare.
+//! A backfill reads all history, and the old operators run beside the new ones until it ends. What a new plan saves is
+//! replays: the stored rows that joins go over again when a dimension row is edited. So there is a replan only once the
+//! replays since the last one have cost about as much as a backfill would. A cluster whose dimensions are seldom edited
+//! never pays for one.
 //!
 //! Only one backfill runs at a time, and nobody waits for a replan. So a statement that needs one cancels the replan, which
 //! begins again afterwards. A replan that the workers have no room for is cancelled too, since it would never end.
+//! So is one whose new operators the cluster has stopped, as it would a view that takes too much time or memory.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_plan::{Catalog, Fingerprint, Replan, Statistics};
 use freshet_protocol::results::{Question, Reply};
-use freshet_protocol::samples::TableSample;
+use freshet_protocol::samples::Samples;
 use freshet_protocol::status::{ClusterState, WorkerState};
-use freshet_protocol::{CatalogVersion, TableId};
+use freshet_protocol::{CatalogVersion, ViewId};
 use futures::future::BoxFuture;
 use tokio::time::{Instant, sleep};
 
@@ -35,11 +36,18 @@ const PAUSE_FOR_EACH_WORKER: Duration = Duration::from_millis(20);
 const ROWS_MIN: u64 = 64 * 1024;
 /// By what factor the rows, or the edits of small tables, must have grown since the views were last planned.
 const GROWTH_MIN: u64 = 4;
-/// No worker may be busier than this, since the old operators and the new ones run side by side during the backfill.
-const BUSY_MAX: f32 = 0.4;
-/// In so many rounds in a row the cluster must have had room for a backfill. One quiet moment says little.
+/// Backfilling a row costs about as much as replaying it this many times.
+const REPLAYS_PER_BACKFILL: u64 = 16;
+/// A cluster in which a worker is busier than this is slowed by a backfill.
+const BUSY_MAX: f32 = 0.5;
+/// So is one whose epochs take longer than this, however idle its workers are. They wait for each other, and the backfill's
+/// operators would add to every wait.
+const EPOCH_MS_MAX: u32 = 300;
+/// Such a cluster waits for this many times more replays. It must replan in the end, since replays grow with the history.
+const BUSY_PATIENCE: u64 = 4;
+/// In so many rounds in a row the workers must have had time to spare. One quiet moment says little.
 const QUIET_ROUNDS_MIN: u32 = 3;
-/// A replan is cancelled once its backfill has waited this long for room. The coordinator stops views after twice that.
+/// A replan is cancelled once its backfill has waited this long for room. The coordinator stops views after four times that.
 const STALL_MAX: Duration = Duration::from_secs(5);
 const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -48,8 +56,8 @@ const STALL_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 pub(super) enum Hindrance {
     /// A statement has to wait for it.
     Statement,
-    /// A worker's memory or disk is full.
-    Memory,
+    /// A worker's memory or disk is full, or the cluster has stopped the new operators.
+    Cost,
 }
 
 /// The last statistics by which this gateway found nothing to change.
@@ -61,30 +69,70 @@ struct Examined {
     plans: Option<Fingerprint>,
 }
 
+/// What this gateway has seen of the workers' load.
+#[derive(Default)]
+struct Load {
+    /// The statistics that the views are planned by.
+    planned_by: Statistics,
+    /// The rows that were replayed under those plans.
+    replayed_rows: u64,
+    /// The sum of the workers' counters in the last round. It falls when a worker restarts or leaves.
+    counted_rows: Option<u64>,
+    /// In how many rounds in a row the cluster was within [`BUSY_MAX`] and [`EPOCH_MS_MAX`].
+    quiet_rounds: u32,
+}
+
+impl Load {
+    fn observe(&mut self, planned_by: &Statistics, counted_rows: u64, is_quiet: bool) {
+        if *planned_by != self.planned_by {
+            self.planned_by = planned_by.clone();
+            self.replayed_rows = 0;
+        }
+        // Before its first round, a gateway can't tell which plans the replays were of.
+        let before = self.counted_rows.replace(counted_rows).unwrap_or(counted_rows);
+        self.replayed_rows += counted_rows.saturating_sub(before);
+        self.quiet_rounds = if is_quiet { self.quiet_rounds.saturating_add(1) } else { 0 };
+    }
+
+    /// Whether the replays have cost enough to justify a backfill of so many rows.
+    fn justifies_backfill(&self, rows: u64) -> bool {
+        let patience = if self.quiet_rounds >= QUIET_ROUNDS_MIN { 1 } else { BUSY_PATIENCE };
+        self.replayed_rows >= rows.saturating_mul(REPLAYS_PER_BACKFILL * patience)
+    }
+}
+
 impl Gateway {
     /// Runs for as long as the gateway does.
     pub(crate) async fn replan_views(self) {
-        let (mut examined, mut quiet_rounds) = (Examined::default(), 0);
+        let (mut examined, mut load) = (Examined::default(), Load::default());
         loop {
             let workers = self.uplink.cluster().status().map_or(0, |status| status.workers.len());
             let pause = SAMPLING_PAUSE + PAUSE_FOR_EACH_WORKER * workers as u32;
             sleep(pause + pause.mul_f64((self.uplink.store().nonce() % 1000) as f64 / 1000.0)).await;
-            if let Err(error) = self.replan_if_due(&mut examined, &mut quiet_rounds).await {
+            if let Err(error) = self.replan_if_due(&mut examined, &mut load).await {
                 tracing::warn!(?error, "the views could not be planned again");
             }
         }
     }
 
-    async fn replan_if_due(&self, examined: &mut Examined, quiet_rounds: &mut u32) -> Result<()> {
+    async fn replan_if_due(&self, examined: &mut Examined, load: &mut Load) -> Result<()> {
         let version = self.delivery.catalogs().newest().await?;
         let catalog = &version.catalog;
         if let Some(build) = catalog.newest_build().filter(|build| catalog.is_replan(*build))
-            && self.stalls(build).await
+            && (self.is_replan_stopped(build) || self.stalls(build).await)
         {
-            return self.cancel_replan(build, Hindrance::Memory).await;
+            return self.cancel_replan(build, Hindrance::Cost).await;
         }
-        *quiet_rounds = if self.can_afford_backfill(catalog) { quiet_rounds.saturating_add(1) } else { 0 };
-        if *quiet_rounds < QUIET_ROUNDS_MIN || catalog.views.values().all(|view| view.materialized.is_none()) {
+        if catalog.views.values().all(|view| view.materialized.is_none()) {
+            return Ok(());
+        }
+        let samples = self.collect_samples().await;
+        let status = self.uplink.cluster().status().cloned();
+        let is_quiet = status.is_some_and(|status| {
+            status.timings.compute_ms <= EPOCH_MS_MAX && status.workers.iter().all(|worker| worker.busy <= BUSY_MAX)
+        });
+        load.observe(&catalog.statistics, samples.replayed_rows, is_quiet);
+        if !self.can_begin_backfill(catalog) {
             return Ok(());
         }
         // The rows of a table that was dropped or truncated are no history that a backfill would read.
@@ -94,8 +142,10 @@ impl Gateway {
             *examined = Examined { version: catalog.version, statistics: known.clone(), plans: None };
         }
         let mut learned = known.clone();
-        learned.learn(&self.observe_tables().await);
+        let observed = Statistics::of(&samples.tables);
+        learned.learn(&observed);
         if learned.all_rows() < ROWS_MIN
+            || !load.justifies_backfill(learned.all_rows().max(observed.all_rows()))
             || !learned.has_outgrown(&known, GROWTH_MIN)
             || !learned.has_outgrown(&examined.statistics, 2)
             || matches!(&catalog.replan, Some(Replan::DidNotFit(tried)) if !learned.has_outgrown(tried, GROWTH_MIN))
@@ -136,13 +186,22 @@ impl Gateway {
                 return Ok(false);
             }
             tracing::info!(%version, ?hindrance, "cancelling a replan");
-            if let Hindrance::Memory = hindrance {
+            if let Hindrance::Cost = hindrance {
                 catalog.replan = Some(Replan::DidNotFit(statistics));
             }
             Ok(true)
         };
         // It is boxed because `change_catalog` calls it.
         Box::pin(async move { self.change_catalog(Planner::Own, restore).await.map(drop) })
+    }
+
+    /// Whether a pool has stopped the replan with this version while it was still running.
+    fn is_replan_stopped(&self, version: CatalogVersion) -> bool {
+        self.uplink.cluster().status().is_some_and(|status| {
+            let mut stops = status.pools.iter().flat_map(|pool| &pool.view_stops);
+            status.build.as_ref().is_some_and(|build| build.version == version)
+                && stops.any(|stop| stop.view == ViewId::of_replan(version))
+        })
     }
 
     /// Whether the build with this version feeds nothing for [`STALL_MAX`], because a worker has no room.
@@ -161,30 +220,48 @@ impl Gateway {
         false
     }
 
-    /// Only one backfill runs at a time, and it must not add to any trouble. A cluster that can barely keep up with one
-    /// plan can't run two and read its history as well.
-    fn can_afford_backfill(&self, catalog: &Catalog) -> bool {
+    /// Only one backfill runs at a time. It needs room for its state, and must not add to a recovery or a rebalance.
+    fn can_begin_backfill(&self, catalog: &Catalog) -> bool {
         let cluster = self.uplink.cluster();
         let is_building =
             cluster.newest().is_none_or(|sealed| catalog.newest_build().is_some_and(|build| build > sealed.ready));
         let has_room = cluster.status().is_some_and(|status| {
-            status.state == ClusterState::Healthy
-                && status.problems.is_empty()
-                && status.workers.iter().all(|worker| worker.busy <= BUSY_MAX)
+            matches!(status.state, ClusterState::Healthy | ClusterState::Overloaded)
                 && status.workers.iter().all(|worker| worker.has_spare_room || worker.state == WorkerState::Down)
         });
         has_room && !is_building
     }
 
-    async fn observe_tables(&self) -> Statistics {
-        let mut merged: BTreeMap<TableId, TableSample> = BTreeMap::new();
+    async fn collect_samples(&self) -> Samples {
+        let mut merged = Samples::default();
         let epoch = self.uplink.until(|cluster| cluster.newest()).await.epoch;
         for answer in self.uplink.ask(Question::Samples { epoch }).await.answers {
-            let Reply::Samples(samples) = answer.reply else { continue };
-            for (table, sample) in &samples {
-                merged.entry(*table).or_default().merge(sample);
+            if let Reply::Samples(samples) = answer.reply {
+                merged.merge(&samples);
             }
         }
-        Statistics::of(&merged)
+        merged
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_plan::TableStatistics;
+    use freshet_protocol::TableId;
+
+    use super::*;
+
+    #[test]
+    fn replays_justify_a_backfill_sooner_in_a_quiet_cluster_and_only_once() {
+        let (mut load, first) = (Load::default(), Statistics::default());
+        // The counter falls once, when a worker restarts.
+        for counted_rows in [5000, 6000, 200, 800] {
+            load.observe(&first, counted_rows, true);
+        }
+        assert!(load.justifies_backfill(100) && !load.justifies_backfill(101));
+        load.observe(&first, 800, false);
+        assert!(load.justifies_backfill(25) && !load.justifies_backfill(26));
+        load.observe(&Statistics([(TableId(1), TableStatistics::default())].into()), 800, true);
+        assert!(!load.justifies_backfill(1));
     }
 }

@@ -43,6 +43,8 @@ pub(super) struct Input {
     pub keeper: Keeper,
     /// The rows that the reader may see.
     pub row_filter: Option<Expr>,
+    /// As [`crate::Grant::hides_error_values`].
+    pub hides_error_values: bool,
     /// What all rows that matter have in common, if a key or an index finds them.
     lookup: Option<Lookup>,
 }
@@ -126,7 +128,8 @@ impl Running {
                 }
                 _ => Keeper::Workers,
             };
-            Input { source: *source, types: types.clone(), keeper, row_filter, lookup }
+            let hides_error_values = self.grant().hides_error_values(&version.catalog, *source);
+            Input { source: *source, types: types.clone(), keeper, row_filter, hides_error_values, lookup }
         };
         sources.iter().map(input).collect()
     }
@@ -138,8 +141,12 @@ impl Running {
         }
         let newest = self.gateway().delivery.catalogs().newest().await?;
         // Comparing the policies themselves would miss one that has been made and taken back, or passed to a successor.
-        let differ = |relation| newest.catalog.defined_in(relation) != bound.catalog.defined_in(relation);
-        if inputs.iter().any(|input| differ(input.source.into())) {
+        let differs = |input: &Input| {
+            let relation = input.source.into();
+            newest.catalog.defined_in(relation) != bound.catalog.defined_in(relation)
+                || newest.catalog.derives_from_protected(relation) != input.hides_error_values
+        };
+        if inputs.iter().any(differs) {
             return Err(Error::new(
                 Kind::NotFound,
                 "undefined_object",
@@ -205,7 +212,7 @@ impl Running {
         at: Sealed,
     ) -> Result<Option<Collected>, Stop> {
         let found = patiently("the workers", self.gateway().delivery.look_up(version, source, lookup, at)).await?;
-        found.transpose().map_err(|unread| Stop::of(unread, self.grant().has_row_filter(&version.catalog, source)))
+        found.transpose().map_err(|unread| Stop::of(unread, self.grant().hides_error_values(&version.catalog, source)))
     }
 
     async fn run_whole(
@@ -276,13 +283,13 @@ pub(super) fn sorted_rows(select: &Select, batches: Vec<Batch>, epoch: Epoch) ->
 }
 
 impl Stop {
-    /// If the reader `has_row_filter`, the value in a view's error may be of a row that is hidden from her.
-    pub fn of(unread: Unread, has_row_filter: bool) -> Stop {
+    /// Why rows could not be read, as the reader may be told it.
+    pub fn of(unread: Unread, hides_error_values: bool) -> Stop {
         match unread {
             Unread::TooOld => Stop::TooOld,
             Unread::Failed(failure) if failure.code == "view_dropped" => dropped().into(),
             Unread::Failed(failure) => Stop::Error(failure.into()),
-            Unread::InError(error) if has_row_filter => Stop::Error(error.without_value().into()),
+            Unread::InError(error) if hides_error_values => Stop::Error(error.without_value().into()),
             Unread::InError(error) => Stop::Error(error.into()),
         }
     }

@@ -63,7 +63,7 @@ impl Gateway {
         let heard = self.uplink.cluster().sealed_epoch().unwrap_or_default();
         let status =
             self.uplink.until(|cluster| cluster.status().filter(|status| status.sealed_epoch > heard).cloned()).await;
-        let mut stopped = status.pools.iter().flat_map(|pool| &pool.stopped_views).copied();
+        let mut stopped = status.pools.iter().flat_map(|pool| &pool.view_stops).map(|stop| stop.view);
         stopped.find(|view| pending.staged.contains(&Relation::View(*view)))
     }
 

@@ -172,3 +172,36 @@ async fn a_reader_resumes_across_an_error_during_which_the_query_was_started() {
     let (_, after) = cluster.get(1, &url(query, &format!("&after={}", before["epoch"]))).await;
     assert_eq!(after["messages"][0]["views"], json!({"q": {"delete": [[2]]}}), "{after}");
 }
+
+/// The second gateway has never seen the query, and the workers can show it only rows that are newer than the error.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_reader_resumes_from_before_an_error_that_still_lasts_and_gets_a_delta() {
+    let cluster = Cluster::start(DDL).await;
+    let made =
+        cluster.sql("CREATE MATERIALIZED VIEW shares AS SELECT id, desk, 100 / (desk + 1) AS share FROM t").await;
+    cluster.select("SELECT * FROM shares", made).await;
+    cluster.sql("CREATE INDEX ON shares (desk)").await;
+    // By a scan, by the key, and by an index.
+    let queries = ["id < 4", "id IN (1, 2, 3)", "desk IN (0, 1, 2) AND id < 4"]
+        .map(|condition| format!("SELECT id FROM shares WHERE {condition}"));
+    let (_, before) = cluster.get(0, &url(&queries[0], "")).await;
+    let after = format!("&after={}", before["epoch"]);
+
+    let broken = cluster.sql("DELETE FROM t WHERE id = 2; UPDATE t SET desk = -1 WHERE id = 3").await;
+    let mut subscription = Subscription::new(cluster.client(1), &["v"]);
+    while subscription.next().await.unwrap().epoch() < broken {}
+    for query in &queries {
+        let (_, reply) = cluster.get(1, &url(query, &after)).await;
+        let message = &reply["messages"][0];
+        assert_eq!(message["type"], "delta", "{query}: {reply}");
+        assert_eq!(message["views"]["q"]["error"]["code"], "division_by_zero", "{query}: {reply}");
+    }
+
+    // The rows from before the error were worked out rightly, so the delta across the whole of it is right too.
+    let healed = cluster.sql("UPDATE t SET desk = 0 WHERE id = 3").await;
+    while subscription.next().await.unwrap().epoch() < healed {}
+    for query in &queries {
+        let (_, reply) = cluster.get(1, &url(query, &after)).await;
+        assert_eq!(reply["messages"][0]["views"], json!({"q": {"delete": [[2]]}}), "{query}: {reply}");
+    }
+}

@@ -150,6 +150,33 @@ fn message(kind: u8, body: &[u8]) -> Vec<u8> {
     [&[kind][..], &(body.len() as u32 + 4).to_be_bytes(), body].concat()
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn subscribers_who_do_not_read_can_not_each_hold_a_wide_row() {
+    let schema = "CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS SELECT string_agg(repeat('x', n), '') FROM t";
+    let mut cluster = Cluster::start(schema).await;
+    let epoch = cluster.sql("INSERT INTO t SELECT 1000000 FROM generate_series(1, 20)").await;
+    cluster.select("SELECT 1", epoch).await;
+    let address = listen(&mut cluster, |options| options.memory_bytes = 256 << 20).await;
+    let mut sockets = Vec::new();
+    for _ in 0..12 {
+        let socket = sockets.push_mut(TcpStream::connect(address).await.unwrap());
+        socket.write_all(b"\0\0\0\x10\0\x03\0\0user\0u\0\0Q\0\0\0\x10SUBSCRIBE v\0").await.unwrap();
+    }
+    let mut refusals = 0;
+    for socket in &mut sockets {
+        // It reads up to an error, or to the beginning of the wide row.
+        loop {
+            let (kind, len) = (socket.read_u8().await.unwrap(), socket.read_u32().await.unwrap() as usize);
+            if kind == b'E' || len > 1 << 20 {
+                refusals += usize::from(kind == b'E');
+                break;
+            }
+            socket.read_exact(&mut vec![0; len - 4]).await.unwrap();
+        }
+    }
+    assert!((1..12).contains(&refusals), "{refusals}");
+}
+
 /// Sends bytes, and gives the kinds of the messages that follow the greeting until the gateway hangs up.
 async fn exchange(address: SocketAddr, bytes: &[u8]) -> String {
     let (mut socket, mut reply) = (TcpStream::connect(address).await.unwrap(), Vec::new());

@@ -83,7 +83,7 @@ async fn deep_sql_is_an_error_and_not_a_crash() {
 async fn views_are_planned_again_once_a_dimension_is_seen_to_be_edited() {
     let view = |group| {
         format!(
-            "CREATE MATERIALIZED VIEW by_{group} AS SELECT {group}, count(*) FROM sales JOIN shops USING (shop) GROUP BY 1;"
+            "CREATE MATERIALIZED VIEW by_{group} AS SELECT {group}, count(*), sum(sale) FROM sales JOIN shops USING (shop) GROUP BY 1;"
         )
     };
     let tables = "CREATE TABLE shops (shop INT PRIMARY KEY, rent INT);
@@ -95,17 +95,26 @@ async fn views_are_planned_again_once_a_dimension_is_seen_to_be_edited() {
         plan.contains("aggregates before joining shops")
     };
     assert!(!is_deferred().await);
-    for rent in 0..10 {
-        cluster.sql(&format!("INSERT INTO shops SELECT shop, {rent} FROM generate_series(0, 3) shop")).await;
-    }
-    let epoch = cluster.sql("INSERT INTO sales SELECT n, n % 4 FROM generate_series(1, 200000) n").await;
+    cluster.sql("INSERT INTO sales SELECT n, n % 4 FROM generate_series(1, 200000) n").await;
+    let edit_all = async |rent: u32| {
+        let epoch =
+            cluster.sql(&format!("INSERT INTO shops SELECT shop, {rent} FROM generate_series(0, 3) shop")).await;
+        assert_eq!(cluster.select("SELECT * FROM by_rent", epoch).await, json!([[rent, 200_000, 20_000_100_000_u64]]));
+    };
     let replanned = async {
+        let mut edits = 0;
         while !is_deferred().await {
-            assert_eq!(cluster.select("SELECT * FROM by_rent", epoch).await, json!([[9, 200_000]]));
+            edit_all(edits).await;
+            edits += 1;
             tokio::time::sleep(std::time::Duration::from_millis(100)).await;
         }
+        assert!(edits > 8, "a replan must wait until the replays have cost as much as it does");
+        edit_all(9).await;
     };
     tokio::time::timeout(std::time::Duration::from_secs(120), replanned).await.expect("a replan");
     let epoch = cluster.sql("INSERT INTO shops VALUES (0, 1)").await;
-    assert_eq!(cluster.select("SELECT * FROM by_rent ORDER BY 1", epoch).await, json!([[1, 50_000], [9, 150_000]]));
+    assert_eq!(
+        cluster.select("SELECT * FROM by_rent ORDER BY 1", epoch).await,
+        json!([[1, 50_000, 5_000_100_000_u64], [9, 150_000, 15_000_000_000_u64]])
+    );
 }

@@ -1,5 +1,6 @@
 //! The calls that need all of a group's values: a minimum that may be retracted, a percentile, a joined text.
 
+use freshet_limits::{before_allocating, note_stored_rows};
 use freshet_plan::{AggregateFunction, TotalsCall, Value};
 use freshet_rows::{Changes, Codec, Field, varint};
 use freshet_state::{Key, Rows, Tables};
@@ -17,11 +18,13 @@ pub struct Bags<'a> {
     heaps: Option<Heaps<'a>>,
     key: Vec<u8>,
     note: Vec<u8>,
+    /// The head of a heap that has one value, which is not stored.
+    single: Vec<u8>,
 }
 
 impl<'a> Bags<'a> {
     pub fn new(tables: Tables<'a>, append_only: bool) -> Self {
-        Self { tables, append_only, heaps: None, key: Vec::new(), note: Vec::new() }
+        Self { tables, append_only, heaps: None, key: Vec::new(), note: Vec::new(), single: Vec::new() }
     }
 
     /// Applies changes to the bag of a group's `index`th call. Reads the call's part of the `old` state, if there is
@@ -37,18 +40,33 @@ impl<'a> Bags<'a> {
     ) {
         let (result, note) =
             old.as_mut().map(|old| (take_bytes(&mut old.shown), take_bytes(&mut old.hidden))).unwrap_or_default();
-        let mut parts = parts.filter(|part| !part.is_empty()).peekable();
-        if parts.peek().is_none() {
+        let mut parts = parts.filter(|part| !part.is_empty());
+        let Some(first) = parts.next() else {
             varint::put_bytes(&mut new.hidden, note);
             return varint::put_bytes(&mut new.shown, result);
+        };
+        let second = parts.next();
+        let is_extreme = matches!(call.function, AggregateFunction::Min | AggregateFunction::Max);
+        self.note.clear();
+        let note = if is_extreme && note.is_empty() && !result.is_empty() {
+            Head::write_single(result, &mut self.single);
+            &self.single[..]
+        } else {
+            note
+        };
+        if is_extreme
+            && second.is_none()
+            && only_change(first).is_some_and(|change| Head::read(note).write_changed(change, 1, &mut self.note))
+        {
+            return write_extreme(&self.note, new);
         }
+        let parts = [first].into_iter().chain(second).chain(parts);
         self.key.clear();
         self.key.extend_from_slice(group.bytes());
         varint::put(&mut self.key, index as u64);
         let key = Key::new(group.vnode(), &self.key);
-        self.note.clear();
 
-        if matches!(call.function, AggregateFunction::Min | AggregateFunction::Max) {
+        if is_extreme {
             let heaps = self.heaps.get_or_insert_with(|| Heaps::new(self.tables.index(PAGES)));
             let mut update = heaps.open(key, Head::read(note));
             for mut part in parts {
@@ -56,10 +74,11 @@ impl<'a> Bags<'a> {
                 std::iter::from_fn(|| varint::take_bytes(&mut part)).for_each(|page| update.file(page));
             }
             update.close(1, &mut self.note);
-            varint::put_bytes(&mut new.hidden, &self.note);
-            return varint::put_bytes(&mut new.shown, Head::read(&self.note).values().next().unwrap_or_default().0);
+            return write_extreme(&self.note, new);
         }
         let changes = parts.flat_map(|mut part| Changes::read(take_bytes(&mut part)));
+        // One record may bring thousands of values, and its own credit does not cover that many.
+        let changes = changes.inspect(|_| note_stored_rows(1));
         let result = match call.function {
             // What is not first now never will be.
             AggregateFunction::Nth { skipped: 0, .. } if self.append_only => {
@@ -89,17 +108,36 @@ impl<'a> Bags<'a> {
     }
 }
 
+/// What a record changes in a heap, if that is one value and no page.
+#[inline]
+fn only_change(mut part: &[u8]) -> Option<(&[u8], i64)> {
+    let mut changes = take_bytes(&mut part);
+    let change = varint::take_bytes(&mut changes).zip(varint::take_signed(&mut changes));
+    change.filter(|_| changes.is_empty() && part.is_empty())
+}
+
+/// A heap with just one value needs no note, since that value is the result.
+#[inline]
+fn write_extreme(note: &[u8], new: &mut Written) {
+    let head = Head::read(note);
+    varint::put_bytes(&mut new.hidden, if head.has_one_value_at_most() { &[] } else { note });
+    varint::put_bytes(&mut new.shown, head.values().next().unwrap_or_default().0);
+}
+
 fn result_of(call: &TotalsCall, fields: &[Field], values: Rows) -> Value {
+    let rows = values.iter().inspect(|_| note_stored_rows(1));
     match &call.function {
         _ if values.is_empty() => Value::Null,
-        AggregateFunction::StringAgg { separator, .. } => joined(values.iter(), fields, separator),
-        AggregateFunction::ArrayAgg { .. } => listed(values.iter(), fields),
+        AggregateFunction::StringAgg { separator, .. } => {
+            joined(rows.collect::<Vec<_>>().iter().copied(), fields, separator)
+        }
+        AggregateFunction::ArrayAgg { .. } => listed(rows, fields),
         // Of equal counts, `max_by_key` takes the last.
         AggregateFunction::Mode { .. } => {
-            let (mut most_frequent, _) = values.iter().rev().max_by_key(|(_, count)| *count).expect("there is a first");
+            let (mut most_frequent, _) = rows.rev().max_by_key(|(_, count)| *count).expect("there is a first");
             fields[0].take_value(&mut most_frequent)
         }
-        AggregateFunction::Nth { skipped, .. } => argument(nth(values.iter(), i64::from(*skipped)), fields),
+        AggregateFunction::Nth { skipped, .. } => argument(nth(rows, i64::from(*skipped)), fields),
         other => unreachable!("{other:?} keeps no plain bag"),
     }
 }
@@ -117,7 +155,12 @@ pub fn listed<'a>(values: impl Iterator<Item = (&'a [u8], i64)>, fields: &[Field
     let order = Codec::new(fields[..fields.len() - 1].iter().copied());
     let mut array = Vec::new();
     for (value, count) in values {
-        array.extend(order.split(value).1.repeat(count.max(0) as usize));
+        let (item, copies) = (order.split(value).1, count.max(0) as usize);
+        if copies > 1 {
+            // A join can make billions of copies of a row at no cost.
+            before_allocating(item.len().saturating_mul(copies));
+        }
+        (0..copies).for_each(|_| array.extend_from_slice(item));
     }
     Value::Bytes(array)
 }
@@ -128,7 +171,7 @@ pub fn joined<'a>(values: impl Iterator<Item = (&'a [u8], i64)> + Clone, fields:
     let size = |(row, (_, count)): (usize, (&[u8], i64))| {
         (texts.value(row).len() + separator.len() + size_of::<&str>()).saturating_mul(count.max(0) as usize)
     };
-    freshet_limits::before_allocating(values.clone().enumerate().map(size).fold(0, usize::saturating_add));
+    before_allocating(values.clone().enumerate().map(size).fold(0, usize::saturating_add));
     let repeated = values.clone().enumerate().flat_map(|(row, (_, count))| (0..count).map(move |_| texts.value(row)));
     Value::Text(repeated.collect::<Vec<_>>().join(separator))
 }

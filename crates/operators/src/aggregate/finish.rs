@@ -2,47 +2,64 @@
 
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BinaryArray, Int64Array};
+use arrow::array::{ArrayRef, BinaryBuilder, Int64Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::Decimal128Type;
 use freshet_plan::{AggregateFunction, TotalsCall, Type, Value};
-use freshet_rows::{Codec, array_of, data_type};
+use freshet_rows::{array_of, data_type};
 use freshet_scalar::{Code, Decimal, Error, Interval, Result};
 use num_bigint::{BigInt, Sign};
 
-use super::Accumulation;
-use super::bags::result_field;
 use super::exact::Exact;
-use super::group::take_bytes;
 
-/// Reads one call from the front of each state. A result that fails is NULL.
-pub fn column(
-    call: &TotalsCall,
-    accumulation: &Accumulation,
-    states: &mut [&[u8]],
-    mut failed: impl FnMut(usize, Error),
-) -> ArrayRef {
-    let Accumulation::Sums(tallies) = accumulation else {
-        let codec = Codec::new([result_field(call)]);
-        let results = states.iter_mut().map(|state| match take_bytes(state) {
-            [] => NULL,
-            result => result,
-        });
-        return codec.decode(results).remove(0);
-    };
-    if matches!(call.function, AggregateFunction::Partial(_)) {
-        let starts = states.to_vec();
-        skip(accumulation, states);
-        let sums = starts.iter().zip(&*states).map(|(start, rest)| &start[..start.len() - rest.len()]);
-        return Arc::new(BinaryArray::from_iter_values(sums));
+/// A packed sum has at most 19 digits, so it can be given this many more and still be a `numeric`.
+const SPARE_DIGITS: u8 = 19;
+
+/// One tally's sum in each row.
+pub struct Tallied<'a> {
+    pub integers: Vec<i64>,
+    /// The rows in which it is not that integer, in order, each with its value.
+    pub exceptions: &'a [(usize, Exact)],
+}
+
+impl Tallied<'_> {
+    /// The rows must be taken in order.
+    fn take(&mut self, row: usize) -> Exact {
+        match self.exceptions {
+            [(first, value), rest @ ..] if *first == row => {
+                self.exceptions = rest;
+                value.clone()
+            }
+            _ => Exact::integer(self.integers[row]),
+        }
     }
-    if let Some(column) = plain_column(call, tallies.len(), states) {
-        return column;
+}
+
+/// The results of a call that is made from sums. One that fails is NULL.
+pub fn column(call: &TotalsCall, mut tallies: Vec<Tallied>, mut failed: impl FnMut(usize, Error)) -> ArrayRef {
+    let len = tallies[0].integers.len();
+    if matches!(call.function, AggregateFunction::Partial(_)) {
+        let (mut column, mut sums) = (BinaryBuilder::with_capacity(len, 8 * len), Vec::new());
+        for row in 0..len {
+            sums.clear();
+            tallies.iter_mut().for_each(|tally| tally.take(row).write(&mut sums));
+            column.append_value(&sums);
+        }
+        return Arc::new(column.finish());
+    }
+    if is_a_tally(call) && tallies.iter().all(|tally| tally.exceptions.is_empty()) {
+        let last = tallies.pop().expect("a call has a tally").integers;
+        let nulls = tallies.first().map(|values| BooleanBuffer::collect_bool(len, |row| values.integers[row] > 0));
+        let column = Int64Array::new(last.into(), nulls.map(NullBuffer::new).filter(|nulls| nulls.null_count() > 0));
+        return match call.ty {
+            Type::Int8 => Arc::new(column),
+            ty => Arc::new(column.unary::<_, Decimal128Type>(i128::from).with_data_type(data_type(ty))),
+        };
     }
     let mut sums = Vec::with_capacity(tallies.len());
-    let results = states.iter_mut().enumerate().map(|(row, state)| {
+    let results = (0..len).map(|row| {
         sums.clear();
-        sums.extend(tallies.iter().map(|_| Exact::read(state)));
+        sums.extend(tallies.iter_mut().map(|tally| tally.take(row)));
         result(call, &sums).unwrap_or_else(|error| {
             failed(row, error);
             Value::Null
@@ -51,58 +68,35 @@ pub fn column(
     array_of(call.ty, &results.collect::<Vec<_>>())
 }
 
-/// A count, or an exact sum, of which no number is large: the commonest by far. Otherwise it takes nothing.
-fn plain_column(call: &TotalsCall, tallies: usize, states: &mut [&[u8]]) -> Option<ArrayRef> {
-    let scale_of_arg = if let Some(Type::Numeric { scale, .. }) = call.arg { scale } else { 0 };
+/// Whether its result is its last tally as it is: a count or an exact sum, the commonest calls by far.
+pub fn is_a_tally(call: &TotalsCall) -> bool {
     match (&call.function, call.ty) {
-        (AggregateFunction::Count, _) | (AggregateFunction::Sum, Type::Int8) => {}
-        (AggregateFunction::Sum, Type::Numeric { scale, .. }) if scale == scale_of_arg => {}
-        _ => return None,
+        (AggregateFunction::Count, _) | (AggregateFunction::Sum, Type::Int8) => true,
+        (AggregateFunction::Sum, Type::Numeric { scale, .. }) => scale == scale_of_argument(call),
+        _ => false,
     }
-    let take_tally = |states: &mut [&[u8]]| {
-        let mut is_plain = true;
-        let take = |state| Exact::take_plain(state).unwrap_or_else(|| std::mem::take(&mut is_plain).into());
-        Some(states.iter_mut().map(take).collect::<Vec<i64>>()).filter(|_| is_plain)
-    };
-    let mut rests = states.to_vec();
-    let lens = take_tally(&mut rests)?;
-    let column = if tallies == 1 {
-        Int64Array::from(lens)
-    } else {
-        let nulls = NullBuffer::new(BooleanBuffer::collect_bool(lens.len(), |row| lens[row] > 0));
-        Int64Array::new(take_tally(&mut rests)?.into(), Some(nulls).filter(|nulls| nulls.null_count() > 0))
-    };
-    states.copy_from_slice(&rests);
-    Some(match call.ty {
-        Type::Int8 => Arc::new(column),
-        ty => Arc::new(column.unary::<_, Decimal128Type>(i128::from).with_data_type(data_type(ty))),
-    })
 }
 
-/// Whether [`column`] might call `failed`.
-pub fn can_fail(call: &TotalsCall) -> bool {
+fn scale_of_argument(call: &TotalsCall) -> u8 {
+    if let Some(Type::Numeric { scale, .. }) = call.arg { scale } else { 0 }
+}
+
+/// Whether [`column`] might call `failed`, given whether any of the call's sums is an exception.
+pub fn can_fail(call: &TotalsCall, has_exceptions: bool) -> bool {
     use AggregateFunction::*;
-    !matches!((&call.function, call.arg), (Min | Max, _) | (Avg, Some(Type::Int2 | Type::Int4)))
-}
-
-/// Passes over what [`column`] would read.
-pub fn skip(accumulation: &Accumulation, states: &mut [&[u8]]) {
-    match accumulation {
-        Accumulation::Sums(tallies) => {
-            states.iter_mut().for_each(|state| tallies.iter().for_each(|_| _ = Exact::read(state)))
-        }
-        _ => states.iter_mut().for_each(|state| _ = take_bytes(state)),
+    match (&call.function, call.ty) {
+        (Count, _) | (Sum | Avg, Type::Int8 | Type::Float4 | Type::Float8) => has_exceptions,
+        (Sum | Avg, Type::Numeric { scale, .. }) => has_exceptions || scale > scale_of_argument(call) + SPARE_DIGITS,
+        (Sum | Avg | VarPop | VarSamp | StddevPop | StddevSamp, _) => true,
+        _ => has_exceptions,
     }
 }
 
-/// In a field whose NULLs come last.
-const NULL: &[u8] = &[0xff];
-
-/// `sums` are in the order that [`Accumulation::of`] gives their tallies.
+/// `sums` are in the order that [`super::Accumulation::of`] gives their tallies.
 pub fn result(call: &TotalsCall, sums: &[Exact]) -> Result<Value> {
     use AggregateFunction::*;
     let len = sums[0].to_i128().ok_or_else(|| out_of_range(Type::Int8))?;
-    let scale = if let Some(Type::Numeric { scale, .. }) = call.arg { scale } else { 0 };
+    let scale = scale_of_argument(call);
     let divisor = if call.function == Avg { len } else { 1 };
     match (&call.function, call.ty, &sums[1..]) {
         (Count, ..) => bigint(&sums[0]).map(Value::Int),

@@ -9,23 +9,35 @@ use freshet_state::Key;
 use super::Accumulation;
 use super::bags::Bags;
 use super::exact::Exact;
+use super::vector::{Slots, Vector};
 
 pub struct Schema {
     pub key: Codec,
     pub append_only: bool,
     pub calls: Vec<(TotalsCall, Accumulation)>,
-    /// For each call, whether it counts the rows of an output. If every output has such a call, a group is kept for as long
-    /// as one of them is not zero. The group's own count may then include rows that no output wants, and is ignored.
-    is_presence: Option<Vec<bool>>,
+    pub slots: Slots,
+    /// The positions of the calls that are not made from sums, in order.
+    pub unsummed: Vec<usize>,
+    /// The slots that count the rows of each output. If every output has one, a group is kept for as long as one of them is
+    /// not zero. The group's own count may then include rows that no output wants, and is ignored.
+    presences: Option<Vec<usize>>,
 }
 
 impl Schema {
     pub fn new(totals: &freshet_plan::Totals) -> Self {
         let calls = totals.calls.iter().map(|call| (call.clone(), Accumulation::of(call, totals.append_only)));
-        let presences: Option<Vec<usize>> = totals.cutoffs.iter().map(|cutoff| cutoff.presence).collect();
-        let presences = presences.filter(|presences| !presences.is_empty());
-        let is_presence = presences.map(|presences| (0..calls.len()).map(|call| presences.contains(&call)).collect());
-        Self { key: Codec::keys(&totals.group), append_only: totals.append_only, calls: calls.collect(), is_presence }
+        let calls: Vec<_> = calls.collect();
+        let slots = Slots::new(calls.iter().map(|(_, accumulation)| accumulation));
+        let presences: Option<Vec<usize>> =
+            totals.rankings.iter().map(|ranking| Some(slots.of_call[ranking.presence?][0])).collect();
+        Self {
+            key: Codec::keys(&totals.group),
+            append_only: totals.append_only,
+            unsummed: (0..calls.len()).filter(|call| slots.of_call[*call].is_empty()).collect(),
+            presences: presences.filter(|presences| !presences.is_empty()),
+            calls,
+            slots,
+        }
     }
 
     /// Makes `new` the sum of a group's state and its records, and returns whether the group has any rows.
@@ -39,30 +51,22 @@ impl Schema {
     ) -> bool {
         new.hidden.clear();
         new.shown.clear();
-        let mut has_rows = sum(old.as_mut().map(|old| &mut old.hidden), parts, &mut new.hidden);
-        has_rows &= self.is_presence.is_none();
-        for (index, (call, accumulation)) in self.calls.iter().enumerate() {
-            match accumulation {
-                Accumulation::Sums(_) if self.is_presence.as_ref().is_some_and(|is_presence| is_presence[index]) => {
-                    has_rows |= sum(old.as_mut().map(|old| &mut old.shown), parts, &mut new.shown);
-                }
-                Accumulation::Sums(tallies) => {
-                    tallies.iter().for_each(|_| _ = sum(old.as_mut().map(|old| &mut old.shown), parts, &mut new.shown));
-                }
-                Accumulation::Least(_) => {
-                    let values = parts.iter_mut().chain(old.as_mut().map(|old| &mut old.shown)).map(take_bytes);
-                    varint::put_bytes(
-                        &mut new.shown,
-                        values.filter(|value| !value.is_empty()).min().unwrap_or_default(),
-                    );
-                }
-                Accumulation::Bag(fields) => {
-                    check_size(&new.hidden);
-                    bags.update((key, index), (call, fields), parts.iter_mut().map(take_bytes), &mut old, new);
-                }
+        let has_rows = sum(old.as_mut().map(|old| &mut old.hidden), parts, &mut new.hidden);
+        new.sums.reset(&self.slots);
+        for bytes in parts.iter_mut().chain(old.as_mut().map(|old| &mut old.shown)) {
+            new.sums.add(&self.slots, bytes);
+        }
+        new.sums.write(&self.slots, &mut new.shown);
+        for &index in &self.unsummed {
+            if let (call, Accumulation::Bag(fields)) = &self.calls[index] {
+                check_size(&new.hidden);
+                bags.update((key, index), (call, fields), parts.iter_mut().map(take_bytes), &mut old, new);
+            } else {
+                let values = parts.iter_mut().chain(old.as_mut().map(|old| &mut old.shown)).map(take_bytes);
+                varint::put_bytes(&mut new.shown, values.filter(|value| !value.is_empty()).min().unwrap_or_default());
             }
         }
-        has_rows
+        self.presences.as_ref().map_or(has_rows, |slots| slots.iter().any(|slot| !new.sums.is_zero(*slot)))
     }
 }
 
@@ -116,7 +120,7 @@ pub fn take_bytes<'a>(bytes: &mut &'a [u8]) -> &'a [u8] {
 pub struct Stored<'a> {
     /// What may change while its row does not: the number of its rows, and a note for each bag.
     pub hidden: &'a [u8],
-    /// For each call, what its result is made from.
+    /// The vector of its sums, and then the result of each other call.
     pub shown: &'a [u8],
 }
 
@@ -131,4 +135,5 @@ impl<'a> Stored<'a> {
 pub struct Written {
     pub hidden: Vec<u8>,
     pub shown: Vec<u8>,
+    sums: Vector,
 }

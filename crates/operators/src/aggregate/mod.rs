@@ -1,12 +1,13 @@
 //! GROUP BY, in two nodes. [`Partials`] boils a worker's rows down to one record for each view and group, so a hot key
 //! costs one record. [`Totals`] adds the records to one aggregate's state, and yields the rows that change.
 //!
-//! A record is the group's key, its number of rows, and then for each call what its [`Accumulation`] says.
+//! A record is the group's key, its number of rows, the [`vector`] of all its sums, and then for each other call what its
+//! [`Accumulation`] says. An aggregate without calls is a [`Distinct`], and has records of its own.
 
 mod bags;
-mod bounds;
+mod blocks;
 mod cells;
-mod cutoff;
+mod distinct;
 mod endings;
 mod exact;
 mod finish;
@@ -14,13 +15,17 @@ mod group;
 mod grouping;
 mod partials;
 mod pass;
+mod pruning;
 mod quantile;
+mod ranking;
 mod results;
 mod sliding;
 mod tallies;
 mod totals;
 mod values;
+mod vector;
 
+pub use distinct::Distinct;
 use freshet_plan::{AggregateFunction, TotalsCall, Type};
 use freshet_rows::Field;
 pub use partials::Partials;
@@ -41,6 +46,10 @@ enum Accumulation {
 }
 
 impl Accumulation {
+    fn tallies(&self) -> &'static [Tally] {
+        if let Self::Sums(tallies) = self { tallies } else { &[] }
+    }
+
     fn of(call: &TotalsCall, append_only: bool) -> Self {
         use AggregateFunction::*;
         use Tally::*;

@@ -6,27 +6,29 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, BinaryArray, UInt32Array};
-use arrow::buffer::OffsetBuffer;
+use arrow::buffer::{BooleanBuffer, OffsetBuffer};
 use arrow::compute::take;
 use freshet_rows::{BATCH_ROWS_MAX, Batch, Codec, Field, Rows, varint};
 
 use super::Accumulation;
+use super::blocks::{self, Blocks};
 use super::endings::{Endings, Packer};
+use super::exact::Exact;
 use super::grouping::{Grouped, Grouper};
 use super::partials::{Call, Member};
 use super::tallies::{Addends, Sums, Tally};
 use super::values::{Scratch, Values};
+use super::vector::{Slots, Vector};
 use crate::select::{Chunk, Dictionary, Matcher, Memo, Term};
 use crate::{Emit, Errors, OverBudget};
 
 /// Records are emitted when they take this much, even if they are few.
 const BATCH_BYTES_MAX: usize = 1024 * 1024;
 
-/// One of a record's fields, for each group.
+/// One of a record's fields that is not a sum, for each group.
 enum Piece<'a> {
-    Sums(Rc<Sums>),
     Least(Rows, Field),
-    /// For a heap, with the rows' ordinals and what turns them into its order.
+    /// A bag's values. For a minimum or maximum of numbers, also each row's ordinal, and a mask that reverses their order.
     Bag(Values, Option<(&'a [i64], i64)>),
     Packed(Packer),
 }
@@ -48,7 +50,7 @@ impl Subset<'_> {
 /// The work on one chunk.
 pub struct Pass<'a> {
     pub chunk: &'a Chunk<'a>,
-    /// Unless the chunk was narrowed.
+    /// The index of the chunk's filters. A chunk that was narrowed to one filter's rows has none.
     pub matcher: Option<&'a Matcher<'a>>,
     pub grouper: &'a mut Grouper,
     pub scratch: &'a mut Scratch,
@@ -60,6 +62,7 @@ pub struct Pass<'a> {
 pub struct Prepared {
     counts: OnceCell<Addends>,
     pub addends: Memo<(Term, Tally), Addends>,
+    blocks: Memo<(Term, Field), Blocks>,
     endings: Memo<(Term, Field), Option<Rc<Endings>>>,
 }
 
@@ -69,11 +72,18 @@ impl<'a> Pass<'a> {
         let (chunk, counts) = (self.chunk, self.chunk.counts());
         member.group.iter().for_each(|(term, _)| chunk.column(*term).report_failures(rows, counts, output, out));
         let key: Vec<_> = member.group.iter().map(|(term, field)| chunk.column(*term).dictionary(*field)).collect();
+        if member.is_distinct {
+            return self.distinct(member, &key, output, rows, out);
+        }
         let groups = self.grouper.group(rows, key.iter().map(|dictionary| dictionary.digits()));
         let (all, filtered) = (self.subset(rows.into(), groups.of_row, groups.examples.len()), Memo::default());
-        let mut pieces = Vec::with_capacity(1 + 2 * member.calls.len());
-        pieces.push(Piece::Sums(all.sizes.clone()));
-        for call in &member.calls {
+        let (mut pieces, mut sums) = (Vec::new(), Vec::with_capacity(member.slots.len()));
+        for (call, slots) in member.calls.iter().zip(&member.slots.of_call) {
+            if let Some(filter) = call.filter.filter(|_| call.counts_alone) {
+                let passing = self.passing(filter, rows, output, out);
+                sums.push((slots[0], self.count_passing(&passing, all.grouped())));
+                continue;
+            }
             let subset =
                 call.filter.map(|filter| filtered.get(filter, || self.filter(filter, all.grouped(), output, out)));
             let subset = subset.as_deref().unwrap_or(&all);
@@ -83,36 +93,103 @@ impl<'a> Pass<'a> {
                 Accumulation::Sums(tallies) if call.is_final => {
                     let addends =
                         Addends::of_partials(chunk.column(call.terms[0]), tallies.len(), grouped.rows, counts);
-                    pieces.extend(addends.iter().map(|addends| Piece::Sums(Rc::new(addends.sum(grouped, counts)))));
+                    sums.extend(
+                        slots.iter().zip(addends).map(|(slot, addends)| (*slot, Rc::new(addends.sum(grouped, counts)))),
+                    );
+                }
+                Accumulation::Sums(_) if let Some(test) = call.indicator => {
+                    let passing = self.passing(test, grouped.rows, output, out);
+                    sums.extend([(slots[0], subset.sizes.clone()), (slots[1], self.count_passing(&passing, grouped))]);
                 }
                 Accumulation::Sums(tallies) => {
-                    pieces.extend(tallies.iter().map(|tally| Piece::Sums(self.sums(call, *tally, subset))));
+                    sums.extend(
+                        slots.iter().zip(*tallies).map(|(slot, tally)| (*slot, self.sums(call, *tally, subset))),
+                    );
                 }
                 Accumulation::Least(field) => pieces.push(self.least(call.terms[0], *field, grouped)),
                 Accumulation::Bag(fields) => pieces.push(self.bag(call, fields, grouped)),
             }
         }
-        self.emit(&key, &groups.examples, &mut pieces, output, out)
+        let mut sums = Columns::new(&member.slots, &sums);
+        let mut records = Records::new(output, groups.examples.len());
+        for (group, row) in groups.examples.iter().enumerate() {
+            let bytes = &mut records.bytes;
+            Dictionary::write_row(&key, *row, bytes);
+            let key_end = bytes.len();
+            all.sizes.get(group).write(bytes);
+            sums.write(group, bytes);
+            pieces.iter_mut().for_each(|piece| self.write(piece, group, bytes));
+            // A record of zeros changes nothing. Its group has no rows here, or its changes cancel for this view.
+            if bytes[key_end..].iter().all(|byte| *byte == 0) {
+                records.discard();
+            } else {
+                records.close(out)?;
+            }
+        }
+        records.emit(out)
+    }
+
+    /// Writes the records of a DISTINCT, one for each block.
+    fn distinct(
+        &mut self,
+        member: &Member,
+        key: &[Rc<Dictionary>],
+        output: u32,
+        rows: &[u32],
+        out: &mut dyn Emit,
+    ) -> Result<(), OverBudget> {
+        let (last, others) = key.split_last().expect("a DISTINCT has a column");
+        let blocks = self.prepared.blocks.get(member.group[others.len()], || Blocks::new(last));
+        let digits = others.iter().map(|dictionary| dictionary.digits()).chain([(&blocks.codes[..], blocks.len)]);
+        let groups = self.grouper.group(rows, digits);
+        let mut records = Records::new(output, groups.examples.len());
+        let grouped = Grouped { rows, groups: &groups.of_row, len: groups.examples.len() };
+        blocks.net(grouped, self.chunk.counts(), |group, changes| {
+            Dictionary::write_row(key, groups.examples[group], &mut records.bytes);
+            let (stem, last, _) = blocks::split(&records.bytes);
+            let at = stem.len();
+            records.bytes[at] = last;
+            changes.write(&mut records.bytes);
+            records.close(out)
+        })?;
+        records.emit(out)
     }
 
     fn subset<'r>(&self, rows: Cow<'r, [u32]>, groups: Vec<u32>, len: usize) -> Subset<'r> {
         let counts = self.chunk.counts();
-        let addends = self.prepared.counts.get_or_init(|| Addends::narrow(counts.to_vec(), 0));
-        let sizes = Rc::new(addends.sum(Grouped { rows: &rows, groups: &groups, len }, counts));
+        let sizes = Rc::new(self.counts().sum(Grouped { rows: &rows, groups: &groups, len }, counts));
         Subset { rows, groups, len, sizes }
     }
 
-    /// Those that pass a call's filter.
+    /// The rows that pass a call's filter.
     fn filter(&self, filter: Term, all: Grouped, output: u32, errors: &mut dyn Errors) -> Subset<'static> {
-        let (rows, groups) = if let Some(passing) = self.matcher.and_then(|matcher| matcher.passing(filter)) {
-            all.filter(|row| passing.value(row))
-        } else {
-            let column = self.chunk.column(filter);
-            column.report_failures(all.rows, self.chunk.counts(), output, errors);
-            let truth = column.array().as_boolean();
-            all.filter(|row| truth.is_valid(row) & truth.value(row))
-        };
+        let passing = self.passing(filter, all.rows, output, errors);
+        let (rows, groups) = all.filter(|row| passing.value(row));
         self.subset(rows.into(), groups, all.len)
+    }
+
+    /// Which of the chunk's rows pass a test. Its errors are reported for the given rows.
+    fn passing(&self, test: Term, rows: &[u32], output: u32, errors: &mut dyn Errors) -> BooleanBuffer {
+        self.matcher.and_then(|matcher| matcher.passing(test)).unwrap_or_else(|| {
+            let column = self.chunk.column(test);
+            column.report_failures(rows, self.chunk.counts(), output, errors);
+            let truth = column.array().as_boolean();
+            truth.nulls().map_or_else(|| truth.values().clone(), |nulls| truth.values() & nulls.inner())
+        })
+    }
+
+    fn count_passing(&self, passing: &BooleanBuffer, grouped: Grouped) -> Rc<Sums> {
+        let Addends::Small(counts) = self.counts() else {
+            let (rows, groups) = grouped.filter(|row| passing.value(row));
+            return self.subset(rows.into(), groups, grouped.len).sizes;
+        };
+        let mut sizes = vec![0; grouped.len];
+        grouped.pairs().for_each(|(row, group)| sizes[group] += counts[row] * i64::from(passing.value(row)));
+        Rc::new(Sums::Small(sizes))
+    }
+
+    fn counts(&self) -> &Addends {
+        self.prepared.counts.get_or_init(|| Addends::narrow(self.chunk.counts().to_vec(), 0))
     }
 
     fn sums(&self, call: &Call, tally: Tally, subset: &Subset) -> Rc<Sums> {
@@ -170,41 +247,10 @@ impl<'a> Pass<'a> {
         Piece::Bag(Values::new(grouped, dictionaries, self.chunk.counts(), self.grouper), order)
     }
 
-    /// `examples` are a row of each group.
-    fn emit(
-        &mut self,
-        key: &[Rc<Dictionary>],
-        examples: &[u32],
-        pieces: &mut [Piece],
-        output: u32,
-        out: &mut dyn Emit,
-    ) -> Result<(), OverBudget> {
-        let mut records = Records::with_capacity(examples.len());
-        for (group, row) in examples.iter().enumerate() {
-            let Records { bytes, ends } = &mut records;
-            let start = bytes.len();
-            Dictionary::write_row(key, *row, bytes);
-            let key_end = bytes.len();
-            pieces.iter_mut().for_each(|piece| self.write(piece, group, bytes));
-            // So it is for a group without rows, or whose rows were replaced by some that are the same to this view.
-            if bytes[key_end..].iter().all(|byte| *byte == 0) {
-                bytes.truncate(start);
-            } else {
-                ends.push(i32::try_from(bytes.len()).expect("a chunk is far smaller"));
-            }
-            if ends.len() > BATCH_ROWS_MAX || bytes.len() > BATCH_BYTES_MAX {
-                let full = std::mem::replace(&mut records, Records::with_capacity(examples.len() - group));
-                out.emit(output, full.into_batch())?;
-            }
-        }
-        out.emit(output, records.into_batch())
-    }
-
-    /// Nothing, be it no sum, no value or no change, is one zero byte.
+    /// Writes one group's part of a piece. If there is no value or no change, that is one zero byte.
     #[inline]
     fn write(&mut self, piece: &mut Piece, group: usize, out: &mut Vec<u8>) {
         match piece {
-            Piece::Sums(sums) => sums.write(group, out),
             Piece::Least(least, field) => {
                 varint::put_bytes(out, Some(least.get(group)).filter(|least| !field.is_null(least)).unwrap_or_default())
             }
@@ -217,23 +263,75 @@ impl<'a> Pass<'a> {
     }
 }
 
+/// An aggregate's sums by slot, to be written by group.
+struct Columns<'a> {
+    slots: &'a Slots,
+    small: Vec<(usize, &'a [i64])>,
+    large: Vec<(usize, &'a Sums)>,
+    vector: Vector,
+}
+
+impl<'a> Columns<'a> {
+    fn new(slots: &'a Slots, sums: &'a [(usize, Rc<Sums>)]) -> Self {
+        let (mut small, mut large) = (Vec::with_capacity(sums.len()), Vec::new());
+        for (slot, sums) in sums {
+            match &**sums {
+                Sums::Zeros => {}
+                Sums::Small(sums) => small.push((*slot, &sums[..])),
+                sums => large.push((*slot, sums)),
+            }
+        }
+        Self { slots, small, large, vector: Vector::default() }
+    }
+
+    #[inline]
+    fn write(&mut self, group: usize, out: &mut Vec<u8>) {
+        self.vector.reset(self.slots);
+        self.small.iter().for_each(|(slot, sums)| self.vector.integers[*slot] = sums[group]);
+        for (slot, sums) in &self.large {
+            let sum: Exact = sums.get(group);
+            if !sum.is_zero() {
+                self.vector.add_exact(*slot, &sum);
+            }
+        }
+        self.vector.write(self.slots, out);
+    }
+}
+
+/// The records for one output, while they are written.
 struct Records {
+    output: u32,
     bytes: Vec<u8>,
-    /// After a zero.
+    /// A zero, and then the offset at which each record ends.
     ends: Vec<i32>,
 }
 
 impl Records {
-    fn with_capacity(records: usize) -> Self {
-        let records = records.min(BATCH_ROWS_MAX) + 1;
+    fn new(output: u32, expected: usize) -> Self {
+        let records = expected.min(BATCH_ROWS_MAX) + 1;
         let mut ends = Vec::with_capacity(records);
         ends.push(0);
-        Self { bytes: Vec::with_capacity(32 * records), ends }
+        Self { output, bytes: Vec::with_capacity(32 * records), ends }
     }
 
-    fn into_batch(self) -> Batch {
+    /// Takes back what was written since the last record.
+    fn discard(&mut self) {
+        self.bytes.truncate(self.ends[self.ends.len() - 1] as usize);
+    }
+
+    /// Ends the record that was written, and emits the batch if it is full.
+    #[inline]
+    fn close(&mut self, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        self.ends.push(i32::try_from(self.bytes.len()).expect("a chunk is far smaller"));
+        if self.ends.len() > BATCH_ROWS_MAX || self.bytes.len() > BATCH_BYTES_MAX {
+            std::mem::replace(self, Self::new(self.output, self.ends.len())).emit(out)?;
+        }
+        Ok(())
+    }
+
+    fn emit(self, out: &mut dyn Emit) -> Result<(), OverBudget> {
         let records = BinaryArray::new(OffsetBuffer::new(self.ends.into()), self.bytes.into(), None);
         let len = records.len();
-        Batch::inserts(vec![Arc::new(records)], len)
+        out.emit(self.output, Batch::inserts(vec![Arc::new(records)], len))
     }
 }

@@ -4,6 +4,7 @@
 //! to plain integers there, so that every aggregate runs the same short loop.
 
 use arrow::array::{Array, AsArray};
+use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, IntervalMonthDayNanoType};
 use freshet_plan::Value;
 
@@ -28,6 +29,11 @@ pub enum Tally {
 }
 
 impl Tally {
+    /// Whether it counts values, and so stays smaller than their totals.
+    pub fn is_count(self) -> bool {
+        matches!(self, Tally::Values | Tally::NaNs | Tally::Infinities | Tally::NegativeInfinities)
+    }
+
     /// What one value adds. It must not be NULL.
     pub fn addend(self, value: &Value) -> Exact {
         let float = if let Value::Float(bits) = value { f64::from_bits(*bits) } else { 0.0 };
@@ -71,8 +77,15 @@ impl Addends {
 
     pub fn new(column: &Column, tally: Tally, counts: &[i64]) -> Self {
         let array = column.array();
+        let is_unusual = matches!(tally, Tally::NaNs | Tally::Infinities | Tally::NegativeInfinities);
+        if is_unusual && let Some(floats) = array.as_primitive_opt::<Float64Type>() {
+            // Without an early exit this is compiled to vector instructions.
+            if floats.values().iter().fold(true, |all, float| all & float.is_finite()) {
+                return Self::Zeros;
+            }
+        }
         let weights: &[i64] = match array.nulls().filter(|nulls| nulls.null_count() > 0) {
-            Some(nulls) => &counts.iter().zip(nulls).map(|(count, valid)| count * i64::from(valid)).collect::<Vec<_>>(),
+            Some(nulls) => &without_nulls(counts, nulls),
             None if tally == Tally::Values => return Self::Counts,
             None => counts,
         };
@@ -216,6 +229,15 @@ impl Addends {
     }
 }
 
+/// The counts, with zero for the rows that are NULL.
+fn without_nulls(counts: &[i64], nulls: &NullBuffer) -> Vec<i64> {
+    let mut weights = Vec::with_capacity(counts.len());
+    for (counts, valid) in counts.chunks(64).zip(nulls.inner().bit_chunks().iter_padded()) {
+        weights.extend(counts.iter().enumerate().map(|(bit, count)| count & -((valid >> bit & 1) as i64)));
+    }
+    weights
+}
+
 /// One tally's sum for each group.
 pub enum Sums {
     Zeros,
@@ -240,12 +262,12 @@ impl From<Sums> for Addends {
 
 impl Sums {
     #[inline]
-    pub fn write(&self, group: usize, out: &mut Vec<u8>) {
+    pub fn get(&self, group: usize) -> Exact {
         match self {
-            Self::Zeros => Exact::write_integer(0, out),
-            Self::Small(sums) => Exact::write_integer(sums[group].into(), out),
-            Self::Narrow(sums, exponent) => Exact::Small(sums[group], *exponent).write(out),
-            Self::Wide(sums) => sums[group].write(out),
+            Self::Zeros => Exact::ZERO,
+            Self::Small(sums) => Exact::integer(sums[group]),
+            Self::Narrow(sums, exponent) => Exact::Small(sums[group], *exponent),
+            Self::Wide(sums) => sums[group].clone(),
         }
     }
 }

@@ -4,129 +4,82 @@ use std::hash::BuildHasher;
 
 use arrow::array::AsArray;
 use foldhash::fast::FixedState;
-use freshet_protocol::Vnode;
+use freshet_protocol::{VNODES, Vnode};
 use freshet_rows::{BATCH_ROWS_MAX, Batch, varint};
-use freshet_state::{Key, Map, PREFETCH_KEYS, Update, compare};
+use freshet_state::{Key, Map, Tables, Update, compare};
 use hashbrown::HashTable;
 
 use super::bags::Bags;
-use super::bounds::{self, Bound, Bounds};
-use super::cutoff::Cutoff;
-use super::finish;
 use super::group::{Schema, Stored, Written, take_bytes};
+use super::pruning::{Cache, Pruning, ROWS_AT_ONCE};
+use super::ranking::Ranking;
 use super::results::{Results, Unfinished};
 use crate::{Context, Emit, Operator, Outbox, OverBudget, Record, recycled};
 
 const GROUPS: u8 = 0;
-const BOUNDS: u8 = 1;
+
+/// Keys of up to this many bytes get at most [`SHORT_KEY_SALTS`] salts. There can be only few of them, and if they were
+/// spread over many threads, pruning would show nearly all.
+const SHORT_KEY_BYTES: usize = 3;
+const SHORT_KEY_SALTS: usize = 32;
 
 pub struct Totals {
     schema: Schema,
     /// One for each output. Without any there is one output, which has all rows.
-    cutoffs: Vec<Cutoff>,
-    /// As [`freshet_plan::Cutoff::salts`].
+    rankings: Vec<Ranking>,
+    /// As [`freshet_plan::Ranking::salts`].
     salts: usize,
-    /// The calls that are finished only for rows near the top.
-    put_off: Vec<usize>,
-    /// Its output is, which takes an append-only input and no calls.
-    append_only: bool,
+    cache: Cache,
 }
 
 impl Totals {
     pub fn new(totals: &freshet_plan::Totals) -> Self {
-        let cutoff = |(cutoff, output)| Cutoff::new(cutoff, output, totals.group.len());
-        let cutoffs: Vec<_> = totals.cutoffs.iter().zip(0..).map(cutoff).collect();
-        let can_wait = |call: &usize| {
-            !finish::can_fail(&totals.calls[*call]) && cutoffs.iter().all(|cutoff| !cutoff.ranked_calls.contains(call))
-        };
         Self {
             schema: Schema::new(totals),
-            salts: totals.cutoffs.first().map_or(1, |cutoff| cutoff.salts.into()),
-            put_off: (0..totals.calls.len()).filter(|call| !cutoffs.is_empty() && can_wait(call)).collect(),
-            append_only: totals.append_only && totals.calls.is_empty() && cutoffs.is_empty(),
-            cutoffs,
+            rankings: totals
+                .rankings
+                .iter()
+                .zip(0..)
+                .map(|(ranking, output)| Ranking::new(ranking, output, totals.group.len()))
+                .collect(),
+            salts: totals.rankings.first().map_or(1, |ranking| ranking.salts.into()),
+            cache: Cache::default(),
         }
-    }
-
-    fn emit(
-        &self,
-        changed: &mut Unfinished,
-        bounds: Option<&mut Bounds>,
-        out: &mut dyn Emit,
-    ) -> Result<(), OverBudget> {
-        if changed.vnodes.is_empty() {
-            return Ok(());
-        }
-        if let Some(bounds) = bounds {
-            let results = Results::new(&self.schema, changed, &self.put_off, |call, error, count| {
-                let readers = self.cutoffs.iter().zip(0..).filter(|(cutoff, _)| cutoff.calls.contains(&call));
-                readers.for_each(|(_, output)| out.error(Some(output), error, count));
-            });
-            let starts: Vec<usize> = changed.vnodes.iter().map(|lane| bounds.open(*lane)).collect();
-            self.cutoffs.iter().try_for_each(|cutoff| cutoff.admit(&results, &starts, bounds.all(), out))?;
-        } else {
-            let results = Results::new(&self.schema, changed, &[], |_, error, count| out.error(None, error, count));
-            out.emit(0, results.into_batch())?;
-        }
-        changed.clear();
-        Ok(())
-    }
-
-    /// A DISTINCT of rows that never leave need not count them.
-    fn receive_keys(&self, mut seen: Map, records: &[Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let (mut fresh, mut keys) = (Unfinished::with_capacity(records.len().min(BATCH_ROWS_MAX)), Vec::new());
-        for records in records.chunks(BATCH_ROWS_MAX) {
-            for records in records.chunks(PREFETCH_KEYS) {
-                keys.extend(records.iter().map(|record| Key::new(record.vnode, take_bytes(&mut &*record.bytes))));
-                seen.prefetch(&keys);
-                for key in keys.drain(..) {
-                    seen.update(key, |old, _| {
-                        if old.is_none() {
-                            fresh.push(key.vnode(), key.bytes(), &[], 1);
-                        }
-                        Update::Put
-                    });
-                }
-            }
-            self.emit(&mut fresh, None, out)?;
-        }
-        Ok(())
-    }
-
-    /// Reads a lane, if any of its bounds has to move.
-    fn revise(&self, lane: Vnode, bounds: &mut [Bound], groups: &Map, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        if !self.cutoffs.iter().zip(&*bounds).any(|(cutoff, bound)| cutoff.has_outlived(bound)) {
-            return Ok(());
-        }
-        let mut rows = Unfinished::default();
-        groups.for_each(lane, |key, state| rows.push(lane, key, Stored::read(state).shown, 1));
-        // Their errors were reported when they arose.
-        let results = Results::new(&self.schema, &rows, &self.put_off, |_, _, _| {});
-        self.cutoffs.iter().zip(bounds).try_for_each(|(cutoff, bound)| cutoff.revise(&results, bound, out))
     }
 }
 
 impl Operator for Totals {
+    fn start(&mut self, _tables: Tables) {
+        self.cache = Cache::default();
+    }
+
     fn push(&mut self, _input: usize, batch: &Batch, outbox: &mut Outbox) {
         let records = batch.columns[0].as_binary::<i32>();
-        let origin = self.cutoffs.first().map(|_| outbox.own_vnode(&[]));
+        // An aggregate with rankings keeps its groups in the vnodes from this one on.
+        let origin = self.rankings.first().map(|_| outbox.own_vnode(&[]));
         for record in (0..batch.len()).map(|row| records.value(row)) {
             let key = take_bytes(&mut &*record);
-            let home = outbox.own_vnode(key);
-            outbox.send(origin.map_or(home, |origin| bounds::lane(key, home, origin, self.salts)), &[record]);
+            let mut vnode = outbox.own_vnode(key);
+            if let Some(origin) = origin {
+                let salts = if key.len() <= SHORT_KEY_BYTES { self.salts.min(SHORT_KEY_SALTS) } else { self.salts };
+                vnode = Vnode(((origin.index() + vnode.index() % salts) % VNODES) as u16);
+            }
+            outbox.send(vnode, &[record]);
         }
     }
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
-        if self.append_only {
-            return self.receive_keys(context.tables.map(GROUPS), records, out);
+        let Self { schema, rankings, cache, .. } = self;
+        let ByKey { keys, latest, earlier } = &ByKey::new(records);
+        let (mut groups, mut bags) = (context.tables.map(GROUPS), Bags::new(context.tables, schema.append_only));
+        let mut pruning = rankings.first().map(|_| Pruning::new(schema, rankings, cache, context.tables));
+        if let Some(pruning) = &mut pruning {
+            pruning.load(&groups, out)?;
+            pruning.enter(keys.iter().map(|key| key.vnode()));
         }
-        let (keys, latest, earlier) = by_key(records);
-        let (mut groups, mut bags) = (context.tables.map(GROUPS), Bags::new(context.tables, self.schema.append_only));
-        let mut bounds = self.cutoffs.first().map(|_| Bounds::new(context.tables.map(BOUNDS), self.cutoffs.len()));
-        let mut changed = Unfinished::with_capacity((2 * keys.len()).min(BATCH_ROWS_MAX + 2 * PREFETCH_KEYS));
-        let (mut new, mut spare) = (Written::default(), Vec::<&[u8]>::new());
-        for (keys, latest) in keys.chunks(PREFETCH_KEYS).zip(latest.chunks(PREFETCH_KEYS)) {
+        let rows_at_once = if pruning.is_some() { ROWS_AT_ONCE } else { BATCH_ROWS_MAX };
+        let (mut changed, mut new, mut spare) = (Unfinished::default(), Written::default(), Vec::<&[u8]>::new());
+        for (keys, latest) in keys.chunks(groups.prefetch_keys()).zip(latest.chunks(groups.prefetch_keys())) {
             groups.prefetch(keys);
             for (&key, &latest) in keys.iter().zip(latest) {
                 groups.update(key, |old, state| {
@@ -134,7 +87,7 @@ impl Operator for Totals {
                     let positions = std::iter::successors(Some(latest), |at| earlier[*at as usize]);
                     parts.extend(positions.map(|at| records[at as usize].bytes));
                     let old = old.map(Stored::read);
-                    let has_rows = self.schema.merge(key, old, &mut parts, &mut bags, &mut new);
+                    let has_rows = schema.merge(key, old, &mut parts, &mut bags, &mut new);
                     spare = recycled(parts);
 
                     let (before, after) = (old.map(|old| old.shown), has_rows.then_some(&new.shown[..]));
@@ -147,35 +100,74 @@ impl Operator for Totals {
                     if has_rows { Update::Put } else { Update::Remove }
                 });
             }
-            if changed.vnodes.len() >= BATCH_ROWS_MAX {
-                self.emit(&mut changed, bounds.as_mut(), out)?;
+            if changed.len() >= rows_at_once {
+                emit(schema, rankings, &mut changed, pruning.as_mut(), &groups, out)?;
             }
         }
-        self.emit(&mut changed, bounds.as_mut(), out)?;
-        bounds.map_or(Ok(()), |bounds| bounds.close(|lane, bounds| self.revise(lane, bounds, &groups, out)))
+        emit(schema, rankings, &mut changed, pruning.as_mut(), &groups, out)?;
+        pruning.map_or(Ok(()), |mut pruning| pruning.close(&groups, out))
     }
 
+    /// Without calls, a group's row never changes.
     fn is_append_only(&self) -> bool {
-        self.append_only
+        self.schema.append_only && self.schema.calls.is_empty() && self.rankings.is_empty()
     }
 }
 
-/// Takes the keys off the records. Returns the distinct ones, the last record of each, and for each record the one
-/// before it with the same key.
-fn by_key<'a>(records: &mut [Record<'a>]) -> (Vec<Key<'a>>, Vec<u32>, Vec<Option<u32>>) {
-    let mut known = HashTable::<u32>::with_capacity(records.len());
-    let (mut keys, mut latest) = (Vec::with_capacity(records.len()), Vec::with_capacity(records.len()));
-    let hash = |key: Key| FixedState::default().hash_one(key);
-    let earlier = records.iter_mut().zip(0..).map(|(record, at)| {
-        let key = Key::new(record.vnode, take_bytes(&mut record.bytes));
-        if let Some(group) = known.find(hash(key), |group| keys[*group as usize] == key) {
-            return Some(std::mem::replace(&mut latest[*group as usize], at));
-        }
-        known.insert_unique(hash(key), keys.len() as u32, |group| hash(keys[*group as usize]));
-        keys.push(key);
-        latest.push(at);
-        None
-    });
-    let earlier = earlier.collect();
-    (keys, latest, earlier)
+/// Passes on the changed rows and their errors, and forgets them.
+fn emit(
+    schema: &Schema,
+    rankings: &[Ranking],
+    changed: &mut Unfinished,
+    pruning: Option<&mut Pruning>,
+    groups: &Map,
+    out: &mut dyn Emit,
+) -> Result<(), OverBudget> {
+    if changed.len() == 0 {
+        return Ok(());
+    }
+    let results = Results::new(schema, changed);
+    if let Some(pruning) = pruning {
+        results.check(|call, error, count| {
+            let readers = rankings.iter().zip(0..).filter(|(ranking, _)| ranking.calls.contains(&call));
+            readers.for_each(|(_, output)| out.error(Some(output), error, count));
+        });
+        pruning.admit(&results, groups, out)?;
+    } else {
+        results.check(|_, error, count| out.error(None, error, count));
+        let counts = (0..results.len()).map(|row| results.count(row)).collect();
+        out.emit(0, results.batch(&Vec::from_iter(0..schema.calls.len()), counts))?;
+    }
+    changed.clear();
+    Ok(())
+}
+
+/// Records, linked into a list for each of their keys.
+pub(super) struct ByKey<'a> {
+    /// The distinct keys, and the last record of each.
+    pub keys: Vec<Key<'a>>,
+    pub latest: Vec<u32>,
+    /// For each record, the one before it with the same key.
+    pub earlier: Vec<Option<u32>>,
+}
+
+impl<'a> ByKey<'a> {
+    /// Takes the keys off the records.
+    pub fn new(records: &mut [Record<'a>]) -> Self {
+        let mut known = HashTable::<u32>::with_capacity(records.len());
+        let (mut keys, mut latest) = (Vec::with_capacity(records.len()), Vec::with_capacity(records.len()));
+        let hash = |key: Key| FixedState::default().hash_one(key);
+        let earlier = records.iter_mut().zip(0..).map(|(record, at)| {
+            let key = Key::new(record.vnode, take_bytes(&mut record.bytes));
+            if let Some(group) = known.find(hash(key), |group| keys[*group as usize] == key) {
+                return Some(std::mem::replace(&mut latest[*group as usize], at));
+            }
+            known.insert_unique(hash(key), keys.len() as u32, |group| hash(keys[*group as usize]));
+            keys.push(key);
+            latest.push(at);
+            None
+        });
+        let earlier = earlier.collect();
+        Self { keys, latest, earlier }
+    }
 }

@@ -60,7 +60,7 @@ impl Values {
 
     /// With few groups and few values, counting each pair in a table is quicker than sorting the rows.
     fn tabulated(grouped: Grouped, dictionaries: Vec<Rc<Dictionary>>, counts: &[i64]) -> Self {
-        let Dictionary { codes, examples, .. } = &*dictionaries[0];
+        let (codes, examples) = (&dictionaries[0].codes, dictionaries[0].examples());
         let mut table = vec![0; grouped.len * examples.len()];
         grouped.pairs().for_each(|(row, group)| table[group * examples.len() + codes[row] as usize] += counts[row]);
         let (mut sorted, mut starts) = (Vec::new(), vec![0]);

@@ -9,6 +9,8 @@
 
 pub mod page;
 
+use std::cmp::Ordering;
+
 use foldhash::fast::FixedState;
 use freshet_rows::{Changes, key_hash, varint};
 use freshet_state::{Index, Key, compare};
@@ -19,6 +21,9 @@ use crate::recycled;
 
 /// How many values the head keeps beyond those wanted, so that retractions seldom exhaust it. It may grow to twice that.
 pub const SPARE_VALUES: usize = 8;
+
+/// A head is small if it takes no more than this for each value that it may keep.
+const SMALL_ENTRY_BYTES: usize = 12;
 
 /// Pages are checked for values that repeat or cancel when they take this much, and then as they multiply.
 const CHECKED_BYTES_MIN: usize = 4096;
@@ -52,6 +57,53 @@ impl<'a> Head<'a> {
     /// The least values in order, with their counts: at least as many as are wanted, if there are so many.
     pub fn values(self) -> impl Iterator<Item = Entry<'a>> + Clone {
         Changes::read(self.values)
+    }
+
+    /// Makes `out` the head of a heap that has one copy of one value.
+    #[inline]
+    pub fn write_single(value: &[u8], out: &mut Vec<u8>) {
+        out.clear();
+        out.push(0);
+        write_entries(&[(value, 1)], out);
+        varint::close_bytes(out, 0);
+    }
+
+    /// Whether the heap is empty, or has one copy of one value.
+    #[inline]
+    pub fn has_one_value_at_most(self) -> bool {
+        let mut values = self.values();
+        self.pages.is_none() && values.next().is_none_or(|(_, count)| count == 1) && values.next().is_none()
+    }
+
+    /// Writes the head after one change, and returns true, if it has no pages and needs none. Most heaps of an aggregate
+    /// with many groups are so small, and this takes a third of the time of an [`Update`].
+    #[inline]
+    pub fn write_changed(self, (value, count): Entry, wanted: usize, out: &mut Vec<u8>) -> bool {
+        if self.pages.is_some() || self.values.len() > wanted.saturating_add(SPARE_VALUES) * SMALL_ENTRY_BYTES {
+            return false;
+        }
+        let (mut after, mut count) = (self.values, count);
+        let mut before = 0;
+        loop {
+            let mut rest = after;
+            let Some((other, copies)) = varint::take_bytes(&mut rest).zip(varint::take_signed(&mut rest)) else {
+                break;
+            };
+            match compare(other, value) {
+                Ordering::Less => (before, after) = (self.values.len() - rest.len(), rest),
+                Ordering::Equal => (count, after) = (count + copies, rest),
+                Ordering::Greater => break,
+            }
+        }
+        let start = out.len();
+        out.push(0);
+        out.extend_from_slice(&self.values[..before]);
+        if count != 0 {
+            write_entries(&[(value, count)], out);
+        }
+        out.extend_from_slice(after);
+        varint::close_bytes(out, start);
+        true
     }
 }
 
@@ -175,11 +227,7 @@ impl<'a> Heaps<'a> {
         let one_in = (pages.size() / SAMPLE_BYTES).next_power_of_two() as u64;
         let mut picked = Changes::default();
         for (page, copies) in pages.iter() {
-            Page::read(page).visit(|value, count| {
-                if key_hash(value) & (one_in - 1) == 0 {
-                    picked.push(value, count * copies);
-                }
-            });
+            Page::read(page).visit_sample(one_in, |value, count| picked.push(value, count * copies));
         }
         let mut sample: Vec<Entry> = picked.iter().collect();
         let sampled = sample.len();
@@ -214,7 +262,8 @@ fn net_unordered<'a>(entries: impl Iterator<Item = Entry<'a>>, distinct: usize) 
 }
 
 fn net(entries: &mut Vec<Entry>) {
-    entries.sort_unstable_by(|a, b| compare(a.0, b.0));
+    // A stable sort finds the old head, which is in order already.
+    entries.sort_by(|a, b| compare(a.0, b.0));
     entries.dedup_by(|next, kept| {
         let is_same = compare(next.0, kept.0).is_eq();
         kept.1 += if is_same { next.1 } else { 0 };

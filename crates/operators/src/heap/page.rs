@@ -5,13 +5,16 @@
 //! - Otherwise *packed*: each value is the least one but for its last so many bytes, and the body has only those. The
 //!   form's sign is the count of each. A page of timestamps takes a third of the room in this way.
 
-use freshet_rows::{Changes, varint};
+use freshet_rows::{Changes, key_hash, varint};
 use freshet_state::compare;
 
 use super::Entry;
 
 /// Refilling a head reads about a page for each value that it gains.
 const PAGE_BYTES_MAX: usize = 4096;
+
+/// The longest encoding of a 64-bit number. Such a value is as good as its own hash.
+const NUMBER_BYTES_MAX: usize = 9;
 
 #[derive(Clone, Copy)]
 pub struct Page<'a> {
@@ -42,6 +45,32 @@ impl<'a> Page<'a> {
             visit(&value, self.form.signum().into());
         }
     }
+
+    /// Visits about one in so many values, which must be a power of two. Equal values are picked in all pages or in none.
+    pub fn visit_sample(self, one_in: u64, mut visit: impl FnMut(&[u8], i64)) {
+        let is_picked = |hash: u64| hash.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32 & (one_in - 1) == 0;
+        if self.form == 0 || self.least.len() > NUMBER_BYTES_MAX {
+            return self.visit(|value, count| {
+                if is_picked(if value.len() > NUMBER_BYTES_MAX { key_hash(value) } else { last_word(0, value) }) {
+                    visit(value, count);
+                }
+            });
+        }
+        let width = usize::from(self.form.unsigned_abs());
+        let stem = &self.least[..self.least.len() - width];
+        let (word_of_stem, mut value) = (last_word(0, stem), stem.to_vec());
+        for ending in self.body.chunks_exact(width).filter(|ending| is_picked(last_word(word_of_stem, ending))) {
+            value.truncate(stem.len());
+            value.extend_from_slice(ending);
+            visit(&value, self.form.signum().into());
+        }
+    }
+}
+
+/// The last eight bytes of a word and these bytes after it.
+#[inline]
+fn last_word(word: u64, bytes: &[u8]) -> u64 {
+    bytes.iter().fold(word, |word, byte| word << 8 | u64::from(*byte))
 }
 
 /// Makes `page` a listed one, of the [`Changes`] that are written.

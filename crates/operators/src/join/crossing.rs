@@ -1,4 +1,5 @@
-//! Semi and anti joins against a bound that moves, such as `now()` or a scalar subquery.
+//! Joins against a bound that moves, such as `now()`, a scalar subquery or a table with one row. The bound must not be
+//! in the output, as is the case for semi and anti joins.
 //!
 //! Such a bound's update is a retraction and an insertion under one key. Each alone would visit every left row on its
 //! side of the bound, but only for the rows between the old value and the new do their effects not cancel.

@@ -1,13 +1,24 @@
 //! Turns the pairs that a probe finds into output.
 
 use arrow::array::{ArrayRef, new_null_array};
-use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, data_type};
+use foldhash::fast::FixedState;
+use freshet_protocol::Vnode;
+use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, data_type, key_hash};
 use freshet_state::{Index, Key};
+use hashbrown::HashMap;
 
 use super::LEFT;
 use super::shape::Shape;
 use crate::change::{Change, Pending};
-use crate::{Emit, OverBudget, counts};
+use crate::{Emit, OverBudget, Pairing, counts};
+
+/// A change that finds no more stored rows than this is ordinary work, however many other changes find the same.
+const FEW_ROWS: usize = 32;
+/// An edit is two changes, and each reads all rows of its key.
+const VISITS_PER_EDIT: u32 = 2;
+
+/// How many changes of one call have found more than [`FEW_ROWS`] under each key, by the key's hash and vnode.
+pub type Visits = HashMap<(u64, Vnode), u32, FixedState>;
 
 /// A change, and a row that the other side has under its key.
 #[derive(Clone, Copy)]
@@ -33,6 +44,11 @@ pub struct Matcher<'a, 'b> {
     matches: &'a mut Index<'b>,
     /// The other side's rows that gained their first match or lost their last.
     flipped: Pending,
+    visits: &'a mut Visits,
+    /// How many of the `pairs` have a stored row that earlier changes have found too.
+    repeated: usize,
+    /// The size of the other pairs' stored rows, but for the first [`FEW_ROWS`] of each change.
+    replayed_bytes: usize,
     out: &'a mut dyn Emit,
 }
 
@@ -42,10 +58,24 @@ impl<'a, 'b> Matcher<'a, 'b> {
         side: usize,
         changes: &'a [Change<'a>],
         matches: &'a mut Index<'b>,
+        visits: &'a mut Visits,
         out: &'a mut dyn Emit,
     ) -> Self {
         let (pairs, matched) = (Vec::with_capacity(changes.len()), vec![0; changes.len()]);
-        Self { shape, side, changes, pairs, pair_bytes: 0, matched, matches, flipped: Pending::default(), out }
+        Self {
+            shape,
+            side,
+            changes,
+            pairs,
+            pair_bytes: 0,
+            matched,
+            matches,
+            flipped: Pending::default(),
+            visits,
+            repeated: 0,
+            replayed_bytes: 0,
+            out,
+        }
     }
 
     /// Takes rows that a change may match.
@@ -61,7 +91,18 @@ impl<'a, 'b> Matcher<'a, 'b> {
             return Ok(());
         }
         let change_bytes = key.bytes().len() + self.changes[change].row.len();
-        for (row, count) in rows {
+        let mut is_repeated = false;
+        for (found, (row, count)) in rows.enumerate() {
+            if found == FEW_ROWS {
+                let visits = self.visits.entry((key_hash(key.bytes()), key.vnode())).or_default();
+                *visits += 1;
+                is_repeated = *visits > VISITS_PER_EDIT;
+            }
+            if is_repeated {
+                self.repeated += 1;
+            } else if found >= FEW_ROWS {
+                self.replayed_bytes += row.len();
+            }
             self.pairs.push(Pair { change, key, row, count });
             self.pair_bytes += change_bytes + row.len();
             if self.pairs.len() == BATCH_ROWS_MAX || self.pair_bytes >= BATCH_BYTES_MAX {
@@ -83,6 +124,12 @@ impl<'a, 'b> Matcher<'a, 'b> {
         }
         // A condition may reject every pair, and then nothing is emitted that could end the loop.
         self.out.work(&[])?;
+        let repeated = std::mem::take(&mut self.repeated);
+        self.out.paired(Pairing {
+            first_rows: (self.pairs.len() - repeated) as u64,
+            first_bytes: std::mem::take(&mut self.replayed_bytes) as u64,
+            repeated_rows: repeated as u64,
+        });
         self.pair_bytes = 0;
         let (shape, other) = (self.shape, 1 - self.side);
         let mut batch = self.decode();
@@ -112,7 +159,11 @@ impl<'a, 'b> Matcher<'a, 'b> {
         for pair in self.pairs.drain(..) {
             self.matched[pair.change] = counts::add(self.matched[pair.change], pair.count);
         }
-        if shape.yields_pairs { self.out.emit(0, batch) } else { Ok(()) }
+        if !shape.yields_pairs {
+            return Ok(());
+        }
+        batch.columns.truncate(shape.output_width);
+        self.out.emit(0, batch)
     }
 
     fn decode(&self) -> Batch {

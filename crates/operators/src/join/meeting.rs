@@ -12,7 +12,7 @@ use freshet_state::{Index, Key, PREFETCH_KEYS, Rows, Tables};
 
 use super::crossing::Move;
 use super::kept::{Kept, add_to_bag, append_to_index};
-use super::matcher::Matcher;
+use super::matcher::{Matcher, Visits};
 use super::place::Place;
 use super::shape::Shape;
 use super::stab::PROBES_MIN;
@@ -28,12 +28,20 @@ pub struct Meeting<'a> {
     place: Place,
     rows: [Kept<'a>; 2],
     matches: [Index<'a>; 2],
+    /// For each side's changes.
+    visits: [Visits; 2],
 }
 
 impl<'a> Meeting<'a> {
     pub fn open(shape: &'a Shape, place: Place, tables: Tables<'a>) -> Self {
         let rows = [LEFT, RIGHT].map(|side| place.rows(shape, side, tables));
-        Self { shape, place, rows, matches: [LEFT, RIGHT].map(|side| place.matches(side, tables)) }
+        Self {
+            shape,
+            place,
+            rows,
+            matches: [LEFT, RIGHT].map(|side| place.matches(side, tables)),
+            visits: Default::default(),
+        }
     }
 
     pub fn apply(&mut self, side: usize, mut changes: Vec<Change>, out: &mut dyn Emit) -> Result<(), OverBudget> {
@@ -82,7 +90,7 @@ impl<'a> Meeting<'a> {
             return Ok(vec![0; changes.len()]);
         }
         self.rows[other].prepare(changes.iter().flat_map(|change| probes(change.key, lanes)));
-        let mut matcher = Matcher::new(shape, side, changes, &mut self.matches[other], out);
+        let mut matcher = Matcher::new(shape, side, changes, &mut self.matches[other], &mut self.visits[side], out);
         let Kept::Ordered(index) = &self.rows[other] else {
             for (at, change) in changes.iter().enumerate() {
                 probes(change.key, lanes)
@@ -94,7 +102,7 @@ impl<'a> Meeting<'a> {
         for (at, change) in changes.iter().enumerate() {
             keys.extend(probes(change.key, lanes));
             positions.resize(keys.len(), at);
-            if keys.len() < PREFETCH_KEYS && at + 1 < changes.len() {
+            if keys.len() < index.prefetch_keys() && at + 1 < changes.len() {
                 continue;
             }
             index.prefetch(&keys);
@@ -114,7 +122,8 @@ impl<'a> Meeting<'a> {
     fn apply_moves(&mut self, moves: &[Move], lanes: Option<&[Vnode]>, out: &mut dyn Emit) -> Result<(), OverBudget> {
         let Kept::Ordered(left) = &self.rows[LEFT] else { unreachable!("a bound moves through ordered rows") };
         let changes: Vec<_> = moves.iter().flat_map(|update| update.changes).collect();
-        let mut matcher = Matcher::new(self.shape, RIGHT, &changes, &mut self.matches[LEFT], out);
+        let mut matcher =
+            Matcher::new(self.shape, RIGHT, &changes, &mut self.matches[LEFT], &mut self.visits[RIGHT], out);
         for (at, change) in changes.iter().enumerate() {
             for (from, to) in moves[at / 2].spans.iter().map(|span| span.bounds()) {
                 for key in probes(change.key, lanes) {
@@ -159,7 +168,7 @@ impl<'a> Meeting<'a> {
                 return flips;
             }
         };
-        for (changes, matched) in changes.chunks(PREFETCH_KEYS).zip(matched.chunks(PREFETCH_KEYS)) {
+        for (changes, matched) in changes.chunks(index.prefetch_keys()).zip(matched.chunks(index.prefetch_keys())) {
             keys.clear();
             keys.extend(changes.iter().map(|change| change.key));
             if !watches_keys && !counts_matches {

@@ -20,7 +20,7 @@ mod tag;
 
 use arrow::array::Array;
 use arrow::buffer::NullBuffer;
-use freshet_plan::JoinKind;
+use freshet_plan::{JoinKind, Type};
 use freshet_protocol::Vnode;
 use freshet_rows::{BATCH_ROWS_MAX, Batch, vnode_of};
 use freshet_state::{Key, Tables};
@@ -49,11 +49,11 @@ pub struct Join {
 }
 
 impl Join {
-    pub fn new(join: &freshet_plan::Join, inputs: &[Input]) -> Self {
+    pub fn new(join: &freshet_plan::Join, inputs: &[Input], output: &[Type]) -> Self {
         let spreadable = [join.kind != JoinKind::Full, join.kind == JoinKind::Inner];
         let only_matches = matches!(join.kind, JoinKind::Inner | JoinKind::Semi);
         Self {
-            shape: Shape::new(join, inputs),
+            shape: Shape::new(join, inputs, output.len()),
             strict_keys: (0..join.keys.len()).filter(|key| !join.keys[*key].nulls_equal).collect(),
             routes: if join.keys.is_empty() && spreadable[LEFT] {
                 [Route::Spread, Route::Replicated]

@@ -15,6 +15,8 @@ pub struct Shape {
     pub condition: Option<Predicate>,
     /// False for semi and anti joins.
     pub yields_pairs: bool,
+    /// How many columns the output has. Those of a pair's right row are left out if nobody reads them.
+    pub output_width: usize,
     pub mover: Option<Mover>,
     /// Whether the matches of each row that can be in the output alone are counted. Without a condition they need not
     /// be, nor against a clock, whose one row makes every gain the first and every loss the last.
@@ -24,11 +26,12 @@ pub struct Shape {
 }
 
 impl Shape {
-    pub fn new(join: &Join, inputs: &[Input]) -> Self {
+    pub fn new(join: &Join, inputs: &[Input], output_width: usize) -> Self {
         let width = inputs[LEFT].types.len();
         let Condition { gates, rest, mut orders, crossing } = Condition::of(join, width);
         let yields_pairs = !matches!(join.kind, JoinKind::Semi | JoinKind::Anti);
-        let crossing = crossing.filter(|_| !yields_pairs && !inputs[RIGHT].append_only);
+        let hides_right_rows = !yields_pairs || (join.kind == JoinKind::Inner && output_width == width);
+        let crossing = crossing.filter(|_| hides_right_rows && !inputs[RIGHT].append_only);
         let mut lows =
             orders.each_ref().map(|order| Vec::from_iter(order.as_ref().and_then(|order| order.low.clone())));
         if let Some(crossing) = &crossing
@@ -65,6 +68,7 @@ impl Shape {
             counts_matches: rest.is_some() && (!inputs[RIGHT].is_clock || join.kind == JoinKind::Full),
             condition: rest.map(|rest| Predicate::remapped(&rest, &in_pair)),
             yields_pairs,
+            output_width,
             mover: crossing.map(|crossing| Mover::new(&crossing, place)),
             lows,
         }

@@ -2,7 +2,8 @@
 //!
 //! The `k` constants that the term is compared with cut its values into `2k + 2` classes: below the first constant,
 //! equal to it, between it and the next, and so on, and lastly NULL. Any combination of `=`, `<`, `IN`, `IS NULL`, AND,
-//! OR and NOT on the term is then a set of classes, and once a chunk's rows are sorted by class, a set of slices.
+//! OR and NOT on the term is then a set of classes. If the classes are few, a chunk gets a range-encoded bitmap index, in
+//! which a range of them is the difference of two bitmaps. Otherwise its rows are sorted by class, and a range is a slice.
 
 use std::ops::Range;
 
@@ -17,6 +18,9 @@ use super::{Chunk, Term};
 
 /// Constants that lie closer together than this are looked up in a table, not searched for.
 const TABLE_LEN_MAX: u64 = 1 << 16;
+
+/// With more classes than this, their bitmaps would take longer to make than sorting the rows does.
+const BITMAPS_MAX: usize = 256;
 
 /// Ascending ranges, none of which is empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -123,6 +127,11 @@ impl Classifier {
         if wanted { holds } else { holds.complement(null) }
     }
 
+    /// Whether a chunk's rows are going to be [`Sorted`].
+    pub fn sorts(&self) -> bool {
+        self.len() > BITMAPS_MAX
+    }
+
     /// How many classes there are.
     pub fn len(&self) -> usize {
         self.null_class() as usize + 1
@@ -168,7 +177,16 @@ fn class_of(constants: &[Vec<u8>], bytes: &[u8]) -> u32 {
 }
 
 /// A chunk's rows by class.
-pub struct Classes {
+pub enum Classes {
+    /// For each class, and for one more, a bitmap of the rows that are in a lower class. They are end to end.
+    Bitmaps {
+        below: Vec<u64>,
+        rows: usize,
+    },
+    Sorted(Sorted),
+}
+
+pub struct Sorted {
     pub of_row: Vec<u32>,
     sorted: Vec<u32>,
     /// Where each class starts in `sorted`, and where the last one ends.
@@ -177,10 +195,37 @@ pub struct Classes {
 
 impl Classes {
     fn new(of_row: Vec<u32>, classes: usize) -> Self {
-        let (sorted, starts) = sort_by_bucket(&of_row, classes);
-        Self { of_row, sorted, starts }
+        if classes > BITMAPS_MAX {
+            let (sorted, starts) = sort_by_bucket(&of_row, classes);
+            return Self::Sorted(Sorted { of_row, sorted, starts });
+        }
+        let words = of_row.len().div_ceil(64);
+        let mut below = vec![0u64; (classes + 1) * words];
+        for (row, class) in of_row.iter().enumerate() {
+            below[(*class as usize + 1) * words + row / 64] |= 1 << (row % 64);
+        }
+        for class in 1..classes {
+            let (lower, higher) = below[class * words..].split_at_mut(words);
+            higher.iter_mut().zip(lower).for_each(|(higher, lower)| *higher |= *lower);
+        }
+        Self::Bitmaps { below, rows: of_row.len() }
     }
 
+    pub fn bitmap(&self, set: &ClassSet) -> BooleanBuffer {
+        let (below, rows) = match self {
+            Self::Bitmaps { below, rows } => (below, *rows),
+            Self::Sorted(sorted) => return sorted.bitmap(set),
+        };
+        let mut bitmap = vec![0; rows.div_ceil(64)];
+        for range in &set.0 {
+            let [start, end] = [range.start, range.end].map(|class| &below[class as usize * bitmap.len()..]);
+            bitmap.iter_mut().zip(start.iter().zip(end)).for_each(|(word, (start, end))| *word |= start ^ end);
+        }
+        BooleanBuffer::new(Buffer::from_vec(bitmap), 0, rows)
+    }
+}
+
+impl Sorted {
     pub fn rows(&self, set: &ClassSet) -> impl Iterator<Item = &[u32]> {
         let start = |class: u32| self.starts[class as usize] as usize;
         set.0.iter().map(move |range| &self.sorted[start(range.start)..start(range.end)])
@@ -191,7 +236,7 @@ impl Classes {
     }
 
     /// Costs as much as the rows that are in the set, or those that are not if they are fewer.
-    pub fn bitmap(&self, set: &ClassSet) -> BooleanBuffer {
+    fn bitmap(&self, set: &ClassSet) -> BooleanBuffer {
         let len = self.of_row.len();
         let is_most = self.count(set) > len / 2;
         let fewer = if is_most { &set.complement(self.starts.len() as u32 - 1) } else { set };

@@ -1,5 +1,6 @@
 //! A column as small numbers. Its values are hashed at most once, however many views group by it or compare it.
 
+use std::cell::OnceCell;
 use std::hash::Hash;
 use std::rc::Rc;
 
@@ -15,8 +16,7 @@ pub struct Dictionary {
     pub codes: Vec<u32>,
     /// For each code. Some codes may be unused.
     pub values: Rows,
-    /// For each code, a row that has it, if any does.
-    pub examples: Vec<u32>,
+    examples: OnceCell<Vec<u32>>,
     /// Each value after its length, as far as that fits. It is quicker to copy too much than to call `memcpy`.
     framed: Vec<[u8; 16]>,
 }
@@ -43,18 +43,28 @@ impl Dictionary {
         let values = Codec::new([field]).encode(&[values], examples.len());
         let frame = |value: &[u8]| {
             let mut framed = [value.len().min(16) as u8; 16];
-            framed[1..].iter_mut().zip(value).for_each(|(to, from)| *to = *from);
+            if let Some(room) = framed.get_mut(1..=value.len()) {
+                room.copy_from_slice(value);
+            }
             framed
         };
-        Self { codes, framed: values.iter().map(frame).collect(), values, examples }
+        Self { codes, framed: values.iter().map(frame).collect(), values, examples: examples.into() }
     }
 
     /// The dictionary of a column that has this one's rows at these positions.
     fn of_positions(mut self, positions: &[u32]) -> Self {
         self.codes = positions.iter().map(|position| self.codes[*position as usize]).collect();
-        self.examples.fill(0);
-        self.codes.iter().zip(0..).for_each(|(code, row)| self.examples[*code as usize] = row);
+        self.examples.take();
         self
+    }
+
+    /// For each code, a row that has it, if any does.
+    pub fn examples(&self) -> &[u32] {
+        self.examples.get_or_init(|| {
+            let mut examples = vec![0; self.values.len()];
+            self.codes.iter().zip(0..).for_each(|(code, row)| examples[*code as usize] = row);
+            examples
+        })
     }
 
     #[inline]
@@ -86,8 +96,19 @@ impl Dictionary {
         if let [only] = dictionaries {
             return only.write(only.codes[row as usize], out);
         }
-        varint::put(out, dictionaries.iter().map(|dictionary| dictionary.value(row).len() as u64).sum());
-        dictionaries.iter().for_each(|dictionary| out.extend_from_slice(dictionary.value(row)));
+        let start = out.len();
+        out.push(0);
+        for dictionary in dictionaries {
+            let framed = &dictionary.framed[dictionary.codes[row as usize] as usize];
+            let end = out.len() + usize::from(framed[0]);
+            if usize::from(framed[0]) < framed.len() {
+                out.extend_from_slice(&framed[1..]);
+                out.truncate(end);
+            } else {
+                out.extend_from_slice(dictionary.value(row));
+            }
+        }
+        varint::close_bytes(out, start);
     }
 }
 

@@ -1,7 +1,7 @@
 //! Finds the rows of each distinct filter.
 //!
-//! A filter starts from the condition that the index says has the fewest rows in this chunk. If they are few it tests
-//! them one by one, and otherwise it combines bitmaps, which all filters share.
+//! A filter combines the bitmaps of its conditions, which all filters share. But if the rows are sorted by a term that it
+//! compares, and few of them pass, it starts from those and tests them one by one.
 
 use std::cell::OnceCell;
 use std::ops::Range;
@@ -12,7 +12,7 @@ use freshet_plan::{Expr, ExprKind, Type, held_as_bytes};
 use freshet_scalar::can_fail;
 use indexmap::IndexMap;
 
-use super::classes::{Classes, Classifier};
+use super::classes::{ClassSet, Classes, Classifier, Sorted};
 use super::conditions::{Condition, Conditions, leaves};
 use super::{Chunk, Term, Terms, Wants};
 use crate::{Emit, Errors, OverBudget};
@@ -167,24 +167,35 @@ impl<'a> Matcher<'a> {
         if filter.fallible.iter().any(|term| self.chunk.column(*term).fails()) {
             return self.find_carefully(filter, rows, errors);
         }
-        let indexed = filter.conditions.iter().filter_map(|&id| match &self.filters.conditions[id] {
-            Condition::Among(classifier, set) => Some((self.classes(*classifier).count(set), id, *classifier, set)),
-            _ => None,
+        let indexed = filter.conditions.iter().filter_map(|&id| {
+            let (sorted, set) = self.sorted(id)?;
+            Some((sorted.count(set), id, sorted, set))
         });
         match indexed.min_by_key(|(count, ..)| *count) {
             Some((0, ..)) => {}
-            Some((count, first, classifier, set)) if count * SPARSENESS_MIN < self.chunk.len() => {
-                self.classes(classifier).rows(set).for_each(|slice| rows.extend_from_slice(slice));
+            Some((count, first, sorted, set)) if count * SPARSENESS_MIN < self.chunk.len() => {
+                sorted.rows(set).for_each(|slice| rows.extend_from_slice(slice));
                 filter.conditions.iter().filter(|id| **id != first).for_each(|id| self.narrow(*id, rows));
             }
-            _ if let Some((first, count, runs)) = concerned
-                && (count * SPARSENESS_MIN < self.chunk.len() || filter.conditions.len() == 1) =>
-            {
+            _ if let Some((_, _, runs)) = concerned.filter(|_| filter.conditions.len() == 1) => {
                 runs.for_each(|run| rows.extend(run));
-                filter.conditions.iter().filter(|id| **id != first).for_each(|id| self.narrow(*id, rows));
             }
             _ if filter.conditions.is_empty() => rows.extend(0..self.chunk.len() as u32),
-            _ => rows.extend(self.combine(&filter.conditions, |a, b| *a &= b).set_indices_u32()),
+            _ => list_set_bits(&self.combine(&filter.conditions, |a, b| *a &= b), rows),
+        }
+    }
+
+    /// The rows sorted by a condition's term, and the classes that it wants, if it is on such a term.
+    fn sorted(&self, condition: usize) -> Option<(&Sorted, &ClassSet)> {
+        match &self.filters.conditions[condition] {
+            Condition::Among(classifier, set) if self.filters.classifiers[*classifier].sorts() => {
+                if let Classes::Sorted(sorted) = self.classes(*classifier) {
+                    Some((sorted, set))
+                } else {
+                    None
+                }
+            }
+            _ => None,
         }
     }
 
@@ -200,9 +211,8 @@ impl<'a> Matcher<'a> {
     }
 
     fn narrow(&self, condition: usize, rows: &mut Vec<u32>) {
-        if let Condition::Among(classifier, set) = &self.filters.conditions[condition] {
-            let classes = &self.classes(*classifier).of_row;
-            retain(rows, |row| set.contains(classes[row]));
+        if let Some((sorted, set)) = self.sorted(condition) {
+            retain(rows, |row| set.contains(sorted.of_row[row]));
         } else if !rows.is_empty() {
             let bitmap = self.bitmap(condition);
             retain(rows, |row| bitmap.value(row));
@@ -258,6 +268,21 @@ impl<'a> Matcher<'a> {
         let mut combined = self.bitmap(conditions[0]).clone();
         conditions[1..].iter().for_each(|condition| combine(&mut combined, self.bitmap(*condition)));
         combined
+    }
+}
+
+/// Adds the positions of the bits that are set, in order.
+fn list_set_bits(bitmap: &BooleanBuffer, rows: &mut Vec<u32>) {
+    for (mut word, first) in bitmap.bit_chunks().iter_padded().zip((0..).step_by(64)) {
+        if word == u64::MAX {
+            rows.extend(first..first + 64);
+            continue;
+        }
+        rows.extend((0..word.count_ones()).map(|_| {
+            let row = first + word.trailing_zeros();
+            word &= word - 1;
+            row
+        }));
     }
 }
 

@@ -11,11 +11,12 @@ mod dictionary;
 mod filters;
 mod selector;
 
+use arrow::array::AsArray;
 pub(crate) use chunk::{Chunk, Column, Memo, Term, Terms, ordinals};
 pub(crate) use classes::sort_by_bucket;
 pub(crate) use dictionary::Dictionary;
 pub(crate) use filters::Matcher;
-use freshet_plan::Selection;
+use freshet_plan::{Expr, Selection};
 use freshet_rows::{BATCH_ROWS_MAX, Batch};
 pub(crate) use selector::{Selector, Wants};
 
@@ -28,6 +29,8 @@ pub struct Select {
     selector: Selector,
     members: Vec<Selection>,
     columns: Vec<Vec<Term>>,
+    /// If the only member has no filter and just picks input columns, their positions. Most small selects do no more.
+    rearranged: Option<Vec<usize>>,
 }
 
 impl Select {
@@ -39,7 +42,16 @@ impl Select {
         };
         let wants: Vec<Wants> = members.iter().zip(0..).map(wants).collect();
         let selector = Selector::new(&wants, &[], terms);
-        Self { selector, members: members.to_vec(), columns: wants.into_iter().map(|wants| wants.terms).collect() }
+        let rearranged = match members {
+            [only] if only.filter.is_empty() => only.columns.iter().map(Expr::as_column).collect(),
+            _ => None,
+        };
+        Self {
+            selector,
+            rearranged,
+            members: members.to_vec(),
+            columns: wants.into_iter().map(|wants| wants.terms).collect(),
+        }
     }
 }
 
@@ -57,6 +69,11 @@ fn project(terms: &[Term], chunk: &Chunk, rows: &[u32], output: u32, out: &mut d
 
 impl Transform for Select {
     fn push(&mut self, _input: usize, batch: &Batch, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let is_plain = || batch.columns.iter().all(|column| column.as_any_dictionary_opt().is_none());
+        if let Some(positions) = self.rearranged.as_ref().filter(|_| batch.len() <= BATCH_ROWS_MAX && is_plain()) {
+            let columns = positions.iter().map(|position| batch.columns[*position].clone()).collect();
+            return out.emit(0, Batch::new(columns, batch.counts.clone()));
+        }
         let is_full = self.selector.gather(batch);
         if is_full || self.members.len() < GATHERING_MEMBERS_MIN { self.flush(out) } else { Ok(()) }
     }

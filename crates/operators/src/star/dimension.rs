@@ -13,6 +13,7 @@ use freshet_state::{Key, PREFETCH_KEYS};
 use hashbrown::HashMap;
 
 use super::Header;
+use super::joiners::Joiners;
 use super::keys::DistinctKeys;
 use crate::change::{self, Change};
 use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record};
@@ -116,10 +117,11 @@ pub struct DimensionIndex {
 /// One star's lookup, and the keys that it has yet to request.
 struct Client {
     lookup: StarLookup,
-    /// The key's columns, for each batch of facts.
-    collected: Vec<Batch>,
+    /// The key's columns for each batch of facts, and where that batch is joined.
+    collected: Vec<(Vnode, Batch)>,
     collected_rows: usize,
     collected_bytes: usize,
+    joiners: Joiners,
 }
 
 impl DimensionIndex {
@@ -129,6 +131,7 @@ impl DimensionIndex {
             collected: Vec::new(),
             collected_rows: 0,
             collected_bytes: 0,
+            joiners: Joiners::default(),
         };
         Self {
             codec: DimensionCodec::new(&dimension.types, plan.key_columns),
@@ -138,23 +141,25 @@ impl DimensionIndex {
 
     fn request(&mut self, client: usize, outbox: &mut Outbox) {
         let Client { collected, collected_rows, collected_bytes, .. } = &mut self.clients[client];
-        if collected.is_empty() {
-            return;
+        collected.sort_by_key(|(joiner, _)| *joiner);
+        for batches in collected.chunk_by(|a, b| a.0 == b.0) {
+            let (joiner, keys) = (batches[0].0, Batch::concat(batches.iter().map(|(_, keys)| keys)));
+            let mut address = joiner.0.to_le_bytes().to_vec();
+            varint::put(&mut address, client as u64);
+            for key in DistinctKeys::new(&self.codec.key, &keys.columns, keys.len()).iter().flatten() {
+                change::send(outbox, vnode_of(key), REQUEST, key, &address, 0);
+            }
         }
-        let keys = Batch::concat(collected.iter());
         collected.clear();
         (*collected_rows, *collected_bytes) = (0, 0);
-        let mut address = outbox.local_vnode().0.to_le_bytes().to_vec();
-        varint::put(&mut address, client as u64);
-        for key in DistinctKeys::new(&self.codec.key, &keys.columns, keys.len()).iter().flatten() {
-            change::send(outbox, vnode_of(key), REQUEST, key, &address, 0);
-        }
     }
 }
 
 impl Client {
     /// Keeps the keys of those facts that concern a reader of this lookup. Returns whether it is time to request them.
-    fn collect(&mut self, facts: &Batch) -> bool {
+    fn collect(&mut self, facts: &Batch, outbox: &Outbox) -> bool {
+        // This comes before any return: `Joiners` must see every batch, or it would disagree with the star join's.
+        let joiner = self.joiners.choose(facts, outbox);
         let header = Header::of(facts);
         if !header.all_readers().overlaps(self.lookup.readers) {
             return false;
@@ -164,7 +169,7 @@ impl Client {
         let keys = Batch::new(columns, facts.counts.clone()).filter(&wanted.into());
         self.collected_rows += keys.len();
         self.collected_bytes += keys.bytes();
-        self.collected.push(keys);
+        self.collected.push((joiner, keys));
         self.collected_rows >= COLLECTED_ROWS_MAX || self.collected_bytes >= BATCH_BYTES_MAX
     }
 }
@@ -172,7 +177,7 @@ impl Client {
 impl Operator for DimensionIndex {
     fn push(&mut self, input: usize, batch: &Batch, outbox: &mut Outbox) {
         if let Some(client) = input.checked_sub(1) {
-            if self.clients[client].collect(batch) {
+            if self.clients[client].collect(batch, outbox) {
                 self.request(client, outbox);
             }
             return;
@@ -191,7 +196,7 @@ impl Operator for DimensionIndex {
         let tagged = |tag| records.iter().filter(|record| Change::tag(record) == tag).map(Change::read).collect();
         let (edits, requests): (_, Vec<Change>) = (edits(tagged(CHANGE)), tagged(REQUEST));
         let (mut rows, mut keys) = (context.tables.map(0), Vec::with_capacity(PREFETCH_KEYS));
-        for edits in edits.chunks(PREFETCH_KEYS) {
+        for edits in edits.chunks(rows.prefetch_keys()) {
             keys.clear();
             keys.extend(edits.iter().map(|(key, _)| *key));
             rows.prefetch(&keys);
@@ -209,7 +214,7 @@ impl Operator for DimensionIndex {
         let edited: HashMap<Key, Versions, FixedState> = edits.into_iter().collect();
         let mut of_client: Vec<_> = self.clients.iter().map(|_| BinaryBuilder::with_capacity(0, 0)).collect();
         let mut bytes = Vec::new();
-        for requests in requests.chunks(PREFETCH_KEYS) {
+        for requests in requests.chunks(rows.prefetch_keys()) {
             keys.clear();
             keys.extend(requests.iter().map(|request| request.key));
             rows.prefetch(&keys);

@@ -13,7 +13,8 @@ use freshet_state::{Key, PREFETCH_KEYS, Tables};
 use hashbrown::HashMap;
 
 use super::bounds::{Bounds, Span};
-use super::fact_store::{FactCodec, Replay, order_field};
+use super::fact_pages::Pager;
+use super::fact_store::{FactCodec, PageReplay, Replay, order_field};
 use super::keys::without_nulls;
 use super::salting::{HotKeys, RETRACTABLE_SALTS, salted, salts_among};
 use super::watch::Watcher;
@@ -24,6 +25,11 @@ use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record};
 const FACT: u8 = 0;
 const DIMENSION: u8 = 1;
 const HOT_KEY: u8 = 2;
+/// A record with a page of facts. Its count is the number of those facts.
+const PAGE: u8 = 3;
+
+/// The slot of the bag that holds the pages.
+const PAGES: u8 = 1;
 
 /// The facts of so many keys are fetched from disk together.
 const FETCHED_KEYS_MAX: usize = 1024;
@@ -39,6 +45,8 @@ pub struct FactIndex {
     expiry: Vec<Program>,
     append_only: bool,
     hot: HotKeys,
+    /// Gathers facts into pages. There is none if the facts are ordered or may be retracted.
+    pager: Option<Pager>,
 }
 
 /// What makes it replay facts.
@@ -59,6 +67,7 @@ impl FactIndex {
         };
         Self {
             facts: FactCodec::new(plan, &inputs[0].types, output),
+            pager: (inputs[0].append_only && order.is_none()).then(Pager::default),
             trigger,
             order,
             expiry: plan.expiry.iter().map(Program::compile).collect(),
@@ -70,6 +79,24 @@ impl FactIndex {
     /// A sliding window has the empty key, which counts as hot from the start.
     fn is_window(&self) -> bool {
         matches!(self.trigger, Trigger::Slide(_))
+    }
+
+    fn gather_facts(&mut self, facts: &Batch, outbox: &mut Outbox) {
+        if !self.pager.as_mut().is_some_and(|pager| pager.gather(facts)) {
+            self.push_facts(facts, outbox);
+        } else if self.pager.as_ref().is_some_and(Pager::is_full) {
+            self.flush_pages(outbox);
+        }
+    }
+
+    fn flush_pages(&mut self, outbox: &mut Outbox) {
+        let Some(pager) = &mut self.pager else { return };
+        let salts = salts_among(outbox.workers());
+        let rest = pager.flush(&self.facts, |key, page, facts| {
+            let vnode = if self.hot.is_salted(key) { salted(key, key_hash(page), salts) } else { vnode_of(key) };
+            change::send(outbox, vnode, PAGE, key, page, facts as i64);
+        });
+        rest.iter().for_each(|facts| self.push_facts(facts, outbox));
     }
 
     fn push_facts(&self, facts: &Batch, outbox: &mut Outbox) {
@@ -148,7 +175,7 @@ impl FactIndex {
         if self.order.is_some() {
             let (index, horizon) = (tables.index(0), self.horizon(context));
             let mut replay = Replay::new(&self.facts);
-            for reads in reads.chunks(PREFETCH_KEYS) {
+            for reads in reads.chunks(index.prefetch_keys()) {
                 index.prefetch(&reads.iter().map(|(_, key)| *key).collect::<Vec<_>>());
                 for (readers, key) in reads {
                     replay.add(key.bytes(), index.rows(*key).range(Included(&horizon), Unbounded), *readers, out)?;
@@ -168,6 +195,22 @@ impl FactIndex {
             replay.emit(out)?;
         }
         Ok(())
+    }
+
+    fn replay_pages(&self, tables: Tables, reads: &[(Readers, Key)], out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let (mut bag, mut replay) = (tables.bag(PAGES), PageReplay::new(&self.facts));
+        if reads.is_empty() || bag.vnodes().is_empty() {
+            return Ok(());
+        }
+        for reads in reads.chunks(FETCHED_KEYS_MAX) {
+            let keys: Vec<Key> = reads.iter().map(|(_, key)| *key).collect();
+            keys.iter().for_each(|key| bag.prepare(key.vnode()));
+            bag.prefetch_rows(&keys);
+            for (readers, key) in reads {
+                bag.rows(*key).into_iter().try_for_each(|(page, copies)| replay.add(page, copies, *readers, out))?;
+            }
+        }
+        replay.emit(out)
     }
 
     fn store(&self, context: &Context, facts: &[Change]) {
@@ -210,7 +253,7 @@ impl Operator for FactIndex {
 
     fn push(&mut self, input: usize, batch: &Batch, outbox: &mut Outbox) {
         match &mut self.trigger {
-            _ if input == 0 => self.push_facts(batch, outbox),
+            _ if input == 0 => self.gather_facts(batch, outbox),
             Trigger::Edit(watcher) => watcher.push(batch, |key, readers| send_edit(&self.hot, key, readers, outbox)),
             Trigger::Slide(bounds) => {
                 for (row, count) in bounds.encode(batch).iter().zip(&batch.counts) {
@@ -221,6 +264,7 @@ impl Operator for FactIndex {
     }
 
     fn flush(&mut self, outbox: &mut Outbox) {
+        self.flush_pages(outbox);
         if let Trigger::Edit(watcher) = &mut self.trigger {
             watcher.flush(|key, readers| send_edit(&self.hot, key, readers, outbox));
         }
@@ -235,10 +279,12 @@ impl Operator for FactIndex {
 
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
         let (mut facts, mut changes, mut announced) = (Vec::with_capacity(records.len()), Vec::new(), Vec::new());
+        let mut pages = Vec::new();
         for record in &*records {
             let change = Change::read(record);
             match Change::tag(record) {
                 FACT => facts.push(change),
+                PAGE => pages.push(change),
                 HOT_KEY => announced.push(change.key.bytes()),
                 _ => changes.push(change),
             }
@@ -248,7 +294,12 @@ impl Operator for FactIndex {
         // The facts of this epoch are joined to the new dimension anyway, so only the earlier ones are replayed.
         match &self.trigger {
             Trigger::Edit(_) => {
-                self.replay_keys(context, &self.reads(context, &changes), out)?;
+                let reads = self.reads(context, &changes);
+                self.replay_keys(context, &reads, out)?;
+                if self.pager.is_some() {
+                    self.replay_pages(context.tables, &reads, out)?;
+                }
+                pages.iter().for_each(|page| (0..page.count).for_each(|_| self.hot.sample(page.key.bytes())));
                 facts.iter().for_each(|fact| self.hot.sample(fact.key.bytes()));
             }
             Trigger::Slide(bounds) => self.replay_spans(context.tables, bounds.passed(changes), out)?,
@@ -257,6 +308,10 @@ impl Operator for FactIndex {
             Change::net(&mut facts);
         }
         self.store(context, &facts);
+        if !pages.is_empty() {
+            let mut bag = context.tables.bag(PAGES);
+            pages.iter().for_each(|page| bag.add(page.key, page.row, 1));
+        }
         Ok(())
     }
 }

@@ -7,6 +7,8 @@ use freshet_plan::Type;
 use freshet_plan::star::{FactIndex, HEADER, Readers, StoredColumn};
 use freshet_rows::{BATCH_BYTES_MAX, BATCH_ROWS_MAX, Batch, Codec, Field, Rows, data_type};
 
+use super::fact_pages;
+use super::keys::DistinctKeys;
 use crate::{Emit, OverBudget};
 
 /// A stored fact is a key and a row. The row starts with the column that facts are ordered by, if there is one.
@@ -16,6 +18,9 @@ pub struct FactCodec {
     output: Vec<Type>,
     key: Part,
     row: Part,
+    /// The columns of the input and so of a page, and where each goes in the output.
+    input: Vec<Type>,
+    columns: Vec<StoredColumn>,
 }
 
 struct Part {
@@ -51,11 +56,35 @@ impl FactCodec {
             }
         }
         let output = output[..output.len() - HEADER.len()].to_vec();
-        Self { cause: plan.cause, output, key: part(key), row: part(row) }
+        Self {
+            cause: plan.cause,
+            output,
+            key: part(key),
+            row: part(row),
+            input: input.to_vec(),
+            columns: plan.columns.clone(),
+        }
     }
 
     pub fn key_columns(&self, facts: &Batch) -> Vec<ArrayRef> {
         self.key.columns(facts)
+    }
+
+    pub fn distinct_keys(&self, facts: &Batch) -> DistinctKeys {
+        DistinctKeys::new(&self.key.codec, &self.key_columns(facts), facts.len())
+    }
+
+    /// Replayed facts as a star's rows. `decoded` has the fact columns that are needed, and `readers` those of each row.
+    fn star_rows(&self, decoded: Vec<Option<ArrayRef>>, readers: &[Readers], counts: Vec<i64>) -> Batch {
+        let len = counts.len();
+        let column =
+            |(decoded, ty): (Option<ArrayRef>, &Type)| decoded.unwrap_or_else(|| new_null_array(&data_type(*ty), len));
+        let mut columns: Vec<ArrayRef> = decoded.into_iter().zip(&self.output).map(column).collect();
+        columns.push(Arc::new(Int32Array::from_value(self.cause as i32, len)));
+        for half in 0..2 {
+            columns.push(Arc::new(Int64Array::from_iter_values(readers.iter().map(|readers| readers.halves()[half]))));
+        }
+        Batch::new(columns, counts)
     }
 
     /// The keys and the rows.
@@ -119,7 +148,7 @@ impl<'a> Replay<'a> {
     }
 
     pub fn emit(&mut self, out: &mut dyn Emit) -> Result<(), OverBudget> {
-        let (FactCodec { cause, output, key, row }, len) = (self.codec, self.rows.len());
+        let (FactCodec { output, key, row, .. }, len) = (self.codec, self.rows.len());
         if len == 0 {
             return Ok(());
         }
@@ -127,20 +156,49 @@ impl<'a> Replay<'a> {
         let mut decoded = vec![None; output.len()];
         key.decode(&mut self.keys, concerned, &mut decoded);
         row.decode(&mut self.rows, concerned, &mut decoded);
-        let column =
-            |(decoded, ty): (Option<ArrayRef>, &Type)| decoded.unwrap_or_else(|| new_null_array(&data_type(*ty), len));
-        let mut columns: Vec<ArrayRef> = decoded.into_iter().zip(output).map(column).collect();
-        columns.push(Arc::new(Int32Array::from_value(*cause as i32, len)));
-        for half in 0..2 {
-            columns.push(Arc::new(Int64Array::from_iter_values(
-                self.readers.iter().map(|readers| readers.halves()[half]),
-            )));
-        }
-        let batch = Batch::new(columns, std::mem::take(&mut self.counts));
+        let batch = self.codec.star_rows(decoded, &self.readers, std::mem::take(&mut self.counts));
         self.keys.clear();
         self.rows.clear();
         self.readers.clear();
         self.bytes = 0;
         out.emit(0, batch)
+    }
+}
+
+/// As a [`Replay`], of facts that are stored in [`fact_pages`].
+pub struct PageReplay<'a> {
+    codec: &'a FactCodec,
+    pages: Vec<Batch>,
+    /// For each fact of the pages, the readers that it is replayed for.
+    readers: Vec<Readers>,
+    bytes: usize,
+}
+
+impl<'a> PageReplay<'a> {
+    pub fn new(codec: &'a FactCodec) -> Self {
+        Self { codec, pages: Vec::new(), readers: Vec::new(), bytes: 0 }
+    }
+
+    /// Replays so many copies of a page for these readers.
+    pub fn add(&mut self, page: &[u8], copies: i64, readers: Readers, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let columns = fact_pages::read(page, &self.codec.input);
+        let len = columns[0].len();
+        let facts = Batch::new(columns, vec![copies; len]);
+        self.bytes += facts.bytes();
+        self.readers.extend(std::iter::repeat_n(readers, len));
+        self.pages.push(facts);
+        if self.readers.len() >= BATCH_ROWS_MAX || self.bytes >= BATCH_BYTES_MAX { self.emit(out) } else { Ok(()) }
+    }
+
+    pub fn emit(&mut self, out: &mut dyn Emit) -> Result<(), OverBudget> {
+        let Self { codec, pages, readers, .. } = std::mem::replace(self, Self::new(self.codec));
+        if pages.is_empty() {
+            return Ok(());
+        }
+        let (facts, mut decoded) = (Batch::concat(pages.iter()), vec![None; codec.output.len()]);
+        for (column, stored) in facts.columns.into_iter().zip(&codec.columns) {
+            decoded[stored.position] = Some(column);
+        }
+        out.emit(0, codec.star_rows(decoded, &readers, facts.counts.to_vec()))
     }
 }

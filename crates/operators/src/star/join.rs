@@ -2,6 +2,7 @@
 //!
 //! It has no state. Facts wait for their responses on the thread that has them, and count against its memory like any
 //! records of an open epoch. Up to a limit they wait as they are. Beyond it they are packed, and sent to that same thread.
+//! Those that [`Joiners`] gives to another worker are packed too.
 
 use std::sync::Arc;
 
@@ -16,11 +17,14 @@ use hashbrown::HashMap;
 
 use super::Header;
 use super::dimension::{Response, Versions, addressed};
+use super::joiners::Joiners;
 use super::keys::DistinctKeys;
 use crate::{Context, Emit, Input, Operator, Outbox, OverBudget, Record, counts};
 
 /// Facts are joined and emitted together up to about this many. Each reader pays a fixed cost for each batch.
 const JOINED_FACTS_MAX: usize = 32 * 1024;
+/// Fewer replayed facts with one cause than this are not worth that fixed cost, and are joined with the new facts.
+const SEPARATE_FACTS_MIN: usize = 512;
 /// A batch is cut so that its columns would take no more than this if a reader copied out all its dimension values.
 const JOINED_BYTES_MAX: usize = 8 * BATCH_BYTES_MAX;
 /// Of the facts that wait unpacked, over all open epochs.
@@ -41,6 +45,7 @@ pub struct StarJoin {
     held: HashMap<u64, Batch, FixedState>,
     held_bytes: usize,
     next_ticket: u64,
+    joiners: Joiners,
 }
 
 struct Lookup {
@@ -59,7 +64,7 @@ struct Facts {
     /// Runs of rows with one cause: that cause, and the run's length.
     causes: Vec<(usize, usize)>,
     replayed: usize,
-    /// Those that any row concerns.
+    /// The readers that any row concerns.
     readers: Readers,
 }
 
@@ -84,13 +89,14 @@ impl StarJoin {
             held: HashMap::default(),
             held_bytes: 0,
             next_ticket: 0,
+            joiners: Joiners::default(),
         }
     }
 
     fn park(&mut self, facts: &Batch, outbox: &mut Outbox) {
-        let bytes = facts.bytes();
-        if outbox.owns_local_vnode() && self.held_bytes + bytes <= HELD_BYTES_MAX {
-            outbox.send(outbox.local_vnode(), &[&HELD_FACTS.to_le_bytes(), &self.next_ticket.to_le_bytes()]);
+        let (bytes, joiner) = (facts.bytes(), self.joiners.choose(facts, outbox));
+        if outbox.owns_local_vnode() && joiner == outbox.local_vnode() && self.held_bytes + bytes <= HELD_BYTES_MAX {
+            outbox.send(joiner, &[&HELD_FACTS.to_le_bytes(), &self.next_ticket.to_le_bytes()]);
             outbox.hold(bytes);
             self.held.insert(self.next_ticket, facts.clone());
             self.held_bytes += bytes;
@@ -98,7 +104,7 @@ impl StarJoin {
         } else {
             let counts: ArrayRef = Arc::new(Int64Array::new(facts.counts.clone(), None));
             let packed = encode_slice(&[&facts.columns[..], &[counts]].concat());
-            outbox.send(outbox.local_vnode(), &[&PACKED_FACTS.to_le_bytes(), &packed]);
+            outbox.send(joiner, &[&PACKED_FACTS.to_le_bytes(), &packed]);
         }
     }
 
@@ -240,29 +246,33 @@ impl Operator for StarJoin {
             |responses: Vec<_>| responses.into_iter().map(|Response { key, versions }| (key, versions)).collect();
         let responses: Vec<Responses> = responses.into_iter().map(by_key).collect();
 
-        // Many facts that concern the same few readers are joined by themselves, so that only those readers' columns are
-        // looked up for them. The rest are joined together.
-        let (mut alike, mut alike_readers, mut others) = (Pile::default(), Readers::default(), Pile::default());
+        // Facts with one cause mostly concern the same few readers. They are joined by themselves, so that only those
+        // readers' columns are looked up and computed for them. New facts, which concern all readers, have the last pile.
+        let mut piles = Vec::from_iter((0..=self.lookups.len()).map(|_| Pile::default()));
         for (tag, bytes) in parked {
             let block = self.unpark(tag, bytes);
-            let readers = Header::of(&block).all_readers();
-            let pile = if readers == Readers::ALL || block.len() < BATCH_ROWS_MAX && readers != alike_readers {
-                &mut others
-            } else {
-                if !alike_readers.covers(readers) && alike.rows >= JOINED_FACTS_MAX / 4 {
-                    self.join(&mut alike.take(), &responses, out)?;
-                }
-                alike_readers = if alike.blocks.is_empty() { readers } else { Readers(alike_readers.0 | readers.0) };
-                &mut alike
-            };
-            if pile.add(block) {
+            let (cause, readers) = (Header::of(&block).cause, Header::of(&block).all_readers());
+            let pile = &mut piles[cause];
+            if !pile.readers.covers(readers) && pile.rows >= BATCH_ROWS_MAX {
                 self.join(&mut pile.take(), &responses, out)?;
             }
+            pile.add(block, readers);
+            if pile.rows >= JOINED_FACTS_MAX {
+                self.join(&mut pile.take(), &responses, out)?;
+            }
+            if piles.iter().map(|pile| pile.bytes).sum::<usize>() >= JOINED_BYTES_MAX / 2 {
+                let largest = piles.iter_mut().max_by_key(|pile| pile.bytes).expect("new facts have a pile");
+                self.join(&mut largest.take(), &responses, out)?;
+            }
         }
-        for mut pile in [alike, others].into_iter().filter(|pile| !pile.blocks.is_empty()) {
-            self.join(&mut pile.take(), &responses, out)?;
+        let mut rest = piles.pop().expect("new facts have a pile").take();
+        for mut pile in piles {
+            if pile.rows >= SEPARATE_FACTS_MIN {
+                self.join(&mut pile.take(), &responses, out)?;
+            }
+            rest.append(&mut pile.blocks);
         }
-        Ok(())
+        if rest.is_empty() { Ok(()) } else { self.join(&mut rest, &responses, out) }
     }
 }
 
@@ -272,15 +282,16 @@ struct Pile {
     blocks: Vec<Batch>,
     rows: usize,
     bytes: usize,
+    /// The readers that any of its facts concerns.
+    readers: Readers,
 }
 
 impl Pile {
-    /// Returns whether the pile is full.
-    fn add(&mut self, block: Batch) -> bool {
+    fn add(&mut self, block: Batch, readers: Readers) {
         self.rows += block.len();
         self.bytes += block.bytes();
+        self.readers |= readers;
         self.blocks.push(block);
-        self.rows >= JOINED_FACTS_MAX || self.bytes >= JOINED_BYTES_MAX / 2
     }
 
     fn take(&mut self) -> Vec<Batch> {

@@ -1,14 +1,16 @@
 //! The three operators of a star join. [`freshet_plan::star`] describes how they work together.
 //!
-//! A fact crosses the network only to be stored. To be joined it stays on the worker that read or replayed it, which asks
-//! for each distinct key once. So a small dimension costs next to nothing for each fact, and a hot key costs its owner one
-//! request from each worker, whatever the number of its facts.
+//! To be joined, a fact stays on the worker that read or replayed it, unless that has very few or very many: see
+//! `joiners`. The worker that joins it asks for each distinct key once. So a small dimension costs next to nothing for each
+//! fact, and a hot key costs its owner one request from each worker, whatever the number of its facts.
 
 mod bounds;
 mod dimension;
 mod fact_index;
+mod fact_pages;
 mod fact_store;
 mod join;
+mod joiners;
 mod keys;
 mod salting;
 mod watch;

@@ -14,7 +14,7 @@ use std::ops::Range;
 use freshet_plan::{Counting, TopN};
 use freshet_protocol::{VNODES, Vnode};
 use freshet_rows::{Batch, Changes, key_hash};
-use freshet_state::{Index, Key, Map, PREFETCH_KEYS, Tables, Update, compare};
+use freshet_state::{Index, Key, Map, Tables, Update, compare};
 
 use crate::change::{self, Change, Pending};
 use crate::heap::page::{self, Page};
@@ -75,7 +75,7 @@ impl Top {
 
     fn receive_best(&self, mut best: Map, records: &[Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
         let (mut pending, mut keys, mut rows) = (Pending::default(), Vec::new(), Vec::new());
-        for records in records.chunks(PREFETCH_KEYS) {
+        for records in records.chunks(best.prefetch_keys()) {
             for change in records.iter().map(Change::read) {
                 keys.push(change.key);
                 rows.push(change.row);
@@ -108,7 +108,7 @@ impl Top {
     ) -> Result<(), OverBudget> {
         let (mut heads, mut heaps) = (tables.map(0), Heaps::new(tables.index(0)));
         let (mut changes, mut pending) = (records.iter().map(Change::read).collect::<Vec<_>>(), Pending::default());
-        for partitions in Change::grouped(&mut changes).chunks(PREFETCH_KEYS) {
+        for partitions in Change::grouped(&mut changes).chunks(heads.prefetch_keys()) {
             heads.prefetch(&partitions.iter().map(|changes| changes[0].key).collect::<Vec<Key>>());
             for changes in partitions {
                 let key = changes[0].key;
@@ -139,7 +139,7 @@ impl Top {
     fn receive_many(&self, mut index: Index, records: &[Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
         let mut changes = records.iter().map(Change::read).collect();
         let mut pending = Pending::default();
-        for partitions in Change::by_key(&mut changes).chunks(PREFETCH_KEYS) {
+        for partitions in Change::by_key(&mut changes).chunks(index.prefetch_keys()) {
             index.prefetch(&partitions.iter().map(|changes| changes[0].key).collect::<Vec<Key>>());
             for changes in partitions {
                 self.change_partition(&mut index, changes, &mut pending);

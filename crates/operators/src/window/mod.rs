@@ -16,7 +16,7 @@ use std::ops::Bound::{Excluded, Unbounded};
 use freshet_plan::{Expr, ExprKind, Type, Value};
 use freshet_rows::{Batch, Changes, Codec, Field, array_of, varint, vnode_of};
 use freshet_scalar::Result;
-use freshet_state::{Index, Key, PREFETCH_KEYS, Rows};
+use freshet_state::{Index, Key, Rows};
 
 use self::call::{Call, starts_peers};
 use self::reach::{Reach, Stretch};
@@ -190,7 +190,7 @@ impl Operator for Window {
         let horizon = self.time.as_ref().and_then(|time| watermark_of(time, 0, context.watermarks));
         let horizon =
             horizon.map(|time| Codec::new([self.layout.order().fields()[0]]).encode_values(&[Value::Int(time)]));
-        for partitions in Change::by_key(&mut changes).chunks(PREFETCH_KEYS) {
+        for partitions in Change::by_key(&mut changes).chunks(indexes[0].prefetch_keys()) {
             let keys: Vec<_> = partitions.iter().map(|changes| changes[0].key).collect();
             indexes.iter().for_each(|index| index.prefetch(&keys));
             for mut changes in partitions.iter().copied() {

@@ -6,6 +6,7 @@ use std::iter::Peekable;
 use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::ops::Range;
 
+use freshet_limits::note_stored_rows;
 use freshet_state::Rows;
 
 use super::call::{Call, Edge};
@@ -131,6 +132,9 @@ impl Reach {
             let (old, change) = (later.next_if(|_| order.is_ge()), change.filter(|_| order.is_le()));
             let row =
                 Row::new(layout, change.map(|change| change.row).or(old.map(|(row, _)| row)).expect("one is next"));
+            if old.is_some() {
+                note_stored_rows(1);
+            }
             let count = old.map_or(0, |(_, count)| count);
             if change.is_some() {
                 (changed, affected) = ((row, 0), (row, 0));
@@ -160,6 +164,7 @@ fn take_while<'a>(
 ) {
     let mut taken = 0;
     while let Some(entry) = from.next_if(|entry| wanted(&entry.row, taken)) {
+        note_stored_rows(1);
         taken += entry.counts[0];
         into.push(entry);
     }

@@ -8,8 +8,9 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 use std::sync::Arc;
 
 use arrow::array::Int32Array;
+use freshet_limits::{interruption_point, note_stored_rows};
 use freshet_rows::{Batch, varint, vnode_of};
-use freshet_state::{Index, Key, PREFETCH_KEYS, Rows};
+use freshet_state::{Index, Key, Rows};
 
 use crate::aggregate::seek;
 use crate::change::{self, Change, Pending};
@@ -80,6 +81,8 @@ impl Tiles {
                 }
                 None => starts.last().cloned().unwrap_or_default(),
             };
+            // Many bookmarks may each pass the same rows, so those earn no credit here.
+            interruption_point();
             starts.push(near.seek(rows, self.start(tile, len)));
         }
         Bookmarks { len, starts }
@@ -112,6 +115,7 @@ impl Tiles {
             };
             let from = passed_upto.filter(|passed| *passed >= from).map_or(Included(from), Excluded);
             for (row, count) in rows.range(from, to) {
+                note_stored_rows(1);
                 affected.entry(row).or_insert((count, 0));
                 passed_upto = Some(row);
             }
@@ -176,7 +180,7 @@ impl Operator for Tiles {
     fn receive(&mut self, context: &Context, records: &mut [Record], out: &mut dyn Emit) -> Result<(), OverBudget> {
         let (mut index, mut stored) = (context.tables.index(0), context.tables.map(0));
         let (mut changes, mut output) = (records.iter().map(Change::read).collect(), Output::default());
-        for partitions in Change::by_key(&mut changes).chunks(PREFETCH_KEYS) {
+        for partitions in Change::by_key(&mut changes).chunks(index.prefetch_keys()) {
             let keys: Vec<Key> = partitions.iter().map(|changes| changes[0].key).collect();
             index.prefetch(&keys);
             stored.prefetch(&keys);

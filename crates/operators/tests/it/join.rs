@@ -46,7 +46,9 @@ fn recompute(join: &Join, inputs: &[Input], contents: &[Bag]) -> Bag {
 }
 
 fn cluster(join: &Join, inputs: &[Input], workers: usize, seed: u64) -> Cluster {
-    Cluster::new(Task::Op(Op::Join(join.clone())), inputs, Vec::new(), workers, seed)
+    let sides = if matches!(join.kind, JoinKind::Semi | JoinKind::Anti) { &inputs[..1] } else { inputs };
+    let outputs = sides.iter().flat_map(|side| side.types.clone()).collect();
+    Cluster::new(Task::Op(Op::Join(join.clone())), inputs, outputs, workers, seed)
 }
 
 fn keys(nulls_equal: bool) -> Vec<JoinKey> {
@@ -117,6 +119,28 @@ fn a_right_side_of_one_row_for_each_key_is_updated() {
             gone.into_iter().chain((0..[30, 1][input]).map(|_| (random_row(rng, 1, 50), 1))).collect()
         });
         check(&join, &[input(false), input(false)], &history, seed);
+    }
+}
+
+#[test]
+fn an_inner_join_may_leave_out_its_right_columns() {
+    for seed in 0..300 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (join, inputs) = (Join { kind: JoinKind::Inner, ..random_join(rng) }, [input(false), input(false)]);
+        // Most epochs replace one of a few right rows, which is what makes a bound move.
+        let history = History::new(2, 8, |epoch, input, contents| {
+            let gone = contents.copies().choose(rng).map(|row| (row.clone(), -1));
+            let added = if input == 0 { 30 } else { 1 + usize::from(epoch % 3 == 0) };
+            gone.into_iter().chain((0..added).map(|_| (random_row(rng, 1, 50), 1))).collect()
+        });
+        let mut cluster = Cluster::new(Task::Op(Op::Join(join.clone())), &inputs, inputs[0].types.clone(), 3, seed);
+        cluster.run(&history.steps, |at, output| {
+            let mut expected = Bag::default();
+            for (pair, count) in recompute(&join, &inputs, &history.contents[at]).rows {
+                expected.add(pair[..3].to_vec(), count);
+            }
+            assert!(*output == expected, "seed {seed}, epoch {at}: {join:?}");
+        });
     }
 }
 

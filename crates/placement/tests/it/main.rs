@@ -4,7 +4,7 @@ mod skew;
 use freshet_placement::{Candidate, place};
 use freshet_protocol::{Name, Rank};
 
-/// A table with the candidates that it indexes.
+/// The owner of each vnode, together with the candidates that the owners are indexes into.
 #[derive(Clone, Default)]
 struct Table {
     members: Vec<Candidate>,

@@ -9,7 +9,8 @@ use proptest::sample::{Index, select};
 
 use crate::{Table, candidate};
 
-/// Equal weights hold equally many, give or take one, and nobody less than its share rounded down.
+/// Checks that workers of equal weight hold equally many vnodes, give or take one, and that none holds fewer than its
+/// share rounded down.
 fn assert_balanced(table: &Table) {
     let total: usize = table.members.iter().map(|member| member.weight as usize).sum();
     let mut by_weight: BTreeMap<u32, Vec<usize>> = BTreeMap::new();

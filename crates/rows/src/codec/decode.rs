@@ -1,4 +1,4 @@
-//! Rows to columns, a column at a time, and single fields to values.
+//! Decodes rows into columns, one column at a time, and single fields into values.
 
 use std::sync::Arc;
 
@@ -11,7 +11,7 @@ use super::scalar::*;
 use crate::values::uuids;
 use crate::{Field, data_type};
 
-/// Takes one field off the front of each row.
+/// Decodes the field at the front of each row into a column, and advances each row past that field.
 pub fn column(field: Field, rows: &mut [&[u8]]) -> ArrayRef {
     let mask = field.mask();
     match field.ty {
@@ -122,7 +122,7 @@ impl Field {
         }
     }
 
-    /// Decodes the field at the front of these bytes, and leaves them at what follows.
+    /// Decodes the field at the front of these bytes, and advances them past it.
     #[inline]
     pub fn take_value(self, bytes: &mut &[u8]) -> Value {
         let mask = self.mask();

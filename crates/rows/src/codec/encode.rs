@@ -1,4 +1,4 @@
-//! Columns to rows, a column at a time.
+//! Encodes columns into rows, one column at a time.
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::*;
@@ -9,7 +9,7 @@ use super::{Rows, Span};
 use crate::Field;
 use crate::array::canonical_bytes;
 
-/// Empty rows, each with room for its fields.
+/// Allocates `len` empty rows, each with room for the longest possible encoding of its values.
 pub fn allocate(fields: &[Field], columns: &[ArrayRef], len: usize) -> Rows {
     let mut spans = vec![Span { start: 0, end: fields.iter().map(|field| room(field.ty)).sum() }; len];
     for (field, column) in fields.iter().zip(columns) {
@@ -32,7 +32,7 @@ pub fn allocate(fields: &[Field], columns: &[ArrayRef], len: usize) -> Rows {
     Rows { bytes: vec![0; total], spans }
 }
 
-/// What a field may need apart from the bytes of its string.
+/// The most bytes that encoding one value may write, not counting the contents of a string.
 fn room(ty: Type) -> usize {
     match ty {
         Type::Text => 8,
@@ -43,7 +43,7 @@ fn room(ty: Type) -> usize {
     }
 }
 
-/// Adds one field to each row.
+/// Appends one column's value to each row.
 pub fn column(field: Field, array: &dyn Array, rows: &mut Rows) {
     macro_rules! each {
         ($values:expr, $put:expr) => {

@@ -13,10 +13,11 @@
 
 use arrow::datatypes::IntervalMonthDayNano;
 
-/// The first byte of an integer is this plus the integer, if it is small. Below are negative ones, longest first.
+/// An integer from 0 to `SMALL_MAX` is encoded as the single byte `SMALL_BASE` plus its value. A negative integer
+/// begins with `SMALL_BASE` minus its length in bytes, so that the longest, and most negative, sort first.
 const SMALL_BASE: u8 = 0x11;
 const SMALL_MAX: u8 = 221;
-/// Plus the length, for a large integer.
+/// A larger integer begins with this plus its length in bytes.
 const LARGE_BASE: u8 = SMALL_BASE + SMALL_MAX;
 const PRESENT: u8 = 0x01;
 const TEXT_END: u8 = 0x01;
@@ -34,7 +35,7 @@ pub fn int_tail(head: u8) -> usize {
     usize::from(SMALL_BASE.saturating_sub(head) + head.saturating_sub(LARGE_BASE))
 }
 
-/// Needs 9 bytes of room, whatever the value.
+/// Encodes an integer. `out` must have 9 bytes of room, however small the value is.
 #[inline(always)]
 pub fn put_int(out: &mut [u8], value: i64) -> usize {
     let out = &mut out[..9];
@@ -51,7 +52,8 @@ pub fn take_int(bytes: &mut &[u8], mask: u8) -> i64 {
     let len = int_tail(head);
     let (field, rest) = bytes.split_at(1 + len);
     *bytes = rest;
-    // Lengths vary from row to row, so loads that may overlap take the place of a loop.
+    // Lengths vary from row to row, so a loop over the bytes would often be mispredicted. Use loads that may overlap
+    // instead.
     let word = match (field[1..].first_chunk(), field.last_chunk()) {
         (Some(high), Some(low)) => {
             u64::from(u32::from_be_bytes(*high)) << (8 * (len - 4)) | u64::from(u32::from_be_bytes(*low))
@@ -63,7 +65,8 @@ pub fn take_int(bytes: &mut &[u8], mask: u8) -> i64 {
     std::hint::select_unpredictable(len == 0, head.wrapping_sub(SMALL_BASE).into(), magnitude as i64 ^ sign)
 }
 
-/// The same bytes as [`put_int`] where both apply. Needs 17 bytes of room.
+/// Encodes a 128-bit integer. A value that fits in 64 bits gets the same bytes as from [`put_int`]. `out` must have 17
+/// bytes of room.
 #[inline]
 pub fn put_wide(out: &mut [u8], value: i128) -> usize {
     if let Ok(narrow) = i64::try_from(value) {
@@ -114,7 +117,8 @@ pub fn take_float(bytes: &mut &[u8], mask: u8) -> f64 {
     f64::from_bits(if bits >> 63 == 1 { bits ^ 1 << 63 } else { !bits })
 }
 
-/// Of the first `len` bytes of `text`. Needs 8 bytes of room beyond them, since it works a word at a time.
+/// Encodes the first `len` bytes of `text`. It writes eight bytes at a time, so `out` must have 8 bytes of room beyond
+/// `len`.
 #[inline(always)]
 pub fn put_text(out: &mut [u8], text: &[u8], len: usize) -> usize {
     let mut at = 0;
@@ -126,7 +130,7 @@ pub fn put_text(out: &mut [u8], text: &[u8], len: usize) -> usize {
     len + 1
 }
 
-/// Without its end.
+/// The length of an encoded text, without its terminator.
 #[inline(always)]
 pub fn text_len(bytes: &[u8], mask: u8) -> usize {
     bytes.iter().position(|byte| *byte == TEXT_END ^ mask).expect("a whole field")
@@ -136,7 +140,7 @@ pub fn text_len(bytes: &[u8], mask: u8) -> usize {
 pub fn take_text(bytes: &mut &[u8], mask: u8, text: &mut Vec<u8>) {
     loop {
         let word = word(bytes) ^ each(mask);
-        // Its lowest bit that is set is in the first byte that is an end.
+        // The lowest set bit of `ends` is in the first byte that is a terminator.
         let ends = (word ^ each(TEXT_END)).wrapping_sub(each(1)) & !word & each(0x80);
         let len = ends.trailing_zeros() as usize / 8;
         let end = text.len() + len;
@@ -179,7 +183,7 @@ pub fn put_bytea(out: &mut [u8], bytea: &[u8]) -> usize {
     len
 }
 
-/// With its end.
+/// The length of an encoded `bytea`, including its first byte and its terminator.
 pub fn bytea_len(bytes: &[u8], mask: u8) -> usize {
     // A zero of the value is followed by 255, so two zeros are found only at the end.
     1 + bytes[1..].windows(2).position(|pair| pair == [mask, mask]).expect("a whole field") + 2
@@ -212,7 +216,7 @@ pub fn put_interval(out: &mut [u8], value: IntervalMonthDayNano, canonical: bool
 pub fn take_interval(bytes: &mut &[u8], mask: u8, canonical: bool) -> IntervalMonthDayNano {
     let length = take_wide(bytes, mask);
     let (months, days) = if canonical {
-        // As the difference of two timestamps has it: without months, unless the days would overflow.
+        // Choose the form that the difference of two timestamps has: no months, unless the days would overflow.
         let fit = |number: i128| number.clamp(i32::MIN.into(), i32::MAX.into());
         let days = length / DAY_MICROS;
         let months = if fit(days) == days { 0 } else { fit(days / 30) };

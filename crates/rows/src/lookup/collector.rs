@@ -1,15 +1,17 @@
-//! Gathers a lookup's rows from any number of places, holding not many more than its limit.
+//! Collects the rows that match a lookup. If the lookup has a limit, it holds only about twice that many rows at a
+//! time.
 
 use super::{Lookup, RowLayout};
 use crate::Changes;
 
-/// Takes rows in any order. Collecting what other collectors of the same lookup found gives the lookup's whole answer.
+/// Accumulates a lookup's answer from rows that come in any order. To merge the partial answers of several collectors
+/// of the same lookup, add their rows to another one.
 pub struct Collector {
     lookup: Lookup,
     layout: RowLayout,
     found: Collected,
     rows: usize,
-    /// It sorts its rows, and drops those beyond the limit, when it has this many.
+    /// When the collector holds this many rows, it sorts them and drops those beyond the limit.
     prune_at: usize,
     key: Vec<u8>,
 }
@@ -17,9 +19,10 @@ pub struct Collector {
 /// A lookup's answer.
 #[derive(Clone, Debug, Default)]
 pub struct Collected {
-    /// With positive counts.
+    /// The matching rows. All their counts are positive.
     pub rows: Changes,
-    /// If the limit was reached, the sort key of the last row. All matching rows up to it are there, and no others.
+    /// The sort key of the last row, if the limit was reached. `rows` then has exactly the matching rows that sort up
+    /// to and including this key.
     pub bound: Option<Vec<u8>>,
 }
 
@@ -30,17 +33,18 @@ impl Collector {
         Collector { lookup, layout, found: Collected::default(), rows: 0, prune_at, key: Vec::new() }
     }
 
-    /// What it collects.
+    /// The lookup whose rows are being collected.
     pub fn lookup(&self) -> &Lookup {
         &self.lookup
     }
 
-    /// Of the rows that it holds.
+    /// The size in bytes of the rows that the collector holds.
     pub fn bytes(&self) -> usize {
         self.found.rows.as_bytes().len()
     }
 
-    /// Returns whether the row passes the lookup's conditions, even if it is beyond the limit.
+    /// Offers a row to the collector. Returns whether it passes the lookup's conditions, even if it is beyond the
+    /// limit.
     pub fn add(&mut self, row: &[u8], count: i64) -> bool {
         if count <= 0 || !self.lookup.matches(&self.layout, row) {
             return false;

@@ -1,4 +1,4 @@
-//! How workers file the rows of a view, an index or a keyed table, and where in them a lookup has to look.
+//! How workers store the rows of a view, an index or a keyed table, and which part of them a lookup has to read.
 
 use freshet_plan::{Catalog, Type};
 use freshet_protocol::results::Source;
@@ -8,7 +8,8 @@ use super::{Lookup, RowLayout, is_comparable, successor};
 /// A lookup that names more keys than this is cheaper as a scan.
 const KEYS_MAX: usize = 4096;
 
-/// Rows are placed and found by the values of their `key` columns. Those of one key are sorted by the `sorted` columns.
+/// The organization of a relation's rows. They are partitioned and looked up by their `key` columns, and the rows that
+/// share a key are sorted by the `sorted` columns.
 #[derive(Clone, Debug)]
 pub struct IndexLayout {
     pub rows: RowLayout,
@@ -22,17 +23,18 @@ pub struct IndexRange {
     pub from: Vec<u8>,
     pub below: Option<Vec<u8>>,
     pub backwards: bool,
-    /// The entries come in the lookup's order as far as this column, the first that varies, is concerned. So once the
-    /// limit is reached, reading can stop at its next value.
+    /// The index's first sorted column that the lookup does not fix to one value, if the lookup sorts by that column
+    /// first. Once the limit has been reached, reading can then stop as soon as this column's value changes.
     pub ordered_by: Option<usize>,
     /// How many of the index's `sorted` columns narrow the range or give the order.
     pub columns_used: usize,
 }
 
 impl IndexLayout {
-    /// `None` if the relation's rows can only be scanned.
+    /// The layout of a relation, or `None` if its rows can only be scanned.
     ///
-    /// An index is keyed by its first column alone, so that a lookup which gives only that column has one place to go.
+    /// An index is partitioned by its first column alone, so that a lookup which gives only that column goes to one
+    /// vnode.
     pub fn of(catalog: &Catalog, source: Source) -> Option<IndexLayout> {
         let (columns, key, sorted) = match source {
             Source::Table(table) => {
@@ -69,7 +71,8 @@ impl IndexLayout {
         self.sorted.iter().fold(entry, |rest, column| &rest[self.rows.0[*column].len(rest)..])
     }
 
-    /// The keys under which all of a lookup's rows are, if its conditions tell.
+    /// The keys under which the lookup's rows can be. `None` if its conditions don't list the values of every key
+    /// column, or list more than `KEYS_MAX` combinations.
     pub fn keys(&self, lookup: &Lookup) -> Option<Vec<Vec<u8>>> {
         self.key.iter().try_fold(vec![Vec::new()], |keys, column| {
             let values = lookup.values(*column).filter(|values| keys.len() * values.len() <= KEYS_MAX)?;
@@ -77,7 +80,7 @@ impl IndexLayout {
         })
     }
 
-    /// The entries of each key that may have a lookup's rows.
+    /// The range of each key's entries in which the lookup's rows can be.
     pub fn range(&self, lookup: &Lookup) -> IndexRange {
         let (mut prefix, mut fixed) = (Vec::new(), 0);
         while let Some([value]) = self.sorted.get(fixed).and_then(|column| lookup.values(*column)) {
@@ -94,7 +97,8 @@ impl IndexLayout {
         }
         let varies = |column: usize| lookup.values(column).is_none_or(|values| values.len() != 1);
         let first = lookup.order.iter().find(|sort| varies(sort.column));
-        // Entries have NULL last, and a range leaves it out.
+        // Entries are stored with NULL last. That gives the lookup's order if it puts NULL at the matching end, or if
+        // its bounds exclude NULL.
         if let Some(sort) =
             first.filter(|it| it.column == next && (it.descending == it.nulls_first || bounds.is_some()))
         {

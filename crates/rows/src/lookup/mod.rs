@@ -20,13 +20,13 @@ pub const NULL: &[u8] = &[0xff];
 const NEGATIVE_ZERO: &[u8] = &[0x01, 0x7f, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff];
 const ZERO: &[u8] = &[0x01, 0x80, 0, 0, 0, 0, 0, 0, 0];
 
-/// Which rows of one view or table are wanted. All columns in it are [`is_comparable`].
+/// Describes which rows of one view or table are wanted. Every column that it names must be [`is_comparable`].
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Lookup {
-    /// A row must pass all of them.
+    /// The conditions, all of which a row must pass.
     pub conditions: Vec<Condition>,
     pub order: Vec<SortColumn>,
-    /// Only so many rows are wanted, the first in `order`, together with all that tie with the last of them.
+    /// If set, only this many rows are wanted: the first ones in `order`, and any that tie with the last of them.
     pub limit: Option<u64>,
 }
 
@@ -37,12 +37,12 @@ pub struct Condition {
     pub test: Test,
 }
 
-/// Values are encoded as [`Field::key`].
+/// A test of a column's value. The constants in it are encoded as [`Field::key`].
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Test {
-    /// The values are sorted and distinct.
+    /// The value is one of these, which are sorted and distinct.
     OneOf(Vec<Vec<u8>>),
-    /// From these bytes on, and below those.
+    /// The value is at least `from`, and less than `below`.
     Between { from: Vec<u8>, below: Vec<u8> },
 }
 
@@ -54,12 +54,13 @@ pub struct SortColumn {
     pub nulls_first: bool,
 }
 
-/// Whether a row's own bytes tell how values of this type compare.
+/// Whether values of this type can be compared by the bytes that they have in a row.
 pub fn is_comparable(ty: Type) -> bool {
     ty.has_one_form() || matches!(ty, Type::Float4 | Type::Float8)
 }
 
-/// The least bytes above all that begin with these. If there are none, some that are above every value and NULL.
+/// The least byte string that is greater than every string with this prefix. If the prefix is all `0xff` there is none,
+/// and the result is a string that is greater than every encoded value, including NULL.
 pub fn successor(prefix: &[u8]) -> Vec<u8> {
     match prefix.iter().rposition(|byte| *byte < 0xff) {
         Some(last) => [&prefix[..last], &[prefix[last] + 1]].concat(),
@@ -67,12 +68,12 @@ pub fn successor(prefix: &[u8]) -> Vec<u8> {
     }
 }
 
-/// The columns of encoded rows, by which a row can be taken apart.
+/// The fields of a relation's encoded rows, which are needed to find a column's bytes in a row.
 #[derive(Clone, Debug, PartialEq)]
 pub struct RowLayout(Vec<Field>);
 
 impl RowLayout {
-    /// For rows of [`crate::Codec::rows`].
+    /// The layout of rows that were encoded by [`crate::Codec::rows`] with these types.
     pub fn new(types: &[Type]) -> RowLayout {
         RowLayout(types.iter().copied().map(Field::row).collect())
     }
@@ -114,7 +115,7 @@ impl RowLayout {
 }
 
 impl SortColumn {
-    /// The order of [`Field::key`].
+    /// Ascending order with NULL last, which is the order of [`Field::key`].
     pub fn ascending(column: usize) -> SortColumn {
         SortColumn { column, descending: false, nulls_first: false }
     }
@@ -144,7 +145,7 @@ impl Lookup {
         })
     }
 
-    /// The values that a column must have one of, if a condition lists them.
+    /// The list of values that the conditions allow for a column, if one of them is a [`Test::OneOf`].
     pub fn values(&self, column: usize) -> Option<&[Vec<u8>]> {
         self.tests(column).find_map(|test| if let Test::OneOf(values) = test { Some(&values[..]) } else { None })
     }
@@ -162,12 +163,12 @@ impl Lookup {
         self.conditions.iter().filter(move |condition| condition.column == column).map(|condition| &condition.test)
     }
 
-    /// As it travels to the workers.
+    /// Serializes the lookup, to send it to the workers.
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(self).expect("a lookup is plain data")
     }
 
-    /// `None` unless the bytes are a lookup of rows with these columns.
+    /// Deserializes a lookup. Returns `None` if the bytes are malformed, or name a column that the layout lacks.
     pub fn decode(bytes: &[u8], layout: &RowLayout) -> Option<Lookup> {
         let lookup: Lookup = postcard::from_bytes(bytes).ok()?;
         let columns = lookup.conditions.iter().map(|it| it.column).chain(lookup.order.iter().map(|it| it.column));

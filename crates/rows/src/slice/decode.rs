@@ -1,4 +1,4 @@
-//! Nothing here trusts its input, nor allocates more than a multiple of its size.
+//! Decodes a slice. The input is not trusted, and no allocation is larger than a fixed multiple of its size.
 
 use arrow::array::{ArrayData, ArrayRef, make_array, new_null_array};
 use arrow::buffer::{Buffer, MutableBuffer};
@@ -9,16 +9,18 @@ use freshet_plan::{Type, held_as_bytes};
 use super::COMPACT;
 use crate::{Malformed, data_type, varint};
 
-/// No lz4 input grows more than this.
+/// LZ4 data never expands by more than this factor.
 const EXPANSION_MAX: usize = 256;
 
-/// The columns of a slice, given the types of its table. Those that the table got after the slice was written are NULL.
+/// Decodes a slice's columns, given its table's types. Columns that were added to the table after the slice was written
+/// are NULL.
 pub fn decode_slice(bytes: Bytes, types: &[Type]) -> Result<Vec<ArrayRef>, Malformed> {
     let damaged = || Malformed("a slice is damaged, or not of its table".into());
     let mut rest = &bytes[..];
     let rows = varint::take(&mut rest).and_then(|rows| u32::try_from(rows).ok()).ok_or_else(damaged)?;
     let mut reader = Reader { rest, rows: rows as usize };
-    // The first column is always there, and its size vouches for the number of rows.
+    // The first column is always decoded. That checks the claimed number of rows against the slice's size, before any
+    // column of NULLs is allocated.
     let column = |(position, ty): (usize, &Type)| {
         if position > 0 && reader.rest.is_empty() {
             Some(new_null_array(&data_type(*ty), reader.rows))
@@ -91,7 +93,7 @@ impl Reader<'_> {
     }
 
     fn listed_texts(&mut self) -> Option<Vec<Buffer>> {
-        // Padded, so that each is copied in one move of a fixed size.
+        // Each text is padded to 16 bytes, so that it can be copied with one move of a fixed size.
         let (mut texts, mut lengths) = ([[0; 16]; 256], [0; 256]);
         for code in 0..usize::from(self.byte()?) {
             let text = varint::take_bytes(&mut self.rest)?;

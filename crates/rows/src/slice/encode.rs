@@ -4,7 +4,7 @@ use arrow::datatypes::*;
 use super::{COMPACT, PLAIN};
 use crate::{Distinct, varint};
 
-/// The columns are all of the table's, each of its [`crate::data_type`].
+/// Encodes rows as a slice. `columns` must be all of the table's columns, each as an array of its [`crate::data_type`].
 pub fn encode_slice(columns: &[ArrayRef]) -> Vec<u8> {
     let rows = columns.first().map_or(0, |column| column.len());
     let mut out = Vec::with_capacity(4 * rows * columns.len());
@@ -76,7 +76,9 @@ fn put_numerics(out: &mut Vec<u8>, units: &[i128]) {
 fn put_texts(out: &mut Vec<u8>, texts: &StringArray) {
     if let Some(Distinct { codes, examples }) = Distinct::short_texts(texts, u8::MAX.into()) {
         out.extend([COMPACT, examples.len() as u8]);
-        examples.iter().for_each(|row| varint::put_bytes(out, texts.value(*row as usize).as_bytes()));
+        for row in examples {
+            varint::put_bytes(out, texts.value(row as usize).as_bytes());
+        }
         out.extend(codes.iter().map(|code| *code as u8));
     } else {
         out.push(PLAIN);
@@ -90,7 +92,7 @@ fn put_strings<T: ByteArrayType<Offset = i32>>(out: &mut Vec<u8>, strings: &Gene
     put_packed(out, &strings.value_data()[offsets[0] as usize..offsets[strings.len()] as usize]);
 }
 
-/// Their length is known from the context.
+/// Writes the bytes compressed with LZ4. Their original length is not written, since the reader can work it out.
 fn put_packed(out: &mut Vec<u8>, bytes: &[u8]) {
     varint::put_bytes(out, &lz4_flex::block::compress(bytes));
 }

@@ -1,4 +1,5 @@
-//! Arithmetic on numbers. Nothing wraps, and no finite float becomes infinite or zero unnoticed.
+//! Arithmetic on numbers. Overflow is always an error: no integer wraps around, and no finite float silently becomes
+//! infinite or zero.
 
 use freshet_plan::Expr;
 
@@ -26,7 +27,8 @@ fn divisor<T: Default + PartialEq>(value: T) -> Result<T> {
     if value == T::default() { Err(Error::division_by_zero()) } else { Ok(value) }
 }
 
-/// The count of a shift wraps at the width of the type, but a `smallint` is shifted as an `integer`.
+/// The effective number of bits to shift by. As in PostgreSQL, it wraps around at the type's width, and a `smallint` is
+/// shifted as if it were an `integer`.
 #[inline]
 fn shift<T>(bits: i32) -> u32 {
     bits as u32 % (8 * size_of::<T>() as u32).max(32)
@@ -71,7 +73,7 @@ pub(super) fn no_overflow<T: Into<f64> + Copy, const N: usize>(result: T, operan
     Ok(result)
 }
 
-/// Fails as well if the result is zero although no operand is zero or infinite.
+/// Like [`no_overflow`], but also fails on underflow: a result of zero, although no operand is zero or infinite.
 #[inline]
 pub(super) fn in_range<T: Into<f64> + Copy, const N: usize>(result: T, operands: [T; N]) -> Result<T> {
     let explains_zero = |value: T| value.into() == 0.0 || value.into().is_infinite();
@@ -114,7 +116,8 @@ pub(super) const NUMERIC: &[Builtin] = builtins! {
     total "abs"(a: Numeric) -> Numeric = Decimal { units: a.units.abs(), ..a };
 };
 
-/// Exact up to a quotient's scale. Beyond that, more places would crowd out the digits before the point.
+/// The scale of a product. It is exact up to [`QUOTIENT_SCALE`] places. More places would leave too few of the 38
+/// digits before the point.
 #[inline]
 fn product_scale(a: u8, b: u8) -> u8 {
     (a + b).min(QUOTIENT_SCALE).max(a).max(b)

@@ -1,6 +1,7 @@
-//! Functions of arrays, and those that cut a text into one. Positions count from 1.
+//! Functions on arrays, and functions that split a text into an array. Positions count from 1.
 //!
-//! Those that take any type are typed in `typing::nested`. An item that may be NULL is passed to them as an array of one.
+//! The functions that accept any element type get their types in `typing::nested`. A builtin yields NULL whenever an
+//! argument is NULL, so an item that may be NULL is passed wrapped in an array of one item.
 
 use std::str::FromStr;
 
@@ -31,7 +32,8 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "regexp_split_to_array"(s: Text, pattern: Parsed<Posix>, flags: Word<Flags>) -> TextArray =
         texts(split_at_matches(s, pattern.with(flags)?).into_iter().map(Some));
     partial "regexp_match"(s: Text, pattern: Parsed<Posix>, flags: Word<Flags>) -> TextArray = pattern.with(flags)?.captures(s).map(groups);
-    // The rows of `regexp_matches`, each as the text of an array.
+    // The rows that `regexp_matches` returns. Each is an array, and is given here in its text form, since there are no
+    // arrays of arrays.
     partial "regexp_matches rows"(s: Text, pattern: Parsed<Posix>, flags: Word<Flags>) -> TextArray = all_groups(s, &pattern, flags)?;
 };
 
@@ -84,13 +86,13 @@ fn slice(list: List, from: i32, to: i32) -> Vec<u8> {
     list.items().take(to.max(0) as usize).skip(from.max(1) as usize - 1).collect::<Vec<_>>().concat()
 }
 
-/// Where the one item of `wanted` is, even if it is NULL.
+/// The positions in `list` of the single item of `wanted`. NULL matches NULL.
 fn positions(list: List, wanted: List) -> Vec<i32> {
     let (bytes, wanted) = (&list.canonical(), wanted.canonical());
     (1..).zip(List { bytes, ..list }.items()).filter(|(_, item)| **item == *wanted).map(|(at, _)| at).collect()
 }
 
-/// Puts the items of `new`, which may be none, wherever the one item of `old` is.
+/// Replaces each occurrence of the single item of `old` with the items of `new`. If `new` is empty, that removes them.
 fn replace(list: List, old: List, new: List) -> Result<Vec<u8>> {
     let mut items: Vec<&[u8]> = list.items().collect();
     let positions = positions(list, old);
@@ -109,7 +111,7 @@ fn found_in(list: List, wanted: List) -> Vec<bool> {
     List { bytes: wanted_bytes, ..wanted }.items().map(|item| items.binary_search(&item).is_ok()).collect()
 }
 
-/// `value <comparison> ANY (list)`, in the logic of three values.
+/// `value <comparison> ANY (list)`, in SQL's three-valued logic.
 fn any(value: List, comparison: Comparison, list: List) -> Option<bool> {
     let (value, bytes) = (value.canonical(), &list.canonical());
     let mut result = Some(false);
@@ -132,7 +134,8 @@ fn any(value: List, comparison: Comparison, list: List) -> Option<bool> {
     result
 }
 
-/// NULL items are left out, unless the one item of `for_null` is a text to stand for them.
+/// Joins the items into one text. NULL items are left out, unless the single item of `for_null` gives a text to use for
+/// them.
 fn join(list: List, separator: &str, for_null: List) -> Result<String> {
     let for_null = texts_in(for_null).next().flatten();
     let longest_addition = separator.len() + for_null.as_ref().map_or(0, String::len);
@@ -142,7 +145,7 @@ fn join(list: List, separator: &str, for_null: List) -> Result<String> {
     Ok(list.values().filter_map(text).collect::<Vec<_>>().join(separator))
 }
 
-/// A separator that is NULL splits between all characters, and an empty one nowhere.
+/// Splits a text at a separator. A NULL separator splits it into single characters, and an empty one does not split it.
 fn split<'a>(s: &'a str, separator: List) -> Vec<&'a str> {
     match texts_in(separator).next().flatten() {
         _ if s.is_empty() => Vec::new(),
@@ -152,7 +155,8 @@ fn split<'a>(s: &'a str, separator: List) -> Vec<&'a str> {
     }
 }
 
-/// An empty match splits nothing off at either end, nor right after another match.
+/// Splits a text at a pattern's matches. As in PostgreSQL, an empty match is ignored at either end of the text, and
+/// directly after another match.
 fn split_at_matches<'a>(s: &'a str, regex: &Regex) -> Vec<&'a str> {
     let (mut pieces, mut start) = (Vec::new(), 0);
     for found in matches(regex, s).map(|groups| groups.get_match()) {

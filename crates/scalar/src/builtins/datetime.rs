@@ -66,10 +66,11 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
         )?;
 };
 
-/// PostgreSQL counts from here, and so rounds the halves of earlier timestamps down.
+/// PostgreSQL counts timestamps from the year 2000 and rounds halves away from zero, so halves of earlier timestamps
+/// round down. Rounding relative to this instant gives the same results.
 const YEAR_2000: i64 = Civil { year: 2000, month: 1, day: 1 }.days() * DAY;
 
-/// To a multiple of the unit, with halves away from zero.
+/// Rounds to a multiple of the unit, with halves away from zero.
 fn round(micros: i64, unit: i32) -> i64 {
     let unit = i64::from(unit.max(1));
     (micros + micros.signum() * (unit / 2)) / unit * unit
@@ -84,7 +85,7 @@ fn bin(stride: Span, at: i64, origin: i64) -> Result<i64> {
     calendar::timestamp(at.saturating_sub((at - origin).rem_euclid(stride)))
 }
 
-/// Out of any range if they are not a number.
+/// Converts seconds to microseconds. NaN gives `i64::MAX`, which every caller's range check rejects.
 fn micros(seconds: f64) -> i64 {
     let fraction = (seconds.fract() * 1e6).round_ties_even() as i64;
     if seconds.is_nan() { i64::MAX } else { (seconds as i64).saturating_mul(SECOND).saturating_add(fraction) }

@@ -58,7 +58,7 @@ impl FromStr for Field {
 }
 
 impl Field {
-    /// Of what `extract` yields.
+    /// The number of decimal places in what `extract` returns for this field.
     #[inline]
     pub fn scale(self) -> u8 {
         match self {
@@ -134,7 +134,7 @@ impl Field {
         }))
     }
 
-    /// Its length, if that is a number of months.
+    /// The field's length in months, if it is a whole number of them.
     pub fn months(self) -> Option<i64> {
         match self {
             Self::Month => Some(1),
@@ -147,7 +147,8 @@ impl Field {
         }
     }
 
-    /// Each arm divides by a constant, which costs a multiplication.
+    /// Implements `date_trunc` for a timestamp. Each arm divides by its own constant, which the compiler turns into a
+    /// cheap multiplication.
     #[inline(always)]
     pub(super) fn truncate(self, micros: i64) -> Result<i64> {
         Ok(match self {

@@ -56,7 +56,7 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "width_bucket"(x: Float8, from: Float8, to: Float8, count: Int4) -> Int4 = float_bucket(x, from, to, count)?;
     partial "width_bucket"(x: Numeric, from: Numeric, to: Numeric, count: Int4) -> Int4 = decimal_bucket(x, from, to, count)?;
 
-    // Guards the value of a scalar subquery that has so many rows.
+    // Fails if a scalar subquery returns more than one row. Its argument is the subquery's number of rows.
     partial "single_row"(rows: Int8) -> Bool = Code::Cardinality.unless(rows <= 1, MANY_ROWS).map(|()| true)?;
 };
 

@@ -1,10 +1,14 @@
-//! The operators and functions that are NULL whenever an argument is.
+//! The strict operators and functions, which return NULL whenever an argument is NULL.
 //!
-//! One line of a table gives a function's name, its types and its body for one row, and serves both typing and
-//! evaluation. To add a function, add a line.
+//! Each is one line in a table. That line gives the function's name, its types and its body for one row, and is used
+//! for both type checking and evaluation. To add a function, add a line. A name with a space in it is internal, and
+//! can't be called from SQL.
 
-/// Declares a table of functions. A `total` one never fails; a `partial` one may, with `?`. A numeric result has the
-/// scale given in brackets, as a function of the arguments, or else the greatest of theirs.
+/// Declares a table of functions. Each line is `total|partial "name"(arg: Type, ..) -> Type = body;`.
+///
+/// A `total` function never fails, and a `partial` one may fail with `?`. A `Numeric` result type can be followed by
+/// `[function]`, which computes the result's scale from the arguments. Without that, it has the greatest of their
+/// scales.
 macro_rules! builtins {
     ($($kind:ident $name:literal($($arg:ident: $param:ty),*) -> $result:ty $([$scale:expr])? = $body:expr;)*) => {
         &[$($crate::builtins::Builtin {
@@ -79,13 +83,16 @@ const TABLES: &[&[Builtin]] = &[
     zone::FUNCTIONS,
 ];
 
+/// One overload of a function or operator.
 pub(crate) struct Builtin {
     name: &'static str,
-    /// `None` takes any type. Such a builtin is never chosen as an overload: `typing` calls it by name.
+    /// The parameters' types. `None` accepts any type. Overload resolution never chooses a builtin with such a
+    /// parameter, so `typing` must build its call explicitly.
     pub params: &'static [Option<Type>],
-    /// For each parameter whose text stands for something, how to tell whether a constant does.
+    /// For each parameter that is parsed from text, such as a pattern, a function that checks whether a constant is
+    /// valid.
     pub checks: &'static [Option<Check>],
-    /// `None` if it follows from the arguments.
+    /// The result's type, or `None` if `typing` derives it from the arguments.
     result: Option<Type>,
     scale: fn(&[Expr]) -> u8,
     pub can_fail: bool,
@@ -107,13 +114,14 @@ fn greatest_scale(args: &[Expr]) -> u8 {
     args.iter().map(|arg| scale_of(arg.ty)).max().unwrap_or(0)
 }
 
-/// Whether a parameter takes an argument as it is. One `numeric` stands for all, and `timestamp` for both kinds.
+/// Whether a parameter accepts an argument without a cast. A `numeric` parameter accepts any precision and scale, and a
+/// `timestamp` parameter also accepts `timestamptz`.
 pub(crate) fn takes(param: Type, arg: Type) -> bool {
     param == arg
         || matches!((param, arg), (Type::Numeric { .. }, Type::Numeric { .. }) | (Type::Timestamp, Type::TimestampTz))
 }
 
-/// Empty for the forms that are not builtins.
+/// The name under which a function is in the tables. It is empty for forms that are not builtins, such as `CASE`.
 pub(crate) fn name_of(function: &Function) -> &str {
     match function {
         Function::Add => "+",
@@ -129,19 +137,21 @@ pub(crate) fn name_of(function: &Function) -> &str {
 pub(crate) fn named(name: &str) -> impl Iterator<Item = &'static Builtin> + use<> {
     static BY_NAME: LazyLock<HashMap<&str, Vec<&Builtin>>> = LazyLock::new(|| {
         let mut by_name = HashMap::<_, Vec<_>>::default();
-        TABLES.iter().copied().flatten().for_each(|builtin| by_name.entry(builtin.name).or_default().push(builtin));
+        for builtin in TABLES.iter().copied().flatten() {
+            by_name.entry(builtin.name).or_default().push(builtin);
+        }
         by_name
     });
     BY_NAME.get(name).into_iter().flatten().copied()
 }
 
-/// The names of the builtins that SQL can call, some more than once.
+/// The names of the builtins that SQL can call. A name is repeated for each of its overloads.
 pub fn function_names() -> impl Iterator<Item = &'static str> {
     let names = TABLES.iter().copied().flatten().map(|builtin| builtin.name);
     names.filter(|name| name.starts_with(char::is_alphabetic) && !name.contains(' '))
 }
 
-/// The overload that takes these arguments as they are.
+/// The overload that accepts these arguments without any cast.
 pub(crate) fn find(function: &Function, args: &[Expr]) -> Option<&'static Builtin> {
     named(name_of(function)).find(|Builtin { params, .. }| {
         params.len() == args.len()

@@ -17,12 +17,12 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
 #[derive(Clone)]
 struct Template {
     prefix: String,
-    /// `9`, `0` and `,`.
+    /// The part of the template before the decimal point, which consists of `9`, `0` and `,`.
     whole: String,
-    /// `9` and `0`, if there is a point.
+    /// The part after the decimal point, which consists of `9` and `0`. `None` if there is no point.
     fraction: Option<String>,
     suffix: String,
-    /// There is no `FM`.
+    /// Whether the result is padded to the template's width, which the prefix `FM` turns off.
     padded: bool,
 }
 
@@ -66,7 +66,7 @@ impl Template {
         Ok(self.lay_out(&format!("{value:.*}", self.places())))
     }
 
-    /// `number` has as many places as the template.
+    /// Formats a number's text, which must already have as many decimal places as the template.
     fn lay_out(&self, number: &str) -> String {
         let magnitude = number.trim_start_matches('-');
         let (whole, fraction) = magnitude.split_once('.').unwrap_or((magnitude, ""));
@@ -87,7 +87,9 @@ impl Template {
         for slot in self.whole.chars().rev() {
             reversed.extend(if slot == ',' { digits.peek().map(|_| ',') } else { digits.next() });
         }
-        reversed.extend(number.starts_with('-').then_some('-'));
+        if number.starts_with('-') {
+            reversed.push('-');
+        }
         let whole: String = reversed.into_iter().rev().collect();
         let (width, point) =
             (if self.padded { self.whole.len() + 1 } else { 0 }, self.fraction.as_ref().map_or("", |_| "."));

@@ -31,7 +31,7 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "regexp_replace"(s: Text, pattern: Parsed<Posix>, with: Text, flags: Word<Flags>) -> Text = pattern.replace(s, with, flags)?;
 };
 
-/// The size of one compiled regular expression. A larger one is refused.
+/// The largest size of one compiled regular expression. A larger one is refused.
 const REGEX_BYTES_MAX: usize = 1 << 20;
 
 fn compile(source: &str, ignore_case: bool) -> Result<Regex> {
@@ -183,7 +183,8 @@ impl FromStr for Posix {
     }
 }
 
-/// Rewrites what the `regex` crate would accept with another meaning than PostgreSQL gives it.
+/// Translates a pattern from PostgreSQL's syntax to that of the `regex` crate, wherever the two give the same text
+/// different meanings.
 fn respell(pattern: &str) -> Result<String> {
     let has_other_options =
         pattern.starts_with("(?") && !["(?:", "(?i)"].iter().any(|start| pattern.starts_with(start));

@@ -61,7 +61,8 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     total "to_hex"(value: Int8) -> Text = format!("{value:x}");
 };
 
-/// How much a function may add to a text. Without a bound, one short query could exhaust a worker's memory.
+/// The most bytes that one function call may add to a text. Without a limit, one short query could exhaust a worker's
+/// memory.
 const GROWTH_BYTES_MAX: usize = 1 << 20;
 
 pub(super) fn check_growth(bytes: usize) -> Result<()> {
@@ -70,7 +71,8 @@ pub(super) fn check_growth(bytes: usize) -> Result<()> {
     Ok(())
 }
 
-/// Whether a character is among these. It is called for each character of another text, which may take very long.
+/// Whether `chars` contains `c`. It is an interruption point, because calling it for each character of another text
+/// takes quadratic time.
 fn is_among(c: char, chars: &str) -> bool {
     freshet_limits::interruption_point();
     chars.contains(c)
@@ -120,7 +122,7 @@ fn length(s: &str) -> i64 {
     s.chars().count() as i64
 }
 
-/// After so many characters, as far as there are any.
+/// Splits a text after this many characters, or at its end if it is shorter.
 fn split(s: &str, chars: i64) -> (&str, &str) {
     s.split_at(s.char_indices().nth(chars.max(0) as usize).map_or(s.len(), |(at, _)| at))
 }

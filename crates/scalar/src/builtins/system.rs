@@ -1,4 +1,5 @@
-//! The functions that tools use on the system catalog, as far as they follow from their arguments alone.
+//! Functions that client tools use with the system catalog. Only those that depend on nothing but their arguments are
+//! here.
 
 use std::str::FromStr;
 
@@ -23,7 +24,8 @@ total "named oid"(oid: Int8, name: Text) -> Bytea = named_oid(oid as u32, name);
     partial "refuse if reached"(_trigger: Text, message: Text) -> Text = refuse(message)?;
 };
 
-/// Its text has keys and values in turn, each ended by a zero byte. Of two equal keys the first counts.
+/// A map that is parsed from a text of alternating keys and values, each ended by a zero byte. If a key is repeated,
+/// its first value counts.
 #[derive(Clone)]
 struct Dictionary(HashMap<String, String>);
 
@@ -48,7 +50,7 @@ fn refuse(message: &str) -> Result<String> {
     Err(Code::NotSupported.error(message.to_owned()))
 }
 
-/// In the first unit that takes it below ten times 1,024.
+/// Implements `pg_size_pretty`, which uses the smallest unit in which the size is below 10,240.
 fn pretty_size(bytes: i64) -> String {
     if bytes.unsigned_abs() < 10 * 1024 {
         return format!("{bytes} bytes");

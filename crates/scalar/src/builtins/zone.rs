@@ -25,7 +25,8 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "cast in zone"(value: Any, zone: Parsed<Zone>) -> Any = InZone(value, zone);
 };
 
-/// In hours east. PostgreSQL reads these as fixed offsets, even those that also name a zone with summer time.
+/// Time zone abbreviations, with their offsets in hours east of UTC. PostgreSQL reads them as fixed offsets, even those
+/// such as `CET` that also name a zone with daylight saving time.
 const ABBREVIATIONS: &[(&str, i8)] = &[
     ("Z", 0),
     ("BST", 1),
@@ -53,7 +54,8 @@ pub struct Zone(TimeZone, Arc<str>);
 impl FromStr for Zone {
     type Err = Error;
 
-    /// An offset here counts west, as POSIX has it: `UTC+2` and `+02` are two hours behind Greenwich.
+    /// Parses a zone's name, abbreviation or offset. As in POSIX, an offset counts westwards: `UTC+2` and `+02` are two
+    /// hours behind UTC.
     fn from_str(name: &str) -> Result<Self> {
         let abbreviated = ABBREVIATIONS.iter().find(|(short, _)| short.eq_ignore_ascii_case(name));
         let zone = match abbreviated {
@@ -75,7 +77,7 @@ impl Zone {
         &UTC
     }
 
-    /// Whether it is UTC by name.
+    /// Whether the zone is named `UTC` or `Etc/UTC`. Other zones with an offset of zero do not count.
     pub fn is_utc(&self) -> bool {
         ["UTC", "Etc/UTC"].iter().any(|name| self.1.eq_ignore_ascii_case(name))
     }
@@ -94,7 +96,7 @@ impl Zone {
         calendar::timestamp(at + self.offset_at(at)?)
     }
 
-    /// Months and days move the clock on the wall, so a day can have 23 hours.
+    /// Adds an interval to an instant. Months and days are added to the local time, so a day can have 23 or 25 hours.
     fn add(&self, mut at: i64, crate::Interval { months, days, micros }: crate::Interval) -> Result<i64> {
         for (months, days) in [(months, 0), (0, days)].into_iter().filter(|step| *step != (0, 0)) {
             at = self.to_utc(crate::Interval { months, days, micros: 0 }.after(self.to_local(at)?)?)?;
@@ -122,7 +124,7 @@ impl Zone {
         })
     }
 
-    /// East of Greenwich, in microseconds.
+    /// The zone's offset at an instant, in microseconds east of UTC.
     pub(crate) fn offset_at(&self, at: i64) -> Result<i64> {
         Ok(i64::from(self.0.to_offset(instant(at)?).seconds()) * SECOND)
     }
@@ -132,7 +134,8 @@ impl Zone {
         Ok((self.offset_at(at)?, self.0.to_offset_info(instant(at)?).abbreviation().to_owned()))
     }
 
-    /// A time that the clocks skipped or showed twice is taken as the later of the two that it could be.
+    /// Converts a local time to an instant. If the clocks skipped that time or showed it twice, the later of the two
+    /// possible instants is used.
     pub fn to_utc(&self, local: i64) -> Result<i64> {
         let offset = match self.0.to_ambiguous_timestamp(Offset::UTC.to_datetime(instant(local)?)).offset() {
             AmbiguousOffset::Unambiguous { offset } => offset,
@@ -148,7 +151,10 @@ impl Zone {
     }
 }
 
-/// The library's calendar ends in the year 9999. Ours repeats every 400 years, and by then so do all zones' rules.
+/// Converts microseconds since 1970 to a `jiff` timestamp that has the same offset in every zone.
+///
+/// `jiff` ends in the year 9999, so a distant instant is moved back by a multiple of 400 years. The calendar repeats
+/// with that period, and so do the zones' rules that far in the future.
 fn instant(micros: i64) -> Result<jiff::Timestamp> {
     const CYCLE: i64 = calendar::DAYS_IN_400_YEARS * DAY;
     let folded = if micros < 2 * CYCLE { micros } else { CYCLE + micros % CYCLE };

@@ -1,10 +1,11 @@
-//! Bounds the text that an expression makes, which can be a million times its input.
+//! Limits how much text an expression produces, which can be a million times the size of its input.
 //!
-//! A batch that makes too much is evaluated in halves, so whether a row fails on the way depends on that row alone. Only
-//! the results must fit one column together: the one limit whose failure depends on a row's neighbours.
+//! If a batch produces too much, it is split in halves and evaluated again, down to single rows. So whether a row fails
+//! depends only on that row. The one exception is that the final results of a batch must fit in one column together:
+//! see [`Error::OF_BATCH`].
 //!
-//! A batch computes every branch of a `CASE` for all rows. A row that makes too much text in that way is evaluated once
-//! more by itself, lazily, so that it fails only for the text that it needs.
+//! Evaluating a batch computes every branch of a `CASE` for all rows. If a single row produces too much text in that
+//! way, it is evaluated once more with short-circuiting, so that it fails only for text that it really needs.
 
 use arrow::array::{Array, ArrayRef, AsArray, new_null_array};
 use arrow::compute::concat;
@@ -14,27 +15,28 @@ use freshet_rows::data_type;
 use super::{Node, Operand, RowFailure, Step};
 use crate::{Code, Error};
 
-/// What all steps of one evaluation may make. It is twice what a client can send at once.
+/// The most bytes of text that all steps of one evaluation may produce. It is twice the size of the largest batch that
+/// a client can send.
 pub(super) const TEXT_BYTES_MAX: usize = 128 << 20;
-/// Of a batch's results. Arrow's offsets end at 2 GiB.
+/// The most bytes that the results for one batch may take. Arrow's 32-bit offsets would overflow at 2 GiB.
 const RESULT_BYTES_MAX: usize = 256 << 20;
 
 pub(super) fn too_much_text() -> Error {
     Code::LimitExceeded.error("an expression makes too much text")
 }
 
-/// The bytes that an evaluation may still make.
+/// The number of bytes that an evaluation may still produce.
 #[derive(Clone)]
 pub(super) struct Room(usize);
 
-/// How a call can spare a row the errors of some of its arguments.
+/// How a call can ignore the errors of arguments that a row does not need.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Guard {
-    /// It can't: the first argument that fails, fails the call.
+    /// No error is ignored: the call fails if any argument does.
     None,
     Case,
     Coalesce,
-    /// Any argument's error may be excused, as in `AND`, `OR` and `TRY`.
+    /// The error of any argument may be ignored, as in `AND`, `OR` and `TRY`.
     Any,
 }
 
@@ -48,7 +50,7 @@ impl Guard {
         }
     }
 
-    /// Whether one row needs the argument that comes after these.
+    /// When a single row is evaluated: whether it needs the next argument, given the values of the earlier ones.
     fn needs_next(self, earlier: &[Operand]) -> bool {
         let is_present = |arg: &Operand| arg.array.is_valid(0);
         let holds = |condition: &Operand| is_present(condition) && condition.array.as_boolean().value(0);
@@ -66,7 +68,8 @@ impl Guard {
 }
 
 impl Room {
-    /// Whether a step's result fits. A constant counts for each row, since the next step may copy it to all.
+    /// Charges a step's result, and returns whether it fits. A constant is charged once for each row, since the next
+    /// step may copy it to all of them.
     pub fn take(&mut self, result: &Operand, len: usize) -> bool {
         let bytes = result.text_bytes().saturating_mul(if result.is_constant { len } else { 1 });
         let left = self.0.checked_sub(bytes).filter(|_| !result.has_overflowed());
@@ -76,7 +79,7 @@ impl Room {
 }
 
 impl Operand {
-    /// Every row has failed for too much text.
+    /// An operand in which every row has failed for producing too much text.
     pub(super) fn overflowed(ty: Type, len: usize) -> Operand {
         Self::failed(ty, len, &too_much_text())
     }
@@ -106,14 +109,16 @@ impl Node {
             .unwrap_or_else(|| self.piece_by_piece(expr, columns, len))
     }
 
-    /// Evaluates one row, and only the arguments that it needs. Too much text is the error of the step that makes it.
+    /// Evaluates a single row, and only the arguments that it needs. If there is too much text, the step that produced
+    /// it fails.
     fn evaluate_lazily(&self, expr: &Expr, columns: &[ArrayRef], room: &mut Room) -> Operand {
         let mut args = Vec::with_capacity(self.args.len());
         for (arg, source) in self.arguments(expr) {
             args.push(if !self.guard.needs_next(&args) {
                 Operand::new(new_null_array(&data_type(arg.ty), 1), arg.ty)
             } else if self.guard == Guard::Any {
-                // What one operand makes must not fail another, since their order means nothing.
+                // Give each operand its own copy of the budget. Their order is arbitrary, so one operand's text must
+                // not make another fail.
                 arg.evaluate_lazily(source, columns, &mut room.clone())
             } else {
                 arg.evaluate_lazily(source, columns, room)
@@ -127,7 +132,8 @@ impl Node {
         }
     }
 
-    /// Pieces halve until one fits, and stay that small.
+    /// Evaluates a batch that produces too much text at once. The size of a piece is halved until a piece fits, and
+    /// stays that small afterwards.
     fn piece_by_piece(&self, expr: &Expr, columns: &[ArrayRef], len: usize) -> Operand {
         let (mut arrays, mut failures, mut bytes) = (Vec::new(), Vec::new(), 0);
         let (mut start, mut rows) = (0, len.div_ceil(2));

@@ -1,4 +1,4 @@
-//! Casts. Which of them are allowed is the business of `typing`.
+//! Evaluates casts. `typing` decides which of them are allowed.
 
 use freshet_plan::{Element, Type, Value, held_as_bytes};
 use freshet_rows::array::{self, List};
@@ -88,7 +88,7 @@ fn bytes_of(value: Value) -> Vec<u8> {
     bytes
 }
 
-/// To a boolean or a number.
+/// Casts a `jsonb` scalar to a boolean or a number.
 fn from_jsonb(json: jsonb::Jsonb, to: Type) -> Result<Value> {
     match (json.kind(), to) {
         (kind @ (Kind::False | Kind::True), Type::Bool) => Ok(Value::Bool(kind == Kind::True)),

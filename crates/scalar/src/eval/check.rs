@@ -25,7 +25,8 @@ pub fn check_constants(expr: &Expr) -> Result<()> {
     if !is_decided {
         return Ok(());
     }
-    // A constant may be valid and still not go with the types of the others, as `hour` does not with a date.
+    // A constant can be valid by itself, and still not suit the other arguments' types, as the field `hour` does not
+    // suit a date. Try the call on sample values to find out.
     let samples = args.iter().map(|arg| if is_literal(arg) { arg.clone() } else { sample(arg.ty) }).collect();
     match constant(&Expr::call(function.clone(), samples, expr.ty)) {
         Err(error) if error.code == Code::NotSupported => Err(error),
@@ -37,7 +38,7 @@ fn is_literal(expr: &Expr) -> bool {
     matches!(expr.kind, ExprKind::Literal(_))
 }
 
-/// Some harmless value of the type.
+/// An arbitrary literal of the type, with which to try out a call.
 pub(super) fn sample(ty: Type) -> Expr {
     let value = match ty {
         Type::Text => Value::Text(String::new()),

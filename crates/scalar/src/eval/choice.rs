@@ -1,8 +1,9 @@
-//! The forms in which one argument decides a row, so that the others' errors may not count.
+//! `AND`, `OR`, `CASE`, `COALESCE` and similar forms. Where one argument decides a row's result, the errors of the
+//! arguments that the row did not need are discarded.
 
-use arrow::array::{Array, AsArray, BooleanArray, new_null_array};
+use arrow::array::{Array, AsArray, BooleanArray, UInt32Array, new_null_array};
 use arrow::buffer::BooleanBuffer;
-use arrow::compute::{and_kleene, interleave, nullif, or_kleene};
+use arrow::compute::{and_kleene, concat, interleave, nullif, or_kleene, take};
 use freshet_plan::Comparison;
 
 use super::compare::compare;
@@ -17,7 +18,8 @@ pub(super) fn any(args: Vec<Operand>, len: usize) -> Operand {
     connective(args, len, true)
 }
 
-/// A failed argument is NULL, so a row that is known in the end was decided by another.
+/// Evaluates `OR` if `decisive` is true, and `AND` otherwise. An argument that failed counts as NULL. So if a row's
+/// result is not NULL, another argument decided it, and the failure is discarded.
 fn connective(mut args: Vec<Operand>, len: usize, decisive: bool) -> Operand {
     let combine = if decisive { or_kleene } else { and_kleene };
     let result = args
@@ -25,7 +27,9 @@ fn connective(mut args: Vec<Operand>, len: usize, decisive: bool) -> Operand {
         .map(|arg| arg.expanded(len).as_boolean().clone())
         .reduce(|a, b| combine(&a, &b).expect("both have a value for each row"))
         .unwrap_or_else(|| vec![!decisive; len].into());
-    args.iter_mut().for_each(|arg| arg.failures.retain(|failure| result.is_null(failure.row)));
+    for arg in &mut args {
+        arg.failures.retain(|failure| result.is_null(failure.row));
+    }
     Operand::boolean(result).inherit(args)
 }
 
@@ -38,7 +42,8 @@ pub(super) fn case(mut args: Vec<Operand>, len: usize) -> Operand {
     let last = args.len() - 1;
     for (position, arg) in args.iter_mut().enumerate() {
         let (branch, is_condition) = (position / 2, position % 2 == 0 && position != last);
-        arg.failures.retain(|failure| taken[failure.row] == branch || is_condition && branch < taken[failure.row]);
+        let taken = |failure: &RowFailure| taken[failure.row] as usize;
+        arg.failures.retain(|failure| taken(failure) == branch || is_condition && branch < taken(failure));
     }
     result.inherit(args)
 }
@@ -47,7 +52,7 @@ pub(super) fn coalesce(mut args: Vec<Operand>, len: usize) -> Operand {
     let taken = first_true(args[..args.len() - 1].iter().map(|arg| is_present(arg, len)), len);
     let result = choose(&args.iter().collect::<Vec<_>>(), &taken);
     for (position, arg) in args.iter_mut().enumerate() {
-        arg.failures.retain(|failure| position <= taken[failure.row]);
+        arg.failures.retain(|failure| position <= taken[failure.row] as usize);
     }
     result.inherit(args)
 }
@@ -60,7 +65,7 @@ pub(super) fn least(args: Vec<Operand>, len: usize) -> Operand {
     extreme(Comparison::Lt, args, len)
 }
 
-/// Ignores NULLs.
+/// Evaluates `greatest` or `least`, which ignore NULL arguments.
 fn extreme(beats: Comparison, args: Vec<Operand>, len: usize) -> Operand {
     let first = Operand::new(args[0].expanded(len), args[0].ty);
     let best = args[1..].iter().fold(first, |best, next| {
@@ -85,22 +90,38 @@ fn is_present(arg: &Operand, len: usize) -> BooleanBuffer {
 }
 
 /// For each row, the position of the first condition that holds, or the number of conditions if none does.
-fn first_true(
-    conditions: impl DoubleEndedIterator<Item = BooleanBuffer> + ExactSizeIterator,
-    len: usize,
-) -> Vec<usize> {
-    let mut first = vec![conditions.len(); len];
+fn first_true(conditions: impl DoubleEndedIterator<Item = BooleanBuffer> + ExactSizeIterator, len: usize) -> Vec<u32> {
+    const BITS: [u32; 32] = {
+        let (mut bits, mut bit) = ([0; 32], 0);
+        while bit < 32 {
+            bits[bit] = 1 << bit;
+            bit += 1;
+        }
+        bits
+    };
+    let mut first = vec![conditions.len() as u32; len];
     for (position, condition) in conditions.enumerate().rev() {
-        condition.set_indices().for_each(|row| first[row] = position);
+        let words = condition.bit_chunks().iter_padded().flat_map(|word| [word as u32, (word >> 32) as u32]);
+        // In this form it is compiled to vector instructions.
+        for (first, word) in first.chunks_mut(32).zip(words) {
+            for (first, bit) in first.iter_mut().zip(BITS) {
+                *first = if word & bit != 0 { position as u32 } else { *first };
+            }
+        }
     }
     first
 }
 
-fn choose(options: &[&Operand], taken: &[usize]) -> Operand {
+fn choose(options: &[&Operand], taken: &[u32]) -> Operand {
     let arrays: Vec<_> = options.iter().map(|option| option.array.as_ref()).collect();
     let masks: Vec<_> = options.iter().map(|option| option.mask()).collect();
-    let positions: Vec<_> = taken.iter().enumerate().map(|(row, &option)| (option, row & masks[option])).collect();
-    match interleave(&arrays, &positions) {
+    let chosen = if options.iter().all(|option| option.is_constant) {
+        concat(&arrays).and_then(|constants| take(&constants, &UInt32Array::from(taken.to_vec()), None))
+    } else {
+        let position = |(row, option): (usize, &u32)| (*option as usize, row & masks[*option as usize]);
+        interleave(&arrays, &taken.iter().enumerate().map(position).collect::<Vec<_>>())
+    };
+    match chosen {
         Ok(array) => Operand::new(array, options[0].ty),
         Err(error) => {
             let error = Code::LimitExceeded.error(error.to_string());

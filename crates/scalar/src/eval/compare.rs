@@ -1,7 +1,8 @@
 //! Comparisons and tests, none of which can fail.
 //!
-//! Arrow's kernels order every type as PostgreSQL does but two: floats, where the zeros are equal and NaN is above all
-//! else, and intervals, which compare by their length. JSON and arrays compare by their canonical bytes.
+//! Arrow's kernels order most types as PostgreSQL does. The others are normalized first: floats, whose two zeros are
+//! equal and whose NaN is greater than everything else; intervals, which compare by their total length; and `jsonb` and
+//! arrays, which compare by their canonical bytes.
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray, Datum, PrimitiveArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
@@ -88,7 +89,8 @@ pub(super) struct Constants {
 }
 
 enum Members {
-    /// Whether each integer from `least` on is a member. The last is not, and stands for all outside the range.
+    /// A table of whether each integer from `least` on is a member. Its last entry is false, and is used for every
+    /// value outside the range.
     Dense {
         least: i64,
         present: Vec<bool>,
@@ -97,14 +99,14 @@ enum Members {
     Texts(HashSet<String>),
 }
 
-/// The widest range of integers that gets a table, which should stay in the first-level cache.
+/// The widest range of integers for which a table is used. It is small enough to stay in the L1 cache.
 const DENSE_RANGE_MAX: u64 = 4096;
 
-/// Fewer texts are quicker to compare one by one.
+/// The fewest texts for which a hash set is used. Fewer are quicker to compare one by one.
 const HASHED_TEXTS_MIN: usize = 4;
 
 impl Constants {
-    /// `None` unless all are literals, of an integer type or text, and a lookup pays.
+    /// Returns `None` unless the list has only integer or text literals, and enough of them for a lookup to pay.
     pub fn new(list: &[Expr]) -> Option<Self> {
         let (mut integers, mut texts, mut has_null) = (HashSet::default(), HashSet::default(), false);
         for item in list {

@@ -1,4 +1,4 @@
-//! What can be known of an expression without its rows.
+//! Constant folding, and other analyses of an expression that need no rows.
 
 use freshet_plan::{Expr, ExprKind, Function, Type, Value};
 
@@ -6,11 +6,12 @@ use super::check::sample;
 use super::{cast, constant, magnitude};
 use crate::builtins;
 
-/// A longer text is left to be computed for each row, or a short statement could make a huge plan.
+/// A call is not folded if its result is this many bytes longer than its arguments. Otherwise a short statement could
+/// produce a huge plan.
 const GROWTH_BYTES_MAX: usize = 4096;
 
-/// Computes the parts that read no column, and simplifies around them. A constant part that fails is left as it is,
-/// so that it fails only the rows that reach it.
+/// Folds constants: computes the subexpressions that read no column, and simplifies the calls around them. A constant
+/// subexpression that fails is left as it is, so that it fails only for the rows that reach it.
 pub fn fold(expr: Expr) -> Expr {
     let ExprKind::Call(function, args) = expr.kind else { return expr };
     let (mut args, ty): (Vec<_>, _) = (args.into_iter().map(fold).collect(), expr.ty);
@@ -85,7 +86,8 @@ fn live_branches(args: Vec<Expr>) -> Vec<Expr> {
     live
 }
 
-/// Whether some row might make it fail. If not, it may be evaluated on rows that the query would never show it.
+/// Whether the expression might fail for some row. If it can't, the planner may evaluate it on rows that the query
+/// itself would have filtered out.
 pub fn can_fail(expr: &Expr) -> bool {
     let ExprKind::Call(function, args) = &expr.kind else { return false };
     let itself = match (function, &args[..]) {
@@ -99,8 +101,8 @@ pub fn can_fail(expr: &Expr) -> bool {
     itself || args.iter().any(can_fail)
 }
 
-/// Whether it fails at most by overflowing. It is then computed wherever that is cheapest, even outside its `CASE` or
-/// for a row that a join drops.
+/// Whether arithmetic overflow is the only way in which the expression can fail. The planner computes such an
+/// expression wherever that is cheapest, even outside its `CASE`, or for a row that a join then drops.
 pub fn is_tame(expr: &Expr) -> bool {
     match &expr.kind {
         ExprKind::Call(Function::Add | Function::Subtract | Function::Multiply, args) => args.iter().all(is_tame),
@@ -109,7 +111,8 @@ pub fn is_tame(expr: &Expr) -> bool {
     }
 }
 
-/// For the functions that fail only by their pattern or field: whether this one, being constant, makes them.
+/// Some functions can fail only because of their pattern or field. If that argument is a constant, this tries it and
+/// returns whether the call fails. Otherwise it returns `None`.
 fn fails_by_constant(name: &str, first: &Expr, second: &Expr) -> Option<bool> {
     let (args, ty) = match name {
         "like" | "ilike" | "~" | "~*" if is_literal(second) => (vec![sample(first.ty), second.clone()], Type::Bool),

@@ -1,7 +1,7 @@
-//! How a function written for one row reads its arguments from columns.
+//! Lets a function that is written for one row read its arguments from columns.
 //!
-//! Each kind of parameter is a marker type that makes a reader, a closure from a row to a plain Rust value. Readers
-//! and the function's body inline into one loop, in [`Call::rows`].
+//! Each kind of parameter is a marker type that makes a *reader*, which is a closure from a row number to a plain Rust
+//! value. The readers and the function's body are inlined into one loop, in [`Call::rows`].
 
 use std::borrow::Cow;
 use std::marker::PhantomData;
@@ -27,19 +27,19 @@ use crate::{Decimal, Error, Result};
 
 pub(crate) type Kernel = fn(&Call) -> Operand;
 
-/// A call's [`Parsed`] argument, if that is constant.
+/// Caches a call's [`Parsed`] argument, if that argument is a constant.
 pub(crate) type Memo = OnceLock<Box<dyn std::any::Any + Send + Sync>>;
 
 pub(crate) struct Call<'a> {
     pub args: &'a [Operand],
-    /// Of the result.
+    /// The type of the result.
     pub ty: Type,
     pub len: usize,
     pub memo: &'a Memo,
 }
 
 impl Call<'_> {
-    /// Computes each row in which no argument is NULL. The others are NULL.
+    /// Calls `compute` for each row in which no argument is NULL. The other rows' results are NULL.
     #[inline]
     pub fn rows<R: Output>(&self, compute: impl Fn(usize) -> Result<R>) -> Operand {
         let skipped = self.nulls();
@@ -75,7 +75,9 @@ impl Call<'_> {
 fn null_at(rows: &[usize], len: usize) -> Option<NullBuffer> {
     (!rows.is_empty()).then(|| {
         let mut valid = vec![true; len];
-        rows.iter().for_each(|row| valid[*row] = false);
+        for &row in rows {
+            valid[row] = false;
+        }
         valid.into()
     })
 }
@@ -84,7 +86,7 @@ fn null_at(rows: &[usize], len: usize) -> Option<NullBuffer> {
 pub(crate) type Check = fn(&str) -> Result<()>;
 
 pub(crate) trait Param {
-    /// `None` if it takes several.
+    /// The SQL type that the parameter accepts, or `None` if it accepts several.
     const TYPE: Option<Type>;
     const CHECK: Option<Check> = None;
     type Item<'a>;
@@ -169,8 +171,8 @@ params! {
     Any: None => (Value, Type), |arg| move |row: usize| (value_at(&arg.array, row & arg.mask()), arg.ty);
 }
 
-/// Text that stands for something, such as a pattern. It is parsed only once if it is constant. A function may have
-/// one parameter of this kind.
+/// A text parameter that is parsed into a `T`, such as a pattern. If it is a constant, it is parsed only once. A
+/// function may have at most one parameter of this kind, since a call has one [`Memo`].
 pub(crate) struct Parsed<T>(PhantomData<T>);
 
 impl<T: FromStr<Err = Error> + Clone + Send + Sync + 'static> Param for Parsed<T> {
@@ -192,7 +194,8 @@ impl<T: FromStr<Err = Error> + Clone + Send + Sync + 'static> Param for Parsed<T
     }
 }
 
-/// Text that is one of a few words, such as flags. Unlike a [`Parsed`], it is cheap enough to be read for each row.
+/// A text parameter that is one of a few words, such as flags. Unlike a [`Parsed`] it is not cached, because it is
+/// cheap to parse for each row.
 pub(crate) struct Word<T>(PhantomData<T>);
 
 impl<T: FromStr<Err = Error>> Param for Word<T> {

@@ -1,16 +1,18 @@
-//! How large an exact number can be. A computed `numeric` has the type of 38 digits, but `price * quantity` never has that many.
+//! Bounds the number of digits in an exact number. A computed `numeric` has a type of 38 digits, but an expression such
+//! as `price * quantity` often can't have that many, and so can't overflow.
 
 use freshet_plan::{Expr, ExprKind, Function, Type, Value};
 
 use crate::decimal::scale_of;
 
-/// The most digits that it can have before the point. `None` unless it is an integer or a `numeric`.
+/// The most digits that the expression's value can have before the point. `None` unless it is an integer or a
+/// `numeric`.
 pub fn whole_digits(expr: &Expr) -> Option<u8> {
     let of_type = of_type(expr.ty)?;
     Some(needed(expr).map_or(of_type, |needed| needed.min(of_type)))
 }
 
-/// Whether its operands are too small for a `numeric` result ever to overflow.
+/// Whether the expression is a `numeric` whose operands are too small for it ever to overflow.
 pub(super) fn always_fits(expr: &Expr) -> bool {
     matches!(expr.ty, Type::Numeric { .. }) && needed(expr).is_some_and(|needed| Some(needed) <= of_type(expr.ty))
 }
@@ -25,7 +27,8 @@ pub(super) fn of_type(ty: Type) -> Option<u8> {
     }
 }
 
-/// As far as its operands tell, whatever its type. Rounding can add a digit.
+/// The most digits before the point that the operands allow, regardless of the expression's own type. Rounding can add
+/// a digit.
 fn needed(expr: &Expr) -> Option<u8> {
     let scale = scale_of(expr.ty);
     let digits = |units: u128| (units.checked_ilog10().map_or(0, |log| log as u8 + 1)).saturating_sub(scale);

@@ -31,6 +31,7 @@ pub use self::magnitude::whole_digits;
 use crate::site::FailedCall;
 use crate::{Error, Result, Site, builtins};
 
+/// A row for which an expression failed.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RowFailure {
     pub row: usize,
@@ -42,18 +43,20 @@ pub struct RowFailure {
 pub struct Program(Arc<(Node, Expr)>);
 
 impl Program {
-    /// The expression must be well typed.
+    /// Prepares an expression for evaluation. The expression must be well typed.
     pub fn compile(expr: &Expr) -> Self {
         Self::compile_remapped(expr, &|column| column)
     }
 
-    /// For batches that have the expression's columns at other positions. Errors still name the expression as it is given.
+    /// Like [`Program::compile`], for batches that have the expression's columns at other positions. `position` maps
+    /// each column to its place in those batches. Errors still refer to the expression as it was given.
     pub fn compile_remapped(expr: &Expr, position: &impl Fn(usize) -> usize) -> Self {
         let expr = fold(expr.clone());
         Self(Arc::new((Node::new(&expr.remap(position)), expr)))
     }
 
-    /// The value of each of the `len` rows, and the rows that failed, in order. Those are NULL among the values.
+    /// Evaluates the expression for `len` rows. Returns the values, and the rows that failed, in order. A row that
+    /// failed has the value NULL.
     pub fn evaluate(&self, columns: &[ArrayRef], len: usize) -> (ArrayRef, Vec<RowFailure>) {
         let (node, expr) = &*self.0;
         let result = node.evaluate_in_pieces(expr, columns, len);
@@ -72,14 +75,15 @@ struct Node {
     args: Vec<Node>,
     ty: Type,
     guard: Guard,
-    /// What it was compiled from. It is copied only once a row has failed here.
+    /// The expression that this node was compiled from, for error messages. It is copied only once a row has failed
+    /// here.
     source: OnceLock<Arc<Expr>>,
 }
 
 enum Step {
     Column(usize),
     Literal(ArrayRef),
-    /// NULL wherever an argument is.
+    /// A function that returns NULL wherever an argument is NULL.
     Strict(Kernel, Memo),
     InConstants(Constants),
     Special(fn(Vec<Operand>, usize) -> Operand),
@@ -106,7 +110,8 @@ impl Node {
         }
     }
 
-    /// `None` if it makes more text than there is room for. `expr` is what the node was compiled from.
+    /// Evaluates the node and its arguments. Returns `None` if that produces more text than `room` allows. `expr` is
+    /// the expression that the node was compiled from.
     fn evaluate(&self, expr: &Expr, columns: &[ArrayRef], len: usize, room: &mut Room) -> Option<Operand> {
         let args = self.arguments(expr).map(|(arg, source)| arg.evaluate(source, columns, len, room));
         let args: Vec<_> = args.collect::<Option<_>>()?;
@@ -119,7 +124,7 @@ impl Node {
         self.args.iter().zip(if let ExprKind::Call(_, sources) = &expr.kind { &sources[..] } else { &[] })
     }
 
-    /// Takes its own step, given the values of its arguments.
+    /// Evaluates this node alone, given the values of its arguments.
     fn apply(&self, expr: &Expr, args: Vec<Operand>, columns: &[ArrayRef], len: usize) -> Operand {
         freshet_limits::interruption_point();
         match &self.step {
@@ -144,7 +149,7 @@ impl Node {
         }
     }
 
-    /// Notes in this call's own failures that they happened here.
+    /// Records this call as the place where these failures happened.
     #[cold]
     fn set_sites(&self, expr: &Expr, args: &[Operand], failures: &mut [RowFailure]) {
         let expression = self.source.get_or_init(|| Arc::new(expr.clone())).clone();
@@ -194,13 +199,13 @@ fn make_array(args: Vec<Operand>, len: usize) -> Operand {
     Operand::new(Arc::new(BinaryArray::from_iter_values(rows.iter())), ty).inherit(args)
 }
 
-/// What a subexpression yielded.
+/// The values of a subexpression for a batch, and the rows for which it failed.
 pub(crate) struct Operand {
     array: ArrayRef,
     ty: Type,
-    /// The array has one value, which stands for every row. Only a literal is like that.
+    /// Whether the array has a single value that stands for every row. Only literals are represented in this way.
     is_constant: bool,
-    /// In order of rows, and one for each at most.
+    /// The failures, sorted by row, with at most one for each row.
     failures: Vec<RowFailure>,
 }
 
@@ -213,12 +218,13 @@ impl Operand {
         Self::new(Arc::new(array), Type::Bool)
     }
 
-    /// Turns a row into a position in the array, without a branch.
+    /// A mask for turning a row number into a position in the array without a branch: `row & mask` is 0 for a constant,
+    /// and `row` otherwise.
     fn mask(&self) -> usize {
         if self.is_constant { 0 } else { usize::MAX }
     }
 
-    /// With a value for each row.
+    /// The array with one value for each row, in which a constant is repeated.
     fn expanded(&self, len: usize) -> ArrayRef {
         if self.is_constant && len != 1 {
             freshet_limits::before_allocating(self.text_bytes().saturating_mul(len));
@@ -228,7 +234,8 @@ impl Operand {
         }
     }
 
-    /// Fails in the rows in which an argument did. The earliest argument's error wins, and its own comes last.
+    /// Adds the arguments' failures to this result, and makes those rows NULL. If a row has several errors, the first
+    /// argument's wins, and the call's own comes last.
     fn inherit(mut self, args: Vec<Operand>) -> Self {
         if args.iter().all(|arg| arg.failures.is_empty()) {
             return self;
@@ -237,7 +244,9 @@ impl Operand {
         self.failures.sort_by_key(|failure| failure.row);
         self.failures.dedup_by_key(|failure| failure.row);
         let mut failed = vec![false; self.array.len()];
-        self.failures.iter().for_each(|failure| failed[failure.row] = true);
+        for failure in &self.failures {
+            failed[failure.row] = true;
+        }
         self.array = nullif(&self.array, &failed.into()).expect("both have a value for each row");
         self
     }

@@ -20,10 +20,11 @@ pub(crate) trait Output: Sized {
 
     fn builder(len: usize) -> Self::Builder;
 
-    /// Adds nothing if it fails, nor if it returns `false` for NULL.
+    /// Appends the value and returns `true`. If the value is NULL, it appends nothing and returns `false`. It also
+    /// appends nothing if it fails.
     fn add_to(self, builder: &mut Self::Builder, ty: Type) -> Result<bool>;
 
-    /// Adds something to stand in a NULL's place.
+    /// Appends a placeholder for a NULL.
     fn skip(builder: &mut Self::Builder);
 
     fn finish(builder: Self::Builder, ty: Type, nulls: Option<NullBuffer>) -> ArrayRef;
@@ -165,7 +166,7 @@ impl<T: Output> Output for Option<T> {
     }
 }
 
-/// For results of any type, at the price of speed.
+/// Supports results of any type, but is slower than the specialized implementations.
 impl Output for Value {
     type Builder = Vec<Value>;
 

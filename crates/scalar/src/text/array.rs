@@ -57,7 +57,7 @@ pub(super) fn parse_array(text: &str, element: Element, zone: &Zone) -> Result<V
     Ok(array::of_values(element, array_items(text)?.into_iter().map(value).collect::<Result<Vec<_>>>()?))
 }
 
-/// The JSON must be an array.
+/// Converts a JSON value, which must be an array, to an array of this element type.
 pub(super) fn array_from_json(json: JsonText, element: Element) -> Result<Vec<u8>> {
     let value = |item: JsonText| match (item.kind(), element.ty()) {
         (_, Type::Json | Type::Jsonb) => from_json(item, element.ty()),

@@ -8,12 +8,12 @@ use crate::calendar::{self, Civil, DAY, HOUR, MINUTE, SECOND};
 use crate::error::quoted;
 use crate::{Code, Error, Result};
 
-/// A time of day after the date is ignored.
+/// Parses a date, and returns it in days since 1970. A time of day after the date is ignored.
 pub fn date(text: &str) -> Result<i32> {
     calendar::date(moment(text, Type::Date)?.days)
 }
 
-/// A date before the time, and a zone after it, are ignored.
+/// Parses a time of day, and returns it in microseconds. A date before it and a zone after it are ignored.
 pub fn time(text: &str) -> Result<i64> {
     let mut cursor = Cursor(text.trim_ascii().as_bytes());
     match cursor.clock().filter(|_| cursor.zone().is_some()) {
@@ -22,7 +22,7 @@ pub fn time(text: &str) -> Result<i64> {
     }
 }
 
-/// A zone is ignored, as in PostgreSQL.
+/// Parses a `timestamp`, and returns it in microseconds since 1970. As in PostgreSQL, a zone after it is ignored.
 #[inline]
 pub fn timestamp(text: &str) -> Result<i64> {
     if let Some(micros) = usual_timestamp(text.as_bytes()) {
@@ -32,6 +32,7 @@ pub fn timestamp(text: &str) -> Result<i64> {
     calendar::timestamp(days * DAY + time)
 }
 
+/// Parses a `timestamptz`, and returns it in microseconds since 1970. A text without a zone is in UTC.
 #[inline]
 pub fn timestamptz(text: &str) -> Result<i64> {
     if let Some(micros) = usual_timestamp(text.as_bytes()) {
@@ -56,7 +57,8 @@ pub(super) fn has_zone(text: &str) -> bool {
     rest.iter().any(|byte| byte.is_ascii_alphabetic() || b"+-".contains(byte))
 }
 
-/// The form that programs write, `2027-01-04T08:00:00.123456`, whose fields are at fixed places.
+/// A fast path for the form that programs usually write, `2027-01-04T08:00:00.123456`, whose fields are at fixed
+/// positions.
 #[inline]
 fn usual_timestamp(text: &[u8]) -> Option<i64> {
     let (head @ [_, _, _, _, b'-', _, _, b'-', _, _, b'T' | b' ', _, _, b':', _, _, b':', _, _], tail) =
@@ -85,7 +87,7 @@ fn usual_timestamp(text: &[u8]) -> Option<i64> {
 struct Moment {
     days: i64,
     time: i64,
-    /// Of its zone, east of Greenwich.
+    /// The offset of its zone, in microseconds east of UTC.
     offset: i64,
 }
 
@@ -140,7 +142,11 @@ struct Cursor<'a>(&'a [u8]);
 impl Cursor<'_> {
     #[inline]
     fn eat(&mut self, byte: u8) -> bool {
-        self.0.split_first().filter(|(first, _)| **first == byte).map(|(_, rest)| self.0 = rest).is_some()
+        let is_next = self.0.first() == Some(&byte);
+        if is_next {
+            self.0 = &self.0[1..];
+        }
+        is_next
     }
 
     /// A number of `least` to `most` digits.
@@ -180,7 +186,7 @@ impl Cursor<'_> {
         Some(Clock { hour, minute, second, fraction })
     }
 
-    /// In microseconds, rounded half to even.
+    /// Reads the fraction of a second, and returns it in microseconds, rounded half to even.
     #[inline]
     fn fraction(&mut self) -> Option<i64> {
         const NANOS_IN_LAST_DIGIT: [i64; 10] =
@@ -191,7 +197,7 @@ impl Cursor<'_> {
         Some((nanos + 499 + nanos / 1000 % 2) / 1000)
     }
 
-    /// Reads to the end.
+    /// Reads the rest of the text as a zone, and returns its offset in microseconds east of UTC.
     #[inline]
     fn zone(&mut self) -> Option<i64> {
         let (sign, rest) = match self.0.trim_ascii_start() {
@@ -216,6 +222,7 @@ fn digits<const N: usize>(mut value: i64) -> [u8; N] {
     digits
 }
 
+/// Appends a date, given in days since 1970, as `YYYY-MM-DD`.
 pub fn write_date(days: i64, out: &mut Vec<u8>) {
     let Civil { year, month, day } = Civil::from_days(days);
     out.extend_from_slice(&digits::<5>(year)[usize::from(year < 10_000)..]);
@@ -225,12 +232,13 @@ pub fn write_date(days: i64, out: &mut Vec<u8>) {
     }
 }
 
+/// Appends a time of day, given in microseconds, as `HH:MM:SS`, with a fraction if it has one.
 pub fn write_time(micros: i64, out: &mut Vec<u8>) {
     out.extend_from_slice(&digits::<2>(micros / HOUR));
     write_minutes_and_seconds(micros % HOUR, out);
 }
 
-/// With as much of a fraction as is not zero.
+/// Appends `:MM:SS`, and the fraction of the second without its trailing zeros.
 pub(super) fn write_minutes_and_seconds(micros: i64, out: &mut Vec<u8>) {
     for field in [micros / MINUTE, micros / SECOND % 60] {
         let [tens, ones] = digits(field);
@@ -243,6 +251,7 @@ pub(super) fn write_minutes_and_seconds(micros: i64, out: &mut Vec<u8>) {
     }
 }
 
+/// Appends a timestamp, given in microseconds since 1970, with `separator` between its date and its time.
 pub fn write_timestamp(micros: i64, separator: u8, out: &mut Vec<u8>) {
     let (days, time) = calendar::split(micros);
     write_date(days, out);

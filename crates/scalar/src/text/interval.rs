@@ -66,7 +66,8 @@ fn read(text: &str, first: Option<Field>, last: Field) -> Result<Interval> {
     if sum.is_ago { interval.negated() } else { Ok(interval) }
 }
 
-/// A number whose fraction is kept apart, so that a large whole part costs it no precision. Both have its sign.
+/// A number whose fraction is kept separately, so that a large whole part does not reduce its precision. Both parts
+/// have the number's sign.
 #[derive(Clone, Copy)]
 struct Amount {
     whole: i64,
@@ -92,16 +93,16 @@ fn split_sign(text: &str) -> (i64, &str) {
     (if text.starts_with('-') { -1 } else { 1 }, text.strip_prefix(['-', '+']).unwrap_or(text).trim_ascii_start())
 }
 
-/// The terms so far. Its methods give `None` for text that is malformed.
+/// The sum of the terms that have been read so far. Its methods return `None` if the text is malformed.
 #[derive(Default)]
 struct Sum {
     months: i128,
     days: i128,
     micros: i128,
-    /// A bit for each field that a term has had.
+    /// A bit for each field that has been given, to detect a field that is given twice.
     given: u32,
     is_ago: bool,
-    /// A term had a field such as 61 minutes.
+    /// Whether a term had a field that is out of range, such as 61 minutes in `1:61`.
     has_overflowed: bool,
 }
 
@@ -118,7 +119,8 @@ impl Sum {
         is_in_range.then_some(())
     }
 
-    /// A fraction spills into the smaller parts, though that of a year only as far as months.
+    /// Adds an amount of one unit. Its fraction is carried into the smaller parts, except that a fraction of a year is
+    /// rounded to whole months.
     fn add(&mut self, Amount { whole, fraction }: Amount, unit: Field) {
         let whole = i128::from(whole);
         let (days, micros) = match unit {
@@ -159,7 +161,7 @@ impl Sum {
         let (hours, minutes, seconds) =
             (hours.parse::<u32>().ok()?, minutes.parse::<u32>().ok()?, Amount::read(seconds)?);
         if minutes >= 60 || !(0..=60).contains(&seconds.whole) {
-            // With a sign, it is no clock to PostgreSQL but a malformed number.
+            // If the text has a sign, PostgreSQL reports a malformed number, and not an overflow.
             return self.check(magnitude != text).and(None);
         }
         let whole =
@@ -215,7 +217,8 @@ impl Sum {
                 let (number, unit) =
                     designators.iter().find_map(|(letter, unit)| Some((term.strip_suffix(*letter)?, *unit)))?;
                 let amount = Amount::read(number).filter(|_| !number.starts_with('+'))?;
-                // Here PostgreSQL does read the number whole, and so is less exact.
+                // In this format PostgreSQL parses the whole number as one float, which is less exact. Do the same, to
+                // get the same result.
                 self.add(Amount { fraction: number.parse::<f64>().ok()?.fract(), ..amount }, unit);
                 self.given = 1;
             }

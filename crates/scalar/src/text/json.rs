@@ -15,7 +15,8 @@ use super::number::split_digits;
 use super::{invalid, print_in};
 use crate::{Code, Result, Zone};
 
-/// How deeply `jsonb` may be nested when it is read. Each level reads its text once more.
+/// The deepest nesting that is accepted when `jsonb` is parsed. Each level scans its text once more, so the depth
+/// multiplies the cost.
 pub(crate) const DEPTH_MAX: usize = 100;
 /// How many digits a number may have on either side of the point, since `1e999999` would be printed in full.
 const NUMBER_DIGITS_MAX: i64 = 1000;
@@ -47,13 +48,13 @@ impl<'a> JsonText<'a> {
         }
     }
 
-    /// None unless it is an array.
+    /// An array's elements. It is empty for any other value.
     pub(crate) fn elements(self) -> Vec<Self> {
         let elements: Vec<&RawValue> = serde_json::from_str(self.0).unwrap_or_default();
         elements.into_iter().map(|raw| Self(raw.get())).collect()
     }
 
-    /// As they were written, even if a key is repeated. None unless it is an object.
+    /// An object's keys and values as they were written, including repeated keys. It is empty for any other value.
     pub(crate) fn members(self) -> Result<Vec<(Cow<'a, str>, Self)>> {
         let members = serde_json::Deserializer::from_str(self.0).deserialize_map(Members).unwrap_or_default();
         members.into_iter().map(|(key, value)| Ok((Self(key.get()).unquoted()?, Self(value.get())))).collect()
@@ -72,7 +73,7 @@ impl<'a> JsonText<'a> {
         Ok(text.into())
     }
 
-    /// Appends it as `jsonb`.
+    /// Appends the value's `jsonb` encoding to `out`.
     fn encode(self, depth: usize, out: &mut Vec<u8>) -> Result<()> {
         Code::LimitExceeded.unless(depth <= DEPTH_MAX, "jsonb can be nested 100 levels deep")?;
         match self.kind() {
@@ -121,7 +122,7 @@ pub fn jsonb(text: &str) -> Result<Vec<u8>> {
     Ok(out)
 }
 
-/// The text must be a number in JSON's syntax.
+/// Parses a number, which must be valid in JSON's syntax.
 fn number(text: &str) -> Result<Number> {
     let (whole, rest) = split_digits(text.trim_start_matches('-'));
     let (fraction, rest) = rest.strip_prefix('.').map_or(("", rest), split_digits);
@@ -156,7 +157,7 @@ pub(crate) fn quote(text: &str) -> String {
     serde_json::to_string(text).expect("any text is a JSON string")
 }
 
-/// As PostgreSQL prints it, with a space after each comma and colon.
+/// Prints a `jsonb` value as PostgreSQL does, with a space after each comma and colon.
 pub(crate) fn print_jsonb(value: Jsonb) -> String {
     let mut out = String::with_capacity(value.0.len());
     // The containers around the next token, each with the number of its children that are still to come.

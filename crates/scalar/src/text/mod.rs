@@ -74,12 +74,12 @@ pub fn from_json(json: JsonText, ty: Type) -> Result<Value> {
     }
 }
 
-/// The timestamp that is so many milliseconds after 1970.
+/// Parses a number of milliseconds since 1970, and returns it as a timestamp in microseconds.
 pub fn epoch_milliseconds(text: &str) -> Result<i64> {
     calendar::timestamp(decimal(text, Some(3))?.units.try_into().unwrap_or(i64::MAX))
 }
 
-/// Like [`parse`], for a session in which a `timestamptz` without a zone is in this one.
+/// Like [`parse`], but a `timestamptz` whose text has no zone is taken to be in `zone`.
 pub fn parse_in(text: &str, ty: Type, zone: &Zone) -> Result<Value> {
     Ok(match ty {
         Type::Bool => Value::Bool(boolean(text)?),
@@ -105,7 +105,7 @@ pub fn parse_in(text: &str, ty: Type, zone: &Zone) -> Result<Value> {
             Value::Bytes(freshet_rows::array::of_values(element, items.collect::<Result<Vec<_>>>()?))
         }
         Type::Oid => Value::Bytes(oid::named_oid(integer(text, ty)?, "")),
-        // Only the catalog could tell which number a name has.
+        // Only a number is accepted, because resolving a name to its OID would need the catalog.
         Type::NamedOid => Value::Bytes(oid::named_oid(integer(text, ty)?, text)),
         Type::Interval => {
             let Interval { months, days, micros } = interval(text)?;
@@ -114,12 +114,12 @@ pub fn parse_in(text: &str, ty: Type, zone: &Zone) -> Result<Value> {
     })
 }
 
-/// As PostgreSQL sends it to a client. NULL, which has no text, prints as `NULL`.
+/// Formats a value as PostgreSQL sends it to a client. NULL has no text form there, and is printed as `NULL`.
 pub fn print(value: &Value, ty: Type) -> String {
     print_in(value, ty, Zone::utc())
 }
 
-/// Like [`print`], for a session in this time zone.
+/// Like [`print()`], for a session in this time zone.
 pub fn print_in(value: &Value, ty: Type, zone: &Zone) -> String {
     let ascii = |write: &dyn Fn(&mut Vec<u8>)| {
         let mut bytes = Vec::new();
@@ -158,7 +158,7 @@ pub fn print_in(value: &Value, ty: Type, zone: &Zone) -> String {
     }
 }
 
-/// The keywords that are not names everywhere.
+/// The SQL keywords that must be quoted to be used as names.
 pub fn keywords() -> impl Iterator<Item = &'static str> {
     include_str!("keywords.txt").split_ascii_whitespace()
 }
@@ -183,6 +183,8 @@ fn invalid(text: &str, ty: Type) -> Error {
     code.error(format!("invalid input syntax for type {}: {}", family_name(ty), quoted(text)))
 }
 
+/// Parses a boolean. As in PostgreSQL, any unambiguous prefix of `true`, `yes`, `on`, `false`, `no` or `off` is
+/// accepted, and so are `1` and `0`.
 pub fn boolean(text: &str) -> Result<bool> {
     let word = text.trim_ascii();
     let abbreviates = |full: &str| full.get(..word.len()).is_some_and(|start| start.eq_ignore_ascii_case(word));
@@ -195,13 +197,15 @@ pub fn boolean(text: &str) -> Result<bool> {
     }
 }
 
+/// Parses a UUID, with or without hyphens and braces.
 pub fn uuid(text: &str) -> Result<[u8; 16]> {
     let bare = text.strip_prefix('{').and_then(|rest| rest.strip_suffix('}')).unwrap_or(text);
     let bytes = unhex(bare.bytes().filter(|byte| *byte != b'-'));
     bytes.and_then(|bytes| bytes.try_into().ok()).ok_or_else(|| invalid(text, Type::Uuid))
 }
 
-/// Hexadecimal after `\x`, or else the text's own bytes with `\\` and octal escapes.
+/// Parses a `bytea`. That is either `\x` followed by hexadecimal digits, or the text's own bytes, with `\\` and octal
+/// escapes.
 pub fn bytea(text: &str) -> Result<Vec<u8>> {
     if let Some(digits) = text.strip_prefix("\\x") {
         return unhex(digits.bytes()).ok_or_else(|| invalid(text, Type::Bytea));

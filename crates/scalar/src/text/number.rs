@@ -15,7 +15,7 @@ fn out_of_range(text: &str, ty: Type) -> Error {
     Code::OutOfRange.error(format!("value {} is out of range for type {}", quoted(text), family_name(ty)))
 }
 
-/// `ty` is the SQL type that `T` holds.
+/// Parses an integer. `ty` is the SQL type that `T` represents, and is used in error messages.
 #[inline]
 pub fn integer<T: TryFrom<i64>>(text: &str, ty: Type) -> Result<T> {
     match text.trim_ascii().parse::<i64>() {
@@ -27,11 +27,13 @@ pub fn integer<T: TryFrom<i64>>(text: &str, ty: Type) -> Result<T> {
     }
 }
 
+/// Parses a `real`. A number that would overflow, or underflow to zero, is an error.
 #[inline]
 pub fn float4(text: &str) -> Result<f32> {
     float(text, Type::Float4)
 }
 
+/// Parses a `double precision`. A number that would overflow, or underflow to zero, is an error.
 #[inline]
 pub fn float8(text: &str) -> Result<f64> {
     float(text, Type::Float8)
@@ -46,7 +48,7 @@ fn float<T: FromStr + Into<f64> + Copy>(text: &str, ty: Type) -> Result<T> {
     if (wide == 0.0 || wide.is_infinite()) && written_as_nonzero() { Err(out_of_range(text, ty)) } else { Ok(value) }
 }
 
-/// Rounded to `scale`, or else with as many places as are written.
+/// Parses a decimal number. It is rounded to `scale` if that is given, and otherwise keeps the places that are written.
 pub fn decimal(text: &str, scale: Option<u8>) -> Result<Decimal> {
     let trimmed = text.trim_ascii();
     let unsigned = trimmed.strip_prefix(['-', '+']).unwrap_or(trimmed);
@@ -81,7 +83,8 @@ pub(super) fn split_digits(text: &str) -> (&str, &str) {
     text.split_at(text.bytes().take_while(u8::is_ascii_digit).count())
 }
 
-/// The shortest text that reads back the same, with an exponent once it has more than `digits` before the point.
+/// Prints the shortest text that parses back to the same float. It uses an exponent if the number is very small, or has
+/// more than `digits` digits before the point.
 pub(super) fn print_float<T: Display + LowerExp>(value: T, digits: u32) -> String {
     let scientific = format!("{value:e}");
     let Some((mantissa, exponent)) = scientific.split_once('e') else { return scientific.replace("inf", "Infinity") };

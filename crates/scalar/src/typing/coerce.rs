@@ -1,4 +1,4 @@
-//! Which types become which, and in what context.
+//! Which types can be converted to which others, and in which contexts.
 
 use freshet_plan::{Element, Expr, ExprKind, Function, Type, Value};
 
@@ -17,7 +17,7 @@ enum Context {
     Explicit,
 }
 
-/// A number's place in the order of implicit widening.
+/// A numeric type's rank. A type is implicitly converted only to types of the same or a higher rank.
 pub(super) fn width(ty: Type) -> Option<u8> {
     match ty {
         Type::Int2 => Some(0),
@@ -62,7 +62,8 @@ pub(super) fn is_unknown(expr: &Expr) -> bool {
     expr.ty == Type::Text && is_literal(expr)
 }
 
-/// A number as written in SQL: an `integer` if it fits one, else a `bigint`, else a `numeric`.
+/// A number as written in SQL: an `integer` if it fits one, else a `bigint`, else a `numeric`. One that is too
+/// small for the places of a `numeric`, such as `1e-50`, is a `double precision`, so that it is not rounded to zero.
 pub fn number(text: &str) -> Result<Expr> {
     if let Ok(value) = text.parse::<i64>() {
         return Ok(Expr::literal(
@@ -71,6 +72,12 @@ pub fn number(text: &str) -> Result<Expr> {
         ));
     }
     let decimal = text::decimal(text, None)?;
+    let rounded = format!("{}e-{}", decimal.units, decimal.scale).parse::<f64>().ok();
+    if let Some(float) = text.parse::<f64>().ok().filter(|float| Some(*float) != rounded) {
+        return Ok(Expr::literal(Value::Float(float.to_bits()), Type::Float8));
+    }
+    let is_zero = !text.chars().take_while(|it| !matches!(it, 'e' | 'E')).any(|digit| matches!(digit, '1'..='9'));
+    Code::OutOfRange.unless(decimal.units != 0 || is_zero, "value out of range: underflow")?;
     Ok(Expr::literal(Value::Numeric(decimal.units), numeric(decimal.scale)))
 }
 
@@ -182,7 +189,8 @@ pub fn comparable(left: Expr, right: Expr) -> Result<(Expr, Expr)> {
     }
     let pair = [left, right];
     let ty = match (common_type(&pair)?, pair.each_ref().map(|expr| expr.ty)) {
-        // The two hold the same in UTC, and the zoned side is nearly always computed from `now()`.
+        // In UTC both types have the same values. Cast the `timestamptz` side, because it is nearly always computed
+        // from `now()`, and the other side is then left as a plain column.
         (_, [Type::Timestamp, Type::TimestampTz] | [Type::TimestampTz, Type::Timestamp]) if is_in_utc() => {
             Type::Timestamp
         }
@@ -196,7 +204,8 @@ pub fn comparable(left: Expr, right: Expr) -> Result<(Expr, Expr)> {
     Ok((cast(left, ty)?, cast(right, ty)?))
 }
 
-/// A literal as the equal value of another exact type, if there is one.
+/// Converts a literal to another exact number type, or to another date or timestamp type. Returns `None` if that would
+/// change its value.
 pub(super) fn exactly_as(literal: &Expr, ty: Type) -> Option<Expr> {
     let is_exact = |ty| width(ty).is_some_and(|width| Some(width) <= self::width(numeric(DIGITS_MAX)));
     let is_instant = |ty| matches!(ty, Type::Date | Type::Timestamp | Type::TimestampTz);

@@ -1,4 +1,5 @@
-//! Functions by name: those that take any types or any number of arguments, and other names for the builtins.
+//! Resolves calls by name. This handles the functions that take any types or any number of arguments, and the aliases
+//! of builtins. All others go to overload resolution.
 
 use freshet_plan::{Expr, ExprKind, Function, Type, Value};
 
@@ -11,7 +12,8 @@ use crate::builtins::{Field, Zone};
 use crate::decimal::numeric;
 use crate::{Code, Result, fold};
 
-/// Calls the function of that name, given in lower case. `extract` takes its field as text.
+/// Builds a typed call of the function with this name, which must be in lower case. `extract` takes its field as a text
+/// argument.
 pub fn resolve(name: &str, mut args: Vec<Expr>) -> Result<Expr> {
     if let Some(call) = array_function(name, &args)? {
         return Ok(call);
@@ -128,7 +130,7 @@ pub(super) fn integer(value: i64) -> Expr {
     Expr::literal(Value::Int(value), Type::Int4)
 }
 
-/// Joins them two by two, so that many arguments do not make a deep expression.
+/// Combines the parts with an operator in a balanced tree, so that many arguments do not make a deep expression.
 fn balanced(op: &str, mut parts: Vec<Expr>) -> Result<Expr> {
     if parts.len() == 1 {
         return Ok(parts.remove(0));
@@ -142,7 +144,7 @@ fn count_nulls(args: Vec<Expr>) -> Result<Expr> {
     balanced("+", args.into_iter().map(is_null).collect::<Result<_>>()?)
 }
 
-/// With a constant template of `%s`, `%I`, `%L` and `%%`.
+/// Implements `format`. The template must be a constant, and may use only `%s`, `%I`, `%L` and `%%`.
 fn format(template: Expr, args: Vec<Expr>) -> Result<Expr> {
     let unsupported =
         || Code::NotSupported.error("format takes only a constant template, with %s, %I, %L and %% in it");
@@ -168,17 +170,19 @@ fn format(template: Expr, args: Vec<Expr>) -> Result<Expr> {
     concat([parts, vec![text(rest)]].concat())
 }
 
-/// A value as a client would see it, which for a boolean is not what a cast gives.
+/// A value's text as a client would see it. That differs from a cast to `text` only for a boolean, which is `t` and not
+/// `true`.
 fn output(arg: Expr) -> Result<Expr> {
     if arg.ty == Type::Bool { resolve("boolout", vec![arg]) } else { cast(arg, Type::Text) }
 }
 
-/// Leaves out the NULLs.
+/// Concatenates texts, and skips those that are NULL.
 fn concat(parts: Vec<Expr>) -> Result<Expr> {
     balanced("||", parts.into_iter().map(|part| resolve("coalesce", vec![part, text("")])).collect::<Result<_>>()?)
 }
 
-/// Puts the separator before every part that is not NULL, and cuts off the first.
+/// Implements `concat_ws`. It puts the separator before every part that is not NULL, and then removes the first
+/// separator.
 fn concat_with(separator: Expr, parts: Vec<Expr>) -> Result<Expr> {
     let simple = !matches!(fold(separator.clone()).kind, ExprKind::Call(..));
     Code::NotSupported.unless(simple, "the separator of concat_ws must be a constant or a column")?;
@@ -187,7 +191,7 @@ fn concat_with(separator: Expr, parts: Vec<Expr>) -> Result<Expr> {
     resolve("substring", vec![concat(parts)?, start])
 }
 
-/// The field decides the result's scale, and a wrong one is refused at once.
+/// Implements `extract`. A constant field decides the result's scale, and an invalid one is refused at once.
 fn extract(args: Vec<Expr>) -> Result<Expr> {
     let mut call = overload::call(Function::Named("extract".to_owned()), args)?;
     if let ExprKind::Call(_, args) = &call.kind

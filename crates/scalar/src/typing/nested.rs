@@ -26,12 +26,14 @@ pub fn array_type(item: Type) -> Result<Type> {
     item.array().ok_or_else(multidimensional)
 }
 
-/// `ARRAY[items]`. There must be some, or their type would not be known.
+/// `ARRAY[items]`. There must be at least one item, since the array's type is taken from them.
 pub fn array(items: Vec<Expr>) -> Result<Expr> {
     Code::IndeterminateDatatype.unless(!items.is_empty(), "cannot determine type of empty array")?;
     let items = unify(items.into_iter().map(plain).collect::<Result<_>>()?)?;
     let ty = array_type(items[0].ty)?;
-    Ok(fold(call("array", items, ty)))
+    // Items that read columns stay as they are written, so that they can be recognized as a query's grouping expressions.
+    let array = call("array", items, ty);
+    Ok(if array.columns().is_empty() { fold(array) } else { array })
 }
 
 /// An array of items that already have this type.
@@ -39,7 +41,8 @@ fn array_of(element: Element, items: Vec<Expr>) -> Result<Expr> {
     if items.is_empty() { Ok(empty(Type::Array(element))) } else { array(items) }
 }
 
-/// Turns a value of a type that only the system catalog has into the ordinary one that it stands for.
+/// Converts a value of a type that only the system catalog has, such as `regclass` or `int2vector`, to the
+/// corresponding ordinary type. Other values are returned unchanged.
 pub fn plain(expr: Expr) -> Result<Expr> {
     match expr.ty {
         Type::Vector(element) => coerce(expr, Type::Array(element)),
@@ -57,7 +60,8 @@ fn as_array(name: &str, arg: &Expr) -> Result<(Expr, Type, i64)> {
     }
 }
 
-/// Converts arrays, and items that go with them, to arrays of one type. Each item becomes an array of one.
+/// Converts an array and some items to a common element type. Returns the array, followed by each item wrapped in an
+/// array of one.
 fn together(name: &str, list: &Expr, items: &[Expr]) -> Result<Vec<Expr>> {
     let mut samples = items.to_vec();
     if !is_unknown(list) {
@@ -72,7 +76,7 @@ fn together(name: &str, list: &Expr, items: &[Expr]) -> Result<Vec<Expr>> {
     Ok(all)
 }
 
-/// To `array_cat`, NULL is an empty array, unless both are.
+/// Implements `array_cat`, which treats NULL as an empty array, unless both arguments are NULL.
 fn concatenate(a: Expr, b: Expr) -> Result<Expr> {
     let both = unify(vec![plain(a)?, plain(b)?])?;
     let ty = as_array("array_cat", &both[0])?.0.ty;
@@ -84,13 +88,13 @@ fn concatenate(a: Expr, b: Expr) -> Result<Expr> {
     resolve("coalesce", [vec![call("array_cat", both.clone(), ty)], both].concat())
 }
 
-/// The value, but NULL unless the dimension is the first and the array has items.
+/// Applies `value` to the array's length. The result is NULL if `dimension` is not 1, or if the array is empty.
 fn of_first_dimension(list: Expr, dimension: &Expr, value: impl FnOnce(Expr) -> Result<Expr>) -> Result<Expr> {
     let length = resolve("nullif", vec![call("cardinality", vec![list], Type::Int4), integer(0)])?;
-    case(vec![(binary("=", coerce(dimension.clone(), Type::Int4)?, integer(1))?, value(length)?)], None).map(fold)
+    case(vec![(binary("=", coerce(dimension.clone(), Type::Int4)?, integer(1))?, value(length)?)], None)
 }
 
-/// `None` unless it is one of the functions or operators on arrays.
+/// Builds a call of an array function or operator. Returns `None` if the name and arguments are not those of one.
 pub(super) fn array_function(name: &str, args: &[Expr]) -> Result<Option<Expr>> {
     let is_array = |arg: &Expr| matches!(arg.ty, Type::Array(_) | Type::Vector(_));
     let null = || Expr::literal(Value::Null, Type::Text);
@@ -110,12 +114,14 @@ pub(super) fn array_function(name: &str, args: &[Expr]) -> Result<Option<Expr>> 
         ("generate_subscripts rows", [list, dimension]) => {
             let (list, _, first) = as_array(name, list)?;
             let all = call("array subscripts", vec![list, integer(first)], Type::Array(Element::Int4));
-            fold(case(vec![(binary("=", dimension.clone(), integer(1))?, all)], None)?)
+            case(vec![(binary("=", dimension.clone(), integer(1))?, all)], None)?
         }
         ("array_cat", [a, b]) => concatenate(a.clone(), b.clone())?,
         ("array_append", [list, item]) | ("array_prepend", [item, list]) => {
             let mut both = together(name, list, std::slice::from_ref(item))?;
-            both.rotate_left(usize::from(name == "array_prepend"));
+            if name == "array_prepend" {
+                both.swap(0, 1);
+            }
             concatenate(both.remove(0), both.remove(0))?
         }
         ("||", [a, b]) if args.iter().any(is_array) => match [a, b].map(|arg| is_array(arg) || is_unknown(arg)) {
@@ -167,7 +173,8 @@ pub fn subscript(container: Expr, index: Expr) -> Result<Expr> {
         return resolve("#>", vec![container, array(vec![cast(index, Type::Text)?])?]);
     }
     if container.ty == Type::Text && !is_unknown(&container) {
-        // The system catalog's names are text here, and in PostgreSQL arrays of characters that begin at 0.
+        // In PostgreSQL, a `name` from the system catalog can be subscripted as an array of characters that begins at
+        // 0. Here such names are text.
         return resolve("substring", vec![container, binary("+", index, integer(1))?, integer(1)]);
     }
     let (list, ty, first) = as_array("subscript", &container)?;
@@ -186,7 +193,8 @@ pub fn slice(list: Expr, from: Option<Expr>, to: Option<Expr>) -> Result<Expr> {
     Ok(call("array slice", vec![list, bound(from, 1)?, bound(to, i32::MAX)?], ty))
 }
 
-/// The items of an array that is written out or constant. Those of a quoted literal are still of unknown type.
+/// The items of an array, if it is written out or is a constant. The items of a quoted literal such as `'{1,2}'` are
+/// still of unknown type.
 pub fn listed_items(list: &Expr) -> Result<Option<Vec<Expr>>> {
     Ok(match (&list.kind, list.ty) {
         (ExprKind::Call(Function::Named(name), items), _) if name == "array" => Some(items.clone()),
@@ -222,7 +230,8 @@ pub fn quantified(value: Expr, op: &str, list: Expr, all: bool) -> Result<Expr> 
     if all { unary("not", any) } else { Ok(any) }
 }
 
-/// The same for a list of expressions, as a condition that the planner can look into.
+/// Like [`quantified`], for a list of expressions that is known. The result is an `IN`, `AND` or `OR`, which the
+/// planner can analyze.
 pub fn quantified_over(value: Expr, op: &str, items: Vec<Expr>, all: bool) -> Result<Expr> {
     match (op, all) {
         _ if items.is_empty() => Ok(Expr::literal(Value::Bool(all), Type::Bool)),
@@ -249,7 +258,8 @@ pub fn row_to_json(fields: Vec<(String, Expr)>) -> Result<Expr> {
     resolve("json object", vec![all_to_json(names.iter())?, all_to_json(values.iter())?, text("{k:v}")])
 }
 
-/// `None` unless it is one of the functions on JSON that are made of others.
+/// Builds a call of one of the JSON functions that are defined in terms of builtins. Returns `None` for any other
+/// function.
 pub(super) fn json_function(name: &str, args: &[Expr]) -> Result<Option<Expr>> {
     let (ty, action) = match (name.strip_prefix("json_"), name.strip_prefix("jsonb_"), name) {
         (Some(action), ..) => (Type::Json, action),

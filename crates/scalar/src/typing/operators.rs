@@ -8,7 +8,8 @@ use super::nested::array_function;
 use super::overload::{self, undefined};
 use crate::{Code, Result};
 
-/// `op` is a symbol (`~~` for `LIKE`, `~~*` for `ILIKE`), or `and`, `or`, `is [not] distinct from`.
+/// Builds a typed call of a binary operator. `op` is its symbol (`~~` for `LIKE`, `~~*` for `ILIKE`), or one of `and`,
+/// `or` and `is [not] distinct from`.
 pub fn binary(op: &str, left: Expr, right: Expr) -> Result<Expr> {
     let compare = |function, left: Expr, right: Expr| {
         let mismatch = undefined(op, &[left.ty, right.ty].map(|ty| Expr::column(0, ty)));
@@ -45,7 +46,7 @@ pub fn binary(op: &str, left: Expr, right: Expr) -> Result<Expr> {
     }
 }
 
-/// `op` is a symbol, or `not`.
+/// Builds a typed call of a unary operator. `op` is its symbol, or `not`.
 pub fn unary(op: &str, arg: Expr) -> Result<Expr> {
     match op {
         "not" => logical(Function::Not, vec![arg]),
@@ -64,7 +65,8 @@ fn logical(function: Function, args: Vec<Expr>) -> Result<Expr> {
 }
 
 fn arithmetic(function: Function, left: Expr, right: Expr) -> Result<Expr> {
-    // A `real` is computed as such only with another.
+    // Arithmetic is done in `real` only if both operands are `real`. With any other number it is done in `double
+    // precision`.
     let widen = |arg: Expr, other: Type| match arg.ty {
         Type::Float4 if other != Type::Float4 && width(other).is_some() => coerce(arg, Type::Float8),
         _ => Ok(arg),
@@ -73,7 +75,7 @@ fn arithmetic(function: Function, left: Expr, right: Expr) -> Result<Expr> {
     overload::call(function, vec![widen(left, right_type)?, widen(right, left_type)?])
 }
 
-/// Text takes anything else as text.
+/// Implements `||` for arrays, `jsonb`, `bytea` and text. If one side is text, the other is cast to text.
 fn concatenate(left: Expr, right: Expr) -> Result<Expr> {
     let args = [left, right];
     if let Some(joined) = array_function("||", &args)? {

@@ -1,4 +1,4 @@
-//! Chooses among the builtins of one name.
+//! Overload resolution: chooses among the builtins that have the same name.
 
 use freshet_plan::{Expr, Function, Type};
 
@@ -7,7 +7,8 @@ use crate::builtins::{self, Builtin, takes};
 use crate::text::family_name;
 use crate::{Code, Error, Result};
 
-/// Calls the overload that needs the fewest and mildest conversions; of equals, the first in its table.
+/// Builds a call of the overload whose conversions have the lowest [`Cost`]. If several tie, the first in its table
+/// wins.
 pub(super) fn call(function: Function, args: Vec<Expr>) -> Result<Expr> {
     let name = builtins::name_of(&function);
     let candidates =
@@ -29,13 +30,13 @@ pub(super) fn call(function: Function, args: Vec<Expr>) -> Result<Expr> {
     super::zoned::zoned_call(function, args, ty)
 }
 
-/// Compared field by field.
+/// The cost of converting the arguments for one overload. Costs are compared field by field, in this order.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Cost {
     conversions: usize,
     /// Literals of unknown type that are read neither as text nor as another argument's type.
     guesses: usize,
-    /// Conversions and guesses to a type that is not its category's favourite.
+    /// Conversions and guesses to a type that is not the preferred type of its category, in PostgreSQL's sense.
     unpreferred: usize,
 }
 

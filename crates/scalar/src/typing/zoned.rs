@@ -1,7 +1,8 @@
-//! The session's time zone, in which a `timestamptz` is read, printed, taken apart and moved by days.
+//! Applies the session's time zone, which affects how a `timestamptz` is parsed and printed, which fields it has, and
+//! how days are added to it.
 //!
-//! The zone becomes an argument of the expressions that depend on it, so their evaluation knows of no session. In UTC,
-//! which is the zone of every materialized view, nothing is added.
+//! The zone is added as an argument to the calls that depend on it, so evaluation needs to know nothing of sessions. In
+//! UTC, which is the zone of every materialized view, nothing is added.
 
 use std::cell::RefCell;
 
@@ -12,11 +13,12 @@ use super::functions::text;
 use crate::{Result, Zone};
 
 thread_local! {
-    /// Every rule of typing may insert a cast, so the zone would otherwise be a parameter of them all.
+    /// The zone in which expressions are being typed, or `None` for UTC. It is a thread-local because every typing rule
+    /// may insert a cast, so the zone would otherwise be a parameter of all of them.
     static SESSION_ZONE: RefCell<Option<Zone>> = const { RefCell::new(None) };
 }
 
-/// Types expressions as in a session with this time zone.
+/// Runs `work`, and types the expressions that it builds as in a session with this time zone.
 pub fn in_time_zone<T>(zone: &Zone, work: impl FnOnce() -> T) -> T {
     struct Restore(Option<Zone>);
     impl Drop for Restore {

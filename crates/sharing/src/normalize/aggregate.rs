@@ -39,7 +39,12 @@ impl Normalizer<'_> {
     }
 
     /// The aggregate's groups, and then its calls.
-    pub(super) fn totals(&mut self, rows: &Rows, mut aggregate: Aggregate) -> Query {
+    pub(super) fn totals(&mut self, rows: &Rows, aggregate: Aggregate) -> Query {
+        self.totals_of(rows, aggregate, false)
+    }
+
+    /// `only_counted` is as [`freshet_plan::Totals::only_counted`].
+    fn totals_of(&mut self, rows: &Rows, mut aggregate: Aggregate, only_counted: bool) -> Query {
         use AggregateFunction::{BoolAnd, BoolOr, Max, Min};
         let append_only = self.sources.is_append_only(rows, aggregate.exprs());
         for call in aggregate.calls.iter_mut().filter(|call| matches!(call.function, Min | Max | BoolAnd | BoolOr)) {
@@ -75,12 +80,16 @@ impl Normalizer<'_> {
             // A row that no call counts, so that there is a result even for no input.
             parts.push((self.leaf(&Op::Values(vec![Vec::new()]), &[]).rows, only(&all, |_| false)));
         }
-        let source = self
-            .sources
-            .add(Source::Aggregate { parts, append_only, cutoff: None }, append_only && all.calls.is_empty());
+        let source = self.sources.add(
+            Source::Aggregate { parts, append_only, ranking: None, only_counted },
+            append_only && all.calls.is_empty(),
+        );
 
         let (mut results, mut distinct_columns) = (results.into_iter(), width + first_distinct..);
         let mut columns: Vec<Expr> = all.group.iter().enumerate().map(|(at, expr)| Expr::column(at, expr.ty)).collect();
+        if only_counted {
+            columns[width - 1].ty = Type::Bool;
+        }
         for call in &aggregate.calls {
             let column = if call.distinct {
                 distinct_columns.next().map(|at| Expr::column(at, call.ty))
@@ -96,12 +105,14 @@ impl Normalizer<'_> {
     pub(super) fn plain_totals(&mut self, rows: Rows, aggregate: Aggregate) -> Fingerprint {
         let append_only = self.sources.is_append_only(&rows, aggregate.exprs());
         let only_adds = append_only && aggregate.calls.is_empty();
-        self.sources.add(Source::Aggregate { parts: vec![(rows, aggregate)], append_only, cutoff: None }, only_adds)
+        let parts = vec![(rows, aggregate)];
+        self.sources.add(Source::Aggregate { parts, append_only, ranking: None, only_counted: false }, only_adds)
     }
 
     fn distinct_part(&mut self, rows: &Rows, arg: &Expr, mut part: Aggregate, calls: &[usize]) -> (Rows, Aggregate) {
         let group: Vec<Expr> = part.group.iter().chain([arg]).cloned().collect();
-        let mut pairs = self.totals(rows, Aggregate { group, calls: Vec::new() });
+        let only_counted = calls.iter().all(|index| part.calls[*index].function == AggregateFunction::Count);
+        let mut pairs = self.totals_of(rows, Aggregate { group, calls: Vec::new() }, only_counted);
         let value = pairs.columns.pop().expect("the argument");
         part.group = pairs.columns;
         for &index in calls {

@@ -5,10 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use freshet_plan::{Expr, ExprKind, Function, JoinKey, JoinKind, Plan};
+use freshet_plan::{Expr, ExprKind, Fingerprint, Function, JoinKey, JoinKind, Plan};
 
 use super::pins::pinned_alike;
 use super::{Needed, Normalizer};
+use crate::crowds::Rewrite;
 use crate::predicates::{can_fail, conjuncts, null};
 use crate::sources::{Conjuncts, Join, Query, Rows, Source, columns_of, fingerprint};
 
@@ -73,16 +74,33 @@ impl Normalizer<'_> {
         if padded && !query.columns.iter().all(is_bare) { self.fence(query) } else { query }
     }
 
-    pub(super) fn general(&mut self, join: &freshet_plan::Join, left: Query, right: Query) -> Query {
-        // Views that look nothing up must not share a join with those that do: it could not forget by watermark.
-        let lookups = |side: &Query| -> BTreeSet<_> {
+    /// Only views with the same alias can share a join.
+    ///
+    /// Those that look up different things beforehand seldom want the same rows, so they get a join each. If that makes many
+    /// joins, they get one together. Views that look nothing up never share it, since it can't forget rows by watermark.
+    fn join_alias(&mut self, join: &freshet_plan::Join, left: &Query, right: &Query) -> Fingerprint {
+        let lookups = [left, right].map(|side| -> BTreeSet<_> {
             let used = self.sources.lookups_for(side.rows.source, &columns_of(side.exprs()));
             used.into_iter()
                 .filter_map(|index| self.sources.lookups.get_index(index))
                 .map(|(alias, _)| *alias)
                 .collect()
-        };
-        let alias = fingerprint(&(left.rows.source, right.rows.source, lookups(&left), lookups(&right)));
+        });
+        let sources = (left.rows.source, right.rows.source);
+        let separate = fingerprint(&(sources, &lookups));
+        if lookups.iter().all(BTreeSet::is_empty) {
+            return separate;
+        }
+        let together = fingerprint(&(sources, join.kind, inline_keys(join, left, right)));
+        if !self.sources.crowds.allow(Rewrite::SeparateJoins, together) {
+            return together;
+        }
+        self.sources.crowds.count(Rewrite::SeparateJoins, together, separate);
+        separate
+    }
+
+    pub(super) fn general(&mut self, join: &freshet_plan::Join, left: Query, right: Query) -> Query {
+        let alias = self.join_alias(join, &left, &right);
         let append_only = join.kind == JoinKind::Inner
             && [&left, &right].iter().all(|side| self.sources.is_append_only(&side.rows, &side.columns));
 

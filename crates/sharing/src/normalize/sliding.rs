@@ -7,11 +7,13 @@
 //! Whether a window is turned depends on its own view alone, since it decides for which rows a bound can fail.
 
 use freshet_plan::{
-    Aggregate, Comparison, Counting, Expr, ExprKind, Function, Join, JoinKind, Op, Plan, Task, Type, Value,
+    Aggregate, Comparison, Counting, Expr, ExprKind, Function, Join, JoinKey, JoinKind, Op, Plan, Task, Type, Value,
 };
+use freshet_scalar::calendar::{DAY, EARLIEST_TIMESTAMP};
 
 use super::Normalizer;
 use super::checks::never;
+use super::join::inline_keys;
 use crate::predicates::{can_fail, can_overflow, null, or_null};
 use crate::sources::{Lookup, Query, Rows, Source, Window, columns_of};
 
@@ -25,13 +27,17 @@ enum Cardinality {
 impl Normalizer<'_> {
     /// The left rows that are in the window, if this join is one. `bound` is the plan of its right side.
     pub(super) fn sliding_window(&mut self, join: &Join, left: &Query, right: &Query, bound: &Plan) -> Option<Query> {
-        if !self.lifts_windows || join.kind != JoinKind::Semi || !join.keys.is_empty() {
+        if !self.lifts_windows || join.kind != JoinKind::Semi || !join.keys.iter().all(is_period) {
             return None;
         }
         let cardinality = self.cardinality(bound)?;
+        let is_now = matches!(self.sources.sources[&right.rows.source], Source::Step { task: Task::Op(Op::Now), .. });
         let comparisons =
-            join.condition.iter().flat_map(Expr::conjuncts).map(|conjunct| comparison(conjunct, left, right));
-        let comparisons: Vec<(Expr, Comparison, Expr)> = comparisons.collect::<Option<_>>()?;
+            join.condition.iter().flat_map(Expr::conjuncts).map(|conjunct| comparison(conjunct, left, right, is_now));
+        let mut comparisons: Vec<(Expr, Comparison, Expr)> = comparisons.collect::<Option<_>>()?;
+        for JoinKey { left, right, .. } in inline_keys(join, left, right) {
+            comparisons.extend([Comparison::GtEq, Comparison::LtEq].map(|end| (left.clone(), end, right.clone())));
+        }
         let term = comparisons.first()?.0.clone();
         let bounds = || comparisons.iter().map(|(.., bound)| bound);
         let read = columns_of(bounds());
@@ -40,7 +46,7 @@ impl Normalizer<'_> {
             |bound: &Expr| matches!(freshet_scalar::constant(&bound.substitute(&|_, ty| null(ty))), Ok(Value::Null));
         if comparisons.iter().any(|(other, ..)| *other != term)
             || bounds().chain([&term]).any(|side| side.columns().is_empty())
-            || freshet_scalar::can_fail(&term)
+            || (freshet_scalar::can_fail(&term) && cardinality == Cardinality::AtMostOne)
             || !self.sources.lookups_for(left.rows.source, &columns_of([&term])).is_empty()
             || (cardinality == Cardinality::AtMostOne && !bounds().all(is_null_without_row))
         {
@@ -51,12 +57,20 @@ impl Normalizer<'_> {
             return None;
         }
 
-        let is_now = matches!(self.sources.sources[&right.rows.source], Source::Step { task: Task::Op(Op::Now), .. });
+        // The window takes NULL for a term that fails. The view computes it once more, for the sake of its errors.
+        let term = if freshet_scalar::can_fail(&term) {
+            let mut rows = left.rows.clone();
+            rows.filter.insert(never(term.clone()));
+            self.checks.push(rows);
+            or_null(term)
+        } else {
+            term
+        };
         let window = Window { term: term.clone(), is_clock: is_now && right.rows.filter.is_empty() };
         let dimension = self.fence(Query { rows: right.rows.clone(), columns }).rows.source;
         let alias = self.sources.add_lookup(Lookup::window(left.rows.source, dimension, window));
         let mut query = left.clone();
-        for (term, comparison, bound) in &comparisons {
+        for (_, comparison, bound) in &comparisons {
             let mut placed = self.sources.rename(alias, &bound.remap(&|name| read.range(..name).count()));
             if freshet_scalar::can_fail(bound) {
                 placed = or_null(placed);
@@ -144,11 +158,11 @@ impl Normalizer<'_> {
                     && top.partition.is_empty()
                     && are_plain(inputs)
             }
-            Source::Aggregate { parts, cutoff, .. } => {
+            Source::Aggregate { parts, ranking, .. } => {
                 let is_plain = |(rows, part): &(Rows, Aggregate)| {
                     !part.calls.iter().any(can_overflow) && self.is_plain(rows, part.exprs())
                 };
-                cutoff.is_none() && parts.iter().all(is_plain)
+                ranking.is_none() && parts.iter().all(is_plain)
             }
             _ => false,
         }
@@ -156,7 +170,7 @@ impl Normalizer<'_> {
 }
 
 /// An inequality between the two sides of a join, as the left side's term, the comparison and the right side's bound.
-fn comparison(conjunct: &Expr, left: &Query, right: &Query) -> Option<(Expr, Comparison, Expr)> {
+fn comparison(conjunct: &Expr, left: &Query, right: &Query, is_now: bool) -> Option<(Expr, Comparison, Expr)> {
     let ExprKind::Call(Function::Compare(comparison), sides) = &conjunct.kind else { return None };
     let width = left.columns.len();
     if matches!(comparison, Comparison::Eq | Comparison::NotEq) || !super::join::compares_sides(conjunct, width) {
@@ -167,5 +181,40 @@ fn comparison(conjunct: &Expr, left: &Query, right: &Query) -> Option<(Expr, Com
     } else {
         (&sides[1], comparison.flipped(), &sides[0])
     };
-    Some((left.inline(term), comparison, right.inline(&bound.remap(&|column| column - width))))
+    let (term, bound) = unshifted(left.inline(term), right.inline(&bound.remap(&|column| column - width)), is_now);
+    Some((term, comparison, bound))
+}
+
+/// Whether it asks for the rows of one period, as `day = current_date` does. That is a window whose two bounds are equal.
+///
+/// Other keys are no windows, since a bound that jumps has all facts between its old and its new value replayed.
+fn is_period(key: &JoinKey) -> bool {
+    !key.nulls_equal && matches!(key.left.ty, Type::Timestamp | Type::TimestampTz | Type::Date)
+}
+
+/// Turns the two sides of `at + '1 hour' > now()` into those of `at > now() - '1 hour'`, so that all lengths have one term.
+///
+/// `is_now` says that the bound is computed from `now()`, and so is far from the earliest timestamp.
+fn unshifted(term: Expr, bound: Expr, is_now: bool) -> (Expr, Expr) {
+    let (opposite, sign, args) = match &term.kind {
+        ExprKind::Call(Function::Add, args) => (Function::Subtract, 1, args),
+        ExprKind::Call(Function::Subtract, args) => (Function::Add, -1, args),
+        _ => return (term, bound),
+    };
+    // Months differ in length, and a time of day wraps around at midnight, so those shifts can't be undone.
+    let ExprKind::Literal(Value::Interval { months: 0, days, micros }) = args[1].kind else { return (term, bound) };
+    let is_timestamp = matches!(term.ty, Type::Timestamp | Type::TimestampTz);
+    if !is_timestamp || args[0].ty != term.ty || bound.ty != term.ty || can_fail(&term) {
+        return (term, bound);
+    }
+    let shifted_back = Expr::call(opposite, vec![bound.clone(), args[1].clone()], term.ty);
+    let shift = sign * (i64::from(days) * DAY + micros);
+    if is_now || shift <= 0 {
+        return (args[0].clone(), shifted_back);
+    }
+    // Programs write the earliest timestamp to mean "never", and shifting that back would fail. Such a bound is before
+    // every shifted term, so it becomes a value that is before every timestamp.
+    let after_earliest = |micros| Expr::literal(Value::Int(EARLIEST_TIMESTAMP + micros), term.ty);
+    let is_too_early = Expr::call(Function::Compare(Comparison::Lt), vec![bound, after_earliest(shift)], Type::Bool);
+    (args[0].clone(), Expr::call(Function::Case, vec![is_too_early, after_earliest(-1), shifted_back], term.ty))
 }

@@ -1,10 +1,11 @@
 //! Under retraction a top-N keeps every row that it is given, each partition in one vnode. So it is given few.
 
-use freshet_plan::{Counting, Cutoff, SortKey, Task, TopN};
+use freshet_plan::{Counting, Expr, Ranking, SortKey, Task, TopN};
 
 use super::Normalizer;
 use crate::crowds::Rewrite;
 use crate::estimates::Estimator;
+use crate::predicates::or_null;
 use crate::sources::{Query, Source, columns_of};
 
 impl Normalizer<'_> {
@@ -13,8 +14,12 @@ impl Normalizer<'_> {
         let Some(limit) = top.limit else { return input };
         if self.sources.is_append_only(&input.rows, &input.columns) || (limit == 1 && !top.partition.is_empty()) {
             input
-        } else if let Some(aggregate) = self.with_cutoff(top, top.offset.saturating_add(limit), &input) {
-            input.rows.source = self.sources.add(aggregate, false);
+        } else if let Some(aggregate) = self.pruned_aggregate(top, top.offset.saturating_add(limit), &input) {
+            let pruned = self.sources.add(aggregate, false);
+            if !input.rows.filter.is_empty() {
+                self.sources.crowds.count(Rewrite::PruneAfterHaving, input.rows.source, pruned);
+            }
+            input.rows.source = pruned;
             input
         } else if self.sources.crowds.allow(Rewrite::Shortlist, input.rows.source) {
             let source = input.rows.source;
@@ -26,24 +31,37 @@ impl Normalizer<'_> {
         }
     }
 
-    /// If the input is an aggregate, it can itself hold back most of its rows. It is then no use to other views, so
-    /// this is not done after a HAVING: many views may differ in just that.
-    fn with_cutoff(&self, top: &TopN, rows: u64, input: &Query) -> Option<Source> {
+    /// If the input is an aggregate, it can itself hold back most of its rows. It is then no use to other views.
+    fn pruned_aggregate(&self, top: &TopN, rows: u64, input: &Query) -> Option<Source> {
         let Source::Aggregate { parts, append_only, .. } = &self.sources.sources[&input.rows.source] else {
             return None;
         };
         if !top.partition.is_empty()
             || top.counting == Counting::DenseRanks
-            || !input.rows.filter.is_empty()
+            || input.rows.filter.iter().any(freshet_scalar::can_fail)
+            || !(input.rows.filter.is_empty()
+                || self.sources.crowds.allow(Rewrite::PruneAfterHaving, input.rows.source))
             || !self.sources.lookups_for(input.rows.source, &columns_of(input.exprs())).is_empty()
         {
             return None;
         }
-        let order = top.order.iter().map(|key| SortKey { expr: input.inline(&key.expr), ..*key }).collect();
+        // The top-N gets NULL for an input column that fails, and must find the rows in the same order as the ranking.
+        let as_received = |position: usize, _| {
+            let column = input.columns[position].clone();
+            if freshet_scalar::can_fail(&column) { or_null(column) } else { column }
+        };
+        let order = top.order.iter().map(|key| SortKey { expr: key.expr.substitute(&as_received), ..*key }).collect();
         let checks = input.columns.iter().filter(|column| freshet_scalar::can_fail(column)).cloned().collect();
         let (first_rows, first) = &parts[0];
         let salts = Estimator::new(self.sources, self.catalog).salts(first_rows.source, &first.group);
-        let cutoff = Cutoff { calls: (0..first.calls.len()).collect(), presence: None, order, rows, salts, checks };
-        Some(Source::Aggregate { parts: parts.clone(), append_only: *append_only, cutoff: Some(cutoff) })
+        let having = Expr::all(input.rows.filter.iter().cloned().collect());
+        let ranking =
+            Ranking { calls: (0..first.calls.len()).collect(), presence: None, having, order, rows, salts, checks };
+        Some(Source::Aggregate {
+            parts: parts.clone(),
+            append_only: *append_only,
+            ranking: Some(ranking),
+            only_counted: false,
+        })
     }
 }

@@ -1,5 +1,6 @@
 //! Results as PostgreSQL gives them, while rows come and go.
 
+use freshet_dataflow::local::Local;
 use freshet_protocol::work::Operation::{Delete, Insert};
 
 use crate::harness::Cluster;
@@ -69,4 +70,32 @@ fn calls_that_keep_their_values() {
 fn a_filter_guards_its_argument() {
     let calls = "sum(10 / x) FILTER (WHERE x <> 0) a, count(DISTINCT 10 / x) FILTER (WHERE x > 0) b";
     check("INT", calls, &[("1,0", ",0"), ("2,5; 3,4; 4,-1", "-6,1")]);
+}
+
+/// A second ranking of the same groups has the first one built again. Its top-N then takes over from the old one, so the
+/// two must hold the same rows, even while the view is in error.
+#[test]
+fn a_ranking_that_is_built_again_while_its_order_fails_is_right_once_it_heals() {
+    let queries = [
+        "SELECT g, sum(x) AS total FROM t GROUP BY g ORDER BY 1000 / sum(x) DESC LIMIT 10",
+        "SELECT * FROM (SELECT g, 1000 / sum(x) AS share FROM t GROUP BY g) shares ORDER BY share DESC LIMIT 10",
+        "SELECT * FROM (SELECT g, 1000 / sum(x) AS share FROM t GROUP BY g) shares
+         ORDER BY coalesce(share, 0) DESC LIMIT 10",
+    ];
+    for query in queries {
+        let sql =
+            format!("CREATE TABLE t (id INT PRIMARY KEY, g INT, x INT); CREATE MATERIALIZED VIEW best AS {query}");
+        let mut cluster = Cluster::on(Local::new(1, 0), &sql);
+        let rows = |groups: std::ops::Range<i32>, x: fn(i32) -> i32| {
+            groups.map(|group| format!("{group},{group},{}", x(group))).collect::<Vec<_>>().join(";")
+        };
+        cluster.write("t", Insert, &rows(1..100, |group| group));
+        let healthy = cluster.read("best");
+        cluster.write("t", Insert, &rows(100..112, |_| 0));
+        assert_eq!(cluster.read("best"), "division_by_zero");
+        cluster.define("CREATE MATERIALIZED VIEW other AS SELECT g, max(x) FROM t GROUP BY g ORDER BY 2, 1 LIMIT 1");
+        assert_eq!(cluster.read("other"), "100,0");
+        cluster.write("t", Delete, &rows(100..112, |_| 0));
+        assert_eq!(cluster.read("best"), healthy, "{query}");
+    }
 }

@@ -227,7 +227,21 @@ fn rankings_of_the_same_groups_are_one_aggregate() {
 }
 
 #[test]
-fn an_error_in_a_league_fails_only_its_own_ranking() {
+fn a_pruned_ranking_ignores_the_groups_that_its_having_drops() {
+    let query = "SELECT item, 60 / (count(*) - 1) FROM sales GROUP BY 1 HAVING count(*) > 1 ORDER BY 1 LIMIT 1";
+    let mut cluster = Cluster::new(1, &format!("{TABLES} CREATE MATERIALIZED VIEW v AS {query}"));
+    assert_eq!(cluster.count(|task| task.kind() == "Ranking"), 1);
+    let sales =
+        |ids: std::ops::Range<i32>| ids.map(|id| format!("1,{},5,{id}", id % 100)).collect::<Vec<_>>().join("; ");
+    cluster.write("sales", Insert, &sales(0..100));
+    cluster.write("sales", Insert, &sales(150..200));
+    assert_eq!(cluster.read("v"), "50,60");
+    cluster.write("sales", Insert, &sales(120..121));
+    assert_eq!(cluster.read("v"), "20,60");
+}
+
+#[test]
+fn an_error_in_a_shared_ranking_fails_only_its_own_ranking() {
     let ranking = |name, sum| {
         format!("CREATE MATERIALIZED VIEW {name} AS SELECT g, {sum} FROM t GROUP BY 1 ORDER BY count(*) LIMIT 1;")
     };

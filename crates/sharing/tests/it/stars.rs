@@ -1,7 +1,9 @@
 //! Star joins, deferred lookups and replans: what they cost, and that they change no answer.
 
 use freshet_dataflow::local::Local;
-use freshet_plan::{ColumnStatistics, Statistics, TableStatistics, Task, Value};
+use freshet_plan::{ColumnStatistics, NodeId, Statistics, TableStatistics, Task, Value};
+use freshet_protocol::engine::Engine;
+use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::work::Operation::{Delete, Insert};
 
 use crate::harness::Cluster;
@@ -49,6 +51,26 @@ fn an_edit_replays_facts_only_if_a_view_can_tell() {
     cluster.write("shops", Insert, "1,oslo,160");
     assert_eq!(cluster.read("sales3"), "t,3");
     assert_eq!(cluster.rows_out(is_fact_index), before + 2);
+}
+
+#[test]
+fn facts_that_are_stored_in_pages_are_replayed_like_the_others() {
+    let mut cluster = filled(&dashboard("sales"));
+    // Equal pages twice, with facts for a shop that comes later, and a few that are left over as rows.
+    let sales = (0..3000).map(|sale| format!("{},1,{}", [1, 1, 3][sale % 3], 10 + sale % 7));
+    let sales = sales.chain(["2,1,40".to_owned()]).collect::<Vec<_>>().join("; ");
+    for _ in 0..2 {
+        cluster.write("sales", Insert, &sales);
+    }
+    assert_eq!(cluster.read("sales0"), "oslo,4002; rome,3");
+    let before = cluster.rows_out(is_fact_index);
+    cluster.write("shops", Insert, "1,lima,50; 3,oslo,500");
+    assert_eq!(cluster.read("sales0"), "lima,4002; oslo,2000; rome,3");
+    assert_eq!(cluster.rows_out(is_fact_index), before + 6002);
+    cluster.write("items", Insert, "1,jam");
+    assert_eq!(cluster.read("sales2"), "lima,jam,4002; oslo,jam,2000; rome,jam,3");
+    cluster.write("shops", Delete, "1,lima,50");
+    assert_eq!(cluster.read("sales3"), "t,2003");
 }
 
 #[test]
@@ -151,4 +173,50 @@ fn once_a_column_is_known_to_be_edited_its_edits_replay_no_facts() {
     cluster.write("shops", Insert, "1,oslo,160");
     assert_eq!(cluster.read("sales3"), "t,3");
     assert_eq!(cluster.rows_out(is_fact_index), before);
+}
+
+#[test]
+fn a_tick_of_a_joined_clock_changes_only_the_rows_that_its_bound_passes() {
+    let mut cluster = filled(
+        "CREATE MATERIALIZED VIEW recent AS SELECT shop, count(*) FROM sales s, clock c WHERE s.at > c.at GROUP BY shop",
+    );
+    let is_join = |task: &Task| matches!(task, Task::Op(freshet_plan::Op::Join(_)));
+    cluster.write("clock", Insert, "1,5");
+    assert_eq!(cluster.read("recent"), "1,2; 2,1");
+    let before = cluster.rows_out(is_join);
+    cluster.write("clock", Insert, "1,15");
+    assert_eq!(cluster.read("recent"), "1,1; 2,1");
+    assert_eq!(cluster.rows_out(is_join), before + 1);
+    cluster.write("clock", Insert, "2,25");
+    assert_eq!(cluster.read("recent"), "1,1; 2,2");
+}
+
+/// How many facts each member's star join has yielded.
+fn joined_by_member(cluster: &mut Cluster) -> Vec<u64> {
+    let (question, nodes) = (Question::Profile { epoch: cluster.0.settle() }, cluster.catalog().graph.nodes.clone());
+    let is_star_join = |node| nodes.get(&NodeId(node)).is_some_and(|node| matches!(node.task, Task::StarJoin(_)));
+    let joined = |engine: &mut dyn Engine| {
+        let Reply::Profile(profiles) = engine.answer(&question) else { panic!("no profile") };
+        profiles.iter().filter(|profile| is_star_join(profile.node)).map(|profile| profile.rows_out).sum()
+    };
+    cluster.0.engines().map(|engine| joined(engine)).collect()
+}
+
+#[test]
+fn a_large_replay_on_one_worker_is_joined_by_many() {
+    let mut cluster = Cluster::on(Local::new(16, 5), &(TABLES.to_owned() + &dashboard("sales")));
+    cluster.write("shops", Insert, "1,oslo,50");
+    cluster.write("items", Insert, "1,tea; 2,jam");
+    // They all come in one epoch, before the shop can be known as hot.
+    let sales: Vec<_> = (0..60_000).map(|sale| format!("1,{},{}", 1 + sale % 2, 10 + sale)).collect();
+    cluster.write("sales", Insert, &sales.join("; "));
+    assert_eq!(cluster.read("sales2"), "oslo,jam,30000; oslo,tea,30000");
+
+    let before = joined_by_member(&mut cluster);
+    cluster.write("shops", Insert, "1,rome,50");
+    cluster.write("items", Insert, "2,ham");
+    assert_eq!(cluster.read("sales2"), "rome,ham,30000; rome,tea,30000");
+    let joined: Vec<_> =
+        joined_by_member(&mut cluster).iter().zip(before).map(|(after, before)| after - before).collect();
+    assert!(4 * joined.iter().max().unwrap() < joined.iter().sum(), "{joined:?}");
 }

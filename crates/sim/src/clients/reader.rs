@@ -81,7 +81,8 @@ impl Reader {
     }
 
     async fn follow(&mut self, after: Epoch, upto: Epoch) {
-        let question = Question::Changes { views: self.views.iter().copied().collect(), after, upto };
+        let question =
+            Question::Changes { views: self.views.iter().copied().collect(), after, upto, bytes_max: u64::MAX };
         let mut deltas: BTreeMap<(ViewId, Epoch), Map> = BTreeMap::new();
         for answer in self.uplink.ask(question).await.answers {
             let Reply::Changes { changes, failures, .. } = answer.reply else {

@@ -193,7 +193,12 @@ impl Model {
         }
         let changes = maps.iter().map(|(&(epoch, view), map)| results::Change { epoch, view, rows: encode(map) });
         let failures = views.iter().filter_map(|view| self.sink(view).err());
-        Reply::Changes { changes: changes.collect(), failures: failures.collect(), errors: Vec::new() }
+        Reply::Changes {
+            changes: changes.collect(),
+            failures: failures.collect(),
+            errors: Vec::new(),
+            left_out: Vec::new(),
+        }
     }
 
     fn page(&self, relation: Relation, epoch: Epoch, from: Vnode) -> Reply {
@@ -245,7 +250,10 @@ impl Engine for Model {
         let epoch = work.epoch;
         assert_eq!(epoch, self.begun.next(), "epochs begin in order");
         let is_alike = self.last.as_ref().is_none_or(|last| (last.catalog, last.built) == (work.catalog, work.built));
-        assert!(self.open.is_empty() || (is_alike && work.build.is_none()), "epoch {epoch} must wait for the earlier");
+        assert!(
+            self.open.is_empty() || (is_alike && !work.builds_on_finished_epochs()),
+            "epoch {epoch} must wait for the earlier"
+        );
         assert_eq!(slices.len(), work.all_inputs().count());
         let slices: Vec<Rows> = slices.iter().map(|slice| decode(slice)).collect();
         self.recorder.history().saw(self.pool, work, self.catalog.as_ref().expect("the catalog is set first"), &slices);
@@ -399,15 +407,18 @@ impl Engine for Model {
 
     fn answer(&mut self, question: &Question) -> Reply {
         match *question {
-            Question::Changes { ref views, after, upto } => {
+            Question::Changes { ref views, after, upto, .. } => {
                 assert!(upto <= self.finished(), "epoch {upto} is asked about before it has finished");
                 self.changes(views, after, upto)
             }
-            Question::Lookups { .. } | Question::Samples { .. } | Question::Profile { .. } => {
+            Question::ChangesPage { .. }
+            | Question::Lookups { .. }
+            | Question::Samples { .. }
+            | Question::Profile { .. } => {
                 unreachable!("no simulated client asks that")
             }
             Question::SmallViews { ref views, epoch } => Reply::small_views(views, epoch, |page| self.answer(page)),
-            Question::Contents { source, epoch, from } => {
+            Question::Contents { source, epoch, from, .. } => {
                 self.assert_readable(epoch);
                 let relation = match source {
                     Source::View(view) => self.sink(view),

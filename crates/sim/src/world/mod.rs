@@ -164,7 +164,7 @@ impl World {
                 Role::Worker => {
                     let config = self.scenario.worker(name, machine.pool, machine.threads);
                     let engine: Box<dyn Simulated> = if self.scenario.real_engine {
-                        let mut dataflow = Dataflow::new(1, config.memory_budget);
+                        let mut dataflow = Dataflow::new(1, config.memory_budget).in_pool(config.pool.clone());
                         if self.scenario.spilling {
                             dataflow.spill_beyond(0, std::sync::Arc::new(self.bucket.clone()));
                         }

@@ -5,8 +5,8 @@ use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::thread::available_parallelism;
 
 use freshet_sim::{
-    DRILLS, Drill, for_each_seed, run, run_with_pools, run_with_runaways, run_with_skew, run_with_spilling,
-    run_with_sql,
+    DRILLS, Drill, for_each_seed, run, run_with_changes, run_with_pools, run_with_runaways, run_with_skew,
+    run_with_spilling, run_with_sql,
 };
 
 fn assert_all_pass<T>(seeds: Range<u64>, run: impl Fn(u64) -> Result<T, String> + Sync) {
@@ -49,6 +49,11 @@ fn every_promise_holds_beside_runaway_views_and_poison() {
 #[test]
 fn the_real_engine_is_right_through_faults() {
     assert_all_pass(0..12, |seed| run_with_sql(seed, None));
+}
+
+#[test]
+fn a_subscriber_is_right_while_views_are_moved_and_replaced() {
+    assert_all_pass(0..16, |seed| run_with_changes(seed, None));
 }
 
 #[test]

@@ -1,4 +1,5 @@
-//! Aggregate functions and their types. Those that the operators lack are formulas over those that they have.
+//! Aggregate functions and their result types. A function that the operators do not implement is rewritten as a formula
+//! over those that they do.
 
 use freshet_plan::{AggregateCall, AggregateFunction, Expr, SortKey, Type, Value};
 use freshet_scalar::{self as scalar, QUOTIENT, coerce, nested, resolve};
@@ -13,6 +14,7 @@ use crate::rel::exprs::{self, count_rows, is_not_null, text};
 use crate::rel::{Ids, Var};
 use crate::{Condition, Error, Result};
 
+/// The aggregates of one argument.
 const OF_ONE: &[&str] = &[
     "any_value",
     "avg",
@@ -32,6 +34,7 @@ const OF_ONE: &[&str] = &[
     "var_samp",
     "variance",
 ];
+/// The statistical aggregates of two arguments.
 const OF_PAIRS: &[&str] = &[
     "corr",
     "covar_pop",
@@ -46,8 +49,10 @@ const OF_PAIRS: &[&str] = &[
     "regr_sxy",
     "regr_syy",
 ];
+/// The aggregates that collect their input into one value.
 const COLLECTING: &[&str] =
     &["array_agg", "json_agg", "json_object_agg", "jsonb_agg", "jsonb_object_agg", "string_agg"];
+/// The ordered-set aggregates, which are written with `WITHIN GROUP`.
 const WITHIN_GROUP: &[&str] = &["mode", "percentile_cont", "percentile_disc"];
 
 /// The names of all aggregate functions.
@@ -59,7 +64,7 @@ pub fn is_aggregate(name: &str) -> bool {
     aggregate_names().any(|known| known == name)
 }
 
-/// The variable of an equal item, or else `fresh`, with which the item is added.
+/// Returns the variable that stands for `item`. If no equal item is listed yet, it is added with the variable `fresh`.
 pub fn register<T: PartialEq>(items: &mut Vec<(Var, T)>, fresh: Var, item: T) -> Expr {
     if let Some((var, _)) = items.iter().find(|(_, other)| *other == item) {
         return var.expr();
@@ -68,7 +73,8 @@ pub fn register<T: PartialEq>(items: &mut Vec<(Var, T)>, fresh: Var, item: T) ->
     fresh.expr()
 }
 
-/// An aggregate as written: the calls that it needs, and how its value follows from theirs.
+/// An aggregate as the user wrote it, rewritten as the primitive calls that it needs. [`Formula::value`] combines their
+/// results.
 pub struct Formula {
     pub calls: Vec<AggregateCall>,
     name: String,
@@ -77,13 +83,13 @@ pub struct Formula {
 }
 
 impl Binder<'_> {
-    /// An aggregate belongs to the innermost query whose columns it reads.
+    /// Binds a call of an aggregate. As in SQL, it belongs to the innermost query whose columns it reads.
     pub(super) fn aggregate(&mut self, call: &Call) -> Result<Expr> {
         let formula = self.formula(call)?;
         self.register_formula(formula)
     }
 
-    /// An aggregate that takes the one argument of this call in its order.
+    /// Binds an aggregate that takes this call's one argument, filter and `ORDER BY`, but has a different function.
     pub(super) fn ordered_aggregate(
         &mut self,
         call: &Call,
@@ -94,7 +100,7 @@ impl Binder<'_> {
         self.register_formula(Formula { calls, name: call.name.clone(), json_separator: "" })
     }
 
-    /// `count(table.*)`, which leaves out the rows that an outer join made up.
+    /// `count(table.*)`, which leaves out the rows that an outer join has padded with NULLs.
     fn count_of(&self, table: &str, call: &Call) -> Result<AggregateCall> {
         let fields: Vec<Expr> = self.wildcard(Some(table))?.into_iter().map(|(_, field)| field).collect();
         let filter = Some(exprs::or(fields.iter().cloned().map(is_not_null).collect()));
@@ -226,7 +232,7 @@ impl Binder<'_> {
             _ => return Err(Condition::UNDEFINED_FUNCTION.error(format!("wrong arguments for the aggregate {name}"))),
         };
         for each in &mut calls {
-            // Duplicates don't change an extreme.
+            // Duplicates don't change a minimum or maximum, so `DISTINCT` can be dropped there.
             use AggregateFunction::{BoolAnd, BoolOr, Max, Min};
             each.distinct = call.distinct && !matches!(each.function, Min | Max | BoolAnd | BoolOr);
             each.filter = Expr::all(each.filter.take().into_iter().chain(filter.clone()).collect());
@@ -276,7 +282,7 @@ fn of_one(name: &str, arg: Expr) -> Result<AggregateCall> {
     Ok(AggregateCall { ty, ..exprs::aggregate(function, arg) })
 }
 
-/// Text that differs for rows that differ, for `count(DISTINCT (a, b))`.
+/// Encodes a row as text that differs whenever the rows differ, for `count(DISTINCT (a, b))`.
 fn row_as_text(fields: Vec<Expr>) -> Result<Expr> {
     let mut parts = Vec::new();
     for field in fields {
@@ -287,7 +293,7 @@ fn row_as_text(fields: Vec<Expr>) -> Result<Expr> {
 }
 
 impl Formula {
-    /// `result` gives the value of one call.
+    /// The aggregate's value. `result` gives the expression for the result of one primitive call.
     pub fn value(self, result: impl FnMut(AggregateCall) -> Expr) -> Result<Expr> {
         let counting_rows = |call: AggregateCall| match call.arg.as_ref().and_then(exprs::as_literal) {
             Some(value) if call.function == AggregateFunction::Count && *value != Value::Null && !call.distinct => {

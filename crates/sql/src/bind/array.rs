@@ -13,22 +13,22 @@ use crate::rel::{Rel, Var};
 use crate::syntax::identifier;
 use crate::{Condition, Error, Result};
 
-/// A function that yields rows, as the array that has an item for each.
+/// A set-returning function, rewritten as an array that has one item for each of its rows.
 pub struct RowSource {
     pub array: Expr,
     shape: Shape,
 }
 
-/// How an item becomes a row.
+/// How an item of a [`RowSource`]'s array becomes a row.
 #[derive(Clone, Copy)]
 enum Shape {
-    /// It is the row's one column, which is named after the function.
+    /// The item is the row's one column, which is named after the function.
     Item,
-    /// It is the text of an array.
+    /// The item is an array in text form, with the groups that a regular expression captured.
     Groups,
-    /// It is JSON, and becomes the column `value`.
+    /// The item is JSON, and becomes the column `value`.
     Element { as_text: bool },
-    /// It is a JSON array of two, and becomes the columns `key` and `value`.
+    /// The item is a JSON array of two elements, which become the columns `key` and `value`.
     Member { as_text: bool },
 }
 
@@ -48,9 +48,9 @@ impl RowSource {
     }
 }
 
-/// Arrays whose items go side by side, as far as the longest reaches.
+/// Arrays that are unnested side by side. The shorter ones are padded with NULLs.
 pub struct Unnesting {
-    /// Each with the variable for its item.
+    /// The arrays, each with the variable for its current item.
     pub arrays: Vec<(Var, Expr)>,
     /// Counts the rows from 1.
     pub position: Var,
@@ -74,7 +74,7 @@ impl Unnesting {
 }
 
 impl Binder<'_> {
-    /// `None` unless the function yields the items of an array or the parts of a JSON value.
+    /// Binds a set-returning function over an array, a string or a JSON value. `None` for any other function.
     pub(super) fn row_source(&mut self, name: &str, args: &[&ast::Expr]) -> Result<Option<RowSource>> {
         let (stem, as_text) = name.strip_suffix("_text").map_or((name, false), |stem| (stem, true));
         let (function, shape) = match (name, stem) {
@@ -107,7 +107,7 @@ impl Binder<'_> {
         super::aggregate::register(&mut unnesting.arrays, item, array.clone())
     }
 
-    /// The value of a function in the select list that yields rows.
+    /// The value of a set-returning function in the select list.
     pub(super) fn output_rows(&mut self, name: &str, source: &RowSource) -> Result<Expr> {
         refuse(self.level().clause != Clause::Output, "a function that yields rows, outside FROM and the select list")?;
         let in_from = |what: String| Error::unsupported(what).hint("Call the function in FROM.");
@@ -207,7 +207,7 @@ impl Binder<'_> {
         Ok(nested::quantified_over(value, &op, items, all)?)
     }
 
-    /// A row as a JSON object, or `None` if it is not a row. That of a table is NULL if all its columns are.
+    /// A row as a JSON object, or `None` if the expression is not a row. A table's row is NULL if all its columns are.
     pub(super) fn row_as_json(&mut self, written: &ast::Expr) -> Result<Option<Expr>> {
         if let Some(table) = self.table_named(written) {
             let fields = self.wildcard(Some(&table))?;
@@ -227,12 +227,12 @@ impl Binder<'_> {
         self.row_as_json(written)?.map_or_else(|| self.expr(written), Ok)
     }
 
-    /// The columns that `jsonb_to_record` and its kin read from an object, as the alias lists them.
+    /// The columns that `jsonb_to_record` and related functions read from an object, as the alias lists them.
     pub(super) fn record_columns(object: &Expr, alias: Option<&ast::TableAlias>) -> Result<Vec<Expr>> {
         let missing =
             || Condition::SYNTAX.error("a column definition list is required for functions returning \"record\"");
         let columns = alias.map(|alias| &alias.columns).filter(|columns| !columns.is_empty()).ok_or_else(missing)?;
-        // It is an error for anything but an object.
+        // This call raises an error for any JSON value but an object.
         let object = resolve("json record", vec![object.clone()])?;
         let column = |column: &ast::TableAliasColumnDef| {
             let (name, written) = (text(identifier(&column.name)), column.data_type.as_ref().ok_or_else(missing)?);

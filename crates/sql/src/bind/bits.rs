@@ -1,4 +1,5 @@
-//! `bit_and` and `bit_or`, as a `bool_and` or `bool_or` for each bit. Those can take a row back.
+//! `bit_and` and `bit_or`, as one `bool_and` or `bool_or` for each bit. Unlike a bitwise operation, those can retract a
+//! row.
 
 use freshet_plan::{AggregateCall, AggregateFunction, Comparison, Expr, Type, Value};
 use freshet_scalar::{binary, case};
@@ -8,7 +9,7 @@ use crate::{Condition, Result};
 
 const WIDTHS: [(Type, usize); 3] = [(Type::Int2, 16), (Type::Int4, 32), (Type::Int8, 64)];
 
-/// The value of each bit. The highest is negative.
+/// The value of each bit of an integer type. In two's complement the highest bit's value is negative.
 fn bits((ty, width): (Type, usize)) -> impl Iterator<Item = Expr> {
     (0..width).map(move |at| Expr::literal(Value::Int(if at + 1 == width { -1 << at } else { 1 << at }), ty))
 }

@@ -1,4 +1,5 @@
-//! Expressions. Their syntax is taken apart here; which operator a symbol means for which types is `freshet_scalar`'s.
+//! Binds scalar expressions. Their syntax is taken apart here, and `freshet_scalar` resolves which operator a symbol
+//! means for which types.
 
 use freshet_plan::{Comparison, Element, Expr, Function, Type, Value};
 use freshet_scalar::{self as scalar, binary, nested};
@@ -21,7 +22,8 @@ impl Binder<'_> {
         self.charge(expr)
     }
 
-    /// `BETWEEN` and its like repeat an operand, so an expression can be far larger than its text.
+    /// Charges an expression's size to the statement's budget, and checks its depth. `BETWEEN` and similar forms repeat
+    /// an operand, so an expression can be far larger than its text.
     pub(super) fn charge(&self, expr: Expr) -> Result<Expr> {
         self.context.budget.spend(exprs::size(&expr))?;
         check_depth(exprs::depth(&expr))?;
@@ -133,7 +135,7 @@ impl Binder<'_> {
 
     fn cast(&mut self, operand: &ast::Expr, written: &ast::DataType) -> Result<Expr> {
         if literal::item_type(written).and_then(Object::of_type) == Some(Object::Type) {
-            // No array holds a `regtype`. One of the types' names prints the same.
+            // There are no arrays of `regtype`. An array of the types' names prints the same, so it is used instead.
             let oids = scalar::coerce(self.expr(operand)?, Type::Array(Element::Oid))?;
             return Ok(Expr::call(Function::Named("type names".to_owned()), vec![oids], Type::Array(Element::Text)));
         }
@@ -143,7 +145,7 @@ impl Binder<'_> {
         }
         let ty = super::data_type(written)?.unwrap_or(scalar::QUOTIENT);
         if let (ast::Expr::Array(array), Some(item_type)) = (operand, literal::item_type(written)) {
-            // The cast gives the items their type, so there need be none.
+            // The cast gives the array its type, so the array may be empty.
             let items = array
                 .elem
                 .iter()
@@ -177,7 +179,8 @@ impl Binder<'_> {
         Ok(Expr::call(Function::OrNull, vec![expr], ty))
     }
 
-    /// A minus sign belongs to its number, so that the least integer of a type can be written.
+    /// Binds a negation. A minus sign before a number is part of the literal, so that a type's smallest integer can be
+    /// written.
     fn negative(&mut self, operand: &ast::Expr) -> Result<Expr> {
         Ok(match operand {
             ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Number(digits, _), .. }) => {
@@ -213,7 +216,7 @@ impl Binder<'_> {
         Ok((left, right))
     }
 
-    /// The fields of a row, which may be a table's by its name.
+    /// The fields of a row value. A table's name stands for all of its columns.
     pub(super) fn row(&mut self, written: &ast::Expr) -> Result<Vec<Expr>> {
         if let Some(table) = self.table_named(written) {
             return Ok(self.wildcard(Some(&table))?.into_iter().map(|(_, field)| field).collect());
@@ -234,7 +237,7 @@ impl Binder<'_> {
 
     fn between(&mut self, value: &ast::Expr, low: &ast::Expr, high: &ast::Expr) -> Result<Expr> {
         let (low, is_symmetric) = match low {
-            // So the syntax module spells SYMMETRIC.
+            // The parser does not know `SYMMETRIC`, so the `syntax` module has replaced that word with `NOT`.
             ast::Expr::UnaryOp { op: UnaryOperator::Not, expr } => (&**expr, true),
             _ => (low, false),
         };
@@ -310,7 +313,8 @@ pub fn chain<'a>(expr: &'a ast::Expr, operator: &BinaryOperator) -> Vec<&'a ast:
     operands
 }
 
-/// Like [`chain`], but `a AND (b AND c)` has two operands, so that the second is still known if it is a `GROUP BY` key.
+/// Like [`chain`], but `a AND (b AND c)` keeps two operands, so that the second is still recognized if it is a `GROUP
+/// BY` key.
 fn left_chain<'a>(mut expr: &'a ast::Expr, operator: &BinaryOperator) -> Vec<&'a ast::Expr> {
     let mut later = Vec::new();
     loop {
@@ -350,7 +354,7 @@ pub fn comparison(op: &BinaryOperator) -> Option<Comparison> {
     }
 }
 
-/// Rows are ordered by their first fields that differ.
+/// Compares two row values. They are ordered by the first field in which they differ.
 pub fn compare_rows(left: Vec<Expr>, comparison: Comparison, right: Vec<Expr>) -> Result<Expr> {
     check_depth(2 * left.len())?;
     let symbol = freshet_scalar::text::symbol(comparison);

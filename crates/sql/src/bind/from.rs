@@ -94,7 +94,7 @@ impl Binder<'_> {
         Ok((query.rel, Scope { order: query.order, ..Scope::new(name.as_deref(), query.names, &vars) }))
     }
 
-    /// `is_own_alias` is as in [`Mention`].
+    /// Binds the name of a CTE, a table or a view. A plain view is expanded. For `is_own_alias`, see [`Mention`].
     pub(super) fn relation(&mut self, written: &ast::ObjectName, is_own_alias: bool) -> Result<Query> {
         let name = relation_name(written)?;
         if let Some(query) = if written.0.len() == 1 { self.cte(&name)? } else { None } {
@@ -208,7 +208,8 @@ impl Binder<'_> {
             let (reads_left, reads_right) = (reads(&left), reads(&right));
             if attachments.is_empty() {
             } else if kind == JoinKind::Left && (reads_right || !reads_left && !reads_any(&condition, &left.ids())) {
-                // Which right rows can match is a filter on them, if need be a lateral one.
+                // The conjunct decides which right rows can match, so it becomes a filter on them. That filter is
+                // lateral if it also reads the left side.
                 self.level().now = None;
                 right = self.filter(right, Some(conjunct))?;
                 continue;
@@ -223,10 +224,12 @@ impl Binder<'_> {
     }
 }
 
-/// Takes one side's column for `USING`.
+/// Finds one side's column for `USING`, and marks it as merged.
 fn merge(scope: &mut Scope, name: &str) -> Result<Expr> {
     let missing = || Condition::UNDEFINED_COLUMN.error(format!("column \"{name}\" of USING is not on both sides"));
     let var = scope.find(None, name)?.ok_or_else(missing)?;
-    scope.columns.iter_mut().filter(|column| column.name == name).for_each(|Named { merged, .. }| *merged = true);
+    for Named { merged, .. } in scope.columns.iter_mut().filter(|column| column.name == name) {
+        *merged = true;
+    }
     Ok(var.expr())
 }

@@ -1,4 +1,4 @@
-//! Calls: which kind of function a name is, and the functions that have a syntax of their own.
+//! Binds function calls: decides which kind of function a name refers to, and handles those with a syntax of their own.
 
 use freshet_plan::{Comparison, Expr, Op, Type};
 use freshet_scalar as scalar;
@@ -18,7 +18,8 @@ use crate::rel::exprs::{and, boolean, compare, if_else, integer, is_not_null, nu
 use crate::syntax::{builtin_name, identifier, relation_name};
 use crate::{Condition, Error, Result};
 
-/// Their results are not a function of the input, so no two workers, and no replay, would agree on them.
+/// The volatile functions, which are refused. Their results do not follow from the input, so neither two workers nor a
+/// replay would agree on them.
 const VOLATILE: &[&str] = &[
     "clock_timestamp",
     "currval",
@@ -34,12 +35,12 @@ const VOLATILE: &[&str] = &[
 /// A call as written.
 pub struct Call<'a> {
     pub name: String,
-    /// None for `count(*)`.
+    /// The arguments, of which `count(*)` has none.
     pub args: Vec<&'a ast::Expr>,
-    /// Of `count(table.*)`.
+    /// The table in `count(table.*)`.
     pub table: Option<String>,
     pub distinct: bool,
-    /// Inside the parentheses, or after `WITHIN GROUP`.
+    /// The `ORDER BY` inside the parentheses, or after `WITHIN GROUP`.
     pub order: &'a [ast::OrderByExpr],
     pub filter: Option<&'a ast::Expr>,
 }
@@ -95,6 +96,21 @@ pub fn positional(args: &[FunctionArg]) -> Result<Vec<&ast::Expr>> {
     args.iter().map(plain).collect()
 }
 
+/// The functions that can be called only with `OVER`.
+const WINDOW_FUNCTIONS: [&str; 11] = [
+    "row_number",
+    "rank",
+    "dense_rank",
+    "percent_rank",
+    "cume_dist",
+    "ntile",
+    "lag",
+    "lead",
+    "first_value",
+    "last_value",
+    "nth_value",
+];
+
 impl Binder<'_> {
     pub(super) fn function(&mut self, function: &ast::Function) -> Result<Expr> {
         if let Some(interval) = self.make_interval(function)? {
@@ -108,6 +124,10 @@ impl Binder<'_> {
             return self.aggregate(&call);
         }
         let name = call.name.as_str();
+        if WINDOW_FUNCTIONS.contains(&name) && call.order.is_empty() {
+            let error = Condition::WRONG_OBJECT_TYPE.error(format!("window function {name} requires an OVER clause"));
+            return Err(error.hint(format!("Write {name}(..) OVER (PARTITION BY .. ORDER BY ..).")));
+        }
 
         let is_plain = !call.distinct && call.order.is_empty() && call.filter.is_none();
         Condition::WRONG_OBJECT_TYPE
@@ -159,7 +179,8 @@ impl Binder<'_> {
         }
     }
 
-    /// The column of a function in the select list that yields rows. Several of one length go side by side.
+    /// The column of a `generate_series` in the select list. Identical calls share one column, and different ones are
+    /// refused.
     fn output_series(&mut self, (var, series): (Var, Op)) -> Result<Expr> {
         refuse(self.level().clause != Clause::Output, "a function that yields rows, outside FROM and the select list")?;
         let (var, known) = self.level().series.get_or_insert((var, series.clone()));
@@ -180,7 +201,8 @@ impl Binder<'_> {
         })
     }
 
-    /// The one function that is usually called with named arguments.
+    /// Binds `make_interval`, the one function that is usually called with named arguments. `None` for any other
+    /// function.
     fn make_interval(&mut self, function: &ast::Function) -> Result<Option<Expr>> {
         const UNITS: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
         let (FunctionArguments::List(list), "make_interval") = (&function.args, builtin_name(&function.name).as_str())
@@ -221,7 +243,7 @@ impl Binder<'_> {
                 .extend([start.clone(), if end.ty == Type::Interval { scalar::binary("+", start, end)? } else { end }]);
         }
         let points = scalar::unify(points)?;
-        // A period with one point starts there, and has no known end.
+        // If one end of a period is NULL, the period starts at the other, and its end is unknown.
         let ordered = |pair: &[Expr]| -> Result<_> {
             let is_whole = and(pair.iter().cloned().map(is_not_null).collect());
             let end = if_else(is_whole, scalar::resolve("greatest", pair.to_vec())?, null(pair[0].ty));
@@ -244,7 +266,7 @@ impl Binder<'_> {
         Ok(super::aggregate::register(&mut self.level().groupings, fresh, args))
     }
 
-    /// `EXTRACT(.. FROM ..)` and its like.
+    /// Binds the functions that have a syntax of their own, such as `EXTRACT(.. FROM ..)`.
     pub(super) fn special_function(&mut self, written: &ast::Expr) -> Result<Expr> {
         use ast::Expr as E;
         const PLAIN: CeilFloorKind = CeilFloorKind::DateTimeField(DateTimeField::NoDateTime);

@@ -53,7 +53,7 @@ impl Binder<'_> {
         Ok(self.level().scope.find(None, &identifier(name))?.is_some())
     }
 
-    /// `None` without a `GROUP BY`.
+    /// The grouping sets of a `GROUP BY`, or `None` if there is no such clause.
     pub(super) fn grouping_sets(
         &mut self,
         written: &GroupByExpr,
@@ -132,7 +132,8 @@ impl Binder<'_> {
         Ok(expr)
     }
 
-    /// Whether the expression depends on an aggregate or something later of that level.
+    /// Whether the expression depends on an aggregate, a window function or a set-returning function of that query
+    /// level.
     pub(super) fn reads_result(&self, expr: &Expr, level: usize) -> bool {
         let level = &self.levels[level];
         let aggregates = level.aggregates.iter().map(|it| it.0).chain(level.groupings.iter().map(|it| it.0));
@@ -169,12 +170,14 @@ impl Binder<'_> {
         let mut later = level.attachments.clone();
         for attachment in later.iter_mut().rev() {
             if !attachment.ids().is_disjoint(&needed) {
-                attachment.all_exprs_mut().into_iter().for_each(|expr| group.rewrite(expr));
+                for expr in attachment.all_exprs_mut() {
+                    group.rewrite(expr);
+                }
                 needed.extend(attachment.free());
             }
         }
 
-        // A column that the group determines, as a primary key does, may be used as if it were in it.
+        // A column that is functionally dependent on the group, as on a primary key, may be used as if it were grouped.
         if let Some(ungrouped) = group.columns.get(written..).filter(|columns| !columns.is_empty()) {
             let always = sets[0].iter().filter(|expr| sets.iter().all(|set| set.contains(expr)));
             let determined = rel.dependencies(context).closure(always.filter_map(Expr::as_column).collect());
@@ -186,7 +189,9 @@ impl Binder<'_> {
                         level.scope.name_of(id)
                     )));
                 }
-                sets.iter_mut().for_each(|set| set.push(column.clone()));
+                for set in sets.iter_mut() {
+                    set.push(column.clone());
+                }
             }
         }
 
@@ -241,7 +246,7 @@ fn keys_of(item: &ast::Expr) -> Vec<ast::Expr> {
     }
 }
 
-/// A `ROLLUP` or `CUBE` among grouping sets, which the parser takes for a function.
+/// Recognizes a `ROLLUP` or `CUBE` inside `GROUPING SETS`, which the parser takes for a function call.
 fn nested_sets(list: &[ast::Expr]) -> Option<ast::Expr> {
     let [ast::Expr::Function(ast::Function { name, args: FunctionArguments::List(args), .. })] = list else {
         return None;
@@ -277,7 +282,8 @@ impl Group<'_> {
         var
     }
 
-    /// An input column that is not in the group is added to it, for the caller to judge.
+    /// Rewrites an expression to read the group's columns. An ungrouped input column is added to the group, and the
+    /// caller decides whether that is allowed.
     fn rewrite(&mut self, expr: &mut Expr) {
         *expr = replace(expr, &mut |part| match part.as_column() {
             Some(id) if self.input.contains(&id) => Some(self.var_of(part).expr()),

@@ -8,7 +8,7 @@ use crate::rel::exprs::{as_literal, boolean, integer, null, text};
 use crate::syntax::builtin_name;
 use crate::{Condition, Error, Result};
 
-/// `None` for a bare `NUMERIC`, whose places depend on where it stands.
+/// The type with this name. `None` for a bare `NUMERIC`, whose scale depends on the context.
 pub fn data_type(written: &DataType) -> Result<Option<Type>> {
     use DataType as D;
     Ok(Some(match written {
@@ -40,7 +40,7 @@ pub fn data_type(written: &DataType) -> Result<Option<Type>> {
         D::Interval { fields: None, precision: None } => Type::Interval,
         D::Custom(name, modifiers) if modifiers.is_empty() => match builtin_name(name).as_str() {
             "numeric" => return Ok(None),
-            // Rights are always NULL in the system catalog.
+            // Access lists are always NULL in the system catalog, so any type will do.
             "aclitem" => Type::Text,
             name => named_type(name).ok_or_else(|| unsupported_type(written))?,
         },
@@ -48,13 +48,15 @@ pub fn data_type(written: &DataType) -> Result<Option<Type>> {
     }))
 }
 
-/// The type of the items, if it is an array's. As in PostgreSQL, the brackets may be repeated and their sizes mean nothing.
+/// The item type, if this is an array type. As in PostgreSQL, the brackets may be repeated and their sizes mean
+/// nothing.
 pub fn item_type(written: &DataType) -> Option<&DataType> {
     let DataType::Array(ast::ArrayElemTypeDef::SquareBracket(item, _)) = written else { return None };
     item_type(item).or(Some(item))
 }
 
-/// By PostgreSQL's internal name, which is also that of a function that casts to it. That of an array begins with `_`.
+/// The type with this internal name in PostgreSQL, such as `int4`. The name also serves as a function that casts to the
+/// type. An array type's name begins with `_`.
 pub fn named_type(name: &str) -> Option<Type> {
     let known = |name: &str| scalar::oid::KNOWN_TYPES.iter().find(|known| known.name == name).map(|known| known.ty);
     name.strip_prefix('_').map_or_else(|| known(name), |item| known(item)?.array())
@@ -74,13 +76,14 @@ fn numeric(precision: u64, scale: i64) -> Result<Type> {
     }
 }
 
-/// An explicit cast, which also cuts text to a length and rounds a timestamp.
+/// An explicit cast, which also truncates text to a given length and rounds a time to a given precision.
 pub fn cast(expr: Expr, written: &DataType) -> Result<Expr> {
     use DataType as D;
     let Some(ty) = data_type(written)? else { return Ok(scalar::cast_to_numeric(expr)?) };
     let mut expr = scalar::cast(expr, ty)?;
     if ty == Type::Text && as_literal(&expr).is_some() {
-        // A bare literal would take its type from where it stands. Folding removes this cast once all types are settled.
+        // A bare literal would take its type from its context. Constant folding removes this cast once all types are
+        // settled.
         expr = Expr::call(Function::Cast, vec![expr], ty);
     }
     let first =
@@ -105,7 +108,7 @@ pub fn cast(expr: Expr, written: &DataType) -> Result<Expr> {
     })
 }
 
-/// Keeps so many places of the seconds of a time, a timestamp or an interval.
+/// Rounds the seconds of a time, a timestamp or an interval to this many decimal places.
 fn round_seconds(expr: Expr, places: u64) -> Result<Expr> {
     if places >= 6 {
         return Ok(expr);

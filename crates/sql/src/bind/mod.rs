@@ -1,7 +1,8 @@
-//! Gives names and types their meaning, by PostgreSQL's rules: a syntax tree becomes a [`Rel`].
+//! The binder: resolves names and types by PostgreSQL's rules, and turns a syntax tree into a [`Rel`].
 //!
-//! An expression can't hold a relation or an aggregate. Binding one leaves those with the enclosing [`Level`] and puts
-//! variables in their place; the query then builds the operators that define the variables, clause by clause.
+//! A bound expression can't contain a subquery or an aggregate. So binding one records them in the enclosing [`Level`],
+//! and puts variables in their place. The query then builds the operators that define those variables, clause by
+//! clause.
 
 mod aggregate;
 mod array;
@@ -45,12 +46,13 @@ use crate::limits::check_depth;
 use crate::rel::{Context, Rel, Var};
 use crate::{Condition, Parameter, Result};
 
-/// Names the table of a table's late rows.
+/// Appended to a table's name, this gives the name of the relation that holds its late rows.
 pub const LATE_SUFFIX: &str = "_late";
 
+/// Looks up a table or view by its name.
 pub type Find<'a> = dyn Fn(&str) -> Option<Relation> + 'a;
 
-/// The table whose late rows go by this name.
+/// The table whose late rows go by this name, if there is one.
 pub fn find_late_rows(catalog: &Catalog, find: &Find, name: &str) -> Option<TableId> {
     match find(name.strip_suffix(LATE_SUFFIX)?)? {
         Relation::Table(id) if catalog.tables[&id].watermark.is_some() => Some(id),
@@ -58,6 +60,7 @@ pub fn find_late_rows(catalog: &Catalog, find: &Find, name: &str) -> Option<Tabl
     }
 }
 
+/// The state of binding one statement.
 pub struct Binder<'a> {
     context: &'a Context<'a>,
     find: &'a Find<'a>,
@@ -66,9 +69,9 @@ pub struct Binder<'a> {
     levels: Vec<Level>,
     ctes: Vec<Cte>,
     reads: BTreeSet<Relation>,
-    /// Where the SQL names each of those.
+    /// Where the SQL names each relation that it reads.
     pub mentions: Vec<Mention>,
-    /// As [`freshet_plan::Definition::next_id`]: the columns that were added since are out of sight.
+    /// The view's [`freshet_plan::Definition::next_id`]. Columns that were added to a table after that are not visible.
     pub written_at: u32,
     depth: usize,
     /// Whether the current position is inside a `TRY`.
@@ -81,16 +84,17 @@ pub struct Binder<'a> {
 #[derive(Clone, Copy)]
 pub struct Mention {
     pub relation: Relation,
-    /// It names the table's late rows.
+    /// Whether the name refers to the table's late rows.
     pub is_late: bool,
     pub span: Span,
     /// No alias follows, so the query may refer to the relation by this name elsewhere too.
     pub is_own_alias: bool,
 }
 
+/// The statement's `$n` parameters: either their values, or their types while it is only being described.
 pub enum Parameters<'a> {
     Given(&'a [Parameter]),
-    /// Their types, as far as they are known. Each stands for NULL.
+    /// The parameters' types, as far as they are known yet. Each parameter is bound as a NULL.
     Inferred(Vec<Option<Type>>),
 }
 
@@ -99,7 +103,8 @@ pub enum Parameters<'a> {
 pub struct Query {
     pub rel: Rel,
     pub names: Vec<String>,
-    /// Not yet columns of `rel`, so that a quoted literal can still take its type from a `UNION` or an `INSERT`.
+    /// The select list. It is not yet projected in `rel`, so that a quoted literal can still take its type from a
+    /// `UNION` or an `INSERT`.
     pub outputs: Vec<Expr>,
     pub order: Vec<SortKey>,
 }
@@ -121,14 +126,15 @@ impl Query {
     }
 }
 
-/// One `SELECT`, or something else that expressions are bound in.
+/// One level of query nesting: a `SELECT`, or another construct in which expressions are bound.
 #[derive(Default)]
 struct Level {
     scope: Scope,
     clause: Clause,
-    /// Subqueries and the time: relations of at most one row for each of ours, to be left-joined where they are needed.
+    /// The relations that stand for subqueries and for `now()`. Each has at most one row for each row of this level,
+    /// and is left-joined where an expression needs it.
     attachments: Vec<Rel>,
-    /// What the subqueries were written as, so that `GROUP BY` can repeat one.
+    /// Each subquery's syntax with its bound value, so that a `GROUP BY` which repeats the subquery is recognized.
     subqueries: Vec<(ast::Expr, Expr)>,
     /// The name of each scalar subquery's column.
     subquery_names: Vec<(ast::Query, String)>,
@@ -140,7 +146,7 @@ struct Level {
     named_windows: Vec<(String, ast::WindowSpec)>,
     /// A `generate_series` in the select list.
     series: Option<(Var, Op)>,
-    /// The other functions there that yield rows.
+    /// The other set-returning functions in the select list.
     unnesting: Option<Unnesting>,
 }
 
@@ -188,7 +194,8 @@ impl<'a> Binder<'a> {
         bound
     }
 
-    /// Wraps every recursion that the input can drive.
+    /// Runs `bind` one level deeper, within the limit on depth. Every recursion that the SQL text can drive must go
+    /// through here.
     fn nested<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         check_depth(self.depth)?;
         self.depth += 1;

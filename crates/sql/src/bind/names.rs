@@ -6,12 +6,12 @@ use sqlparser::ast::{AccessExpr, DataType, Expr, Query, TrimWhereField};
 use super::literal::{data_type, item_type};
 use crate::syntax::{builtin_name, identifier, name_parts};
 
-/// `subqueries` has the names of the columns of the scalar subqueries in it.
+/// The default name of an output column. `subqueries` has the column names of the scalar subqueries in the expression.
 pub fn column_name(expr: &Expr, subqueries: &[(Query, String)]) -> String {
     own_name(expr, subqueries).unwrap_or_else(|| fallback(expr).to_owned())
 }
 
-/// A name that survives a cast.
+/// The name that the expression has by itself, as a column or a function does. Such a name survives a cast.
 fn own_name(expr: &Expr, subqueries: &[(Query, String)]) -> Option<String> {
     let own_name = |inner| own_name(inner, subqueries);
     let name = match expr {

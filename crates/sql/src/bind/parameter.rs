@@ -1,4 +1,4 @@
-//! `$n`. A statement is bound anew for each set of values, which stand in it as literals.
+//! Parameters (`$n`). A statement is bound again for each set of values, which appear in it as literals.
 
 use freshet_plan::{Expr, Type};
 use freshet_scalar as scalar;
@@ -10,12 +10,14 @@ use crate::rel::exprs::{self, null, text};
 use crate::{Condition, Parameter, Result};
 
 impl Binder<'_> {
-    /// Binds an expression that, should it be a parameter of unknown type, has this one.
+    /// Binds an expression. If it is a parameter whose type is not known yet, it gets the type `ty`.
     pub(super) fn expr_near(&mut self, written: &ast::Expr, ty: Type) -> Result<Expr> {
-        self.expr(written).inspect(|_| self.infer(written, ty))
+        let expr = self.expr(written)?;
+        self.infer(written, ty);
+        Ok(expr)
     }
 
-    /// Builds a call, whose arguments' types tell those of the parameters among them.
+    /// Builds a call, and infers the types of any parameters among its arguments from the resolved function.
     pub(super) fn with_parameters(
         &mut self,
         written: &[&ast::Expr],
@@ -24,15 +26,18 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         let call = build(args)?;
         if exprs::args(&call).len() == written.len() {
-            written.iter().zip(exprs::args(&call)).for_each(|(written, arg)| self.infer(written, arg.ty));
+            for (written, arg) in written.iter().zip(exprs::args(&call)) {
+                self.infer(written, arg.ty);
+            }
         }
         Ok(call)
     }
 
-    /// Notes the type of an expression, should it be a parameter whose type is not known yet.
+    /// Records `ty` as the expression's type, if it is a parameter whose type is not known yet.
     pub(super) fn infer(&mut self, written: &ast::Expr, ty: Type) {
         if let (Some(index), Parameters::Inferred(types)) = (parameter_index(written), &mut self.parameters) {
-            // A parameter is not rounded to the places of what it is compared with.
+            // Drop a numeric's precision and scale, so that the parameter is not rounded to those of what it is
+            // compared with.
             types[index].get_or_insert(scalar::oid::type_of(scalar::oid::oid_of(ty)).unwrap_or(ty));
         }
     }

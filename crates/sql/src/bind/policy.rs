@@ -1,4 +1,5 @@
-//! A policy's condition, for one reader. Her claims become constants, so the result is a plain condition on one row.
+//! Binds row policies for one reader. The reader's claims become constants, so the result is a plain condition on one
+//! row.
 
 use freshet_plan::{Catalog, Expr, Function, Policy, Reader, Relation, Type, Value};
 use freshet_scalar as scalar;
@@ -14,7 +15,7 @@ use crate::{Error, Result};
 /// The setting that holds a JWT's claims. The name is PostgREST's.
 const CLAIMS_SETTING: &str = "request.jwt.claims";
 
-/// True for the rows that one of the policies passes, among those that are for this reader.
+/// A condition that is true for the rows that pass any of the policies which apply to this reader.
 pub fn any_policy<'a>(
     catalog: &Catalog,
     relation: Relation,
@@ -22,20 +23,21 @@ pub fn any_policy<'a>(
     reader: Reader,
 ) -> Expr {
     let own = policies.filter(|policy| policy.roles.is_empty() || policy.roles.iter().any(|role| role == reader.role));
-    // Every policy binds without claims, so a failure comes of this reader's: a word where a number should be, say.
+    // Every policy was checked to bind without claims. So a failure here is caused by this reader's claims, such as a
+    // word where a number should be, and the policy then passes no rows.
     let conditions: Vec<_> =
         own.filter_map(|policy| policy_condition(catalog, relation, policy, reader).ok()).collect();
     match <[Expr; 1]>::try_from(conditions) {
         Ok([condition]) => condition,
         Err(none) if none.is_empty() => boolean(false),
-        // One that fails on a row must not keep another from passing it.
+        // A policy that raises an error for a row must not keep another policy from passing that row.
         Err(several) => {
             or(several.into_iter().map(|one| Expr::call(Function::OrNull, vec![one], Type::Bool)).collect())
         }
     }
 }
 
-/// Its columns are the relation's, by position.
+/// Binds one policy's condition. The result refers to the relation's columns by position.
 pub fn policy_condition(catalog: &Catalog, relation: Relation, policy: &Policy, reader: Reader) -> Result<Expr> {
     let columns = match relation {
         Relation::Table(id) => &catalog.tables[&id].columns,
@@ -43,7 +45,7 @@ pub fn policy_condition(catalog: &Catalog, relation: Relation, policy: &Policy, 
     };
     let (mut context, find) = (Context::new(catalog), |name: &str| catalog.find(name));
     context.reader = Some(reader);
-    // They are the context's first variables, so each has its column's position for a number.
+    // These are the context's first variables, so each one's number is its column's position.
     let vars: Vec<Var> = columns.iter().map(|column| context.var(column.ty)).collect();
     let scope = Scope::new(Some(&policy.written_on), columns.iter().map(|column| column.name.clone()), &vars);
     let mut binder = Binder { is_policy: true, ..Binder::new(&context, &find, Parameters::Given(&[])) };
@@ -60,7 +62,7 @@ pub fn policy_condition(catalog: &Catalog, relation: Relation, policy: &Policy, 
 }
 
 impl Binder<'_> {
-    /// The functions that tell who reads. `None` for any other call.
+    /// Binds the functions that identify the reader, such as `current_user`. `None` for any other call.
     pub(super) fn reader_function(&mut self, name: &str, args: &[&ast::Expr]) -> Result<Option<Expr>> {
         let Some(reader) = self.context.reader else { return Ok(None) };
         match (name, args) {

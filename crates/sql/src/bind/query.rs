@@ -15,7 +15,8 @@ use crate::rel::{Rel, Var};
 use crate::syntax::identifier;
 use crate::{Condition, Error, Result};
 
-/// Bound once, and copied to where it is read. Sharing makes the copies one again.
+/// A common table expression. It is bound once, and copied to each place that reads it. The multi-query optimizer
+/// merges the copies again.
 pub struct Cte {
     name: String,
     /// `None` inside its own definition, where `RECURSIVE` makes the name visible.
@@ -41,7 +42,8 @@ pub fn unsupported_recursion(name: &str) -> Error {
     )
 }
 
-/// Each row of such a list evaluates all rows' expressions.
+/// The longest `VALUES` list that [`Binder::numbered`] is used for. Its cost is quadratic, since each row tests every
+/// row's number.
 const NUMBERED_ROWS_MAX: usize = 64;
 
 impl Binder<'_> {
@@ -56,7 +58,9 @@ impl Binder<'_> {
         };
         let outer_ctes = self.ctes.len();
         let bound = self.nested(|binder| {
-            query.with.iter().try_for_each(|with| binder.with(with))?;
+            if let Some(with) = &query.with {
+                binder.with(with)?;
+            }
             let body = match &*query.body {
                 SetExpr::Select(select) => binder.select(select, order_by)?,
                 body => binder.body(body).and_then(|body| binder.order_outputs(body, order_by))?,
@@ -90,7 +94,9 @@ impl Binder<'_> {
                 .unless(is_new, format_args!("WITH query name \"{name}\" specified more than once"))?;
             let (defined, start) = (self.ctes.len(), self.context.reserve(0));
             self.context.budget.spend(defined)?;
-            self.ctes.extend(with.recursive.then(|| Cte { name: name.clone(), query: None, ids: 0..0 }));
+            if with.recursive {
+                self.ctes.push(Cte { name: name.clone(), query: None, ids: 0..0 });
+            }
             let (levels, depth) = (self.levels.len(), self.depth);
             let mut query = match self.query(&cte.query) {
                 Err(error) if with.recursive && error == unsupported_recursion(&name) => {
@@ -164,9 +170,10 @@ impl Binder<'_> {
             None => self.row_count(limit, "LIMIT")?,
         };
         let mut top = TopN { offset, limit, ..TopN::first(Vec::new(), query.order.clone()) };
-        if let Some(limit) =
-            top.limit.take_if(|limit| *limit > 0 && written.fetch.as_ref().is_some_and(|fetch| fetch.with_ties))
-        {
+        let with_ties = written.fetch.as_ref().is_some_and(|fetch| fetch.with_ties);
+        if with_ties && let Some(limit @ 1..) = limit {
+            // A filter on the rank takes the place of the limit, so that the last row's peers are kept.
+            top.limit = None;
             Condition::SYNTAX.unless(!top.order.is_empty(), "WITH TIES cannot be specified without ORDER BY clause")?;
             let rank = self.context.var(Type::Int8);
             let last = bigint((offset + limit).try_into().unwrap_or(i64::MAX));
@@ -179,7 +186,7 @@ impl Binder<'_> {
         Ok(query)
     }
 
-    /// `None` also for NULL.
+    /// The constant number of rows in a clause such as `LIMIT`. `None` if it is missing or NULL.
     pub(super) fn row_count(&mut self, count: Option<&ast::Expr>, clause: &str) -> Result<Option<u64>> {
         let Some(count) = count else { return Ok(None) };
         let Value::Int(count) = self.constant(count, Type::Int8, clause)? else { return Ok(None) };
@@ -188,7 +195,7 @@ impl Binder<'_> {
             .map_err(|_| Condition::INVALID_PARAMETER.error(format!("{clause} must not be negative")))
     }
 
-    /// The value of an argument that an operator must know beforehand.
+    /// Evaluates an argument that must be a constant, because an operator needs it at planning time.
     pub(super) fn constant(&mut self, written: &ast::Expr, ty: Type, what: &str) -> Result<Value> {
         let expr = scalar::assign(self.within(Scope::default(), |binder| binder.expr_near(written, ty))?, ty)?;
         refuse(!expr.columns().is_empty(), &format!("{what} that is not a constant"))?;
@@ -224,21 +231,25 @@ impl Binder<'_> {
         Ok(Scope::new(None, (1..=vars.len()).map(|number| format!("column{number}")), &vars).into_query(rel))
     }
 
-    /// Gives a list of constant rows the order that they stand in. SQL does not promise it, but tools rely on it.
+    /// Makes the rows of a `VALUES` list come out in the order in which they are written. SQL does not promise that,
+    /// but tools rely on it.
     pub(super) fn in_listed_order(&self, mut query: Query) -> Query {
         if let (Op::Values(rows), Some(_)) = (&mut query.rel.op, self.context.environment)
             && rows.len() > 1
             && query.order.is_empty()
         {
             let position = self.context.var(Type::Int8);
-            rows.iter_mut().zip(0..).for_each(|(row, at)| row.push(Value::Int(at)));
+            for (row, at) in rows.iter_mut().zip(0..) {
+                row.push(Value::Int(at));
+            }
             query.rel.defines.push(position);
             query.order.push(ascending(position.expr()));
         }
         query
     }
 
-    /// Rows as a series and a choice by its number. Under `LATERAL` that needs no state, which a union would.
+    /// Plans `VALUES` as a series of row numbers and a `CASE` on the number. Under `LATERAL` that needs no state,
+    /// whereas a union would.
     fn numbered(&self, vars: &[Var], rows: &[Query]) -> Rel {
         let number = self.context.var(Type::Int4);
         let column = |(at, var): (usize, &Var)| {

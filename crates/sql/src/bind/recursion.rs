@@ -31,14 +31,15 @@ impl Binder<'_> {
 
         let outer = first.rel.free();
         if !outer.is_empty() {
-            // Its rows differ with each outer row. It is still known if the step adds nothing to any that it could have.
+            // The first query is correlated, so its rows differ for each outer row. The result is still known if the
+            // step adds nothing to any of the rows that it could have.
             let possible =
                 self.rows_now(name, Query { rel: without_outer_filters(first.rel.clone(), &outer), ..first.clone() })?;
             let is_done = keeps_repeats && self.step(name, step, &columns, possible)?.is_empty();
             return if is_done { Ok(first) } else { Err(unsupported_recursion(name)) };
         }
 
-        // To tell repeats by their bytes, equal values must have one form.
+        // Duplicates are found by comparing bytes, so equal values must have a single representation.
         if !keeps_repeats && !columns.iter().all(|column| column.ty.has_one_form()) {
             return Err(unsupported_recursion(name));
         }
@@ -105,7 +106,8 @@ impl Binder<'_> {
     }
 }
 
-/// Numerics of one scale are held alike, whatever their precision.
+/// Whether a numeric expression fits a column of unlimited precision. Numerics of one scale are stored alike, whatever
+/// their precision.
 fn keeps_scale(expr: &freshet_plan::Expr, column: &Column) -> bool {
     use freshet_plan::Type::Numeric;
     matches!((expr.ty, column.ty), (Numeric { scale: a, .. }, Numeric { scale: b, precision: 38 }) if a == b)
@@ -115,7 +117,8 @@ fn is_constant(plan: &Plan) -> bool {
     (!plan.inputs.is_empty() || matches!(plan.op, Op::Values(_))) && plan.inputs.iter().all(is_constant)
 }
 
-/// A relation with all rows that this one has for any values of the outer variables, if only its last filters read those.
+/// Removes the topmost filters on outer variables. If nothing else reads those, the result has every row that the
+/// relation has for any of their values.
 fn without_outer_filters(rel: Rel, outer: &BTreeSet<usize>) -> Rel {
     match rel.op {
         Op::Filter(_) => {

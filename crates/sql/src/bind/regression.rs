@@ -6,8 +6,11 @@ use freshet_scalar::{binary, coerce, resolve};
 use crate::Result;
 use crate::rel::exprs::{self, coalesce, compare, count_rows, if_else, is_not_null, null};
 
-/// Over the rows that have both: the count, both means, and the variances of `y`, `x`, `x + y` and `x - y`.
-/// The covariance is a quarter of the difference of the last two, which, unlike a sum of products, is accurate far from zero.
+/// The moments that all these aggregates are computed from, over the rows where neither argument is NULL: the count,
+/// both means, and the variances of `y`, `x`, `x + y` and `x - y`.
+///
+/// The covariance is a quarter of the difference of the last two. Unlike a sum of products, that stays accurate for
+/// values far from zero.
 pub fn moments(y: Expr, x: Expr) -> Result<Vec<AggregateCall>> {
     let both = Some(exprs::and(vec![is_not_null(y.clone()), is_not_null(x.clone())]));
     let means = [y.clone(), x.clone()].map(|arg| exprs::aggregate(AggregateFunction::Avg, arg));

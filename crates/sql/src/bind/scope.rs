@@ -12,11 +12,13 @@ use crate::{Condition, Error, Result};
 #[derive(Clone, Default)]
 pub struct Scope {
     pub columns: Vec<Named>,
-    /// Of a subquery that stands alone in `FROM`. SQL does not promise that it lasts, but people rely on it.
+    /// The `ORDER BY` of a subquery that stands alone in `FROM`. SQL does not promise that the outer query keeps it,
+    /// but people rely on that.
     pub order: Vec<SortKey>,
-    /// The positions of the rows that functions in `FROM` yield. An aggregate without an order takes them in this one.
+    /// The ordinality of the rows that functions in `FROM` yield. An aggregate without an `ORDER BY` takes the rows in
+    /// this order.
     pub positions: Vec<SortKey>,
-    /// The functions in `FROM` that yield one column, for which their name stands.
+    /// The functions in `FROM` that yield one column. The function's name or alias then also stands for that column.
     pub scalars: Vec<(String, Var)>,
     /// The system relations in `FROM`, each with the value of its hidden column `tableoid`.
     pub table_oids: Vec<(String, u32)>,
@@ -27,7 +29,7 @@ pub struct Named {
     pub table: Option<String>,
     pub name: String,
     pub var: Var,
-    /// `USING` has put another column in its place, so it is found only through its table.
+    /// `USING` has merged the column with the other side's, so it can be found only with its table's name.
     pub merged: bool,
 }
 
@@ -96,7 +98,7 @@ impl Scope {
 }
 
 impl Binder<'_> {
-    /// The innermost query that has the column, or its table, decides.
+    /// Resolves a column's name. The innermost query that has the column, or its table, decides.
     pub(super) fn column(&self, table: Option<&str>, name: &str) -> Result<Expr> {
         let scopes = || self.levels.iter().rev().map(|level| &level.scope);
         for scope in scopes() {
@@ -118,7 +120,7 @@ impl Binder<'_> {
         })
     }
 
-    /// The table that a bare name means, if it is no column's.
+    /// The table that a bare name refers to, unless a column has that name.
     pub(super) fn table_named(&self, written: &ast::Expr) -> Option<String> {
         let ast::Expr::Identifier(name) = written else { return None };
         let name = identifier(name);

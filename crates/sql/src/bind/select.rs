@@ -88,7 +88,8 @@ impl Binder<'_> {
                 order.push(ascending(unnesting.position.expr()));
             }
         }
-        // PostgreSQL yields such rows before or after `DISTINCT ON`, depending on its plan.
+        // PostgreSQL expands a set-returning function before or after `DISTINCT ON`, depending on its plan. Refuse the
+        // cases in which that matters.
         let is_settled =
             yielded.is_empty() || distinct_on.is_empty() || distinct_on.iter().any(|key| reads_any(key, &yielded));
         refuse(!is_settled, "DISTINCT ON with a function that yields rows in the select list")?;
@@ -167,7 +168,7 @@ pub fn output_position(written: &ast::Expr, names: &[String], outputs: &[Expr]) 
     }
 }
 
-/// `DISTINCT ON`
+/// Plans `DISTINCT ON` as a top-1 of each partition.
 fn first_of_each(query: Query, partition: Vec<Expr>) -> Result<Query> {
     let message = "SELECT DISTINCT ON expressions must match initial ORDER BY expressions";
     let order =
@@ -176,7 +177,7 @@ fn first_of_each(query: Query, partition: Vec<Expr>) -> Result<Query> {
     Ok(Query { rel: query.rel.then(Op::TopN(top), Vec::new()), ..query })
 }
 
-/// The keys that order the rows within a partition, unless one of them comes before a part of the partition.
+/// The sort keys that follow those of the partition. `None` unless the order begins with the partition's expressions.
 fn after_partition<'a>(order: &'a [SortKey], partition: &[Expr]) -> Option<&'a [SortKey]> {
     let (leading, rest) = order.split_at(order.iter().take_while(|key| partition.contains(&key.expr)).count());
     (rest.is_empty() || partition.iter().all(|expr| leading.iter().any(|key| key.expr == *expr))).then_some(rest)

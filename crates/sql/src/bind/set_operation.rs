@@ -1,4 +1,4 @@
-//! `UNION`, `INTERSECT` and `EXCEPT`. All are a union of bags, with at most one aggregate above it.
+//! `UNION`, `INTERSECT` and `EXCEPT`. Each is planned as a `UNION ALL` with at most one aggregate above it.
 
 use freshet_plan::{Comparison, Expr, Op, Type};
 use freshet_scalar as scalar;
@@ -17,7 +17,7 @@ impl Binder<'_> {
         refuse(!is_plain, "BY NAME")?;
         let all = *set_quantifier == SetQuantifier::All;
 
-        // A long chain of unions is one union, and no deep recursion.
+        // A long chain of unions is flattened into one, which also avoids deep recursion.
         let (mut first, mut others) = (&**left, vec![&**right]);
         while let SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier: earlier, right } = first
             && *op == SetOperator::Union
@@ -41,7 +41,7 @@ impl Binder<'_> {
         Ok(Query { rel, names, outputs, order: Vec::new() })
     }
 
-    /// Counts each row's copies on either side.
+    /// Plans `INTERSECT` and `EXCEPT` by counting each row's copies on either side.
     fn compare_counts(
         &self,
         intersect: bool,
@@ -52,7 +52,9 @@ impl Binder<'_> {
     ) -> Result<Rel> {
         let is_left = self.context.var(Type::Bool);
         vars.push(is_left);
-        sides.iter_mut().zip([true, false]).for_each(|((_, row), tag)| row.push(boolean(tag)));
+        for ((_, row), tag) in sides.iter_mut().zip([true, false]) {
+            row.push(boolean(tag));
+        }
         let [left, right, copy] = [(); 3].map(|()| self.context.var(Type::Int8));
         let counts = vec![(left, count_rows(Some(is_left.expr()))), (right, count_rows(Some(not(is_left.expr()))))];
         let counted = Rel::union(vars, sides).aggregate(self.group_by_all(outputs), counts);
@@ -69,7 +71,7 @@ impl Binder<'_> {
         Ok(counted.then(Op::Series { start: bigint(1), stop: copies, step: bigint(1) }, vec![copy]))
     }
 
-    /// A group of these expressions, which become its columns.
+    /// Makes a grouping column of each expression, and replaces the expression with that column.
     pub(super) fn group_by_all(&self, exprs: &mut [Expr]) -> Vec<(Var, Expr)> {
         let group = |expr: &mut Expr| {
             let var = self.context.var(expr.ty);
@@ -86,7 +88,9 @@ impl Binder<'_> {
         let align = |at: usize| {
             let column = scalar::unify(branches.iter().map(|branch| branch.outputs[at].clone()).collect())?;
             let var = self.context.var(column[0].ty);
-            branches.iter_mut().zip(column).for_each(|(branch, expr)| branch.outputs[at] = expr);
+            for (branch, expr) in branches.iter_mut().zip(column) {
+                branch.outputs[at] = expr;
+            }
             Ok(var)
         };
         (0..width).map(align).collect()

@@ -11,10 +11,11 @@ use super::expr::{chain, compare_rows, comparison, row_fields};
 use super::{Binder, Query};
 use crate::limits::check_depth;
 use crate::optimize::opposite;
+use crate::rel::exprs::replace;
 use crate::rel::exprs::{
     aggregate, and, args, boolean, coalesce, compare, count_rows, if_else, is_not_null, is_null, not, null, or,
 };
-use crate::rel::{Ids, Rel, never_null};
+use crate::rel::{Ids, Rel, is_null_without_row, never_null};
 use crate::syntax::builtin_name;
 use crate::{Condition, Result};
 
@@ -37,7 +38,7 @@ impl Conjunct {
     }
 }
 
-/// `left <comparison> ANY (query)`, or its negation. `IN` and `ALL` are written so too.
+/// `left <comparison> ANY (query)`, or its negation. `IN` and `ALL` are rewritten to this form.
 struct Any<'a> {
     left: &'a ast::Expr,
     comparison: Comparison,
@@ -66,7 +67,7 @@ impl<'a> Any<'a> {
 }
 
 impl Binder<'_> {
-    /// `WHERE`
+    /// Applies a `WHERE` clause.
     pub(super) fn filter(&mut self, rel: Rel, condition: Option<&ast::Expr>) -> Result<Rel> {
         let conjuncts = self.conjuncts(condition)?;
         self.apply_conjuncts(rel, conjuncts)
@@ -75,10 +76,11 @@ impl Binder<'_> {
     pub(super) fn conjuncts(&mut self, condition: Option<&ast::Expr>) -> Result<Vec<Conjunct>> {
         let (mut conjuncts, mut shared_now) = (Vec::new(), None);
         for written in condition.into_iter().flat_map(|condition| chain(condition, &BinaryOperator::And)) {
-            // With a join of its own, each conjunct can move to the table that it is about.
+            // Each conjunct gets its own join with `now()`, so that it can be pushed down to the table that it is
+            // about.
             let now = self.level().now.take();
             self.conjunct(written, false, &mut conjuncts)?;
-            // Those that are about the time alone share one, since they may guard each other.
+            // The conjuncts that read only the time share one join, since one may guard another against an error.
             if let (Some(own), Some(Conjunct::Predicate(predicate))) = (self.level().now, conjuncts.last_mut())
                 && predicate.columns().into_iter().eq([own.id])
             {
@@ -108,7 +110,8 @@ impl Binder<'_> {
                 match &on[..] {
                     _ if !negated => {}
                     [_] => conjuncts.push(Conjunct::Predicate(not(self.meets_null(&rel, &equal)?))),
-                    // Rows also meet if they differ only in NULLs. Those joins have no key, but few rows take part.
+                    // `NOT IN` also rejects a row whose comparison is NULL. The anti joins for that have no key, but
+                    // only the few rows with NULLs take part.
                     _ => {
                         for side in 0..2 {
                             let has_null = or(on.iter().map(|equal| is_null(args(equal)[side].clone())).collect());
@@ -138,7 +141,8 @@ impl Binder<'_> {
             }
         }
         rel = rel.filter(plain);
-        // Those about subqueries alone. Each may end up in a join of its own, so what they guard must repeat them.
+        // The guards are the conjuncts that read only subqueries. Each may end up in a separate join, so a predicate
+        // that can fail must repeat them.
         let guards = others.iter().filter_map(|conjunct| match conjunct {
             Conjunct::Predicate(predicate) if predicate.columns().is_subset(&attached) => Some(predicate.clone()),
             _ => None,
@@ -188,7 +192,7 @@ impl Binder<'_> {
     }
 
     fn add_attachment(&mut self, rel: Rel) -> Result<()> {
-        // Each is looked at again for every later one.
+        // Each attachment is visited again for every later one, so the cost is quadratic.
         self.context.budget.spend(self.levels.last().map_or(0, |level| 8 * level.attachments.len()))?;
         self.level().attachments.push(rel);
         Ok(())
@@ -218,7 +222,8 @@ impl Binder<'_> {
             (_, Some(any)) => negate(any.negated, self.any(&any)?),
             _ => return Ok(None),
         };
-        // A conjunct's attachments are its own, and an aggregate in the operand is not allowed everywhere.
+        // Only the select list's subqueries are remembered for reuse. Each conjunct needs attachments of its own, and
+        // an aggregate in the operand is not allowed in every clause.
         if self.level().clause == super::Clause::Output {
             self.level().subqueries.push((written.clone(), value.clone()));
         }
@@ -236,15 +241,31 @@ impl Binder<'_> {
             self.add_attachment(rel)?;
             return Ok(vars.into_iter().map(|var| var.expr()).collect());
         }
+        // `(SELECT at - '1 hour' FROM clock)` is taken as `(SELECT at FROM clock) - '1 hour'`, so that windows of any length
+        // share the subquery. That holds for an expression of one column, if it is NULL when there is no row.
+        let columns = rel.columns();
+        let only_column = |output: &Expr| {
+            let read = output.columns();
+            columns
+                .iter()
+                .find(|var| read == [var.id].into() && is_null_without_row(output, &read))
+                .map(|var| var.expr())
+        };
+        let picked: Vec<Expr> = outputs.iter().map(|output| only_column(output).unwrap_or(output.clone())).collect();
+
         // The count is checked above the join: too many rows are an error only for an outer row that asks for them.
         let calls =
-            outputs.into_iter().map(|output| aggregate(AggregateFunction::Min, output)).chain([count_rows(None)]);
+            picked.iter().map(|value| aggregate(AggregateFunction::Min, value.clone())).chain([count_rows(None)]);
         let mut row = self.summarize(rel, calls.collect())?;
         let is_single = scalar::resolve("single_row", row.split_off(row.len() - 1))?;
-        Ok(row.into_iter().map(|value| if_else(is_single.clone(), value.clone(), null(value.ty))).collect())
+        let finish = |((output, picked), value): ((&Expr, &Expr), Expr)| {
+            let checked = if_else(is_single.clone(), value, null(picked.ty));
+            replace(output, &mut |part| (part == picked).then(|| checked.clone()))
+        };
+        Ok(outputs.iter().zip(&picked).zip(row).map(finish).collect())
     }
 
-    /// Attaches aggregates over all of `rel`.
+    /// Adds an attachment that aggregates all rows of `rel`, and returns the calls' results.
     pub(super) fn summarize(&mut self, rel: Rel, calls: Vec<freshet_plan::AggregateCall>) -> Result<Vec<Expr>> {
         let calls: Vec<_> = calls.into_iter().map(|call| (self.context.var(call.ty), call)).collect();
         let results = calls.iter().map(|(var, _)| var.expr()).collect();
@@ -252,12 +273,12 @@ impl Binder<'_> {
         Ok(results)
     }
 
-    /// Unlike a count, this changes only when the answer does.
+    /// Whether `rel` has a row. It uses `bool_or`, which unlike a count changes only when the answer does.
     fn exists(&mut self, rel: Rel) -> Result<Expr> {
         Ok(is_not_null(self.summarize(rel, vec![aggregate(AggregateFunction::BoolOr, boolean(true))])?.remove(0)))
     }
 
-    /// The query's rows, and the comparison with one of them.
+    /// Binds the subquery of an `ANY`. Returns its rows, and the comparison of the left operand with one of them.
     fn compared(&mut self, any: &Any) -> Result<(Rel, Expr)> {
         let Query { mut rel, outputs, .. } = self.query(any.query)?;
         let right: Vec<Expr> = self.context.name(&mut rel, outputs).into_iter().map(|var| var.expr()).collect();
@@ -321,7 +342,7 @@ impl Binder<'_> {
     }
 }
 
-/// For `EXISTS`, to which one row is as good as many.
+/// Removes a `LIMIT` under `EXISTS`, for which one row is as good as many.
 fn without_limit(rel: Rel) -> Rel {
     match &rel.op {
         Op::TopN(top) if top.offset == 0 && top.limit != Some(0) => rel.into_input(),

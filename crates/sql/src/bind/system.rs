@@ -14,7 +14,8 @@ use crate::syntax::{builtin_name, name_parts, parse_name, parse_query, parse_typ
 use crate::system::{self, Class, SCHEMAS, SystemColumn, SystemRelation};
 use crate::{Condition, Environment, Error, Result};
 
-/// No value has these types, but tools name them to leave out the functions that take or give them.
+/// PostgreSQL's pseudo-types. No value has them, but tools name them to filter out the functions that take or return
+/// them.
 const PSEUDO_TYPES: [(u32, &str); 6] = [
     (2249, "record"),
     (2275, "cstring"),
@@ -61,7 +62,7 @@ pub fn oid_literal(oid: u32) -> Expr {
     Expr::literal(Value::Bytes(named_oid(oid, "")), Type::Oid)
 }
 
-/// The text that goes with the text of a key, or NULL.
+/// An expression that maps the text of `key` to its value in a constant dictionary. It is NULL if the key is missing.
 pub fn look_up(key: Expr, pairs: impl Iterator<Item = (impl ToString, impl ToString)>) -> Result<Expr> {
     let parts = pairs.flat_map(|(key, value)| [key.to_string(), value.to_string()]);
     let dictionary: String = parts.map(|part| part.replace('\0', "") + "\0").collect();
@@ -74,20 +75,21 @@ pub fn text_by_oid(oid: Expr, pairs: impl Iterator<Item = (u32, String)>) -> Res
     look_up(scalar::coerce(oid, Type::Oid)?, pairs)
 }
 
-/// What a lookup by name found. It fails for a row in which that is NULL and the name is not.
+/// Wraps the result of a lookup by name, so that it raises an error for a row whose name is not NULL but was not found.
 pub fn or_refusal(found: Expr, name: Expr, message: &str) -> Result<Expr> {
     let refusal = scalar::resolve("refuse if reached", vec![name, text(message)])?;
     let refusal = Expr::call(Function::Cast, vec![refusal], found.ty);
     Ok(coalesce(found, refusal))
 }
 
-/// Keeps a literal from taking its type from where it stands.
+/// Keeps a text literal from taking another type from its context.
 pub fn typed(literal: Expr) -> Expr {
     if literal.ty == Type::Text { Expr::call(Function::Cast, vec![literal], Type::Text) } else { literal }
 }
 
 impl<'a> Binder<'a> {
-    /// Fails in a view, whose rows must be the same for every session and must follow from its tables alone.
+    /// The session. This fails in a view, whose rows must be the same for every session and must follow from its tables
+    /// alone.
     pub(super) fn environment(&self, what: &str) -> Result<&'a Environment<'a>> {
         self.context.environment.ok_or_else(|| {
             Error::unsupported(format_args!("{what} in a view"))
@@ -99,7 +101,7 @@ impl<'a> Binder<'a> {
         Ok(system::classes(self.context.catalog, self.environment(what)?))
     }
 
-    /// The system relation of this name, unless something of the user's has it.
+    /// The system relation of this name, unless a CTE, a table or a view of the same name hides it.
     pub(super) fn find_system_relation(&self, written: &ast::ObjectName) -> Option<&'static SystemRelation> {
         let parts = name_parts(written);
         let is_hidden = || matches!(&parts[..], [name] if self.has_cte(name) || (self.find)(name).is_some());
@@ -117,7 +119,7 @@ impl<'a> Binder<'a> {
             ty => scalar::parse(text, ty),
         };
         let given = if let Some(sql) = relation.query() {
-            // Its names are those of the system catalog, whatever the user's tables are called.
+            // The query's names refer to the system catalog, whatever the user's tables are called.
             let mut binder =
                 Binder { depth: self.depth, ..Binder::new(self.context, &|_| None, Parameters::Given(&[])) };
             binder.query(&*parse_query(sql)?)?
@@ -197,7 +199,7 @@ impl<'a> Binder<'a> {
         if let Some(Value::Text(sql)) = as_literal(&given) {
             return Ok(self.resolve_object(object, sql)?.map_or(null(Type::Oid), oid_literal));
         }
-        // A name that is computed is found in the spellings that tools use.
+        // A name that is computed at run time can't be parsed, so it is looked up among the spellings that tools use.
         let mut names = self.objects(object)?;
         for class in if object == Object::Class { self.classes("regclass")? } else { Vec::new() } {
             for name in [quote_identifier(&class.name), format!("\"{}\"", class.name.replace('"', "\"\""))] {
@@ -214,7 +216,7 @@ impl<'a> Binder<'a> {
         Ok(scalar::cast(look_up(given, names.into_iter().map(|(oid, name)| (name, oid)))?, Type::Oid)?)
     }
 
-    /// `to_regclass(given)` and its kin.
+    /// `to_regclass(given)` and the like, which are NULL for an unknown name.
     pub(super) fn named_object(&self, object: Object, given: Expr) -> Result<Expr> {
         let oid = self.object_oid(object, given)?;
         let name = text_by_oid(oid.clone(), self.objects(object)?.into_iter().chain([(0, "-".to_owned())]))?;
@@ -222,7 +224,7 @@ impl<'a> Binder<'a> {
         Ok(scalar::fold(Expr::call(Function::Named("named oid".to_owned()), args, Type::NamedOid)))
     }
 
-    /// `given::regclass` and its kin, for which a name that is unknown is an error.
+    /// `given::regclass` and the like, for which an unknown name is an error.
     pub(super) fn cast_to_object(&self, object: Object, given: Expr) -> Result<Expr> {
         let named = self.named_object(object, given.clone())?;
         match (as_literal(&scalar::fold(given.clone())), as_literal(&named), object) {
@@ -239,7 +241,8 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// The functions in `FROM` that only tools call. Their last column is a NULL ordinality.
+    /// The catalog functions in `FROM` that only tools call. Their last column is the ordinality, which is NULL for
+    /// "unknown".
     pub(super) fn system_rows(&mut self, name: &str, args: &[&ast::Expr]) -> Result<Option<Query>> {
         let texts = |names: &[&str]| -> Vec<_> {
             names.iter().map(|name| Column { name: (*name).to_owned(), ty: Type::Text }).collect()

@@ -14,8 +14,8 @@ use crate::syntax::{Offsets, parse_name, parse_query};
 use crate::system::{self, Class, Kind};
 use crate::{Assignment, Result};
 
-/// The functions whose answer is the same for any arguments, with its text and its type. Most are about things that Freshet
-/// does not have.
+/// The functions whose result is the same for any arguments: their names, the result as text, and its type. Most ask
+/// about features that Freshet does not have.
 const CONSTANTS: &[(&[&str], Option<&str>, Type)] = &[
     (&["current_database", "current_catalog", "pg_get_userbyid"], Some(system::NAME), Type::Text),
     (&["current_user", "current_role", "session_user", "user"], Some(system::NAME), Type::Text),
@@ -38,10 +38,12 @@ const CONSTANTS: &[(&[&str], Option<&str>, Type)] = &[
 ];
 
 impl<'a> Binder<'a> {
-    /// `None` unless the name is of such a function.
+    /// Binds a function that asks about the session or the system catalog. `None` for any other function.
     pub(super) fn system_function(&mut self, name: &str, args: &[&ast::Expr]) -> Result<Option<Expr>> {
         if let Some((_, value, ty)) = CONSTANTS.iter().find(|(names, ..)| names.contains(&name)) {
-            args.iter().try_for_each(|arg| self.expr(arg).map(drop))?;
+            for arg in args.iter() {
+                self.expr(arg)?;
+            }
             let value = value.map_or(Ok(Value::Null), |text| scalar::parse(text, *ty))?;
             return Ok(Some(typed(Expr::literal(value, *ty))));
         }
@@ -55,8 +57,12 @@ impl<'a> Binder<'a> {
             }
             ("current_schemas", [with_implicit]) => {
                 let mut schemas = Vec::new();
-                schemas.extend(self.is_true(with_implicit)?.then_some("pg_catalog"));
-                schemas.extend(self.environment(name)?.settings.borrow().searches_public().then_some("public"));
+                if self.is_true(with_implicit)? {
+                    schemas.push("pg_catalog");
+                }
+                if self.environment(name)?.settings.borrow().searches_public() {
+                    schemas.push("public");
+                }
                 scalar::cast(text(format!("{{{}}}", schemas.join(","))), Type::Array(Element::Text))?
             }
             ("current_setting", [setting, missing_is_null @ ..]) if missing_is_null.len() <= 1 => {
@@ -71,7 +77,9 @@ impl<'a> Binder<'a> {
             }
             ("set_config", [setting, value, is_local]) => self.set_config(setting, value, is_local)?,
             ("pg_get_viewdef", [view] | [view, _]) => {
-                args[1..].iter().try_for_each(|pretty| self.expr_near(pretty, Type::Bool).map(drop))?;
+                for pretty in args[1..].iter() {
+                    self.expr_near(pretty, Type::Bool)?;
+                }
                 self.view_definition(view)?
             }
             ("pg_get_indexdef", [index] | [index, _, _]) => {
@@ -80,7 +88,9 @@ impl<'a> Binder<'a> {
                 self.index_definition(index, column, is_pretty)?
             }
             ("pg_get_constraintdef", [oid] | [oid, _]) => {
-                args[1..].iter().try_for_each(|pretty| self.expr_near(pretty, Type::Bool).map(drop))?;
+                for pretty in args[1..].iter() {
+                    self.expr_near(pretty, Type::Bool)?;
+                }
                 let key =
                     |index: Class| Some((index.constraint_oid()?, format!("PRIMARY KEY ({})", index.column_list())));
                 text_by_oid(self.expr_near(oid, Type::Oid)?, self.classes(name)?.into_iter().filter_map(key))?
@@ -88,7 +98,8 @@ impl<'a> Binder<'a> {
             ("has_table_privilege" | "has_any_column_privilege", [table, rights] | [_, table, rights])
             | ("has_column_privilege", [table, _, rights] | [_, table, _, rights]) => self.privilege(table, rights)?,
             ("information_schema._pg_expandarray", [_]) => {
-                // Its rows have the fields `x` and `n`, which an array of two stands for.
+                // The function's rows have the fields `x` and `n`. There are no row types, so an array of two stands in
+                // for them.
                 let source = self.row_source("unnest", args)?.expect("unnest yields rows");
                 let item = self.output_rows(name, &source)?;
                 let position = self.level().unnesting.as_ref().expect("it was just begun").position.expr();
@@ -116,7 +127,8 @@ impl<'a> Binder<'a> {
         or_refusal(found, setting, "a setting whose name is computed must be one that SHOW ALL lists")
     }
 
-    /// It takes effect while the statement is planned, so it must be certain to be called exactly once.
+    /// Binds `set_config`. The setting changes while the statement is planned, so the call is accepted only where it
+    /// would run exactly once.
     fn set_config(&mut self, setting: &ast::Expr, value: &ast::Expr, is_local: &ast::Expr) -> Result<Expr> {
         const REFUSAL: &str = "set_config, other than with constants in a SELECT without FROM,";
         let (setting, environment) = (scalar::fold(self.expr(setting)?), self.environment("set_config")?);
@@ -124,7 +136,8 @@ impl<'a> Binder<'a> {
         let name = match as_literal(&setting) {
             Some(Value::Text(name)) => name.clone(),
             Some(_) => return Ok(typed(null(Type::Text))),
-            // pg_dump calls it for each row of pg_settings that has a name which Freshet's lacks.
+            // pg_dump calls it with a computed name, for rows of pg_settings that Freshet does not have. So it is
+            // refused only if a row reaches it.
             None => {
                 return Ok(scalar::resolve(
                     "refuse if reached",
@@ -141,7 +154,8 @@ impl<'a> Binder<'a> {
         Ok(typed(text(settings.get(&name)?.1)))
     }
 
-    /// The number of a table, view or index, and the classes that it may be.
+    /// Binds an argument that names a table, a view or an index. Returns its number, and the classes that it could
+    /// refer to.
     fn class_argument(&mut self, written: &ast::Expr) -> Result<(Expr, Vec<Class<'a>>)> {
         let given = self.expr(written)?;
         let (oid, mut classes) = (scalar::fold(self.object_oid(Object::Class, given)?), self.classes("this function")?);
@@ -183,7 +197,8 @@ impl<'a> Binder<'a> {
         Ok(if names.is_empty() { sql } else { format!("SELECT * FROM ({sql}) AS query ({})", names.join(", ")) })
     }
 
-    /// The statement that makes an index or, if `column` is not 0, the name of that column of it.
+    /// `pg_get_indexdef`: the statement that creates an index or, if `column` is not 0, the name of that column of the
+    /// index.
     fn index_definition(&mut self, index: &ast::Expr, column: Expr, is_pretty: bool) -> Result<Expr> {
         let ((oid, classes), mut parts) = (self.class_argument(index)?, Vec::new());
         for class in classes {

@@ -20,7 +20,7 @@ use crate::{Condition, Error, Result};
 pub struct Call<'a> {
     pub name: String,
     pub alias: &'a Option<ast::TableAlias>,
-    /// `None` if some are not plain expressions.
+    /// The arguments, or `None` if some are named or are not plain expressions.
     args: Option<Vec<&'a ast::Expr>>,
     with_ordinality: bool,
 }
@@ -47,7 +47,7 @@ impl<'a> Call<'a> {
 }
 
 impl Binder<'_> {
-    /// What a function that yields a single value gives in `FROM`, with its ordinality.
+    /// The one row that a scalar function yields in `FROM`, with its ordinality.
     fn one_row(&mut self, value: Expr, column: String) -> Result<Query> {
         let mut rel = Rel::unit();
         self.attach(&mut rel, [&value])?;
@@ -118,7 +118,9 @@ impl Binder<'_> {
             Type::Timestamp => (Type::Timestamp, Type::Interval),
             Type::Date | Type::TimestampTz => (Type::TimestampTz, Type::Interval),
             _ => {
-                args.extend((args.len() == 2).then(|| integer(1)));
+                if args.len() == 2 {
+                    args.push(integer(1));
+                }
                 match scalar::common_type(&args)? {
                     Type::Int2 => (Type::Int4, Type::Int4),
                     ty @ (Type::Int4 | Type::Int8 | Type::Numeric { .. }) => (ty, ty),
@@ -157,7 +159,8 @@ impl Binder<'_> {
         })
     }
 
-    /// The rows of these functions side by side, and then their ordinality. `column` names what has no name of its own.
+    /// The rows of these set-returning functions side by side, followed by their ordinality. A column without a name of
+    /// its own is called `column`.
     pub(super) fn rows_of(&mut self, sources: &[RowSource], column: &str) -> Result<Query> {
         let mut columns = Vec::new();
         for source in sources {
@@ -200,7 +203,8 @@ impl Binder<'_> {
                 }
                 ("hop", [slide, size, offset @ ..]) if offset.len() <= 1 => {
                     let (slide, size) = (binder.length(slide)?, binder.length(size)?);
-                    // With a whole number of slides, a row's windows follow from its slide alone.
+                    // If the size is a whole number of slides, a row's windows depend only on the slide that it falls
+                    // in. The optimizer can then aggregate by panes.
                     let stop = binder.bin(&slide, time.clone(), offset)?;
                     let before = match span(&size) % span(&slide) {
                         0 => binary("-", stop.clone(), size.clone())?,
@@ -226,7 +230,7 @@ impl Binder<'_> {
         Ok(query)
     }
 
-    /// A column, also as `DESCRIPTOR(column)`.
+    /// Binds the name of a column, which may also be written as `DESCRIPTOR(column)`.
     fn descriptor(&mut self, written: &ast::Expr) -> Result<Expr> {
         match written {
             ast::Expr::Identifier(name) => self.column(None, &identifier(name)),
@@ -247,7 +251,8 @@ impl Binder<'_> {
         Ok(length)
     }
 
-    /// Windows are aligned with 1970, shifted by the offset if there is one.
+    /// The start of the interval of length `stride` that contains `time`. Intervals are aligned with 1970, shifted by
+    /// the offset if there is one.
     fn bin(&mut self, stride: &Expr, time: Expr, offset: &[&ast::Expr]) -> Result<Expr> {
         let mut origin = Expr::literal(Value::Int(0), time.ty);
         if let [offset] = offset {
@@ -258,7 +263,7 @@ impl Binder<'_> {
     }
 
     /// A session starts at a row that comes more than `gap` after the one before, and ends `gap` after its last row.
-    /// It is named by its start and not by a number, so that a new session changes no other.
+    /// A session is identified by its start and not by a sequence number, so that a new session changes no other.
     fn sessions(&self, rel: &mut Rel, time: Expr, gap: Expr, keys: Vec<Expr>) -> Result<[Expr; 2]> {
         let [previous, start, last] = [(); 3].map(|()| self.context.var(time.ty));
         let order = vec![ascending(time.clone())];
@@ -280,7 +285,7 @@ impl Binder<'_> {
     }
 }
 
-/// The microseconds of a window's length.
+/// A window's length in microseconds.
 fn span(length: &Expr) -> i128 {
     let Some(&Value::Interval { days, micros, .. }) = as_literal(length) else {
         unreachable!("a length is a constant")

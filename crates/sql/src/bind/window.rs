@@ -18,10 +18,11 @@ use crate::rel::{Ids, Rel, Var, op_exprs};
 use crate::syntax::identifier;
 use crate::{Condition, Error, Result};
 
-/// With more tiles than this, keeping the start of each would cost more than numbering the rows.
+/// The most tiles for which the window operator computes `ntile` itself. With more, tracking where each tile starts
+/// would cost more than numbering the rows.
 const BOOKMARKED_TILES_MAX: i64 = 1024;
 
-/// One call, as a window operator of its own.
+/// One call of a window function, with an operator of its own. Calls are merged into shared operators later.
 pub struct WindowUse {
     pub var: Var,
     pub op: Op,
@@ -53,7 +54,7 @@ impl Binder<'_> {
         found.ok_or_else(|| Condition::UNDEFINED_OBJECT.error(format!("window \"{name}\" does not exist")))
     }
 
-    /// Fills in what a window takes from the one that it names.
+    /// Completes a window's definition with the clauses that it inherits from a named window.
     fn complete(&mut self, spec: &WindowSpec) -> Result<WindowSpec> {
         let Some(name) = &spec.window_name else { return Ok(spec.clone()) };
         let base = self.named_window(name)?;
@@ -95,7 +96,7 @@ impl Binder<'_> {
                 && *end != WindowFrameBound::Preceding(None);
             Condition::WINDOWING.unless(is_valid, "a window's frame cannot end before it starts")?;
             if *units == WindowFrameUnits::Groups {
-                // Peer groups are a range of dense ranks.
+                // A frame in `GROUPS` mode is a `RANGE` frame over the rows' dense ranks.
                 Condition::WINDOWING.unless(!over.order.is_empty(), "GROUPS mode requires an ORDER BY clause")?;
                 over.order = vec![ascending(self.window_call(&over, WindowCall::DenseRank, Type::Int8))];
             }
@@ -103,18 +104,22 @@ impl Binder<'_> {
                 Frame { start: self.bound(start, *units, &over.order)?, end: self.bound(end, *units, &over.order)? };
         }
         if let [key] = &mut over.order[..] {
-            // A range can be of a wider type than its key, as a date less an interval is.
+            // A range's bound can have a wider type than the sort key, as a date minus an interval has.
             let limits = [&mut over.frame.start, &mut over.frame.end].into_iter().filter_map(|bound| match bound {
                 Bound::Range(limit) => Some(limit),
                 _ => None,
             });
             let all: Vec<&mut Expr> = limits.chain([&mut key.expr]).collect();
             let unified = scalar::unify(all.iter().map(|expr| (*expr).clone()).collect())?;
-            all.into_iter().zip(unified).for_each(|(expr, unified)| *expr = unified);
+            for (expr, unified) in all.into_iter().zip(unified) {
+                *expr = unified;
+            }
         }
         if over.order.is_empty() {
             let bounds = [&mut over.frame.start, &mut over.frame.end];
-            bounds.into_iter().filter(|bound| **bound == Bound::Peers).for_each(|bound| *bound = Bound::Unbounded);
+            for bound in bounds.into_iter().filter(|bound| **bound == Bound::Peers) {
+                *bound = Bound::Unbounded;
+            }
         }
         Ok(over)
     }
@@ -160,7 +165,8 @@ impl Binder<'_> {
                 if let AggregateFunction::StringAgg { order, .. } | AggregateFunction::ArrayAgg { order } =
                     &mut each.function
                 {
-                    // Only the pair of an object's keys and values has an order that must stay, as its last two keys.
+                    // The window's order replaces the call's. Only `json_object_agg` keeps its last two sort keys,
+                    // which pair up the object's keys and values.
                     let kept = order.split_off(order.len() - if name.ends_with("object_agg") { 2 } else { 0 });
                     *order = [over.order.clone(), kept].concat();
                 }
@@ -205,7 +211,7 @@ impl Binder<'_> {
                 self.window_call(over, pick(arg.clone(), frame), arg.ty)
             }
             ("nth_value", [arg, nth]) => {
-                // The frame's first row knows the value that is so many rows after it.
+                // This is `lead(arg, nth - 1)` as seen from the frame's first row, if the frame has that many rows.
                 let (arg, nth) = (self.expr(arg)?, self.positive(nth, "the position of nth_value")?);
                 let ty = arg.ty;
                 let ahead = self.window_call(over, WindowCall::Shift { arg, offset: nth - 1, default: null(ty) }, ty);
@@ -242,7 +248,7 @@ impl Binder<'_> {
     }
 
     fn window_call(&mut self, over: &Over, call: WindowCall, ty: Type) -> Expr {
-        // The order is nothing to a call over the whole partition, and would only cost.
+        // An aggregate over the whole partition does not depend on the order, so drop it and save the sorting.
         let is_unordered = matches!(&call, WindowCall::Aggregate(_, frame) if *frame == WHOLE_PARTITION);
         let order = if is_unordered { Vec::new() } else { over.order.clone() };
         let op = Op::Window(Window { partition: over.partition.clone(), order, calls: vec![call] });
@@ -257,7 +263,7 @@ impl Binder<'_> {
     pub(super) fn apply_windows(&mut self, mut rel: Rel) -> Result<Rel> {
         let mut waiting = std::mem::take(&mut self.level().windows);
         self.attach(&mut rel, waiting.iter().flat_map(|window| op_exprs(&window.op)))?;
-        // Those without an order go on top, where they become joins.
+        // Windows without an order go on top, where the optimizer can turn them into joins.
         waiting.sort_by_key(|it| matches!(&it.op, Op::Window(window) if window.order.is_empty()));
         while let Some(first) = waiting.first() {
             let Op::Window(Window { partition, order, calls }) = first.op.clone() else {
@@ -286,7 +292,7 @@ impl Binder<'_> {
     }
 }
 
-/// -1 before the current row, 1 after it.
+/// Where a bound lies: -1 before the current row, 0 at it, and 1 after it.
 fn side(bound: &WindowFrameBound) -> i64 {
     match bound {
         WindowFrameBound::Preceding(_) => -1,
@@ -295,7 +301,8 @@ fn side(bound: &WindowFrameBound) -> i64 {
     }
 }
 
-/// The first `rows % tiles` tiles have one row more than the others.
+/// Computes `ntile` from a row's number and the partition's size. The first `rows % tiles` tiles have one row more than
+/// the others.
 fn ntile(number: Expr, rows: Expr, tiles: Expr) -> scalar::Result<Expr> {
     let (small, extra) = (binary("/", rows.clone(), tiles.clone())?, binary("%", rows, tiles)?);
     let (large, index) = (binary("+", small.clone(), bigint(1))?, binary("-", number, bigint(1))?);

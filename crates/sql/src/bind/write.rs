@@ -16,7 +16,7 @@ use crate::rel::exprs::{boolean, compare, if_else, is_null, null, or};
 use crate::syntax::{identifier, name_parts, relation_name};
 use crate::{Condition, Error, Result};
 
-/// A table, and rows of all its columns.
+/// The table to write to, a relation, and an expression over it for each of the table's columns.
 pub type Batch = (TableId, Rel, Vec<Expr>);
 
 impl<'a> Binder<'a> {
@@ -61,7 +61,7 @@ impl<'a> Binder<'a> {
         }
     }
 
-    /// Without this clause, a row replaces the one of its key.
+    /// Applies `ON CONFLICT`. Without that clause, an inserted row replaces any row with the same key.
     fn on_conflict(&mut self, (id, mut rel, row): Batch, alias: &str, conflict: &ast::OnConflict) -> Result<Batch> {
         let table = &self.context.catalog.tables[&id];
         let key = table.key.as_deref().unwrap_or_default();

@@ -68,7 +68,7 @@ impl Definer<'_> {
         Ok(())
     }
 
-    /// The table, for a change of its name or columns.
+    /// The table whose name or columns are about to change. Records this version as its latest alteration.
     fn altered(&mut self, id: TableId) -> &mut Table {
         let table = self.catalog.tables.get_mut(&id).expect("it has a name");
         table.alterations.version = self.catalog.version;
@@ -95,7 +95,7 @@ impl Definer<'_> {
         let table = self.altered(id);
         table.columns.push(Column { name, ty });
         table.alterations.added.push(added);
-        // An index holds whole rows.
+        // An index holds whole rows, so it must be rebuilt with the new column.
         for index in self.indexes_of(id) {
             self.make_again(index)?;
         }
@@ -146,7 +146,8 @@ impl Definer<'_> {
         Ok(())
     }
 
-    /// The columns and the plan that a view's SQL would get now, as far as it would get them.
+    /// The columns and the plan that a view's SQL would get now. The plan is `None` if only planning fails, and the
+    /// whole is `None` if binding does.
     fn meaning(&self, view: ViewId) -> Option<(Vec<Column>, Option<freshet_plan::Plan>)> {
         let bound = self.bind_again(view, true).or_else(|_| self.bind_again(view, false)).ok()?;
         Some((bound.columns, bound.optimized.map(|optimized| optimized.plan)))
@@ -216,7 +217,7 @@ fn with_new_name(sql: &str, mut mentions: Vec<Mention>, name: &str) -> String {
     // A common table expression is bound once for each use, and so may be mentioned several times.
     mentions.sort_by_key(|mention| mention.span);
     mentions.dedup_by_key(|mention| mention.span);
-    // Only the schema's name keeps a common table expression from hiding the relation.
+    // A common table expression of the new name would hide the relation, unless that is qualified with its schema.
     let lower_case = sql.to_lowercase();
     let may_be_hidden = lower_case.contains("with") && lower_case.contains(&name.to_lowercase());
 
@@ -237,7 +238,7 @@ fn with_new_name(sql: &str, mut mentions: Vec<Mention>, name: &str) -> String {
     text + &sql[copied..]
 }
 
-/// Of a name that may begin with a schema.
+/// The last part of a name that may begin with a schema.
 fn last_part(name: &str) -> &str {
     let is_outside_quotes = |dot: &usize| name[..*dot].matches('"').count().is_multiple_of(2);
     let last_dot = name.rmatch_indices('.').map(|(dot, _)| dot).find(is_outside_quotes);

@@ -1,4 +1,5 @@
-//! Applies DDL to a catalog. A view's `reads` always exist, so nothing is dropped from under its readers.
+//! Applies DDL to a catalog. Invariant: everything that a view `reads` exists, so nothing is dropped from under its
+//! readers.
 
 mod alter;
 mod index;
@@ -25,22 +26,22 @@ use crate::rel::Context;
 use crate::syntax::{CreateTable, CreateView, DropRelations, RelationKind, Syntax, parse_statement};
 use crate::{Condition, Error, Result, Statement};
 
-/// The dropped views that the catalog remembers. A subscriber who resumes an older one is told that it does not exist.
+/// How many dropped views the catalog remembers. A subscriber who resumes an older one is told that it does not exist.
 const DROPPED_MAX: usize = 10_000;
 
-/// A catalog with the indexes that keep the cost of a statement independent of its size.
+/// A catalog that is being changed, with indexes that keep a statement's cost independent of the catalog's size.
 pub struct Definer<'a> {
     catalog: &'a mut Catalog,
     names: HashMap<String, Relation>,
-    /// May list views that are gone.
+    /// The views that read each relation. A list may still have views that were dropped.
     readers: BTreeMap<Relation, Vec<ViewId>>,
     /// The catalog's `next_id` before the first statement.
     first_id: u32,
-    /// The new materialized views that take the place of some from before the first statement.
+    /// The new materialized views that replace views which existed before the first statement.
     successors: BTreeSet<ViewId>,
 }
 
-/// A view's query, once its names have their meanings.
+/// A view's query after binding, and after planning if that was asked for.
 struct Bound {
     columns: Vec<Column>,
     reads: Vec<Relation>,
@@ -55,7 +56,9 @@ impl<'a> Definer<'a> {
             tables.chain(catalog.views.iter().map(|(id, view)| (view.name.clone(), Relation::View(*id)))).collect();
         let mut readers = BTreeMap::<_, Vec<_>>::new();
         for (id, view) in &catalog.views {
-            view.reads.iter().for_each(|read| readers.entry(*read).or_default().push(*id));
+            for read in &view.reads {
+                readers.entry(*read).or_default().push(*id);
+            }
         }
         Self { first_id: catalog.next_id, catalog, names, readers, successors: BTreeSet::new() }
     }
@@ -96,7 +99,8 @@ impl<'a> Definer<'a> {
         find(name).is_some() || find_late_rows(self.catalog, &find, name).is_some()
     }
 
-    /// Takes a name that no relation has. The subscribers of a view that once had it can no longer resume under it.
+    /// Reserves a name, and fails if a relation has it. If it is a view's former name, subscribers can no longer resume
+    /// under it.
     fn claim(&mut self, name: &str) -> Result<()> {
         self.catalog.former_names.remove(name);
         Condition::DUPLICATE_TABLE.unless(!self.is_taken(name), format_args!("relation \"{name}\" already exists"))
@@ -186,7 +190,9 @@ impl<'a> Definer<'a> {
 
     fn add_view(&mut self, view: View) -> ViewId {
         let id = ViewId(self.next_id());
-        view.reads.iter().for_each(|read| self.readers.entry(*read).or_default().push(id));
+        for read in &view.reads {
+            self.readers.entry(*read).or_default().push(id);
+        }
         self.names.insert(view.name.clone(), Relation::View(id));
         self.catalog.views.insert(id, view);
         id
@@ -236,7 +242,9 @@ impl<'a> Definer<'a> {
                 }
             }
         }
-        doomed.iter().for_each(|relation| self.remove(*relation));
+        for relation in doomed.iter() {
+            self.remove(*relation);
+        }
         let forgotten = self.catalog.dropped.len().saturating_sub(DROPPED_MAX);
         self.catalog.dropped.drain(..forgotten);
         Ok(!doomed.is_empty())
@@ -259,7 +267,8 @@ impl<'a> Definer<'a> {
             }
             Relation::View(id) => {
                 let View { created, materialized, .. } = self.catalog.views.remove(&id).expect("it has a name");
-                // One made in this very version was never seen by anyone, unless it has replaced one that was.
+                // Nobody has seen a view that was created in this same version, unless it replaced an older one. So its
+                // drop needs no record.
                 if materialized.is_some() && (created != self.catalog.version || self.successors.contains(&id)) {
                     self.note_drop(id, name, created);
                 }

@@ -47,7 +47,7 @@ impl Definer<'_> {
         Ok(true)
     }
 
-    /// Gives a relation the policies of the one whose place it takes.
+    /// Moves the policies of a relation to the relation that replaces it.
     pub(super) fn pass_policies(&mut self, old: Relation, new: Relation) {
         if let Some(policies) = self.catalog.policies.remove(&old) {
             self.catalog.policies.insert(new, policies);
@@ -70,7 +70,8 @@ impl Definer<'_> {
     }
 }
 
-/// Fails unless every policy binds. It runs after all DDL, so that none can take a column from under a policy.
+/// Fails unless every policy still binds. This runs after all DDL, so that no statement can remove a column that a
+/// policy reads.
 pub fn check_policies(catalog: &Catalog) -> Result<()> {
     for (relation, policies) in &catalog.policies {
         assert!(catalog.defined_in(*relation).is_some(), "what takes the place of {relation:?} must get its policies");

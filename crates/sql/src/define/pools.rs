@@ -26,7 +26,8 @@ fn unrecognized(option: &SqlOption, hint: &str) -> Error {
         .hint(hint)
 }
 
-/// As [`freshet_plan::Materialized::pools`]. A view that names none stays in those of the view that it replaces.
+/// The [`freshet_plan::Materialized::pools`] of a new view. If it names no pool and replaces another view, it inherits
+/// that view's pools.
 pub fn of_new_view(create: &CreateView, replaced: Option<&View>) -> Result<Vec<Name>> {
     INVALID.unless(create.materialized || create.options.is_empty(), "only a materialized view can have options")?;
     match replaced.and_then(|view| view.materialized.as_ref()) {

@@ -1,7 +1,7 @@
 //! `CREATE OR REPLACE` and `TRUNCATE`. Both put a new relation, with a new id, in the place of an old one.
 //!
-//! Every view that reads the old one, directly or not, is then made again from its SQL. So no state is ever edited: the new
-//! views are built like any others, and the old ones go like any that are dropped.
+//! Every view that reads the old one, directly or indirectly, is then created again from its SQL. So no state is ever
+//! edited: the new views are backfilled like any others, and the old ones are removed like any that are dropped.
 
 use std::collections::BTreeSet;
 
@@ -20,7 +20,10 @@ impl Definer<'_> {
         Condition::INVALID_OBJECT_DEFINITION
             .unless(!view.reads.iter().any(leads_back), "the view would read itself")?;
         self.succeed(old, view);
-        readers.into_iter().try_for_each(|reader| self.make_again(reader))
+        for reader in readers {
+            self.make_again(reader)?;
+        }
+        Ok(())
     }
 
     pub(super) fn truncate(&mut self, names: &[String]) -> Result<bool> {
@@ -45,7 +48,9 @@ impl Definer<'_> {
             self.pass_policies(Relation::Table(old), Relation::Table(id));
             self.add_table(id, table);
         }
-        readers.into_iter().try_for_each(|reader| self.make_again(reader))?;
+        for reader in readers {
+            self.make_again(reader)?;
+        }
         Ok(true)
     }
 
@@ -59,7 +64,7 @@ impl Definer<'_> {
         found
     }
 
-    /// Replaces a view by one with the same SQL, over the relations that have its names now.
+    /// Replaces a view with a new one of the same SQL, bound to the relations that have those names now.
     pub(super) fn make_again(&mut self, id: ViewId) -> Result<()> {
         let old = self.catalog.views[&id].clone();
         let (name, kind) = self.describe(Relation::View(id));
@@ -68,7 +73,7 @@ impl Definer<'_> {
             ..error.hint("Change that first, or drop it and create it again in the same request.")
         };
         if let Some(indexed) = &old.index {
-            // Its relation's id may be gone already, but its SQL has the name.
+            // The indexed relation may have a new id by now, so find it by the name in the index's SQL.
             let (on, _) = self.describe(self.bind_again(id, false).map_err(invalid)?.reads[0]);
             let index = self.index(old.name.clone(), &on, indexed).map_err(invalid)?;
             self.succeed(id, index);
@@ -93,12 +98,13 @@ impl Definer<'_> {
         Ok(())
     }
 
-    /// Whether the view, or one whose place it has taken, was there before the first statement.
+    /// Whether the view, or one that it has replaced, existed before the first statement.
     fn is_from_before(&self, view: ViewId) -> bool {
         view.0 < self.first_id || self.successors.contains(&view)
     }
 
-    /// A table with a retention that the plan reads, other than one that these statements have made or truncated.
+    /// A table with a retention that the plan reads, unless these statements have created or truncated it. Backfilling
+    /// from such a table would miss its expired rows.
     fn forgetful_table(&self, plan: &Plan) -> Option<TableId> {
         match plan.op {
             Op::Table(id) | Op::Late(id) => {
@@ -108,7 +114,7 @@ impl Definer<'_> {
         }
     }
 
-    /// Gives a new view all the names of an old one, which goes.
+    /// Replaces an old view with a new one, which takes over its policies and its former names.
     fn succeed(&mut self, old: ViewId, view: View) {
         let has_subscribers = view.materialized.is_some() && self.is_from_before(old);
         self.catalog.views.remove(&old);

@@ -1,9 +1,9 @@
-//! `ALTER .. RESUME`. The catalog does not know what is stopped, so the caller must leave the statement out if its table
-//! or view is running: building a view again would lose what it covers beyond its table's retention.
+//! `ALTER .. RESUME`. The catalog does not know what is stopped, so the caller must skip the statement if its table or
+//! view is running. Backfilling a running view again would lose the rows that are past its table's retention.
 
 use std::collections::BTreeMap;
 
-use freshet_plan::{Op, Plan, Relation};
+use freshet_plan::{FormerName, Op, Plan, Relation};
 use freshet_protocol::ViewId;
 
 use super::Definer;
@@ -26,7 +26,8 @@ impl Definer<'_> {
         Ok(true)
     }
 
-    /// Gives a view and all its readers new ids, as if they were made now. A stop is by id, so they are built afresh.
+    /// Gives a view and all its readers new ids, as if they were created now. Views are stopped by id, so the new ones
+    /// run, and are backfilled from scratch.
     fn renew(&mut self, view: ViewId) {
         let old_ids = self.catalog.with_readers(&[view]);
         let new_ids: BTreeMap<ViewId, ViewId> = old_ids.into_iter().map(|old| (old, ViewId(self.next_id()))).collect();
@@ -45,6 +46,11 @@ impl Definer<'_> {
             self.names.insert(view.name.clone(), Relation::View(*new));
             self.catalog.views.insert(*new, view);
             self.pass_policies(Relation::View(*old), Relation::View(*new));
+        }
+        for former in self.catalog.former_names.values_mut() {
+            if let Some(new) = new_ids.get(&former.view) {
+                *former = FormerName { view: *new, named: self.catalog.version };
+            }
         }
     }
 }

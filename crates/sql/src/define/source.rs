@@ -18,8 +18,8 @@ use crate::{Condition, Result};
 
 const INVALID: Condition = Condition::INVALID_PARAMETER;
 
-/// Each option, the setting of Kafka's client that it stands for if any, and its values unless any will do. The list is
-/// closed, because other settings would have a gateway read files and load libraries.
+/// Each option's name, the Kafka client setting that it maps to (if any), and its allowed values (empty if any value
+/// will do). No other settings are accepted, because some would make a gateway read files or load libraries.
 const OPTIONS: &[(&str, &str, &[&str])] = &[
     ("kafka_topic", "", &[]),
     ("kafka_brokers", "bootstrap.servers", &[]),
@@ -39,23 +39,23 @@ const OPTIONS: &[(&str, &str, &[&str])] = &[
     ("postgres_table", "", &[]),
     ("postgres_password_secret", "", &[]),
 ];
-/// The settings whose values must not lie in the catalog. Their options name a secret that the gateways hold.
+/// The settings whose values must not be stored in the catalog. Their options name a secret that the gateways hold.
 const SECRETS: &[&str] = &["sasl.password", "ssl.key.pem"];
-/// What the query of a `postgres_url` may set.
+/// The parameters that the query string of a `postgres_url` may set.
 const URL_SETTINGS: &[&str] = &["user", "sslmode", "sslrootcert"];
 const SSL_MODES: &[&str] = &["disable", "prefer", "require", "verify-full"];
 
 type Options = BTreeMap<&'static str, String>;
 
-/// Whether the option is for [`source`] to judge.
+/// Whether the option belongs to a source, so that [`source`] has to check it.
 pub fn is_source_option(option: &SqlOption) -> bool {
     let prefixes = ["kafka_", "postgres_", "schema_registry", "format", "envelope"];
     let SqlOption::KeyValue { key, .. } = option else { return false };
     prefixes.iter().any(|prefix| identifier(key).starts_with(prefix))
 }
 
-/// `None` if no option names a source. `number` is one that nothing else has, which a source takes for its table of
-/// errors or for its replication slot.
+/// The source that a table's options describe, if any. `number` is an unused id, which a Kafka source takes for its
+/// dead-letter table, and a PostgreSQL source for its replication slot.
 pub fn source(options: &[SqlOption], table: &Table, catalog: &Catalog, number: u32) -> Result<Option<TableSource>> {
     let options = read_options(options)?;
     if options.is_empty() {

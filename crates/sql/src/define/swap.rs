@@ -1,8 +1,10 @@
-//! Applies a request that replaces materialized views in two versions of the catalog, so that nobody is ever without them.
+//! Applies a request that replaces materialized views in two versions of the catalog, so that readers are never without
+//! them.
 //!
-//! The first version only *stages* the request's new tables and views beside the old ones; see [`PendingSwap`]. Once they
-//! are built, the second version applies the whole request, which gives them their names and removes the old ones. The
-//! catalog has all that the second step needs, so any gateway can take it. If it can't be taken, nothing has changed.
+//! The first version only *stages* the request's new tables and views beside the old ones; see [`PendingSwap`]. Once
+//! they are backfilled, the second version applies the whole request, which gives them their names and removes the old
+//! ones. The catalog has all that the second step needs, so any gateway can take it. If that step fails, the old views
+//! remain.
 
 use std::collections::BTreeMap;
 
@@ -35,7 +37,8 @@ fn is_drop(statement: &Statement) -> bool {
     statement.tag().starts_with("DROP")
 }
 
-/// A `DROP` may be the cure for a build that does not end. If it removes anything that is staged, the swap is abandoned.
+/// Applies the statements that are allowed while a swap is pending. `DROP` is among them because it may be the only way
+/// out of a backfill that never ends. If it removes anything that is staged, the swap is abandoned.
 fn define_beside_swap(catalog: &mut Catalog, statements: &[Statement]) -> Result<bool> {
     let is_harmless = |statement: &Statement| is_drop(statement) || statement.tag() == "CREATE TABLE";
     Condition::SWAP_PENDING.unless(statements.iter().all(is_harmless), "another request is replacing views")?;
@@ -88,9 +91,16 @@ fn staged_name(name: &str, id: u32) -> String {
     format!("{name}$new{id}")
 }
 
-/// Applies the pending request, whose views must have been built. After an error the caller throws the catalog away.
+/// A view's name, or if it is staged, the one that the swap will give it.
+pub fn name_after_swap(catalog: &Catalog, view: freshet_protocol::ViewId) -> &str {
+    let name = &catalog.views[&view].name;
+    name.strip_suffix(&staged_name("", view.0)).filter(|_| catalog.is_staged(Relation::View(view))).unwrap_or(name)
+}
+
+/// Applies the pending request, whose views must have been backfilled. After an error the caller must discard the
+/// catalog.
 ///
-/// The statements take the same ids as when they were staged, so the views that they make are the ones that were built.
+/// The statements take the same ids as when they were staged, so the views that they create are the backfilled ones.
 pub fn swap(catalog: &mut Catalog) -> Result<()> {
     let pending = catalog.pending.clone().expect("a swap is pending");
     let mut built = catalog.views.clone();
@@ -110,7 +120,8 @@ pub fn swap(catalog: &mut Catalog) -> Result<()> {
     adopt(catalog, built, pending.first_id)
 }
 
-/// Checks that the statements have made just the views that were built, and gives them the plans that they were built by.
+/// Checks that the statements have created exactly the views that were backfilled, and gives them the plans that they
+/// were backfilled with.
 fn adopt(catalog: &mut Catalog, mut built: BTreeMap<freshet_protocol::ViewId, View>, first_id: u32) -> Result<()> {
     let differs = || Condition::NOT_IN_PREREQUISITE_STATE.error("something that it depends on was dropped meanwhile");
     for (id, view) in catalog.views.iter_mut().filter(|(id, _)| id.0 >= first_id) {
@@ -122,7 +133,8 @@ fn adopt(catalog: &mut Catalog, mut built: BTreeMap<freshet_protocol::ViewId, Vi
     if built.is_empty() { Ok(()) } else { Err(differs()) }
 }
 
-/// Removes all that is staged. Columns that were added for it stay, as dropped ones, since stored rows may have them.
+/// Removes everything that is staged. Columns that the request added remain as dropped columns, since stored rows may
+/// have them.
 pub fn abandon_swap(catalog: &mut Catalog) {
     let staged = catalog.pending.take().map(|pending| pending.staged).unwrap_or_default();
     catalog.tables.retain(|id, _| !staged.contains(&Relation::Table(*id)));

@@ -113,10 +113,10 @@ pub(super) fn retention(option: &SqlOption) -> Result<Duration> {
     }
 }
 
-/// A month counts as 30 days, as it does when PostgreSQL compares intervals.
+/// Reads an interval as a duration. A month counts as 30 days, as it does when PostgreSQL compares intervals.
 pub(super) fn duration(expr: &ast::Expr) -> Result<Duration> {
     const DAY_MICROS: i128 = 86_400_000_000;
-    /// Keeps sums with timestamps far from overflow.
+    /// About 1,000 years, which keeps sums with timestamps far from overflow.
     const MICROS_MAX: i128 = 1_000 * 366 * DAY_MICROS;
     let micros = match scalar::constant(&scalar::coerce(literal(expr)?, Type::Interval)?)? {
         Value::Interval { months, days, micros } => {

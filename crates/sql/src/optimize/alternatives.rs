@@ -1,5 +1,6 @@
-//! A join on `a.x = b.x OR a.y = b.y` has no key, but each alternative has one. It becomes a join for each alternative,
-//! of the pairs that no earlier one has matched.
+//! Splits a join on a disjunction. `a.x = b.x OR a.y = b.y` has no equi-join key, but each alternative has one. So the
+//! join becomes a union of one join for each alternative, each yielding the pairs that no earlier alternative has
+//! matched.
 
 use freshet_plan::{Comparison, Expr, ExprKind, Function, JoinKind, Op};
 
@@ -8,7 +9,7 @@ use crate::Result;
 use crate::rel::exprs::{args, as_key, boolean, coalesce, compare, not, null};
 use crate::rel::{Context, Rel};
 
-/// Each alternative keeps both inputs once more.
+/// The most alternatives that a join is split into. Each one stores another copy of both inputs.
 const ALTERNATIVES_MAX: usize = 4;
 
 pub fn split_alternatives(context: &Context, mut rel: Rel) -> Result<Rel> {
@@ -39,7 +40,7 @@ pub fn split_alternatives(context: &Context, mut rel: Rel) -> Result<Rel> {
     Ok(push_down(Rel { op: Op::Union, inputs: parts, defines: columns }))
 }
 
-/// For a join that gains by being split: each alternative, and the whole condition under it.
+/// If the join gains from being split: each alternative, with the whole join condition for that alternative.
 fn keyed_conditions(context: &Context, rel: &Rel) -> Option<Vec<(Expr, Vec<Expr>)>> {
     rel.join_kind().filter(|kind| *kind != JoinKind::Full)?;
     let (left, right, mut conjuncts) = (rel.inputs[0].ids(), rel.inputs[1].ids(), rel.conjuncts());

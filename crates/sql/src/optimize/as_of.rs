@@ -1,7 +1,9 @@
-//! The subquery for "the newest row of this key as of that time": `WHERE k = t.k AND at <= t.at ORDER BY at DESC LIMIT 1`.
+//! Rewrites an as-of lookup, the subquery for "the newest row of this key at that time": `WHERE k = t.k AND at <= t.at
+//! ORDER BY at DESC LIMIT 1`.
 //!
-//! Unnested as it stands, it would pair each outer row with its key's whole past. Instead each inner row is given the
-//! time of its successor, and an outer row joins the one whose span holds it. The mirror image, "the next row", works alike.
+//! Decorrelated as it stands, it would pair each outer row with its key's whole history. Instead each inner row is
+//! given the time of its successor, and an outer row joins the one inner row whose period of validity contains it. The
+//! mirror image, "the next row", works alike.
 
 use freshet_plan::{
     AggregateCall, AggregateFunction, Comparison, Expr, ExprKind, Function, Op, SortKey, TopN, Type, Value, WindowCall,
@@ -13,11 +15,11 @@ use super::predicates::opposite;
 use crate::rel::exprs::{ascending, compare, equalities, is_not_null, is_over, reads_any};
 use crate::rel::{Context, Ids, Rel};
 
-/// Days since 1970 that no date or timestamp reaches.
+/// These two bounds, in days since 1970, lie beyond every date and timestamp.
 const BEFORE_ALL_DAYS: i64 = -1970 * 366;
 const AFTER_ALL_DAYS: i64 = (YEAR_MAX + 1 - 1970) * 366;
 
-/// Leaves a relation whose only correlation is a filter.
+/// Rewrites `rel` if it is an as-of lookup. Its only correlation is then a filter.
 pub fn rewrite_as_of(context: &Context, rel: &mut Rel, outer: &Ids) {
     match &rel.op {
         Op::Project(_) | Op::Filter(_) => rewrite_as_of(context, &mut rel.inputs[0], outer),
@@ -30,7 +32,7 @@ pub fn rewrite_as_of(context: &Context, rel: &mut Rel, outer: &Ids) {
     }
 }
 
-/// The same for `SELECT max(at) .. WHERE at <= t.at`, but with no row in place of a NULL.
+/// The same rewrite for `SELECT max(at) .. WHERE at <= t.at`. Where the aggregate would be NULL, the result has no row.
 pub fn extreme_as_of(context: &Context, rel: &Rel, outer: &Ids) -> Option<Rel> {
     let Op::Aggregate(aggregate) = &rel.op else { return None };
     let ([], [AggregateCall { function, arg: Some(time), filter: None, .. }]) =
@@ -58,11 +60,11 @@ fn spans(context: &Context, top: &TopN, input: &Rel, outer: &Ids) -> Option<Rel>
             None => bounds.push(as_bound(conjunct, time).filter(|(_, bound)| !reads_any(bound, &inner))?),
         }
     }
-    // A bound at the far end only decides whether the row that is found counts.
+    // A bound in the other direction, such as a maximum age, only decides whether the row that is found counts.
     bounds.retain(|(comparison, _)| descending == matches!(comparison, Comparison::Lt | Comparison::LtEq));
     let [(comparison, bound)] = bounds[..] else { return None };
 
-    // The neighbour that would come before a row in the order must be beyond the bound.
+    // A row is the first in the order exactly if the neighbour that would come before it is beyond the bound.
     let (offset, days) = if descending { (1, AFTER_ALL_DAYS) } else { (-1, BEFORE_ALL_DAYS) };
     let default = if time.ty == Type::Date { days } else { days * DAY };
     let call = WindowCall::Shift { arg: time.clone(), offset, default: Expr::literal(Value::Int(default), time.ty) };

@@ -1,6 +1,7 @@
-//! `a.k = 7 AND a.k = b.k` implies `b.k = 7`. Where `b` is an aggregate or a product, that spares all its other rows.
+//! Propagates constants across joins: `a.k = 7 AND a.k = b.k` implies `b.k = 7`. Where `b` is an aggregate or a cross
+//! join, that saves computing all its other rows.
 //!
-//! Tables are left alone: views that join the same ones share the join, and filter after it.
+//! Plain tables get no such filter, because views that join the same tables share the join, and filter after it.
 
 use freshet_plan::{Comparison, Expr, JoinKind, Op, Value};
 use freshet_scalar::{can_fail, fold};
@@ -8,7 +9,7 @@ use freshet_scalar::{can_fail, fold};
 use crate::rel::Rel;
 use crate::rel::exprs::{as_key, as_literal, compare, equalities, replace};
 
-/// Leaves the new filters to be pushed down.
+/// Adds the implied filters. The caller must push them down afterwards.
 pub fn spread_constants(rel: Rel) -> Rel {
     let mut rel = rel.map_inputs(spread_constants);
     let directions: &[(usize, usize)] = match rel.join_kind() {
@@ -30,7 +31,7 @@ pub fn spread_constants(rel: Rel) -> Rel {
     rel
 }
 
-/// Whether it has a join without a key, whose size is the product of its sides'.
+/// Whether the relation contains a join without a key, whose size is the product of its inputs' sizes.
 fn has_product(rel: &Rel) -> bool {
     let is_key = |conjunct: &Expr| as_key(conjunct, &rel.inputs[0].ids(), &rel.inputs[1].ids()).is_some();
     let is_product = rel.join_kind() == Some(JoinKind::Inner)
@@ -39,7 +40,7 @@ fn has_product(rel: &Rel) -> bool {
     is_product || rel.inputs.iter().any(has_product)
 }
 
-/// What an expression equals in all rows. It is never NULL.
+/// The constant that an expression equals in all rows of `rel`, if there is one and it is not NULL.
 fn constant(rel: &Rel, expr: &Expr) -> Option<Expr> {
     let value = fold(replace(expr, &mut |part| column_constant(rel, part)));
     as_literal(&value).is_some_and(|value| *value != Value::Null).then_some(value)

@@ -12,7 +12,8 @@ use crate::Result;
 use crate::rel::exprs::{equalities, is_over, reads_any, replace};
 use crate::rel::{Context, Ids, Rel, Var};
 
-/// Works from the inside out: to an inner join, the variables of queries further out are constants.
+/// Works from the innermost subquery outwards. A nested join treats the variables of the queries further out as
+/// constants.
 pub fn decorrelate(context: &Context, mut rel: Rel) -> Result<Rel> {
     rel.inputs = rel.inputs.into_iter().map(|input| decorrelate(context, input)).collect::<Result<_>>()?;
     let Some(kind) = rel.join_kind() else { return Ok(rel) };
@@ -27,7 +28,7 @@ fn join(context: &Context, left: Rel, mut kind: JoinKind, mut right: Rel, mut on
     if kind == JoinKind::Inner && right.is_unit() {
         return Ok(left.filter(on));
     }
-    // Repeating each row needs no state.
+    // A lateral series or `unnest` only repeats each left row, which needs no join and no state.
     if kind == JoinKind::Inner
         && on.is_empty()
         && matches!(right.op, Op::Series { .. } | Op::Unnest(_))
@@ -85,8 +86,8 @@ fn join(context: &Context, left: Rel, mut kind: JoinKind, mut right: Rel, mut on
     Ok(left.join(kind, right, on))
 }
 
-/// A left join with the least part of `left` that has the outer variables. What it finds may be the key for the rest, as
-/// in `JOIN rates r ON r.since = (SELECT max(since) ..)`.
+/// Left-joins `right` to the smallest part of `left` that has the outer variables. The value that it finds may then be
+/// the key for joining the other parts, as in `JOIN rates r ON r.since = (SELECT max(since) ..)`.
 fn join_early(context: &Context, mut left: Rel, right: Rel, outer: &Ids) -> Result<Rel> {
     let sides = if left.join_kind() == Some(JoinKind::Inner) && left.inputs[1].free().is_empty() {
         &left.inputs[..]
@@ -101,15 +102,15 @@ fn join_early(context: &Context, mut left: Rel, right: Rel, outer: &Ids) -> Resu
     Ok(left)
 }
 
-/// Whether the right side's topmost operator should move above an inner join. A filter usually stays: it may hold the
-/// equalities that spare a domain.
+/// Whether the right side's topmost operator should move above an inner join. A filter usually stays, because its
+/// equalities may make it unnecessary to compute the domain (the distinct outer values).
 fn moves_up(right: &Rel, outer: &Ids) -> bool {
     let input = &right.inputs[0];
     let may_move = !matches!(right.op, Op::Filter(_)) || is_per_row(input);
     may_move && (input.is_unit() || hoistable(right, outer).is_none())
 }
 
-/// Whether moving it above the join, operator by operator, ends at something that the left rows can stand in for.
+/// Whether the relation is only per-row operators over a single row, so that all of them can move above the join.
 fn is_per_row(rel: &Rel) -> bool {
     match rel.op {
         Op::Filter(_) | Op::Project(_) | Op::Series { .. } | Op::Unnest(_) => is_per_row(&rel.inputs[0]),
@@ -162,7 +163,9 @@ fn name_keys(context: &Context, mut left: Rel, mut right: Rel) -> (Rel, Rel) {
                 *expr = replace(expr, &mut |part| keys.contains(&part).then(|| name(part)));
             }
         }
-        rel.inputs.iter_mut().for_each(|input| visit(input, outer, name));
+        for input in &mut rel.inputs {
+            visit(input, outer, name);
+        }
     }
     let mut named: Vec<(Expr, Expr)> = Vec::new();
     visit(&mut right, &left.ids(), &mut |key| {
@@ -174,8 +177,8 @@ fn name_keys(context: &Context, mut left: Rel, mut right: Rel) -> (Rel, Rel) {
     (left, right)
 }
 
-/// Hands the right side those outer values as text whose form would be lost in a key. `1 mon` equals `30 days`, and
-/// JSON's `1.50` equals `1.5`, but a subquery can tell them apart.
+/// Passes an outer value to the right side as text, if its representation would be lost in a join key. `1 mon` equals
+/// `30 days`, and JSON's `1.50` equals `1.5`, but a subquery can tell them apart.
 fn keep_forms(context: &Context, mut left: Rel, mut right: Rel) -> (Rel, Rel) {
     let free = right.free();
     let loses_form = |var: &Var| !var.ty.has_one_form() && !matches!(var.ty, Type::Float4 | Type::Float8);

@@ -1,5 +1,5 @@
-//! Gives a bound on a difference of times the form in which a join can probe a range and forget old rows:
-//! `now() - at < '1 hour'` becomes `now() - '1 hour' < at`.
+//! Rewrites a bound on a difference of times so that a join can probe a range and drop expired rows: `now() - at < '1
+//! hour'` becomes `now() - '1 hour' < at`.
 
 use freshet_plan::{Comparison, Expr, ExprKind, Function, Type, Value};
 use freshet_scalar::calendar::DAY;
@@ -8,8 +8,8 @@ use freshet_scalar::{binary, cast, fold};
 use crate::rel::Ids;
 use crate::rel::exprs::{args, as_literal, compare, is_over, text};
 
-/// The conjunct with one side's columns on each side of its comparison, if it has that meaning. The bound is added to the
-/// right side of the join, which is the smaller.
+/// Rewrites the conjunct so that each side of its comparison reads one side of the join, if that is possible. The
+/// interval is added to the join's right side, which is the smaller input.
 pub fn separate(conjunct: &Expr, left: &Ids, right: &Ids) -> Option<Expr> {
     let ExprKind::Call(Function::Compare(comparison), sides) = &conjunct.kind else { return None };
     if let (Some([inner]), Comparison::Lt | Comparison::LtEq) = (named(&sides[0], "abs"), comparison) {
@@ -44,7 +44,8 @@ pub fn separate(conjunct: &Expr, left: &Ids, right: &Ids) -> Option<Expr> {
     }
 }
 
-/// For `extract(epoch FROM interval)` and a whole number of seconds: the interval, and those seconds as one.
+/// Recognizes `extract(epoch FROM interval)` compared with a whole number of seconds. Returns the interval, and those
+/// seconds as an interval.
 fn in_seconds<'a>(seconds: &'a Expr, bound: &Expr) -> Option<(&'a Expr, Expr)> {
     let [_, difference] = named(seconds, "extract").filter(|args| args[0] == text("epoch"))? else { return None };
     let whole = fold(cast(bound.clone(), Type::Int8).ok()?);
@@ -54,7 +55,7 @@ fn in_seconds<'a>(seconds: &'a Expr, bound: &Expr) -> Option<(&'a Expr, Expr)> {
     (is_exact && difference.ty == Type::Interval).then(|| (difference, Expr::literal(interval, Type::Interval)))
 }
 
-/// That far, an `age` is a plain difference.
+/// Whether the bound is under 27 days. Below a month, `age` is a plain difference.
 fn is_under_a_month(bound: &Expr) -> bool {
     matches!(as_literal(bound), Some(&Value::Interval { months: 0, days, micros }) if i64::from(days).abs() + (micros / DAY).abs() < 27)
 }

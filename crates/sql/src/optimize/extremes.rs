@@ -1,6 +1,8 @@
-//! Whether some right row is above a left row is decided by the highest alone, and whether one differs from it by the
-//! highest and the lowest. A semi or anti join that asks no more than that is given only those of each key, and so never
-//! has to count the matches of one row among millions.
+//! Reduces the right side of a semi or anti join on an inequality to its extremes.
+//!
+//! The maximum alone decides whether some right row is greater than a left row, and the minimum and maximum decide
+//! whether one differs from it. So the join is given only those values for each key, and never has to count one row's
+//! matches among millions.
 
 use freshet_plan::{AggregateFunction, Comparison, Expr, ExprKind, Function, JoinKind, Op, SortKey, TopN};
 use freshet_scalar::can_fail;
@@ -27,12 +29,14 @@ pub fn keep_extremes(context: &Context, mut rel: Rel) -> Result<Rel> {
         .map(|end| (context.var(other.ty), aggregate(end, other.clone())));
     let differs = or(ends.iter().map(|(end, _)| compare(own.clone(), comparison, end.expr())).collect());
     let grouped = |part: &Expr| group.iter().find(|(_, key)| key == part).map(|(var, _)| var.expr());
-    on.iter_mut().for_each(|it| *it = if *it == conjunct { differs.clone() } else { replace(it, &mut &grouped) });
+    for it in on.iter_mut() {
+        *it = if *it == conjunct { differs.clone() } else { replace(it, &mut &grouped) };
+    }
     Ok(left.join(kind, right.aggregate(group, ends.into()), on))
 }
 
-/// `LEFT JOIN .. WHERE right.x IS NULL` means an anti join, but is none if `x` can be NULL. It is one and the pairs
-/// with such an `x`, of which there are usually none.
+/// Splits `LEFT JOIN .. WHERE right.x IS NULL`. It is meant as an anti join, but differs from one if `x` can be NULL.
+/// So it becomes the union of an anti join and the matched pairs whose `x` is NULL, of which there are usually none.
 fn split_unmatched(context: &Context, rel: Rel) -> Result<Rel> {
     let Some(join) = rel.inputs.first().filter(|_| matches!(rel.op, Op::Filter(_))) else { return Ok(rel) };
     if join.join_kind() != Some(JoinKind::Left) || Inequality::of(context, join).is_none() || !join.is_repeatable() {
@@ -48,12 +52,12 @@ fn split_unmatched(context: &Context, rel: Rel) -> Result<Rel> {
     Ok(Rel { op: Op::Union, inputs: vec![unmatched, matched], defines }.filter(rest))
 }
 
-/// All that a join asks of its right rows, if they are several for a key.
+/// A join condition that consists of keys and one inequality, where the right side may have several rows for a key.
 struct Inequality {
-    /// Over the right side.
+    /// The keys' expressions over the right side.
     keys: Vec<Expr>,
     comparison: Comparison,
-    /// Of the left side and of the right.
+    /// The inequality's operand from the left side, and its operand from the right side.
     operands: [Expr; 2],
     conjunct: Expr,
 }

@@ -1,7 +1,7 @@
-//! Where only the first rows are wanted, work is spared on the others.
+//! Limit pushdown: where only the first rows are wanted, the others are dropped early.
 //!
-//! One new row can change the rank of all rows behind it, and a new total the share of every row. So windows, and joins
-//! with values that keep moving, are given only the rows that a limit above them can let pass.
+//! One new row can change the rank of all rows behind it, and a new total changes every row's share of it. So windows,
+//! and joins with frequently changing values, are given only the rows that a limit above them can pass.
 
 use freshet_plan::{
     Bound, Comparison, Counting, Expr, ExprKind, Function, JoinKind, Op, SortKey, TopN, Value, Window, WindowCall,
@@ -20,7 +20,7 @@ pub fn sink_limits(context: &Context, mut rel: Rel) -> Rel {
     rel.map_inputs(|input| sink_limits(context, input))
 }
 
-/// Returns whether `rel` now does all that the top-N would.
+/// Pushes a top-N into `rel`. Returns whether `rel` now does all that the top-N would, so that it can be removed.
 fn sink(context: &Context, top: &TopN, rel: &mut Rel) -> bool {
     let reads_only_input = |rel: &Rel| {
         let columns = rel.inputs[0].ids();
@@ -47,8 +47,8 @@ fn sink(context: &Context, top: &TopN, rel: &mut Rel) -> bool {
     }
 }
 
-/// Whether a join yields each left row once, with columns that are computed. A lookup in a table is left as it is,
-/// since views share those.
+/// Whether a join yields each left row once, and adds columns from an aggregate or a single row. A lookup in a table
+/// does not count, since views share those.
 fn adds_moving_columns(context: &Context, join: &Rel) -> bool {
     let (left, right) = (&join.inputs[0], &join.inputs[1]);
     match join.join_kind() {
@@ -60,7 +60,8 @@ fn adds_moving_columns(context: &Context, join: &Rel) -> bool {
     }
 }
 
-/// The front of each of a window's partitions that holds all rows of a top-N which is ordered much as the window is.
+/// A top-N to put below a window, which keeps every row that `top` above the window can yield. There is one only if
+/// both have the same partitions and their orders begin alike.
 fn enough_rows(top: &TopN, window: &Window, calls: &[Var]) -> Option<TopN> {
     let is_same_partition = [(&top.partition, &window.partition), (&window.partition, &top.partition)]
         .iter()
@@ -120,7 +121,7 @@ fn counting(call: &WindowCall) -> Option<Counting> {
     }
 }
 
-/// Whether a row's value is settled by the rows before it and its peers.
+/// Whether the call's result for a row depends only on the rows before it and its peers.
 fn looks_only_back(call: &WindowCall) -> bool {
     match call {
         WindowCall::RowNumber | WindowCall::Rank | WindowCall::DenseRank => true,

@@ -1,12 +1,15 @@
-//! The order of joins. The written one stands if each join in it has a key: its author knows the data, and views that
-//! begin alike then share their first joins. The exception is a join that multiplies entities, such as customers with the
-//! suppliers of their country. It waits for the others, which may give it a better key.
+//! Join ordering. The written order is kept if each join in it has a key, because its author knows the data, and views
+//! that begin alike then share their first joins. There are two exceptions:
+//! - A many-to-many join, such as customers with the suppliers of their country, comes after the others, which may give
+//!   it a more selective key.
+//! - Lookups that drop rows go first, as [`super::snowflakes`] explains.
 
 use std::cmp::Reverse;
 
 use freshet_plan::{Expr, JoinKind, Op};
 
 use super::push_down::inline;
+use super::snowflakes::{early_snowflakes, is_filtered_by_lookups, join_snowflake};
 use crate::rel::exprs::{as_key, reads_any, reads_only};
 use crate::rel::{Context, Rel};
 
@@ -15,7 +18,7 @@ use crate::rel::{Context, Rel};
 enum Size {
     One,
     Constant,
-    /// A row for each key or group.
+    /// One row for each key or group.
     Entities,
     Events,
 }
@@ -37,16 +40,27 @@ fn size(context: &Context, rel: &Rel) -> Size {
     }
 }
 
-/// Leaves the conditions of reordered joins in a filter above them, to be pushed down again.
+/// Reorders inner joins. Their conditions are left in a filter above them, which the caller must push down again.
 pub fn order_joins(context: &Context, rel: Rel) -> Rel {
-    if rel.join_kind() != Some(JoinKind::Inner) || has_all_keys(&rel) && !has_early_product(context, &rel) {
+    if rel.join_kind() != Some(JoinKind::Inner) {
         return rel.map_inputs(|input| order_joins(context, input));
     }
-    let (mut all, mut conjuncts) = (Vec::new(), Vec::new());
-    flatten(context, rel, &mut all, &mut conjuncts);
-    let (singles, others): (Vec<_>, Vec<_>) = all.into_iter().partition(|rel| size(context, rel) == Size::One);
+    let mut conjuncts = joined_on(&rel);
+    let snowflakes = early_snowflakes(context, &joined_inputs(&rel), &conjuncts);
+    if snowflakes.is_empty() && has_all_keys(&rel) && !has_early_product(context, &rel) {
+        return order_below(context, rel);
+    }
+    let mut inputs: Vec<Option<Rel>> = into_joined_inputs(rel).into_iter().map(Some).collect();
+    for snowflake in snowflakes {
+        let mut members = snowflake.iter().map(|position| inputs[*position].take().expect("it is in one snowflake"));
+        let facts = members.next().expect("a snowflake has facts");
+        inputs[snowflake[0]] = Some(join_snowflake(facts, members.collect(), &mut conjuncts));
+    }
+    let all = inputs.into_iter().flatten().map(|input| order_below(context, input));
+    let (singles, others): (Vec<_>, Vec<_>) = all.partition(|rel| size(context, rel) == Size::One);
 
-    // The single rows that one conjunct reads make one bound, as in `x > (SELECT avg ..) + (SELECT stddev ..)`.
+    // Single rows that one conjunct reads are joined to each other first. They then form one bound, as in `x > (SELECT
+    // avg ..) + (SELECT stddev ..)`.
     let bounds = components(singles, |left, rest| {
         let reads_both = |right: &Rel| {
             let (left, right) = (left.ids(), right.ids());
@@ -59,7 +73,7 @@ pub fn order_joins(context: &Context, rel: Rel) -> Rel {
         keyed.clone().find(|at| !multiplies(context, left, &rest[*at], &conjuncts)).or_else(|| keyed.next())
     });
 
-    // A join without a key copies its right side to every worker.
+    // A join without a key broadcasts its right side to every worker, so the largest relation goes on the left.
     rest.sort_by_cached_key(|rel| Reverse(size(context, rel)));
     let mut joined = rest.remove(0);
     while !rest.is_empty() {
@@ -69,7 +83,8 @@ pub fn order_joins(context: &Context, rel: Rel) -> Rel {
     joined.filter(conjuncts)
 }
 
-/// Starts with the first relation and joins those that are chosen for it, then starts again with the first that is left.
+/// Builds connected components. Each starts with the first remaining relation, and joins those that `choose` picks for
+/// it.
 fn components(mut rest: Vec<Rel>, choose: impl Fn(&Rel, &[Rel]) -> Option<usize>) -> Vec<Rel> {
     let mut components = Vec::new();
     while !rest.is_empty() {
@@ -87,7 +102,7 @@ fn has_all_keys(rel: &Rel) -> bool {
         || has_key(&rel.inputs[0], &rel.inputs[1], &rel.conjuncts()) && rel.inputs.iter().all(has_all_keys)
 }
 
-/// Whether a join below the topmost one multiplies entities.
+/// Whether a join below the topmost one is many-to-many.
 fn has_early_product(context: &Context, rel: &Rel) -> bool {
     rel.inputs.iter().filter(|input| input.join_kind() == Some(JoinKind::Inner)).any(|join| {
         multiplies(context, &join.inputs[0], &join.inputs[1], &join.conjuncts()) || has_early_product(context, join)
@@ -114,29 +129,53 @@ fn has_condition(left: &Rel, right: &Rel, conjuncts: &[Expr]) -> bool {
     conjuncts.iter().any(|it| reads_any(it, &left) && reads_any(it, &right) && reads_only(it, &both))
 }
 
-fn flatten(context: &Context, rel: Rel, relations: &mut Vec<Rel>, conjuncts: &mut Vec<Expr>) {
-    if rel.join_kind() != Some(JoinKind::Inner) {
-        return relations.push(order_joins(context, rel));
+/// Leaves the inner joins at the top as they are, and orders those further down.
+fn order_below(context: &Context, rel: Rel) -> Rel {
+    if rel.join_kind() == Some(JoinKind::Inner) {
+        rel.map_inputs(|input| order_below(context, input))
+    } else {
+        order_joins(context, rel)
     }
-    let (left, right, on) = rel.into_sides();
-    conjuncts.extend(on);
-    flatten(context, left, relations, conjuncts);
-    flatten(context, right, relations, conjuncts);
+}
+
+/// The conjuncts of all inner joins at the top.
+fn joined_on(rel: &Rel) -> Vec<Expr> {
+    if rel.join_kind() != Some(JoinKind::Inner) {
+        return Vec::new();
+    }
+    rel.conjuncts().into_iter().chain(rel.inputs.iter().flat_map(joined_on)).collect()
+}
+
+/// The relations that the inner joins at the top put together, from left to right.
+fn joined_inputs(rel: &Rel) -> Vec<&Rel> {
+    if rel.join_kind() == Some(JoinKind::Inner) {
+        rel.inputs.iter().flat_map(joined_inputs).collect()
+    } else {
+        vec![rel]
+    }
+}
+
+fn into_joined_inputs(rel: Rel) -> Vec<Rel> {
+    if rel.join_kind() == Some(JoinKind::Inner) {
+        rel.inputs.into_iter().flat_map(into_joined_inputs).collect()
+    } else {
+        vec![rel]
+    }
 }
 
 /// Moves semi and anti joins down like the filters that they are, so that the joins above hold fewer rows.
-pub fn sink_semi_joins(rel: Rel) -> Rel {
-    let rel = rel.map_inputs(sink_semi_joins);
+pub fn sink_semi_joins(context: &Context, rel: Rel) -> Rel {
+    let rel = rel.map_inputs(|input| sink_semi_joins(context, input));
     match rel.join_kind() {
         Some(kind @ (JoinKind::Semi | JoinKind::Anti)) => {
             let (left, right, on) = rel.into_sides();
-            sink(left, kind, right, on)
+            sink(context, left, kind, right, on)
         }
         _ => rel,
     }
 }
 
-fn sink(mut left: Rel, kind: JoinKind, right: Rel, on: Vec<Expr>) -> Rel {
+fn sink(context: &Context, mut left: Rel, kind: JoinKind, right: Rel, on: Vec<Expr>) -> Rel {
     let own = right.ids();
     let suffices = |side: &Rel| {
         let columns = &side.ids() | &own;
@@ -162,9 +201,11 @@ fn sink(mut left: Rel, kind: JoinKind, right: Rel, on: Vec<Expr>) -> Rel {
         },
         _ => None,
     };
-    match target {
+    // A join with a key stores its left rows, so lookups that drop rows stay ahead of it.
+    let has_key = has_key(&left, &right, &on);
+    match target.filter(|(side, _)| !(has_key && is_filtered_by_lookups(context, &left, *side))) {
         Some((side, on)) => {
-            left.inputs[side].update(|input| sink(input, kind, right, on));
+            left.inputs[side].update(|input| sink(context, input, kind, right, on));
             left
         }
         None => left.join(kind, right, on),

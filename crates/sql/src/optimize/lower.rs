@@ -1,7 +1,8 @@
 //! Turns variables into positions, and gives the plan its canonical form.
 //!
-//! A computed column is not computed where it was written but where it is used, and lists without an order of their own
-//! are sorted. So aliases, subqueries in `FROM` and the order of conjuncts or calls leave no trace in the plan.
+//! A computed column is evaluated where it is used and not where it was written, and lists whose order has no meaning
+//! are sorted. So aliases, subqueries in `FROM` and the order of conjuncts or calls leave no trace in the plan, and
+//! equivalent views can be shared.
 
 use std::collections::BTreeMap;
 
@@ -50,7 +51,9 @@ impl Lowered {
             _ => {}
         }
         let Self { plan, mut vars } = Self::new(inputs.remove(0), needed);
-        op_exprs_mut(&mut op).into_iter().for_each(|expr| *expr = resolve(expr, &vars));
+        for expr in op_exprs_mut(&mut op) {
+            *expr = resolve(expr, &vars);
+        }
         match op {
             Op::Project(exprs) => {
                 vars.extend(defines.iter().map(|var| var.id).zip(exprs));
@@ -90,7 +93,8 @@ impl Lowered {
         Self::defining(Plan { op, inputs: vec![input], types }, self.vars, defines)
     }
 
-    /// Makes columns of the variables that can't wait.
+    /// Evaluates the expressions for which `is_due` holds here, as columns, and does not defer them to where they are
+    /// used.
     fn compute(mut self, is_due: impl Fn(&Expr) -> bool) -> Self {
         let mut columns = identity(&self.plan.types);
         for expr in self.vars.values_mut().filter(|expr| is_due(expr)) {
@@ -99,7 +103,8 @@ impl Lowered {
         Self { plan: project(self.plan, columns), vars: self.vars }
     }
 
-    /// Prepares it for an outer join that puts NULLs in its place: `coalesce(x, 0)` must then be NULL too.
+    /// Prepares an input of an outer join, which pads unmatched rows with NULLs. An expression such as `coalesce(x, 0)`
+    /// must be NULL in those rows too, so it is evaluated before the join.
     fn nullable(self) -> Self {
         let columns = (0..self.plan.types.len()).collect();
         self.compute(|expr| !is_null_with(expr, &columns))

@@ -3,6 +3,7 @@
 
 mod alternatives;
 mod as_of;
+mod clock_tables;
 mod constants;
 mod decorrelate;
 mod differences;
@@ -16,6 +17,8 @@ mod partitions;
 mod peaks;
 mod predicates;
 mod push_down;
+mod single_rows;
+mod snowflakes;
 mod spans;
 mod trim;
 mod unnest;
@@ -24,48 +27,156 @@ use freshet_plan::{Expr, Plan};
 
 pub use predicates::opposite;
 use push_down::push_down;
-use trim::JoinOrder::{Final, Open};
+use trim::JoinOrder;
 
 use crate::Result;
 use crate::limits::{OPERATORS_MAX, check_depth, too_complex};
 use crate::rel::{Context, Rel, Var, exprs, ids, op_exprs};
 
+/// The result of optimizing one query.
 pub struct Optimized {
     pub plan: Plan,
     /// The columns that identify a row.
     pub key: Option<Vec<usize>>,
 }
 
+/// One step of optimization. Each is described in full at the top of the module that implements it.
+#[derive(Clone, Copy)]
+enum Pass {
+    /// Refuses a query that has become too deep, or needs too many operators.
+    CheckSize,
+    /// Records the output columns that identify a row, if it can prove any. Otherwise the earlier key stands.
+    FindKey,
+    /// Removes the work whose results nobody reads.
+    Trim(JoinOrder),
+    /// Moves filters towards the sources.
+    PushDownFilters,
+    /// Turns correlated subqueries into ordinary joins.
+    Decorrelate,
+    /// Chooses the order of the joins.
+    OrderJoins,
+    /// Joins a single row to an aggregate's groups, instead of to its input.
+    JoinSingleRowsLate,
+    /// Turns a window function over a whole partition into a join with an aggregate.
+    JoinPartitions,
+    /// Moves limits towards the sources.
+    SinkLimits,
+    /// Rewrites aggregates that have a filter on a moving bound, such as `at > now() - '1 hour'`.
+    SplitSpans,
+    /// Derives `b.k = 7` from `a.k = 7 AND a.k = b.k`.
+    SpreadConstants,
+    /// Rewrites expressions over `now()` or a scalar subquery, so that a change of that value touches few rows.
+    SettleMovingValues,
+    /// Turns a join with a table that holds the time into a sliding window.
+    SplitClockJoins,
+    /// Moves semi and anti joins towards the sources.
+    SinkSemiJoins,
+    /// Turns a join on `a.x = b.x OR a.y = b.y` into one join for each alternative.
+    SplitAlternatives,
+    /// Gives a semi or anti join on an inequality only the highest and lowest values of each key.
+    KeepExtremes,
+}
+
+/// The passes, in the order in which they run.
+const PASSES: &[Pass] = &[
+    Pass::CheckSize,
+    // Filters go first, so that what decorrelation copies is small and has its join keys.
+    Pass::Trim(JoinOrder::Open),
+    Pass::PushDownFilters,
+    Pass::FindKey,
+    Pass::Decorrelate,
+    Pass::CheckSize,
+    Pass::PushDownFilters,
+    Pass::Trim(JoinOrder::Open),
+    Pass::PushDownFilters,
+    Pass::OrderJoins,
+    Pass::PushDownFilters,
+    Pass::Trim(JoinOrder::Final),
+    Pass::FindKey,
+    // The remaining passes make the plan cheaper to maintain. Its key can no longer be proved after them.
+    Pass::JoinSingleRowsLate,
+    Pass::JoinPartitions,
+    Pass::PushDownFilters,
+    Pass::SinkLimits,
+    Pass::Trim(JoinOrder::Final),
+    Pass::SplitSpans,
+    Pass::SpreadConstants,
+    Pass::PushDownFilters,
+    Pass::Trim(JoinOrder::Final),
+    Pass::SettleMovingValues,
+    Pass::Trim(JoinOrder::Final),
+    Pass::SplitClockJoins,
+    Pass::SinkSemiJoins,
+    Pass::SplitAlternatives,
+    Pass::Trim(JoinOrder::Final),
+    Pass::KeepExtremes,
+    Pass::CheckSize,
+];
+
+/// The passes that run after lowering, on the plan in its canonical form, in which equal subplans can be recognized.
+const PLAN_PASSES: &[fn(Plan) -> Plan] = &[panes::add_up_panes, peaks::find_peaks];
+
+/// Runs [`PASSES`] on a bound query, lowers it to a plan that yields `outputs`, and runs [`PLAN_PASSES`] on that.
 pub fn optimize(context: &Context, rel: Rel, outputs: Vec<Expr>) -> Result<Optimized> {
     let vars: Vec<Var> = outputs.iter().map(|expr| context.var(expr.ty)).collect();
-    let rel = rel.map(vars.iter().copied().zip(outputs).collect());
-    check_size(&rel)?;
+    let mut rel = rel.map(vars.iter().copied().zip(outputs).collect());
+    let mut optimizer = Optimizer { context, outputs: &vars, key: None };
+    for &pass in PASSES {
+        rel = optimizer.run(pass, rel)?;
+    }
 
-    let trim = |order, rel| trim::trim(context, order, rel, ids(&vars));
-    let outputs: Vec<usize> = vars.iter().map(|var| var.id).collect();
-    let key = |rel: &Rel| rel.dependencies(context).key_among(&outputs);
-
-    // Filters go first, so that what decorrelation copies is small and has its join keys.
-    let rel = push_down(trim(Open, rel));
-    let correlated_key = key(&rel);
-    let rel = decorrelate::decorrelate(context, rel)?;
-    check_size(&rel)?;
-    let rel = push_down(trim(Open, push_down(rel)));
-    let rel = trim(Final, push_down(join_order::order_joins(context, rel)));
-    let key = key(&rel).or(correlated_key);
-
-    // The rest makes the plan cheaper to maintain, and hides its keys.
-    let rel = push_down(partitions::join_partitions(context, rel, false)?);
-    let mut rel = trim(Final, first_rows::sink_limits(context, rel));
-    let moving = moving::moving_values(&rel).iter().flat_map(Rel::ids).collect();
-    spans::split_spans(context, &mut rel, &moving)?;
-    let rel = trim(Final, push_down(constants::spread_constants(rel)));
-    let rel = join_order::sink_semi_joins(trim(Final, moving::settle_moving_values(context, rel)?));
-    let rel = extremes::keep_extremes(context, trim(Final, alternatives::split_alternatives(context, rel)?))?;
-    check_size(&rel)?;
-    let plan = peaks::find_peaks(panes::add_up_panes(lower::lower(rel, &vars)));
+    let mut plan = lower::lower(rel, &vars);
+    for pass in PLAN_PASSES {
+        plan = pass(plan);
+    }
     check_plan(&plan, 1)?;
-    Ok(Optimized { plan, key })
+    Ok(Optimized { plan, key: optimizer.key })
+}
+
+/// What the passes over one query share.
+struct Optimizer<'a, 'c> {
+    context: &'a Context<'c>,
+    /// The variables that hold the query's output columns.
+    outputs: &'a [Var],
+    /// What [`Pass::FindKey`] has found so far, as positions in `outputs`.
+    key: Option<Vec<usize>>,
+}
+
+impl Optimizer<'_, '_> {
+    fn run(&mut self, pass: Pass, mut rel: Rel) -> Result<Rel> {
+        let context = self.context;
+        Ok(match pass {
+            Pass::CheckSize => {
+                check_size(&rel)?;
+                rel
+            }
+            Pass::FindKey => {
+                let outputs: Vec<usize> = self.outputs.iter().map(|var| var.id).collect();
+                if let Some(key) = rel.dependencies(context).key_among(&outputs) {
+                    self.key = Some(key);
+                }
+                rel
+            }
+            Pass::Trim(order) => trim::trim(context, order, rel, ids(self.outputs)),
+            Pass::PushDownFilters => push_down(rel),
+            Pass::Decorrelate => decorrelate::decorrelate(context, rel)?,
+            Pass::OrderJoins => join_order::order_joins(context, rel),
+            Pass::JoinSingleRowsLate => single_rows::join_single_rows_late(context, rel),
+            Pass::JoinPartitions => partitions::join_partitions(context, rel, false)?,
+            Pass::SinkLimits => first_rows::sink_limits(context, rel),
+            Pass::SplitSpans => {
+                let moving = moving::moving_values(&rel).iter().flat_map(Rel::ids).collect();
+                spans::split_spans(context, &mut rel, &moving)?;
+                rel
+            }
+            Pass::SpreadConstants => constants::spread_constants(rel),
+            Pass::SettleMovingValues => moving::settle_moving_values(context, rel)?,
+            Pass::SplitClockJoins => clock_tables::split_clock_joins(context, rel, &ids(self.outputs))?,
+            Pass::SinkSemiJoins => join_order::sink_semi_joins(context, rel),
+            Pass::SplitAlternatives => alternatives::split_alternatives(context, rel)?,
+            Pass::KeepExtremes => extremes::keep_extremes(context, rel)?,
+        })
+    }
 }
 
 fn check_size(rel: &Rel) -> Result<()> {

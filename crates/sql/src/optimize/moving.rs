@@ -1,8 +1,9 @@
-//! Expressions over a value that keeps moving: `now()`, or a scalar subquery.
+//! Optimizes expressions over a *moving value*: `now()` or a scalar subquery, which changes often and applies to all
+//! rows.
 //!
 //! Joined to every row, such a value changes every row whenever it moves. In a filter it has become a semi join, whose
-//! operator visits only the rows that cross it. This module gets the same for a comparison anywhere else, as in
-//! `GROUP BY at > now() - '1 hour'`: each row is repeated once for each possible outcome, and a semi join
+//! operator visits only the rows that the value moves past. This module achieves the same for a comparison anywhere
+//! else, as in `GROUP BY at > now() - '1 hour'`. Each row is repeated once for each possible outcome, and a semi join
 //! keeps the copy whose outcome is the true one.
 
 use freshet_plan::{Comparison, Expr, Function, JoinKind, Op, Type};
@@ -50,10 +51,12 @@ fn find_values(rel: &Rel, values: &mut Vec<Rel>) {
     if let Some(value) = added_row(rel).filter(|_| !rel.inputs[0].has_exactly_one_row()) {
         intern(values, value.clone());
     }
-    rel.inputs.iter().for_each(|input| find_values(input, values));
+    for input in &rel.inputs {
+        find_values(input, values);
+    }
 }
 
-/// Whether all rows have the value, and none has NULLs in its place.
+/// Whether every row of `rel` has the value's columns, and no outer join has replaced them with NULLs.
 fn carries(rel: &Rel, value: &Rel) -> bool {
     let preserved = match rel.join_kind() {
         Some(JoinKind::Full) => &[],
@@ -63,7 +66,7 @@ fn carries(rel: &Rel, value: &Rel) -> bool {
     added_row(rel) == Some(value) || preserved.iter().any(|input| carries(input, value))
 }
 
-/// Rewrites all that reads the value, or fails if something does more than compare it.
+/// Rewrites every expression that reads the value. Returns false if one of them does more than compare it.
 fn mark_comparisons(context: &Context, rel: &mut Rel, value: &Rel) -> Result<bool> {
     if rel == value {
         return Ok(true);
@@ -99,7 +102,8 @@ fn mark_comparisons(context: &Context, rel: &mut Rel, value: &Rel) -> Result<boo
     Ok(rel.reads().is_disjoint(&moving))
 }
 
-/// The expression as an inequality of something steady with something moving, in that order.
+/// The expression as a comparison with the `steady` columns on its left and the `moving` ones on its right, if it is
+/// one.
 pub fn as_comparison(expr: &Expr, steady: &Ids, moving: &Ids) -> Option<Expr> {
     let expr = separate(expr, steady, moving).unwrap_or_else(|| expr.clone());
     let (left, comparison, right) = as_across(&expr, steady, moving)?;
@@ -107,7 +111,7 @@ pub fn as_comparison(expr: &Expr, steady: &Ids, moving: &Ids) -> Option<Expr> {
     fits.then(|| compare(left.clone(), comparison, right.clone()))
 }
 
-/// A column that is 1 where a comparison is true, 2 where its bound is NULL, and else 0.
+/// A column that records a comparison's outcome: 1 if it is true, 2 if its bound is NULL, and otherwise 0.
 struct Mark {
     var: Var,
     comparison: Expr,
@@ -129,17 +133,16 @@ impl Mark {
         let code = if_else(self.comparison.clone(), integer(1), otherwise);
         let copies =
             input.then(Op::Series { start: integer(0), stop: integer(last), step: integer(1) }, vec![self.var]);
-        // The input still has the value's variables.
+        // The input still has the value's variables, so this copy of the value needs new ones.
         let mut value = value;
-        let renamed: Vec<(usize, usize)> = value.ids().into_iter().map(|id| (id, context.reserve(1))).collect();
-        let new_id = |id| renamed.iter().find(|(old, _)| *old == id).map_or(id, |(_, new)| *new);
+        let new_id = context.renumbering(&value.ids());
         value.rename(&new_id);
         copies.join(JoinKind::Semi, value, vec![compare(self.var.expr(), Comparison::Eq, code.remap(&new_id))])
     }
 }
 
-/// Computes on the time's one row all that is read of it, since `current_date` moves only once a day. The row passes
-/// through an aggregate, which yields nothing in an epoch that leaves it as it was.
+/// Evaluates all expressions over `now()` on its one row, before the join. An expression such as `current_date` changes
+/// only once a day, and an aggregate above it suppresses the epochs in which it stays the same.
 fn compute_before_join(context: &Context, rel: &mut Rel, now: &Rel) -> bool {
     let (time, mut columns, mut is_all) = (now.ids(), Vec::<(Var, Expr)>::new(), true);
     let is_bound = |rel: &Rel| rel.join_kind() == Some(JoinKind::Semi) && rel.inputs[1] == *now;
@@ -164,11 +167,13 @@ fn compute_before_join(context: &Context, rel: &mut Rel, now: &Rel) -> bool {
     is_all && !columns.is_empty()
 }
 
-/// From the sources up, leaving out the joins that are `skipped` and their right sides.
+/// Visits the operators bottom-up, leaving out the joins that are `skipped` and their right sides.
 fn visit(rel: &mut Rel, skipped: &impl Fn(&Rel) -> bool, action: &mut impl FnMut(&mut Rel)) {
     if skipped(rel) {
         return visit(&mut rel.inputs[0], skipped, action);
     }
-    rel.inputs.iter_mut().for_each(|input| visit(input, skipped, action));
+    for input in &mut rel.inputs {
+        visit(input, skipped, action);
+    }
     action(rel);
 }

@@ -1,6 +1,7 @@
-//! An aggregate over hopping windows adds up each slide once, and then the slides of each window.
+//! Aggregates hopping windows by *panes*: each slide is aggregated once, and then the slides of each window are
+//! combined.
 //!
-//! As written, an hour that hops by the minute would have each row counted sixty times.
+//! Otherwise, an hour that hops by the minute would have each row counted sixty times.
 
 use freshet_plan::{Aggregate, AggregateCall, Expr, ExprKind, Function, Op, Plan};
 use freshet_scalar::{Stages, is_tame};
@@ -30,9 +31,12 @@ fn by_panes(plan: &Plan) -> Option<Plan> {
         return None;
     }
 
-    // Below are the pane and the other groups, then the calls. The series adds the window's start to those.
+    // The lower aggregate yields the pane, the other grouping columns, and then the calls. The series appends the
+    // window's start.
     let mut group = vec![pane.clone()];
-    aggregate.group.iter().filter(|expr| !reads_window(expr)).for_each(|expr| _ = intern(&mut group, expr.clone()));
+    for expr in aggregate.group.iter().filter(|expr| !reads_window(expr)) {
+        intern(&mut group, expr.clone());
+    }
     let mut stages = Stages::new([group.len(), aggregate.group.len()]);
     let results: Vec<Expr> = aggregate.calls.iter().map(|call| stages.add(call)).collect::<Option<_>>()?;
     let [below, above] = stages.calls;

@@ -1,7 +1,8 @@
 //! A window function with one value for a whole partition, such as `avg(x) OVER (PARTITION BY k)`, is a join with an aggregate.
 //!
-//! A window operator would visit all of a partition's rows whenever one of them changes, on one worker. The join is open
-//! to every other rule: a comparison with the value costs only the rows that cross it, and a limit goes below it.
+//! A window operator would visit all of a partition's rows whenever one of them changes, on one worker. The join, by
+//! contrast, benefits from the other passes: a comparison with the value costs only the rows that the value moves past,
+//! and a limit is pushed below it.
 
 use freshet_plan::{Bound, Expr, JoinKind, Op, SortKey, TopN, Window, WindowCall};
 
@@ -10,7 +11,7 @@ use crate::Result;
 use crate::rel::exprs::{WHOLE_PARTITION, ascending, same};
 use crate::rel::{Context, Rel, Var};
 
-/// `is_narrowed` says that something further up yields fewer rows than it is given.
+/// `is_narrowed` says that a filter, a top-N or an aggregate further up reduces the rows.
 pub fn join_partitions(context: &Context, mut rel: Rel, is_narrowed: bool) -> Result<Rel> {
     let joined = match &rel.op {
         Op::Window(window) => summary(context, window, &rel)?.filter(|(summary, _)| pays(summary, is_narrowed)),
@@ -24,8 +25,8 @@ pub fn join_partitions(context: &Context, mut rel: Rel, is_narrowed: bool) -> Re
     Ok(rel.into_input().join(kind, summary, on))
 }
 
-/// The summary reads the window's input once more. Where that is an aggregate already, it is usually a few groups that
-/// are all shown, and the window is cheaper.
+/// Whether the join is cheaper than the window. Its aggregate reads the window's input a second time. If that input is
+/// itself an aggregate, it usually has a few groups that are all shown, and the window is cheaper.
 fn pays(summary: &Rel, is_narrowed: bool) -> bool {
     let is_aggregate = |rel: &Rel| usize::from(matches!(rel.op, Op::Aggregate(_)));
     is_narrowed || summary.inputs.iter().all(|input| input.sum(&is_aggregate) == 0)
@@ -59,7 +60,8 @@ fn summary(context: &Context, window: &Window, rel: &Rel) -> Result<Option<(Rel,
     Ok(Some((summary, on)))
 }
 
-/// If all calls read a partition's first row, or all its last: how to find that row, and what they read of it.
+/// If all calls read a partition's first row, or all read its last: the top-1 that finds that row, and the expressions
+/// that they read from it.
 fn end_row(window: &Window) -> Option<(TopN, Vec<Expr>)> {
     let ends = window.calls.iter().map(|call| match call {
         WindowCall::FirstValue(arg, frame)

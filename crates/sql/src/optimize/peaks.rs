@@ -1,7 +1,8 @@
-//! A join of rows with their own group's maximum, to find those that reach it, is a top-1 with ties.
+//! Rewrites a join of rows with their own group's maximum or minimum, which finds the rows that reach it, as a top-1
+//! with ties.
 //!
-//! The join would keep every row; of an append-only input, the top-N keeps only the best. This works on the finished
-//! plan, where two spellings of the same rows are equal.
+//! The join would store every row, whereas the top-N of an append-only input stores only the best. This pass runs on
+//! the lowered plan, where two ways of writing the same input compare as equal.
 
 use freshet_plan::{
     AggregateFunction, Comparison, Counting, Expr, ExprKind, Function, Join, JoinKind, Op, Plan, SortKey, TopN,
@@ -21,7 +22,7 @@ pub fn find_peaks(mut plan: Plan) -> Plan {
     found.unwrap_or(plan)
 }
 
-/// `side` is the input that has the rows.
+/// The rewritten join, if it has this shape. `side` is the input with the rows, and the other is the aggregate.
 fn peaks(plan: &Plan, join: &Join, side: usize) -> Option<Plan> {
     let (rows, extremes) = (&plan.inputs[side], &plan.inputs[1 - side]);
     let Op::Aggregate(aggregate) = &extremes.op else { return None };
@@ -32,7 +33,7 @@ fn peaks(plan: &Plan, join: &Join, side: usize) -> Option<Plan> {
         _ => return None,
     };
     let ((base, wanted), (other_base, mut ranked)) = (unfiltered(rows), unfiltered(&extremes.inputs[0]));
-    // Only then can a row's own value stand for the aggregate's.
+    // A row's own value can replace the aggregate's only if equal values have a single representation.
     let are_exact = extremes.types.iter().all(|ty| ty.has_one_form());
     if base != other_base || join.kind == JoinKind::Inner && !are_exact {
         return None;
@@ -86,7 +87,8 @@ fn conjuncts_of(join: &Join, width: usize) -> Vec<Expr> {
     keys.chain(join.condition.iter().flat_map(Expr::conjuncts).cloned()).collect()
 }
 
-/// A group's column is matched by either kind of equality; the extreme by `=`, or by what `reaches` it.
+/// Whether the conjunct matches a row's expression with the aggregate's column. A grouping column may use either kind
+/// of equality. The extreme may use `=`, or the comparison `reaches`.
 fn is_match(conjunct: &Expr, [own, aggregated]: &[Expr; 2], reaches: Option<Comparison>) -> bool {
     let ExprKind::Call(function, sides) = &conjunct.kind else { return false };
     let [first, second] = &sides[..] else { return false };

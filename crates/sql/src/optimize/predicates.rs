@@ -1,4 +1,4 @@
-//! One form for predicates that mean the same.
+//! Normalizes predicates, so that equivalent ones have the same form.
 
 use freshet_plan::{Comparison, Expr, ExprKind, Function, Type, Value};
 use freshet_scalar::{can_fail, fold};
@@ -22,7 +22,8 @@ pub fn conjuncts(predicates: Vec<Expr>) -> Vec<Expr> {
         .collect()
 }
 
-/// That spares `x OR y IN (..)` the search for a NULL among the subquery's rows.
+/// Replaces NULL with false under `AND` and `OR`. In `x OR y IN (..)`, that saves the search for a NULL among the
+/// subquery's rows.
 fn null_as_false(condition: Expr) -> Expr {
     match condition.kind {
         ExprKind::Literal(Value::Null) => boolean(false),

@@ -1,4 +1,5 @@
-//! Moves each conjunct as far towards the sources as it can go, and lets it simplify what it passes.
+//! Predicate pushdown: moves each conjunct as far towards the sources as it can go, and simplifies the outer joins that
+//! it passes.
 //!
 //! A conjunct with a free variable goes no further than it must, since decorrelation will pull it up.
 
@@ -97,7 +98,8 @@ fn push_into_join(kind: JoinKind, mut rel: Rel, predicates: Vec<Expr>) -> Rel {
     if kind != JoinKind::Full {
         to_left = take_for(&mut above, &left_ids);
         if matches!(kind, JoinKind::Inner | JoinKind::Semi) {
-            // As a filter, a semi join's conjunct would also see the rows that have no partner.
+            // A conjunct that can raise an error stays in a semi join. As a filter it would also see the rows that have
+            // no match.
             let guarded =
                 on.extract_if(.., |conjunct| kind == JoinKind::Semi && can_fail(conjunct)).collect::<Vec<_>>();
             to_left.extend(take_for(&mut on, &left_ids));
@@ -122,7 +124,7 @@ fn take_for(predicates: &mut Vec<Expr>, side: &Ids) -> Vec<Expr> {
     taken
 }
 
-/// Stops outer joins from making up rows that these predicates, further up, would drop.
+/// Simplifies outer joins whose NULL-padded rows these predicates, further up, would drop anyway.
 fn drop_unmatched(rel: &mut Rel, predicates: &[Expr]) {
     let rejected = |side: &Rel| {
         let nulls = side.ids();
@@ -148,5 +150,7 @@ fn drop_unmatched(rel: &mut Rel, predicates: &[Expr]) {
         JoinKind::Inner => 2,
         _ => 1,
     };
-    rel.inputs[..preserved].iter_mut().for_each(|input| drop_unmatched(input, predicates));
+    for input in rel.inputs[..preserved].iter_mut() {
+        drop_unmatched(input, predicates);
+    }
 }

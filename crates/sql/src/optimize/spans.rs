@@ -1,7 +1,8 @@
 //! Aggregates over several spans of time side by side: `count(*) FILTER (WHERE at > now() - '1 hour')`, and the same with `CASE`.
 //!
 //! The input is read once for each span, through a filter like any `WHERE`, and each call counts only its own span's
-//! copy. So a span keeps only the rows within it, and shares them with other views.
+//! copy. So each span is an ordinary sliding window, which stores only the rows within it and can be shared with other
+//! views.
 
 use freshet_plan::{AggregateCall, AggregateFunction, Comparison, Expr, ExprKind, Function, Op, Type};
 use freshet_scalar::{cast, fold};
@@ -11,9 +12,11 @@ use crate::Result;
 use crate::rel::exprs::{and, boolean, coalesce, compare, integer, intern, not, null, or, reads_any};
 use crate::rel::{Context, Ids, Rel, Var, never_null};
 
-/// `moving` are the variables of all values that keep moving.
+/// `moving` are the variables of all moving values, as [`super::moving`] defines them.
 pub fn split_spans(context: &Context, rel: &mut Rel, moving: &Ids) -> Result<()> {
-    rel.inputs.iter_mut().try_for_each(|input| split_spans(context, input, moving))?;
+    for input in &mut rel.inputs {
+        split_spans(context, input, moving)?;
+    }
     let Op::Aggregate(aggregate) = &rel.op else { return Ok(()) };
     let input = &rel.inputs[0];
     if rel.reads().is_disjoint(moving) || !input.is_repeatable() {
@@ -22,7 +25,9 @@ pub fn split_spans(context: &Context, rel: &mut Rel, moving: &Ids) -> Result<()>
     let (tag, steady) = (context.var(Type::Int4), &input.ids() - moving);
     let mut spans = Spans { tag, steady, moving, present: input.present(context), filters: vec![boolean(true)] };
     let mut aggregate = aggregate.clone();
-    aggregate.calls.iter_mut().for_each(|call| spans.confine(call));
+    for call in &mut aggregate.calls {
+        spans.confine(call);
+    }
     if aggregate.exprs().any(|expr| reads_any(expr, moving)) {
         return Ok(());
     }
@@ -35,17 +40,17 @@ pub fn split_spans(context: &Context, rel: &mut Rel, moving: &Ids) -> Result<()>
 }
 
 struct Spans<'a> {
-    /// A row's position in `filters`.
+    /// The column that says which copy a row belongs to, as a position in `filters`.
     tag: Var,
     steady: Ids,
     moving: &'a Ids,
     present: Ids,
-    /// Of each copy. The first has all rows, so that no group goes missing.
+    /// The filter of each copy of the input. The first passes all rows, so that no group goes missing.
     filters: Vec<Expr>,
 }
 
 impl Spans<'_> {
-    /// Makes a call read the copies of its span in place of comparing.
+    /// Replaces a call's comparison with the moving value by a test for the copies of its span.
     fn confine(&mut self, call: &mut AggregateCall) {
         let (bounds, mut filter) = call.filter.as_ref().map(|filter| self.part(filter)).unwrap_or_default();
         let mut copies = vec![and(bounds.clone())];
@@ -60,7 +65,8 @@ impl Spans<'_> {
             copies = match call.function {
                 AggregateFunction::Nth { .. } | AggregateFunction::ArrayAgg { .. } => return,
                 _ if *otherwise == null(otherwise.ty) => vec![within.clone()],
-                // Zeros add nothing, and a sum with one of them is no less NULL than with these values.
+                // With `ELSE 0`, the call also reads the copy that has all rows, where each adds a zero. That keeps the
+                // sum from being NULL, and needs no copy of the rows outside the span.
                 AggregateFunction::Sum if never_null(then, &self.present) && zero.as_ref() == Ok(otherwise) => {
                     vec![within.clone(), boolean(true)]
                 }

@@ -1,5 +1,5 @@
 //! Removes the work whose results nobody reads: computed columns, calls, and joins that neither add nor drop rows.
-//! Sources keep all their columns; pruning those is left to sharing, which sees all views at once.
+//! Sources keep all their columns. The multi-query optimizer prunes those, since it sees all views at once.
 
 use std::cell::LazyCell;
 
@@ -8,7 +8,8 @@ use freshet_plan::{Expr, ExprKind, Function, JoinKind, Op};
 use super::predicates::normalize;
 use crate::rel::{Context, Ids, Rel, Var, exprs, never_null, op_exprs_mut, rejects_nulls};
 
-/// A semi join would stand in the way of reordering the inner joins around it.
+/// Whether the joins have been ordered yet. An inner join becomes a semi join only afterwards, since a semi join would
+/// get in the way of reordering.
 #[derive(Clone, Copy, PartialEq)]
 pub enum JoinOrder {
     Open,
@@ -78,7 +79,8 @@ pub fn trim(context: &Context, order: JoinOrder, mut rel: Rel, mut needed: Ids) 
     rel
 }
 
-/// `IS NULL` of what never is can make a whole subquery needless, such as the one that `NOT IN` has for NULLs.
+/// Folds `IS NULL` of an expression that is never NULL. That can remove a whole subquery, such as the one with which
+/// `NOT IN` looks for NULLs.
 fn settle_null_tests(context: &Context, rel: &mut Rel) {
     let inputs = &rel.inputs;
     let present = LazyCell::new(|| inputs.iter().flat_map(|input| input.present(context)).collect());

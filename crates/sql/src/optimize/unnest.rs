@@ -13,7 +13,7 @@ use crate::rel::{Context, Ids, Rel, Var, ids};
 
 pub struct Unnester<'a> {
     context: &'a Context<'a>,
-    /// Has at least all values of the outer variables.
+    /// A relation that has every value of the outer variables, and possibly others.
     source: &'a Rel,
     outer: Vec<Var>,
 }
@@ -73,7 +73,7 @@ impl<'a> Unnester<'a> {
                 rel.defines.extend(&copies);
                 return Ok((rel, copies));
             }
-            // It has a row even for the values that its input has none for.
+            // An aggregate without `GROUP BY` has a row even for the outer values for which its input is empty.
             Op::Aggregate(aggregate) if aggregate.group.is_empty() => {
                 let (grouped, own, counts) = group_by_outer(self, rel)?;
                 let (domain, copies) = self.domain()?;
@@ -88,7 +88,9 @@ impl<'a> Unnester<'a> {
     fn unnest_unary(&self, mut rel: Rel) -> Result<(Rel, Vec<Var>)> {
         let (input, mut copies) = self.unnest(rel.inputs.remove(0))?;
         rel.inputs.push(input);
-        rel.exprs_mut().into_iter().for_each(|expr| *expr = self.with_copies(expr, &copies));
+        for expr in rel.exprs_mut() {
+            *expr = self.with_copies(expr, &copies);
+        }
         let columns: Vec<Expr> = copies.iter().map(|copy| copy.expr()).collect();
         match &mut rel.op {
             Op::Aggregate(aggregate) => {
@@ -124,7 +126,9 @@ impl<'a> Unnester<'a> {
         let mut columns = Vec::new();
         for (copy, (_, equality)) in copies.iter().zip(definitions) {
             columns.push((*copy, equality.right.clone()));
-            rest.extend((!equality.nulls_equal).then(|| is_not_null(copy.expr())));
+            if !equality.nulls_equal {
+                rest.push(is_not_null(copy.expr()));
+            }
         }
         Ok((rel.map(columns).filter(rest), copies))
     }
@@ -153,8 +157,9 @@ impl<'a> Unnester<'a> {
 
 type Definitions = Vec<(Var, Expr)>;
 
-/// Unnests an aggregate without a group, but for the values that its input has no rows for. After a left join those get
-/// NULLs, which is right for all calls but counts: the last result defines the counts anew.
+/// Unnests an aggregate without `GROUP BY`, omitting the outer values for which its input is empty. A left join then
+/// gives those NULLs, which is right for every call but `count` (the "count bug"). The third result redefines the
+/// counts to be 0 there.
 pub fn group_by_outer(unnester: &Unnester, mut rel: Rel) -> Result<(Rel, Vec<Var>, Definitions)> {
     let Op::Aggregate(aggregate) = &rel.op else { unreachable!("called for aggregates") };
     let mut counts = Vec::new();

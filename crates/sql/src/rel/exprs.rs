@@ -1,4 +1,4 @@
-//! Small builders and questions for expressions whose operands already have the right types.
+//! Small constructors and tests for expressions whose operands already have the right types.
 
 use freshet_plan::{
     AggregateCall, AggregateFunction, Bound, Comparison, Expr, ExprKind, Frame, Function, SortKey, Type, Value,
@@ -112,12 +112,12 @@ pub fn reads_any(expr: &Expr, ids: &Ids) -> bool {
     expr.as_column().is_some_and(|id| ids.contains(&id)) || args(expr).iter().any(|arg| reads_any(arg, ids))
 }
 
-/// Whether it reads some of these and nothing else.
+/// Whether the expression reads some of these variables and no others.
 pub fn is_over(expr: &Expr, ids: &Ids) -> bool {
     reads_any(expr, ids) && reads_only(expr, ids)
 }
 
-/// Replaces the outermost parts for which `replacement` has an answer.
+/// Replaces the outermost subexpressions for which `replacement` returns something.
 pub fn replace(expr: &Expr, replacement: &mut impl FnMut(&Expr) -> Option<Expr>) -> Expr {
     replacement(expr).unwrap_or_else(|| match &expr.kind {
         ExprKind::Call(function, args) => {
@@ -160,7 +160,7 @@ pub fn as_across<'a>(expr: &'a Expr, first: &Ids, second: &Ids) -> Option<(&'a E
     both_ways.into_iter().find(|(a, _, b)| is_over(a, first) && is_over(b, second))
 }
 
-/// The position of `item`, which is added unless it is there.
+/// The position of `item` in `items`. It is appended if it is not there yet.
 pub fn intern<T: PartialEq>(items: &mut Vec<T>, item: T) -> usize {
     items.iter().position(|other| *other == item).unwrap_or_else(|| {
         items.push(item);

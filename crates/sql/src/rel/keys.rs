@@ -10,14 +10,14 @@ use super::{Context, Ids, Rel, ids};
 /// Functional dependencies among a relation's columns.
 #[derive(Default)]
 pub struct Dependencies {
-    /// Rows that agree on the first agree on the second.
+    /// Rows that agree on a rule's first set of columns also agree on its second.
     rules: Vec<(Ids, Ids)>,
-    /// No two rows agree on all of these. `None` if there may be duplicates.
+    /// A set of columns on which no two rows agree. `None` if there may be duplicate rows.
     identity: Option<Ids>,
 }
 
 impl Dependencies {
-    /// All that rows agree on if they agree on `known`.
+    /// All columns that are functionally determined by the `known` ones.
     pub fn closure(&self, mut known: Ids) -> Ids {
         loop {
             let before = known.len();
@@ -55,7 +55,7 @@ impl Dependencies {
         Some(key)
     }
 
-    /// Notes that all rows satisfy these.
+    /// Adds the dependencies that follow if all rows satisfy these conjuncts.
     pub fn assume(mut self, conjuncts: &[Expr]) -> Self {
         for equality in conjuncts.iter().flat_map(equalities) {
             self.equate(equality.left, equality.right.columns());
@@ -81,7 +81,7 @@ impl Dependencies {
     }
 }
 
-/// The column whose value can be told from the expression's.
+/// The column whose value can be recovered from the expression's: the column itself, or a lossless cast of it.
 fn recoverable_column(expr: &Expr) -> Option<usize> {
     match &expr.kind {
         _ if !expr.ty.has_one_form() => None,
@@ -116,7 +116,9 @@ impl Rel {
             Op::Filter(_) => of(0).assume(&self.conjuncts()),
             Op::Project(exprs) => {
                 let mut dependencies = of(0);
-                self.defines.iter().zip(exprs).for_each(|(var, expr)| dependencies.define(var.id, expr));
+                for (var, expr) in self.defines.iter().zip(exprs) {
+                    dependencies.define(var.id, expr);
+                }
                 dependencies
             }
             Op::Series { .. } | Op::Unnest(_) => {
@@ -133,7 +135,7 @@ impl Rel {
                     left.identity = left.identity.zip(right.identity).map(|(left, right)| &left | &right);
                     left.assume(&self.conjuncts())
                 }
-                // The right side's rules need not hold for the NULLs that stand in for it.
+                // The right side's rules need not hold for the rows that are padded with NULLs.
                 JoinKind::Left => {
                     let (mut left, right) = (of(0), of(1).assume(&self.conjuncts()));
                     let own = if right.is_key(self.inputs[0].ids()) { Some(Ids::new()) } else { right.identity };
@@ -148,7 +150,9 @@ impl Rel {
             Op::Aggregate(aggregate) => {
                 let group = &self.defines[..aggregate.group.len()];
                 let mut input = of(0);
-                group.iter().zip(&aggregate.group).for_each(|(var, expr)| input.define(var.id, expr));
+                for (var, expr) in group.iter().zip(&aggregate.group) {
+                    input.define(var.id, expr);
+                }
                 let mut dependencies = Dependencies::default();
                 dependencies.add_key(ids(group), self);
                 // The input's variables stay out of the rules: a copy of the input may show them elsewhere.
@@ -184,7 +188,7 @@ impl Rel {
         }
     }
 
-    /// For any one value of its free variables.
+    /// Whether the relation has at most one row for any one value of its free variables.
     pub fn has_at_most_one_row(&self, context: &Context) -> bool {
         self.dependencies(context).is_key(self.free())
     }

@@ -1,4 +1,5 @@
-//! A query between binding and its [`freshet_plan::Plan`]. It has the plan's operators, but columns are *variables*.
+//! The optimizer's representation of a query, between binding and its [`freshet_plan::Plan`]. It has the plan's
+//! operators, but columns are *variables* and not positions.
 //!
 //! A variable is named by a number that is unique in its statement, so operators can move without anything being
 //! renumbered. Beyond that:
@@ -17,7 +18,7 @@ use std::collections::BTreeSet;
 
 use freshet_plan::{Aggregate, AggregateCall, Counting, Expr, Join, JoinKind, Op, SortKey, Type, Window, WindowCall};
 
-pub use nulls::{is_null_with, never_null, rejects_nulls};
+pub use nulls::{is_null_with, is_null_without_row, never_null, rejects_nulls};
 pub use visit::{op_exprs, op_exprs_mut};
 
 use crate::Result;
@@ -44,9 +45,9 @@ pub fn ids(vars: &[Var]) -> Ids {
 /// What all stages of planning one statement share.
 pub struct Context<'a> {
     pub catalog: &'a freshet_plan::Catalog,
-    /// `None` while a view is defined.
+    /// The session, or `None` while a view is being defined.
     pub environment: Option<&'a crate::Environment<'a>>,
-    /// Who reads, unless a view is defined, which is the same for everybody.
+    /// The reader's identity, or `None` while a view is being defined, since a view is the same for everybody.
     pub reader: Option<freshet_plan::Reader<'a>>,
     pub budget: Budget,
     next_id: Cell<usize>,
@@ -61,9 +62,15 @@ impl<'a> Context<'a> {
         Var { id: self.reserve(1), ty }
     }
 
-    /// The first of so many unused numbers.
+    /// Reserves `count` consecutive variable numbers, and returns the first.
     pub fn reserve(&self, count: usize) -> usize {
         self.next_id.replace(self.next_id.get() + count)
+    }
+
+    /// A function that gives each of these variables an unused number, and leaves all others as they are.
+    pub fn renumbering(&self, ids: &Ids) -> impl Fn(usize) -> usize + use<> {
+        let (ids, first) = (Vec::from_iter(ids.iter().copied()), self.reserve(ids.len()));
+        move |id| ids.binary_search(&id).map_or(id, |position| first + position)
     }
 
     pub fn copy(&self, rel: &Rel) -> Result<Rel> {
@@ -163,12 +170,12 @@ impl Rel {
         if let Op::Join(join) = &self.op { Some(join.kind) } else { None }
     }
 
-    /// An inner join without a condition, even a constant one.
+    /// Whether this is an inner join without any condition, not even a constant one.
     pub fn is_product(&self) -> bool {
         matches!(self.op, Op::Join(Join { kind: JoinKind::Inner, condition: None, .. }))
     }
 
-    /// Of a filter or a join.
+    /// The conjuncts of a filter's or a join's condition. Other operators have none.
     pub fn conjuncts(&self) -> Vec<Expr> {
         match &self.op {
             Op::Filter(all) | Op::Join(Join { condition: Some(all), .. }) => {
@@ -189,7 +196,7 @@ impl Rel {
         (left, right, conjuncts)
     }
 
-    /// The inputs whose columns it passes on.
+    /// The inputs whose columns the operator passes on.
     pub fn visible_inputs(&self) -> &[Rel] {
         match &self.op {
             Op::Aggregate(_) | Op::Union => &[],
@@ -223,12 +230,13 @@ impl Rel {
         free
     }
 
-    /// Whether its rows come from an aggregate, and so may change all the time.
+    /// Whether the relation's rows come from an aggregate or a view, and so may change all the time.
     pub fn is_computed(&self) -> bool {
         matches!(self.op, Op::Aggregate(_) | Op::View(_)) || self.inputs.iter().any(Rel::is_computed)
     }
 
-    /// Whether two copies of it have the same rows. Ties break on the columns that are read, which may differ.
+    /// Whether two copies of the relation are certain to have the same rows. A top-N or a window breaks ties on the
+    /// columns that are read above it, and those may differ between copies.
     pub fn is_repeatable(&self) -> bool {
         let breaks_ties = match &self.op {
             Op::TopN(top) => top.counting == Counting::Rows,
@@ -250,9 +258,15 @@ impl Rel {
 
     /// Renumbers variables throughout, where they are defined as well as where they are read.
     pub fn rename(&mut self, new_id: &impl Fn(usize) -> usize) {
-        self.exprs_mut().into_iter().for_each(|expr| *expr = expr.remap(new_id));
-        self.defines.iter_mut().for_each(|var| var.id = new_id(var.id));
-        self.inputs.iter_mut().for_each(|input| input.rename(new_id));
+        for expr in self.exprs_mut() {
+            *expr = expr.remap(new_id);
+        }
+        for var in &mut self.defines {
+            var.id = new_id(var.id);
+        }
+        for input in &mut self.inputs {
+            input.rename(new_id);
+        }
     }
 
     pub fn exprs(&self) -> Vec<&Expr> {
@@ -263,7 +277,7 @@ impl Rel {
         op_exprs_mut(&mut self.op)
     }
 
-    /// Also those of its inputs, all the way down.
+    /// The expressions of this operator and of all operators below it.
     pub fn all_exprs_mut(&mut self) -> Vec<&mut Expr> {
         let mut all = op_exprs_mut(&mut self.op);
         all.extend(self.inputs.iter_mut().flat_map(Rel::all_exprs_mut));

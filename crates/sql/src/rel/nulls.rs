@@ -1,10 +1,10 @@
-//! What is certain about NULLs. Every answer errs towards "it may be anything".
+//! Nullability analysis. Every answer is conservative: when in doubt, a value may or may not be NULL.
 
 use freshet_plan::{AggregateFunction, Expr, ExprKind, Function, JoinKind, Op, Value, WindowCall};
 
 use super::{Context, Ids, Rel};
 
-/// The named functions that are NULL when any argument is, as far as they matter in conditions.
+/// The strict functions, which are NULL if any argument is. Only those that are common in conditions are listed.
 const STRICT: &[&str] = &[
     "abs",
     "age",
@@ -39,6 +39,13 @@ pub fn is_null_with(expr: &Expr, nulls: &Ids) -> bool {
         || strict_args(expr).iter().any(|arg| is_null_with(arg, nulls))
 }
 
+/// Whether an expression that reads only these variables may be computed from NULLs in place of a row that is missing.
+/// It must be NULL then, and must not fail, as `x + 1 / coalesce(x, 0)` would.
+pub fn is_null_without_row(expr: &Expr, columns: &Ids) -> bool {
+    let with_nulls = || expr.substitute(&|_, ty| Expr::literal(Value::Null, ty));
+    is_null_with(expr, columns) && freshet_scalar::constant(&with_nulls()).is_ok()
+}
+
 /// Whether the predicate is false or NULL when all these variables are NULL.
 pub fn rejects_nulls(predicate: &Expr, nulls: &Ids) -> bool {
     match &predicate.kind {
@@ -60,7 +67,7 @@ pub fn never_null(expr: &Expr, present: &Ids) -> bool {
         ExprKind::Call(Function::IsNull | Function::IsNotDistinctFrom, _) => true,
         ExprKind::Call(Function::Coalesce, args) => args.iter().any(|arg| never_null(arg, present)),
         ExprKind::Call(Function::Named(name), _) if name != "date_trunc" && name != "date_bin" => false,
-        ExprKind::Call(Function::Case, _) => false,
+        ExprKind::Call(Function::Case | Function::OrNull, _) => false,
         ExprKind::Call(_, args) => args.iter().all(|arg| never_null(arg, present)),
     }
 }

@@ -2,7 +2,7 @@
 
 use freshet_plan::{Aggregate, AggregateCall, Bound, Expr, Join, Op, Window, WindowCall};
 
-/// Defines a function that lists them, by shared or unique reference.
+/// Defines a function that lists an operator's expressions, by shared or by mutable reference.
 macro_rules! expression_lists {
     ($name:ident, $of_call:path $(, $mut:tt)?) => {
         pub fn $name(op: &$($mut)? Op) -> Vec<&$($mut)? Expr> {

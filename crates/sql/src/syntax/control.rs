@@ -1,4 +1,5 @@
-//! The statements that concern only their session: settings, the bounds of transactions, and what pools send between clients.
+//! The statements that concern only their session: settings, the start and end of transactions, and what connection
+//! pools send between clients.
 
 use sqlparser::parser::Parser;
 use sqlparser::tokenizer::Token;
@@ -8,7 +9,7 @@ use super::{expected, name_parts, rest};
 use crate::error::refuse;
 use crate::{Assignment, Control, Result};
 
-/// With its command tag. `None` if the statement is of another kind.
+/// Parses such a statement, and returns it with its command tag. `None` if the statement is of another kind.
 pub fn control(parser: &mut Parser) -> Result<Option<(&'static str, Control)>> {
     let Token::Word(verb) = &parser.peek_token_ref().token else { return Ok(None) };
     let verb = verb.to_string().to_ascii_lowercase();
@@ -40,7 +41,7 @@ pub fn control(parser: &mut Parser) -> Result<Option<(&'static str, Control)>> {
             ("REFRESH MATERIALIZED VIEW", Control::Nothing)
         }
         "lock" => {
-            // That lock keeps out no reader and no writer.
+            // ACCESS SHARE blocks neither readers nor writers, so it is safe to ignore.
             refuse(!words(parser).contains(" in access share mode"), "a lock other than ACCESS SHARE")?;
             ("LOCK TABLE", Control::Nothing)
         }
@@ -99,7 +100,8 @@ fn set(parser: &mut Parser) -> Result<Vec<Assignment>> {
     Ok(vec![Assignment { name, value: Some(values.join(", ")), is_local }])
 }
 
-/// `ISOLATION LEVEL ..`, `READ ONLY` and their like, as the settings whose names have this prefix.
+/// Parses transaction modes such as `ISOLATION LEVEL ..` and `READ ONLY`, as assignments to the settings whose names
+/// have this prefix.
 fn modes(parser: &mut Parser, prefix: &str) -> Result<Vec<Assignment>> {
     let mut modes = Vec::new();
     while parser.peek_token_ref().token != Token::EOF {

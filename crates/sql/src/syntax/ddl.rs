@@ -39,7 +39,7 @@ impl CreateView {
 }
 
 pub struct CreateIndex {
-    /// Without one it is named after its relation and columns.
+    /// An index without a name is named after its relation and columns.
     pub name: Option<String>,
     pub if_not_exists: bool,
     pub relation: String,
@@ -80,7 +80,7 @@ pub fn relation_kind(parser: &mut Parser) -> Result<RelationKind> {
     } else if parser.parse_keywords(&[Keyword::MATERIALIZED, Keyword::VIEW]) {
         Ok(RelationKind::MaterializedView)
     } else if parser.parse_keyword(Keyword::INDEX) {
-        // An index is always built beside the queries.
+        // Building an index never blocks queries or writes, so CONCURRENTLY changes nothing.
         _ = parser.parse_keyword(Keyword::CONCURRENTLY);
         Ok(RelationKind::Index)
     } else if parser.peek_keyword(Keyword::UNIQUE) {

@@ -28,7 +28,8 @@ macro_rules! as_in_library {
 
 impl Dialect for Postgres {
     fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
-        // The parser backtracks, so some nested calls take time that is exponential in their depth. It comes by here each time.
+        // The parser backtracks, so some nested calls take time that is exponential in their depth. It calls this
+        // method on every attempt, so this is where it can be interrupted.
         freshet_limits::interruption_point();
         let (sign, other) = (self.prec_value(Precedence::AtTz), self.prec_value(Precedence::PgOther));
         let (op, precedence) = match parser.peek_token_ref().token {

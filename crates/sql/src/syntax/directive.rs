@@ -1,4 +1,4 @@
-//! The statements that are about a connection of PostgreSQL's protocol: its cursors, and its streams of rows.
+//! The statements that only make sense on a connection of PostgreSQL's protocol: cursors, `COPY` and `SUBSCRIBE`.
 
 use sqlparser::dialect::PostgreSqlDialect;
 use sqlparser::keywords::Keyword;
@@ -9,51 +9,55 @@ use super::tokens::{Offsets, is_word, tokenize};
 use super::{expected, identifier, relation_name, split};
 use crate::{Condition, Error, Result, Statement};
 
+/// A statement that the connection carries out itself, and that is not planned.
 #[derive(Clone, Debug, PartialEq)]
 pub enum Directive {
     Subscribe(Subscribe),
-    /// The source is a query or a `SUBSCRIBE`.
+    /// `DECLARE` of a cursor, whose source is a query or a `SUBSCRIBE`.
     Declare {
         cursor: String,
         source: Statement,
         with_hold: bool,
     },
-    /// Without a count, all rows.
+    /// `FETCH` of `count` rows, or of all rows if there is no count.
     Fetch {
         cursor: String,
         count: Option<u64>,
     },
-    /// Without a name, all cursors.
+    /// `CLOSE` of one cursor, or of all if there is no name.
     Close(Option<String>),
-    /// Without a name, all prepared statements.
+    /// `DEALLOCATE` of one prepared statement, or of all if there is no name.
     Deallocate(Option<String>),
-    /// Without columns, all of the table's.
+    /// `COPY .. FROM STDIN`. If no columns are listed, the data has all of the table's.
     CopyIn {
         table: String,
         columns: Vec<String>,
         format: CopyFormat,
     },
+    /// `COPY .. TO STDOUT`, of a query or a `SUBSCRIBE`.
     CopyOut {
         source: Statement,
         format: CopyFormat,
     },
 }
 
+/// A `SUBSCRIBE` statement.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Subscribe {
-    /// Empty if it has a `query` instead.
+    /// The name of the view. It is empty if there is a `query` instead.
     pub view: String,
     /// A live query.
     pub query: Option<Statement>,
-    /// Columns, and their values as text.
+    /// The equalities in `WHERE`: columns, each with its value as text.
     pub filters: Vec<(String, String)>,
     pub after: Option<u64>,
     pub every_ms: Option<u64>,
 }
 
+/// The options of a `COPY`.
 #[derive(Clone, Debug, PartialEq)]
 pub struct CopyFormat {
-    /// Or else PostgreSQL's text format.
+    /// Whether the format is CSV and not PostgreSQL's text format.
     pub csv: bool,
     /// PostgreSQL's binary format, to which the other options do not apply.
     pub binary: bool,

@@ -36,7 +36,7 @@ pub enum Syntax {
     AlterPool(SetOptions),
     Alter(Alter),
     Truncate(Vec<String>),
-    /// Of the table or materialized view with this name.
+    /// `ALTER .. RESUME` of the table or materialized view with this name.
     Resume(RelationKind, String),
     Policy(PolicyStatement),
     Query(Box<ast::Query>),
@@ -49,7 +49,7 @@ pub enum Syntax {
         analyze: bool,
     },
     Show(String),
-    /// With its command tag.
+    /// A statement that concerns only the session, with its command tag.
     Control(&'static str, Control),
 }
 
@@ -214,7 +214,7 @@ fn expected<T>(parser: &Parser, what: &str) -> Result<T> {
     Ok(parser.expected_ref(what, parser.peek_token_ref())?)
 }
 
-/// Only quotes keep capitals.
+/// The name that an identifier stands for. It is folded to lower case unless it is quoted.
 pub fn identifier(ident: &Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
 }
@@ -223,7 +223,7 @@ pub fn name_parts(name: &ObjectName) -> Vec<String> {
     name.0.iter().map(|part| part.as_ident().map_or_else(|| part.to_string(), identifier)).collect()
 }
 
-/// There is one schema, `public`.
+/// The name of a table or view, without its schema. The only schema is `public`.
 pub fn relation_name(name: &ObjectName) -> Result<String> {
     match &name_parts(name)[..] {
         [name] => Ok(name.clone()),
@@ -234,7 +234,7 @@ pub fn relation_name(name: &ObjectName) -> Result<String> {
     }
 }
 
-/// Of a function or a type, which may be written with the schema `pg_catalog`.
+/// The name of a function or a type, without the optional schema `pg_catalog`.
 pub fn builtin_name(name: &ObjectName) -> String {
     match &name_parts(name)[..] {
         [schema, name] if schema == "pg_catalog" => name.clone(),

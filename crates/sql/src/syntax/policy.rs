@@ -13,9 +13,9 @@ pub struct PolicyStatement {
     pub action: PolicyAction,
     pub name: String,
     pub relation: String,
-    /// After `TO`. `PUBLIC` is the empty list.
+    /// The roles after `TO`, if there is such a clause. `PUBLIC` is the empty list.
     pub roles: Option<Vec<String>>,
-    /// Of the expression after `USING`.
+    /// Where the expression after `USING` is in the statement's text.
     condition: Option<Span>,
 }
 
@@ -42,7 +42,7 @@ impl PolicyStatement {
     }
 }
 
-/// `None`, having read nothing, if the statement is of another kind.
+/// Parses a statement about a policy. For any other statement, returns `None` and consumes nothing.
 pub fn statement(parser: &mut Parser) -> Result<Option<PolicyStatement>> {
     let action = if parser.parse_keywords(&[Keyword::CREATE, Keyword::POLICY]) {
         PolicyAction::Create

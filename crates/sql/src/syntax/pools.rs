@@ -14,7 +14,8 @@ pub struct SetOptions {
     pub options: Vec<SqlOption>,
 }
 
-/// Reads nothing, and gives `None`, if the statement is another.
+/// Parses `ALTER POOL` or `ALTER MATERIALIZED VIEW .. SET`. For any other statement, returns `None` and consumes
+/// nothing.
 pub fn alter(parser: &mut Parser) -> Result<Option<Syntax>> {
     let pool = parser.maybe_parse(|parser| {
         parser.expect_keyword_is(Keyword::ALTER)?;

@@ -7,7 +7,7 @@ use sqlparser::tokenizer::Token;
 use super::{RelationKind, Syntax, relation_name};
 use crate::Result;
 
-/// Reads nothing, and gives `None`, if the statement is another.
+/// Parses `ALTER .. RESUME`. For any other statement, returns `None` and consumes nothing.
 pub fn alter(parser: &mut Parser) -> Result<Option<Syntax>> {
     let parsed = parser.maybe_parse(|parser| {
         parser.expect_keyword_is(Keyword::ALTER)?;

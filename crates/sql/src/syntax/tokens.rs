@@ -19,7 +19,7 @@ const FOREIGN: &[Keyword] = {
     ]
 };
 
-/// Without white space and comments.
+/// The tokens of a script, without white space and comments.
 pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
     if sql.len() > SCRIPT_BYTES_MAX {
         return Err(too_complex("is too long"));
@@ -36,9 +36,11 @@ pub fn is_word(token: Option<&TokenWithSpan>, words: &[&str]) -> bool {
         if word.quote_style.is_none() && words.iter().any(|other| word.value.eq_ignore_ascii_case(other)))
 }
 
-/// The parser limits its own recursion, but builds `1 + 1 + ..` in a loop; and to copy, compare or drop a tree recurses.
-/// No tree is deeper than the tokens between two commas, with the deepest parentheses among them and the set operations
-/// around them.
+/// Refuses a statement whose syntax tree could be too deep for the stack.
+///
+/// The parser limits its own recursion, but builds `1 + 1 + ..` in a loop, and copying, comparing or dropping that tree
+/// recurses. The depth is at most the number of tokens between two commas, plus the depth of the deepest parentheses
+/// among them, plus the set operations around them.
 pub fn check_size(tokens: &[TokenWithSpan]) -> Result<()> {
     #[derive(Default)]
     struct Group {
@@ -58,7 +60,10 @@ pub fn check_size(tokens: &[TokenWithSpan]) -> Result<()> {
                 let closed = std::mem::replace(&mut group, outer.pop().unwrap_or_default());
                 group.inner = group.inner.max(closed.deepest + closed.set_operations);
             }
-            Token::Comma => (group.run, group.inner) = (0, 0),
+            Token::Comma => {
+                group.run = 0;
+                group.inner = 0;
+            }
             _ => group.set_operations += usize::from(is_word(Some(token), &["union", "intersect", "except"])),
         }
         group.run += 1;
@@ -70,7 +75,8 @@ pub fn check_size(tokens: &[TokenWithSpan]) -> Result<()> {
     Ok(())
 }
 
-/// `>=-` is `>=` and a sign: only an operator with an unusual character can end in one.
+/// Splits a token such as `>=-` into an operator and a sign. In PostgreSQL, only an operator with an unusual character
+/// can end in `+` or `-`.
 fn with_sign_apart(token: &Token) -> Option<String> {
     let Token::CustomBinaryOperator(symbol) = token else { return None };
     let operator = symbol.trim_end_matches(['+', '-']);
@@ -78,8 +84,9 @@ fn with_sign_apart(token: &Token) -> Option<String> {
     (is_usual && operator != symbol).then(|| format!("{operator} {}", &symbol[operator.len()..]))
 }
 
-/// Joins string constants that only line breaks separate, of which the parser would take the second for an alias. Moves
-/// the precision of `INTERVAL(p) 'text'`, which the parser would drop, to where it reads one.
+/// Makes two repairs around string constants. It joins constants that only line breaks separate, since the parser would
+/// take the second for an alias. And it moves the precision of `INTERVAL(p) 'text'`, which the parser would drop, to a
+/// place where the parser reads one.
 fn join_constants(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
     let mut joined: Vec<TokenWithSpan> = Vec::with_capacity(tokens.len());
     for token in tokens {
@@ -163,7 +170,8 @@ pub fn adapt(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
         let signed = with_sign_apart(&token.token);
         let respelled = match keyword {
             _ if signed.is_some() => signed.as_deref(),
-            // No bound can begin with NOT, so that can stand for the word.
+            // The parser does not know SYMMETRIC. No bound can begin with NOT, so NOT stands in for it, and the binder
+            // reads it that way.
             Keyword::SYMMETRIC if is_word(back(1), &["between"]) => Some("NOT"),
             // ANY ((SELECT ..) UNION ..)
             _ if token.token == Token::LParen
@@ -204,7 +212,8 @@ pub fn adapt(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
     Ok(adapted)
 }
 
-/// Finds the byte offsets of tokens, which know only their line and column. It only moves forwards.
+/// Finds the byte offsets of tokens, which know only their line and column. Locations must be asked for in ascending
+/// order.
 pub struct Offsets<'a> {
     chars: CharIndices<'a>,
     at: Location,

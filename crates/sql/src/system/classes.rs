@@ -7,7 +7,8 @@ use crate::Environment;
 
 /// PostgreSQL gives the first object that a user makes this number.
 const FIRST_OID: u32 = 16384;
-/// A relation has a number for itself, its key's index, its key's constraint, and its rule.
+/// Each relation has four consecutive numbers: for itself, its primary key's index, its primary key's constraint, and
+/// its rewrite rule.
 const OIDS_PER_RELATION: u32 = 4;
 
 /// What a [`Class`] is.
@@ -15,7 +16,7 @@ const OIDS_PER_RELATION: u32 = 4;
 pub enum Kind<'a> {
     Table,
     View(&'a View),
-    /// With the number and the name of the relation that it is on.
+    /// An index. `on` has the number and the name of the indexed relation.
     Index {
         on: (u32, &'a str),
         is_primary: bool,
@@ -30,11 +31,11 @@ pub struct Class<'a> {
     pub columns: Vec<Attribute<'a>>,
 }
 
-/// One of its columns.
+/// One column of a [`Class`].
 #[derive(Clone, Copy)]
 pub struct Attribute<'a> {
     pub column: &'a Column,
-    /// Counts from 1. For an index, it is the column's number in the relation that the index is on.
+    /// The column's number, from 1. For an index, it is the column's number in the indexed relation.
     pub number: usize,
     pub is_required: bool,
 }
@@ -48,7 +49,7 @@ pub fn oid_of(relation: Relation) -> u32 {
     FIRST_OID.wrapping_add(id.wrapping_mul(OIDS_PER_RELATION))
 }
 
-/// All that the session may read or write, and their indexes.
+/// All tables and views that the session may read or write, and their indexes.
 pub fn classes<'a>(catalog: &'a Catalog, environment: &Environment) -> Vec<Class<'a>> {
     let is_visible = |relation, name| {
         !catalog.is_staged(relation) && ((environment.may_read)(name) || (environment.may_write)(name))
@@ -92,12 +93,12 @@ impl<'a> Class<'a> {
         names.filter_map(|name| self.columns.iter().find(|it| it.column.name == *name)).copied().collect()
     }
 
-    /// The number of the constraint that it upholds, if it is the index of a primary key.
+    /// The number of the primary key's constraint, if this is the index of a primary key.
     pub fn constraint_oid(&self) -> Option<u32> {
         matches!(self.kind, Kind::Index { is_primary: true, .. }).then_some(self.oid + 1)
     }
 
-    /// The number of the rule that defines it, if it is a view.
+    /// The number of the defining rule, if this is a view.
     pub fn rule_oid(&self) -> Option<u32> {
         matches!(self.kind, Kind::View(_)).then_some(self.oid + 3)
     }

@@ -1,8 +1,8 @@
-//! PostgreSQL's system catalog, by which tools learn what there is.
+//! PostgreSQL's system catalog, through which tools discover tables, views and types.
 //!
 //! `pg_catalog` and `information_schema` are ordinary relations to the planner. Their rows are made when a query names
-//! them, from the [`freshet_plan::Catalog`] that it is planned against, and stand in its plan as constants. So they are
-//! of one moment, any SQL works on them, and no view can read them.
+//! them, from the [`freshet_plan::Catalog`] that it is planned against, and are embedded in its plan as constants. So
+//! they are a consistent snapshot, any SQL works on them, and no view can read them.
 //!
 //! `relations.txt` lists the relations and their columns. `rows` fills some, `views.sql` others, and the rest are empty,
 //! since they describe what Freshet does not have.
@@ -36,11 +36,11 @@ pub struct SystemRelation {
     pub columns: Vec<SystemColumn>,
 }
 
-/// One of its columns.
+/// One column of a [`SystemRelation`].
 pub struct SystemColumn {
     pub name: &'static str,
     pub ty: Type,
-    /// Its text in the rows that do not give it. `None` is NULL.
+    /// The column's value, as text, in the rows that do not set it. `None` is NULL.
     pub default: Option<&'static str>,
 }
 

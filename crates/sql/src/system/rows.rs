@@ -8,7 +8,7 @@ use freshet_scalar::oid::{KNOWN_TYPES, KnownType, known_type, modifier_of, oid_o
 use super::{Class, Kind, SCHEMAS, classes};
 use crate::{Control, Settings};
 
-/// The text of some columns, by their names. All rows of a relation have the same ones.
+/// One row, as the names and text values of the columns that it sets. All rows of a relation set the same columns.
 pub type Row = Vec<(&'static str, String)>;
 
 macro_rules! row {

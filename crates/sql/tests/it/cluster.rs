@@ -7,12 +7,10 @@ use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use freshet_dataflow::OneShot;
 use freshet_dataflow::local::Local;
 use freshet_plan::{Expr, Op, Plan, Relation, SortKey, Type, Value};
 use freshet_protocol::ViewId;
 use freshet_protocol::results::Source;
-use freshet_rows::Batch;
 use freshet_sql::{Command, Select, Statement, bind, define, describe, parse};
 use sqllogictest::DB;
 
@@ -95,26 +93,6 @@ impl Cluster {
         Ok(rows)
     }
 
-    fn run_once(&mut self, plan: &Plan) -> Result<Vec<Row>, Refusal> {
-        if let Op::Values(rows) = &plan.op {
-            return Ok(rows.clone());
-        }
-        let mut shot = OneShot::new(plan, self.local.time());
-        let (mut unvisited, mut sources) = (vec![plan], BTreeMap::new());
-        while let Some(plan) = unvisited.pop() {
-            match plan.op {
-                Op::Table(table) => _ = sources.insert(Source::Table(table), &plan.types),
-                Op::Late(table) => _ = sources.insert(Source::Late(table), &plan.types),
-                Op::View(view) => _ = sources.insert(Source::View(view), &plan.types),
-                _ => unvisited.extend(&plan.inputs),
-            }
-        }
-        for (source, types) in sources {
-            shot.feed(source, Batch::from_values(types, &self.local.rows(source).expect("a healthy source")));
-        }
-        Ok(expand(shot.finish()?.iter().flat_map(Batch::to_values).collect()))
-    }
-
     fn reads_append_only_table(&self, plan: &Plan) -> bool {
         matches!(plan.op, Op::Table(id) if self.local.catalog().tables[&id].key.is_none())
             || plan.inputs.iter().any(|input| self.reads_append_only_table(input))
@@ -142,7 +120,7 @@ impl Cluster {
         };
         // Only a gateway reads from the store.
         if !self.reads_append_only_table(&plan) {
-            let mut ordered = self.run_once(&plan)?;
+            let mut ordered = self.local.run_once(&plan)?;
             ordered.sort_by(|left, right| {
                 order.iter().map(|key| compare(key, left, right)).fold(Ordering::Equal, Ordering::then)
             });
@@ -175,7 +153,7 @@ impl DB for Cluster {
         }
         if let Command::Write(write) = bind(self.local.catalog(), &statements[0], &[])? {
             self.make_standing();
-            let rows = self.run_once(&write.plan)?;
+            let rows = self.local.run_once(&write.plan)?;
             self.local.write(write.table, write.operation, &rows);
             self.local.seal();
             self.local.shake();

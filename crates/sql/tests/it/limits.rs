@@ -5,7 +5,7 @@ use freshet_sql::{Condition, Result, define, parse};
 
 use crate::plans::catalog;
 
-/// Also does to the result what the other crates do: recurse over it.
+/// Plans the SQL, and then recurses over the result, as the other crates do.
 fn create(script: String) -> Result<()> {
     let plan = move || {
         let mut catalog = catalog();

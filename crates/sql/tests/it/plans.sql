@@ -33,3 +33,8 @@ EXPLAIN SELECT email, n FROM users JOIN (SELECT who, count(*) AS n FROM events G
 EXPLAIN SELECT window_start, who, count(*) FROM HOP(events, at, INTERVAL '1' MINUTE, INTERVAL '1' HOUR) GROUP BY 1, 2;
 EXPLAIN SELECT v.* FROM users, LATERAL (VALUES ('email', email), ('phone', phone)) v (kind, contact);
 EXPLAIN SELECT * FROM users l LEFT JOIN (SELECT a.id AS x, b.id AS y FROM users a, users b) r ON x = l.id WHERE l.id = 1;
+EXPLAIN SELECT count(*) FROM events a JOIN events b USING (contact) JOIN users ON id = a.who WHERE region = 'north';
+EXPLAIN SELECT region, count(*) FROM events a JOIN events b USING (contact) JOIN users ON id = a.who GROUP BY 1;
+EXPLAIN SELECT a.at, b.at FROM events a LEFT JOIN events b USING (contact) JOIN users ON id = a.who WHERE region = 'north';
+EXPLAIN SELECT at FROM events e JOIN users u ON u.id = who WHERE region = 'north' AND EXISTS (SELECT 1 FROM orders WHERE buyer = e.who);
+EXPLAIN SELECT buyer, sum(amount), max(total) FROM orders, (SELECT sum(amount) AS total FROM orders) t GROUP BY buyer;

@@ -15,7 +15,7 @@ impl Postgres {
     }
 
     fn execute(&mut self, sql: &str) -> Result<Output, postgres::Error> {
-        // Only a plain view stays fresh there.
+        // In PostgreSQL only a plain view stays up to date, so it stands in for a materialized one.
         let sql = &sql.replace("MATERIALIZED VIEW", "VIEW");
         let types: Vec<Letter> =
             self.0.prepare(sql)?.columns().iter().map(|it| Letter::named(it.type_().name())).collect();

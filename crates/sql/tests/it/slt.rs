@@ -1,7 +1,9 @@
 //! Runs `tests/slt/*.slt`. The expected results are PostgreSQL's, but for records marked `onlyif freshet`.
 //! The files in `own/` are about what PostgreSQL lacks, and theirs are written by hand.
 //!
-//! To write them anew, give the address of a scratch database with the collation "C", whose schema `public` is wiped:
+//! To run or write only some files, give a part of their name: `FRESHET_SLT_FILE=expressions cargo test -p freshet-sql slt`
+//!
+//! To write the results anew, give the address of a scratch database with the collation "C", whose schema `public` is wiped:
 //! `FRESHET_SLT_POSTGRES='host=localhost user=postgres' cargo test -p freshet-sql slt`
 
 use std::path::{Path, PathBuf};
@@ -14,11 +16,11 @@ use sqllogictest::{
 use crate::cluster::Cluster;
 use crate::postgres::Postgres;
 
-/// A column's type, in a letter.
+/// A column's type, as the one letter that the test files use for it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Letter(char);
 
-/// With PostgreSQL's internal names. Any array is an `A`.
+/// The letter for each type, with PostgreSQL's internal name for the type. Any array is an `A`.
 const LETTERS: &[(char, &str)] = &[
     ('B', "bool"),
     ('S', "int2"),
@@ -118,14 +120,20 @@ fn files(directory: &str) -> Vec<PathBuf> {
 
 #[test]
 fn answers() {
+    let wanted = std::env::var("FRESHET_SLT_FILE").unwrap_or_default();
+    let is_wanted = |file: &Path| file.file_name().unwrap().to_string_lossy().contains(&wanted);
     if let Ok(address) = std::env::var("FRESHET_SLT_POSTGRES") {
-        files("tests/slt").iter().for_each(|file| rewrite(file, &address));
+        for file in files("tests/slt").iter().filter(|file| is_wanted(file)) {
+            rewrite(file, &address);
+        }
     }
     let files = [files("tests/slt"), files("tests/slt/own")].concat();
+    assert!(files.iter().any(|file| is_wanted(file)), "no file has {wanted:?} in its name");
     let first_seed = std::env::var("FRESHET_SLT_SEED").map_or(0, |seed| seed.parse().expect("a number"));
     let failures: Vec<String> = std::thread::scope(|scope| {
-        let runs: Vec<_> =
-            files.iter().zip(first_seed..).map(|(file, seed)| (file, scope.spawn(move || check(file, seed)))).collect();
+        // A file has the same seed whether it runs alone or with the others.
+        let seeded = files.iter().zip(first_seed..).filter(|(file, _)| is_wanted(file));
+        let runs: Vec<_> = seeded.map(|(file, seed)| (file, scope.spawn(move || check(file, seed)))).collect();
         runs.into_iter()
             .flat_map(|(file, run)| run.join().unwrap_or_else(|_| vec![format!("{file:?} panicked")]))
             .collect()

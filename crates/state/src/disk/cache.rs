@@ -16,18 +16,23 @@ use crate::table::TableName;
 /// A slot is a fingerprint, and this many low bits of a position. Zero is a free slot.
 const POSITION_BITS: u32 = 48;
 const POSITION_MASK: u64 = (1 << POSITION_BITS) - 1;
+/// The hash table takes one part in so many of the cache's memory, which is right for records of about 50 bytes.
+const TABLE_PARTS: usize = 7;
+/// It is allocated at one go.
+const TABLE_BYTES_MAX: usize = 256 << 20;
+/// Its size follows the mean of about so many measurements of that memory, which comes and goes with the journals.
+const ROOM_SAMPLES: usize = 32;
 
 #[derive(Clone, Copy, Default)]
 #[repr(align(64))]
 struct Set([u64; 8]);
 
-#[derive(Default)]
 pub struct Cache {
     pub log: Log,
     /// Allocated when the first record comes.
     sets: Vec<Set>,
-    /// How large to make it then.
-    pub table_bytes: usize,
+    /// The memory that the log and the table have lately had together.
+    usual_room: usize,
 }
 
 /// A record is the table and the vnode in eight bytes, the key's length in four, the key, and the value.
@@ -57,6 +62,24 @@ fn owner(table: TableName, key: Key) -> u64 {
 }
 
 impl Cache {
+    /// An empty cache, which expects to have `room` bytes.
+    pub fn new(room: usize) -> Self {
+        Self { log: Log::default(), sets: Vec::new(), usual_room: room }
+    }
+
+    fn wanted_sets(&self) -> usize {
+        ((self.usual_room / TABLE_PARTS).min(TABLE_BYTES_MAX) / size_of::<Set>()).max(1)
+    }
+
+    /// Notes the memory that the cache has at present. If the table has long been the wrong size for that by a factor of two,
+    /// it is replaced, and the records are forgotten.
+    pub fn fit_table(&mut self, room: usize) {
+        self.usual_room = self.usual_room - self.usual_room / ROOM_SAMPLES + room / ROOM_SAMPLES;
+        if self.sets.len() > 2 * self.wanted_sets() || self.wanted_sets() > 2 * self.sets.len() {
+            self.sets = Vec::new();
+        }
+    }
+
     pub fn footprint(&self) -> usize {
         self.log.footprint() + size_of_val(&*self.sets)
     }
@@ -111,7 +134,7 @@ impl Cache {
     /// Caches a value, which is given in two parts, and returns the record's position.
     pub fn put(&mut self, table: TableName, key: Key, value: [&[u8]; 2]) -> u64 {
         if self.sets.is_empty() {
-            self.sets = vec![Set::default(); (self.table_bytes / size_of::<Set>()).max(1)];
+            self.sets = vec![Set::default(); self.wanted_sets()];
         }
         let key_len = u32::try_from(key.bytes.len()).expect("a key is under 4 GiB").to_le_bytes();
         let position = self.log.push(&[&owner(table, key).to_le_bytes(), &key_len, key.bytes, value[0], value[1]]);

@@ -11,7 +11,7 @@ use crate::sorted::SortedRun;
 use crate::sorted::block::{self, Entry};
 use crate::sorted::fences::Position;
 use crate::sorted::partition::block_seed;
-use crate::table::TableName;
+use crate::table::{Kind, TableName};
 
 /// A cursor reads twice as many blocks at each miss, up to this many.
 const READAHEAD_BLOCKS_MAX: u32 = 32;
@@ -34,11 +34,13 @@ impl<'a> StoredKey<'a> {
         let (disk, record) = (self.disk, self.disk.record(self.position));
         let position = move |row| Position { table: record.table, key: record.key, row };
         let (from, to) = (position(Some(row_of(from).unwrap_or_default())), position(row_of(to)));
+        // A bag's rows are always read to their end.
+        let readahead = if record.table.kind() == Kind::Bag { READAHEAD_BLOCKS_MAX } else { 1 };
         disk.trim_indexes();
         let runs = disk.runs(record.vnode).iter().filter(move |run| disk.passes_filter(run, from.table, from.key));
         runs.filter_map(move |run| {
             let blocks = disk.locate(run, from)?..disk.locate(run, to)? + 1;
-            Some(Leaves { key: self, run, blocks, readahead: 1 })
+            Some(Leaves { key: self, run, blocks, readahead })
         })
     }
 }

@@ -2,12 +2,14 @@
 //! that are not cached, and then the blocks that the filters point to.
 
 use std::ops::Range;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use freshet_protocol::{Extent, Vnode};
 
 use super::{Disk, Stored, StoredKey, or_unwind};
-use crate::key::Key;
+use crate::key::{Key, SPILLED_PREFETCH_KEYS};
+use crate::memory::{CACHE_LINE_BYTES, prefetch};
 use crate::run::Run;
 use crate::sorted::SortedRun;
 use crate::sorted::block::{self, BLOCK_BYTES, Entry};
@@ -17,9 +19,14 @@ use crate::sorted::scan::{self, Item, Scan, Stretch};
 use crate::table::{Kind, TableName};
 
 /// So many keys are looked up at once. It bounds the indexes that are in memory beyond their limit.
-const BATCH_KEYS_MAX: usize = 128;
+const BATCH_KEYS_MAX: usize = SPILLED_PREFETCH_KEYS;
+/// A vnode has about so many runs.
+const PLACES_PER_KEY_EXPECTED: usize = 8;
 /// An index's key with more bytes of rows than this is [`Stored::Large`]. Fewer are searched linearly.
 pub const SMALL_BYTES_MAX: usize = 2 * BLOCK_BYTES;
+
+/// The number of a key in the batch, a run of its vnode, and the partition of that in which the key falls.
+type Place<'a> = (usize, &'a SortedRun, usize);
 
 /// A block that may hold a key of the batch.
 struct Candidate {
@@ -79,35 +86,27 @@ impl Disk {
 
     fn read_keys(&self, table: TableName, keys: &[Key]) {
         self.trim_indexes();
-        let mut places = Vec::new();
+        // Each step below misses the processor's caches for every run, so it asks for what the next step will need.
+        let mut places = Vec::with_capacity(keys.len() * PLACES_PER_KEY_EXPECTED);
+        for run in keys.iter().flat_map(|key| self.runs(key.vnode)) {
+            prefetch(Arc::as_ptr(run));
+            prefetch(Arc::as_ptr(run).wrapping_byte_add(CACHE_LINE_BYTES));
+        }
+        for run in keys.iter().flat_map(|key| self.runs(key.vnode)) {
+            prefetch(run.fences().0.as_ptr());
+            prefetch(run.partitions.as_ptr());
+        }
         for (number, key) in keys.iter().enumerate() {
             for run in self.runs(key.vnode).iter().rev() {
                 let partition = run.fences().locate(Position::of_key(table, key.bytes));
                 places.extend(partition.map(|partition| (number, &**run, partition)));
             }
         }
-        self.load_indexes(places.iter().map(|&(_, run, partition)| (run, partition)));
-
         let mut found: Vec<Found> = keys.iter().map(|_| Found::default()).collect();
-        let hashes: Vec<u64> = keys.iter().map(|key| filter_hash(table, key.bytes)).collect();
-        let mut candidates = Vec::new();
-        for (number, run, partition) in places {
-            let start = Position::of_key(table, keys[number].bytes);
-            let block = self.with_index(run, partition, |index| {
-                index.may_contain(hashes[number]).then(|| {
-                    let block = index.locate(start);
-                    (block, run.extent_of(partition, index.bytes_of(block..block + 1)))
-                })
-            });
-            let Some((block, extent)) = block else { continue };
-            candidates.push(Candidate { key: number, extent, seed: block_seed(run.id, block) });
-            if table.kind() != Kind::Map {
-                let last = self.locate(run, Position { row: None, ..start }).unwrap_or(block);
-                found[number].blocks += u64::from(last.saturating_sub(block)) + 1;
-                found[number].is_large |= last > block;
-            }
-        }
-        self.read_candidates(table, keys, candidates, &mut found);
+        let mut later = if table.kind() == Kind::Map { self.put_off_uncached(&mut places) } else { Vec::new() };
+        self.search(table, keys, places, &mut found);
+        later.retain(|&(number, ..)| !found[number].is_decided);
+        self.search(table, keys, later, &mut found);
 
         for (key, found) in keys.iter().zip(found) {
             let stored = match &found.bytes {
@@ -119,6 +118,55 @@ impl Disk {
             };
             self.remember(table, *key, stored);
         }
+    }
+
+    /// Takes out each key's places from the first on whose index is not cached. A map's key may turn up in a newer run,
+    /// and then those indexes need not be read.
+    fn put_off_uncached<'a>(&self, places: &mut Vec<Place<'a>>) -> Vec<Place<'a>> {
+        let (indexes, mut key_put_off) = (self.indexes.borrow(), None);
+        let is_put_off = |&mut (number, run, partition): &mut Place| {
+            if !indexes.contains(run.partitions[partition].cached_at.load(Relaxed)) {
+                key_put_off = Some(number);
+            }
+            key_put_off == Some(number)
+        };
+        places.extract_if(.., is_put_off).collect()
+    }
+
+    /// Adds what these places hold to what has been found. The places of a key are neighbours, newest first.
+    fn search(&self, table: TableName, keys: &[Key], mut places: Vec<Place>, found: &mut [Found]) {
+        if places.is_empty() {
+            return;
+        }
+        self.load_indexes(places.iter().map(|&(_, run, partition)| (run, partition)));
+        let hashes: Vec<u64> = keys.iter().map(|key| filter_hash(table, key.bytes)).collect();
+        for &(number, run, partition) in &places {
+            self.with_index(run, partition, |index| index.prefetch_filter(hashes[number]));
+        }
+        places.retain(|&(number, run, partition)| {
+            self.with_index(run, partition, |index| {
+                let may_contain = index.may_contain(hashes[number]);
+                if may_contain {
+                    index.prefetch_fences();
+                }
+                may_contain
+            })
+        });
+        let mut candidates = Vec::with_capacity(places.len());
+        for (number, run, partition) in places {
+            let start = Position::of_key(table, keys[number].bytes);
+            let (block, extent) = self.with_index(run, partition, |index| {
+                let block = index.locate(start);
+                (block, run.extent_of(partition, index.bytes_of(block..block + 1)))
+            });
+            candidates.push(Candidate { key: number, extent, seed: block_seed(run.id, block) });
+            if table.kind() != Kind::Map {
+                let last = self.locate(run, Position { row: None, ..start }).unwrap_or(block);
+                found[number].blocks += u64::from(last.saturating_sub(block)) + 1;
+                found[number].is_large |= last > block;
+            }
+        }
+        self.read_candidates(table, keys, candidates, found);
     }
 
     /// The candidates of a key are neighbours, newest first. An index needs all, and a map only the first that has it.

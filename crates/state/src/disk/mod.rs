@@ -30,6 +30,11 @@ pub(crate) use lookup::SMALL_BYTES_MAX;
 /// The partitions' indexes may take up to this many thirds of the caches' memory. A missing one costs a read for
 /// every key that falls into it, even an absent one, so they come before records.
 const INDEX_THIRDS_MAX: usize = 2;
+/// Nor do they take more than this share of what all runs' indexes need, in percent. The indexes of runs that were merged
+/// away stay in the log until they are its oldest, and would otherwise come to fill it.
+const INDEX_LIVE_PERCENT_MAX: usize = 160;
+/// But they may always have this much, since the log is evicted in whole chunks.
+const INDEX_BYTES_MIN: usize = 256 * 1024;
 
 /// What a table unwinds with when a sorted run that it needs can't be read, from the local disk or from the store.
 /// The state is as it was before that read, so a restart mends whatever was half done.
@@ -38,6 +43,11 @@ pub struct Unreadable(pub String);
 
 fn or_unwind<T>(result: Result<T, RunError>) -> T {
     result.unwrap_or_else(|RunError(reason)| std::panic::resume_unwind(Box::new(Unreadable(reason))))
+}
+
+/// The stored size of these runs' indexes.
+fn index_bytes(runs: &[Arc<SortedRun>]) -> usize {
+    runs.iter().flat_map(|run| &run.partitions).map(|partition| partition.index_len as usize).sum()
 }
 
 /// One vnode's runs.
@@ -60,9 +70,11 @@ pub(crate) struct Disk {
     /// By vnode. It is empty until there is a run.
     pub stacks: Vec<Stack>,
     /// What both caches together may hold between two calls of an operator.
-    pub cache_bytes_max: usize,
+    cache_bytes_max: usize,
     records: RefCell<Cache>,
     indexes: RefCell<Log>,
+    /// The stored size of the indexes of all runs.
+    live_index_bytes: usize,
     /// What scans have read for the present call of an operator.
     scanned: RefCell<Vec<Vec<u8>>>,
     /// The blocks and indexes read so far.
@@ -126,16 +138,15 @@ impl<'a> StoredKey<'a> {
 }
 
 impl Disk {
-    /// The cache's hash table will take `table_bytes`, once anything is cached.
-    pub fn new(reader: Arc<dyn RunReader>, table_bytes: usize) -> Self {
-        let mut records = Cache::default();
-        records.table_bytes = table_bytes;
+    /// The caches may take `cache_bytes_max` until [`Disk::limit_caches`] says otherwise.
+    pub fn new(reader: Arc<dyn RunReader>, cache_bytes_max: usize) -> Self {
         Self {
             reader,
             stacks: Vec::new(),
-            cache_bytes_max: 0,
-            records: records.into(),
+            cache_bytes_max,
+            records: Cache::new(cache_bytes_max).into(),
             indexes: RefCell::default(),
+            live_index_bytes: 0,
             scanned: RefCell::default(),
             reads: Cell::new(0),
             unannounced_reads: Cell::new(0),
@@ -150,6 +161,15 @@ impl Disk {
     /// The memory of the caches.
     pub fn cache_bytes(&self) -> usize {
         self.records.borrow().footprint() + self.indexes.borrow().footprint()
+    }
+
+    /// Sets what both caches together may hold, and evicts the rest. Call it a few times a second.
+    pub fn limit_caches(&mut self, bytes: usize) {
+        self.cache_bytes_max = bytes;
+        self.trim();
+        if !self.stacks.is_empty() {
+            self.records.get_mut().fit_table(bytes.saturating_sub(self.indexes.get_mut().footprint()));
+        }
     }
 
     /// Evicts what the caches hold beyond their limit.
@@ -167,7 +187,8 @@ impl Disk {
 
     /// No slice of an index outlives the method that reads it, so these can be evicted at any time.
     fn trim_indexes(&self) {
-        self.indexes.borrow_mut().trim(self.cache_bytes_max / 3 * INDEX_THIRDS_MAX);
+        let needed = self.live_index_bytes / 100 * INDEX_LIVE_PERCENT_MAX + INDEX_BYTES_MIN;
+        self.indexes.borrow_mut().trim(needed.min(self.cache_bytes_max / 3 * INDEX_THIRDS_MAX));
     }
 
     /// Changes a vnode's list of runs, and returns those that were replaced. The caches are left as they are.
@@ -180,7 +201,8 @@ impl Disk {
         if !stack.runs.get(place.clone()).is_some_and(|runs| runs.iter().map(|run| &run.id).eq(&edit.replaces)) {
             return Err(Malformed("a merge replaces runs that are not there"));
         }
-        let replaced = stack.runs.splice(place, edit.run.clone()).collect();
+        let replaced: Vec<_> = stack.runs.splice(place, edit.run.clone()).collect();
+        self.live_index_bytes = self.live_index_bytes + index_bytes(edit.run.as_slice()) - index_bytes(&replaced);
         stack.footprint = stack.runs.iter().map(|run| run.footprint()).sum();
         Ok(replaced)
     }
@@ -188,6 +210,7 @@ impl Disk {
     /// Forgets a vnode's runs and all that is cached of them, and returns the runs.
     pub fn clear(&mut self, vnode: Vnode) -> Vec<Arc<SortedRun>> {
         let Some(stack) = self.stacks.get_mut(vnode.index()) else { return Vec::new() };
+        self.live_index_bytes -= index_bytes(&stack.runs);
         let valid_from = self.records.get_mut().log.end();
         std::mem::replace(stack, Stack { valid_from, bags_valid_from: valid_from, ..Stack::default() }).runs
     }

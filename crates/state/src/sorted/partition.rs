@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use super::SortedRun;
 use super::block::u32_at;
 use super::fences::{Fences, Position};
+use crate::memory::{CACHE_LINE_BYTES, prefetch};
 use crate::table::TableName;
 
 /// Every partition but a run's last has this many blocks.
@@ -21,6 +22,8 @@ pub const PARTITION_BLOCKS: u32 = 32;
 /// With this many bits for each key, about one absent key in 55 passes a filter.
 const FILTER_BITS_PER_KEY: usize = 10;
 const BITS_SET_PER_KEY: u32 = 5;
+/// The fences of a partition with short keys fit in so many cache lines.
+const PREFETCHED_FENCE_LINES_MAX: usize = 12;
 
 #[derive(Serialize, Deserialize)]
 pub struct Partition {
@@ -91,6 +94,21 @@ impl PartitionIndex<'_> {
     pub fn may_contain(self, hash: u64) -> bool {
         let (word, mask) = filter_bits(hash, self.filter.len());
         self.filter.get(word).is_some_and(|word| u64::from_le_bytes(*word) & mask == mask)
+    }
+
+    /// Asks the processor for what [`PartitionIndex::may_contain`] will read.
+    #[inline]
+    pub fn prefetch_filter(self, hash: u64) {
+        prefetch(self.filter.as_ptr().wrapping_add(filter_bits(hash, self.filter.len()).0));
+    }
+
+    /// Asks the processor for what [`PartitionIndex::locate`] and [`PartitionIndex::bytes_of`] will read.
+    #[inline]
+    pub fn prefetch_fences(self) {
+        let fences = self.fences.0.chunks(CACHE_LINE_BYTES).take(PREFETCHED_FENCE_LINES_MAX);
+        for line in self.ends.chunks(CACHE_LINE_BYTES).chain(fences) {
+            prefetch(line.as_ptr());
+        }
     }
 
     /// The block in which a position of this partition falls.

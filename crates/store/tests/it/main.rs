@@ -31,6 +31,29 @@ async fn a_cut_or_missing_object_is_named() {
 }
 
 #[tokio::test]
+async fn any_change_to_an_object_fails_its_verification() {
+    let (folder, store) = open().await;
+    let mut object = store.object(Kind::State, Epoch(3));
+    object.push(Block::pack(b"a block"));
+    let key = object.push_plain(b"plain bytes").object;
+    store.put(object).await;
+    let file = folder.path().join(key.to_string());
+    let stored = std::fs::read(&file).unwrap();
+    assert_eq!(store.verify_object(key).await, Ok(stored.len() as u64));
+    for position in 0..stored.len() {
+        let mut flipped = stored.clone();
+        flipped[position] ^= 1;
+        for damaged in [&flipped, &stored[..position]] {
+            std::fs::write(&file, damaged).unwrap();
+            assert!(matches!(store.verify_object(key).await, Err(StoreError::Damaged { .. })), "at {position}");
+        }
+    }
+    let other = freshet_protocol::ObjectKey { nonce: key.nonce ^ 1, ..key };
+    std::fs::write(folder.path().join(other.to_string()), stored).unwrap();
+    assert!(matches!(store.verify_object(other).await, Err(StoreError::Damaged { .. })));
+}
+
+#[tokio::test]
 async fn one_create_wins_and_a_repeat_knows_its_own() {
     let (_folder, store) = open().await;
     store.probe("here").await.unwrap();

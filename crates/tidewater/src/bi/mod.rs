@@ -1,7 +1,8 @@
-//! The BI mix: 1,200 queries as dashboard tools put them together, in 600 shapes with two sets of constants each.
+//! The BI mix: 1,200 queries like those that dashboard tools generate, in 600 shapes with two sets of constants each.
 //!
-//! It was frozen before the engine was tuned, and a test pins its text. A change here makes figures incomparable.
-//! Every order is total and every result is small enough for a screen.
+//! The mix was frozen before the engine was tuned, and a test pins its text, because any change here would make new
+//! figures incomparable with old ones. Every `ORDER BY` in it is a total order, and every result is small enough for a
+//! screen.
 
 mod model;
 
@@ -14,7 +15,7 @@ use crate::{View, random::Choices};
 const SEED: u64 = 4;
 const SHAPES: u64 = 600;
 const VIEWS: u64 = 1200;
-/// Each fact, and the percentage of the shapes that read it.
+/// Each fact table, and the percentage of the shapes that read it.
 static FACTS: [(&Source, i64); 4] = [(&PINGS, 30), (&MOVES, 25), (&SHIPMENT_FACTS, 40), (&VISITS, 5)];
 
 pub fn views() -> Vec<View> {
@@ -32,7 +33,7 @@ type Field = (String, Kind);
 struct Writer {
     shape: Choices,
     constants: Choices,
-    /// Of all the tables joined so far.
+    /// The fields of all the tables that have been joined so far.
     fields: Vec<Field>,
     used: Vec<String>,
 }
@@ -69,7 +70,8 @@ impl Writer {
         joins
     }
 
-    /// A field of a wanted kind, and a fresh one if any is left. Later tables are likelier, so that most joins matter.
+    /// Picks a field of a wanted kind, preferring one that the query has not used yet. Fields of tables that were
+    /// joined later are more likely, so that most joins affect the result.
     fn field(&mut self, wanted: impl Fn(&Kind) -> bool) -> Field {
         let (used, fresh): (Vec<_>, Vec<_>) =
             self.fields.iter().filter(|(_, kind)| wanted(kind)).partition(|(text, _)| self.used.contains(text));
@@ -120,7 +122,7 @@ impl Writer {
         }
     }
 
-    /// An aggregate that any engine computes exactly, and so can be ranked by.
+    /// An aggregate that every engine computes exactly, so that ranking by it gives the same order in all of them.
     fn exact_aggregate(&mut self) -> String {
         match self.shape.below(10) {
             0..4 => "count(*)".to_owned(),
@@ -148,7 +150,7 @@ impl Writer {
         (0..count).map(|n| format!("{} AS m{n}", self.aggregate())).collect()
     }
 
-    /// A number, a chart or a pivot table.
+    /// A plain aggregation, as for a single number, a chart or a pivot table.
     fn summary(&mut self) -> (Vec<String>, String) {
         let mut groups = Vec::new();
         for _ in 0..*self.shape.pick(&[0, 1, 1, 1, 1, 2, 2]) {
@@ -167,7 +169,7 @@ impl Writer {
         (groups.chain(self.measures(count)).collect(), rest)
     }
 
-    /// A league table.
+    /// A ranking of groups by an aggregate.
     fn top_groups(&mut self) -> (Vec<String>, String) {
         let (group, _) = self.field(|kind| matches!(kind, Kind::Id(_) | Kind::Name));
         let mut select = vec![format!("{group} AS g0"), format!("{} AS score", self.exact_aggregate())];
@@ -177,7 +179,7 @@ impl Writer {
         (select, format!(" GROUP BY 1 ORDER BY score{direction}, g0 LIMIT {}", self.constants.pick(&[5, 10, 20, 50])))
     }
 
-    /// A work list.
+    /// The first few shipments in some order, as for a work list.
     fn top_rows(&mut self) -> (Vec<String>, String) {
         let order = *self.shape.pick(&["f.value_usd DESC", "f.eta", "f.eta DESC", "f.due_at, f.value_usd DESC"]);
         let detail = self.field(|kind| matches!(kind, Kind::Word(_) | Kind::Name | Kind::Id(_))).0;

@@ -18,6 +18,8 @@ use freshet_protocol::{Epoch, Extent, Kind, ObjectKey};
 use freshet_store::ClusterId;
 use rustix::fs::SeekFrom;
 
+use super::direct;
+
 /// Files are written in whole pages, so that a page that is not a hole is right.
 pub const PAGE_BYTES: u64 = 4096;
 /// The cache leaves this share of its file system free, or `RESERVED_BYTES_MAX` if that is less.
@@ -51,6 +53,8 @@ fn pages_of(extents: &[Extent]) -> Vec<Range<u64>> {
 pub struct Folder {
     path: PathBuf,
     bytes_max: u64,
+    /// Whether its files are kept out of the page cache.
+    is_direct: bool,
     /// The folder itself, held open for its lock.
     lock: Mutex<Option<File>>,
     files: Mutex<BTreeMap<ObjectKey, Arc<CachedFile>>>,
@@ -61,6 +65,10 @@ pub struct Folder {
 
 pub struct CachedFile {
     file: File,
+    /// The same file, opened for reads that bypass the page cache, if the folder asks for that and can have it.
+    direct: Option<File>,
+    /// It was written since its pages were last dropped from the page cache.
+    has_new_pages: AtomicBool,
     /// It gave wrong bytes where it had no hole, so all that is wanted of it should be downloaded again.
     is_damaged: AtomicBool,
     /// A read has failed, so what was believed to be there should be checked.
@@ -118,13 +126,13 @@ fn remove_cluster_if_unused(folder: &Path) {
 
 impl Folder {
     /// Opens a cluster's folder, and removes those of the other clusters that are not running.
-    pub fn open(root: &Path, cluster: ClusterId, bytes_max: u64) -> Folder {
+    pub fn open(root: &Path, cluster: ClusterId, bytes_max: u64, is_direct: bool) -> Folder {
         let path = root.join(folder_name(cluster));
         for other in entries_named(root, is_folder_name).filter(|other| *other != path) {
             remove_cluster_if_unused(&other);
         }
         let (lock, files, bytes, room) = Default::default();
-        let folder = Folder { path, bytes_max, lock, files, bytes, room };
+        let folder = Folder { path, bytes_max, is_direct, lock, files, bytes, room };
         folder.survey(&BTreeMap::new(), false);
         folder
     }
@@ -146,6 +154,11 @@ impl Folder {
         Ok(())
     }
 
+    pub fn anonymous_file(&self) -> io::Result<File> {
+        self.create()?;
+        tempfile::tempfile_in(&self.path)
+    }
+
     fn files(&self) -> MutexGuard<'_, BTreeMap<ObjectKey, Arc<CachedFile>>> {
         self.files.lock().expect("bookkeeping can't panic")
     }
@@ -158,12 +171,13 @@ impl Folder {
             self.create()?;
         }
         let path = self.path.join(file_name(object));
-        let file = File::options().read(true).write(true).create(create).truncate(false).open(path)?;
+        let file = File::options().read(true).write(true).create(create).truncate(false).open(&path)?;
         _ = file.lock_shared();
         #[cfg(target_os = "linux")]
         let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
-        let file =
-            Arc::new(CachedFile { file, is_damaged: AtomicBool::new(false), has_failed: AtomicBool::new(false) });
+        let direct = if self.is_direct { direct::open(&path).ok() } else { None };
+        let (has_new_pages, is_damaged, has_failed) = (AtomicBool::new(true), false.into(), false.into());
+        let file = Arc::new(CachedFile { file, direct, has_new_pages, is_damaged, has_failed });
         Ok(Arc::clone(self.files().entry(object).or_insert(file)))
     }
 
@@ -176,7 +190,19 @@ impl Folder {
         let len = bytes.len() as u64;
         self.room.fetch_update(Relaxed, Relaxed, |room| room.checked_sub(len)).or(Err(io::ErrorKind::StorageFull))?;
         self.bytes.fetch_add(len, Relaxed);
-        self.open_file(object, true)?.file.write_all_at(bytes, offset)
+        let file = self.open_file(object, true)?;
+        let outcome = file.file.write_all_at(bytes, offset);
+        file.has_new_pages.store(true, Relaxed);
+        outcome
+    }
+
+    /// Drops from the page cache what was written to the files that are read directly.
+    pub fn evict_written(&self) {
+        let is_due = |file: &&Arc<CachedFile>| file.direct.is_some() && file.has_new_pages.swap(false, Relaxed);
+        let due: Vec<Arc<CachedFile>> = self.files().values().filter(is_due).cloned().collect();
+        for file in due {
+            direct::evict(&file.file);
+        }
     }
 
     pub fn bytes(&self) -> u64 {
@@ -266,6 +292,11 @@ impl CachedFile {
         is_alone
     }
 
+    /// The file for [`direct::read`], unless it is to be read through the page cache.
+    pub fn direct(&self) -> Option<&File> {
+        self.direct.as_ref()
+    }
+
     /// Whether the extent has been written, rightly or not.
     pub fn has(&self, extent: Extent) -> bool {
         let first_hole = rustix::fs::seek(&self.file, SeekFrom::Hole(extent.offset));
@@ -312,7 +343,7 @@ mod tests {
     const OBJECT: ObjectKey = ObjectKey { kind: Kind::State, born: Epoch(7), nonce: 0xabc };
 
     fn open(root: &Path, cluster: u64) -> Folder {
-        Folder::open(root, ClusterId(cluster), u64::MAX)
+        Folder::open(root, ClusterId(cluster), u64::MAX, false)
     }
 
     #[test]

@@ -48,18 +48,29 @@ struct Keeper {
     /// As of the last sweep.
     unused: BTreeSet<PathBuf>,
     swept: Instant,
+    /// When written pages were last dropped from the page cache.
+    evicted: Instant,
 }
 
 /// Runs until the cache is dropped.
 pub fn run(cache: &Weak<DiskCache>) {
     IS_BACKGROUND.set(true);
-    let mut keeper =
-        Keeper { is_mirroring: true, present: BTreeMap::new(), unused: BTreeSet::new(), swept: Instant::now() };
+    let mut keeper = Keeper {
+        is_mirroring: true,
+        present: BTreeMap::new(),
+        unused: BTreeSet::new(),
+        swept: Instant::now(),
+        evicted: Instant::now(),
+    };
     while let Some(cache) = cache.upgrade() {
         let (wanted, version) = {
             let shared = cache.shared();
             (Arc::clone(&shared.wanted), shared.version)
         };
+        if keeper.evicted.elapsed() >= SURVEY_INTERVAL {
+            cache.folder.evict_written();
+            keeper.evicted = Instant::now();
+        }
         if !keeper.round(&cache, &wanted, version) {
             drop(cache.changed.wait_timeout_while(cache.shared(), SURVEY_INTERVAL, |shared| shared.version == version));
         }

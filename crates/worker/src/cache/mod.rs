@@ -6,6 +6,8 @@
 //! `folder` keeps the files, and `keeper` downloads the runs that the worker wants and lets go of the others. This
 //! module serves the engine's reads. They block its thread, but are issued together, so that the disk works on many.
 
+#[cfg_attr(not(target_os = "linux"), path = "direct_unsupported.rs")]
+mod direct;
 mod folder;
 mod keeper;
 
@@ -22,7 +24,7 @@ use freshet_protocol::{Extent, ObjectKey};
 use freshet_store::Store;
 use tokio::runtime::Handle;
 
-use folder::{Folder, widen};
+use folder::{CachedFile, Folder, widen};
 pub(crate) use keeper::Wanted;
 
 /// A read that goes to the store takes at least so many aligned bytes, and leaves them on the disk. The request costs
@@ -70,9 +72,14 @@ impl std::fmt::Debug for DiskCache {
 impl DiskCache {
     /// Keeps the runs of the store's cluster under `root`, in at most `bytes_max`. It removes the files of clusters
     /// that no running node uses. Call it within the runtime that is to read the store.
-    pub fn open(root: &Path, bytes_max: u64, store: Store) -> std::io::Result<Arc<DiskCache>> {
+    ///
+    /// With `is_direct` its files are kept out of the kernel's page cache. That fails where `io_uring` is not allowed.
+    pub fn open(root: &Path, bytes_max: u64, is_direct: bool, store: Store) -> std::io::Result<Arc<DiskCache>> {
+        if is_direct {
+            DiskCache::check_direct_io()?;
+        }
         let cache = Arc::new(DiskCache {
-            folder: Folder::open(root, store.cluster_id(), bytes_max),
+            folder: Folder::open(root, store.cluster_id(), bytes_max, is_direct),
             store,
             runtime: Handle::current(),
             shared: Mutex::default(),
@@ -82,6 +89,12 @@ impl DiskCache {
         let weak = Arc::downgrade(&cache);
         std::thread::Builder::new().name("cache".into()).spawn(move || keeper::run(&weak))?;
         Ok(cache)
+    }
+
+    /// Fails if this system can't keep a cache out of the page cache.
+    pub fn check_direct_io() -> std::io::Result<()> {
+        direct::check_support()
+            .map_err(|error| std::io::Error::other(format!("direct I/O needs Linux's io_uring: {error}")))
     }
 
     fn shared(&self) -> MutexGuard<'_, Shared> {
@@ -115,6 +128,16 @@ impl DiskCache {
     /// The disk space that its files take.
     pub(crate) fn bytes(&self) -> u64 {
         self.folder.bytes()
+    }
+
+    /// Makes a file without a name on the cache's disk. It goes away with the process.
+    pub fn anonymous_file(&self) -> std::io::Result<std::fs::File> {
+        self.folder.anonymous_file()
+    }
+
+    /// The disk space that is free, and that the cache's size allows beside the sorted runs.
+    pub fn room(&self) -> u64 {
+        self.folder.room()
     }
 
     pub(crate) fn take_problem(&self) -> Option<String> {
@@ -154,13 +177,33 @@ impl DiskCache {
         }
     }
 
+    /// Reads the extents whose files bypass the page cache, and says for each extent whether it was accepted.
+    fn read_directly(
+        &self,
+        extents: &[Extent],
+        files: &[Option<Arc<CachedFile>>],
+        accept: &mut dyn FnMut(usize, &[u8]) -> bool,
+    ) -> Vec<bool> {
+        let mut is_accepted = vec![false; extents.len()];
+        let direct = |number: usize| Some((number, (files[number].as_ref()?.direct()?, extents[number])));
+        let (numbers, reads): (Vec<_>, Vec<_>) = (0..extents.len()).filter_map(direct).unzip();
+        if !reads.is_empty() {
+            let since = Instant::now();
+            direct::read(&reads, |at, bytes| is_accepted[numbers[at]] = accept(numbers[at], bytes));
+            self.note_wait(since);
+        }
+        is_accepted
+    }
+
     /// Returns the positions of the extents that the disk lacks, or has wrong.
     fn read_from_disk(&self, extents: &[Extent], accept: &mut dyn FnMut(usize, &[u8]) -> bool) -> Vec<usize> {
         let (mut buffer, mut slow, mut lacking) = (Vec::new(), Vec::new(), Vec::new());
-        for (number, &extent) in extents.iter().enumerate() {
-            match self.folder.file(extent.object) {
+        let files: Vec<_> = extents.iter().map(|extent| self.folder.file(extent.object)).collect();
+        let is_accepted = self.read_directly(extents, &files, accept);
+        for (number, file) in files.into_iter().enumerate().filter(|(number, _)| !is_accepted[*number]) {
+            match file {
                 None => lacking.push(number),
-                Some(file) if file.read_without_waiting(extent, &mut buffer) && accept(number, &buffer) => {}
+                Some(file) if file.read_without_waiting(extents[number], &mut buffer) && accept(number, &buffer) => {}
                 Some(file) => slow.push((number, file)),
             }
         }

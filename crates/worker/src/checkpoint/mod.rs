@@ -6,6 +6,7 @@
 //! An engine that is short of memory also flushes some vnodes to sorted `runs`. Those go into objects of their own,
 //! since they live much longer than links.
 
+mod arrangement;
 pub mod link;
 mod merge;
 mod rewrite;
@@ -24,6 +25,7 @@ use freshet_protocol::{Epoch, Kind, Vnode};
 use freshet_store::Block;
 
 use crate::node::breathe;
+pub use arrangement::Arrangement;
 pub use runs::Destination;
 pub use waste::Waste;
 
@@ -129,7 +131,7 @@ impl Captured {
     pub async fn upload(self, destination: Destination) -> Result<Part, RunError> {
         let Save { upto, late_rows, mut chains, changed_bytes, chain_links_max, merged, merging_since, .. } = self.save;
         let (store, includes_merges) = (destination.store.clone(), !merged.is_empty());
-        let changes = [merged, destination.run(self.flushes, upto).await?].concat();
+        let changes = [merged, destination.clone().run(self.flushes, upto).await?].concat();
         for change in &changes {
             let runs = &mut chains.entry(change.vnode).or_insert(Chain::EMPTY).runs;
             runs.retain(|extent| !change.removed.contains(extent));
@@ -154,7 +156,8 @@ impl Captured {
                 pieces.entry(vnode).or_default().splice(..0, older);
             }
         }
-        let mut object = store.object(Kind::State, upto);
+        let (mut object, mut pieces) = (store.object(Kind::State, upto), Vec::from_iter(pieces));
+        pieces.sort_by_key(|(vnode, _)| destination.arrangement.group_of(*vnode));
         for (vnode, pieces) in pieces {
             let link = object.push(Block::plain(&pieces));
             chains.entry(vnode).or_insert(Chain::EMPTY).links.push(link);
@@ -190,8 +193,26 @@ mod tests {
         let (after, upto) = (Epoch(u64::from(epoch) - 1), Epoch(epoch.into()));
         let save = Save { after, upto, chains, changed_bytes: 1, chain_links_max: Some(64), ..Save::default() };
         let captured = Captured { save, sections: [(VNODE, vec![epoch].into())].into(), ..Captured::default() };
-        let destination = Destination::new(store.clone(), &crate::Config::new("".into(), "".into(), 1, 0));
-        captured.upload(destination).await.unwrap().chains
+        captured.upload(destination(store, Arrangement::default())).await.unwrap().chains
+    }
+
+    fn destination(store: &Store, arrangement: Arrangement) -> Destination {
+        Destination::new(store.clone(), &crate::Config::new("".into(), "".into(), 1, 0), arrangement)
+    }
+
+    #[tokio::test]
+    async fn the_vnodes_of_one_heir_are_side_by_side() {
+        let (store, mut arrangement) = (Store::over(Arc::new(InMemory::new()), 0), Arrangement::default());
+        let heirs = [0, 1, 2].map(|heir| Vec::from_iter((0..30).filter(|vnode| vnode % 3 == heir).map(Vnode)));
+        arrangement.regroup(&heirs);
+        let sections = (0..30).map(|vnode| (Vnode(vnode), vec![1].into())).collect();
+        let captured =
+            Captured { save: Save { changed_bytes: 30, ..Save::default() }, sections, ..Captured::default() };
+        let chains = captured.upload(destination(&store, arrangement)).await.unwrap().chains;
+        for pair in heirs.iter().flat_map(|vnodes| vnodes.windows(2)) {
+            let [first, second] = [pair[0], pair[1]].map(|vnode| chains[&vnode].links[0]);
+            assert_eq!(first.offset + u64::from(first.len), second.offset);
+        }
     }
 
     #[tokio::test]

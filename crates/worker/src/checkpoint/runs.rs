@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use freshet_protocol::runs::{RunChange, RunError, RunJob, RunWriter};
-use freshet_protocol::{Epoch, Extent, Kind};
+use freshet_protocol::{Epoch, Extent, Kind, Vnode};
 use freshet_store::{Object, Store};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use tokio::sync::mpsc::error::TrySendError;
 use tokio::sync::{mpsc, oneshot};
 
+use super::Arrangement;
 use crate::Config;
 use crate::cache::{DiskCache, IS_BACKGROUND};
 
@@ -24,15 +25,17 @@ const UPLOADS_MAX: usize = 2;
 #[derive(Clone)]
 pub struct Destination {
     pub store: Store,
+    pub arrangement: Arrangement,
     cache: Option<Arc<DiskCache>>,
     object_bytes: u64,
 }
 
 impl Destination {
-    pub fn new(store: Store, config: &Config) -> Destination {
+    pub fn new(store: Store, config: &Config, arrangement: Arrangement) -> Destination {
         let share = config.memory_budget / u64::from(config.threads.max(1)) / OBJECT_SHARE;
         Destination {
             store,
+            arrangement,
             cache: config.cache.clone(),
             object_bytes: share.clamp(OBJECT_BYTES_MIN, OBJECT_BYTES_MAX),
         }
@@ -81,7 +84,7 @@ impl ObjectWriter {
 
 impl RunWriter for ObjectWriter {
     fn append(&mut self, bytes: &[u8]) -> Result<Extent, RunError> {
-        let Destination { store, cache, object_bytes } = &self.destination;
+        let Destination { store, cache, object_bytes, .. } = &self.destination;
         let object = self.open.get_or_insert_with(|| store.object(Kind::State, self.born));
         let extent = object.push_plain(bytes);
         if let Some(cache) = cache {
@@ -95,5 +98,9 @@ impl RunWriter for ObjectWriter {
 
     fn nonce(&mut self) -> u64 {
         self.destination.store.nonce()
+    }
+
+    fn group_of(&self, vnode: Vnode) -> u32 {
+        self.destination.arrangement.group_of(vnode)
     }
 }

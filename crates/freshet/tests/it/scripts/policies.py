@@ -11,6 +11,7 @@ import hmac
 import itertools
 import json
 import os
+import socket
 import sys
 import time
 import urllib.error
@@ -254,6 +255,121 @@ def attacks():
     assert [rows(ann, f"SELECT id FROM late WHERE id = {id} ORDER BY n LIMIT 1") for id in (1, 2, 3)] == [[[1]], [[2]], []]
     admin("DROP POLICY failing ON late")
     assert len(rows(ann, "SELECT id FROM late")) == 4
+
+
+def websocket(token, **parameters):
+    """Gives all that arrives on a WebSocket until its first snapshot has."""
+    address = urllib.parse.urlsplit(gateways[0])
+    with socket.create_connection((address.hostname, address.port), 60) as connection:
+        query = urllib.parse.urlencode(parameters | {"access_token": token})
+        headers = "Upgrade: websocket\r\nConnection: upgrade\r\nSec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA=="
+        connection.sendall(f"GET /v1/subscribe?{query} HTTP/1.1\r\nHost: localhost\r\n{headers}\r\n\r\n".encode())
+        received = b""
+        while b"}}" not in received and (more := connection.recv(65536)):
+            received += more
+        return received
+
+
+def hidden_rows_change_nothing():
+    """Each request must get the same answer from two relations that differ only in their hidden rows."""
+    make_token("dispatcher", subscribe=["*"])
+    ann = sign(port=1)
+    session = connect(ann)
+    policies = {"indexed": OWN_PORT, "computed": f"port + 0 = ({CLAIMS} ->> 'port')::int OR secret = 'shared'"}
+    queries = [
+        f"SELECT {select} FROM R WHERE {condition} {rest}"
+        for select, rest in [("*", ""), ("id", "ORDER BY n DESC, id LIMIT 2 OFFSET 1"), ("count(*), max(secret), sum(10 / n)", ""), ("secret::int", "ORDER BY 1 LIMIT 1")]
+        for condition in ["true", "id = 2", "id = 500", "id IN (1, 500)", "port = 2", "port IN (1, 2)", "port IS NULL", "secret = 'HIDDEN'", "secret > '1'", "secret = 'HIDDEN' AND 1 / n = 1", "CASE WHEN secret = 'HIDDEN' THEN 1 / n ELSE 1 END = 1"]
+    ]
+    for kind, policy in policies.items():
+        for name in [f"{kind}_a", f"{kind}_b"]:
+            admin(f"""
+                CREATE TABLE {name} (id INT PRIMARY KEY, port INT, secret TEXT, n INT);
+                CREATE MATERIALIZED VIEW {name}_view AS SELECT * FROM {name};
+                CREATE INDEX ON {name}_view (secret, n); CREATE INDEX ON {name}_view (port, n); CREATE INDEX ON {name} (secret);
+                CREATE VIEW {name}_plain AS SELECT * FROM {name}_view; CREATE VIEW {name}_plainer AS SELECT * FROM {name}_plain;
+                CREATE POLICY own ON {name} USING ({policy}); CREATE POLICY own ON {name}_view USING ({policy});
+                INSERT INTO {name} SELECT i, 1, i::text, i FROM generate_series(1, 5) i""")
+        epoch = admin(f"INSERT INTO {kind}_b SELECT i, nullif(2 * (i % 2), 0), 'HIDDEN', i % 100 FROM generate_series(6, 1000) i")
+
+        def answers(query):
+            try:
+                over_postgres = sorted(session.execute(query))
+            except psycopg.Error as error:
+                over_postgres = str(error)
+            body = call(ann, f"/v1/sql?min_epoch={epoch}", query)[1]
+            live = call(ann, "/v1/fetch?" + urllib.parse.urlencode({"query.q": query}))[1]["messages"][0]["views"]["q"]
+            return over_postgres, sorted(body.get("rows", [])), body.get("error"), sorted(live.get("rows", [])), live.get("error")
+
+        def compare(suffix, query):
+            without, beside = (answers(query.replace(" R ", f" {kind}_{twin}{suffix} ")) for twin in "ab")
+            assert without == beside, (kind, suffix, query, without, beside)
+
+        rows(ann, f"SELECT * FROM {kind}_b", epoch)
+        with ThreadPoolExecutor(16) as pool:
+            list(pool.map(lambda pair: compare(*pair), itertools.product(["", "_view", "_plainer"], queries)))
+        view = f"{kind}_b_view"
+        events = urllib.request.Request(f"{gateways[0]}/v1/subscribe?views={view}&access_token={ann}", headers={"Accept": "text/event-stream"})
+        for received in [websocket(ann, views=view), next(line for line in urllib.request.urlopen(events) if line.startswith(b"data"))]:
+            assert b'[5,1,"5",5]' in received and b"HIDDEN" not in received, received
+
+
+def inherited_errors():
+    """A view without a policy may be meant for everybody, as a total is. Its error must not quote what it is computed from."""
+    make_token("dispatcher", subscribe=["*"])
+    ann = sign(port=1)
+    admin("""CREATE TABLE t (id INT PRIMARY KEY, port INT, secret TEXT);
+        CREATE MATERIALIZED VIEW parsed AS SELECT id, port, secret::int FROM t; CREATE VIEW plain AS SELECT * FROM parsed;
+        CREATE MATERIALIZED VIEW totals AS SELECT port, count(*) FROM plain GROUP BY port""")
+    interests = [{"views": "totals"}, {"query.q": "SELECT * FROM totals WHERE port = 1"}]
+    opened_before = [subscribe(ann, **interest) for interest in interests]
+    for stream in opened_before:
+        next(stream)
+    admin(f"CREATE POLICY own ON parsed USING ({OWN_PORT})")
+    epoch = admin("INSERT INTO t VALUES (1, 2, 'HIDDEN')")
+    while sum("HIDDEN" in str(view) for view in call("root", "/v1/status")[1]["failing_views"]) < 2:
+        time.sleep(0.1)
+    seen = [next(stream) for stream in opened_before + [subscribe(ann, **interest) for interest in interests]]
+    queries = ["SELECT * FROM totals", "SELECT * FROM totals WHERE port = 1", "SELECT sum(count) FROM totals"]
+    seen += [call(ann, f"/v1/sql?min_epoch={epoch}", query) for query in queries] + [call(ann, "/v1/status")]
+    for answer in seen:
+        assert "invalid_text_representation" in str(answer) and "HIDDEN" not in str(answer), answer
+    assert "HIDDEN" in str(next(subscribe("root", views="totals")))
+    admin("DROP POLICY own ON parsed")
+    assert "HIDDEN" in str(call(ann, "/v1/sql", "SELECT * FROM totals"))
+
+
+def resuming():
+    """No cursor leads to a hidden row, whatever happened to the view since."""
+    make_token("dispatcher", subscribe=["*"])
+    ann = sign(port=1)
+    first = admin(f"""CREATE TABLE t (id INT PRIMARY KEY, port INT, secret TEXT, number TEXT);
+        CREATE MATERIALIZED VIEW v AS SELECT id, port, secret, number::int FROM t; CREATE INDEX ON v (secret);
+        CREATE POLICY own ON v USING ({OWN_PORT}); INSERT INTO t VALUES (1, 1, 'mine', '1')""")
+    interests = [{"views": "v"}] + [
+        {"query.q": f"SELECT {rest}"}
+        for rest in ["* FROM v", "* FROM v WHERE secret = 'HIDDEN'", "max(secret), min(secret) FROM v", "* FROM v ORDER BY id DESC LIMIT 1"]
+    ]
+    for statement in [
+        "INSERT INTO t VALUES (777, 2, 'HIDDEN', '2')",
+        "INSERT INTO t VALUES (778, 2, 'HIDDEN', 'HIDDEN')",
+        "DELETE FROM t WHERE id = 777",
+        "UPDATE t SET number = '3' WHERE id = 778",
+        "UPDATE t SET number = 'HIDDEN again' WHERE id = 778",
+        "DELETE FROM t WHERE id = 778",
+        "DROP POLICY own ON v",
+    ]:
+        last = admin(statement)
+        rows("root", "SELECT count(*) FROM t", last)
+        # She names each query anew, so that it is loaded at her epoch.
+        def resume(after, interest):
+            named = {name.replace(".q", f".q{last}_{after}"): value for name, value in interest.items()}
+            status, body = call(ann, "/v1/fetch?" + urllib.parse.urlencode(named | {"after": after, "wait_ms": 0}))
+            views = str([message.get("views") for message in body["messages"]])
+            assert status == 200 and not any(word in views for word in ["HIDDEN", "777", "778"]), (statement, after, body)
+
+        with ThreadPoolExecutor(32) as pool:
+            list(pool.map(lambda pair: resume(*pair), itertools.product(range(max(1, first - 2), last + 1), interests)))
 
 
 def races():

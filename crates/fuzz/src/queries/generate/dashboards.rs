@@ -85,7 +85,7 @@ const CALLS: [&str; 19] = [
     "bool_or(@.c1 > #)",
     "percentile_disc(0.5) WITHIN GROUP (ORDER BY @.c1)",
 ];
-const WINDOWS: [&str; 14] = [
+const WINDOWS: [&str; 22] = [
     "f.c2 > now()::timestamp - interval '#0 minutes'",
     "f.c2 >= now()::timestamp - interval '1# minutes'",
     "f.c2 < now()::timestamp - interval '# minutes'",
@@ -100,6 +100,21 @@ const WINDOWS: [&str; 14] = [
     "f.c1 < (SELECT c6 * 1.5 FROM clock)",
     "f.c5 >= (SELECT c5 FROM clock)",
     "f.c2::date >= (now() - interval '#0 minutes')::date",
+    "f.c2 + interval '1# minutes' > now()::timestamp",
+    "f.c2 - interval '# minutes' <= (SELECT c2 FROM clock)",
+    "f.c2 > (SELECT c2 - interval '1# minutes' FROM clock)",
+    "f.c2::date = (now() - interval '#0 minutes')::date",
+    "date_trunc('hour', f.c2) = date_trunc('hour', now()::timestamp)",
+    "f.c2 = (SELECT c2 FROM clock)",
+    "f.c2 + f.c1 * interval '1 minute' > now()::timestamp",
+    "f.c1 + f.c3 > (SELECT c1 FROM clock)",
+];
+const JOINED_WINDOWS: [&str; 5] = [
+    "@.c2 > k.c2 - interval '1# minutes'",
+    "f.c2 BETWEEN k.c2 - interval '1# minutes' AND k.c2",
+    "f.c1 <= k.c1 AND k.c5 <> 'w#'",
+    "(f.c7 > k.c7 OR f.c5 = k.c5)",
+    "f.c3 = k.c3 AND f.c6 < k.c6",
 ];
 /// Views that others read in place of a table, with the same columns.
 const BLOCKS: [(&str, usize, &str); 2] = [
@@ -127,6 +142,8 @@ pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
     let is_crowded = bulk < 100 && rng.random_bool(0.04);
     let facts = if is_crowded { &FACTS[..1] } else { &FACTS[..] };
     let facts = if is_crowded && rng.random() { &FACTS[1..2] } else { facts };
+    // Many facts would have too many partners in a join with other facts.
+    let second_facts = if bulk < 100 { *[0.0, 0.1, 0.8].choose(&mut rng).expect("there are choices") } else { 0.0 };
     let shaking = *[0.0, 0.2, 0.7].choose(&mut rng).expect("there are choices");
     let view = |name: String, query: String| View { name, query, is_materialized: true };
 
@@ -142,10 +159,11 @@ pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
                 0 => rng.random_range(8..40),
                 _ => rng.random_range(1..6),
             };
-            let created =
-                (views..views + count).map(|number| view(format!("v{number}"), query(facts, windows, &mut rng)));
+            let created = (views..views + count)
+                .map(|number| view(format!("v{number}"), query(facts, windows, second_facts, &mut rng)));
             steps.push(Step::Create(created.collect()));
             views += count;
+            steps.extend(rankings(seed, epoch).map(Step::Create));
         }
         steps.extend(rng.random_bool(0.3).then(|| Step::Drop(format!("v{}", rng.random_range(0..views)))));
         steps.extend(rng.random_bool(0.2).then(|| Step::Learn(rng.random())));
@@ -157,6 +175,45 @@ pub(in crate::queries) fn scenario(seed: u64) -> Scenario {
         steps.extend(rng.random_bool(0.4).then_some(Step::Compare));
     }
     Scenario { seed, members: rng.random_range(1..=4), tables: (0..TABLES.len()).map(table).collect(), steps }
+}
+
+/// Now and then, some rankings of the same many groups, so that they are shared and most of their groups are pruned.
+/// They draw from a generator of their own, which leaves the rest of the seed's scenario as it is without them.
+fn rankings(seed: u64, epoch: u32) -> Option<Vec<View>> {
+    const KEYS: [&str; 3] = ["f.c2", "f.c2, f.c1", "f.c3, f.c4, d.c5"];
+    const SCORES: [&str; 8] = [
+        "count(*)",
+        "sum(f.c6)",
+        "sum(d.c1)",
+        "max(f.c1 + d.c1)",
+        "min(d.c5)",
+        "count(*) FILTER (WHERE d.c1 > #)",
+        "sum(CASE WHEN f.c1 > # OR d.c5 = 'w#' THEN 1 ELSE 0 END)",
+        "round(avg(CASE WHEN d.c6 < #.5 THEN 1 ELSE 0 END), 2)",
+    ];
+    let rng = &mut SmallRng::seed_from_u64(!seed);
+    let (has_rankings, fact) = (rng.random_bool(0.3), TABLES[FACTS[rng.random_range(0..FACTS.len())]]);
+    let key = *KEYS.choose(rng).expect("there are keys");
+    let rng = &mut SmallRng::seed_from_u64(rng.random::<u64>() ^ u64::from(epoch));
+    let draw = |templates: &[&str], rng: &mut SmallRng| {
+        let text = templates.choose(rng).expect("there are templates").replace('@', ["f", "d"][rng.random_range(0..2)]);
+        text.replace('#', &rng.random_range(1..=4).to_string())
+    };
+    let ranking = |number| {
+        let (score, other, filter) = (draw(&SCORES, rng), draw(&SCORES, rng), draw(&FILTERS[..2], rng));
+        let direction = draw(&["", "DESC", "DESC NULLS LAST"], rng);
+        let having = draw(&["", "", "HAVING count(*) > 1", "HAVING max(@.c1) <> #"], rng);
+        let (facts, dimension) = (fact.0, TABLES[fact.2[0].expect("facts have a dimension")].0);
+        let columns = key.split(", ").enumerate().map(|(at, column)| format!("{column} AS g{at}")).collect::<Vec<_>>();
+        let query = format!(
+            "SELECT {score} AS score, {other} AS other, {} FROM {facts} f LEFT JOIN {dimension} d ON d.c0 = f.c3 \
+             WHERE {filter} GROUP BY {key} {having} ORDER BY score {direction}, {key} LIMIT {}",
+            columns.join(", "),
+            rng.random_range(1..3)
+        );
+        View { name: format!("r{epoch}_{number}"), query, is_materialized: true }
+    };
+    has_rankings.then(|| (0..3).map(ranking).collect())
 }
 
 /// The column that a table's key has its type and values from.
@@ -210,14 +267,27 @@ fn write(table: usize, bulk: usize, minute: i64, rng: &mut SmallRng) -> Step {
     Step::Write { table, operation, rows: (0..count).map(|_| row()).collect() }
 }
 
-/// `windows` are how likely the query is to have a sliding window, and the ones to choose from.
-fn query(facts: &[usize], (chance, windows): (f64, &[&str]), rng: &mut SmallRng) -> String {
+/// `windows` are how likely the query is to have a sliding window, and the ones to choose from. `second_facts` is how
+/// likely it is to have a join that is no lookup.
+fn query(facts: &[usize], (chance, windows): (f64, &[&str]), second_facts: f64, rng: &mut SmallRng) -> String {
     let relation = |table: usize, rng: &mut SmallRng| {
         let block = BLOCKS.iter().find(|(_, like, _)| *like == table && rng.random_bool(0.2));
         block.map_or(TABLES[table].0, |(name, ..)| name)
     };
     let fact = *facts.choose(rng).expect("there are facts");
     let (mut from, mut joined, mut next) = (format!("{} f", relation(fact, rng)), vec![("f".to_owned(), fact)], 0);
+    let mut filters = Vec::new();
+    if rng.random_bool(second_facts) {
+        let other = *facts.choose(rng).expect("there are facts");
+        let (name, on) = (TABLES[other].0, "g.c3 = f.c3 AND g.c1 = f.c1 AND g.c5 = f.c5");
+        match *["JOIN", "JOIN", "JOIN", "LEFT JOIN", "EXISTS", "NOT EXISTS"].choose(rng).expect("there are kinds") {
+            kind if kind.ends_with("JOIN") => {
+                from += &format!(" {kind} {name} g ON {on}");
+                joined.push(("g".to_owned(), other));
+            }
+            kind => filters.push(format!("{kind} (SELECT FROM {name} g WHERE {on})")),
+        }
+    }
     while let Some((alias, table)) = joined.get(next).cloned() {
         let usual = TABLES[table].2.into_iter().zip(3..).filter_map(|(parent, column)| Some((parent?, column, 0.55)));
         for (parent, column, chance) in usual.chain(ODD_KEYS.map(|(parent, column)| (parent, column, 0.06))) {
@@ -239,9 +309,15 @@ fn query(facts: &[usize], (chance, windows): (f64, &[&str]), rng: &mut SmallRng)
         text.chars().map(|char| if char == '#' { rng.random_range('1'..='4') } else { char }).collect::<String>()
     };
 
-    let mut filters: Vec<String> = (0..rng.random_range(0..3)).map(|_| draw(&FILTERS, rng)).collect();
+    filters.extend((0..rng.random_range(0..3)).map(|_| draw(&FILTERS, rng)));
     filters.extend(rng.random_bool(chance).then(|| draw(windows, rng)));
     filters.extend(rng.random_bool(chance / 5.0).then(|| draw(windows, rng)));
+    if rng.random_bool(0.12) {
+        // The bound is a table that is joined. Unlike the clock, `region` has several rows.
+        write!(from, " CROSS JOIN {} k", ["clock", "region"].choose(rng).expect("there are choices"))
+            .expect("it is text");
+        filters.push(draw(&JOINED_WINDOWS, rng));
+    }
     let mut columns: Vec<String> = (0..rng.random_range(0..3)).map(|_| draw(&GROUPS, rng)).collect();
     let (groups, is_aggregate) = (columns.len(), columns.is_empty() || rng.random_bool(0.92));
     for _ in 0..if is_aggregate { rng.random_range(1..4) } else { 0 } {
@@ -249,6 +325,10 @@ fn query(facts: &[usize], (chance, windows): (f64, &[&str]), rng: &mut SmallRng)
         let filter = (!call.starts_with("round") && rng.random_bool(0.25))
             .then(|| format!(" FILTER (WHERE {})", draw(&FILTERS, rng)));
         columns.push(call + &filter.unwrap_or_default());
+    }
+    if is_aggregate && rng.random_bool(0.04) {
+        from += " CROSS JOIN (SELECT sum(c1) AS total FROM site) single";
+        columns.push("max(single.total)".to_owned());
     }
 
     let positions =

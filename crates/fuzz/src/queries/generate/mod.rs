@@ -13,6 +13,7 @@ mod data;
 mod expression;
 mod from;
 mod idiom;
+pub(super) mod large;
 mod script;
 mod select;
 mod subquery;

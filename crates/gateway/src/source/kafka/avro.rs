@@ -1,7 +1,7 @@
 //! Avro in Confluent's framing: a zero, a schema's id in four bytes, and a datum.
 //!
-//! A datum is read with the schema that wrote it, and written out as JSON with every value in the form that Freshet
-//! reads. So fields meet columns by name, and schemas may evolve freely.
+//! A datum is read with the schema that wrote it, and converted to JSON with every value in the form that Freshet
+//! reads. So fields are matched to columns by name, and schemas may evolve freely.
 
 use std::collections::BTreeMap;
 use std::io::Write as _;
@@ -16,9 +16,10 @@ use num_bigint::BigInt;
 
 use super::debezium::Hints;
 
-/// No string or list of one record is larger. The library allocates what a record declares, before it reads it.
+/// The largest string or list in one record. The library allocates the size that a record declares before it reads the
+/// data, so this must be bounded.
 const ALLOCATION_BYTES_MAX: usize = 64 * 1024 * 1024;
-/// PostgreSQL's limit. A greater one would only be a way to make a number take memory.
+/// The most decimal places, as in PostgreSQL. A larger scale would only let a record waste memory.
 const SCALE_MAX: usize = 16_383;
 
 /// The id of a record's schema, and its datum.
@@ -29,12 +30,12 @@ pub(super) fn unframe(bytes: &[u8]) -> Option<(u32, &[u8])> {
 
 /// A schema from the registry.
 pub(super) struct WriterSchema {
-    /// Those that it refers to, each after those that it refers to in turn, and last itself.
+    /// The schemas that this one refers to, in dependency order, and last this schema itself.
     parts: Vec<Schema>,
     hints: Hints,
 }
 
-/// By id, or why records with that id can't be read.
+/// The schemas by their ids. An error says why the records with that id can't be read.
 pub(super) type Schemas = BTreeMap<u32, Result<WriterSchema, String>>;
 
 impl WriterSchema {
@@ -80,7 +81,7 @@ struct Writer<'a> {
 }
 
 impl<'a> Writer<'a> {
-    /// The schema is walked beside the value, because only it has a decimal's scale.
+    /// Writes a value as JSON. The schema is walked beside the value, because only it has a decimal's scale.
     fn value(&mut self, value: Avro, schema: &'a Schema) -> Result<(), String> {
         match (value, schema) {
             (value, Schema::Ref { name }) => {
@@ -98,7 +99,9 @@ impl<'a> Writer<'a> {
             (Avro::Array(values), Schema::Array(array)) => {
                 self.out.push(b'[');
                 for (index, value) in values.into_iter().enumerate() {
-                    self.out.extend((index > 0).then_some(b','));
+                    if index > 0 {
+                        self.out.push(b',');
+                    }
                     self.value(value, &array.items)?;
                 }
                 self.out.push(b']');
@@ -119,7 +122,9 @@ impl<'a> Writer<'a> {
     fn object(&mut self, fields: impl Iterator<Item = ((String, Avro), &'a Schema)>) -> Result<(), String> {
         self.out.push(b'{');
         for (index, ((name, value), schema)) in fields.enumerate() {
-            self.out.extend((index > 0).then_some(b','));
+            if index > 0 {
+                self.out.push(b',');
+            }
             serde_json::to_writer(&mut self.out, &name).expect("a vector can grow");
             self.out.push(b':');
             self.value(value, schema)?;
@@ -157,7 +162,8 @@ fn scalar(value: Avro) -> Result<(Value, Type), String> {
     })
 }
 
-/// A date by its days, or a time or timestamp by its microseconds, if the type has such a value.
+/// A date from its days, or a time or timestamp from its microseconds. It fails if the value is out of the type's
+/// range.
 pub(super) fn temporal(count: i64, ty: Type) -> Result<(Value, Type), String> {
     use freshet_scalar::calendar;
     let is_in_range = match ty {
@@ -168,7 +174,8 @@ pub(super) fn temporal(count: i64, ty: Type) -> Result<(Value, Type), String> {
     if is_in_range { Ok((Value::Int(count), ty)) } else { Err("a date or time is out of range".to_owned()) }
 }
 
-/// A big-endian integer in two's complement, with the point `scale` digits from the right.
+/// Prints a decimal that is given as a big-endian integer in two's complement, with the point `scale` digits from the
+/// right.
 pub(super) fn decimal_text(units: &[u8], scale: usize) -> Result<String, String> {
     let units = BigInt::from_signed_bytes_be(units);
     // Ten bits hold three digits.

@@ -1,4 +1,4 @@
-//! One topic, through librdkafka. Its calls that block are kept off the gateway's threads.
+//! Reads one topic through librdkafka. Its blocking calls are kept off the gateway's async threads.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -16,9 +16,10 @@ use tokio::time::{Instant, timeout_at};
 use super::identity::{TopicId, topic_id};
 use super::records::Record;
 
-/// One read, over all partitions. A feed makes about one in each epoch.
+/// The most bytes in one read, over all partitions. A feed makes about one read in each epoch.
 const READ_BYTES_MAX: usize = 16 * 1024 * 1024;
-/// Of one partition in one read. So many fit a decoded batch even in the widest table.
+/// The most records from one partition in one read. So many stay within the limit on a decoded batch even in the widest
+/// table.
 const READ_RECORDS_MAX: usize = 16_384;
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
 
@@ -30,28 +31,29 @@ const SETTINGS: &[(&str, &str)] = &[
     ("auto.offset.reset", "error"),
     ("enable.partition.eof", "true"),
     ("check.crcs", "true"),
-    // It fetches this far ahead and then pauses, which is how a slow cluster holds the topic back.
+    // The client prefetches this much and then pauses, which is how backpressure from the cluster reaches the topic.
     ("queued.max.messages.kbytes", "32768"),
     ("fetch.queue.backoff.ms", "10"),
     ("fetch.wait.max.ms", "100"),
     ("reconnect.backoff.max.ms", "2000"),
-    // Starting over from the first brokers forgets the backoff, and would try a wrong password twenty times a second.
+    // Bootstrapping again would reset the backoff, and so retry a wrong password twenty times a second.
     ("metadata.recovery.strategy", "none"),
 ];
 
-/// Keeps the client's last complaint, which says why a call timed out: a wrong password, say.
+/// Keeps the client's last error message, which explains why a call timed out, such as a wrong password.
 #[derive(Default)]
 struct Complaint(Mutex<Option<String>>);
 
 impl ClientContext for Complaint {
-    /// It repeats itself without end. What lasts is logged once, as a problem.
+    /// The client repeats its messages endlessly, so they are logged only at debug level. A lasting failure is logged
+    /// once, as the source's problem.
     fn log(&self, _: RDKafkaLogLevel, _: &str, message: &str) {
         tracing::debug!("{message}");
     }
 
     fn error(&self, error: KafkaError, reason: &str) {
         if error.rdkafka_error_code() != Some(RDKafkaErrorCode::AllBrokersDown) {
-            // Without the timings at its end, it reads the same each time.
+            // Cut off the timings at the end, so that the same error has the same text each time.
             *self.0.lock().unwrap() = reason.split(" (after ").next().map(str::to_owned);
         }
     }
@@ -60,14 +62,15 @@ impl ClientContext for Complaint {
 impl ConsumerContext for Complaint {}
 
 pub(super) struct Broker {
-    /// `None` only while it is dropped.
+    /// `None` only while the broker is being dropped.
     clients: Option<Arc<Clients>>,
     topic: String,
 }
 
 struct Clients {
     consumer: StreamConsumer<Complaint>,
-    /// Asks for the topic's id. On the consumer's connections that would wait behind a fetch.
+    /// A second client, which asks for the topic's id. On the consumer's connections that request would wait behind a
+    /// fetch.
     witness: BaseConsumer<Complaint>,
 }
 
@@ -75,20 +78,22 @@ struct Clients {
 #[derive(Default)]
 pub(super) struct Stretch {
     pub records: Vec<Record>,
-    /// The offset after it. That is further than its records go if it ends in a transaction's marker.
+    /// The offset after what was read. It lies beyond the last record if a transaction marker follows that.
     pub end: u64,
 }
 
 impl Broker {
     pub fn new(topic: &str, settings: Vec<(String, String)>) -> Result<Self, String> {
         let mut config: ClientConfig = settings.into_iter().collect();
-        SETTINGS.iter().for_each(|&(setting, value)| _ = config.set(setting, value));
+        for &(setting, value) in SETTINGS {
+            config.set(setting, value);
+        }
         if config.get("ssl.ca.pem").is_none() {
             // OpenSSL is built in, so it does not know where this machine keeps its certificates.
             config.set("ssl.ca.location", "probe");
         }
         let describe = |error| match error {
-            // Its own message has the value, which may be a secret.
+            // The library's own message quotes the value, which may be a secret.
             KafkaError::ClientConfig(_, _, setting, _) => format!("the setting {setting} is not valid"),
             other => other.to_string(),
         };
@@ -105,7 +110,8 @@ impl Broker {
         &self.clients().consumer
     }
 
-    /// The future borrows nothing, so it can run beside [`Self::read`] or on a task of its own.
+    /// Runs a blocking request on another thread. The future borrows nothing, so it can run beside [`Self::read`] or on
+    /// a task of its own.
     fn ask<T: Send + 'static, Q>(&self, question: Q) -> impl Future<Output = Result<T, String>> + use<T, Q>
     where
         Q: FnOnce(&Clients, &str) -> KafkaResult<T> + Send + 'static,
@@ -130,13 +136,13 @@ impl Broker {
 
     pub fn topic_id(&self) -> impl Future<Output = Result<Option<TopicId>, String>> + use<> {
         self.ask(|Clients { witness, .. }, topic| {
-            // Its log and its errors would pile up otherwise.
+            // Drain the client's log and error events, which would otherwise pile up.
             while witness.poll(Duration::ZERO).is_some() {}
             topic_id(witness, topic, ANSWER_WAIT_MAX)
         })
     }
 
-    /// The offsets that the broker has.
+    /// The range of offsets that the broker still has for a partition.
     pub fn offsets(&self, partition: i32) -> impl Future<Output = Result<Range<u64>, String>> + use<> {
         self.ask(move |Clients { consumer, .. }, topic| {
             consumer.fetch_watermarks(topic, partition, ANSWER_WAIT_MAX).map(|(low, high)| low as u64..high as u64)
@@ -150,15 +156,15 @@ impl Broker {
             .map_err(|error| error.to_string())
     }
 
-    /// No record of the partition comes after this, until it is started again.
+    /// Stops reading a partition. None of its records is delivered until it is started again.
     pub fn stop(&self, partition: i32) -> Result<(), String> {
         let mut list = TopicPartitionList::new();
         list.add_partition(&self.topic, partition);
         self.consumer().incremental_unassign(&list).map_err(|error| error.to_string())
     }
 
-    /// Waits for a record until the deadline, and takes all that have come by then. After an error the partitions
-    /// must be started again, since the client might go on past what it could not read.
+    /// Waits for a record until the deadline, and then takes all that have arrived, within the limits on a read. After
+    /// an error the partitions must be started again, since the client might skip what it could not read.
     pub async fn read(&self, deadline: Instant) -> Result<BTreeMap<i32, Stretch>, String> {
         let (mut partitions, mut bytes) = (BTreeMap::<_, Stretch>::new(), 0);
         let mut next = timeout_at(deadline, self.consumer().recv()).await.ok();
@@ -198,7 +204,8 @@ impl Broker {
     }
 }
 
-/// Trouble with a connection, which the client mends by itself and which costs no record.
+/// Whether the error is a transient connection failure, from which the client recovers by itself without losing a
+/// record.
 fn is_passing(error: &KafkaError) -> bool {
     use RDKafkaErrorCode::{AllBrokersDown, Authentication, BrokerTransportFailure, Resolve, SSL};
     matches!(error.rdkafka_error_code(), Some(AllBrokersDown | Authentication | BrokerTransportFailure | Resolve | SSL))

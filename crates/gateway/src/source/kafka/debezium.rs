@@ -1,8 +1,8 @@
 //! Debezium's change events: `{"op": "u", "before": {..}, "after": {..}}`, bare or inside Kafka Connect's
 //! `{"schema": .., "payload": ..}`.
 //!
-//! Debezium writes dates, times, decimals and bytes in forms of its own. They are told by the column's type, and their
-//! units by the schema if there is one.
+//! Debezium writes dates, times, decimals and bytes in encodings of its own. The column's type says which encoding to
+//! expect, and the event's schema, if there is one, gives the unit.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -18,9 +18,9 @@ use serde_json::value::RawValue;
 
 use super::avro::{decimal_text, temporal};
 
-/// Stands for a large value that an update did not change.
+/// Debezium's placeholder for a large (TOASTed) value that an update did not change.
 const UNAVAILABLE: &str = "__debezium_unavailable_value";
-/// The same, as the one element of an array of UUIDs.
+/// The same placeholder, in a column that is an array of UUIDs.
 const UNAVAILABLE_UUIDS: &str = r#"["b68a35a7-17ad-35b3-af2a-ae46edb4545a"]"#;
 /// Without a schema, a timestamp below this is taken for milliseconds (up to the year 5138) and any other for
 /// microseconds (from March 1973).
@@ -29,7 +29,7 @@ const DAY_MILLISECONDS: i64 = 86_400_000;
 
 type Fields<'a> = BTreeMap<Cow<'a, str>, &'a RawValue>;
 
-/// What a schema says of the fields of a row, by their names.
+/// What a schema says about the encoding of a row's fields, by the fields' names.
 #[derive(Default)]
 pub(super) struct Hints(BTreeMap<String, Hint>);
 
@@ -37,14 +37,15 @@ pub(super) struct Hints(BTreeMap<String, Hint>);
 struct Hint {
     /// Kafka Connect's name for the type, such as `io.debezium.time.MicroTimestamp`.
     name: String,
-    /// Of a decimal that is written as bytes.
+    /// The scale of a decimal that is written as bytes.
     scale: Option<usize>,
 }
 
 impl Hints {
-    /// From the Avro schema of an event or a key. The library drops what is needed, so this reads its text.
+    /// The hints in the Avro schema of an event or a key. The Avro library drops these attributes, so this reads the
+    /// schema's text.
     pub fn of_avro(text: &str) -> Hints {
-        /// The type itself, or the branch of a union that has more than a name.
+        /// The type itself or, for a union, its first branch that has attributes.
         fn described(ty: &Json) -> &Json {
             ty.as_array().and_then(|branches| branches.iter().find(|branch| branch.is_object())).unwrap_or(ty)
         }
@@ -58,7 +59,7 @@ impl Hints {
         Hints(fields_of(row).filter_map(hint).collect())
     }
 
-    /// From Kafka Connect's schema of an event or a key.
+    /// The hints in Kafka Connect's schema of an event or a key.
     fn of_connect(schema: &Json) -> Hints {
         let row = fields_of(schema).find(|field| field["field"] == "after").unwrap_or(schema);
         let hint = |field: &Json| {
@@ -76,12 +77,13 @@ fn fields_of(schema: &Json) -> impl Iterator<Item = &Json> {
 /// Reads the events or keys of one partition.
 #[derive(Default)]
 pub(super) struct Reader {
-    /// The last of Kafka Connect's schemas. Every record repeats it.
+    /// The text of the last Kafka Connect schema, and its hints. Every record repeats its schema, so it is parsed only
+    /// when it changes.
     connect: (String, Hints),
 }
 
 impl Reader {
-    /// What an event does, and its row as a JSON object that Freshet reads. `hints` are those of an Avro schema.
+    /// An event's operation, and its row as a JSON object that Freshet reads. `hints` are those of an Avro schema.
     pub fn event(&mut self, json: &[u8], hints: Option<&Hints>, table: &Table) -> Result<(Operation, Vec<u8>), String> {
         let none = Hints::default();
         let (event, connect) = self.payload(json)?;
@@ -102,7 +104,7 @@ impl Reader {
         }
     }
 
-    /// The key of a record without a value, as a JSON object that Freshet reads.
+    /// The key of a tombstone (a record without a value), as a JSON object that Freshet reads.
     pub fn key(&mut self, json: &[u8], hints: Option<&Hints>, table: &Table) -> Result<Vec<u8>, String> {
         let (key, connect) = self.payload(json)?;
         Ok(row(&key, hints.or(connect).unwrap_or(&Hints::default()), table, true)?.0)
@@ -122,7 +124,8 @@ impl Reader {
     }
 }
 
-/// Also returns the bits of the columns whose values are unavailable, which it leaves out.
+/// Converts a row to JSON that Freshet reads. Columns whose values are unavailable are left out, and returned as a bit
+/// mask.
 fn row(fields: &Fields, hints: &Hints, table: &Table, only_key: bool) -> Result<(Vec<u8>, u64), String> {
     let (mut out, mut kept) = (vec![b'{'], 0);
     for (index, column) in table.columns.iter().enumerate() {
@@ -144,7 +147,9 @@ fn row(fields: &Fields, hints: &Hints, table: &Table, only_key: bool) -> Result<
             kept |= 1 << index;
             continue;
         }
-        out.extend((out.len() > 1).then_some(b','));
+        if out.len() > 1 {
+            out.push(b',');
+        }
         serde_json::to_writer(&mut out, &column.name).expect("a vector can grow");
         out.push(b':');
         match converted {
@@ -164,7 +169,7 @@ fn is_unavailable(json: &str) -> bool {
         || json.starts_with("[95") && has_its_bytes()
 }
 
-/// `None` if Freshet reads the JSON as it is.
+/// Converts a value from Debezium's encoding. `None` if Freshet can read the JSON as it is.
 fn convert(json: &str, ty: Type, hint: &Hint) -> Result<Option<(Value, Type)>, String> {
     #[derive(Deserialize)]
     struct VariableScale {
@@ -212,7 +217,8 @@ fn micros(count: i64, ty: Type, hint: &Hint) -> i64 {
     }
 }
 
-/// Kafka Connect's JSON has them in base 64. From Avro they come in hexadecimal.
+/// Decodes bytes from text. Kafka Connect's JSON has them in base 64, and JSON converted from Avro has them in
+/// hexadecimal.
 fn bytes(text: &str) -> Result<Vec<u8>, String> {
     if text.starts_with("\\x") {
         freshet_scalar::text::bytea(text).map_err(|error| error.to_string())

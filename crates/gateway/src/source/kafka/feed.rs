@@ -1,7 +1,8 @@
-//! One gateway's part in feeding one table.
+//! One gateway's task for feeding one table from Kafka.
 //!
-//! A partition's *position* is the offset after its last applied record, or 0 before the first. It is the `last` of
-//! its producer's sequence. Whenever this gateway is unsure of one, it stops reading there and asks the log.
+//! A partition's *position* is the offset after its last applied record, or 0 before the first. It is the `last` of its
+//! producer's sequence. Whenever this gateway is unsure of a position, it stops reading that partition and asks
+//! Freshet's log.
 
 use std::collections::BTreeMap;
 use std::fmt::Display;
@@ -26,24 +27,24 @@ use super::registry::Registry;
 use crate::Result;
 use crate::source::{Context, PRODUCER_PREFIX};
 
-/// How often the partitions that this gateway does not read are looked at. One whose position has not moved from one
-/// survey to the next is taken over.
+/// How often a *survey* checks the positions of the partitions that this gateway does not read. If a position has not
+/// moved from one survey to the next, this gateway takes the partition over.
 pub(super) const SURVEY_INTERVAL: Duration = Duration::from_secs(1);
-/// How long a finished survey may wait for a read that has nothing to read.
+/// How long a read waits for records, and so how long the result of a survey may go unnoticed.
 const READ_WAIT_MAX: Duration = Duration::from_millis(100);
-/// Beside the partitions' producers there is one of this name, whose position is the topic's id.
+/// Beside the partitions' producers there is one with this name, whose position is used to store the topic's id.
 const TOPIC: &str = "topic";
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Partition {
-    /// At this position.
+    /// This gateway reads the partition, which is at this position.
     Ours(u64),
-    /// Another gateway seems to read it. It was at this position when it was last seen.
+    /// Another gateway seems to read the partition. This is its position at the last survey, if there was one.
     Theirs(Option<u64>),
     Free,
 }
 
-/// What a survey found to do about a partition that is not ours.
+/// What to do, after a survey, about a partition that this gateway does not read.
 enum Advice {
     Watch { position: u64 },
     Take { position: u64, offset: u64 },
@@ -56,7 +57,7 @@ pub(super) struct Feed {
     topic: Topic,
     broker: Broker,
     registry: Option<Registry>,
-    /// The id that the log holds.
+    /// The topic's id as Freshet's log has recorded it.
     topic_id: OnceCell<u64>,
 }
 
@@ -74,7 +75,8 @@ impl Feed {
         Ok(Feed { context, topic, broker, registry, topic_id: OnceCell::new() })
     }
 
-    /// Returns only if the client has to be made anew.
+    /// Reads the topic and seals its records. It returns only after an error for which the Kafka client must be created
+    /// again.
     pub async fn follow(self: Arc<Self>) -> Result<std::convert::Infallible, String> {
         let mut partitions = BTreeMap::<i32, Partition>::new();
         let start_survey = |partitions: &BTreeMap<_, _>, delay| {
@@ -115,7 +117,7 @@ impl Feed {
         }
     }
 
-    /// Returns the problems.
+    /// Acts on a survey's advice, and returns the problems that it found.
     fn heed(
         &self,
         survey: Vec<(i32, Result<Advice, String>)>,
@@ -135,7 +137,8 @@ impl Feed {
         Ok(problems)
     }
 
-    /// Runs beside the reading, so that a broker that is down delays only its own partitions.
+    /// Surveys the partitions that this gateway does not read. It runs beside the reading, so that a broker that is
+    /// down delays only its own partitions.
     async fn survey(self: Arc<Self>, known: BTreeMap<i32, Partition>, delay: Duration) -> Survey {
         sleep(delay).await;
         let ids = self.broker.partitions().await?;
@@ -154,7 +157,7 @@ impl Feed {
         if *first == id.get() { Ok(()) } else { Err("it has been deleted and made anew".to_owned()) }
     }
 
-    /// Puts the id in the log unless one is there, and returns the one that is.
+    /// Records the topic's id in the log, unless one is recorded already. Returns the recorded id.
     async fn pin(&self, id: TopicId) -> Result<u64> {
         self.context.seal(self.batch(TOPIC, 1, id.get())).await?;
         self.position(TOPIC).await
@@ -180,21 +183,23 @@ impl Feed {
         self.context.position(&self.producer(partition)).await
     }
 
-    /// It goes by the id of the table of bad records, since the table's own id changes when it is truncated.
+    /// The name of a partition's producer. It contains the id of the dead-letter table, since the table's own id
+    /// changes when it is truncated.
     fn producer(&self, partition: impl Display) -> Arc<str> {
         format!("{PRODUCER_PREFIX}kafka:{}:{partition}", self.topic.source.errors.0).into()
     }
 
-    /// One without writes.
+    /// A batch with this sequence, and no writes yet.
     fn batch(&self, partition: impl Display, first: u64, last: u64) -> Upload {
         let mut upload = Upload::default();
         upload.batch.sequence = Some(Sequence { producer: self.producer(partition), first, last });
         upload
     }
 
-    /// Seals the stretch's rows and its bad records in one batch. Returns what the partition is afterwards.
+    /// Seals the stretch's rows and its bad records in one batch. Returns the partition's new state.
     async fn deliver(self: &Arc<Self>, partition: i32, position: u64, stretch: Stretch) -> Result<Partition> {
-        // Markers count as read, or they would look like lost records once the broker has dropped them.
+        // Transaction markers count as read. Otherwise they would look like lost records once the broker has deleted
+        // them.
         let (feed, Stretch { records, end }) = (self.clone(), stretch);
         let schemas = self.registry.as_ref().map(|registry| registry.schemas.clone()).unwrap_or_default();
         let schemas = schemas.read_owned().await;

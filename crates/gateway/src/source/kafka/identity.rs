@@ -12,16 +12,16 @@ use rdkafka::consumer::{BaseConsumer, Consumer, ConsumerContext};
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
 use rdkafka::types::RDKafkaAdminOp;
 
-/// The id, folded to fit a sequence number.
+/// Kafka's 128-bit id of a topic, folded to fit a sequence number.
 pub(super) type TopicId = NonZeroU64;
 
-/// `None` if the brokers keep no ids, as before Kafka 2.8. It blocks.
+/// Asks for a topic's id, and blocks until the answer comes. `None` if the brokers have no ids, as before Kafka 2.8.
 pub(super) fn topic_id<C: ConsumerContext>(
     client: &BaseConsumer<C>,
     topic: &str,
     wait: Duration,
 ) -> KafkaResult<Option<TopicId>> {
-    // The call would go to the controller, which may be down or not be named. Any broker that answers will do.
+    // By default the request would go to the controller, which may be down or unknown. Any broker that answers will do.
     let metadata = client.fetch_metadata(Some(topic), wait)?;
     let mut brokers = metadata.brokers().iter().map(|broker| broker.id());
     let broker = brokers.clone().find(|id| *id == metadata.orig_broker_id()).or(brokers.next());

@@ -6,8 +6,8 @@
 //! Offsets mean nothing in another topic of the same name, so the log also holds the topic's id, and no record is
 //! applied unless the topic still had that id after the record was read.
 //!
-//! That makes it safe for every gateway to read every partition. To save the effort, one that loses a race for a
-//! partition only watches its position from then on, and takes over when that stands still.
+//! That makes it safe for every gateway to read every partition. To save the effort, a gateway that loses a race for a
+//! partition only watches its position from then on, and takes over if the position stops moving.
 
 mod avro;
 mod broker;

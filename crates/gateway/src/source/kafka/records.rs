@@ -1,6 +1,7 @@
 //! Turns a partition's records into writes.
 //!
-//! What a record becomes depends on that record alone, because two gateways may cut a partition at different places.
+//! What a record becomes must depend on that record alone, because two gateways may divide a partition into batches
+//! differently.
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -16,14 +17,14 @@ use freshet_rows::Codec;
 use super::avro::{self, Schemas};
 use super::debezium::{self, Hints};
 
-/// How much of a bad record is kept.
+/// How many bytes of a bad record are kept in the dead-letter table.
 const KEPT_BYTES_MAX: usize = 64 * 1024;
 
 pub(super) struct Record {
     pub offset: u64,
-    /// Only if there is no value.
+    /// The key, which is kept only if there is no value.
     pub key: Option<Vec<u8>>,
-    /// A record without one deletes the row of its key.
+    /// A record without a value is a tombstone, which deletes the row of its key.
     pub value: Option<Vec<u8>>,
 }
 
@@ -34,10 +35,11 @@ impl Record {
     }
 }
 
-/// Rows that all do the same, with all of the table's columns.
+/// Rows that all have the same operation, with all of the table's columns.
 pub(super) type Run = (Operation, Vec<ArrayRef>);
 
-/// Returns the runs in the order in which they apply, and a row of the table of errors for each record that is no row.
+/// Decodes a partition's records. Returns the runs in the order in which they must be applied, and a row of the
+/// dead-letter table for each record that can't be decoded.
 pub(super) fn runs(
     (table, source): (&Table, &KafkaSource),
     schemas: &Schemas,
@@ -50,7 +52,7 @@ pub(super) fn runs(
     let mut translator = Translator { table, avro, debezium: source.debezium.then(debezium::Reader::default) };
     let mut errors = Vec::new();
     let mut refuse = |record: &Record, why: String| {
-        // The event before it has deleted the row, so a tombstone of Debezium's whose key can't be read is no loss.
+        // Debezium sends a delete event before each tombstone, so nothing is lost if the tombstone's key can't be read.
         if record.value.is_some() || !source.debezium {
             errors.push(error_row(partition, record, why));
         }
@@ -65,39 +67,47 @@ pub(super) fn runs(
             },
         }
     }
-    for group in &mut groups {
-        group.decode(table, &mut refuse);
+    let mut decoded = Vec::new();
+    for group in groups {
+        decoded.extend(group.decode(table, &mut refuse));
     }
-    groups.retain(|group| !group.lines.is_empty());
-    (in_order(table, groups), errors)
+    (in_order(table, decoded), errors)
 }
 
-/// The records that do the same, each as a line of NDJSON.
+/// Records that have the same operation, each as a line of NDJSON.
 struct Group<'a> {
     operation: Operation,
     lines: Vec<(&'a Record, Vec<u8>)>,
-    /// A row for each line.
+    /// Once the group is decoded, one row for each line.
     columns: Vec<ArrayRef>,
 }
 
 impl Group<'_> {
-    /// Takes out the lines that are no rows.
-    fn decode(&mut self, table: &Table, mut refuse: impl FnMut(&Record, String)) {
+    /// Decodes the lines, and passes those that are not valid rows to `refuse`. Large or wide rows decode into several
+    /// pieces, so this returns one group for each piece, in order.
+    fn decode(mut self, table: &Table, mut refuse: impl FnMut(&Record, String)) -> Vec<Self> {
         let read = |text: &[u8]| decode(Format::Ndjson, text, table, self.operation);
         let all = |lines: &[(&Record, Vec<u8>)]| lines.iter().map(|(_, line)| &line[..]).collect::<Vec<_>>().concat();
-        let mut pieces = read(&all(&self.lines)).unwrap_or_else(|_| {
+        let pieces = read(&all(&self.lines)).unwrap_or_else(|_| {
             self.lines.retain(|(record, line)| {
                 read(line).map_err(|error| refuse(record, RowError { row: None, ..error }.to_string())).is_ok()
             });
             read(&all(&self.lines)).expect("each of them is a row")
         });
-        assert!(pieces.len() <= 1, "one read of a partition fits one piece");
-        self.columns = pieces.pop().unwrap_or_default();
+        let mut lines = self.lines.into_iter();
+        let mut groups = Vec::new();
+        for columns in pieces {
+            let lines = lines.by_ref().take(columns[0].len()).collect();
+            groups.push(Group { operation: self.operation, lines, columns });
+        }
+        assert_eq!(lines.len(), 0, "each line is one row");
+        groups
     }
 }
 
-/// Only the records of one key need to keep their order. So there are few runs, however inserts and deletes alternate:
-/// a key's records go into the first round until they do something else, then into the second, and so on.
+/// Orders the groups' rows into runs. Only the records of one key must keep their order, so there are few runs, however
+/// inserts and deletes alternate. A key's records go into the first round until one belongs to another group, then into
+/// the second round, and so on.
 fn in_order(table: &Table, groups: Vec<Group>) -> Vec<Run> {
     let Some(key) = table.key.as_deref().filter(|_| groups.len() > 1) else {
         return groups.into_iter().map(|group| (group.operation, group.columns)).collect();
@@ -127,16 +137,16 @@ fn in_order(table: &Table, groups: Vec<Group>) -> Vec<Run> {
     runs.into_iter().map(run).collect()
 }
 
-/// Takes a record out of its format and its envelope.
+/// Converts a record from its format and its envelope to a line of NDJSON.
 struct Translator<'a> {
     table: &'a Table,
-    /// By the schema's id, if the format is Avro.
+    /// If the format is Avro, a reader for each schema id.
     avro: Option<BTreeMap<u32, Result<avro::Reader<'a>, String>>>,
     debezium: Option<debezium::Reader>,
 }
 
 impl Translator<'_> {
-    /// What the record does, and one line of NDJSON, which is never blank.
+    /// The record's operation, and its row as one line of NDJSON, which is never blank.
     fn line(&mut self, record: &Record) -> Result<(Operation, Vec<u8>), String> {
         let (table, bytes) = (self.table, record.bytes().unwrap_or_default());
         let (json, hints): (Cow<[u8]>, Option<&Hints>) = match (&self.avro, avro::unframe(bytes)) {
@@ -173,7 +183,8 @@ impl Translator<'_> {
 fn error_row(partition: i32, record: &Record, error: String) -> Vec<Value> {
     let kept = |bytes: &[u8]| {
         let bytes = &bytes[..bytes.len().min(KEPT_BYTES_MAX)];
-        // Text can't hold a NUL, and binary records such as Avro's would lose their other bytes too.
+        // Text can't hold a NUL, and a lossy conversion would garble binary records such as Avro's. So those are kept
+        // in hexadecimal.
         if bytes.contains(&0) {
             Value::Text(freshet_scalar::print(&Value::Bytes(bytes.to_vec()), freshet_plan::Type::Bytea))
         } else {
@@ -182,4 +193,72 @@ fn error_row(partition: i32, record: &Record, error: String) -> Vec<Value> {
     };
     let value = record.bytes().map_or(Value::Null, kept);
     vec![Value::Int(partition.into()), Value::Int(record.offset as i64), Value::Text(error), value]
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_plan::{Catalog, TableSource};
+    use freshet_rows::Batch;
+
+    use super::*;
+
+    /// Decodes the records for a table with these columns, and returns each row's operation and first two values, in the
+    /// order in which they are applied.
+    fn applied(columns: &str, records: &[Record]) -> Vec<(Operation, Value, Value)> {
+        let sql = format!("CREATE TABLE t ({columns}) WITH (kafka_brokers = 'nowhere', kafka_topic = 't')");
+        let mut catalog = Catalog::default();
+        freshet_sql::define(&mut catalog, &freshet_sql::parse(&sql).unwrap()).unwrap();
+        let Some((id, TableSource::Kafka(source))) = catalog.sources.first_key_value() else { unreachable!() };
+
+        let (runs, errors) = runs((&catalog.tables[id], source), &Schemas::new(), 0, records);
+        assert_eq!(errors, Vec::<Vec<Value>>::new());
+        let mut rows = Vec::new();
+        for (operation, columns) in runs {
+            for (row, _) in Batch::inserts(columns[..2].to_vec(), columns[0].len()).to_values() {
+                rows.push((operation, row[0].clone(), row[1].clone()));
+            }
+        }
+        rows
+    }
+
+    #[test]
+    fn a_read_with_more_text_than_one_piece_keeps_each_keys_order() {
+        // 12 MB of text, in which every seventh record is a tombstone.
+        const KEYS: u64 = 100;
+        let text = "x".repeat(14_000);
+        let record = |offset: u64| {
+            let (id, is_tombstone) = (offset % KEYS, offset.is_multiple_of(7));
+            let value = format!(r#"{{"id": {id}, "version": {offset}, "body": "{text}"}}"#);
+            Record {
+                offset,
+                key: is_tombstone.then(|| id.to_string().into()),
+                value: (!is_tombstone).then(|| value.into()),
+            }
+        };
+        let records: Vec<_> = (0..1000).map(record).collect();
+
+        let mut found = applied("id BIGINT PRIMARY KEY, version BIGINT, body TEXT", &records);
+        let mut expected = Vec::new();
+        for Record { offset, value, .. } in &records {
+            let id = Value::Int((offset % KEYS) as i64);
+            expected.push(match value {
+                Some(_) => (Operation::Insert, id, Value::Int(*offset as i64)),
+                None => (Operation::Delete, id, Value::Null),
+            });
+        }
+        // The sort is stable, so each key's rows stay in their order.
+        found.sort_by_key(|(_, id, _)| id.clone());
+        expected.sort_by_key(|(_, id, _)| id.clone());
+        assert_eq!(found, expected);
+    }
+
+    #[test]
+    fn a_read_for_a_wide_table_may_take_several_pieces() {
+        let columns: Vec<_> = (0..200).map(|number| format!("c{number} BIGINT")).collect();
+        let record = |offset| Record { offset, key: None, value: Some(format!(r#"{{"c0": {offset}}}"#).into()) };
+        let records: Vec<_> = (0..16_000).map(record).collect();
+
+        let expected: Vec<_> = (0..16_000).map(|offset| (Operation::Insert, Value::Int(offset), Value::Null)).collect();
+        assert_eq!(applied(&columns.join(", "), &records), expected);
+    }
 }

@@ -15,7 +15,7 @@ use crate::source::Context;
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(10);
 /// The registry's own code for an id that it does not have.
 const SCHEMA_NOT_FOUND: u32 = 40_403;
-/// The schemas that one may refer to, directly or not.
+/// The most schemas that one schema may refer to, directly or indirectly.
 const REFERENCES_MAX: usize = 256;
 
 pub(super) struct Registry {
@@ -52,10 +52,11 @@ impl Registry {
         Ok(Registry { url: registry.url.clone(), login, client, schemas: Arc::default() })
     }
 
-    /// Makes sure that `schemas` has these ids. It fails if the registry does not answer, which must not cost a record.
+    /// Makes sure that `schemas` has an entry for each of these ids. It fails if the registry does not answer, so that
+    /// the records are retried and not treated as bad.
     pub async fn load(&self, ids: BTreeSet<u32>) -> Result<(), String> {
         let mut schemas = self.schemas.write().await;
-        // Bad records may have any number of ids, so those are not remembered.
+        // Bad records may have any number of different ids, so failed lookups are not cached.
         schemas.retain(|_, schema| schema.is_ok());
         for id in ids {
             if !schemas.contains_key(&id) {
@@ -66,7 +67,11 @@ impl Registry {
         Ok(())
     }
 
-    /// A wrong URL gives a 404 too. So that counts only with the registry's own code, or once it `has_answered`.
+    /// Fetches one schema. The outer error means that the registry failed, and the inner one that the id has no usable
+    /// schema.
+    ///
+    /// A wrong URL gives a 404 too. So a 404 means an unknown id only with the registry's own error code, or once the
+    /// registry `has_answered` with another schema.
     async fn schema(&self, id: u32, has_answered: bool) -> Result<Result<WriterSchema, String>, String> {
         let answer = match self.get(&["schemas", "ids", &id.to_string()]).await? {
             (StatusCode::OK, answer) if !answer.schema.is_empty() => answer,
@@ -83,7 +88,7 @@ impl Registry {
         Ok(WriterSchema::parse(&answer.schema, &texts).map_err(|why| format!("schema {id} is not valid: {why}")))
     }
 
-    /// Adds the texts of referenced schemas, each after those that it refers to.
+    /// Appends the texts of the referenced schemas, in dependency order.
     async fn gather(
         &self,
         references: Vec<Reference>,

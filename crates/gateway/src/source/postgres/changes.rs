@@ -15,22 +15,22 @@ use pg_walstream::{ColumnInfo, TupleData};
 use super::{Followed, Stop};
 use crate::source::Context;
 
-/// Changes beyond this many bytes of messages go to the store before their batch is complete. So a transaction of any
-/// size takes little of the gateway's memory.
+/// Once the buffered changes exceed this many bytes of messages, they are written to the store before their batch is
+/// complete. So a transaction of any size takes little of the gateway's memory.
 pub(super) const HELD_BYTES_MAX: usize = 8 * 1024 * 1024;
 
-/// The text of each of a table's columns here.
+/// The text of each column of a Freshet table, or `None` for NULL.
 type Row = Vec<Option<String>>;
 
 /// How to read the stream's rows of one table.
 pub(super) struct Layout {
     pub followed: Arc<Followed>,
-    /// Where each column is in them, or why they can't be used. A column without a name is in none.
+    /// Each column's position in the stream's rows, or why those rows can't be used. A dropped column has no position.
     positions: Result<Vec<Option<usize>>, String>,
 }
 
-/// One row of the stream, before and after. An insert has no `old`, and a delete no `new`. An update has `old` only if
-/// its key changed, or the table's replica identity is `FULL`.
+/// One row of the stream, before and after its change. An insert has no `old`, and a delete no `new`. An update has
+/// `old` only if its key changed, or if the table's replica identity is `FULL`.
 #[derive(Clone, Copy)]
 pub(super) struct RowChange<'a> {
     pub old: Option<&'a TupleData>,
@@ -51,7 +51,8 @@ impl Layout {
         Layout { positions: positions.collect(), followed }
     }
 
-    /// `None` for a large value that has not changed, which PostgreSQL leaves out ("unchanged TOAST").
+    /// A column's text, with the inner `None` for NULL. The outer `None` is a large value that has not changed, which
+    /// PostgreSQL leaves out ("unchanged TOAST").
     fn value(&self, tuple: &TupleData, column: usize) -> Result<Option<Option<String>>, String> {
         let Some(position) = self.positions.as_ref()?[column] else { return Ok(Some(None)) };
         let value = tuple.get_column(position).ok_or("a change has too few columns")?;
@@ -70,7 +71,7 @@ impl Layout {
         Ok(row)
     }
 
-    /// Also returns the bits of the columns that keep their values.
+    /// The row after an insert or update, and a bit mask of the columns that were left out and keep their values.
     fn new_row(&self, new: &TupleData, old: Option<&TupleData>) -> Result<(Row, u64), String> {
         let (mut row, mut kept) = (Vec::with_capacity(self.followed.table.columns.len()), 0);
         for column in 0..self.followed.table.columns.len() {
@@ -78,7 +79,7 @@ impl Layout {
                 row.push(value);
                 continue;
             }
-            // A large value is never NULL, so NULL in the old row means that it does not have the column either.
+            // A large value is never NULL, so a NULL in the old row means that the old row leaves the column out too.
             let earlier = old.map(|old| self.value(old, column)).transpose()?.flatten().flatten();
             if earlier.is_none() {
                 if column >= 64 || self.followed.key().contains(&column) {
@@ -92,24 +93,24 @@ impl Layout {
     }
 
     fn key(&self, row: &Row) -> String {
-        // No text of PostgreSQL's has a NUL in it.
+        // PostgreSQL's text never contains a NUL, so that is a safe separator.
         self.followed.key().iter().flat_map(|column| [row[*column].as_deref().unwrap_or_default(), "\0"]).collect()
     }
 }
 
-/// The writes of a batch in the making.
+/// The writes of a batch that is being assembled.
 #[derive(Default)]
 pub(super) struct Changes {
-    /// The earlier ones, which are in the store.
+    /// The earlier writes, which are already in the store.
     pub staged: Vec<Write>,
     tables: BTreeMap<TableId, TableChanges>,
-    /// Of the messages behind `tables`.
+    /// The size of the messages that `tables` was built from.
     bytes: usize,
 }
 
 struct TableChanges {
     followed: Arc<Followed>,
-    /// The table was emptied before `rows`.
+    /// Whether the table was truncated before the changes in `rows`.
     is_cleared: bool,
     rows: HashMap<String, (Operation, Row)>,
 }
@@ -119,7 +120,7 @@ impl Changes {
         self.staged.is_empty() && self.tables.is_empty()
     }
 
-    /// Whether it is time to [`Changes::stage`] them.
+    /// Whether so much is buffered that it is time to call [`Changes::stage`].
     pub fn is_full(&self) -> bool {
         self.bytes >= HELD_BYTES_MAX
     }
@@ -135,7 +136,8 @@ impl Changes {
         table.rows.clear();
     }
 
-    /// `bytes` is the size of the change's message. Fails if the stream does not say what the row now is.
+    /// Records one change. `bytes` is the size of its message. Fails if the stream does not have enough to reconstruct
+    /// the row.
     pub fn add(&mut self, layout: &Layout, change: RowChange, bytes: usize) -> Result<(), String> {
         self.bytes += bytes;
         let rows = &mut self.of(&layout.followed).rows;
@@ -213,7 +215,7 @@ impl TableChanges {
     }
 }
 
-/// A row's number would mean nothing to anybody.
+/// Describes an error without the row's number, which is only a position in an internal batch.
 pub(super) fn describe(error: RowError) -> String {
     RowError { row: None, ..error }.to_string()
 }

@@ -19,14 +19,15 @@ use super::tls::{Failure, Socket, secure};
 use crate::source::Context;
 
 const CONNECT_WAIT_MAX: Duration = Duration::from_secs(10);
-/// So that a server which has vanished is noticed within a minute, even during a long query.
+/// The TCP keepalive interval, so that a server which has vanished is noticed within a minute, even during a long
+/// query.
 const KEEPALIVE: Duration = Duration::from_secs(5);
 const READ_BYTES: usize = 256 * 1024;
-/// PostgreSQL's own limit.
+/// The largest message, which is PostgreSQL's own limit.
 const MESSAGE_BYTES_MAX: usize = 1 << 30;
 
-/// Values come as text, in the forms that Freshet reads, whatever the user's own defaults are. A copy that row-level
-/// security would filter fails instead, since the stream is never filtered.
+/// These settings make values come as text in the forms that Freshet reads, whatever the user's defaults are. They also
+/// make a copy fail if row-level security would filter it, since the stream is never filtered.
 const SESSION_SETTINGS: &str = "SET DateStyle = 'ISO'; SET IntervalStyle = 'postgres'; SET TimeZone = 'UTC'; \
     SET extra_float_digits = 3; SET bytea_output = 'hex'; SET standard_conforming_strings = on; \
     SET row_security = off; SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; \
@@ -38,11 +39,11 @@ pub(super) struct Connection {
     output: BytesMut,
 }
 
-/// One row of a result, as it came.
+/// One row of a result, as the server sent it.
 pub(super) struct Row(Bytes);
 
 impl Row {
-    /// Its size as a message.
+    /// The size of the row's message.
     pub fn bytes(&self) -> usize {
         self.0.len()
     }
@@ -126,7 +127,8 @@ impl Connection {
         self.socket.flush().await.map_err(|error| error.to_string())
     }
 
-    /// The next message's tag and body. The server's error is returned as one, with its SQLSTATE. Safe to cancel.
+    /// The next message's tag and body. An error message from the server becomes an `Err`, with its SQLSTATE. It is
+    /// safe to cancel.
     pub async fn receive(&mut self) -> Result<(u8, Bytes), String> {
         loop {
             if let Some(&[tag, a, b, c, d]) = self.input.first_chunk() {
@@ -168,7 +170,7 @@ impl Connection {
                 Ok((b'Z' | b'W', _)) => return Ok(None),
                 Ok(_) => {}
                 Err(error) => {
-                    // After the server's error, the connection can be used again once it says so.
+                    // After an error, the connection can be used again once the server has sent ReadyForQuery.
                     while self.receive().await.is_ok_and(|(tag, _)| tag != b'Z') {}
                     return Err(error);
                 }

@@ -15,15 +15,16 @@ use super::slot::Slot;
 use super::{Followed, Stop};
 use crate::source::Context;
 
-/// A transaction there that sees exactly the transactions whose commits lie before `position`.
+/// A transaction in PostgreSQL that sees exactly the transactions that committed before `position`.
 pub(super) struct Snapshot {
     connection: Connection,
     pub position: u64,
 }
 
 impl Snapshot {
-    /// Only the making of a slot pairs a snapshot with a position, so this makes a temporary one. That waits for the
-    /// transactions which are writing to end, so none of them can have missed the publication.
+    /// Takes a snapshot. Only creating a slot pairs a snapshot with a position, so this creates a temporary one. That
+    /// waits for all writing transactions to end, so none of them can have started before the publication had its
+    /// tables.
     pub async fn take(context: &Context, database: &PostgresDatabase, slot: &Slot) -> Result<Snapshot, String> {
         let mut connection = Connection::open(context, database).await?;
         connection.run("BEGIN READ ONLY ISOLATION LEVEL REPEATABLE READ").await?;
@@ -48,7 +49,7 @@ impl Snapshot {
         Ok(writes)
     }
 
-    /// A table that has been rewritten since the snapshot would look empty in it, so that must be ruled out.
+    /// Locks a table, and checks that it has not been rewritten since the snapshot, in which it would then look empty.
     async fn lock(&mut self, followed: &Followed, upstream: &Upstream) -> Result<(), Stop> {
         let Upstream { oid, .. } = upstream;
         let lock = format!("LOCK {} IN ACCESS SHARE MODE", relation(followed, upstream));
@@ -70,7 +71,8 @@ impl Snapshot {
         let columns: Vec<_> = followed.table.columns.iter().map(value).collect();
         let query = format!("SELECT {} FROM {}", columns.join(", "), relation(followed, upstream));
         self.connection.start(&query).await?;
-        let (mut writes, mut staging) = (Vec::new(), None);
+        let mut writes = Vec::new();
+        let mut staging: Option<AbortOnDropHandle<Result<Vec<Write>, Stop>>> = None;
         loop {
             let (mut rows, mut bytes) = (Vec::new(), 0);
             while bytes < HELD_BYTES_MAX
@@ -82,17 +84,20 @@ impl Snapshot {
             // One part is decoded and stored while the next is read.
             let next = AbortOnDropHandle::new(tokio::spawn(stage(context.clone(), followed.clone(), rows)));
             let is_last = bytes < HELD_BYTES_MAX;
-            for part in [staging.replace(next), staging.take_if(|_| is_last)].into_iter().flatten() {
-                writes.extend(part.await.map_err(crate::Error::internal)??);
+            if let Some(previous) = staging.take() {
+                writes.extend(previous.await.map_err(crate::Error::internal)??);
             }
             if is_last {
+                writes.extend(next.await.map_err(crate::Error::internal)??);
                 return Ok(writes);
             }
+            staging = Some(next);
         }
     }
 }
 
-/// The stream leaves out the rows of tables that inherit from one, so the copy must too. Partitions are in both.
+/// The table as a copy must name it. The stream leaves out the rows of inheriting tables, so the copy must too. Both
+/// include partitions.
 fn relation(followed: &Followed, upstream: &Upstream) -> String {
     format!("{}{}", if upstream.is_partitioned { "" } else { "ONLY " }, followed.name_there)
 }

@@ -1,5 +1,5 @@
-//! One gateway's part in following one database: it waits for the slot, works out what must be copied, and runs a
-//! [`Session`]. After any interruption it starts again from what the log has sealed.
+//! One gateway's task for following one database: it waits for the slot, works out what must be copied, and runs a
+//! [`Session`]. After any interruption it starts again from what Freshet's log has sealed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -20,18 +20,20 @@ use crate::source::{Context, Source};
 
 /// A copy is costly, so one that has failed is tried again only after this long.
 const COPY_RETRY_INTERVAL: Duration = Duration::from_secs(5);
-/// After an interruption that is no problem. It keeps a cluster that refuses batches from being asked in a tight loop.
+/// The pause after an interruption that is not an error. It prevents a tight loop against a cluster that refuses
+/// batches.
 const RESTART_PAUSE: Duration = Duration::from_millis(100);
-/// How often a gateway looks whether the slot has come free.
+/// How often a gateway checks whether the slot has become free, or a stopped table has been resumed.
 const SLOT_POLL_INTERVAL: Duration = Duration::from_millis(100);
-/// A snapshot that takes longer is reported.
+/// If taking a snapshot lasts longer than this, it is reported as a problem.
 const SNAPSHOT_WAIT_QUIET: Duration = Duration::from_secs(5);
 
 pub(super) struct Follower {
     context: Context,
     database: Database,
     slot: Slot,
-    /// Tables that the stream can't bring up to date. A successor finds them again, at the same change.
+    /// The tables that must be copied again, because the stream had a change that can't be applied. This need not be
+    /// stored: another gateway would find them at the same change.
     stale: BTreeSet<TableId>,
     /// Why each table's last copy failed, and when.
     failures: BTreeMap<TableId, (String, Instant)>,
@@ -44,6 +46,7 @@ impl Follower {
 
     pub async fn run(mut self) {
         loop {
+            self.wait_while_stopped().await;
             let Err(stop) = self.attempt().await;
             match stop {
                 Stop::Restart => sleep(RESTART_PAUSE).await,
@@ -52,11 +55,25 @@ impl Follower {
                     self.stale.insert(table);
                 }
                 Stop::CopyFailed(table, why) => _ = self.failures.insert(table, (why, Instant::now())),
+                // The pause lets the status catch up with the refusal.
+                Stop::TableStopped => sleep(RETRY_INTERVAL).await,
                 Stop::Problem(why) => {
                     self.report(&Inspection::new(), Some(&why));
                     sleep(RETRY_INTERVAL).await;
                 }
             }
+        }
+    }
+
+    /// An attempt may read and store a whole table or a huge transaction before its batch is refused. So none is made
+    /// while one of the tables is stopped. The slot keeps PostgreSQL's changes meanwhile.
+    async fn wait_while_stopped(&self) {
+        let tables: Vec<TableId> = self.database.tables.keys().copied().collect();
+        if self.context.gateway.has_stopped_any(&tables) {
+            self.report(&Inspection::new(), Some("one of them is stopped"));
+        }
+        while self.context.gateway.has_stopped_any(&tables) {
+            sleep(SLOT_POLL_INTERVAL).await;
         }
     }
 
@@ -101,7 +118,8 @@ impl Follower {
         Err(Stop::Restart)
     }
 
-    /// Waits until this gateway has the slot. Meanwhile it looks at the tables, so that its status has their problems too.
+    /// Waits until this gateway has the slot. Meanwhile it inspects the tables, so that its own status shows their
+    /// problems too.
     async fn acquire(&mut self, control: &mut Connection) -> Result<Stream, Stop> {
         let (Self { context, slot, .. }, address) = (&*self, &self.database.address);
         let (context, slot, address) = (context.clone(), slot.clone(), address.clone());
@@ -116,7 +134,8 @@ impl Follower {
                     {
                         return Ok(stream);
                     }
-                    // Whoever has the slot has tried these copies since, and reports them if they still fail.
+                    // The gateway that has the slot has retried these copies by now, and reports them if they still
+                    // fail.
                     self.failures.retain(|_, (_, at)| at.elapsed() < 2 * COPY_RETRY_INTERVAL);
                     let next_inspection = Instant::now() + RETRY_INTERVAL;
                     loop {
@@ -143,7 +162,7 @@ impl Follower {
             return Err(Stop::Restart);
         }
         match outcome {
-            // Unless another gateway was quicker.
+            // A failure does not matter if another gateway has created the slot meanwhile.
             Err(why) if self.slot.state(control).await?.is_none() => Err(Stop::Problem(why)),
             _ => Ok(()),
         }
@@ -154,7 +173,7 @@ impl Follower {
         Ok(Database::in_catalog(&version.catalog).remove(&self.database.address.slot))
     }
 
-    /// Reads where the log stands, now that the slot is ours, and starts the copies that are needed.
+    /// Reads the sealed position, now that this gateway has the slot, and starts the copies that are needed.
     async fn prepare(&mut self, control: &mut Connection) -> Result<(Session, Inspection), Stop> {
         let (context, slot, tables) = (&self.context, &self.slot, &self.database.tables);
         // The sequence is read first. If the marks or the tables change after that, so does it, and our batch is refused.
@@ -207,7 +226,8 @@ impl Follower {
         self.failures.get(&table).is_some_and(|(_, at)| at.elapsed() < COPY_RETRY_INTERVAL)
     }
 
-    /// A table that has rows must move together with the others, so while it can't, none does.
+    /// Fails if a table that was already copied can't be followed. All such tables must stay at one position, so none
+    /// may advance without it.
     fn refuse_to_leave_behind(&self, inspection: &Inspection, marks: &BTreeMap<TableId, u64>) -> Result<(), String> {
         for (id, upstream) in inspection.iter().filter(|(id, _)| marks[id] != 0) {
             let name = &self.database.tables[id].table.name;
@@ -220,7 +240,7 @@ impl Follower {
         Ok(())
     }
 
-    /// Whether the slot begins after the sealed position, as one does that was made anew.
+    /// Whether the slot begins after the sealed position, as it does if it was dropped and created again.
     async fn has_gap(&self, control: &mut Connection, sealed: u64) -> Result<bool, Stop> {
         let [end] = control.rows("SELECT pg_current_wal_insert_lsn()").await?.pop().ok_or(Stop::Restart)?;
         if lsn(&end)? < sealed {

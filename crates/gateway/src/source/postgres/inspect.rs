@@ -9,29 +9,33 @@ use super::connection::{Connection, literal};
 use super::slot::Slot;
 use super::{Database, Followed};
 
-/// A table there that can be followed.
+/// A table in PostgreSQL that can be followed.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) struct Upstream {
     pub oid: u32,
     pub is_partitioned: bool,
-    /// Never 0. It changes whenever rows may have changed without the stream saying so: when the table or one of the
-    /// followed columns is another, such a column's definition or the labels of its enum have been altered, a partition
-    /// has come, gone or been emptied, or the table has left the publication.
+    /// A hash of the table's definition, which is never 0. It changes whenever rows may have changed without the stream
+    /// saying so:
+    /// - the table, or a followed column, was dropped and created again;
+    /// - such a column's definition, or the labels of its enum, were altered;
+    /// - a partition was attached, detached or truncated;
+    /// - the table left the publication.
     pub fingerprint: u64,
 }
 
-/// These bits of a fingerprint are the number of columns here, which any gateway can compare without asking PostgreSQL.
+/// These bits of a fingerprint hold the number of the Freshet table's columns, which any gateway can compare without
+/// asking PostgreSQL.
 const COLUMNS_MASK: u64 = 0xffff;
 
-/// How many columns the table had here when it got this fingerprint.
+/// How many columns the Freshet table had when it was copied with this fingerprint.
 pub(super) fn copied_columns(fingerprint: u64) -> usize {
     (fingerprint & COLUMNS_MASK) as usize
 }
 
-/// Each table as it is there, or why it can't be followed.
+/// Each table as it is in PostgreSQL, or why it can't be followed.
 pub(super) type Inspection = BTreeMap<TableId, Result<Upstream, String>>;
 
-/// Fails only if the connection does.
+/// Inspects all tables that follow a database. This fails only if a query does.
 pub(super) async fn inspect(
     connection: &mut Connection,
     database: &Database,
@@ -64,7 +68,8 @@ pub(super) async fn inspect(
     Ok(inspection)
 }
 
-/// `rows` has a row of the query above for each column there.
+/// Decides whether a table can be followed. `rows` is the result of the query above, with one row for each column in
+/// PostgreSQL.
 fn judge(followed: &Followed, rows: &[[String; 9]]) -> Result<Upstream, String> {
     let Some([oid, kind, is_logged, is_owned, membership, ..]) = rows.first() else {
         return Err("there is no such table".to_owned());
@@ -85,7 +90,8 @@ fn judge(followed: &Followed, rows: &[[String; 9]]) -> Result<Upstream, String> 
             Some([.., shape, _, _]) => digest.update(format!(" {} {shape}", column.name)),
         }
     }
-    // This also keeps a table without a replica identity out of the publication, where it would refuse all updates.
+    // This check also keeps a table without a replica identity out of the publication. PostgreSQL would then refuse all
+    // updates of it.
     let identity: BTreeSet<_> =
         rows.iter().filter(|[.., is_key]| is_key == "t").map(|[.., name, _, _, _]| name).collect();
     if identity != followed.key().iter().map(|column| &followed.table.columns[*column].name).collect() {

@@ -4,7 +4,7 @@
 //! numbers are positions in PostgreSQL's write-ahead log (LSNs). A batch holds whole transactions, over all tables.
 //!
 //! - The tables that have been copied always hold what the database held at the sealed position.
-//! - Only a sealed position is confirmed to the slot, so PostgreSQL keeps all that a successor needs.
+//! - Only a sealed position is confirmed to the slot, so PostgreSQL keeps all that another gateway needs to take over.
 //! - Whatever the stream can't express is mended by copying the table again: a new column, a rewritten table, a value
 //!   that does not fit. A copy replaces the table's rows in one epoch.
 //! - PostgreSQL gives a slot to one connection at a time, which elects the gateway that does the work.
@@ -33,7 +33,7 @@ use self::slot::Slot;
 use super::{Context, Source};
 use crate::sql::Planner;
 
-/// Between attempts, and between looks at the tables' definitions there.
+/// The pause between attempts, and between inspections of the tables' definitions in PostgreSQL.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long to try to drop a slot from which nothing was ever read. Most likely its address was wrong.
 const UNREAD_SLOT_PATIENCE: Duration = Duration::from_secs(60);
@@ -41,17 +41,17 @@ const UNREAD_SLOT_PATIENCE: Duration = Duration::from_secs(60);
 /// A database and the tables that follow it.
 #[derive(Clone, PartialEq)]
 pub(super) struct Database {
-    /// As the oldest of the tables gives it.
+    /// How to connect, as the oldest of the tables specifies it.
     address: PostgresDatabase,
     tables: BTreeMap<TableId, Arc<Followed>>,
 }
 
-/// A table here, and its name there.
+/// A Freshet table, and the PostgreSQL table that it follows.
 #[derive(PartialEq)]
 struct Followed {
     id: TableId,
     table: Table,
-    /// With its schema, and quoted.
+    /// The table's name in PostgreSQL, quoted and with its schema.
     name_there: String,
 }
 
@@ -74,6 +74,8 @@ enum Stop {
     Unusable(TableId, String),
     /// This table can't be copied as it is.
     CopyFailed(TableId, String),
+    /// The cluster has stopped one of the tables, and refuses every batch until that is resumed or dropped.
+    TableStopped,
     /// The database can't be followed, for this reason.
     Problem(String),
 }
@@ -84,11 +86,12 @@ impl From<String> for Stop {
     }
 }
 
-/// Trouble in Freshet's own cluster is in the status already, but not that a stopped table holds up the others.
+/// The status already shows trouble in Freshet's own cluster, so that only causes a restart. But it does not show that
+/// a stopped table holds up the others.
 impl From<crate::Error> for Stop {
     fn from(error: crate::Error) -> Stop {
         if error.code == "table_stopped" {
-            return Stop::Problem("one of them is stopped".to_owned());
+            return Stop::TableStopped;
         }
         tracing::info!(%error, "following PostgreSQL again from the sealed position");
         Stop::Restart

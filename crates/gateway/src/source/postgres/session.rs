@@ -1,8 +1,8 @@
 //! Turns the stream into batches, for as long as this gateway has the slot.
 //!
-//! While tables are being copied, their changes from before the copy's position are skipped, and later ones are put
-//! aside. The first batch that finds the copy done and the stream past its position takes the copy and those changes
-//! along. So the new rows appear in one epoch, and at the same position as all other tables.
+//! While tables are being copied, their changes from before the copy's position are skipped, and later ones are set
+//! aside. Once the copy is done and the stream has passed its position, the next batch includes the copy and those
+//! changes. So the new rows appear in one epoch, and at the same position as all other tables.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,24 +24,27 @@ use crate::source::Context;
 
 /// How often a position is sealed when no followed table changes, so that PostgreSQL can discard its log.
 const IDLE_SEAL_INTERVAL: Duration = Duration::from_secs(2);
-/// The log also refuses a batch whose staged writes have grown too old, and that never passes.
+/// How long a batch is retried under overload. There must be a limit, because the log refuses a batch whose staged
+/// writes have grown too old in the same way, and that never passes.
 const OVERLOAD_WAIT_MAX: Duration = Duration::from_secs(600);
 
-/// A batch's last sequence number is its position in PostgreSQL's log, which is always even. A copy may be sealed without
-/// the position moving, and then takes the odd number after it.
+/// The position in PostgreSQL's log that a sequence number stands for. Positions are always even, and a batch's last
+/// sequence number is normally its position. A copy may be sealed without the position moving, and then takes the odd
+/// number after it.
 pub(super) fn position_of(sequence: u64) -> u64 {
     sequence & !1
 }
 
 /// A copy that is under way.
 pub(super) struct Copying {
-    /// It has the transactions whose commits lie before this.
+    /// The copy includes the transactions that committed before this position.
     pub position: u64,
-    /// Of its tables. They are sealed with it.
+    /// The fingerprints of the tables being copied, which are sealed together with the copy.
     pub fingerprints: BTreeMap<TableId, u64>,
-    /// Some of its tables have rows here already. They must not fall behind the others, so nothing is sealed without it.
+    /// Whether some of the tables already have rows in Freshet. Those must not fall behind the other tables, so nothing
+    /// is sealed until the copy is.
     pub replaces_rows: bool,
-    /// The changes of its tables from `position` on.
+    /// The changes of the copied tables from `position` on.
     pub later: Changes,
     pub task: AbortOnDropHandle<Result<Vec<Write>, Stop>>,
 }
@@ -49,16 +52,16 @@ pub(super) struct Copying {
 pub(super) struct Session {
     context: Context,
     slot: Slot,
-    /// Each with the OID of the table that it follows.
+    /// The followed tables, each with the OID of its table in PostgreSQL.
     tables: Vec<(u32, Arc<Followed>)>,
-    /// By OID, as the stream last described the table.
+    /// The layouts of each PostgreSQL table's rows, by its OID, as the stream last described them.
     layouts: BTreeMap<u32, Vec<Layout>>,
     /// The `last` of the newest sealed batch, and when that was sealed.
     sequence: u64,
     sealed_at: Instant,
-    /// All transactions that end up to here are sealed or in `changes`.
+    /// All transactions that end at or before this position are either sealed or in `changes`.
     position: u64,
-    /// Where the commit lies of the transaction that is being read.
+    /// The position of the commit of the transaction that is being read.
     transaction: Option<u64>,
     changes: Changes,
     copying: Option<Copying>,
@@ -86,15 +89,16 @@ impl Session {
         }
     }
 
-    /// Whether it follows or copies the table.
+    /// Whether this session follows or copies the table.
     pub fn has(&self, table: TableId) -> bool {
         self.tables.iter().any(|(_, followed)| followed.id == table)
     }
 
     /// Reads the whole transactions that have arrived, and seals them if it may. Returns the tables whose copy it sealed.
     pub async fn advance(&mut self, stream: &mut Stream) -> Result<Vec<TableId>, Stop> {
-        // A slot that was made anew begins after the sealed position, and only that tells a successor to copy again.
-        // Older servers let a confirmation move the slot back, which would hide the gap until the copy is sealed.
+        // A slot that was created again begins after the sealed position, and only that gap tells another gateway to
+        // copy again. Older servers let a confirmation move the slot back, which would hide the gap. So confirm nothing
+        // until the copy is sealed.
         if self.copying.as_ref().is_none_or(|copying| !copying.replaces_rows) {
             stream.sealed = position_of(self.sequence);
         }
@@ -111,8 +115,11 @@ impl Session {
             tokio::task::consume_budget().await;
         }
 
-        let is_ready = |copying: &mut Copying| copying.task.is_finished() && self.position >= copying.position;
-        let copy = self.copying.take_if(is_ready);
+        let is_copy_ready = self
+            .copying
+            .as_ref()
+            .is_some_and(|copying| copying.task.is_finished() && self.position >= copying.position);
+        let copy = if is_copy_ready { self.copying.take() } else { None };
         let has_moved = self.position > self.sequence;
         let is_due = has_moved && (!self.changes.is_empty() || self.sealed_at.elapsed() >= IDLE_SEAL_INTERVAL);
         if copy.is_some() || is_due && self.copying.as_ref().is_none_or(|copying| !copying.replaces_rows) {
@@ -141,7 +148,8 @@ impl Session {
         Ok(copied)
     }
 
-    /// A batch with staged writes has been costly to make, so it waits out an overload. Any other is simply read again.
+    /// Seals a batch. One with staged writes was costly to make, so it is retried during an overload. Any other is
+    /// given up, and its changes are read again.
     async fn offer(&self, upload: Upload) -> crate::Result<bool> {
         if upload.batch.writes.is_empty() {
             return self.context.seal(upload).await;
@@ -193,7 +201,7 @@ impl Session {
         self.apply(*oid, |changes, layout| changes.add(layout, row, bytes))
     }
 
-    /// Takes a message that changes no rows.
+    /// Handles a message that changes no rows.
     fn note(&mut self, message: &Change) {
         match message {
             Change::Begin { final_lsn, .. } => self.transaction = Some(*final_lsn),
@@ -214,7 +222,7 @@ impl Session {
     fn apply(&mut self, oid: u32, change: impl Fn(&mut Changes, &Layout) -> Result<(), String>) -> Result<(), Stop> {
         let out_of_order = || "the server sent a change without its transaction or its table".to_owned();
         let (commit, layouts) = self.transaction.zip(self.layouts.get(&oid)).ok_or_else(out_of_order)?;
-        // The slot sends again what has been sealed but not confirmed.
+        // The slot resends transactions that have been sealed but not yet confirmed.
         if commit < self.position {
             return Ok(());
         }

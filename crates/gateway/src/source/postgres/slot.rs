@@ -11,17 +11,18 @@ use crate::source::{Context, PRODUCER_PREFIX};
 
 #[derive(Clone)]
 pub(super) struct Slot {
-    /// It has the cluster's identity in it, so a restored cluster makes a slot of its own and starts from no position.
+    /// The name contains the cluster's id, so a cluster that was restored from a backup creates a slot of its own, and
+    /// starts with no position.
     pub name: String,
-    /// Its position is how far the slot's stream has been sealed.
+    /// The producer whose position says how far the slot's stream has been sealed.
     pub producer: Arc<str>,
 }
 
 /// What PostgreSQL says of a slot.
 pub(super) struct State {
-    /// Somebody streams from it.
+    /// Whether some connection is streaming from the slot.
     pub is_active: bool,
-    /// It will send no transaction that ended before this.
+    /// The slot will send no transaction that ended before this position.
     pub confirmed: u64,
 }
 
@@ -48,7 +49,7 @@ impl Slot {
                 self.lost(&format!("PostgreSQL has discarded its log. Run SELECT pg_drop_replication_slot('{name}')"))
             );
         }
-        // It has no position while it is being made.
+        // A slot has no position while it is being created.
         let confirmed = if confirmed.is_empty() { 0 } else { lsn(&confirmed)? };
         Ok(Some(State { is_active: active == "t", confirmed }))
     }
@@ -62,14 +63,16 @@ impl Slot {
         )
     }
 
-    /// The publication comes first, since the stream fails at any change that was made while it did not exist.
+    /// Creates the publication and the slot. The publication comes first, since the stream fails at any change that was
+    /// made while it did not exist.
     pub async fn create(&self, connection: &mut Connection) -> Result<(), String> {
         self.publish(connection, &BTreeSet::new()).await?;
         let create = format!("CREATE_REPLICATION_SLOT {} LOGICAL pgoutput NOEXPORT_SNAPSHOT", self.name);
         connection.run(&create).await
     }
 
-    /// Makes the publication if there is none. Unless `tables` is empty, they become its only members. Each is an OID.
+    /// Creates the publication if there is none. Unless `tables` is empty, the tables with these OIDs become its only
+    /// members.
     pub async fn publish(&self, connection: &mut Connection, tables: &BTreeSet<u32>) -> Result<(), String> {
         let name = &self.name;
         let query = format!(

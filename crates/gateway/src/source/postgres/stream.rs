@@ -1,4 +1,4 @@
-//! The messages that a slot sends, and the heartbeats that keep it ours.
+//! The messages that a replication slot sends, and the heartbeats that keep PostgreSQL from closing the stream.
 
 use std::collections::VecDeque;
 use std::pin::pin;
@@ -15,10 +15,10 @@ use super::slot::Slot;
 pub(super) const SENDER_TIMEOUT: Duration = Duration::from_secs(5);
 /// Each heartbeat confirms the sealed position, and asks how far the server's log has come.
 const HEARTBEAT_INTERVAL: Duration = Duration::from_millis(250);
-/// A server that has answered no heartbeat for this long is given up. It is slow to answer while it sorts a large
-/// transaction.
+/// A server that has answered no heartbeat for this long is taken for lost. The limit is long because a server is slow
+/// to answer while it decodes a large transaction.
 const SILENCE_MAX: Duration = Duration::from_secs(60);
-/// What is read ahead while a batch is being sealed. Beyond it, TCP holds the server back.
+/// The most bytes that are read ahead while a batch is being sealed. Beyond that, TCP holds the server back.
 const READ_AHEAD_BYTES_MAX: usize = 16 * 1024 * 1024;
 /// Before each of pgoutput's messages there are a tag, two positions and a time.
 const HEADER_BYTES: usize = 25;
@@ -26,7 +26,7 @@ const HEADER_BYTES: usize = 25;
 #[expect(clippy::large_enum_variant, reason = "nearly all are changes, and none is stored")]
 pub(super) enum Message {
     Change(LogicalReplicationMessage),
-    /// Unless this comes inside a transaction, all that ended up to this position have been sent.
+    /// Unless this arrives inside a transaction, all transactions that ended up to this position have been sent.
     Progress(u64),
 }
 
@@ -36,7 +36,8 @@ pub(super) struct Stream {
     unread: VecDeque<Bytes>,
     unread_bytes: usize,
     unread_commits: usize,
-    /// What the heartbeats confirm. PostgreSQL may discard its log up to there. While it is 0, they confirm nothing.
+    /// The position that the heartbeats confirm. PostgreSQL may discard its log up to there. While it is 0, they
+    /// confirm nothing.
     pub sealed: u64,
     next_heartbeat: Instant,
     heard: Instant,
@@ -70,7 +71,7 @@ impl Stream {
         self.unread_commits > 0
     }
 
-    /// The next message and its size. One comes at least with each heartbeat.
+    /// The next message and its size. At least one message comes with each heartbeat.
     pub async fn next(&mut self) -> Result<(Message, usize), String> {
         let mut frame = loop {
             match self.unread.pop_front() {
@@ -110,7 +111,8 @@ impl Stream {
             } else if self.heard.elapsed() > SILENCE_MAX {
                 return Err(format!("the server has been silent for {} s", SILENCE_MAX.as_secs()));
             }
-            // The positions that are received, flushed and applied, a time that only statistics use, and "please reply".
+            // A standby status update: the received, flushed and applied positions, a time that only statistics use,
+            // and a request for a reply.
             let mut status = vec![b'r'];
             for number in [self.sealed, self.sealed, self.sealed, 0] {
                 status.put_u64(number);

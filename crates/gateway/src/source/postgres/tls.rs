@@ -53,7 +53,7 @@ pub(super) async fn secure(mut socket: TcpStream, database: &PostgresDatabase) -
     Ok(Box::new(connector.connect(ServerName::try_from(database.host.clone())?, socket).await?))
 }
 
-/// As in libpq, `prefer` and `require` encrypt but believe any certificate.
+/// As in libpq, `prefer` and `require` encrypt, but accept any certificate.
 #[derive(Debug)]
 struct AnyCertificate(WebPkiSupportedAlgorithms);
 

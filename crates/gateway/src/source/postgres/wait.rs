@@ -1,4 +1,4 @@
-//! Has DDL wait for the copies that it causes, so that its client's next query finds the rows.
+//! Makes DDL wait for the copies that it causes, so that its client's next query finds the rows.
 
 use std::time::Duration;
 
@@ -11,12 +11,13 @@ use super::slot::Slot;
 use crate::Gateway;
 use crate::source::Context;
 
-/// After this long the statement is answered all the same. The copy goes on.
+/// After this long the statement is answered anyway. The copy continues.
 const COPY_WAIT_MAX: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 impl Gateway {
-    /// Waits until the tables that follow PostgreSQL, and are new or wider since `before`, have their rows or a problem.
+    /// Waits until each table that follows PostgreSQL, and is new or has gained columns since `before`, has its rows or
+    /// a problem.
     /// Returns an epoch that has those rows, or `None` if there was nothing to wait for.
     pub(crate) async fn wait_for_copies(&self, before: &Catalog) -> Option<Epoch> {
         let version = self.delivery.catalogs().newest().await.ok()?;

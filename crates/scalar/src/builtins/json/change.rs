@@ -1,4 +1,4 @@
-//! What only `jsonb` has: tests of containment, and functions that make a changed copy.
+//! The functions that exist only for `jsonb`: containment tests, and functions that return a modified copy.
 
 use freshet_rows::array::List;
 use freshet_rows::jsonb::{self, Jsonb as Value, Kind};
@@ -31,12 +31,12 @@ fn is_container(value: Value) -> bool {
     matches!(value.kind(), Kind::Array | Kind::Object)
 }
 
-/// Functions can build a value that is deeper than any that can be read.
+/// Limits recursion. Parsing limits a document's depth, but functions can build deeper values from shallow ones.
 fn check_depth(depth: usize) -> Result<()> {
     Code::LimitExceeded.unless(depth <= 2 * DEPTH_MAX, "the jsonb is nested too deeply")
 }
 
-/// Only at the top does an array contain a bare scalar.
+/// Implements `@>`. At the top level, and only there, an array also contains a scalar that is one of its elements.
 fn contains_at_top(all: Value, part: Value) -> Result<bool> {
     if all.kind() == Kind::Array && !is_container(part) {
         return Ok(all.children().any(|element| element == part));
@@ -44,14 +44,14 @@ fn contains_at_top(all: Value, part: Value) -> Result<bool> {
     contains(all, part, 0)
 }
 
-/// Both must be canonical.
+/// Whether `all` contains `part`. Both must be in canonical form.
 fn contains(all: Value, part: Value, depth: usize) -> Result<bool> {
     check_depth(depth)?;
     if !is_container(part) || all.kind() != part.kind() {
         return Ok(all == part);
     }
     if part.kind() == Kind::Object {
-        // The keys of both are in one order.
+        // Both objects have their keys in the same order, so one pass over `all` is enough.
         let mut members = all.members();
         for (key, wanted) in part.members() {
             match members.find(|(other, _)| *other == key) {
@@ -83,7 +83,7 @@ fn has(json: Value, key: &str) -> bool {
     }
 }
 
-/// Two objects are merged. Anything else is joined as arrays.
+/// Implements `||`. Two objects are merged. Any other values are concatenated as arrays.
 fn concat<'a>(a: Value<'a>, b: Value<'a>) -> Vec<u8> {
     if a.kind() == Kind::Object && b.kind() == Kind::Object {
         return jsonb::object(a.members().chain(b.members()).collect());
@@ -112,11 +112,11 @@ fn without_element(json: Value, index: i32) -> Result<Vec<u8>> {
     Ok(jsonb::array(&elements))
 }
 
-/// What happens at the end of a path.
+/// What to do at the end of a path.
 #[derive(Clone, Copy)]
 enum Edit<'a> {
     Delete,
-    /// Only if something is there.
+    /// Replaces the value if there is one, but does not add one.
     Replace(Value<'a>),
     Set(Value<'a>),
 }
@@ -133,7 +133,7 @@ fn edit_at_top(json: Value, path: List, edit: Edit) -> Result<Vec<u8>> {
 fn edit_at(json: Value, path: &[Option<String>], edit: Edit) -> Result<Vec<u8>> {
     let [step, rest @ ..] = path else { return Ok(json.0.to_vec()) };
     let step = step.as_deref().ok_or(Code::NullNotAllowed.error("an element of the path is null"))?;
-    // What is to stand in the place that the step names, given what stands there now.
+    // Gives the new value for the place that this step names, from its old value. `None` removes it.
     let changed = |old: Option<Value>| match (old, edit) {
         (Some(old), _) if !rest.is_empty() => edit_at(old, rest, edit).map(Some),
         (Some(_), Edit::Replace(new)) | (_, Edit::Set(new)) if rest.is_empty() => Ok(Some(new.0.to_vec())),

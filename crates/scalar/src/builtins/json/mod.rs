@@ -1,6 +1,7 @@
-//! Functions that read `json` and `jsonb`, and that build them from other values.
+//! Functions that read `json` and `jsonb`, and functions that build them from other values.
 //!
-//! A function that yields rows is here a function that yields an array of them, with `rows` in its name.
+//! A set-returning function is implemented as a function that returns an array of its rows. Such a builtin has `rows`
+//! in its name.
 
 mod change;
 
@@ -18,7 +19,8 @@ use crate::eval::kernel::{Any, Int4, Json, JsonArray, Jsonb, JsonbArray, Parsed,
 use crate::text::json::{JsonText, print_jsonb, quote, to_json};
 use crate::{Code, Error, Result};
 
-/// Declares the functions that both types have. `typing` takes the prefix `json_` or `jsonb_` off their names.
+/// Declares the functions that exist for both `json` and `jsonb`. `typing` strips the prefix `json_` or `jsonb_` from a
+/// name before it looks for one of these.
 macro_rules! readers {
     ($($table:ident: $ty:ty, $array:ty;)*) => {$(
         pub(super) const $table: &[Builtin] = builtins! {
@@ -57,10 +59,10 @@ trait Document<'a>: Copy {
 
     fn kind(self) -> Kind;
 
-    /// None unless it is an array.
+    /// An array's elements. It is empty for any other value.
     fn elements(self) -> Vec<Self>;
 
-    /// None unless it is an object.
+    /// An object's keys and values. It is empty for any other value.
     fn members(self) -> Result<Vec<(Cow<'a, str>, Self)>>;
 
     /// A string's contents, or any other value as JSON.
@@ -167,7 +169,7 @@ impl<'a> Document<'a> for jsonb::Jsonb<'a> {
         Ok(self.members().find(|(other, _)| *other == key).map(|(_, value)| value))
     }
 
-    /// To PostgreSQL, a scalar is an array of one.
+    /// As in PostgreSQL, a scalar is treated as an array of one element.
     fn element(self, index: i32) -> Option<Self> {
         if matches!(self.kind(), Kind::Array | Kind::Object) {
             nth(&self.elements(), index)
@@ -187,7 +189,7 @@ fn nth<T: Copy>(elements: &[T], index: i32) -> Option<T> {
     position(elements.len(), index).map(|at| elements[at])
 }
 
-/// JSON's null becomes SQL's.
+/// A value as text, for `->>` and `#>>`. JSON's `null` becomes SQL's NULL.
 fn text_of<'a>(value: Option<impl Document<'a>>) -> Result<Option<Cow<'a, str>>> {
     value.filter(|value| value.kind() != Kind::Null).map(Document::unquoted).transpose()
 }
@@ -223,7 +225,7 @@ fn json_texts(list: List) -> Vec<String> {
     list.values().map(text).collect()
 }
 
-/// A null always follows a plain comma and a space, as it does in PostgreSQL.
+/// Writes a JSON array with this separator. As in PostgreSQL, a `null` is always preceded by a plain comma and a space.
 fn json_array(elements: List, separator: &str) -> String {
     let mut out = String::from("[");
     for (at, element) in json_texts(elements).iter().enumerate() {
@@ -235,8 +237,8 @@ fn json_array(elements: List, separator: &str) -> String {
     out + "]"
 }
 
-/// Where an object's text has spaces, which differs among PostgreSQL's functions. It is written as a sample, with `k` and
-/// `v` for the keys and values.
+/// Where the text of a JSON object has spaces, which differs between PostgreSQL's functions. It is parsed from a sample
+/// such as `{k : v}`, in which `k` is a key and `v` a value.
 struct Spacing {
     braces: &'static str,
     colon: &'static str,

@@ -47,15 +47,15 @@ const JULIAN_1970: i64 = 2_440_588;
 
 #[derive(Clone, Copy)]
 enum Pattern {
-    /// So many digits of a number.
+    /// A number, padded to this many digits.
     Number(usize, fn(&Fields) -> Option<i64>),
-    /// One of these names, counted from 1, cut or padded to so many letters.
+    /// One of these names, chosen by its position from 1, and truncated or padded to this many letters.
     Name(usize, &'static [&'static str], fn(&Fields) -> Option<i64>),
     /// Any other text.
     Other(fn(&Fields) -> Option<String>),
 }
 
-/// Where one is the start of another, the longer comes first.
+/// All patterns. If one is a prefix of another, the longer one comes first, so that the first match is the right one.
 const PATTERNS: &[(&str, Pattern)] = {
     use Pattern::{Name, Number, Other};
     &[
@@ -116,7 +116,7 @@ const PATTERNS: &[(&str, Pattern)] = {
     ]
 };
 
-/// What a template prints.
+/// The parts of a timestamp or an interval, from which the patterns take their values.
 struct Fields {
     civil: Civil,
     time: i64,

@@ -7,7 +7,7 @@ use crate::calendar::{self, Civil, DAY, HOUR, MINUTE, SECOND};
 use crate::error::quoted;
 use crate::{Code, Error, Result, Zone};
 
-/// What a pattern tells when it is read.
+/// The part of a date or time that a pattern supplies when a text is parsed.
 #[derive(Clone, Copy, PartialEq)]
 enum Part {
     Year,
@@ -54,7 +54,7 @@ impl Part {
     }
 }
 
-/// A template all of whose patterns can be read.
+/// A template for parsing. Unlike a [`Template`], it has only patterns that can be read.
 #[derive(Clone)]
 pub(super) struct Layout(Vec<Item>);
 
@@ -74,7 +74,7 @@ impl FromStr for Layout {
     }
 }
 
-/// What a text said. As in PostgreSQL, a part that is zero counts as not given.
+/// The parts that have been parsed from a text. As in PostgreSQL, a part that is zero counts as not given.
 #[derive(Default)]
 struct Reading {
     parts: [i64; Part::COUNT],
@@ -84,7 +84,7 @@ struct Reading {
 }
 
 impl Layout {
-    /// It is in `zone` unless the text has an offset.
+    /// Parses a timestamp. It is in `zone`, unless the text has an offset of its own.
     pub fn timestamp(&self, text: &str, zone: &Zone) -> Result<i64> {
         let reading = self.read_with_year(text)?;
         let (time, date, offset) = (reading.time()?, reading.date()?, reading.offset()?);
@@ -104,14 +104,15 @@ impl Layout {
     pub fn time(&self, text: &str) -> Result<i64> {
         let mut reading = self.read(text)?;
         if reading.get(Part::Year) == 0 {
-            // The year 1 BC, which it stands for, was a leap year too.
+            // In PostgreSQL a missing year means 1 BC, which is a leap year. Use the year 4, so that 29 February is
+            // valid here too.
             reading.parts[Part::Year as usize] = 4;
         }
         reading.date()?;
         Ok((reading.time()? - reading.offset()?).rem_euclid(DAY))
     }
 
-    /// Without a year, PostgreSQL would give 1 BC.
+    /// Parses a text, and refuses a template without a year. PostgreSQL would use 1 BC, which Freshet can't represent.
     fn read_with_year(&self, text: &str) -> Result<Reading> {
         let is_year = |item: &Item| matches!(item, Item::Field(slot) if Part::of(slot.key) == Some(Part::Year));
         Code::NotSupported
@@ -237,7 +238,7 @@ impl Reading {
         Ok(())
     }
 
-    /// In days.
+    /// The date, in days since 1970.
     fn date(&self) -> Result<i64> {
         check_range(self.get(Part::Era) == 0)?;
         let [year, mut month, mut day] = [Part::Year, Part::Month, Part::Day].map(|part| self.get(part));
@@ -253,7 +254,7 @@ impl Reading {
         Ok(civil.map_or(0, Civil::days))
     }
 
-    /// In microseconds.
+    /// The time of day, in microseconds.
     fn time(&self) -> Result<i64> {
         let seconds = self.get(Part::SecondOfDay);
         let given_or = |part, otherwise| if self.get(part) == 0 { otherwise } else { self.get(part) };

@@ -1,0 +1,252 @@
+//! A run with the real engine in place of the model: SQL views, on the real protocol, under the same faults.
+//!
+//! One client does everything in turn: it makes a view, sends a batch, or reads a view. So it always knows what the tables
+//! hold, and computes each answer from that.
+
+mod changes;
+mod subscriber;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use freshet_plan::{Catalog, Relation, Type, Value};
+use freshet_protocol::gateway::{Sequence, TableRules, Verdict, Write};
+use freshet_protocol::results::Source;
+use freshet_protocol::work::Operation;
+use freshet_protocol::{Epoch, TableId};
+use freshet_rows::{Changes, Codec, array_of, encode_slice};
+use freshet_store::Block;
+use freshet_uplink::{Unread, Upload};
+use tokio::time::{sleep, timeout};
+
+pub use self::changes::{Changed, change_views};
+use crate::world::{Dice, World};
+
+const PATIENCE: Duration = Duration::from_secs(5);
+const PORTS: i64 = 12;
+
+const TABLES: &str =
+    "CREATE TABLE ports (id BIGINT PRIMARY KEY, zone BIGINT); CREATE TABLE moves (port BIGINT, tons BIGINT)";
+
+/// All columns are `bigint`s.
+type Rows = Vec<Vec<i64>>;
+
+/// What the tables hold.
+#[derive(Clone, Default)]
+struct Tables {
+    zones: BTreeMap<i64, i64>,
+    moves: Vec<[i64; 2]>,
+    /// Whether `by_zone` has been replaced by a view with `min` in place of `max`.
+    shows_least: bool,
+}
+
+struct View {
+    name: &'static str,
+    query: &'static str,
+    answer: fn(&Tables) -> Rows,
+}
+
+const VIEWS: [View; 4] = [
+    View {
+        name: "by_zone",
+        query: "SELECT zone, count(*), max(tons) FROM moves JOIN ports ON id = port GROUP BY zone",
+        answer: Tables::by_zone,
+    },
+    View {
+        name: "astray",
+        query: "SELECT port, tons FROM moves WHERE NOT EXISTS (SELECT 1 FROM ports WHERE id = port)",
+        answer: |tables| {
+            tables.moves.iter().filter(|[port, _]| !tables.zones.contains_key(port)).map(Vec::from).collect()
+        },
+    },
+    View {
+        name: "busiest",
+        query: "SELECT count, zone FROM by_zone ORDER BY count DESC, zone DESC LIMIT 2",
+        answer: |tables| {
+            let mut rows: Rows = tables.by_zone().iter().map(|row| vec![row[1], row[0]]).collect();
+            rows.sort();
+            rows.split_off(rows.len().saturating_sub(2))
+        },
+    },
+    View {
+        name: "ranked",
+        query: "SELECT id, rank() OVER (ORDER BY zone) FROM ports",
+        answer: |tables| {
+            let rank = |zone| tables.zones.values().filter(|other| *other < zone).count() as i64 + 1;
+            tables.zones.iter().map(|(id, zone)| vec![*id, rank(zone)]).collect()
+        },
+    },
+];
+
+impl Tables {
+    fn by_zone(&self) -> Rows {
+        let mut groups = BTreeMap::<i64, (i64, i64)>::new();
+        for (zone, tons) in self.moves.iter().filter_map(|[port, tons]| Some((*self.zones.get(port)?, *tons))) {
+            let (count, extreme) = groups.entry(zone).or_insert((0, tons));
+            *count += 1;
+            *extreme = if self.shows_least { tons.min(*extreme) } else { tons.max(*extreme) };
+        }
+        groups.into_iter().map(|(zone, (count, extreme))| vec![zone, count, extreme]).collect()
+    }
+}
+
+struct Client<'a> {
+    world: &'a World,
+    dice: Dice,
+    catalog: Catalog,
+    /// The first epoch under that catalog.
+    catalog_since: Epoch,
+    tables: Tables,
+    /// What the tables held from each epoch on in which that changed.
+    timeline: Vec<(Epoch, Tables)>,
+    batches: u64,
+    acknowledged: Epoch,
+}
+
+/// Returns how many answers it has checked, once the storm is over and it has seen every view right.
+pub async fn use_cluster(world: &World, dice: Dice) -> usize {
+    let mut client = Client::new(world, dice);
+    client.define(TABLES).await;
+    let (mut made, mut checked) = (0, 0);
+    while world.is_stormy() || made < VIEWS.len() {
+        client.write().await;
+        if made < VIEWS.len() && client.dice.chance(0.1) {
+            client.define(&format!("CREATE MATERIALIZED VIEW {} AS {}", VIEWS[made].name, VIEWS[made].query)).await;
+            made += 1;
+        }
+        // A check waits for a recovery, and batches should also come while there is one.
+        if made > 0 && client.dice.chance(0.2) {
+            let view = &VIEWS[client.dice.within(0..made)];
+            checked += usize::from(client.check(view).await);
+        }
+    }
+    client.check_all().await;
+    checked + VIEWS.len()
+}
+
+impl Client<'_> {
+    fn new(world: &World, dice: Dice) -> Client<'_> {
+        let (catalog, catalog_since, tables, timeline, acknowledged) = Default::default();
+        Client { world, dice, catalog, catalog_since, tables, timeline, batches: 0, acknowledged }
+    }
+
+    async fn pause(&mut self) {
+        sleep(self.dice.millis(10..=200)).await;
+    }
+
+    /// Applies the statements, or stages them if they replace a view.
+    async fn define(&mut self, sql: &str) {
+        tracing::info!(sql, "DEFINE");
+        let statements = freshet_sql::parse(sql).expect("it parses");
+        self.change_catalog(|catalog| _ = freshet_sql::define_or_stage(catalog, &statements).expect("it binds")).await;
+    }
+
+    /// Returns once the log has the change and all of its build, and gives the first epoch under the new catalog.
+    async fn change_catalog(&mut self, change: impl FnOnce(&mut Catalog)) -> Epoch {
+        let mut new = Catalog { version: self.catalog.version.next(), ..self.catalog.clone() };
+        change(&mut new);
+        new.note_redefinitions(&self.catalog);
+        new.epochs.insert(self.catalog.version, self.catalog_since);
+        let (build, pools) = freshet_sharing::update_pools(&self.catalog, &mut new, None, |_| Vec::new())
+            .unwrap_or_else(|_| panic!("no table has a retention"));
+        let rules = |(id, table): (&TableId, &freshet_plan::Table)| TableRules {
+            id: *id,
+            retention: table.key.as_ref().map(|_| Duration::ZERO),
+            altered: table.alterations.version,
+            resumed: Default::default(),
+            watermark_delay: None,
+        };
+        loop {
+            let uplink = self.world.uplink(&mut self.dice);
+            let newest = uplink.cluster().newest();
+            if let Some(newest) = newest.filter(|newest| newest.ready >= new.version) {
+                self.acknowledged = self.acknowledged.max(newest.epoch);
+                self.catalog_since = newest.catalog.since;
+                break;
+            }
+            // Once it has been made, this is a conflict.
+            let (block, tables) = (Block::pack(&new.encode()), new.tables.iter().map(rules).collect());
+            timeout(PATIENCE, uplink.alter(self.catalog.version, block, tables, build.clone(), pools.clone()))
+                .await
+                .ok();
+            self.pause().await;
+        }
+        tracing::info!(version = %new.version, since = %self.catalog_since, replicas = ?new.pools.replicas, "CATALOG");
+        self.catalog = new;
+        self.catalog_since
+    }
+
+    async fn write(&mut self) {
+        let (name, operation) = self.dice.pick(&[
+            ("moves", Operation::Insert),
+            ("moves", Operation::Insert),
+            ("ports", Operation::Insert),
+            ("ports", Operation::Delete),
+        ]);
+        let (most, values) = if name == "moves" { (20, 1000) } else { (4, 5) };
+        let rows = (0..self.dice.within(1..most)).map(|_| [self.dice.within(0..PORTS), self.dice.within(0..values)]);
+        let rows: Vec<[i64; 2]> = rows.collect();
+        for &[port, value] in &rows {
+            match (name, operation) {
+                ("moves", _) => self.tables.moves.push([port, value]),
+                (_, Operation::Delete) => _ = self.tables.zones.remove(&port),
+                _ => _ = self.tables.zones.insert(port, value),
+            }
+        }
+        let Some(Relation::Table(table)) = self.catalog.find(name) else { panic!("there is no table {name}") };
+        let altered = self.catalog.tables[&table].alterations.version;
+        let slice = |rows: &[[i64; 2]]| {
+            let column =
+                |at: usize| array_of(Type::Int8, &rows.iter().map(|row| Value::Int(row[at])).collect::<Vec<_>>());
+            (Block::pack(&encode_slice(&[column(0), column(1)])), rows.len() as u32)
+        };
+        self.batches += 1;
+        self.acknowledged = loop {
+            let uplink = self.world.uplink(&mut self.dice);
+            let write = Write { table, altered, operation, slices: rows.chunks(3).map(slice).collect(), newest: None };
+            let sequence = Sequence { producer: "client".into(), first: self.batches, last: self.batches };
+            let upload = Upload::of(Some(sequence), write);
+            let verdict = async { uplink.ingest(upload, uplink.admit("client".into(), 0).await?).await };
+            match timeout(PATIENCE, verdict).await {
+                Ok(Ok(Verdict::Applied(epoch) | Verdict::Duplicate(epoch))) => break epoch,
+                _ => self.pause().await,
+            }
+        };
+        self.timeline.push((self.acknowledged, self.tables.clone()));
+    }
+
+    async fn check_all(&mut self) {
+        for view in &VIEWS {
+            while !self.check(view).await {
+                self.pause().await;
+            }
+        }
+    }
+
+    /// Whether the view could be read. It must be right if it could.
+    async fn check(&mut self, view: &View) -> bool {
+        let Some(Relation::View(id)) = self.catalog.find(view.name) else { panic!("there is no view {}", view.name) };
+        let pools = self.catalog.serving_replicas(id).into_iter().map(|replica| replica.pool);
+        let uplink = self.world.uplink(&mut self.dice).among(pools);
+        let codec = Codec::rows(&vec![Type::Int8; self.catalog.views[&id].columns.len()]);
+        let read = async {
+            let newest = uplink.until(|cluster| cluster.newest().filter(|it| it.epoch >= self.acknowledged)).await;
+            let (mut contents, mut all) = (uplink.contents(Source::View(id), newest.epoch), Changes::default());
+            while let Some(pages) = contents.next().await? {
+                all.extend(pages.iter().flat_map(|page| Changes::read(page)));
+            }
+            Ok(all.consolidate())
+        };
+        match timeout(PATIENCE, read).await {
+            Ok(Ok(rows)) => {
+                let encode = |row: Vec<i64>| codec.encode_values(&row.into_iter().map(Value::Int).collect::<Vec<_>>());
+                let expected: Vec<_> = (view.answer)(&self.tables).into_iter().map(encode).collect();
+                let expected = Changes::net(expected.iter().map(|row| (&row[..], 1)));
+                assert!(rows == expected, "wrong contents of {} after batch {}", view.name, self.batches);
+                true
+            }
+            Err(_) | Ok(Err(Unread::TooOld)) => false,
+            Ok(Err(unread)) => panic!("{} can't be read: {unread:?}", view.name),
+        }
+    }
+}

@@ -1,0 +1,69 @@
+//! A subscriber of all SQL views, who is served by the real delivery code and resumes on another gateway now and then.
+
+use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use freshet_client::{Message, Replica};
+use freshet_delivery::{Delivery, Interest, Json};
+use freshet_limits::Budget;
+use freshet_protocol::Epoch;
+use tokio::time::{sleep, timeout};
+
+use super::{Rows, VIEWS};
+use crate::world::{Dice, World};
+
+/// It stays on one gateway for up to this long, which is also how it leaves one that has died.
+const VISIT_MAX: Duration = Duration::from_secs(8);
+const MESSAGES_A_SECOND: NonZeroU32 = NonZeroU32::new(10_000).expect("it is not zero");
+const MEMORY_BYTES: usize = 1 << 30;
+
+/// What the subscriber held after one message.
+pub struct Showing {
+    pub epoch: Epoch,
+    pub is_snapshot: bool,
+    /// By name, with their rows sorted.
+    pub views: BTreeMap<String, Rows>,
+}
+
+/// Returns once `last` is set, and the subscriber has come to that epoch.
+pub async fn follow(world: &World, mut dice: Dice, last: &Cell<Option<Epoch>>) -> Vec<Showing> {
+    let (mut replica, mut showings) = (Replica::default(), Vec::new());
+    while last.get().is_none_or(|last| replica.epoch() < Some(last.0)) {
+        // Each visit finds a gateway that has watched nothing, so the workers must supply all that it has missed.
+        let (delivery, delivering) =
+            freshet_delivery::start(world.uplink(&mut dice), MESSAGES_A_SECOND, Budget::new(MEMORY_BYTES));
+        tokio::select! {
+            biased;
+            _ = timeout(dice.span(VISIT_MAX), visit(&delivery, &mut replica, &mut showings)) => {}
+            _ = delivering => {}
+        }
+        sleep(dice.millis(0..=1000)).await;
+    }
+    showings
+}
+
+async fn visit(delivery: &Delivery, replica: &mut Replica, showings: &mut Vec<Showing>) {
+    let views = VIEWS.iter().map(|view| view.name.into()).collect();
+    let interest = Interest { views, after: replica.epoch().map(Epoch), ..Interest::default() };
+    tracing::info!(after = replica.epoch(), "SUBSCRIBE");
+    // A gateway without a leader refuses, and so does one that has not heard of the views yet.
+    let Ok(mut subscription) = delivery.subscribe(interest).await else { return };
+    while let Some(message) = subscription.next().await {
+        let (mut json, mut bytes) = (Json::from(message), Vec::new());
+        while !json.fill(&mut bytes).await {}
+        let message: Message = serde_json::from_slice(&bytes).expect("a message is JSON");
+        tracing::info!(heading = ?message.heading(), "MESSAGE");
+        assert!(!matches!(message, Message::End { .. }), "a subscription has ended: {message:?}");
+        replica.apply(&message).expect("each message follows the last");
+        let views = replica.views().iter().map(|(name, view)| {
+            let numbers = |row: &Vec<serde_json::Value>| row.iter().map(|value| value.as_i64()).collect();
+            let mut rows: Rows = view.rows().map(numbers).collect::<Option<_>>().expect("all columns are integers");
+            rows.sort();
+            (name.clone(), rows)
+        });
+        let is_snapshot = matches!(message, Message::Snapshot { .. });
+        showings.push(Showing { epoch: Epoch(message.epoch()), is_snapshot, views: views.collect() });
+    }
+}

@@ -1,0 +1,35 @@
+//! The order in which vnodes are written to objects.
+//!
+//! Placement scatters the vnodes that one heir would get. In the order of their numbers, each heir would have to read
+//! nearly all of every object to get its part, or make a request for each vnode. Grouped by heir, it reads one range.
+
+use std::sync::Arc;
+
+use freshet_protocol::Vnode;
+
+/// A group for each vnode. Any arrangement gives the same answers. Clones are cheap.
+#[derive(Clone, Default)]
+pub struct Arrangement {
+    /// By vnode. Those that were never listed are in group zero.
+    groups: Arc<Vec<u32>>,
+    last_group: u32,
+}
+
+impl Arrangement {
+    /// Makes a new group of each list of vnodes. The vnodes that are not listed stay in theirs.
+    pub fn regroup(&mut self, lists: &[Vec<Vnode>]) {
+        let groups = Arc::make_mut(&mut self.groups);
+        for list in lists {
+            self.last_group = self.last_group.wrapping_add(1);
+            for vnode in list {
+                groups.resize(groups.len().max(vnode.index() + 1), 0);
+                groups[vnode.index()] = self.last_group;
+            }
+        }
+    }
+
+    /// Vnodes with equal numbers belong side by side.
+    pub fn group_of(&self, vnode: Vnode) -> u32 {
+        self.groups.get(vnode.index()).copied().unwrap_or(0)
+    }
+}
