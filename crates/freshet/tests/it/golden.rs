@@ -8,11 +8,11 @@ use std::process::Command;
 use freshet_client::Client;
 use freshet_dataflow::local::{Local, Transcript};
 use freshet_launch::Layout;
-use freshet_protocol::version::{self, Format, NEWEST};
+use freshet_protocol::version::{self, Format, NEWEST, OLDEST};
 use serde_json::{Value, json};
 
 use crate::loaded::{soon, until};
-use crate::support::{cluster, freshet, in_repository, succeeds};
+use crate::support::{cluster, fails, freshet, in_repository, succeeds};
 
 const FOLDER: &str = "crates/freshet/tests/golden";
 /// In an archive, beside the backup: what each table and view held.
@@ -205,11 +205,23 @@ async fn the_stores_of_all_formats_open_and_go_on() {
 
     let archives = archives();
     assert!(archives.iter().any(|(format, _)| *format == NEWEST), "format {NEWEST} is new: run scripts/record-formats");
-    for (format, archive) in archives {
+    for (format, archive) in archives.into_iter().filter(|(format, _)| *format >= OLDEST) {
         assert!(
             opens(&archive).await,
             "this version can't go on from {archive:?}. Follow crates/protocol/src/version.rs. If no release has format \
              {format} yet, run `scripts/record-formats --unreleased` instead."
         );
+    }
+}
+
+#[test]
+fn a_store_of_a_format_that_is_too_old_is_refused_with_a_clear_message() {
+    let too_old: Vec<(Format, PathBuf)> = archives().into_iter().filter(|(format, _)| *format < OLDEST).collect();
+    assert!(!too_old.is_empty());
+    for (format, archive) in too_old {
+        let unpacked = tempfile::tempdir().unwrap();
+        succeeds(Command::new("tar").arg("-xzf").arg(&archive).current_dir(&unpacked));
+        let message = fails(freshet("restore --from backup --store store").current_dir(&unpacked));
+        assert!(message.contains(&format!("is in format {format}, and this version")), "{message}");
     }
 }
