@@ -22,4 +22,4 @@ mod stage;
 pub use arrangement::{Arrangement, ArrangementKey, Probe};
 pub use evaluator::{Evaluator, Stall};
 pub use query::{Query, common_lookup, is_light_plan};
-pub use stage::RowFilter;
+pub use stage::{EncodedRowFilter, RowFilter};

@@ -1,14 +1,16 @@
 //! Splits a plan into a lookup and the rest.
 
+use std::borrow::Cow;
+
 use freshet_plan::{Column, Counting, Expr, ExprKind, Function, Op, Plan, TopN, Type};
 use freshet_protocol::results::Source;
+use freshet_rows::Codec;
 use freshet_rows::lookup::{Condition, Lookup, RowLayout, SortColumn, Test};
-use freshet_rows::{Changes, Codec};
 use freshet_scalar::{can_fail, fold, text};
 
 use crate::conditions;
 use crate::page::Paging;
-use crate::stage::{self, ErrorCounts, Stage};
+use crate::stage::Stage;
 
 /// An expression with more nodes than this is not light.
 const LIGHT_NODES_MAX: usize = 100;
@@ -141,13 +143,24 @@ impl Query {
     /// Whether its lookup can find rows that the reader may not see, because the conditions cover only part of the
     /// row filter.
     pub fn finds_hidden_rows(&self) -> bool {
-        self.first_stages.first().is_some_and(Stage::hides_rows)
+        matches!(self.first_stages.first(), Some(Stage::Hide(_)))
     }
 
-    /// Takes rows that the lookup found, and returns those that the reader may see.
-    pub fn without_hidden_rows(&self, found: Changes) -> Changes {
-        let hiding_stages = &self.first_stages[..usize::from(self.finds_hidden_rows())];
-        stage::apply(hiding_stages, found, &mut ErrorCounts::default())
+    /// Calls `keep` with the rows that the reader may see, of those that `offer` gives. They must have passed the lookup.
+    pub fn pass_visible(&self, offer: impl FnOnce(&mut dyn FnMut(&[u8], i64)), mut keep: impl FnMut(&[u8], i64)) {
+        match self.first_stages.first() {
+            Some(Stage::Hide(filter)) => filter.pass(offer, keep),
+            _ => offer(&mut keep),
+        }
+    }
+
+    /// What to ask the workers for in place of a lookup. They must not count hidden rows towards its limit.
+    pub fn for_workers<'a>(&self, lookup: &'a Lookup) -> Cow<'a, Lookup> {
+        if self.finds_hidden_rows() {
+            Cow::Owned(Lookup { limit: None, ..lookup.clone() })
+        } else {
+            Cow::Borrowed(lookup)
+        }
     }
 
     /// Whether it runs without the engine's dataflow, which takes a while to set up.

@@ -24,6 +24,44 @@ impl RowFilter {
     }
 }
 
+/// A [`RowFilter`] for encoded rows.
+///
+/// Rows must pass it before they count towards any limit on memory. Otherwise a reader could tune her query to the limit,
+/// and learn from a refusal whether one more hidden row passes her conditions.
+pub struct EncodedRowFilter {
+    filter: RowFilter,
+    codec: Codec,
+}
+
+impl EncodedRowFilter {
+    /// `types` are those of the view's or the table's columns.
+    pub fn new(types: &[Type], predicate: &Expr) -> EncodedRowFilter {
+        EncodedRowFilter { filter: RowFilter::new(predicate), codec: Codec::rows(types) }
+    }
+
+    /// Calls `keep` with the visible ones of the rows that `offer` gives to its argument. It holds only a few at a time.
+    pub fn pass(&self, offer: impl FnOnce(&mut dyn FnMut(&[u8], i64)), mut keep: impl FnMut(&[u8], i64)) {
+        const UNTESTED_BYTES_MAX: usize = 64 * 1024;
+        let mut test = |untested: Changes| self.apply(&untested).iter().for_each(|(row, count)| keep(row, count));
+        let mut untested = Changes::default();
+        offer(&mut |row, count| {
+            untested.push(row, count);
+            if untested.as_bytes().len() >= UNTESTED_BYTES_MAX {
+                test(std::mem::take(&mut untested));
+            }
+        });
+        test(untested);
+    }
+
+    fn apply(&self, changes: &Changes) -> Changes {
+        let mut visible = Changes::default();
+        for batch in changes.batches(&self.codec) {
+            visible.append(&Changes::from_batch(&self.codec, &self.filter.apply(&batch)));
+        }
+        visible
+    }
+}
+
 struct Unreported;
 
 impl Errors for Unreported {
@@ -33,6 +71,7 @@ impl Errors for Unreported {
 pub enum Stage {
     /// Keeps some columns, without decoding them.
     Pick(RowLayout, Vec<usize>),
+    Hide(Box<EncodedRowFilter>),
     Compute(Box<Computation>),
 }
 
@@ -44,14 +83,13 @@ pub struct Computation {
 }
 
 enum Step {
-    Hide(RowFilter),
     Filter(Predicate),
     Project(Evaluator, Codec),
 }
 
 impl Stage {
     pub fn hide(input: &[Type], predicate: &Expr) -> Stage {
-        Stage::compute(input, &[], Step::Hide(RowFilter::new(predicate)))
+        Stage::Hide(EncodedRowFilter::new(input, predicate).into())
     }
 
     pub fn filter(input: &[Type], names: &[String], predicate: &Expr) -> Stage {
@@ -70,11 +108,6 @@ impl Stage {
         Stage::Compute(Computation { input: Codec::rows(input), names: names.to_vec(), step }.into())
     }
 
-    /// Whether this stage applies a row filter.
-    pub fn hides_rows(&self) -> bool {
-        matches!(self, Stage::Compute(computation) if matches!(computation.step, Step::Hide(_)))
-    }
-
     fn apply(&self, changes: &Changes, errors: &mut ErrorCounts) -> Changes {
         let mut output = Changes::with_capacity(changes.as_bytes().len());
         match self {
@@ -88,12 +121,12 @@ impl Stage {
                     output.push(&picked, count);
                 }
             }
+            Stage::Hide(filter) => return filter.apply(changes),
             Stage::Compute(computation) => {
                 let Computation { input, names, step } = &**computation;
                 let errors = &mut errors.in_columns(names);
                 for batch in changes.batches(input) {
                     output.append(&match step {
-                        Step::Hide(filter) => Changes::from_batch(input, &filter.apply(&batch)),
                         Step::Filter(it) => Changes::from_batch(input, &batch.filter(&it.test(&batch, None, errors))),
                         Step::Project(it, codec) => Changes::from_batch(codec, &it.evaluate(&batch, None, errors)),
                     });

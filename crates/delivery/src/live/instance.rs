@@ -10,11 +10,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_limits::{Claim, supervise};
-use freshet_live::{Arrangement, Evaluator, Probe, Stall};
+use freshet_live::{Arrangement, Evaluator, Probe, Query, Stall};
 use freshet_protocol::results::{Failure, OnError, ViewError};
 use freshet_protocol::{Epoch, Timestamp};
 use freshet_rows::Changes;
-use freshet_rows::lookup::Collected;
+use freshet_rows::lookup::{Collected, Collector, Lookup};
 use freshet_uplink::Unread;
 use futures::future::Either;
 use tokio::time::Instant;
@@ -301,6 +301,12 @@ impl Selection {
         Selection { changes: Changes::default(), bytes: 0, bytes_max }
     }
 
+    /// Adds the visible ones of the rows that `offer` gives.
+    fn with_visible(mut self, query: &Query, offer: impl FnOnce(&mut dyn FnMut(&[u8], i64))) -> Selection {
+        query.pass_visible(offer, |row, count| self.add(row, count));
+        self
+    }
+
     fn add(&mut self, row: &[u8], count: i64) {
         self.bytes += row.len() + CHANGE_OVERHEAD_BYTES;
         if self.bytes <= self.bytes_max {
@@ -310,8 +316,8 @@ impl Selection {
 }
 
 impl LiveQuery {
-    /// An epoch's changes of the rows that pass the query's lookup and are within a bound. If they are many, their memory is
-    /// claimed before they are copied, since thousands of queries may want the same large epoch.
+    /// An epoch's changes of the visible rows that pass the query's lookup and are within a bound. If they are many, their
+    /// memory is claimed before they are copied, since thousands of queries may want the same large epoch.
     async fn select(
         &self,
         probe: &Arc<Probe>,
@@ -330,6 +336,51 @@ impl LiveQuery {
     }
 
     async fn fill(
+        &self,
+        selection: Selection,
+        probe: &Arc<Probe>,
+        bound: Option<&[u8]>,
+        source: &SourceEpoch,
+    ) -> Selection {
+        if !self.query.finds_hidden_rows() {
+            return self.fill_unfiltered(selection, probe, bound, source).await;
+        }
+        let few = self.fill_unfiltered(Selection::up_to(UNCLAIMED_BYTES_MAX), probe, bound, source).await;
+        if few.bytes == 0 {
+            return selection;
+        }
+        let rows = if few.bytes <= UNCLAIMED_BYTES_MAX { few.changes.into_bytes() } else { source.changes.clone() };
+        let (query, probe, bound) = (self.query.clone(), probe.clone(), bound.map(<[u8]>::to_vec));
+        Box::pin(self.filtering(rows.len(), move || {
+            selection.with_visible(&query, |offer| {
+                probe.select((&query.lookup, &query.layout), bound.as_deref(), (&rows, None), offer)
+            })
+        }))
+        .await
+    }
+
+    /// Runs the row filter on so many bytes of rows. It has no supervisor, whose limits would count the hidden ones.
+    async fn filtering<T: Send + 'static>(&self, bytes: usize, work: impl FnOnce() -> T + Send + 'static) -> T {
+        if self.query.is_light && bytes <= INLINE_BYTES_MAX { work() } else { compute(usize::MAX, work).await }
+    }
+
+    /// Takes what the workers found for a lookup, and gives what they would have found among the visible rows.
+    async fn without_hidden_rows(&self, lookup: &Lookup, found: Collected) -> Collected {
+        if !self.query.finds_hidden_rows() {
+            return found;
+        }
+        let (query, mut collector) = (self.query.clone(), Collector::new(lookup.clone(), self.query.layout.clone()));
+        self.filtering(found.rows.as_bytes().len(), move || {
+            query.pass_visible(
+                |offer| found.rows.iter().for_each(|(row, count)| offer(row, count)),
+                |row, count| _ = collector.add(row, count),
+            );
+            collector.finish()
+        })
+        .await
+    }
+
+    async fn fill_unfiltered(
         &self,
         mut selection: Selection,
         probe: &Arc<Probe>,
@@ -422,7 +473,7 @@ impl LiveQuery {
     /// The lookup's rows, or the source's error, at some epoch from `least` on.
     async fn read(
         &self,
-        lookup: &freshet_rows::lookup::Lookup,
+        lookup: &Lookup,
         mut least: Epoch,
         on_error: OnError,
     ) -> Result<(Epoch, Result<Collected, ViewError>), Halt> {
@@ -438,8 +489,10 @@ impl LiveQuery {
             if version.catalog.defined_in(definition.source.into()) != *defined_in {
                 return Err(Halt::Ended(Failure::dropped(self.source.id)));
             }
-            let found = match self.shared.look_up(&version, definition.source, lookup, at, Some(&route), on_error).await
+            let asked = self.query.for_workers(lookup);
+            let found = match self.shared.look_up(&version, definition.source, &asked, at, Some(&route), on_error).await
             {
+                Some((epoch, Ok(found))) => (epoch, Ok(Box::pin(self.without_hidden_rows(lookup, found)).await)),
                 Some(found) => found,
                 None => self.shared.scan(definition.source, route, &self.query, lookup, at.epoch, on_error).await,
             };

@@ -308,20 +308,9 @@ fn collect_page(page: &Bytes, requests: &mut [ScanRequest]) {
         shared.map(|(key, (_, query))| (key.clone(), Arrangement::new(page.clone(), &query.layout, key))).collect();
     for ScanRequest { query, probe, collector, .. } in requests {
         let rows = (&page[..], probe.key().and_then(|key| arrangements.get(key)));
-        // Hidden rows must not count towards the query's memory. A reader could tune her query to the limit, and then
-        // learn from a refusal whether one more hidden row passes her conditions.
-        let (finds_hidden_rows, mut unchecked) = (query.finds_hidden_rows(), Changes::default());
-        probe.select((&query.lookup, &query.layout), None, rows, |row, count| {
-            if finds_hidden_rows {
-                unchecked.push(row, count);
-            } else {
-                collector.add(row, count);
-            }
-        });
-        if !unchecked.is_empty() {
-            for (row, count) in query.without_hidden_rows(unchecked).iter() {
-                collector.add(row, count);
-            }
-        }
+        query.pass_visible(
+            |offer| probe.select((&query.lookup, &query.layout), None, rows, offer),
+            |row, count| _ = collector.add(row, count),
+        );
     }
 }

@@ -110,6 +110,15 @@ impl Key {
     }
 }
 
+/// Where the keys are, as every client may be told it. A URL's user, password, path and query may each be a secret.
+fn without_secrets(place: &str) -> String {
+    match reqwest::Url::parse(place) {
+        Ok(url) if url.has_host() => url.origin().ascii_serialization(),
+        _ if place.contains("://") => "the URL of --jwt-keys".into(),
+        _ => place.into(),
+    }
+}
+
 fn refusal(why: impl std::fmt::Display) -> Error {
     Error::new(Kind::Unauthorized, "unauthorized", format!("the JWT is refused: {why}")).hint("Log in again.")
 }
@@ -149,7 +158,9 @@ impl Verifier {
                 *self.keys.write().expect("its holders do not panic") = Arc::new(KeySet { keys, ..KeySet::default() });
                 None
             }
-            Err(why) => Some(format!("the keys for JWTs can't be read from {}: {why}", self.options.keys)),
+            Err(why) => {
+                Some(format!("the keys for JWTs can't be read from {}: {why}", without_secrets(&self.options.keys)))
+            }
         };
         *reloaded = Some(Instant::now());
         if let Some(new) = problem.as_ref().filter(|_| problem != self.problem()) {
@@ -166,7 +177,8 @@ impl Verifier {
         let place = &self.options.keys;
         let bytes = if place.starts_with("https://") || place.starts_with("http://") {
             let request = reqwest::Client::builder().timeout(FETCH_WAIT_MAX).build()?.get(place);
-            request.send().await?.error_for_status()?.bytes().await?
+            let get = async { request.send().await?.error_for_status()?.bytes().await };
+            get.await.map_err(reqwest::Error::without_url)?
         } else {
             tokio::fs::read(place).await?.into()
         };

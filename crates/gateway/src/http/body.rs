@@ -10,7 +10,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use tokio::time::{Instant, timeout_at};
 
-use crate::{Error, Gateway, Kind, Result};
+use crate::{Error, Gateway, Grant, Kind, Result};
 
 /// A body holds room that others may be waiting for. It gets this long, and more as its bytes come.
 const PATIENCE: Duration = Duration::from_secs(10);
@@ -48,8 +48,21 @@ impl Upload {
         })
     }
 
-    /// `grow_to` is told the size so far, and may refuse it.
-    pub async fn read(mut self, gateway: &Gateway, mut grow_to: impl FnMut(usize) -> Result<()>) -> Result<Bytes> {
+    /// `grow_to` is told the size so far, and may refuse it. A client can take minutes over a body, so this fails if the
+    /// grant ends meanwhile.
+    pub async fn read(
+        self,
+        gateway: &Gateway,
+        grant: &Grant,
+        grow_to: impl FnMut(usize) -> Result<()>,
+    ) -> Result<Bytes> {
+        tokio::select! {
+            body = self.read_whole(gateway, grow_to) => grant.is_valid().and(body),
+            () = grant.revoked() => Err(Error::new(Kind::Unauthorized, "unauthorized", "the token has been revoked or has expired")),
+        }
+    }
+
+    async fn read_whole(mut self, gateway: &Gateway, mut grow_to: impl FnMut(usize) -> Result<()>) -> Result<Bytes> {
         let (mut body, length, bytes_max) = (Vec::new(), self.length, self.bytes_max);
         self.each_frame(|frame, total| {
             grow_to(total)?;

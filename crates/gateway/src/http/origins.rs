@@ -16,6 +16,8 @@ use axum::response::{IntoResponse, Response};
 
 use crate::{Error, Kind, Options, Result};
 
+const SEC_FETCH_SITE: HeaderName = HeaderName::from_static("sec-fetch-site");
+
 pub(super) struct Origins {
     allowed: Vec<String>,
     /// Being on this machine is all that is asked of a client.
@@ -63,7 +65,15 @@ pub(super) async fn check(State(origins): State<Arc<Origins>>, request: Request,
             &format!("http://{host}"),
         ));
     }
-    let Some(origin) = origin else { return Ok(next.run(request).await) };
+    let Some(origin) = origin else {
+        // A browser names no origin when a page loads an image or a script, or makes a GET whose reply it may not read.
+        // The page can still time the reply.
+        let is_from_other_page = text(SEC_FETCH_SITE).is_some_and(|site| site == "cross-site" || site == "same-site");
+        if is_from_other_page && request.uri().path().starts_with("/v1/") {
+            return Err(refused("pages of another origin may use this gateway only with CORS".into(), "ORIGIN"));
+        }
+        return Ok(next.run(request).await);
+    };
     if !origins.allows(&origin, &host) {
         return Err(refused(format!("pages of {origin} may not use this gateway"), &origin));
     }

@@ -38,7 +38,7 @@ pub(super) async fn ingest(
     };
     match admit.await {
         Ok((mut admission, format)) => {
-            let body = upload.read(&gateway, |bytes| admission.grow_to(bytes)).await?;
+            let body = upload.read(&gateway, &grant, |bytes| admission.grow_to(bytes)).await?;
             admission.ingest(format, body).await.map(Json)
         }
         Err(error) => {

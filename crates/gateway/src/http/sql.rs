@@ -33,7 +33,9 @@ pub(super) async fn run(
     body: Body,
 ) -> Result<Response> {
     let mut claim = gateway.memory.text.claim();
-    let sql = Upload::new(&headers, body, SQL_BYTES_MAX)?.read(&gateway, |bytes| hold_text(&mut claim, bytes)).await?;
+    let sql = Upload::new(&headers, body, SQL_BYTES_MAX)?
+        .read(&gateway, &grant, |bytes| hold_text(&mut claim, bytes))
+        .await?;
     let not_text = |_| Error::new(Kind::Invalid, "character_not_in_repertoire", "the SQL is not UTF-8");
     let mut session = gateway.session(client.to_string(), Epoch(parameters.number("min_epoch")?.unwrap_or(0)), grant);
     let (sql, values) = (String::from_utf8(sql.into()).map_err(not_text)?, parameters.values("params")?);

@@ -71,8 +71,13 @@ impl Description {
     }
 }
 
-pub(super) async fn create(State(gateway): State<Gateway>, headers: HeaderMap, body: Body) -> Result<Response> {
-    let body = Upload::new(&headers, body, DESCRIPTION_BYTES_MAX)?.read(&gateway, |_| Ok(())).await?;
+pub(super) async fn create(
+    State(gateway): State<Gateway>,
+    Extension(grant): Extension<Grant>,
+    headers: HeaderMap,
+    body: Body,
+) -> Result<Response> {
+    let body = Upload::new(&headers, body, DESCRIPTION_BYTES_MAX)?.read(&gateway, &grant, |_| Ok(())).await?;
     let example = r#"Send JSON such as {"name": "board", "subscribe": ["late_*"], "ingest": [], "admin": false}."#;
     let description: Description = serde_json::from_slice(&body).map_err(|error| invalid(error).hint(example))?;
     let mut reply = json!(description);

@@ -13,6 +13,7 @@ mod scan;
 mod select;
 mod swap;
 mod threads;
+mod visible;
 mod write;
 
 use std::sync::Arc;

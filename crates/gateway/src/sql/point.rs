@@ -266,12 +266,12 @@ impl Session {
         };
         let Template { select, query, source, route, columns } = &*template;
         self.grant.may_read(catalog.describe((*source).into()).0).ok()?;
-        // The template's query is for those who see all rows. A row filter adds conditions to the lookup, or a step after it.
+        // The template's query is for those who see all rows. A row filter must fit into the conditions of the lookup.
         let query = match self.grant.row_filter(catalog, *source) {
             None => query.clone(),
             Some(filter) => {
                 let own = Query::new(&select.plan, *source, catalog.describe((*source).into()).1, Some(&filter));
-                Arc::new(Some(own).filter(|own| own.is_light && own.is_simple())?)
+                Arc::new(Some(own).filter(|own| own.is_light && own.is_simple() && !own.finds_hidden_rows())?)
             }
         };
         let mut lookup = query.lookup.clone();

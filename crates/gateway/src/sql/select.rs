@@ -27,6 +27,7 @@ use tokio::time::timeout;
 use super::order::sort;
 use super::reader::{Decoder, Keeper, Page, Reader, size_of_pages};
 use super::scan::Scan;
+use super::visible::Room;
 use super::{Rows, Running};
 use crate::{Error, Gateway, Kind, Result};
 
@@ -35,6 +36,9 @@ const WAIT_MAX: Duration = Duration::from_secs(60);
 
 /// A light query is run on so many bytes of rows without a trip to another thread.
 pub(super) const INLINE_BYTES_MAX: usize = 16 * 1024;
+
+/// Under a policy, a query that needs more visible rows than this is run in one of the general ways.
+const VISIBLE_LOOKUP_BYTES_MAX: usize = 1 << 20;
 
 /// A relation that a query reads.
 pub(super) struct Input {
@@ -87,7 +91,11 @@ impl Running {
             let readable = || patiently(format!("epoch {least}"), gateway.delivery.until_readable(&routes, least));
             let mut at = readable().await?;
             self.check_policies(version, &inputs, at).await?;
-            let started = match self.run_by_lookup(version, &select, query.as_ref(), at).await.transpose() {
+            let by_lookup = match &query {
+                Some(query) => self.run_by_lookup(version, &select, query, (&inputs[0], &routes[0]), at).await,
+                None => Ok(None),
+            };
+            let started = match by_lookup.transpose() {
                 Some(started) => started,
                 None => {
                     let turn = patiently("a turn", gateway.sql.queries.clone().acquire_owned()).await?;
@@ -162,7 +170,7 @@ impl Running {
         version: &Arc<Version>,
         select: &Arc<Select>,
         inputs: &[Input],
-    ) -> Result<Option<(Source, Arc<Query>)>> {
+    ) -> Result<Option<Arc<Query>>> {
         let [Input { source, row_filter, lookup: Some(_), .. }] = inputs else { return Ok(None) };
         let is_light = is_light_plan(&select.plan);
         let (version, select, source, row_filter) = (version.clone(), select.clone(), *source, row_filter.clone());
@@ -170,7 +178,7 @@ impl Running {
             Ok(Query::new(&select.plan, source, version.catalog.describe(source.into()).1, row_filter.as_ref()))
         };
         let query = if is_light { prepare() } else { self.compute(prepare).await }?;
-        Ok(query.is_simple().then(|| (source, query.into())))
+        Ok(query.is_simple().then(|| query.into()))
     }
 
     /// `None` if the query must be run in one of the general ways after all.
@@ -178,11 +186,17 @@ impl Running {
         &self,
         version: &Version,
         select: &Arc<Select>,
-        query: Option<&(Source, Arc<Query>)>,
+        query: &Arc<Query>,
+        (input, route): (&Input, &Route),
         at: Sealed,
     ) -> Result<Option<Rows>, Stop> {
-        let Some((source, query)) = query else { return Ok(None) };
-        let Some(found) = self.look_up(version, *source, &query.lookup, at).await? else { return Ok(None) };
+        let found = if input.row_filter.is_some() {
+            let (asked, room) = (query.for_workers(&query.lookup), Room::UpTo(VISIBLE_LOOKUP_BYTES_MAX));
+            self.visible_rows(version, (input, route), (&query.lookup, &asked), at, room).await?
+        } else {
+            self.look_up(version, input.source, &query.lookup, at).await?
+        };
+        let Some(found) = found else { return Ok(None) };
         let is_quick = query.is_light && found.rows.as_bytes().len() <= INLINE_BYTES_MAX;
         let (select, query) = (select.clone(), query.clone());
         let run = move || {
@@ -204,7 +218,7 @@ impl Running {
         Ok(rows.map(|rows| rows.claiming(self.gateway().memory.statements.claim())))
     }
 
-    async fn look_up(
+    pub(super) async fn look_up(
         &self,
         version: &Version,
         source: Source,
@@ -226,6 +240,13 @@ impl Running {
         let (mut read, mut claim) = (Vec::new(), self.gateway().memory.statements.claim());
         let mut retained = Vec::new();
         for (position, (input, route)) in inputs.iter().zip(routes).enumerate() {
+            if input.row_filter.is_some() && input.keeper == Keeper::Workers {
+                let lookup = common_lookup(&select.plan, input.source, input.row_filter.as_ref());
+                let found =
+                    self.visible_rows(version, (input, route), (&lookup, &lookup), at, Room::Claimed(&mut claim));
+                read.extend(found.await?.map(|found| (position, vec![Page::from(found.rows.into_bytes())])));
+                continue;
+            }
             if let Some(lookup) = &input.lookup
                 && let Some(found) = self.look_up(version, input.source, lookup, at).await?
             {

@@ -1,10 +1,12 @@
 use std::future::pending;
 
 use freshet_client::{Client, Message, Subscription, Token};
-use freshet_gateway::StartError;
+use freshet_gateway::{JwtOptions, StartError};
 use freshet_net::Network;
 use reqwest::Method;
 use serde_json::json;
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+use tokio::net::TcpStream;
 
 use crate::cluster::{Cluster, answer, options};
 
@@ -165,4 +167,74 @@ async fn it_does_not_start_open_to_other_machines() {
     let open = options("0.0.0.0:0".parse().unwrap());
     let refused = freshet_gateway::serve(open, store, Network::tcp(None, [0; 32]), pending::<()>()).await;
     assert!(matches!(refused, Err(StartError::OpenDoor(_))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn other_origin_runs_queries() {
+    let cluster = Cluster::start(SCHEMA).await;
+    let get = |path, site: &str| cluster.http.get(cluster.url(0, path)).header("sec-fetch-site", site).send();
+    for (site, status) in [("cross-site", 403), ("same-site", 403), ("same-origin", 200), ("none", 200)] {
+        assert_eq!(get("/v1/fetch?views=board_1", site).await.unwrap().status(), status, "{site}");
+        assert_eq!(get("/", site).await.unwrap().status(), 200, "a link to the console, from {site}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn revoked_token_writes() {
+    let (cluster, guarded) = guarded_cluster().await;
+    for (name, path, body) in
+        [("writer", "/v1/tables/t/rows", r#"{"n":1}"#), ("admin", "/v1/tokens", r#"{"name":"back","admin":true}"#)]
+    {
+        let (secret, length) = (token(&cluster, name).await, body.len());
+        let mut socket = BufReader::new(TcpStream::connect(cluster.gateways[guarded]).await.unwrap());
+        let head = format!(
+            "POST {path} HTTP/1.1\r\nauthorization: Bearer {secret}\r\ncontent-type: application/x-ndjson\r\n\
+             content-length: {length}\r\nexpect: 100-continue\r\n\r\n"
+        );
+        socket.write_all(head.as_bytes()).await.unwrap();
+        // The gateway asks for the body only after it has checked the token.
+        let mut reply = String::new();
+        while !reply.ends_with("\r\n\r\n") {
+            assert!(socket.read_line(&mut reply).await.unwrap() > 0);
+        }
+        assert!(reply.starts_with("HTTP/1.1 100"), "{reply}");
+
+        cluster.client(0).revoke_token(name).await.unwrap();
+        while answer(cluster.http.get(cluster.url(guarded, "/v1/status")).bearer_auth(&secret)).await.0 != 401 {}
+        socket.write_all(body.as_bytes()).await.ok();
+        reply.clear();
+        socket.read_line(&mut reply).await.ok();
+        assert!(reply.is_empty() || reply.starts_with("HTTP/1.1 401"), "{name}: {reply}");
+    }
+    let epoch = cluster.sql("INSERT INTO t VALUES (2)").await;
+    assert_eq!(cluster.select("SELECT n FROM t", epoch).await, json!([[2]]));
+    assert_eq!(cluster.get(0, "/v1/tokens").await.1["tokens"], json!([]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn status_shows_keys_password() {
+    let mut cluster = Cluster::start(SCHEMA).await;
+    let keys = "http://freshet:hunter2@127.0.0.1:9/hunter2/keys.json?api_key=hunter2".into();
+    let jwt = JwtOptions { keys, issuer: None, audience: None };
+    let gateway = cluster.add_gateway(|options| options.jwt = Some(jwt)).await;
+    let problems = loop {
+        let problems = cluster.get(gateway, "/v1/status").await.1["problems"].to_string();
+        if problems.contains("JWT") {
+            break problems;
+        }
+    };
+    assert!(problems.contains("http://127.0.0.1:9") && !problems.contains("hunter2"), "{problems}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dropped_column_is_readable() {
+    let cluster = Cluster::start("CREATE TABLE people (id INT PRIMARY KEY, password TEXT, city TEXT)").await;
+    cluster.sql("INSERT INTO people VALUES (1, 'hunter2', 'Oslo')").await;
+    let mut epoch = cluster.sql("ALTER TABLE people DROP COLUMN password").await;
+    for value in ["people.\"\"", "people.''", "to_json(people)::text", "people::text", "row(people.*)::text"] {
+        let upsert = format!("INSERT INTO people (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET city = {value}");
+        epoch = cluster.client(0).select(&upsert, epoch).await.map_or(epoch, |answer| answer.epoch);
+        let rows = cluster.select("SELECT * FROM people", epoch).await.to_string();
+        assert!(!rows.contains("hunter2"), "{value}: {rows}");
+    }
 }

@@ -4,6 +4,7 @@ mod access;
 mod changes;
 mod cluster;
 mod connections;
+mod hidden_rows;
 mod ingest;
 mod limits;
 mod live;

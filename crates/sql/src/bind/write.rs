@@ -77,11 +77,13 @@ impl<'a> Binder<'a> {
         let (old, mut changed) = (existing.rel.columns(), existing.outputs);
         let on = key.iter().map(|at| compare(new[*at].expr(), Comparison::Eq, old[*at].expr())).collect();
         let (mut rel, is_new) = (rel.join(JoinKind::Left, existing.rel, on), is_null(old[key[0]].expr()));
-        let scope = Scope::new(Some("excluded"), existing.names.clone(), &new).beside(Scope::new(
+        let mut scope = Scope::new(Some("excluded"), existing.names.clone(), &new).beside(Scope::new(
             Some(alias),
             existing.names,
             &old,
         ))?;
+        // A dropped column has no name, and its values must stay out of reach, also of `table.*`.
+        scope.columns.retain(|column| !column.name.is_empty());
         self.within(scope, |binder| {
             let mut is_changed = boolean(false);
             if let OnConflictAction::DoUpdate(update) = &conflict.action {

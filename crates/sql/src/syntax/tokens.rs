@@ -28,6 +28,9 @@ pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
     freshet_limits::before_allocating(2 * separators * size_of::<TokenWithSpan>());
     let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location().map_err(ParserError::from)?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+    // The empty name is that of a dropped column, whose values are still in the old rows.
+    let is_empty_name = |token: &TokenWithSpan| matches!(&token.token, Token::Word(word) if word.value.is_empty());
+    Condition::SYNTAX.unless(!tokens.iter().any(is_empty_name), "zero-length delimited identifier")?;
     Ok(tokens)
 }
 

@@ -1,0 +1,74 @@
+//! Rows that a policy hides count towards no limit on memory. If they did, a reader could find their values by
+//! searching for where refusals begin.
+
+use std::time::Duration;
+
+use freshet_client::{Client, Epoch, Token};
+use serde_json::json;
+
+use crate::cluster::{Cluster, answer};
+
+const SCHEMA: &str = "CREATE TABLE t (id INT PRIMARY KEY, owner TEXT, topic INT, note TEXT);
+    CREATE INDEX ON t (topic);
+    CREATE POLICY own ON t USING (lower(owner) = current_user)";
+
+/// Gives the number of a gateway with the least memory, and Eve's token. She may see one row, of the topic 1.
+async fn start() -> (Cluster, usize, String) {
+    let mut cluster = Cluster::start(SCHEMA).await;
+    let small = cluster.add_gateway(|options| options.memory_bytes = freshet_gateway::MEMORY_BYTES_MIN).await;
+    cluster.sql("INSERT INTO t VALUES (0, 'Eve', 1, '')").await;
+    let token = Token { name: "eve".into(), subscribe: vec!["t".into()], ..Token::default() };
+    let secret = cluster.client(0).create_token(&token).await.unwrap();
+    (cluster, small, secret)
+}
+
+/// Adds 80 MB of the topic 1, which is more than the small gateway has for statements or for one live query.
+async fn add_hidden_rows(cluster: &Cluster) -> Epoch {
+    let mut epoch = 0;
+    for first in (1..=8000).step_by(500) {
+        let ids = format!("generate_series({first}, {first} + 499) AS s(i)");
+        let insert = format!("INSERT INTO t SELECT i, 'Boss', 1, repeat('x', 10000) FROM {ids}");
+        epoch = loop {
+            match cluster.client(0).sql(&insert).await {
+                Ok(answer) => break answer.epoch,
+                Err(freshet_client::Error::Overloaded { .. }) => tokio::time::sleep(Duration::from_millis(50)).await,
+                Err(error) => panic!("{error}"),
+            }
+        };
+    }
+    epoch
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hidden_value_by_memory() {
+    let (cluster, small, secret) = start().await;
+    let epoch = add_hidden_rows(&cluster).await;
+    let eve = Client::new(&[cluster.gateways[small].to_string()], Some(secret)).unwrap();
+    let keys: Vec<String> = (0..300).map(|id| id.to_string()).collect();
+    for query in [
+        "SELECT count(*) - 1 FROM t".to_owned(),
+        "SELECT count(*) - 1 FROM t WHERE topic = 1".to_owned(),
+        "SELECT id FROM t WHERE topic = 1 ORDER BY id DESC LIMIT 1".to_owned(),
+        "SELECT a.id FROM t a JOIN t b USING (topic)".to_owned(),
+        format!("SELECT id FROM t WHERE id IN ({}) ORDER BY id DESC LIMIT 1", keys.join(", ")),
+    ] {
+        let answer = eve.select(&query, epoch).await.unwrap_or_else(|error| panic!("{query:.80}: {error}"));
+        assert_eq!(json!(answer.rows), json!([[0]]), "{query:.80}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn hidden_rows_end_live_query() {
+    let (cluster, small, secret) = start().await;
+    let epoch = add_hidden_rows(&cluster).await;
+    let fetch = async |query: &str| {
+        let mut url: reqwest::Url = cluster.url(small, "/v1/fetch?wait_ms=60000").parse().unwrap();
+        url.query_pairs_mut().append_pair("query.q", query);
+        answer(cluster.http.get(url).bearer_auth(&secret)).await.1
+    };
+    cluster.client(small).select("SELECT 1 FROM t WHERE id = 0", epoch).await.unwrap();
+    for query in ["SELECT id FROM t WHERE topic = 1", "SELECT id FROM t WHERE topic = 1 ORDER BY id DESC LIMIT 1"] {
+        let reply = fetch(query).await;
+        assert_eq!(reply["messages"][0]["views"]["q"]["rows"], json!([[0]]), "{query}: {reply}");
+    }
+}
