@@ -15,6 +15,8 @@ enum Command {
     Queries(Seeds),
     /// Many standing queries over one snowflake schema, with edits, sliding windows and replans, against PostgreSQL.
     Dashboards(Seeds),
+    /// Scenarios of both those kinds, in which tables are also truncated and dropped, against PostgreSQL.
+    Truncations(Seeds),
     /// Aggregates and rankings of thousands of rows and groups, on clusters of up to 64 members, against PostgreSQL.
     Large(Seeds),
     /// Scalar functions, against PostgreSQL.
@@ -88,6 +90,7 @@ fn main() -> anyhow::Result<ExitCode> {
     let report = match Command::parse() {
         Command::Queries(seeds) => queries::run(&seeds.campaign(), &Server::start()?),
         Command::Dashboards(seeds) => queries::run_dashboards(&seeds.campaign(), &Server::start()?),
+        Command::Truncations(seeds) => queries::run_truncations(&seeds.campaign(), &Server::start()?),
         Command::Large(seeds) => queries::run_large(&seeds.campaign(), &Server::start()?),
         Command::Expressions(seeds) => expressions::run(&seeds.campaign(), &Server::start()?),
         Command::Decoders { seeds, only } => decoders::run(&seeds.campaign(), only.as_deref()),

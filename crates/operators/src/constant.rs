@@ -29,8 +29,9 @@ impl Operator for Values {
         self.0.chunks().try_for_each(|batch| out.emit(0, batch))
     }
 
+    /// One without rows may have taken the place of a keyed table, whose readers must keep their state as they did.
     fn is_append_only(&self) -> bool {
-        true
+        !self.0.is_empty()
     }
 }
 

@@ -8,8 +8,9 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use freshet_plan::{Expr, Fingerprint, JoinKey, JoinKind};
+use freshet_scalar::can_fail;
 
-use crate::predicates::{can_fail, implied, is_not_null, selectivity};
+use crate::predicates::{implied, is_not_null, selectivity};
 use crate::sources::{Columns, Conjuncts, Join, Rows, Source, Sources, aliased, columns_of};
 use crate::star::{SharedDimension, Star};
 

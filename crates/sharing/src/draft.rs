@@ -7,11 +7,11 @@ use freshet_plan::{
     Aggregate, Expr, ExprKind, Fingerprint, Function, Join, JoinKey, Op, Partial, Ranking, Selection, Task, Totals,
     TotalsCall, Type, Value,
 };
+use freshet_scalar::can_fail;
 use indexmap::IndexMap;
 
 use crate::circuit::{Edge, Part, Via};
 use crate::demand::{Place, Read, Shapes};
-use crate::predicates::can_fail;
 use crate::shared_rankings::{merge, shared_rankings};
 use crate::sources::{Columns, Conjuncts, Name, Query, Rows, Source, Sources, aliased, fingerprint};
 use crate::star::{Arm, SharedDimension, Star};

@@ -9,7 +9,7 @@
 //! 5. `circuit` fuses the edges that leave one node into one operator, which shares predicates and groupings.
 //!
 //! Sharing never changes an answer, nor whether a view fails: only step 1 moves an expression that can fail, and where
-//! it does so it takes no account of other views. `predicates::can_fail` has the one exception. A join that
+//! it does so it takes no account of other views. A join that
 //! outgrows the workers stops the views that want its rows, and [`narrowing`] keeps it going for the others.
 
 mod circuit;

@@ -12,9 +12,10 @@ use std::rc::Rc;
 
 use freshet_plan::{Catalog, Expr, Function, Graph, JoinKind, NodeId, Op, Stream, Task, Type};
 use freshet_protocol::ViewId;
+use freshet_scalar::can_fail;
 use serde::{Deserialize, Serialize};
 
-use crate::predicates::{all, can_fail};
+use crate::predicates::{all, or_null, truth};
 use crate::sources::Conjuncts;
 
 /// An input is not narrowed if more different filters than this remain, since testing them all would cost too much.
@@ -115,6 +116,12 @@ fn upstream(graphs: &[&Graph], is_root: impl Fn(ViewId) -> bool) -> BTreeSet<Nod
     found
 }
 
+/// A condition that can't fail. It is true of the rows on which this one does, since their errors are wanted too.
+fn passes_or_fails(condition: &Expr) -> Expr {
+    let or_else = |condition, value| Expr::call(Function::Coalesce, vec![condition, truth(value)], Type::Bool);
+    if can_fail(condition) { or_else(or_null(or_else(condition.clone(), false)), true) } else { condition.clone() }
+}
+
 /// Whether an expression over a join's output reads just one side.
 fn is_on(expr: &Expr, side: usize, left_width: usize) -> bool {
     let columns = expr.columns();
@@ -188,7 +195,7 @@ impl<'a> Wants<'a> {
         }
         let mut wants = Vec::new();
         for (reader, input) in self.readers.get(&stream).cloned().unwrap_or_default() {
-            let safe = |filter: &[Expr]| filter.iter().filter(|it| !can_fail(it)).cloned().collect::<Conjuncts>();
+            let safe = |filter: &[Expr]| filter.iter().map(passes_or_fails).collect::<Conjuncts>();
             match &self.node(reader).expect("it is in a graph").task {
                 Task::Select(members) => {
                     for (member, output) in members.iter().zip(0..) {

@@ -102,26 +102,6 @@ fn pin(conjunct: &Expr) -> Option<(&Expr, &[Expr])> {
     args.split_first().filter(|(_, constants)| constants.iter().all(|arg| matches!(arg.kind, ExprKind::Literal(_))))
 }
 
-/// Shifting a timestamp by a constant counts as safe, or no two views could share an interval join. It fails only next
-/// to the first and the last timestamp that there is.
-pub fn can_fail(expr: &Expr) -> bool {
-    match &expr.kind {
-        ExprKind::Call(Function::Add | Function::Subtract, args)
-            if matches!(expr.ty, Type::Timestamp | Type::TimestampTz) && args.iter().any(is_short_interval) =>
-        {
-            args.iter().any(can_fail)
-        }
-        ExprKind::Call(Function::And | Function::Or | Function::Not | Function::Compare(_), args) => {
-            args.iter().any(can_fail)
-        }
-        _ => freshet_scalar::can_fail(expr),
-    }
-}
-
-fn is_short_interval(expr: &Expr) -> bool {
-    matches!(expr.kind, ExprKind::Literal(Value::Interval { months: -1200..=1200, days: -36_500..=36_500, .. }))
-}
-
 /// Whether a result can be out of range for a number of rows that a cluster could ever see.
 pub fn can_overflow(call: &AggregateCall) -> bool {
     use AggregateFunction::*;

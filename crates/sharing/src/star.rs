@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::star::{Readers, Watch};
 use freshet_plan::{Comparison, Expr, ExprKind, Fingerprint, Function, Op, Task, Type, Value};
+use freshet_scalar::can_fail;
 
 use crate::demand::Read;
-use crate::predicates::{can_fail, implied};
+use crate::predicates::implied;
 use crate::sources::{Columns, Conjuncts, Lookup, Name, Rows, Source, Sources, columns_of, fingerprint};
 
 /// A column that is in more watched expressions than this is watched itself, which is cheaper and less exact.
@@ -201,7 +202,7 @@ fn watched(sources: &Sources, read: &Read) -> Watched {
         let only = first.filter(|first| origins.iter().all(|origin| origin.is_some_and(|(alias, _)| alias == *first)));
         match (only, &expr.kind) {
             // Two errors may differ although both results are NULL, so what can fail is watched by its parts.
-            (Some(alias), _) if sources.lookups[&alias].window.is_some() || !freshet_scalar::can_fail(expr) => {
+            (Some(alias), _) if sources.lookups[&alias].window.is_some() || !can_fail(expr) => {
                 let inner = |name: Name| sources.on_the_right(alias, name).expect("a column of this lookup");
                 watched.insert((alias, expr.remap(&inner)));
             }

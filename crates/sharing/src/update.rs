@@ -44,15 +44,15 @@ pub fn update(old: &Catalog, new: &mut Catalog, old_build_running: bool, stopped
         }
     };
 
-    let mut change = Change::of(&old.graph, old.graph.next);
+    let mut change = Change::of(&old.graph, old.graph.next, new);
     let (build, verdict) = match running {
         Some(build) if fresh.is_empty() && is_unwanted(build) => {
-            change = Change::of(&build.graph, old.graph.next);
+            change = Change::of(&build.graph, old.graph.next, new);
             (None, BuildChange::Cancel)
         }
         Some(build) if fresh.is_empty() => {
             change.contents.extend(&build.graph.contents);
-            (Some((build.version, split(&build.graph))), BuildChange::Keep)
+            (Some((build.version, without_dropped_tables(&build.graph, new))), BuildChange::Keep)
         }
         _ => {
             let scaffolding = if !fresh.is_empty() || new.statistics != old.statistics {
@@ -92,8 +92,8 @@ struct Change {
 }
 
 impl Change {
-    fn of(graph: &Graph, next: NodeId) -> Self {
-        Self { circuit: split(graph), contents: graph.contents.clone(), next }
+    fn of(graph: &Graph, next: NodeId, catalog: &Catalog) -> Self {
+        Self { circuit: without_dropped_tables(graph, catalog), contents: graph.contents.clone(), next }
     }
 
     /// Replans the circuit if that frees a quarter of the joins that it replaces, and then returns as [`Self::replan`].
@@ -194,6 +194,21 @@ impl Change {
         let contents = self.contents.iter().filter(|(id, _)| circuit.contains_key(id));
         Graph { contents: contents.map(|(id, contents)| (*id, *contents)).collect(), ..fuse(circuit, &mut self.next) }
     }
+}
+
+/// The graph's circuit, with a relation that never changes in place of each table that the catalog no longer has.
+///
+/// A shared join keeps the lookups of views that are gone until it is planned again, which over a retention it never is.
+/// So a table can be dropped while the graph still reads it, although no view has any use for its columns.
+fn without_dropped_tables(graph: &Graph, catalog: &Catalog) -> Circuit {
+    let is_dropped = |id: &NodeId| matches!(&graph.nodes[id].task, Task::Op(Op::Table(table) | Op::Late(table)) if !catalog.tables.contains_key(table));
+    let mut circuit = split(graph);
+    for (id, part) in &mut circuit {
+        if is_dropped(id) || part.task == Task::Gate && is_dropped(&part.inputs[0].from) {
+            *part = Part::new(Task::Op(Op::Values(Vec::new())), Vec::new(), part.outputs.clone());
+        }
+    }
+    circuit
 }
 
 /// A guess at how much a node keeps for the sake of joining, in a unit of no meaning.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use foldhash::{HashMap, HashSet};
 use freshet_operators::{Built, Input};
-use freshet_plan::{Catalog, Expr, Graph, Node, NodeId, Op, Stream, Table, Task, Type};
+use freshet_plan::{Catalog, Expr, Graph, Node, NodeId, Op, Selection, Stream, Table, Task, Type};
 use freshet_protocol::engine::Halt;
 use freshet_protocol::results::Source;
 use freshet_protocol::{CatalogVersion, TableId, ViewId};
@@ -104,7 +104,7 @@ impl Compiler<'_> {
             let bag = Role::Bag(Bag::new(&types, None, None));
             let bag =
                 self.add(node_of(self.catalog, Source::Late(id)), bag, 1, vec![Port { vertex: source, index: 0 }], &[]);
-            self.circuit.expiring.extend(table.retention.map(|retention| (bag, Retention(retention))));
+            self.circuit.expiring.push((bag, Retention(table.retention)));
             (column, source)
         });
         self.circuit.vertices[vertex].history = Source::Table(id).changes_id().filter(|_| keyed);
@@ -179,7 +179,10 @@ impl Compiler<'_> {
         for (side, input) in inputs.iter_mut().enumerate() {
             let Some(condition) = narrowing.filter(side) else { continue };
             let outputs = vec![known[side].types.clone()];
-            let node = Node { task: Task::Op(Op::Filter(condition)), inputs: Vec::new(), outputs, reason: None };
+            let columns = outputs[0].iter().enumerate().map(|(position, ty)| Expr::column(position, *ty)).collect();
+            // It raises no errors, since it has no node to keep them under. The join's readers test its rows again.
+            let selection = Selection { filter: vec![condition], columns, lenient: true };
+            let node = Node { task: Task::Select(vec![selection]), inputs: Vec::new(), outputs, reason: None };
             let Built::Stateless(filter) = freshet_operators::build(&node, &known[side..=side]) else {
                 unreachable!("a filter has no state")
             };

@@ -88,7 +88,7 @@ pub struct Circuit {
     pub wiring: Arc<Wiring>,
     /// The joins that turn away the rows which only stopped views wanted.
     pub narrowings: Narrowings,
-    /// The vertices that keep late rows for a limited time.
+    /// The vertices that keep late rows, each with how long it does.
     pub expiring: Vec<(usize, Retention)>,
     pub costs: Costs,
     /// The operators whose receiving halves have left something to send.

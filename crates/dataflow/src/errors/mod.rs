@@ -151,9 +151,12 @@ impl Sums<'_> {
         }
         tallies.retain(|_, tally| !tally.is_empty());
         let total: i128 = tallies.values().map(|tally| tally.count).sum();
-        let cause = tallies.iter().find(|(_, tally)| total > 0 && tally.count > 0).map(|(kind, tally)| Cause {
-            kind: kind.clone(),
-            example: tally.examples.sample().map(|example| decode(&example)),
+        let cause = tallies.iter().find(|(_, tally)| total > 0 && tally.count > 0).map(|(kind, tally)| {
+            // Examples may have been retracted under another spelling of their expression, as after a column's renaming.
+            let mut examples = tally.examples.clone();
+            let respelled = tallies.iter().filter(|(other, tally)| other.code == kind.code && tally.count <= 0);
+            respelled.for_each(|(_, tally)| examples.merge(&tally.examples));
+            Cause { kind: kind.clone(), example: examples.sample().map(|example| decode(&example)) }
         });
         if total == 0 {
             self.0.remove(key);

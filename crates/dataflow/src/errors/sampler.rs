@@ -6,7 +6,7 @@
 //!
 //! - It is linear: a retraction cancels its insertion exactly, and the samplers of several workers add up.
 //! - So the item that it gives is present now, and depends only on the multiset, not on the order or place of its changes.
-//! - Its size grows with the logarithm of the number of distinct items: about 220 cells for a million.
+//! - Its size grows with the logarithm of the number of distinct items: about 270 cells for a million.
 
 use std::collections::BTreeMap;
 
@@ -16,8 +16,11 @@ use serde::{Deserialize, Serialize};
 const PRIME: u64 = (1 << 61) - 1;
 /// This many bytes of an item make one number below the prime.
 const WORD_BYTES: usize = 7;
-/// An item goes into one cell in each of this many independent sets. Two items then share all their cells once in 2,400 times.
+/// An item goes into one cell in each of this many independent sets of levels.
 const REPETITIONS: u8 = 3;
+/// A few items are the likeliest to share all their cells, and one level is enough for those. With this many more sets of
+/// one level each, no item has a cell to itself about once in a billion times.
+const FLAT_REPETITIONS: u8 = 6;
 const CELLS_A_LEVEL: u64 = 8;
 
 /// The sums, by level, repetition and position. A cell whose sums are all zero is left out.
@@ -30,11 +33,12 @@ impl Sampler {
         let factor = count.rem_euclid(PRIME as i64) as u64;
         let words: Vec<_> = words(item).map(|word| multiply(word, factor)).collect();
         let hash = key_hash(item);
-        for repetition in 0..REPETITIONS {
+        for repetition in 0..REPETITIONS + FLAT_REPETITIONS {
             let mut seed = [repetition; 9];
             seed[..8].copy_from_slice(&hash.to_le_bytes());
             let bits = key_hash(&seed);
-            self.add_to_cell([bits.leading_zeros() as u8 / 2, repetition, (bits % CELLS_A_LEVEL) as u8], &words);
+            let level = if repetition < REPETITIONS { bits.leading_zeros() as u8 / 2 } else { 0 };
+            self.add_to_cell([level, repetition, (bits % CELLS_A_LEVEL) as u8], &words);
         }
     }
 
@@ -132,14 +136,13 @@ mod tests {
     }
 
     #[test]
-    fn a_few_items_nearly_always_give_a_sample() {
+    fn error_shows_no_value_for_no_pair_of_items() {
         let mut misses = 0;
         for first in (0..200_000).step_by(10) {
             let mut sampler = Sampler::default();
             (first..first + 2).for_each(|number| sampler.add(&item(number), 1));
             misses += u32::from(sampler.sample().is_none());
         }
-        println!("{misses} of 20,000 pairs give no sample");
-        assert!(misses < 20);
+        assert_eq!(misses, 0);
     }
 }

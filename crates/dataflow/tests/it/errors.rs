@@ -9,6 +9,7 @@ use freshet_protocol::engine::Engine;
 use freshet_protocol::results::Source;
 use freshet_protocol::work::Operation;
 use freshet_rows::Changes;
+use freshet_scalar::calendar::EARLIEST_TIMESTAMP;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -276,4 +277,102 @@ fn a_view_in_error_has_the_same_changes_whatever_it_shares_with_other_views() {
         }
         assert!(was_in_error, "{query} never failed");
     }
+}
+
+#[test]
+fn overflow_fails_other_views_no_more() {
+    let mut local = Local::new(2, 0);
+    let joined = "SELECT f.id FROM f JOIN a ON a.id = f.a JOIN b ON b.id = f.b WHERE";
+    let others: String = (1..5).map(|n| format!("CREATE MATERIALIZED VIEW v{n} AS {joined} n > {n};")).collect();
+    local.define(&format!(
+        "CREATE TABLE a (id INT PRIMARY KEY); CREATE TABLE b (id INT PRIMARY KEY);
+         CREATE TABLE f (id INT PRIMARY KEY, a INT, b INT, n INT, at TIMESTAMP);
+         CREATE MATERIALIZED VIEW shifts AS {joined} at - INTERVAL '1 hour' > '2020-01-01'; {others}"
+    ));
+    local.insert("a", &[[1]]);
+    local.insert("b", &[[1]]);
+    local.insert("f", &[[1, 1, 1, 0, EARLIEST_TIMESTAMP], [2, 1, 1, 9, 0]]);
+    local.settle();
+    assert!(local.select("shifts").is_err());
+    assert_eq!(local.select("v1").unwrap(), [[2]]);
+}
+
+#[test]
+fn overflow_in_join_condition_fails_only_the_view_that_wants_the_row() {
+    let mut local = Local::new(2, 0);
+    let joined = "SELECT count(*) FROM a JOIN b ON b.k = a.k AND b.at >= a.at - INTERVAL '1 hour'";
+    local.define(&format!(
+        "CREATE TABLE a (k INT, kind INT, at TIMESTAMP); CREATE TABLE b (k INT, at TIMESTAMP);
+         CREATE MATERIALIZED VIEW innocent AS {joined} WHERE kind = 1;
+         CREATE MATERIALIZED VIEW guilty AS {joined} WHERE kind = 2"
+    ));
+    assert_eq!(local.catalog().graph.nodes.values().filter(|node| node.task.kind() == "Join").count(), 1);
+    local.insert("b", &[[1, 0]]);
+    local.insert("a", &[[1, 1, 0], [1, 2, EARLIEST_TIMESTAMP]]);
+    local.settle();
+    assert_eq!(local.select("innocent").unwrap(), [[1]]);
+    assert!(local.select("guilty").is_err());
+}
+
+#[test]
+fn filter_swallows_error_no_more() {
+    let mut local = Local::new(1, 0);
+    local.define(
+        "CREATE TABLE t (k INT, at TIMESTAMP);
+         CREATE MATERIALIZED VIEW v AS SELECT k FROM t WHERE date_trunc('decade', at) < '2000-01-01'",
+    );
+    local.insert("t", &[[1, EARLIEST_TIMESTAMP], [2, 0]]);
+    local.settle();
+    assert!(local.select("v").is_err());
+}
+
+/// Five more views make `v` look its rows up before it aggregates them, and their drop has it planned as at first.
+const FIVE_SHARERS: &str = "
+    CREATE MATERIALIZED VIEW o0 AS SELECT g, sum(a) FROM f JOIN d ON d.id = r WHERE a > 0 GROUP BY g;
+    CREATE MATERIALIZED VIEW o1 AS SELECT g, sum(a) FROM f JOIN d ON d.id = r WHERE a > -1 GROUP BY g;
+    CREATE MATERIALIZED VIEW o2 AS SELECT g, sum(a) FROM f JOIN d ON d.id = r WHERE a > -2 GROUP BY g;
+    CREATE MATERIALIZED VIEW o3 AS SELECT g, sum(a) FROM f JOIN d ON d.id = r WHERE a > -3 GROUP BY g;
+    CREATE MATERIALIZED VIEW o4 AS SELECT g, sum(a) FROM f JOIN d ON d.id = r WHERE a > -4 GROUP BY g";
+
+fn with_view_of_lookups(column: &str, facts: &[[i64; 2]]) -> Local {
+    let mut local = Local::new(2, 0);
+    local.define(&format!(
+        "CREATE TABLE d (id INT PRIMARY KEY, g INT); CREATE TABLE f (r INT, a INT);
+         CREATE MATERIALIZED VIEW v AS SELECT g, {column} FROM f JOIN d ON d.id = r GROUP BY g"
+    ));
+    local.insert("d", &[[1, 1], [2, 2]]);
+    local.insert("f", facts);
+    local.settle();
+    local
+}
+
+#[test]
+fn error_lost_by_new_plan_no_more() {
+    let counts: Vec<_> = (0..60).map(|n| format!("count(*) FILTER (WHERE a = {n})")).collect();
+    let mut local = with_view_of_lookups(&format!("100 / ({} - 1)", counts.join(" + ")), &[[1, 1]]);
+    let steps = [
+        (FIVE_SHARERS, [2, 1], [1, 1]),
+        ("DROP MATERIALIZED VIEW o0, o1, o2, o3, o4; CREATE MATERIALIZED VIEW one AS SELECT 1", [1, 1], [2, 1]),
+    ];
+    for (statements, first, second) in steps {
+        local.define(statements);
+        local.settle();
+        local.seal();
+        assert!(local.select("v").is_err());
+        local.insert("f", &[first, second]);
+        local.seal();
+    }
+    assert_eq!(local.select("v").unwrap(), [[1, 50], [2, 100]]);
+}
+
+#[test]
+fn error_shows_stale_value_no_more() {
+    let mut local = with_view_of_lookups("(repeat('x', min(a)) || g)::int", &[[1, 1], [2, 1]]);
+    let mended = if local.select("v").unwrap_err().message.contains("\"x1\"") { 1 } else { 2 };
+    local.define(FIVE_SHARERS);
+    local.settle();
+    local.insert("f", &[[mended, 0]]);
+    local.seal();
+    let message = local.select("v").unwrap_err().message;
+    assert!(message.contains(&format!("\"x{}\"", 3 - mended)), "{message}");
 }

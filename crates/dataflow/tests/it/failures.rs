@@ -349,3 +349,26 @@ fn a_join_is_narrowed_for_the_views_that_only_shared_it() {
         assert_eq!(local.select("small").unwrap(), [[9 * 19]]);
     }
 }
+
+/// Also `sharer_with_arithmetic`: a condition that can fail narrows a join too.
+#[test]
+fn narrowed_join_wedges_cluster_no_more() {
+    let mut local = Local::with_budget(2, 0, 4 << 20);
+    let pairs = "FROM t a JOIN t b ON a.k = b.k";
+    local.define(&format!(
+        "CREATE TABLE t (k INT, v INT, at TIMESTAMP);
+         CREATE MATERIALIZED VIEW hog AS SELECT a.v AS x, b.v AS y {pairs};
+         CREATE MATERIALIZED VIEW small AS SELECT count(*) {pairs}
+         WHERE a.v + 1 < 11 AND b.v + 1 < 11 AND a.at - INTERVAL '1 hour' < '2020-01-01';
+         CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM t"
+    ));
+    local.settle();
+    local.insert("t", &(0..5000).map(|v| [0, v, 0]).collect::<Vec<_>>());
+    local.seal();
+    assert_eq!(local.select("small").unwrap(), [[100]]);
+    assert_eq!(local.stopped(), [local.view("hog")]);
+    local.insert("t", &[[1, 1, freshet_scalar::calendar::EARLIEST_TIMESTAMP]]);
+    local.seal();
+    assert_eq!(local.select("total").unwrap(), [[5001]]);
+    assert_eq!(local.select("small").unwrap_err().code, "datetime_field_overflow");
+}

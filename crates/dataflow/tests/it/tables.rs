@@ -92,3 +92,94 @@ fn late_rows_leave_with_the_retention_but_stay_in_the_views() {
         assert_eq!(local.select("tardy").unwrap(), [[4]]);
     }
 }
+
+/// Also `new_retention_drops_late_rows`.
+#[test]
+fn retention_drops_late_rows_only_at_their_age_whatever_it_was_before() {
+    const DAY: std::time::Duration = std::time::Duration::from_secs(24 * 3600);
+    for before in ["", "WITH (retention = '30 days')", "WITH (retention = '2 days')"] {
+        let mut local = Local::new(2, 0);
+        local.define(&format!("CREATE TABLE t (at TIMESTAMP, WATERMARK FOR at AS at - INTERVAL '1 second') {before}"));
+        for at in [100_000_000, 1] {
+            local.insert("t", &[[at]]);
+            local.seal();
+        }
+        local.define("ALTER TABLE t SET (retention = '7 days')");
+        for (days, left) in [(0, 1), (6, 1), (2, 0)] {
+            local.pass_time(days * DAY);
+            local.seal();
+            assert_eq!(local.select("t_late").unwrap().len(), left, "{before}");
+        }
+    }
+}
+
+/// Also `truncate_of_bound_stops_view`.
+#[test]
+fn truncate_stops_its_views_no_more() {
+    let joined = "FROM sales LEFT JOIN shops ON shops.id = shop";
+    let families = [
+        vec![
+            format!("SELECT coalesce(rent, 0) {joined} GROUP BY 1"),
+            format!("SELECT coalesce(rent, sales.id - 7) {joined}"),
+        ],
+        vec![format!("SELECT coalesce(rent, 0) {joined} WHERE at > now() - INTERVAL '1 hour' GROUP BY 1")],
+        vec!["SELECT 0 FROM sales WHERE at > (SELECT max(at) FROM ticks) - INTERVAL '15 minutes'".to_owned()],
+        vec!["SELECT 0 FROM sales WHERE at >= (SELECT at FROM ticks ORDER BY at DESC LIMIT 1)".to_owned()],
+    ];
+    for (seed, queries) in (0..).zip(families) {
+        let mut local = Local::maybe_spilling(2, seed);
+        local.define(
+            "CREATE TABLE shops (id INT PRIMARY KEY, rent INT); CREATE TABLE ticks (at TIMESTAMPTZ);
+             CREATE TABLE sales (id INT PRIMARY KEY, shop INT, at TIMESTAMPTZ)",
+        );
+        for (n, query) in queries.iter().enumerate() {
+            local.define(&format!("CREATE MATERIALIZED VIEW v{n} AS {query}"));
+        }
+        let now = local.time().0;
+        local.insert("shops", &[[1, 9]]);
+        local.insert("ticks", &[[now]]);
+        local.insert("sales", &[[7, 1, now]]);
+        local.settle();
+        local.define("TRUNCATE shops, ticks");
+        local.swap();
+        local.insert("ticks", &[[now]]);
+        local.settle();
+        for (n, query) in queries.iter().enumerate() {
+            assert_eq!(local.select(&format!("v{n}")), Ok(vec![vec![0]]), "{query}");
+        }
+    }
+}
+
+#[test]
+fn drop_table_stops_other_views_no_more() {
+    for seed in 0..4 {
+        let mut local = Local::maybe_spilling(2, seed);
+        let by_shop = |n| {
+            format!(
+                "CREATE MATERIALIZED VIEW v{n} AS SELECT sales.id, rent FROM sales JOIN shops ON shops.id = shop WHERE rent > {n};"
+            )
+        };
+        local.define(&format!(
+            "CREATE TABLE shops (id INT PRIMARY KEY, rent INT); CREATE TABLE couriers (id INT PRIMARY KEY, age INT);
+             CREATE TABLE sales (id INT, shop INT, courier INT) WITH (retention = '1 second');
+             CREATE MATERIALIZED VIEW by_courier AS SELECT sales.id, age FROM sales JOIN couriers ON couriers.id = courier;
+             {}",
+            (0..3).map(by_shop).collect::<String>()
+        ));
+        local.insert("shops", &[[1, 9]]);
+        local.insert("couriers", &[[1, 30]]);
+        local.insert("sales", &[[7, 1, 1]]);
+        // With the later seeds the table goes while the views are still being built.
+        if seed < 2 {
+            local.settle();
+        }
+        local.seal();
+        local.define("DROP MATERIALIZED VIEW by_courier");
+        local.define("DROP TABLE couriers");
+        local.insert("shops", &[[1, 8]]);
+        local.insert("sales", &[[8, 1, 1]]);
+        local.settle();
+        local.shake();
+        assert_eq!(local.select("v0").unwrap(), [[7, 8], [8, 8]]);
+    }
+}

@@ -32,6 +32,11 @@ pub fn run_dashboards(campaign: &Campaign, server: &Server) -> anyhow::Result<Re
     run_scenarios(campaign, server, generate::dashboards::scenario)
 }
 
+/// Plays scenarios of the first two kinds, in which tables are also truncated and dropped.
+pub fn run_truncations(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
+    run_scenarios(campaign, server, generate::truncations::scenario)
+}
+
 /// Plays scenarios with thousands of rows and groups, on clusters of up to 64 members.
 pub fn run_large(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
     run_scenarios(campaign, server, generate::large::scenario)

@@ -62,6 +62,13 @@ impl<'a> Oracle<'a> {
         self.session.query(&sql).map(drop)
     }
 
+    pub fn truncate(&mut self, position: usize) -> Result<(), Refusal> {
+        let Table { name, kind, .. } = &self.tables[position];
+        let late = if let Kind::Watermarked(_) = kind { format!(", {name}_late") } else { String::new() };
+        (self.newest_sealed[position], self.newest[position]) = (None, None);
+        self.session.query(&format!("TRUNCATE {name}{late}")).map(drop)
+    }
+
     pub fn seal(&mut self, now: Timestamp) -> Result<(), Refusal> {
         self.newest_sealed.clone_from(&self.newest);
         let now = freshet_scalar::print(&freshet_plan::Value::Int(now.0), freshet_plan::Type::TimestampTz);

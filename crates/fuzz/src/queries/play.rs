@@ -85,7 +85,9 @@ impl Player<'_> {
         for step in &self.scenario.steps {
             match step {
                 Step::Write { table, operation, rows } => {
-                    let (&id, declared) = self.local.catalog().tables.iter().nth(*table).expect("it was created");
+                    let (catalog, name) = (self.local.catalog(), &self.scenario.tables[*table].name);
+                    let Some(Relation::Table(id)) = catalog.find(name) else { unreachable!("it was created") };
+                    let declared = &catalog.tables[&id];
                     let value = |(cell, column): (&Option<String>, &freshet_plan::Column)| {
                         cell.as_ref().map_or(Ok(Value::Null), |text| freshet_scalar::parse(text, column.ty))
                     };
@@ -95,6 +97,8 @@ impl Player<'_> {
                 }
                 Step::Create(views) => self.create(views)?,
                 Step::Drop(view) => self.drop(view)?,
+                Step::Truncate(table) => self.truncate(*table)?,
+                Step::DropTable(table) => self.drop_table(*table)?,
                 Step::Seal(minutes) => self.seal(*minutes)?,
                 Step::Learn(seed) => self.learn(*seed)?,
                 Step::CancelReplan => self.cancel_replan()?,
@@ -206,6 +210,41 @@ impl Player<'_> {
         self.local.alter(|catalog| define(catalog, &format!("DROP {kind} {name} CASCADE")))?;
         self.watches.retain(|id, _| self.local.catalog().views.contains_key(id));
         Ok(self.oracle.drop(name)?)
+    }
+
+    /// As a gateway does it: the new table and views are built beside the old ones, and then take their names.
+    fn truncate(&mut self, table: usize) -> Result<(), Stop> {
+        self.finish_build()?;
+        self.compare()?;
+        let name = |id: &ViewId| self.local.catalog().views[id].name.clone();
+        let watched: Vec<String> = self.watches.keys().map(name).collect();
+        let statements = freshet_sql::parse(&format!("TRUNCATE {}", self.scenario.tables[table].name))?;
+        self.local.alter(|catalog| freshet_sql::define_or_stage(catalog, &statements))?;
+        if self.local.catalog().pending.is_some() {
+            self.seal(0)?;
+            self.finish_build()?;
+            self.compare()?;
+            self.local.alter(freshet_sql::swap)?;
+            self.tally.add("tables that were truncated under views", 1);
+        }
+        let views = self.local.catalog().views.iter().filter(|(_, view)| watched.contains(&view.name));
+        self.watches = views.map(|(id, _)| (*id, Watch::default())).collect();
+        Ok(self.oracle.truncate(table)?)
+    }
+
+    fn drop_table(&mut self, position: usize) -> Result<(), Stop> {
+        self.compare()?;
+        let (table, before) = (&self.scenario.tables[position], self.local.catalog().views.clone());
+        self.local.alter(|catalog| define(catalog, &format!("DROP TABLE {} CASCADE", table.name)))?;
+        self.local.alter(|catalog| define(catalog, &table.to_string()))?;
+        let views = &self.local.catalog().views;
+        self.watches.retain(|id, _| views.contains_key(id));
+        self.tally.add("tables that were dropped beside views", u64::from(!views.is_empty()));
+        before
+            .iter()
+            .filter(|(id, _)| !views.contains_key(id))
+            .try_for_each(|(_, view)| self.oracle.drop(&view.name))?;
+        Ok(self.oracle.truncate(position)?)
     }
 
     fn seal(&mut self, minutes: u64) -> Result<(), Stop> {

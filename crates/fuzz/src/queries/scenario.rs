@@ -46,6 +46,10 @@ pub(super) enum Step {
     Create(Vec<View>),
     /// With all that read it.
     Drop(String),
+    /// Empties a table, which replaces the views that read it.
+    Truncate(usize),
+    /// Drops a table with all that read it, and creates it again.
+    DropTable(usize),
     /// Ends an epoch, so many minutes after the last.
     Seal(u64),
     /// A checkpoint, a move or a crash, in the middle of the sealed epochs.
@@ -122,6 +126,10 @@ impl Scenario {
             }
             Step::Create(views) => views.iter().map(|view| format!("{view};")).collect::<Vec<_>>().join(" -- and\n"),
             Step::Drop(view) => format!("-- drop {view}"),
+            Step::Truncate(table) => format!("TRUNCATE {};", self.tables[*table].name),
+            Step::DropTable(table) => {
+                format!("DROP TABLE {} CASCADE; {};", self.tables[*table].name, self.tables[*table])
+            }
             Step::Seal(minutes) => format!("-- seal, {minutes} minutes later"),
             Step::Learn(seed) => format!("-- learn statistics {seed}"),
             Step::CancelReplan => "-- cancel the replan".to_owned(),

@@ -29,6 +29,21 @@ fn dashboards_equal_postgres_through_edits_and_replans() -> anyhow::Result<()> {
 }
 
 #[test]
+fn views_equal_postgres_while_tables_are_truncated_and_dropped() -> anyhow::Result<()> {
+    let report = queries::run_truncations(&seeds(20), &Server::start()?)?;
+    assert_clean(
+        &report,
+        &[
+            ("tables that were truncated under views", 10),
+            ("tables that were dropped beside views", 10),
+            ("epochs of star joins", 10),
+            ("answers compared: with rows", 500),
+        ],
+    );
+    Ok(())
+}
+
+#[test]
 fn views_equal_postgres_at_every_epoch() -> anyhow::Result<()> {
     let report = queries::run(&seeds(40), &Server::start()?)?;
     assert_clean(

@@ -5,6 +5,7 @@ use freshet_plan::{Expr, ExprKind, Function, Type, Value};
 use super::check::sample;
 use super::{cast, constant, magnitude};
 use crate::builtins;
+use crate::calendar::EARLIEST_TIMESTAMP;
 
 /// A call is not folded if its result is this many bytes longer than its arguments. Otherwise a short statement could
 /// produce a huge plan.
@@ -114,12 +115,16 @@ pub fn is_tame(expr: &Expr) -> bool {
 /// Some functions can fail only because of their pattern or field. If that argument is a constant, this tries it and
 /// returns whether the call fails. Otherwise it returns `None`.
 fn fails_by_constant(name: &str, first: &Expr, second: &Expr) -> Option<bool> {
-    let (args, ty) = match name {
-        "like" | "ilike" | "~" | "~*" if is_literal(second) => (vec![sample(first.ty), second.clone()], Type::Bool),
-        "date_trunc" | "extract" if is_literal(first) && (second.ty != Type::Interval || name == "extract") => {
-            (vec![first.clone(), sample(second.ty)], if name == "extract" { crate::QUOTIENT } else { second.ty })
+    let fails = |args, ty| constant(&Expr::call(Function::Named(name.to_owned()), args, ty)).is_err();
+    match name {
+        "like" | "ilike" | "~" | "~*" if is_literal(second) => {
+            Some(fails(vec![sample(first.ty), second.clone()], Type::Bool))
         }
-        _ => return None,
-    };
-    Some(constant(&Expr::call(Function::Named(name.to_owned()), args, ty)).is_err())
+        "extract" if is_literal(first) => Some(fails(vec![first.clone(), sample(second.ty)], crate::QUOTIENT)),
+        // The decade of the earliest timestamp begins before it.
+        "date_trunc" if is_literal(first) && matches!(second.ty, Type::Timestamp | Type::TimestampTz) => {
+            Some(fails(vec![first.clone(), Expr::literal(Value::Int(EARLIEST_TIMESTAMP), second.ty)], second.ty))
+        }
+        _ => None,
+    }
 }

@@ -3,11 +3,11 @@
 //! once more for its own rows, in a *check*: a query that has no rows, only errors.
 
 use freshet_plan::{Comparison, Expr, ExprKind, Function, Join, JoinKind, Op, Task, Type};
-use freshet_scalar::is_tame;
+use freshet_scalar::{can_fail, is_tame};
 
 use super::Normalizer;
 use super::join::compares_sides;
-use crate::predicates::{can_fail, conjuncts, null, or_null, truth};
+use crate::predicates::{conjuncts, null, or_null, truth};
 use crate::sources::{Query, Source};
 
 impl Normalizer<'_> {

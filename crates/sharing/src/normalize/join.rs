@@ -6,11 +6,12 @@
 use std::collections::BTreeSet;
 
 use freshet_plan::{Expr, ExprKind, Fingerprint, Function, JoinKey, JoinKind, Plan};
+use freshet_scalar::can_fail;
 
 use super::pins::pinned_alike;
 use super::{Needed, Normalizer};
 use crate::crowds::Rewrite;
-use crate::predicates::{can_fail, conjuncts, null};
+use crate::predicates::{conjuncts, null};
 use crate::sources::{Conjuncts, Join, Query, Rows, Source, columns_of, fingerprint};
 
 impl Normalizer<'_> {

@@ -5,10 +5,11 @@
 
 use freshet_plan::{Comparison, Expr, ExprKind, Fingerprint, Function, Join, JoinKey, JoinKind, Op, Task, Type};
 use freshet_protocol::TableId;
+use freshet_scalar::can_fail;
 
 use super::Normalizer;
 use super::join::inline_keys;
-use crate::predicates::{all, can_fail, conjuncts, is_not_null, not, null, truth};
+use crate::predicates::{all, conjuncts, is_not_null, not, null, truth};
 use crate::sources::{Columns, Conjuncts, Lookup, Name, Query, Source, columns_of};
 
 impl Normalizer<'_> {

@@ -18,6 +18,7 @@ use std::collections::BTreeSet;
 
 use freshet_plan::{Catalog, Expr, ExprKind, Fingerprint, Op, Plan, Task, Type, View};
 use freshet_protocol::{CatalogVersion, ViewId};
+use freshet_scalar::can_fail;
 
 use crate::predicates::{conjuncts, null};
 use crate::sources::{Conjuncts, Query, Rows, Source, Sources};
@@ -31,7 +32,11 @@ type Needed = BTreeSet<usize>;
 /// Adds a materialized view, after the views that it reads.
 pub fn view(sources: &mut Sources, catalog: &Catalog, id: ViewId, view: &View) -> Fingerprint {
     let plan = &view.materialized.as_ref().expect("a materialized view").plan;
-    let query = Normalizer::new(sources, catalog, view.created).whole(plan);
+    let mut normalizer = Normalizer::new(sources, catalog, view.created);
+    let query = normalizer.whole(plan);
+    // The errors of an edge are kept with the node that it leads to. A sink stays whatever edge a new plan gives it, so
+    // they need a node that is built again when the edge changes.
+    let query = if query.exprs().any(can_fail) { normalizer.fence(query) } else { query };
     sources.add(Source::Sink(id, query), false)
 }
 

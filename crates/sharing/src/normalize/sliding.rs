@@ -10,11 +10,12 @@ use freshet_plan::{
     Aggregate, Comparison, Counting, Expr, ExprKind, Function, Join, JoinKey, JoinKind, Op, Plan, Task, Type, Value,
 };
 use freshet_scalar::calendar::{DAY, EARLIEST_TIMESTAMP};
+use freshet_scalar::can_fail;
 
 use super::Normalizer;
 use super::checks::never;
 use super::join::inline_keys;
-use crate::predicates::{can_fail, can_overflow, null, or_null};
+use crate::predicates::{can_overflow, null, or_null};
 use crate::sources::{Lookup, Query, Rows, Source, Window, columns_of};
 
 /// How many rows a relation is known to have.
@@ -46,7 +47,7 @@ impl Normalizer<'_> {
             |bound: &Expr| matches!(freshet_scalar::constant(&bound.substitute(&|_, ty| null(ty))), Ok(Value::Null));
         if comparisons.iter().any(|(other, ..)| *other != term)
             || bounds().chain([&term]).any(|side| side.columns().is_empty())
-            || (freshet_scalar::can_fail(&term) && cardinality == Cardinality::AtMostOne)
+            || (can_fail(&term) && cardinality == Cardinality::AtMostOne)
             || !self.sources.lookups_for(left.rows.source, &columns_of([&term])).is_empty()
             || (cardinality == Cardinality::AtMostOne && !bounds().all(is_null_without_row))
         {
@@ -58,7 +59,7 @@ impl Normalizer<'_> {
         }
 
         // The window takes NULL for a term that fails. The view computes it once more, for the sake of its errors.
-        let term = if freshet_scalar::can_fail(&term) {
+        let term = if can_fail(&term) {
             let mut rows = left.rows.clone();
             rows.filter.insert(never(term.clone()));
             self.checks.push(rows);
@@ -72,9 +73,9 @@ impl Normalizer<'_> {
         let mut query = left.clone();
         for (_, comparison, bound) in &comparisons {
             let mut placed = self.sources.rename(alias, &bound.remap(&|name| read.range(..name).count()));
-            if freshet_scalar::can_fail(bound) {
+            if can_fail(bound) {
                 placed = or_null(placed);
-                if !is_now || can_fail(bound) {
+                if !is_now || fails_for_ordinary_times(bound) {
                     self.check_bound(&left.rows, &right.rows, bound);
                 }
             }
@@ -91,7 +92,7 @@ impl Normalizer<'_> {
     fn check_bound(&mut self, facts: &Rows, dimension: &Rows, bound: &Expr) {
         // A condition that can fail must not do so here for a fact that has left the window.
         let mut facts = facts.clone();
-        facts.filter.retain(|conjunct| !freshet_scalar::can_fail(conjunct));
+        facts.filter.retain(|conjunct| !can_fail(conjunct));
         let any_fact = self.plain_totals(facts, Aggregate { group: vec![null(bound.ty)], calls: Vec::new() });
         let left = Query::of(any_fact, &[bound.ty], [0]);
         let right = Query { rows: dimension.clone(), columns: vec![bound.clone()] };
@@ -145,7 +146,7 @@ impl Normalizer<'_> {
     /// have no errors to pass on to those views.
     fn is_plain<'e>(&self, rows: &'e Rows, exprs: impl IntoIterator<Item = &'e Expr>) -> bool {
         let exprs: Vec<&Expr> = rows.filter.iter().chain(exprs).collect();
-        if exprs.iter().any(|expr| freshet_scalar::can_fail(expr))
+        if exprs.iter().any(|expr| can_fail(expr))
             || !self.sources.lookups_for(rows.source, &columns_of(exprs)).is_empty()
         {
             return false;
@@ -154,9 +155,7 @@ impl Normalizer<'_> {
         match &self.sources.sources[&rows.source] {
             Source::Step { task: Task::Op(Op::Table(_) | Op::Values(_) | Op::Now), .. } => true,
             Source::Step { task: Task::Op(Op::TopN(top)) | Task::Shortlist(top), inputs, .. } => {
-                top.order.iter().all(|key| !freshet_scalar::can_fail(&key.expr))
-                    && top.partition.is_empty()
-                    && are_plain(inputs)
+                top.order.iter().all(|key| !can_fail(&key.expr)) && top.partition.is_empty() && are_plain(inputs)
             }
             Source::Aggregate { parts, ranking, .. } => {
                 let is_plain = |(rows, part): &(Rows, Aggregate)| {
@@ -204,7 +203,7 @@ fn unshifted(term: Expr, bound: Expr, is_now: bool) -> (Expr, Expr) {
     // Months differ in length, and a time of day wraps around at midnight, so those shifts can't be undone.
     let ExprKind::Literal(Value::Interval { months: 0, days, micros }) = args[1].kind else { return (term, bound) };
     let is_timestamp = matches!(term.ty, Type::Timestamp | Type::TimestampTz);
-    if !is_timestamp || args[0].ty != term.ty || bound.ty != term.ty || can_fail(&term) {
+    if !is_timestamp || args[0].ty != term.ty || bound.ty != term.ty || fails_for_ordinary_times(&term) {
         return (term, bound);
     }
     let shifted_back = Expr::call(opposite, vec![bound.clone(), args[1].clone()], term.ty);
@@ -217,4 +216,21 @@ fn unshifted(term: Expr, bound: Expr, is_now: bool) -> (Expr, Expr) {
     let after_earliest = |micros| Expr::literal(Value::Int(EARLIEST_TIMESTAMP + micros), term.ty);
     let is_too_early = Expr::call(Function::Compare(Comparison::Lt), vec![bound, after_earliest(shift)], Type::Bool);
     (args[0].clone(), Expr::call(Function::Case, vec![is_too_early, after_earliest(-1), shifted_back], term.ty))
+}
+
+/// As [`can_fail`], if the expression's timestamps are far from the first and the last that there is, as `now()` is.
+fn fails_for_ordinary_times(expr: &Expr) -> bool {
+    const CENTURY_DAYS: u32 = 36_500;
+    let is_short = |span: &Expr| {
+        matches!(span.kind, ExprKind::Literal(Value::Interval { months: -1200..=1200, days, micros })
+            if days.unsigned_abs() <= CENTURY_DAYS && (micros / DAY).unsigned_abs() <= CENTURY_DAYS.into())
+    };
+    match &expr.kind {
+        ExprKind::Call(Function::Add | Function::Subtract, args)
+            if matches!(expr.ty, Type::Timestamp | Type::TimestampTz) && args.iter().any(is_short) =>
+        {
+            args.iter().any(fails_for_ordinary_times)
+        }
+        _ => can_fail(expr),
+    }
 }

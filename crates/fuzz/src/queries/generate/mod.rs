@@ -17,6 +17,7 @@ pub(super) mod large;
 mod script;
 mod select;
 mod subquery;
+pub(super) mod truncations;
 
 use rand::prelude::*;
 

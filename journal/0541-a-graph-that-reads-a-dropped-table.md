@@ -1,0 +1,11 @@
+# 0541: A graph that reads a dropped table
+
+**How it showed.** TRUNCATE and DROP TABLE made the workers panic, and stopped views that had no more use for the old table (`truncate_stops_its_views`, `truncate_of_bound_stops_view`, `drop_table_stops_other_views`).
+
+**Cause.** A shared join keeps the lookups of dropped views until it is planned again. So the graph still named a table that the catalog no longer had.
+
+**Fix.** With each change of the catalog, `sharing` puts an empty `VALUES` in the place of every dropped table, in the graph and in a running backfill. Nothing after it ever meets an unknown table.
+
+**Test.** `truncate_stops_its_views_no_more` and `drop_table_stops_other_views_no_more`, in `dataflow`. The fuzzer's mode `truncations` plays both statements among views that share operators.
+
+**Cost.** The shared join keeps its copy of the dropped table's rows until it is planned again.
