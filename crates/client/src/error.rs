@@ -31,6 +31,8 @@ pub struct Refusal {
     pub code: String,
     pub message: String,
     pub hint: Option<String>,
+    /// The producer's next `seq`, if a batch has skipped ahead.
+    pub expected_seq: Option<u64>,
 }
 
 impl fmt::Display for Refusal {

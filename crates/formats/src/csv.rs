@@ -10,12 +10,17 @@ use crate::target::Target;
 const FIELDS_MAX: usize = 1 << 16;
 
 pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
-    let mut reader = Reader { rest: body.trim_ascii_start() };
-    if reader.rest.is_empty() {
+    let blank = &body[..body.len() - body.trim_ascii_start().len()];
+    if blank.len() == body.len() {
         return Ok(());
     }
+    // Blank lines before the header are skipped. The spaces that begin it may belong to a name, unless a quote follows.
+    let line_start = blank.iter().rposition(|byte| b"\r\n".contains(byte)).map_or(0, |end| end + 1);
+    let mut reader = Reader { rest: &body[if body[blank.len()] == b'"' { blank.len() } else { line_start }..] };
     let names = reader.header().map_err(|reason| RowError::batch(format!("in the header: {reason}")))?;
-    let columns = target.columns(names.iter().map(|name| name.trim()))?;
+    // Spaces around a name are ignored, unless a column's name has them.
+    let names = names.iter().map(|name| if target.column(name).is_some() { name } else { name.trim() });
+    let columns = target.columns(names)?;
     while !reader.rest.is_empty() {
         // With one column, a blank line is a row with a NULL. With more columns it can't be a row, and is skipped.
         if columns.len() > 1 && reader.line_break() {
@@ -37,6 +42,42 @@ pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
         target.end_row()?;
     }
     Ok(())
+}
+
+/// Finds where the rows of a CSV text end, as this module reads them, so that a long text can be cut into batches.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum CsvRowEnds {
+    /// Only white space has come so far.
+    #[default]
+    BeforeHeader,
+    FieldStart,
+    /// In a field that did not begin with a quote. A quote is an ordinary character there.
+    Bare,
+    Quoted,
+    /// After a quote in a quoted field. It closes the field, unless a second one follows.
+    AfterQuote,
+}
+
+impl CsvRowEnds {
+    /// Takes the next bytes, up to the first CR or LF that ends a row, and gives the position of that.
+    pub fn find(&mut self, bytes: &[u8]) -> Option<usize> {
+        use CsvRowEnds::*;
+        for (position, byte) in bytes.iter().enumerate() {
+            *self = match (*self, byte) {
+                (BeforeHeader, _) if byte.is_ascii_whitespace() => BeforeHeader,
+                (BeforeHeader | FieldStart | AfterQuote, b'"') => Quoted,
+                (Quoted, b'"') => AfterQuote,
+                (Quoted, _) => Quoted,
+                (_, b',') => FieldStart,
+                (_, b'\r' | b'\n') => {
+                    *self = FieldStart;
+                    return Some(position);
+                }
+                _ => Bare,
+            };
+        }
+        None
+    }
 }
 
 struct Reader<'a> {

@@ -7,19 +7,19 @@
 use std::collections::HashSet;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex};
+use std::sync::Mutex;
 
 use ::parquet::arrow::ProjectionMask;
 use ::parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
 use ::parquet::errors::ParquetError;
 use ::parquet::file::reader::{ChunkReader, Length};
-use arrow::datatypes::{DataType, Field, Schema};
+use arrow::datatypes::DataType;
 use bytes::Bytes;
 use freshet_rows::varint;
 
 use crate::ipc::Fields;
 use crate::target::Target;
-use crate::{DECODED_BYTES_MAX, RowError};
+use crate::{DECODED_BYTES_MAX, ParquetTypes, RowError};
 
 /// The most fields in a schema. This also limits how deeply a schema nests, and so how deeply the library recurses on
 /// its stack of [`STACK_BYTES`].
@@ -52,17 +52,14 @@ pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
 
 fn read_rows(file: Bytes, target: &mut Target) -> Result<(), RowError> {
     // Keep the Arrow schema that many files have in their footer, because nothing else gives a duration's unit.
-    let options = ArrowReaderOptions::new();
-    let metadata = ArrowReaderMetadata::load(&file, options.clone()).map_err(malformed)?;
-    let viewed = |field: &Arc<Field>| Field::clone(field).with_data_type(as_view(field.data_type()).clone());
-    let schema = Arc::new(Schema::new(metadata.schema().fields().iter().map(viewed).collect::<Vec<_>>()));
-    let fields = Fields::new(&schema, target)?;
-    let metadata = ArrowReaderMetadata::try_new(metadata.metadata().clone(), options.with_schema(schema));
+    let loaded = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new()).map_err(malformed)?;
+    let types = ParquetTypes::new(&loaded, as_view).map_err(malformed)?;
+    let fields = Fields::new(types.metadata.schema(), target)?;
     let pages = Pages { file, ..Pages::default() };
-    let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(pages, metadata.map_err(malformed)?);
+    let builder = ParquetRecordBatchReaderBuilder::new_with_metadata(pages, types.metadata.clone());
     let projection = ProjectionMask::roots(builder.parquet_schema(), fields.positions.iter().copied());
     for batch in builder.with_projection(projection).with_batch_size(STEP_ROWS).build().map_err(malformed)? {
-        let batch = batch.map_err(malformed)?;
+        let batch = batch.and_then(|batch| types.finish(batch, fields.positions.iter().copied())).map_err(malformed)?;
         target.reserve_rows(batch.num_rows())?;
         fields.append(&batch, target)?;
     }
@@ -209,6 +206,8 @@ impl ChunkReader for Pages {
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use ::parquet::arrow::ArrowWriter;
     use ::parquet::file::properties::{WriterProperties, WriterVersion};
     use arrow::array::{ArrayRef, ListArray, RecordBatch};

@@ -98,7 +98,7 @@ fn cast_whole(array: &ArrayRef, ty: Type) -> Option<ArrayRef> {
     let (from, to) = (array.data_type(), data_type(ty));
     let is_safe = match ty {
         // These types are stored in an encoding of our own, and a client's bytes can't be trusted to be valid in it.
-        Type::Json | Type::Jsonb | Type::Array(_) => false,
+        _ if to == DataType::Binary && ty != Type::Bytea => false,
         _ if *from == to => return Some(array.clone()),
         Type::Int2 | Type::Int4 | Type::Int8 => from.is_integer() || from.is_floating(),
         Type::Float4 | Type::Float8 => from.is_integer() || from.is_floating(),

@@ -100,3 +100,9 @@ fn lists_and_structs_become_arrays_and_json() {
     assert!(read_as(Type::Jsonb, BinaryArray::from(vec![&[7_u8][..]])).contains("not valid as jsonb"));
     assert_eq!(read_as(Type::Timestamp, Int64Array::from(vec![1500])), r#"[1,"1970-01-01T00:00:01.5"]"#);
 }
+
+#[test]
+fn arrow_bytes_poison_oid() {
+    let refusal = read_as(Type::Oid, BinaryArray::from(vec![&[1, 2, 3][..]]));
+    assert!(refusal.contains("these bytes are not valid as oid"), "{refusal}");
+}

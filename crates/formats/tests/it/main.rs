@@ -1,4 +1,5 @@
 mod arrow_stream;
+mod parquet;
 mod text;
 
 use freshet_formats::{Format, JsonRows, decode};

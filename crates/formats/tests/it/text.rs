@@ -122,3 +122,15 @@ fn missing_fields_count_towards_the_limit() {
     let error = decode(Ndjson, "{\"id\":1}\n".repeat(40_000).as_bytes(), &wide, Operation::Insert).unwrap_err();
     assert!(error.reason.contains("512 MiB"), "{error}");
 }
+
+/// Also the case `copy_drops_a_column`, since `COPY` is read as CSV.
+#[test]
+fn copy_drops_spaced_column() {
+    for (name, header) in [("v ", "id,\"v \""), ("v ", "id,v "), (" v", "\n v,id"), ("v", "id, v "), ("v", " \"v\",id")] {
+        let mut table = crate::table(Type::Int8);
+        table.columns[1].name = name.into();
+        let insert = freshet_protocol::work::Operation::Insert;
+        let pieces = freshet_formats::decode(Csv, format!("{header}\n1,1\n").as_bytes(), &table, insert).unwrap();
+        assert_eq!(pieces[0][1].null_count(), 0, "{header:?}");
+    }
+}

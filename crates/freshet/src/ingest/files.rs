@@ -1,11 +1,13 @@
 //! Finds and opens the files that a path stands for: a file, a folder, or an object or a prefix in S3.
 
-use std::{path::Path, sync::Arc};
+use std::{io::Read, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use futures::TryStreamExt;
 use object_store::{ObjectMeta, ObjectStore, ObjectStoreExt, buffered::BufReader};
+use tempfile::NamedTempFile;
 use tokio::io::{AsyncRead, AsyncSeek};
+use xxhash_rust::xxh3::Xxh3;
 
 /// The size of one read from S3.
 const READ_BYTES: usize = 8 * 1024 * 1024;
@@ -19,14 +21,37 @@ pub struct File {
     pub name: String,
     pub bytes: u64,
     object: Option<(Arc<dyn ObjectStore>, ObjectMeta)>,
+    /// What came out of a named pipe, once [`File::digest`] has read that.
+    copy: Option<NamedTempFile>,
 }
 
 impl File {
     pub async fn open(&self) -> Result<Box<dyn Contents>> {
         Ok(match &self.object {
             Some((bucket, object)) => Box::new(BufReader::with_capacity(bucket.clone(), object, READ_BYTES)),
-            None => Box::new(tokio::fs::File::open(&self.name).await?),
+            None => Box::new(tokio::fs::File::open(self.local_path()).await?),
         })
+    }
+
+    /// Tells this file's contents from any others. It reads a local file whole.
+    pub fn digest(&mut self) -> Result<String> {
+        if let Some((_, ObjectMeta { e_tag, size, last_modified, .. })) = &self.object {
+            return Ok(format!("{size} {}", e_tag.clone().unwrap_or_else(|| last_modified.to_string())));
+        }
+        if !self.local_path().is_file() {
+            let mut copy = NamedTempFile::new()?;
+            self.bytes = std::io::copy(&mut std::fs::File::open(&self.name)?, &mut copy)?;
+            self.copy = Some(copy);
+        }
+        let (mut file, mut hasher, mut buffer) = (std::fs::File::open(self.local_path())?, Xxh3::new(), vec![0; 1 << 20]);
+        while let read @ 1.. = file.read(&mut buffer)? {
+            hasher.update(&buffer[..read]);
+        }
+        Ok(format!("{:x}", hasher.digest128()))
+    }
+
+    fn local_path(&self) -> &Path {
+        self.copy.as_ref().map_or(Path::new(&self.name), NamedTempFile::path)
     }
 }
 
@@ -52,7 +77,7 @@ fn find_files(path: &Path, files: &mut Vec<File>) -> Result<()> {
     let metadata = path.metadata()?;
     if !metadata.is_dir() {
         let name = path.to_str().context("a file's name is not UTF-8")?.to_owned();
-        files.push(File { name, bytes: metadata.len(), object: None });
+        files.push(File { name, bytes: metadata.len(), object: None, copy: None });
         return Ok(());
     }
     for entry in path.read_dir()? {
@@ -80,7 +105,7 @@ async fn find_objects(location: &str, files: &mut Vec<File>) -> Result<()> {
     }
     for object in objects {
         let name = format!("s3://{bucket_name}/{}", object.location);
-        files.push(File { name, bytes: object.size, object: Some((bucket.clone(), object)) });
+        files.push(File { name, bytes: object.size, object: Some((bucket.clone(), object)), copy: None });
     }
     Ok(())
 }

@@ -1,12 +1,14 @@
 //! `freshet ingest`: cuts files or a pipe into batches, and sends each exactly once.
 
 mod files;
+mod naming;
 mod parquet;
 
 use std::{path::Path, time::Duration};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use freshet_client::{Batch, Epoch, Format, Producer};
+use freshet_formats::CsvRowEnds;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use tokio::{
     io::{AsyncBufReadExt, AsyncRead, AsyncReadExt, BufReader},
@@ -18,6 +20,9 @@ use crate::{gateways, process::print};
 /// The size of a batch. It is well under a gateway's limit, and large enough that waiting for each acknowledgement
 /// costs little.
 const BATCH_BYTES: usize = 16 * 1024 * 1024;
+/// No gateway takes a longer row, so the rest of a file with an unclosed quote need not be read into memory.
+const ROW_BYTES_MAX: usize = 64 * 1024 * 1024;
+const BYTE_ORDER_MARK: &[u8] = "\u{feff}".as_bytes();
 /// How long a row from a pipe waits for more rows to share its batch.
 const LINGER: Duration = Duration::from_millis(100);
 
@@ -40,6 +45,13 @@ pub struct Flags {
     gateways: gateways::Flags,
 }
 
+impl Flags {
+    fn format_of(&self, file: &files::File) -> Format {
+        let by_extension = Path::new(&file.name).extension().and_then(|extension| extension.to_str()?.parse().ok());
+        self.format.or(by_extension).unwrap_or(Format::Ndjson)
+    }
+}
+
 pub async fn run(flags: Flags) -> Result<()> {
     let mut files = Vec::new();
     for path in &flags.paths {
@@ -48,13 +60,16 @@ pub async fn run(flags: Flags) -> Result<()> {
     let client = flags.gateways.client()?;
     // A producer waits out any outage, but a wrong address should fail at once.
     client.status().await?;
-    let name = flags.producer.clone().unwrap_or_else(|| format!("ingest-{:016x}", rand::random::<u64>()));
+    let (producer, stored_batches) = match &flags.producer {
+        Some(name) => naming::producer(&client, name, &flags, &mut files).await?,
+        None => (Producer::new(client, format!("ingest-{:016x}", rand::random::<u64>())), 0),
+    };
     let progress = match files.iter().map(|file| file.bytes).sum() {
         0 => ProgressBar::hidden(),
         bytes => ProgressBar::new(bytes)
             .with_style(ProgressStyle::with_template("{wide_bar} {bytes}/{total_bytes}, {msg} rows, {eta} left")?),
     };
-    let mut load = Load { flags: &flags, producer: Producer::new(client, name), progress, rows: 0, epoch: 0 };
+    let mut load = Load { flags: &flags, producer, stored_batches, progress, rows: 0, earlier_rows: 0, epoch: 0 };
     if files.is_empty() {
         let format = flags.format.unwrap_or(Format::Ndjson);
         ensure!(format != Format::Parquet, "Parquet can't be read from a pipe; give a file");
@@ -63,12 +78,13 @@ pub async fn run(flags: Flags) -> Result<()> {
     for file in &files {
         load.file(file).await.with_context(|| format!("can't load {}", file.name))?;
     }
-    let Load { progress, rows, epoch, .. } = load;
+    let Load { progress, rows, earlier_rows, epoch, .. } = load;
     progress.finish_and_clear();
+    let earlier = if earlier_rows > 0 { format!(" ({earlier_rows} stored by an earlier run)") } else { String::new() };
     match rows {
         0 => print("no new rows"),
-        1 => print(format_args!("1 row, in every result from epoch {epoch} on")),
-        _ => print(format_args!("{rows} rows, in every result from epoch {epoch} on")),
+        1 => print(format_args!("1 row{earlier}, in every result from epoch {epoch} on")),
+        _ => print(format_args!("{rows} rows{earlier}, in every result from epoch {epoch} on")),
     }
 }
 
@@ -76,16 +92,18 @@ pub async fn run(flags: Flags) -> Result<()> {
 struct Load<'a> {
     flags: &'a Flags,
     producer: Producer,
+    /// How many of the coming batches an earlier run has stored.
+    stored_batches: u64,
     /// The progress, in bytes of the files.
     progress: ProgressBar,
     rows: u64,
+    earlier_rows: u64,
     epoch: Epoch,
 }
 
 impl Load<'_> {
     async fn file(&mut self, file: &files::File) -> Result<()> {
-        let by_extension = Path::new(&file.name).extension().and_then(|extension| extension.to_str()?.parse().ok());
-        let format = self.flags.format.or(by_extension).unwrap_or(Format::Ndjson);
+        let format = self.flags.format_of(file);
         let (contents, start) = (file.open().await?, self.progress.position());
         if format == Format::Parquet {
             let mut cutter = parquet::Cutter::new(contents, &file.name).await?;
@@ -116,6 +134,10 @@ impl Load<'_> {
             rows => anyhow!(error).context(format!("{rows} rows are stored, but the next batch was refused")),
         })?;
         self.rows += ack.rows;
+        if let Some(left) = self.stored_batches.checked_sub(1) {
+            self.stored_batches = left;
+            self.earlier_rows += ack.rows;
+        }
         self.epoch = ack.epoch;
         self.progress.set_message(HumanCount(self.rows).to_string());
         Ok(())
@@ -132,14 +154,21 @@ struct Cutter<R> {
     header: Vec<u8>,
     /// The start of a row whose end has not arrived yet.
     partial: Vec<u8>,
+    row_ends: CsvRowEnds,
+    /// The last row ended in CR, so an LF that comes next is part of its line break.
+    follows_return: bool,
 }
 
 impl<R: AsyncRead + Unpin> Cutter<R> {
     async fn new(input: R, format: Format, is_pipe: bool) -> Result<Self> {
-        let input = BufReader::with_capacity(256 * 1024, input);
-        let mut cutter = Cutter { input, format, is_pipe, header: Vec::new(), partial: Vec::new() };
+        let (input, (header, partial, row_ends)) = (BufReader::with_capacity(256 * 1024, input), Default::default());
+        let mut cutter = Cutter { input, format, is_pipe, header, partial, row_ends, follows_return: false };
         if format == Format::Csv {
+            if cutter.input.fill_buf().await?.starts_with(BYTE_ORDER_MARK) {
+                cutter.input.consume(BYTE_ORDER_MARK.len());
+            }
             cutter.header = cutter.next_row().await?;
+            ensure!(cutter.row_ends != CsvRowEnds::Quoted, "in the header: the quote is never closed");
         }
         Ok(cutter)
     }
@@ -164,14 +193,68 @@ impl<R: AsyncRead + Unpin> Cutter<R> {
     /// The next row, which is empty at the end of the input. It is safe to cancel. An Arrow stream can't be cut, and
     /// counts as one row.
     async fn next_row(&mut self) -> Result<Vec<u8>> {
-        if self.format == Format::Arrow {
-            self.input.read_to_end(&mut self.partial).await?;
+        match self.format {
+            Format::Csv => self.read_csv_row().await?,
+            Format::Ndjson => _ = self.input.read_until(b'\n', &mut self.partial).await?,
+            Format::Arrow | Format::Parquet => _ = self.input.read_to_end(&mut self.partial).await?,
         }
-        let in_quotes = |row: &[u8]| row.iter().filter(|&&byte| byte == b'"').count() % 2 == 1;
-        while self.input.read_until(b'\n', &mut self.partial).await? > 0
-            && self.format == Format::Csv
-            && in_quotes(&self.partial)
-        {}
         Ok(std::mem::take(&mut self.partial))
+    }
+
+    /// Completes `partial`. It ends the row with LF, whichever line break the row had.
+    async fn read_csv_row(&mut self) -> Result<()> {
+        while let bytes @ [first, ..] = self.input.fill_buf().await? {
+            if std::mem::take(&mut self.follows_return) && *first == b'\n' {
+                self.input.consume(1);
+                continue;
+            }
+            let Some(end) = self.row_ends.find(bytes) else {
+                let length = bytes.len();
+                self.partial.extend_from_slice(bytes);
+                self.input.consume(length);
+                ensure!(self.partial.len() <= ROW_BYTES_MAX, "a row is over 64 MiB long; is a quote never closed?");
+                continue;
+            };
+            self.partial.extend_from_slice(&bytes[..end]);
+            self.partial.push(b'\n');
+            self.follows_return = bytes[end] == b'\r';
+            self.input.consume(end + 1);
+            break;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The header and the rows, when the text arrives so many bytes at a time.
+    async fn cut(text: &'static str, step: usize) -> Result<Vec<String>> {
+        let (mut writer, reader) = tokio::io::duplex(step);
+        tokio::spawn(async move { tokio::io::copy(&mut text.as_bytes(), &mut writer).await });
+        let mut cutter = Cutter::new(reader, Format::Csv, false).await?;
+        let mut rows = vec![String::from_utf8(cutter.header.clone())?];
+        while let row @ [_, ..] = &cutter.next_row().await?[..] {
+            rows.push(String::from_utf8(row.to_vec())?);
+        }
+        Ok(rows)
+    }
+
+    #[tokio::test]
+    async fn ingest_takes_csv_for_header() {
+        for step in [3, 4, 5, 1000] {
+            assert_eq!(cut("id,v\r1,a\r2,b\r", step).await.unwrap(), ["id,v\n", "1,a\n", "2,b\n"]);
+            assert_eq!(cut("v\r\n1\r\n\r\n2", step).await.unwrap(), ["v\n", "1\n", "\n", "2"]);
+            assert_eq!(cut("id,in \"\n1,5\n", step).await.unwrap(), ["id,in \"\n", "1,5\n"]);
+            assert_eq!(cut("\u{feff}\n\"a\rb\"\n1\n", step).await.unwrap(), ["\n\"a\rb\"\n", "1\n"]);
+            assert!(cut("id,\"v\n1,5\n", step).await.is_err());
+        }
+    }
+
+    #[tokio::test]
+    async fn ingest_spins_on_a_quote() {
+        let rows = cut("id,v\n0,a 5\" pipe\n1,\"b\"\"\n\"\n2,c\n", 4).await.unwrap();
+        assert_eq!(rows, ["id,v\n", "0,a 5\" pipe\n", "1,\"b\"\"\n\"\n", "2,c\n"]);
     }
 }

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
+use ::parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions};
 use ::parquet::arrow::async_reader::{ParquetRecordBatchStream, ParquetRecordBatchStreamBuilder};
 use anyhow::{Context, Result};
 use arrow::{
     array::{ArrayRef, RecordBatch, StringArray},
     ipc::writer::StreamWriter,
 };
+use freshet_formats::ParquetTypes;
 use futures::TryStreamExt;
 use percent_encoding::percent_decode_str;
 
@@ -21,24 +23,29 @@ const NULL_PARTITION: &str = "__HIVE_DEFAULT_PARTITION__";
 
 pub struct Cutter {
     rows: ParquetRecordBatchStream<Box<dyn Contents>>,
+    types: ParquetTypes,
     /// Columns that are not in the file but in its folders' names, as in `day=2027-01-04/part-0.parquet`.
     partitions: Vec<(String, Option<String>)>,
     total_rows: u64,
     sent_rows: u64,
 }
 
+/// The columns and values in the names of a file's folders.
+pub fn partitions(path: &str) -> impl Iterator<Item = (String, Option<String>)> {
+    let decoded = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
+    let folders = path.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
+    folders.map(move |(name, value)| (decoded(name), (value != NULL_PARTITION).then(|| decoded(value))))
+}
+
 impl Cutter {
-    pub async fn new(contents: Box<dyn Contents>, path: &str) -> Result<Cutter> {
-        let builder =
-            ParquetRecordBatchStreamBuilder::new(contents).await.context("it could not be read as a Parquet file")?;
-        let decoded = |text| percent_decode_str(text).decode_utf8_lossy().into_owned();
-        let folders = path.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
-        let partitions = folders
-            .map(|(name, value)| (decoded(name), (value != NULL_PARTITION).then(|| decoded(value))))
-            .filter(|(name, _)| builder.schema().column_with_name(name).is_none())
-            .collect();
+    pub async fn new(mut contents: Box<dyn Contents>, path: &str) -> Result<Cutter> {
+        let loaded = ArrowReaderMetadata::load_async(&mut contents, ArrowReaderOptions::new()).await;
+        let types = loaded.and_then(|loaded| ParquetTypes::new(&loaded, |ty| ty));
+        let types = types.context("it could not be read as a Parquet file")?;
+        let builder = ParquetRecordBatchStreamBuilder::new_with_metadata(contents, types.metadata.clone());
+        let partitions = partitions(path).filter(|(name, _)| builder.schema().column_with_name(name).is_none()).collect();
         let total_rows = builder.metadata().file_metadata().num_rows() as u64;
-        Ok(Cutter { rows: builder.with_batch_size(STEP_ROWS).build()?, partitions, total_rows, sent_rows: 0 })
+        Ok(Cutter { rows: builder.with_batch_size(STEP_ROWS).build()?, types, partitions, total_rows, sent_rows: 0 })
     }
 
     /// The share of the file that is in the batches so far.
@@ -60,6 +67,8 @@ impl Cutter {
 
     async fn next_rows(&mut self) -> Result<Option<RecordBatch>> {
         let Some(rows) = self.rows.try_next().await? else { return Ok(None) };
+        let positions = 0..rows.num_columns();
+        let rows = self.types.finish(rows, positions)?;
         self.sent_rows += rows.num_rows() as u64;
         let own = rows.schema_ref().fields().iter().map(|field| field.name()).zip(rows.columns().iter().cloned());
         let partitions = self.partitions.iter().map(|(name, value)| {

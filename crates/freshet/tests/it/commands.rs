@@ -73,3 +73,32 @@ fn the_demo_shows_results_and_cleans_up() {
 fn there_are_completions() {
     assert!(succeeds(&mut freshet("completions bash")).contains("--subscribers"));
 }
+
+/// Also the case `ingest_confirms_unsent_table`.
+#[test]
+fn ingest_resumes_other_files() {
+    let directory = tempfile::tempdir().unwrap();
+    let (_up, address) = up(directory.path());
+    let here = |arguments: &str| {
+        let mut command = freshet(arguments);
+        command.current_dir(&directory).env("FRESHET_GATEWAY", address.to_string());
+        command
+    };
+    let write = |name: &str, port: &str| fs::write(directory.path().join(name), format!("port\n{port}\n")).unwrap();
+    let is_refused = |arguments| fails(&mut here(arguments)).contains("another table or other files");
+    succeeds(here("sql").arg("CREATE TABLE t (port TEXT); CREATE TABLE u (port TEXT)"));
+    fs::create_dir(directory.path().join("files")).unwrap();
+    write("files/oslo.csv", "oslo");
+    assert!(succeeds(&mut here("ingest t files --producer load")).starts_with("1 row, "));
+    assert!(succeeds(&mut here("ingest t ./files/oslo.csv --producer load")).starts_with("1 row (1 stored by an"));
+
+    assert!(is_refused("ingest u files --producer load"));
+    write("files/oslo.csv", "lima");
+    assert!(is_refused("ingest t files --producer load"));
+    write("files/oslo.csv", "oslo");
+    write("files/lima.csv", "lima");
+    assert!(is_refused("ingest t files --producer load"));
+    assert!(is_refused("ingest t files --producer load"), "a refused run takes no name");
+    succeeds(here("sql").arg("DROP TABLE t; CREATE TABLE t (port TEXT)"));
+    assert!(is_refused("ingest t files/oslo.csv --producer load"));
+}
