@@ -19,9 +19,9 @@ use freshet_plan::Table;
 use freshet_protocol::work::Operation;
 pub use freshet_scalar::type_name;
 
+pub use self::csv::CsvRowEnds;
 pub use self::error::RowError;
 pub use self::json::{JsonRows, write_value};
-pub use self::csv::CsvRowEnds;
 pub use self::parquet_types::ParquetTypes;
 use self::target::Target;
 

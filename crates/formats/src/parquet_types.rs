@@ -30,12 +30,15 @@ impl ParquetTypes {
     pub fn new(loaded: &ArrowReaderMetadata, adjust: fn(&DataType) -> &DataType) -> Result<ParquetTypes> {
         let (file, leaves) = (loaded.metadata().file_metadata(), loaded.parquet_schema().columns());
         // Arrow's own writer records which part of an interval it has used, and may write negative ones.
-        let is_from_arrow = file.key_value_metadata().is_some_and(|it| it.iter().any(|it| it.key == ARROW_SCHEMA_META_KEY));
+        let is_from_arrow =
+            file.key_value_metadata().is_some_and(|it| it.iter().any(|it| it.key == ARROW_SCHEMA_META_KEY));
         let is_interval = |leaf: &usize| leaves[*leaf].converted_type() == ConvertedType::INTERVAL && !is_from_arrow;
         let intervals: Vec<usize> = (0..leaves.len()).filter(is_interval).collect();
         let fields = map_leaves(loaded.schema().fields(), |leaf, ty| match adjust(ty) {
             _ if intervals.contains(&leaf) => DataType::FixedSizeBinary(INTERVAL_BYTES),
-            DataType::Timestamp(_, zone) if leaves.get(leaf).is_some_and(|it| it.physical_type() == Physical::INT96) => {
+            DataType::Timestamp(_, zone)
+                if leaves.get(leaf).is_some_and(|it| it.physical_type() == Physical::INT96) =>
+            {
                 DataType::Timestamp(TimeUnit::Microsecond, zone.clone())
             }
             other => other.clone(),
@@ -51,7 +54,11 @@ impl ParquetTypes {
     }
 
     /// Turns the bytes of intervals into intervals. `positions` are those that the batch's columns have in the file.
-    pub fn finish(&self, batch: RecordBatch, positions: impl Iterator<Item = usize>) -> Result<RecordBatch, ArrowError> {
+    pub fn finish(
+        &self,
+        batch: RecordBatch,
+        positions: impl Iterator<Item = usize>,
+    ) -> Result<RecordBatch, ArrowError> {
         if self.intervals.is_empty() {
             return Ok(batch);
         }
@@ -60,7 +67,8 @@ impl ParquetTypes {
         });
         let schema = Schema::new(positions.map(|position| fields[position].clone()).collect::<Fields>());
         let columns = batch.columns().iter().zip(schema.fields());
-        let columns = columns.map(|(column, field)| decode_intervals(column.to_data(), field.data_type()).map(make_array));
+        let columns =
+            columns.map(|(column, field)| decode_intervals(column.to_data(), field.data_type()).map(make_array));
         let columns = columns.collect::<Result<_, _>>()?;
         RecordBatch::try_new(schema.into(), columns)
     }

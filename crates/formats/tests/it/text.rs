@@ -126,7 +126,8 @@ fn missing_fields_count_towards_the_limit() {
 /// Also the case `copy_drops_a_column`, since `COPY` is read as CSV.
 #[test]
 fn copy_drops_spaced_column() {
-    for (name, header) in [("v ", "id,\"v \""), ("v ", "id,v "), (" v", "\n v,id"), ("v", "id, v "), ("v", " \"v\",id")] {
+    for (name, header) in [("v ", "id,\"v \""), ("v ", "id,v "), (" v", "\n v,id"), ("v", "id, v "), ("v", " \"v\",id")]
+    {
         let mut table = crate::table(Type::Int8);
         table.columns[1].name = name.into();
         let insert = freshet_protocol::work::Operation::Insert;

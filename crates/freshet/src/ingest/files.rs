@@ -43,7 +43,8 @@ impl File {
             self.bytes = std::io::copy(&mut std::fs::File::open(&self.name)?, &mut copy)?;
             self.copy = Some(copy);
         }
-        let (mut file, mut hasher, mut buffer) = (std::fs::File::open(self.local_path())?, Xxh3::new(), vec![0; 1 << 20]);
+        let (mut file, mut hasher, mut buffer) =
+            (std::fs::File::open(self.local_path())?, Xxh3::new(), vec![0; 1 << 20]);
         while let read @ 1.. = file.read(&mut buffer)? {
             hasher.update(&buffer[..read]);
         }

@@ -43,7 +43,8 @@ impl Cutter {
         let types = loaded.and_then(|loaded| ParquetTypes::new(&loaded, |ty| ty));
         let types = types.context("it could not be read as a Parquet file")?;
         let builder = ParquetRecordBatchStreamBuilder::new_with_metadata(contents, types.metadata.clone());
-        let partitions = partitions(path).filter(|(name, _)| builder.schema().column_with_name(name).is_none()).collect();
+        let partitions =
+            partitions(path).filter(|(name, _)| builder.schema().column_with_name(name).is_none()).collect();
         let total_rows = builder.metadata().file_metadata().num_rows() as u64;
         Ok(Cutter { rows: builder.with_batch_size(STEP_ROWS).build()?, types, partitions, total_rows, sent_rows: 0 })
     }

@@ -1,0 +1,77 @@
+#!/usr/bin/env python3
+"""Bugs that take a real company's number of views: Courier's 1,200. Needs numpy and pyarrow, for its generator."""
+
+import io
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pyarrow.parquet
+
+from rig import Cluster, bug, main, spawn, until
+
+COURIER = Path(__file__).resolve().parents[2] / "workloads" / "courier"
+STILL_MAX_S = 20  # Far longer than any of these epochs needs, so that only a wedge counts.
+
+
+def courier(script, *arguments):
+    return subprocess.run([sys.executable, "-B", COURIER / script, *arguments], check=True, capture_output=True, text=True).stdout
+
+
+def load(cluster, events):
+    """Sends each table in batches of 5,000 rows, the small tables first."""
+    data = cluster.folder / "data"
+    courier("generate.py", "--seed=11743", f"--events={events}", f"--out={data}")
+    for file in sorted(data.glob("*.parquet"), key=lambda file: file.stat().st_size):
+        rows = pyarrow.parquet.read_table(file).drop_columns("_seq")
+        for first in range(0, len(rows), 5000):
+            pyarrow.parquet.write_table(rows.slice(first, 5000), body := io.BytesIO())
+            path = f"/v1/tables/{file.stem}/rows"
+            assert until(lambda: cluster.ask("POST", path, body.getvalue(), "application/vnd.apache.parquet")[0] == 200, 60)
+
+
+def watch(cluster, within):
+    """Until a backfill has come and gone: the longest that results stood still, whether one came, and the stopped views."""
+    began = moved = time.time()
+    epoch, longest, saw_backfill = 0, 0, False
+    while time.time() - began < within and longest < 2 * STILL_MAX_S:
+        status = cluster.status()
+        if saw_backfill and not status.get("build") and status.get("state") == "healthy":
+            break
+        if status.get("visible_epoch", 0) > epoch:
+            epoch, moved = status["visible_epoch"], time.time()
+        longest, saw_backfill = max(longest, time.time() - moved), saw_backfill or bool(status.get("build"))
+        time.sleep(0.1)
+    return round(longest, 1), saw_backfill, cluster.status().get("stopped_views", [])
+
+
+def replanned(workers, during_backfill):
+    with Cluster(workers=workers, flags={"worker": ["--memory", "2GiB"]}) as cluster:
+        cluster.run((COURIER / "schema.sql").read_text() + courier("views.py"), timeout=120)
+        load(cluster, 240_000)
+        cluster.run("SELECT count(*) FROM cities", timeout=70)
+        progress = lambda: (cluster.status().get("build") or {}).get("progress", 0)
+        spawn(lambda: until(lambda: progress() > 0.1, 90) and during_backfill(cluster))
+        still, saw_backfill, stopped = watch(cluster, 90)
+        evidence = f"replanned: {saw_backfill}; {len(stopped)} views stopped; results stood still for {still} s"
+        return still > STILL_MAX_S or bool(stopped), evidence
+
+
+@bug
+def replan_wedges():
+    """With default settings, no fault and no input, an automatic replan stops all results of a one-worker cluster."""
+    return replanned(1, lambda cluster: None)
+
+
+@bug
+def edit_during_replan_wedges():
+    """Edits of the cities during an automatic replan stop all results of a two-worker cluster."""
+    def edit(cluster):
+        for _ in range(5):
+            cluster.sql("UPDATE cities SET name = name || '!'")
+    return replanned(2, edit)
+
+
+if __name__ == "__main__":
+    main()
