@@ -79,8 +79,26 @@ impl Dataflow {
     /// or outgrows the budget. Memory is counted only under a [`freshet_limits::CountingAllocator`], and CPU time only
     /// while somebody inspects the [`Engine::watchdog`].
     #[must_use]
-    pub fn supervised(mut self, cpu_limit: Duration) -> Self {
-        let limits = Arc::new(Limits::new(cpu_limit, self.lanes.len()));
+    pub fn supervised(self, cpu_limit: Duration) -> Self {
+        let limits = Limits::new(cpu_limit, self.lanes.len());
+        self.under(limits)
+    }
+
+    /// As [`Dataflow::supervised`], on a simulated processor that takes `step` from one interruption point to the next.
+    pub(crate) fn supervised_in_steps(self, cpu_limit: Duration, step: Duration) -> Self {
+        let limits = Limits::new(cpu_limit, self.lanes.len()).simulated(step);
+        self.under(limits)
+    }
+
+    /// The CPU time that the supervised lanes have spent on epochs, and on reviewing those.
+    pub(crate) fn cpu_time(&self) -> (Duration, Duration) {
+        let all: u64 = self.lanes.iter().map(|lane| lane.probe.cpu_nanos()).sum();
+        let reviews = self.lanes.iter().map(|lane| lane.probe.review_nanos()).sum();
+        (Duration::from_nanos(all.saturating_sub(reviews)), Duration::from_nanos(reviews))
+    }
+
+    fn under(mut self, limits: Limits) -> Self {
+        let limits = Arc::new(limits);
         for lane in &mut self.lanes {
             lane.limits = Some(limits.clone());
         }

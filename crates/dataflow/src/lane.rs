@@ -135,7 +135,7 @@ impl Lane {
         if first {
             assert!(self.flights.is_empty(), "the circuit can change only between epochs");
             let narrowed = narrowed::read(&mut self.state, work.epoch);
-            let stopped = self.stopped.keys().copied().chain(self.stopped_replan()).collect();
+            let stopped = self.stopped.keys().copied().chain(self.stopped_replan()).chain(self.narrowings()).collect();
             let mut samples = self.circuit.samples.take();
             samples.retain(|table| self.catalog.tables.contains_key(&table));
             self.circuit = Circuit::compile(&self.catalog, work.built, &stopped, &narrowed)?;
@@ -174,6 +174,11 @@ impl Lane {
     fn stopped_replan(&self) -> Option<ViewId> {
         let replan = ViewId::of_replan(self.catalog.build.as_ref()?.version);
         self.layout.as_ref()?.stopped.iter().any(|stop| stop.view == replan).then_some(replan)
+    }
+
+    /// The layout's stops that are a [`ViewId::narrowing`].
+    fn narrowings(&self) -> impl Iterator<Item = ViewId> {
+        self.layout.iter().flat_map(|layout| &layout.stopped).map(|stop| stop.view).filter(|view| view.is_narrowing())
     }
 
     /// Does some of an open epoch's work.

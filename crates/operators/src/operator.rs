@@ -43,7 +43,9 @@ pub trait Emit: Errors {
 
     /// A join says which stored rows it has read for its next batch of pairs. Reading each row about once, as for an edit
     /// of a dimension row, is never held against its views. Reading the same rows over and over is.
-    fn paired(&mut self, _pairing: Pairing) {}
+    ///
+    /// `pairs` has the columns of both sides, and the join's condition has not been applied to it.
+    fn paired(&mut self, _pairing: Pairing, _pairs: &Batch) {}
 }
 
 /// The stored rows that a join has read.

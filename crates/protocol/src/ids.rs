@@ -67,6 +67,8 @@ number! {
 impl ViewId {
     /// No real view has a number with this bit.
     const REPLAN_BIT: u32 = 1 << 31;
+    /// Nor with this one.
+    const NARROWING_BIT: u32 = 1 << 30;
 
     /// Stands for the new operators of the replan that began with this version. No view reads them until their backfill
     /// ends, so they are blamed and stopped as if they were a view of their own.
@@ -77,6 +79,17 @@ impl ViewId {
     /// Whether it comes from [`ViewId::of_replan`].
     pub fn is_replan(self) -> bool {
         self.0 & Self::REPLAN_BIT != 0
+    }
+
+    /// Stands for the rows which this view's joins take in although no reader wants them. Stopping it narrows those joins,
+    /// and stops no view.
+    pub fn narrowing(self) -> ViewId {
+        ViewId(Self::NARROWING_BIT | self.0)
+    }
+
+    /// Whether it comes from [`ViewId::narrowing`].
+    pub fn is_narrowing(self) -> bool {
+        self.0 & (Self::REPLAN_BIT | Self::NARROWING_BIT) == Self::NARROWING_BIT
     }
 }
 

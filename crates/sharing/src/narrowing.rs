@@ -5,6 +5,9 @@
 //! filter before each input that passes only what the remaining readers want. The join keeps its state, and with it the
 //! remaining views keep what they cover. Rows that it stored earlier stay, and the readers' own filters hide them.
 //!
+//! A join may also explode on rows that none of its many readers wants. Then it is narrowed although no view is stopped:
+//! see [`ViewId::narrowing`].
+//!
 //! A narrowed join no longer has the contents that it was planned with, so no later view may share it.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -19,6 +22,7 @@ use crate::predicates::{all, or_null, truth};
 use crate::sources::Conjuncts;
 
 /// An input is not narrowed if more different filters than this remain, since testing them all would cost too much.
+/// That does not hold for a join which has been seen to need it.
 const FILTERS_MAX: usize = 16;
 /// A stream with more different readers than this counts as wanted whole.
 const WANTS_MAX: usize = 4096;
@@ -65,12 +69,14 @@ pub fn narrowings(
     before: &BTreeSet<NodeId>,
 ) -> BTreeMap<NodeId, Narrowing> {
     let graphs: Vec<&Graph> = std::iter::once(graph).chain(build).collect();
+    let mut required = upstream(&graphs, |view| stopped.contains(&view.narrowing()));
+    required.extend(before);
     let mut candidates = upstream(&graphs, |view| stopped.contains(&view));
-    candidates.extend(before);
+    candidates.extend(&required);
     if candidates.is_empty() {
         return BTreeMap::new();
     }
-    let mut wants = Wants::new(&graphs, stopped, Some(&candidates));
+    let mut wants = Wants { required, ..Wants::new(&graphs, stopped, Some(&candidates)) };
     let narrowings = candidates.iter().map(|node| (*node, wants.narrowing(*node)));
     narrowings.filter(|(_, narrowing)| *narrowing != Narrowing::default()).collect()
 }
@@ -135,6 +141,8 @@ struct Wants<'a> {
     readers: BTreeMap<Stream, BTreeSet<(NodeId, usize)>>,
     /// The joins that may be narrowed. Any other wants all of its input. `None` stands for all joins.
     candidates: Option<&'a BTreeSet<NodeId>>,
+    /// Those of them that are narrowed however many filters that takes.
+    required: BTreeSet<NodeId>,
     known: HashMap<Stream, Rc<[Want]>>,
 }
 
@@ -147,7 +155,7 @@ impl<'a> Wants<'a> {
                 readers.entry(*input).or_default().insert((*id, index));
             }
         }
-        Self { graphs, readers, candidates, known: HashMap::new() }
+        Self { graphs, readers, candidates, required: BTreeSet::new(), known: HashMap::new() }
     }
 
     fn node(&self, id: NodeId) -> Option<&'a freshet_plan::Node> {
@@ -185,7 +193,8 @@ impl<'a> Wants<'a> {
         };
         let wants: Vec<Want> = self.of(Stream { node: join, output: 0 }).iter().map(of_side).collect();
         let filters: BTreeSet<&Conjuncts> = wants.iter().map(|want| &want.conjuncts).collect();
-        let is_narrowed = filters.len() <= FILTERS_MAX && !filters.contains(&Conjuncts::new());
+        let is_worthwhile = filters.len() <= FILTERS_MAX || self.required.contains(&join);
+        let is_narrowed = is_worthwhile && !filters.contains(&Conjuncts::new());
         (is_narrowed || self.candidates.is_none()).then_some(wants)
     }
 

@@ -6,15 +6,17 @@
 //! - The [`watchdog`] runs on the worker's own thread. It reads the lanes' CPU clocks, and notices a lane that comes to no
 //!   interruption point or has aborted.
 //! - [`Credit`] raises the limits for work that is in proportion to the rows that an epoch reads.
+//! - [`pairs`] says which of the views that share a join have caused its cost.
 //! - [`Wiring`] says which views or which table a site works for.
 
 mod abort;
 mod credit;
+mod pairs;
 mod supervisor;
 mod watchdog;
 mod wiring;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, AtomicI32, AtomicI64, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
@@ -25,12 +27,11 @@ use freshet_rows::Batch;
 
 pub use self::abort::catch_aborts;
 pub use self::credit::{Credit, CreditedReader};
+use self::pairs::PairSample;
 pub use self::supervisor::{Account, supervise};
 pub use self::watchdog::LaneWatchdog;
 pub use self::wiring::Wiring;
 
-/// The batches of an exploding join that are kept to tell which views want its rows.
-const SAMPLES_MAX: usize = 8;
 /// In place of an output's number: the work is for all outputs, or for those in [`Details::outputs`].
 const ALL_OUTPUTS: u32 = u32::MAX;
 const LISTED_OUTPUTS: u32 = u32::MAX - 1;
@@ -57,6 +58,8 @@ impl Mark {
 pub struct Limits {
     /// The CPU time that a view may take on one lane in one epoch, besides the credit for the epoch's rows.
     cpu: Duration,
+    /// In a test, the CPU time that each interruption point stands for. No clock is read then.
+    simulated_step: Option<Duration>,
     /// How many lanes there are.
     lanes: u64,
     /// The bytes that the running level can have in memory, and those that were in the swap file when it began.
@@ -87,10 +90,14 @@ pub struct Probe {
     pub credit: Credit,
     /// In nanoseconds: all CPU time that the watchdog has seen, or that was charged in advance.
     cpu_nanos: AtomicU64,
+    /// In nanoseconds: the CPU time that reviews have taken.
+    review_nanos: AtomicU64,
     /// In nanoseconds: the CPU time that the watchdog has seen, and the lane has not charged to a site yet.
     uncharged: AtomicU64,
     /// The CPU clock of the thread that is running the lane, or zero while none is.
     clock: AtomicI32,
+    /// That thread is judging what it has used. The time for that is no view's.
+    is_reviewing: AtomicBool,
     /// That thread has aborted, and sleeps for ever.
     aborted: AtomicBool,
     details: Mutex<Details>,
@@ -101,12 +108,18 @@ struct Details {
     epoch: Epoch,
     wiring: Arc<Wiring>,
     outputs: Vec<u32>,
-    samples: Vec<Batch>,
+    /// Of the running epoch, by join.
+    samples: BTreeMap<usize, PairSample>,
 }
 
 impl Limits {
     pub fn new(cpu: Duration, lanes: usize) -> Limits {
         Limits { cpu, lanes: lanes as u64, ..Limits::default() }
+    }
+
+    /// Has each interruption point count as so much CPU time, so that a test's verdicts are the same on every machine.
+    pub fn simulated(self, step: Duration) -> Limits {
+        Limits { simulated_step: Some(step), ..self }
     }
 
     /// A view has been stopped while this epoch was open.
@@ -146,6 +159,7 @@ impl Probe {
         self.calm();
         self.credit.copy_from(&Credit::default());
         self.uncharged.store(0, Relaxed);
+        self.is_reviewing.store(false, Relaxed);
     }
 
     /// From now on the work is for all outputs of this vertex. Returns what to [`Probe::restore`] afterwards.
@@ -192,26 +206,25 @@ impl Probe {
         self.cpu_nanos.load(Relaxed)
     }
 
+    /// The part of [`Probe::cpu_nanos`] that went into reviews.
+    pub fn review_nanos(&self) -> u64 {
+        self.review_nanos.load(Relaxed)
+    }
+
     /// Charges the present site with CPU time that it is about to cause on other lanes.
     pub fn charge_in_advance(&self, nanos: u64) {
         self.cpu_nanos.fetch_add(nanos, Relaxed);
         self.uncharged.fetch_add(nanos, Relaxed);
     }
 
-    /// Notes that a join has made far more rows than it has, of which these are some.
-    pub fn explode(&self, join: usize, sample: Option<&Batch>) {
-        let is_new = self.exploding.swap(join + 1, Relaxed) != join + 1;
-        if !is_new && sample.is_none() {
-            return;
-        }
-        let samples = &mut lock(&self.details).samples;
-        if is_new {
-            samples.clear();
-        }
-        if samples.len() == SAMPLES_MAX {
-            samples.remove(0);
-        }
-        samples.extend(sample.cloned());
+    /// Notes that a join has made these pairs of stored rows that it had read before.
+    pub fn sample_pairs(&self, join: usize, pairs: &Batch) {
+        lock(&self.details).samples.entry(join).or_default().offer(pairs);
+    }
+
+    /// Notes that a join has made far more pairs than it has rows.
+    pub fn explode(&self, join: usize) {
+        self.exploding.store(join + 1, Relaxed);
     }
 
     /// The operator that was receiving has returned.

@@ -1,18 +1,23 @@
 //! Charges what a lane uses to the sites where it does so, and ends the run once a culprit is past a limit.
+//!
+//! Judging the charges is a *review*. Its time is charged to no view, and reviews are spaced out by what they cost, so
+//! they take a bounded share of an epoch however large the graph is.
 
-use std::cell::RefCell;
-use std::collections::{BTreeMap, BTreeSet};
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
-use std::time::{Duration, Instant};
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::{Relaxed, Release};
+use std::time::Duration;
 
 use freshet_protocol::engine::Halt;
 use freshet_protocol::stop::{Culprit, Evidence, Suspect};
 use freshet_protocol::{Epoch, ViewId};
-use freshet_rows::Batch;
+use freshet_scalar::Program;
 
 use super::credit::CostlyViews;
+use super::pairs::{self, Heaviest, PairSample, Use};
 use super::{Credit, Limits, Probe, Site, Wiring, abort, lock, watchdog};
 use crate::circuit::{TOO_SLOW, broken};
 
@@ -24,6 +29,13 @@ const REVIEW_CPU: Duration = Duration::from_millis(100);
 const WORK_PER_REVIEW_TIME: u32 = 10;
 /// The memory is judged each time that a level has allocated this much more.
 const REVIEW_BYTES: i64 = 32 << 20;
+/// If judging it takes long, it is put off until the level has allocated so many bytes for each nanosecond of that.
+const BYTES_PER_REVIEW_NANO: i64 = 4;
+/// A view that can be built again answers for at least this share of an exploding join's cost, however few of the pairs it
+/// wants. That bounds the wait for a join that can't be narrowed.
+const WANTED_SHARE_MIN: f64 = 1.0 / 16.0;
+/// A join is narrowed before any view is stopped, if that would leave it less than this share of its pairs.
+const NARROWED_SHARE_MAX: f64 = 0.5;
 /// A view is too slow only if it takes this many times as long as the median of the others. If all are slow, the cluster
 /// is overloaded.
 const OUTLIER_FACTOR: u64 = 4;
@@ -43,14 +55,20 @@ const WIDELY_SHARED_ROOMS: u64 = 3;
 /// Nanoseconds or bytes, by the exploding join that caused them if there was one, and by site.
 type Charges = BTreeMap<(Option<usize>, Site), i64>;
 
+/// What to stop so as to narrow a join, and the condition under which it would still make a pair.
+type Narrower = (Vec<ViewId>, Program);
+
 /// The CPU time that one epoch has taken on one lane.
 #[derive(Default)]
 pub struct Account {
     charges: Charges,
     total: Duration,
     reviewed: Duration,
-    /// As [`Probe::credit`], between two levels.
+    /// The nanoseconds that reviews have taken, and that the watchdog has yet to hand to the lane.
+    rebate: Cell<u64>,
+    /// As [`Probe::credit`] and the probe's samples, between two levels.
     credit: Credit,
+    samples: BTreeMap<usize, PairSample>,
 }
 
 struct Supervisor {
@@ -67,13 +85,16 @@ struct Supervisor {
     reviewed_bytes: i64,
     /// The views that had taken the most CPU time at the last review, if that was long and no exploding join's doing.
     slowest: Option<(Culprit, Duration)>,
+    /// For the joins that have been judged, what [`Wiring::wanted_pairs`] and [`Wiring::narrower`] gave.
+    wanted_pairs: RefCell<BTreeMap<usize, Vec<(Site, Program)>>>,
+    narrower: RefCell<BTreeMap<usize, Option<Narrower>>>,
 }
 
 /// What has used the most of something.
 struct Leader {
     amount: u64,
     culprit: Culprit,
-    /// The exploding join that it is blamed for, if any.
+    /// The join whose pairs it is blamed for, if any.
     join: Option<usize>,
 }
 
@@ -83,12 +104,13 @@ pub fn supervise<T>(
     probe: &Arc<Probe>,
     wiring: &Arc<Wiring>,
     epoch: Epoch,
-    account: Account,
+    mut account: Account,
     work: impl FnOnce() -> T,
 ) -> Result<(T, Account), Halt> {
     {
         let mut details = lock(&probe.details);
         (details.epoch, details.wiring) = (epoch, wiring.clone());
+        details.samples = std::mem::take(&mut account.samples);
     }
     probe.credit.copy_from(&account.credit);
     let supervisor = Rc::new(RefCell::new(Supervisor {
@@ -102,14 +124,16 @@ pub fn supervise<T>(
         unearned_bytes: 0,
         reviewed_bytes: 0,
         slowest: None,
+        wanted_pairs: RefCell::default(),
+        narrower: RefCell::default(),
     }));
     let checker = supervisor.clone();
     probe.clock.store(watchdog::own_cpu_clock(), Relaxed);
     let outcome =
         abort::noting(probe, || freshet_limits::supervise(move |bytes| checker.borrow_mut().check(bytes), work));
     probe.clock.store(0, Relaxed);
-    lock(&probe.details).samples.clear();
-    let account = std::mem::take(&mut supervisor.borrow_mut().cpu);
+    let mut account = std::mem::take(&mut supervisor.borrow_mut().cpu);
+    account.samples = std::mem::take(&mut lock(&probe.details).samples);
     account.credit.copy_from(&probe.credit);
     if let Some((culprit, took)) = supervisor.borrow_mut().slowest.take().filter(|_| outcome.is_ok()) {
         if let Culprit::Views(views) = &culprit {
@@ -127,6 +151,7 @@ impl Supervisor {
         if self.limits.interrupted.load(Relaxed) {
             return Err(Halt::Interrupted);
         }
+        self.simulate_work(1);
         let stored_rows = freshet_limits::take_stored_rows();
         if stored_rows > 0 {
             self.probe.credit.extend_advance(stored_rows);
@@ -139,6 +164,48 @@ impl Supervisor {
             self.charge_cpu()?;
         }
         Ok(())
+    }
+
+    #[inline]
+    fn simulate_work(&self, steps: usize) {
+        if let Some(step) = self.limits.simulated_step {
+            self.probe.charge_in_advance(step.as_nanos() as u64 * steps as u64);
+        }
+    }
+
+    /// Runs a review, and returns its verdict and the CPU time that it took.
+    fn review<T>(&mut self, judge: impl FnOnce(&mut Self) -> T) -> (T, Duration) {
+        let clock = |this: &Self| match this.limits.simulated_step {
+            Some(_) => Duration::from_nanos(this.probe.cpu_nanos()),
+            None => watchdog::read(watchdog::own_cpu_clock()),
+        };
+        self.take_cpu_time();
+        let began = clock(self);
+        self.probe.is_reviewing.store(true, Relaxed);
+        self.simulate_work(self.cpu.charges.len());
+        let verdict = judge(self);
+        let took = clock(self).saturating_sub(began);
+        self.cpu.rebate.update(|rebate| rebate + took.as_nanos() as u64);
+        self.probe.review_nanos.fetch_add(took.as_nanos() as u64, Relaxed);
+        self.resume_watching();
+        (verdict, took)
+    }
+
+    /// Discards the CPU time that the watchdog has seen during a review, and lets it look for a stuck lane again.
+    fn resume_watching(&self) {
+        let seen = self.probe.uncharged.swap(0, Relaxed);
+        self.cpu.rebate.update(|rebate| rebate.saturating_sub(seen));
+        self.probe.is_reviewing.store(false, Release);
+    }
+
+    /// Charges the present site with the CPU time that the watchdog has seen.
+    fn take_cpu_time(&mut self) {
+        let (seen, rebate) = (self.probe.uncharged.swap(0, Relaxed), self.cpu.rebate.get());
+        self.cpu.rebate.set(rebate.saturating_sub(seen));
+        if seen > rebate {
+            Self::charge(&self.probe, &mut self.cpu.charges, (seen - rebate) as i64);
+            self.cpu.total += Duration::from_nanos(seen - rebate);
+        }
     }
 
     fn charge(probe: &Probe, charges: &mut Charges, amount: i64) {
@@ -159,7 +226,13 @@ impl Supervisor {
         if self.allocated < self.reviewed_bytes + REVIEW_BYTES {
             return Ok(());
         }
-        self.reviewed_bytes = self.allocated;
+        let (verdict, took) = self.review(|this| this.review_memory(total, unearned));
+        self.reviewed_bytes = self.allocated + (took.as_nanos() as i64 * BYTES_PER_REVIEW_NANO - REVIEW_BYTES).max(0);
+        verdict
+    }
+
+    /// `total` and `unearned` are as [`Limits::allocated`] and [`Limits::unearned`].
+    fn review_memory(&self, total: u64, unearned: u64) -> Result<(), Halt> {
         let Some(leader) = self.leader(&self.memory, |_| true) else { return Ok(()) };
         let is_widely_shared = leader.join.is_none()
             && matches!(&leader.culprit, Culprit::Views(views)
@@ -175,7 +248,7 @@ impl Supervisor {
         // The leader's amount is only this lane's, and a runaway may be spread evenly over all lanes.
         let parts = MEMORY_PARTS.max(2 * self.limits.lanes);
         if (outgrows_disk || runs_away) && leader.amount >= total / parts {
-            return Err(Halt::OutOfMemory(self.without_bystanders(leader, &self.memory)));
+            return Err(self.out_of_memory(leader, &self.memory));
         }
         if 2 * leader.amount >= self.allocated as u64 {
             self.suspect(self.without_bystanders(leader, &self.memory), Evidence::Growing);
@@ -185,45 +258,79 @@ impl Supervisor {
 
     #[cold]
     fn charge_cpu(&mut self) -> Result<(), Halt> {
-        let nanos = self.probe.uncharged.swap(0, Relaxed);
-        Self::charge(&self.probe, &mut self.cpu.charges, nanos as i64);
-        self.cpu.total += Duration::from_nanos(nanos);
+        self.take_cpu_time();
         let allowance = self.probe.allowance(&self.limits);
         if self.cpu.total < (self.cpu.reviewed + REVIEW_CPU).max(watchdog::SUSPECT_AFTER.min(allowance)) {
             return Ok(());
         }
-        let began = Instant::now();
-        let verdict = self.review_cpu();
-        // A review of many sites takes long. That time is no view's fault, and must not bring on the next review.
-        self.probe.uncharged.store(0, Relaxed);
-        self.cpu.reviewed = self.cpu.total + began.elapsed() * WORK_PER_REVIEW_TIME;
+        let (verdict, took) = self.review(Self::review_cpu);
+        self.cpu.reviewed = self.cpu.total + took * WORK_PER_REVIEW_TIME;
         verdict
     }
 
     fn review_cpu(&mut self) -> Result<(), Halt> {
+        let charges = self.cpu_charges();
         // A table's work is in proportion to its input, so however long it takes is overload.
-        let Some(leader) = self.leader(&self.cpu.charges, |culprit| matches!(culprit, Culprit::Views(_))) else {
-            return Ok(());
-        };
+        let Some(leader) = self.leader(&charges, |culprit| matches!(culprit, Culprit::Views(_))) else { return Ok(()) };
         let took = Duration::from_nanos(leader.amount);
-        let allowance = self.probe.credit.cpu_allowance(self.limits.cpu_limit(self.epoch, &leader.culprit));
-        if took <= allowance.max(self.allowance_as_costly(&leader)) {
-            if took >= watchdog::SUSPECT_AFTER {
-                self.slowest = leader.join.is_none().then(|| (leader.culprit.clone(), took));
-                self.suspect(leader.culprit, Evidence::Running);
-            }
-            return Ok(());
+        if took > self.cpu_allowance(&leader)
+            && let Some(views) = self.too_slow(&leader, &charges)
+        {
+            return Err(broken(views, TOO_SLOW));
         }
-        let (amount, join) = (leader.amount, leader.join);
-        let Culprit::Views(views) = self.without_bystanders(leader, &self.cpu.charges) else { return Ok(()) };
-        // The other views of an exploding join are slow only because of it.
-        let others = self.cpu.charges.iter().filter(|((cause, _), _)| join.is_none() || *cause != join);
-        let shares = self.shares(others.map(|((_, site), amount)| (site, *amount)), &BTreeSet::new());
-        let others = self.wiring.views().filter(|view| views.binary_search(view).is_err());
+        if took >= watchdog::SUSPECT_AFTER {
+            self.slowest = leader.join.is_none().then(|| (leader.culprit.clone(), took));
+            self.suspect(leader.culprit, Evidence::Running);
+        }
+        Ok(())
+    }
+
+    /// The epoch's charges. A join that reads its rows over and over is the cause of all its own time, also of what it took
+    /// before it was seen to explode.
+    fn cpu_charges(&self) -> Charges {
+        let (samples, mut charges) = (&lock(&self.probe.details).samples, Charges::new());
+        for ((join, site), amount) in &self.cpu.charges {
+            let join = join.or(samples.contains_key(&site.vertex).then_some(site.vertex));
+            *charges.entry((join, site.clone())).or_default() += amount;
+        }
+        charges
+    }
+
+    fn cpu_allowance(&self, leader: &Leader) -> Duration {
+        let limit = match &leader.culprit {
+            Culprit::Views(views) if !self.wiring.can_rebuild(views) => self.limits.cpu,
+            culprit => self.limits.cpu_limit(self.epoch, culprit),
+        };
+        self.probe.credit.cpu_allowance(limit).max(self.allowance_as_costly(leader))
+    }
+
+    /// What to stop for a leader that is past its allowance, if any view is itself the cause.
+    fn too_slow(&self, leader: &Leader, charges: &Charges) -> Option<Vec<ViewId>> {
+        let (views, amount) = match (leader.join, &leader.culprit) {
+            (Some(join), _) if let Some(narrowing) = self.narrowing(join) => return Some(narrowing),
+            (Some(join), _) => {
+                let nanos_max = |site: &Site| self.sample(join, |sample| sample.nanos_max(site.vertex == join));
+                let Heaviest { views, alone, wanted } = self.heaviest(join, charges, nanos_max);
+                // The time that all views have spent on their pairs is only a presumption against each.
+                let presumed = (leader.amount as f64 * wanted.max(WANTED_SHARE_MIN)) as u64;
+                let amount = if self.wiring.can_rebuild(&views) { alone.max(presumed) } else { alone };
+                let allowance = self.cpu_allowance(&Leader { culprit: Culprit::Views(views.clone()), ..*leader });
+                (Duration::from_nanos(amount) > allowance).then_some((views, amount))?
+            }
+            (None, Culprit::Views(views)) => (views.clone(), leader.amount),
+            (None, Culprit::Table(_)) => return None,
+        };
+        // Other views are not slow for the work that they share with these.
+        let is_theirs = |view: &ViewId| views.binary_search(view).is_ok();
+        let is_shared = |site: &Site| !self.wiring.is_fused(site) && self.wiring.views_at(site).iter().any(is_theirs);
+        let others =
+            charges.iter().filter(|((join, site), _)| (join.is_none() || *join != leader.join) && !is_shared(site));
+        let shares = self.shares(others.map(|((_, site), amount)| (site, *amount)));
+        let others = self.wiring.views().filter(|view| !is_theirs(view));
         let mut others: Vec<u64> = others.map(|view| shares.get(&view).copied().unwrap_or(0)).collect();
         others.sort_unstable();
         let median = others.get(others.len().saturating_sub(1) / 2).copied().unwrap_or(0);
-        if amount > OUTLIER_FACTOR * median { Err(broken(views, TOO_SLOW)) } else { Ok(()) }
+        (amount > OUTLIER_FACTOR * median).then_some(views)
     }
 
     /// The CPU time that it may take because of what its rows have cost in an earlier epoch.
@@ -240,16 +347,15 @@ impl Supervisor {
     /// The greatest of three kinds of user: one view with its share of all that it depends on, one site that does the
     /// same work for all its views, and one exploding join with all that its rows have caused.
     fn leader(&self, charges: &Charges, counts: impl Fn(&Culprit) -> bool) -> Option<Leader> {
-        let (mut by_site, mut by_join) = (BTreeMap::<&Site, i64>::new(), BTreeMap::<usize, i64>::new());
+        let (mut by_site, mut by_join) = (Vec::new(), BTreeMap::<usize, i64>::new());
         for ((join, site), amount) in charges {
-            *by_site.entry(site).or_default() += amount;
-            if let Some(join) = join {
-                *by_join.entry(*join).or_default() += amount;
+            match join {
+                Some(join) => *by_join.entry(*join).or_default() += amount,
+                None => by_site.push((site, *amount)),
             }
         }
-        let shares = self.shares(by_site.iter().map(|(site, amount)| (*site, *amount)), &BTreeSet::new());
         // A replan does the work of all views, so the sum of its sites says nothing.
-        let shares = shares.into_iter().filter(|(view, _)| !view.is_replan());
+        let shares = self.shares(by_site.iter().copied()).into_iter().filter(|(view, _)| !view.is_replan());
         let views = shares.map(|(view, amount)| Leader { amount, culprit: Culprit::Views(vec![view]), join: None });
         let at = |site: &Site, amount: i64, join| Leader {
             amount: amount.max(0) as u64,
@@ -265,35 +371,78 @@ impl Supervisor {
         leaders.max_by_key(|leader| leader.amount)
     }
 
-    /// Divides each site's amount equally among its views, but for the `excused`.
-    fn shares<'a>(
-        &self,
-        amounts: impl Iterator<Item = (&'a Site, i64)>,
-        excused: &BTreeSet<ViewId>,
-    ) -> BTreeMap<ViewId, u64> {
+    /// Divides each site's amount equally among its views.
+    fn shares<'a>(&self, amounts: impl Iterator<Item = (&'a Site, i64)>) -> BTreeMap<ViewId, u64> {
         let mut shares = BTreeMap::<ViewId, i64>::new();
         for (site, amount) in amounts {
-            if let Culprit::Views(mut views) = self.wiring.culprit(site) {
-                views.retain(|view| !excused.contains(view));
-                for view in &views {
-                    *shares.entry(*view).or_default() += amount / views.len() as i64;
-                }
+            let views = self.wiring.views_at(site);
+            for view in views.iter() {
+                *shares.entry(*view).or_default() += amount / views.len() as i64;
             }
         }
         shares.into_iter().map(|(view, share)| (view, share.max(0) as u64)).collect()
     }
 
-    /// Of the views of an exploding join, only those that want its rows and spend much on them are to blame.
+    /// Halts for a leader in memory, or to narrow its join if that will do.
+    fn out_of_memory(&self, leader: Leader, charges: &Charges) -> Halt {
+        let narrowing = leader.join.and_then(|join| self.narrowing(join)).map(Culprit::Views);
+        Halt::OutOfMemory(narrowing.unwrap_or_else(|| self.without_bystanders(leader, charges)))
+    }
+
+    /// Of the views of an exploding join, only those that want its rows and take much memory for them are to blame.
     fn without_bystanders(&self, leader: Leader, charges: &Charges) -> Culprit {
         let Some(join) = leader.join else { return leader.culprit };
-        let is_running = self.probe.exploding.load(Relaxed) == join + 1;
-        let samples: Vec<Batch> = if is_running { lock(&self.probe.details).samples.clone() } else { Vec::new() };
-        let caused = charges.iter().filter(|((cause, _), _)| *cause == Some(join));
-        let shares =
-            self.shares(caused.map(|((_, site), amount)| (site, *amount)), &self.wiring.bystanders(join, &samples));
-        let most = shares.values().copied().max().unwrap_or(0);
-        let views: Vec<ViewId> =
-            shares.into_iter().filter(|(_, share)| 2 * share >= most).map(|(view, _)| view).collect();
+        let views = self.heaviest(join, charges, |_| u64::MAX).views;
         if views.is_empty() { leader.culprit } else { Culprit::Views(views) }
+    }
+
+    /// `for_pairs_max` is the most of a site's charge that the join's pairs can account for.
+    fn heaviest(&self, join: usize, charges: &Charges, for_pairs_max: impl Fn(&Site) -> u64) -> Heaviest {
+        let compile = |(site, condition)| (site, Program::compile(&condition));
+        let mut known = self.wanted_pairs.borrow_mut();
+        let wants =
+            known.entry(join).or_insert_with(|| self.wiring.wanted_pairs(join).into_iter().map(compile).collect());
+        let mut wanted = BTreeMap::<ViewId, f64>::new();
+        for (site, condition) in wants {
+            let share = self.share_of_pairs(join, site, condition);
+            for view in self.wiring.views_at(site).iter() {
+                wanted.entry(*view).and_modify(|most| *most = share.max(*most)).or_insert(share);
+            }
+        }
+        let caused = charges.iter().filter(|((cause, _), _)| *cause == Some(join));
+        let uses = caused.map(|((_, site), amount)| {
+            let amount = (*amount).max(0) as u64;
+            Use { site, amount, for_pairs: amount.min(for_pairs_max(site)) }
+        });
+        pairs::heaviest(&self.wiring, uses, &wanted)
+    }
+
+    /// What to stop so as to narrow a join, if that would rid it of most of its pairs.
+    fn narrowing(&self, join: usize) -> Option<Vec<ViewId>> {
+        let compile = |(narrowing, condition)| (narrowing, Program::compile(&condition));
+        let mut known = self.narrower.borrow_mut();
+        let (narrowing, condition) =
+            known.entry(join).or_insert_with(|| self.wiring.narrower(join).map(compile)).as_ref()?;
+        let share = self.share_of_pairs(join, &Site { vertex: join, outputs: Vec::new() }, condition);
+        (share < NARROWED_SHARE_MAX).then(|| narrowing.clone())
+    }
+
+    /// The condition is that of the views at `site`. It may never end, so meanwhile the watchdog holds them to their limit.
+    fn share_of_pairs(&self, join: usize, site: &Site, condition: &Program) -> f64 {
+        let mark = self.probe.enter(site.vertex);
+        self.probe.work_for(site.vertex, &site.outputs);
+        self.resume_watching();
+        let share = self.sample(join, |sample| sample.share_of(condition));
+        self.probe.is_reviewing.store(true, Relaxed);
+        self.probe.restore(mark);
+        share
+    }
+
+    fn sample<T>(&self, join: usize, task: impl FnOnce(&PairSample) -> T) -> T {
+        // The watchdog needs the lock, so it is not held during the task.
+        let sample = lock(&self.probe.details).samples.remove(&join).unwrap_or_default();
+        let result = task(&sample);
+        lock(&self.probe.details).samples.insert(join, sample);
+        result
     }
 }

@@ -1,7 +1,7 @@
 //! Watches the lanes from the worker's own thread.
 
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::Duration;
 
 use freshet_protocol::engine::{Halt, Inspection, Watchdog};
@@ -36,7 +36,7 @@ pub(super) fn own_cpu_clock() -> libc::clockid_t {
     clock
 }
 
-fn read(clock: libc::clockid_t) -> Duration {
+pub(super) fn read(clock: libc::clockid_t) -> Duration {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: the call only writes to `time`, and fails without harm if the clock's thread has ended.
     unsafe { libc::clock_gettime(clock, &raw mut time) };
@@ -74,9 +74,10 @@ impl Watchdog for LaneWatchdog {
     fn inspect(&mut self) -> Inspection {
         let mut inspection = Inspection { suspect: lock(&self.limits.suspect).take(), lost: None };
         for lane in &mut self.lanes {
+            let is_reviewing = lane.probe.is_reviewing.load(Acquire);
             let (stuck_for, probe) = (lane.sample(), &lane.probe);
             let has_aborted = probe.aborted.load(Relaxed);
-            if stuck_for < SUSPECT_AFTER && !has_aborted {
+            if (is_reviewing || stuck_for < SUSPECT_AFTER) && !has_aborted {
                 continue;
             }
             let site = probe.site();

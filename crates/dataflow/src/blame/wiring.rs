@@ -1,26 +1,31 @@
 //! The shape of a circuit without its operators, so that any thread can tell whom a vertex works for.
+//!
+//! The answers are worked out in one pass when the circuit is compiled. So no question about a site walks the graph while
+//! an epoch runs.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 
-use arrow::array::AsArray;
-use freshet_plan::{Catalog, NodeId};
+use freshet_plan::{Catalog, Expr, NodeId, Relation};
 use freshet_protocol::stop::Culprit;
 use freshet_protocol::{CatalogVersion, TableId, ViewId};
-use freshet_rows::Batch;
-use freshet_scalar::Program;
-use freshet_sharing::narrowing::input_conditions;
+use freshet_sharing::narrowing::{input_conditions, narrowings};
 
 use super::Site;
-use crate::circuit::{Circuit, Role, built_for, wanting};
+use crate::circuit::narrowed::Narrowings;
+use crate::circuit::{Circuit, Role, all_dependents, built_for};
+
+/// In ascending order.
+pub(super) type Views = Arc<[ViewId]>;
 
 #[derive(Default)]
 pub struct Wiring {
     catalog: Arc<Catalog>,
     built: CatalogVersion,
     stopped: BTreeSet<ViewId>,
-    /// During a backfill, the views that it is for. They answer for the scaffolding that no view reads yet.
-    built_for: Option<Vec<ViewId>>,
+    narrowings: Narrowings,
+    /// The views that cover rows which their tables may no longer retain, and their readers.
+    irreplaceable: BTreeSet<ViewId>,
     vertices: Vec<Wire>,
 }
 
@@ -33,9 +38,52 @@ struct Wire {
     /// If it is there for a table, whether or not any view reads that.
     table: Option<TableId>,
     is_stateful: bool,
-    /// The older views that will read it, if it is scaffolding and [`Wiring::built_for`] is empty. Finding them walks the
-    /// whole graph.
-    wanted_by: OnceLock<Vec<ViewId>>,
+    /// The number of columns of its first input.
+    left_width: usize,
+    /// The views to stop so as to be rid of it, and of each of its outputs. Their readers go with them, and are left out.
+    views: Views,
+    views_by_output: Vec<Views>,
+}
+
+/// For each view, the materialized views that it reads, itself or through plain ones.
+struct ViewSources(BTreeMap<ViewId, Vec<ViewId>>);
+
+impl ViewSources {
+    fn of(catalog: &Catalog) -> ViewSources {
+        let mut all = BTreeMap::<ViewId, Vec<ViewId>>::new();
+        // A view has a higher id than the views that it reads.
+        for (id, view) in &catalog.views {
+            let mut sources = BTreeSet::new();
+            for relation in &view.reads {
+                let Relation::View(read) = relation else { continue };
+                if catalog.views.get(read).is_some_and(|read| read.materialized.is_some()) {
+                    sources.insert(*read);
+                } else {
+                    sources.extend(all.get(read).into_iter().flatten());
+                }
+            }
+            all.insert(*id, sources.into_iter().collect());
+        }
+        ViewSources(all)
+    }
+
+    /// The union of the sets, but for the views that read another of them.
+    fn merge<'a>(&self, sets: impl Iterator<Item = &'a Views>) -> Views {
+        let sets: Vec<&Views> = sets.collect();
+        if let [only] = sets[..] {
+            return Arc::clone(only);
+        }
+        let all = union(sets.into_iter());
+        let is_reader = |view: &ViewId| self.0.get(view).into_iter().flatten().any(|it| all.binary_search(it).is_ok());
+        all.iter().copied().filter(|view| !is_reader(view)).collect()
+    }
+}
+
+fn union<'a>(sets: impl Iterator<Item = &'a Views>) -> Vec<ViewId> {
+    let mut all: Vec<ViewId> = sets.flat_map(|views| views.iter().copied()).collect();
+    all.sort_unstable();
+    all.dedup();
+    all
 }
 
 impl Wiring {
@@ -46,15 +94,55 @@ impl Wiring {
             view: vertex.view,
             table: vertex.owner,
             is_stateful: matches!(*vertex.role.borrow(), Role::Stateful(_) | Role::Bag(_)),
-            wanted_by: OnceLock::new(),
+            left_width: vertex.inputs.first().map_or(0, |it| circuit.vertices[it.vertex].outputs[it.index].types.len()),
+            views: Views::default(),
+            views_by_output: Vec::new(),
         });
-        let (catalog, stopped) = (circuit.catalog.clone(), circuit.stopped.clone());
-        let build = catalog.build.as_ref().filter(|build| build.version > circuit.built);
-        let built_for = build.map(|build| built_for(&catalog, build.version, &stopped));
-        Wiring { catalog, built: circuit.built, stopped, built_for, vertices: wires.collect() }
+        let catalog = &circuit.catalog;
+        let forgets = |read: &Relation| match read {
+            Relation::Table(table) => catalog.tables.get(table).is_some_and(|table| table.retention.is_some()),
+            Relation::View(_) => false,
+        };
+        let irreplaceable = catalog.views.iter().filter(|(_, view)| view.reads.iter().any(forgets));
+        let mut wiring = Wiring {
+            catalog: catalog.clone(),
+            built: circuit.built,
+            stopped: circuit.stopped.clone(),
+            narrowings: circuit.narrowings.clone(),
+            irreplaceable: catalog.with_readers(&irreplaceable.map(|(id, _)| *id).collect::<Vec<_>>()),
+            vertices: wires.collect(),
+        };
+        wiring.find_views();
+        wiring.assign_scaffolding();
+        wiring
     }
 
-    /// The views that depend on these outputs of a vertex, or on any if there are none.
+    /// A vertex comes before its readers, so one pass from the end finds the views of all.
+    fn find_views(&mut self) {
+        let sources = ViewSources::of(&self.catalog);
+        for vertex in (0..self.vertices.len()).rev() {
+            let of_output = |readers: &Vec<usize>| sources.merge(readers.iter().map(|it| &self.vertices[*it].views));
+            let by_output: Vec<Views> = self.vertices[vertex].readers.iter().map(of_output).collect();
+            let wire = &mut self.vertices[vertex];
+            wire.views = wire.view.map_or_else(|| sources.merge(by_output.iter()), |view| [view].into());
+            wire.views_by_output = by_output;
+        }
+    }
+
+    /// Scaffolding that no view reads yet is put down to the views that it is built for, or else to those that will read it.
+    fn assign_scaffolding(&mut self) {
+        let Some(build) = self.catalog.build.as_ref().filter(|build| build.version > self.built) else { return };
+        let new_views: Views = built_for(&self.catalog, build.version, &self.stopped).into();
+        let later = new_views.is_empty().then(|| all_dependents(&self.catalog.graph, &self.stopped));
+        for wire in self.vertices.iter_mut().filter(|wire| wire.views.is_empty()) {
+            wire.views = match &later {
+                Some(later) => later.get(&wire.node).into_iter().flatten().copied().collect(),
+                None => new_views.clone(),
+            };
+        }
+    }
+
+    /// The views that depend on these outputs of a vertex, or on any if there are none. It walks the graph.
     pub fn views_after(&self, vertex: usize, outputs: &[u32]) -> BTreeSet<ViewId> {
         let readers = &self.vertices[vertex].readers;
         let mut unvisited = match outputs {
@@ -72,24 +160,18 @@ impl Wiring {
 
     /// What must be stopped for the work at a site to end.
     pub fn culprit(&self, site: &Site) -> Culprit {
+        self.vertices[site.vertex].table.map_or_else(|| Culprit::Views(self.views_at(site).to_vec()), Culprit::Table)
+    }
+
+    /// The views of [`Wiring::culprit`]. There are none if it is a table.
+    pub(super) fn views_at(&self, site: &Site) -> Views {
         let wire = &self.vertices[site.vertex];
-        if let Some(table) = wire.table {
-            return Culprit::Table(table);
+        if wire.table.is_some() {
+            return Views::default();
         }
-        let mut views = self.views_after(site.vertex, &site.outputs);
-        if views.is_empty() {
-            // The outputs are those of stopped views, which the operator can't leave out.
-            views = self.views_after(site.vertex, &[]);
-        }
-        // Outside a backfill, the circuit shows all who depend on a vertex.
-        let Some(built_for) = self.built_for.as_ref().filter(|_| views.is_empty()) else {
-            return Culprit::Views(views.into_iter().collect());
-        };
-        if !built_for.is_empty() {
-            return Culprit::Views(built_for.clone());
-        }
-        let find = || wanting(&self.catalog, self.built, &self.stopped, wire.node);
-        Culprit::Views(wire.wanted_by.get_or_init(find).clone())
+        let views = union(site.outputs.iter().filter_map(|output| wire.views_by_output.get(*output as usize)));
+        // The outputs may be those of stopped views, which the operator can't leave out.
+        if views.is_empty() { wire.views.clone() } else { views.into() }
     }
 
     /// Whether a site stands for the separate work of many views, which an operator has only fused.
@@ -103,23 +185,34 @@ impl Wiring {
         self.vertices.iter().filter_map(|wire| wire.view)
     }
 
-    /// The views of an exploding join that want less than half as many of its input rows as the greediest, judged by
-    /// samples of its output. They only share the join, which can be narrowed for them.
-    pub(super) fn bystanders(&self, join: usize, samples: &[Batch]) -> BTreeSet<ViewId> {
+    /// Whether `RESUME` would give these views and their readers back all that they cover.
+    pub(super) fn can_rebuild(&self, views: &[ViewId]) -> bool {
+        self.irreplaceable.is_empty() || self.catalog.with_readers(views).is_disjoint(&self.irreplaceable)
+    }
+
+    /// For each reader of a join, the condition under which it wants a pair. It walks the graph.
+    pub(super) fn wanted_pairs(&self, join: usize) -> Vec<(Site, Expr)> {
         let build = self.catalog.build.as_ref().filter(|build| build.version > self.built);
         let graph = build.map_or(&self.catalog.graph, |build| &build.graph);
         let vertices: BTreeMap<NodeId, usize> = self.vertices.iter().zip(0..).map(|(it, at)| (it.node, at)).collect();
-        let mut wanted = BTreeMap::<ViewId, usize>::new();
-        for (want, condition) in input_conditions(&[graph], &self.stopped, self.vertices[join].node) {
-            let Some(&reader) = vertices.get(&want.reader) else { continue };
-            let program = Program::compile(&condition);
-            let passing = |batch: &Batch| program.evaluate(&batch.columns, batch.len()).0.as_boolean().true_count();
-            let rows: usize = samples.iter().map(passing).sum();
-            for view in self.views_after(reader, want.output.as_slice()) {
-                wanted.entry(view).and_modify(|most| *most = rows.max(*most)).or_insert(rows);
-            }
-        }
-        let most = wanted.values().copied().max().unwrap_or(0);
-        wanted.into_iter().filter(|(_, rows)| 2 * rows < most).map(|(view, _)| view).collect()
+        let wants = input_conditions(&[graph], &self.stopped, self.vertices[join].node).into_iter();
+        let wants = wants.filter_map(|(want, condition)| {
+            Some((Site { vertex: *vertices.get(&want.reader)?, outputs: want.output.into_iter().collect() }, condition))
+        });
+        wants.collect()
+    }
+
+    /// If a join can be narrowed further without stopping any view: what to stop for that, and the condition under which
+    /// it would still make a pair. It walks the graph.
+    pub(super) fn narrower(&self, join: usize) -> Option<(Vec<ViewId>, Expr)> {
+        let Wire { node, views, left_width, .. } = &self.vertices[join];
+        let request: Vec<ViewId> = views.iter().filter(|view| !view.is_replan()).map(|view| view.narrowing()).collect();
+        let stopped = self.stopped.iter().chain(&request).copied().collect();
+        let build = self.catalog.build.as_ref().filter(|build| build.version > self.built).map(|build| &build.graph);
+        let mut narrowings =
+            narrowings(&self.catalog.graph, build, &stopped, &self.narrowings.keys().copied().collect());
+        let narrowing = narrowings.remove(node).filter(|narrowing| self.narrowings.get(node) != Some(narrowing))?;
+        let right = narrowing.filter(1).map(|filter| filter.remap(&|column| column + left_width));
+        Some((request, Expr::all(narrowing.filter(0).into_iter().chain(right).collect())?))
     }
 }

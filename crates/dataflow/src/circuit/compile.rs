@@ -15,8 +15,8 @@ use freshet_sharing::narrowing::narrowings;
 
 use super::narrowed::Narrowings;
 use super::{
-    BUG, Circuit, Entrance, Kind, Operators, Output, Port, Role, STRANDED, TOO_DEEP, Vertex, broken, node_of, select,
-    wanting,
+    BUG, Circuit, Entrance, Kind, Operators, Output, Port, Role, STRANDED, TOO_DEEP, Vertex, broken, built_for,
+    node_of, select, wanting,
 };
 use crate::bag::{Bag, Placer};
 use crate::blame::Wiring;
@@ -55,7 +55,10 @@ impl Circuit {
             narrowed.get(node).is_some_and(|earlier| !narrowings.get(node).is_some_and(|now| now.is_within(earlier)))
         };
         if let Some(join) = nodes.iter().find(has_missed_rows) {
-            return Err(broken(wanting(catalog, built, stopped, *join), STRANDED));
+            // Its older views want no more than they did, so it is those of the running build that need the missed rows.
+            let new_views = build.and(catalog.build.as_ref()).map(|build| built_for(catalog, build.version, stopped));
+            let views = new_views.filter(|views| !views.is_empty());
+            return Err(broken(views.unwrap_or_else(|| wanting(catalog, built, stopped, *join)), STRANDED));
         }
         let read = nodes.iter().flat_map(|node| &graph.nodes[node].inputs).copied().collect();
         let left_out = &graph.nodes.keys().copied().collect::<BTreeSet<_>>() - &nodes.iter().copied().collect();

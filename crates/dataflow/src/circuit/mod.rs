@@ -22,6 +22,7 @@ use freshet_protocol::{CatalogVersion, Epoch, TableId, ViewId};
 use freshet_state::State;
 
 use self::narrowed::Narrowings;
+pub use self::select::all_dependents;
 use crate::bag::Bag;
 use crate::blame::Wiring;
 use crate::gate::Gate;

@@ -32,6 +32,20 @@ pub fn dependents(graph: &Graph, node: NodeId, stopped: &BTreeSet<ViewId>) -> Ve
     views
 }
 
+/// As [`dependents`], for all nodes in one pass.
+pub fn all_dependents(graph: &Graph, stopped: &BTreeSet<ViewId>) -> BTreeMap<NodeId, BTreeSet<ViewId>> {
+    let mut dependents = BTreeMap::<NodeId, BTreeSet<ViewId>>::new();
+    for id in needed(graph, stopped, &[]).into_iter().rev() {
+        let own = dependents.entry(id).or_default();
+        if let Task::Sink(view) = graph.nodes[&id].task {
+            own.insert(view);
+        }
+        let own = own.clone();
+        graph.nodes[&id].dependencies().for_each(|input| dependents.entry(input.node).or_default().extend(&own));
+    }
+    dependents
+}
+
 /// What the sinks of views that are not stopped depend on, and what those nodes do that are wanted `later`.
 fn needed(graph: &Graph, stopped: &BTreeSet<ViewId>, later: &[NodeId]) -> Vec<NodeId> {
     let sinks = graph.nodes.iter().filter_map(|(id, node)| match node.task {

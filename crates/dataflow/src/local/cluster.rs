@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Step};
@@ -37,6 +38,8 @@ pub struct Cluster {
     open: VecDeque<Open>,
     catalog: CatalogVersion,
     budget: u64,
+    /// The limit on a view's CPU time and the time of a step, if the engines are supervised.
+    supervision: Option<(Duration, Duration)>,
     rng: SmallRng,
     /// Where the engines keep all their state, if they spill.
     pub store: Option<MemoryStore>,
@@ -74,6 +77,7 @@ impl Cluster {
             open,
             catalog,
             budget,
+            supervision: None,
             rng,
             store,
             runs,
@@ -82,6 +86,13 @@ impl Cluster {
         };
         cluster.crash(log, members);
         cluster
+    }
+
+    /// Replaces all engines by supervised ones. No epoch has been sealed yet.
+    pub fn supervise(&mut self, log: &Log, cpu_limit: Duration, step: Duration) {
+        let members = self.dissolve().len();
+        self.supervision = Some((cpu_limit, step));
+        self.crash(log, members);
     }
 
     pub fn run(&mut self, log: &Log) {
@@ -273,7 +284,10 @@ impl Cluster {
                 if let Some(store) = &self.store {
                     engine.spill_beyond(0, Arc::new(store.clone()));
                 }
-                engine
+                match self.supervision {
+                    Some((cpu_limit, step)) => engine.supervised_in_steps(cpu_limit, step),
+                    None => engine,
+                }
             });
             let (owners, stopped, built) = (vec![Rank(0); VNODES].into(), Vec::new(), self.catalog);
             engine.restart(

@@ -63,6 +63,14 @@ impl Local {
         Self::start(members, seed, budget, None)
     }
 
+    /// A view that takes more than `cpu_limit` in an epoch is stopped, as by a worker. The processor is simulated, and
+    /// takes `step` from one interruption point to the next.
+    pub fn supervised(members: usize, seed: u64, cpu_limit: Duration, step: Duration) -> Self {
+        let mut local = Self::with_budget(members, seed, 1 << 40);
+        local.cluster.supervise(&local.log, cpu_limit, step);
+        local
+    }
+
     /// A cluster whose workers have no memory for state. Every checkpoint flushes all of it to sorted runs, nothing is
     /// cached, and [`Local::shake`] takes more checkpoints.
     pub fn spilling(members: usize, seed: u64) -> Self {
@@ -164,6 +172,12 @@ impl Local {
     /// The views that outgrew the budget.
     pub fn stopped(&self) -> Vec<ViewId> {
         self.cluster.stopped.iter().map(|failure| failure.view).collect()
+    }
+
+    /// The CPU time that the members of a [`Local::supervised`] cluster have spent on epochs, and on looking for runaways.
+    pub fn simulated_cpu_time(&self) -> (Duration, Duration) {
+        let times = || self.cluster.engines.iter().map(|engine| engine.cpu_time());
+        (times().map(|(work, _)| work).sum(), times().map(|(_, reviews)| reviews).sum())
     }
 
     /// The members' engines, once they have run all sealed epochs.

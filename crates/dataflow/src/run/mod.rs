@@ -30,8 +30,6 @@ use crate::ledger::{self, Ledger};
 /// read for the first time.
 const EXPLOSION_PAIRS: u64 = 256 * 1024;
 const EXPLOSION_FACTOR: u64 = 8;
-/// One in so many of its batches is kept as a sample.
-const SAMPLE_INTERVAL: u64 = 61;
 /// About what it costs to store a row and each of its bytes. The receiver can't tell which of its records come from a
 /// runaway, so it has credit for all. The sender is charged instead, and so is stopped before any state has changed.
 const STORING_NANOS_PER_ROW: u64 = 500;
@@ -355,21 +353,11 @@ struct Emitter<'r, 'a> {
     pairing: Pairing,
     /// So many rows of its next batch have earned their credit already, as pairs.
     credited_rows: usize,
-    /// The batches that it has emitted while exploding.
-    excess_batches: u64,
 }
 
 impl<'r, 'a> Emitter<'r, 'a> {
     fn new(run: &'r mut Run<'a>, vertex: usize) -> Self {
-        Self {
-            run,
-            vertex,
-            rows: 0,
-            is_receiving: false,
-            pairing: Pairing::default(),
-            credited_rows: 0,
-            excess_batches: 0,
-        }
+        Self { run, vertex, rows: 0, is_receiving: false, pairing: Pairing::default(), credited_rows: 0 }
     }
 
     fn is_exploding(&self) -> bool {
@@ -392,10 +380,6 @@ impl Emit for Emitter<'_, '_> {
         }
         let this = &self.run.circuit.vertices[self.vertex];
         let port = Port { vertex: self.vertex, index: output as usize };
-        if self.is_exploding() {
-            self.run.probe.explode(self.vertex, self.excess_batches.is_multiple_of(SAMPLE_INTERVAL).then_some(&batch));
-            self.excess_batches += 1;
-        }
         interruption_point();
         if !self.is_receiving || self.is_exploding() {
             return self.run.emit(port, &batch);
@@ -407,10 +391,14 @@ impl Emit for Emitter<'_, '_> {
         self.run.earning(rows, stored_bytes, |run| run.emit(port, &batch))
     }
 
-    fn paired(&mut self, pairing: Pairing) {
+    fn paired(&mut self, pairing: Pairing, pairs: &Batch) {
+        if pairing.repeated_rows > 0 {
+            self.run.probe.sample_pairs(self.vertex, pairs);
+        }
         self.pairing.first_rows += pairing.first_rows;
         self.pairing.repeated_rows += pairing.repeated_rows;
         if self.is_exploding() {
+            self.run.probe.explode(self.vertex);
             self.run.end_receiving();
         } else {
             // The join's condition may reject them all, and then no emitted row earns for them.

@@ -1,4 +1,6 @@
+mod blame;
 mod changes;
+mod courier;
 mod distinct;
 mod errors;
 mod failures;

@@ -49,7 +49,10 @@ pub(super) fn plan(
     }
     let stopped = |pool: &str| {
         let pool = status.pools.iter().find(|status| *status.name == *pool);
-        pool.map_or_else(Vec::new, |pool| old.stopped_in(pool).into_keys().collect())
+        let Some(pool) = pool else { return Vec::new() };
+        let narrowings = old.views.keys().map(|view| view.narrowing());
+        let narrowings = narrowings.filter(|narrowing| pool.view_stops.iter().any(|stop| stop.view == *narrowing));
+        old.stopped_in(pool).into_keys().chain(narrowings).collect()
     };
     freshet_sharing::update_pools(old, new, running, stopped).map_err(|WouldLoseRows { view, table, pool }| {
         let (view, table) = (&new.views[&view].name, &new.tables[&table].name);

@@ -125,14 +125,15 @@ impl<'a, 'b> Matcher<'a, 'b> {
         // A condition may reject every pair, and then nothing is emitted that could end the loop.
         self.out.work(&[])?;
         let repeated = std::mem::take(&mut self.repeated);
-        self.out.paired(Pairing {
+        let pairing = Pairing {
             first_rows: (self.pairs.len() - repeated) as u64,
             first_bytes: std::mem::take(&mut self.replayed_bytes) as u64,
             repeated_rows: repeated as u64,
-        });
+        };
         self.pair_bytes = 0;
         let (shape, other) = (self.shape, 1 - self.side);
         let mut batch = self.decode();
+        self.out.paired(pairing, &batch);
         if let Some(condition) = &shape.condition {
             let truth = condition.test(&batch, None, self.out);
             let mut flags = truth.iter();

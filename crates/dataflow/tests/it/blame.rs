@@ -1,0 +1,133 @@
+//! Which views are stopped for CPU time. The processor is simulated, so each verdict is the same on every machine.
+
+use std::time::Duration;
+
+use freshet_dataflow::local::Local;
+
+use crate::Sql;
+
+const LIMIT: Duration = Duration::from_secs(1);
+/// The times from one interruption point to the next, on a processor that is slow and on two that are very slow.
+const STEPS: [Duration; 3] = [Duration::from_micros(250), Duration::from_millis(1), Duration::from_millis(4)];
+const PAIRS: &str = "SELECT count(*), max(a.x * b.x) FROM f a JOIN f b USING (port)";
+
+/// Runs a check on each processor, over a table that can be backfilled and over one that can't.
+fn on_all_processors(check: impl Fn(&mut Local)) {
+    let tables = ["", "WITH (retention = '1 hour')"];
+    for ((step, options), seed) in STEPS.into_iter().flat_map(|step| tables.map(|it| (step, it))).zip(0..) {
+        println!("steps of {step:?}, and a table {options}");
+        let mut local = Local::supervised(2, seed, LIMIT, step);
+        local.define(&format!("CREATE TABLE f (id INT, port INT, x BIGINT) {options}"));
+        local.settle();
+        check(&mut local);
+    }
+}
+
+/// Gives one port 30,000 rows, which make almost a billion pairs.
+fn explode(local: &mut Local) {
+    local.insert("f", &(0..30_000).map(|id| [id, 1, id]).collect::<Vec<_>>());
+    local.seal();
+}
+
+fn is_too_slow(local: &mut Local, view: &str) -> bool {
+    local.select(view).is_err_and(|failure| failure.code == "cpu_limit_exceeded")
+}
+
+/// On a slow processor the join takes longer before it is seen to explode than its readers take afterwards.
+#[test]
+fn sharer_of_dear_join() {
+    on_all_processors(|local| {
+        local.define(&format!(
+            "CREATE MATERIALIZED VIEW small AS {PAIRS} WHERE a.id < 10 AND b.id < 10;
+             CREATE MATERIALIZED VIEW near AS {PAIRS} WHERE (a.x - b.x) * (a.x - b.x) < 1 AND a.id <> b.id;
+             CREATE MATERIALIZED VIEW hog AS {PAIRS}"
+        ));
+        local.settle();
+        explode(local);
+        assert!(is_too_slow(local, "hog") && is_too_slow(local, "near"));
+        assert_eq!(local.select("small").unwrap(), [[100, 81]]);
+    });
+}
+
+/// The join emits nothing, so only the pairs that it tests show who wants them.
+#[test]
+fn a_sharer_of_a_join_that_rejects_its_pairs_goes_on() {
+    on_all_processors(|local| {
+        let better = "SELECT FROM f b WHERE a.port = b.port AND (a.x < b.x) <> (a.id < b.id)";
+        let unbeaten = format!("SELECT count(*) FROM f a WHERE NOT EXISTS ({better})");
+        local.define(&format!(
+            "CREATE MATERIALIZED VIEW small AS {unbeaten} AND a.id < 3; CREATE MATERIALIZED VIEW hog AS {unbeaten}"
+        ));
+        local.settle();
+        explode(local);
+        assert!(is_too_slow(local, "hog"));
+        assert_eq!(local.select("small").unwrap(), [[3]]);
+    });
+}
+
+#[test]
+fn sharing_is_the_culprit() {
+    on_all_processors(|local| {
+        let view = |n| format!("CREATE MATERIALIZED VIEW v{n} AS {PAIRS} WHERE a.id < {n} AND b.id < {n};");
+        local.define(&(10..30).map(view).collect::<String>());
+        local.settle();
+        explode(local);
+        for n in 10..30 {
+            assert_eq!(local.select(&format!("v{n}")).unwrap(), [[n * n, (n - 1) * (n - 1)]]);
+        }
+        // The join has missed the rows that this view wants, so the view must get another.
+        local.define(&view(40));
+        local.settle();
+        local.insert("f", &[[5, 1, 0]]);
+        local.seal();
+        assert_eq!(local.select("v40").unwrap(), [[41 * 41, 39 * 39]]);
+        assert_eq!(local.select("v10").unwrap(), [[11 * 11, 81]]);
+    });
+}
+
+#[test]
+fn a_runaway_that_only_shares_a_join_with_many_is_stopped_alone() {
+    on_all_processors(|local| {
+        let view = |n| format!("CREATE MATERIALIZED VIEW v{n} AS {PAIRS} WHERE a.id < {n} AND b.id < {n};");
+        local.define(&(10..30).chain([20_000]).map(view).collect::<String>());
+        local.settle();
+        explode(local);
+        assert!(is_too_slow(local, "v20000"));
+        assert!((10..30).all(|n| local.select(&format!("v{n}")).is_ok()));
+    });
+}
+
+#[test]
+fn runaway_with_readers_is_never_stopped() {
+    // Each series is an operator, and takes a tenth of the time.
+    let series: String = (0..10).map(|k| format!(", generate_series(q{k}, q{k}) q{}", k + 1)).collect();
+    let spins = format!("FROM t, generate_series(1, n) p, generate_series(1, n) q0{series}");
+    let reader = |n| format!("CREATE MATERIALIZED VIEW other{n} AS SELECT * FROM spins WHERE max > {n};");
+    let sharer = |n| format!("CREATE MATERIALIZED VIEW other{n} AS SELECT min(p * q10::bigint + {n}) {spins};");
+    for others in [(0..5).map(reader).collect::<String>(), (0..2).map(sharer).collect()] {
+        let mut local = Local::supervised(1, 0, LIMIT, Duration::from_millis(1));
+        local.define(&format!(
+            "CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW spins AS SELECT max(p * q10::bigint) {spins}; {others}
+             CREATE MATERIALIZED VIEW unrelated AS SELECT count(*) FROM t"
+        ));
+        local.settle();
+        local.insert("t", &[[3000]]);
+        local.seal();
+        assert!(is_too_slow(&mut local, "spins") && is_too_slow(&mut local, "other0"));
+        assert_eq!(local.select("unrelated").unwrap(), [[1]]);
+    }
+}
+
+#[test]
+fn sharer_with_arithmetic() {
+    on_all_processors(|local| {
+        local.define(&format!(
+            "CREATE MATERIALIZED VIEW hog AS {PAIRS};
+             CREATE MATERIALIZED VIEW small AS {PAIRS} WHERE a.id + 1 < 11 AND b.id + 1 < 11"
+        ));
+        local.settle();
+        explode(local);
+        assert!(is_too_slow(local, "hog"));
+        assert_eq!(local.select("small").unwrap(), [[100, 81]]);
+    });
+}
