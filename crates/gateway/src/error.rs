@@ -10,6 +10,9 @@ use freshet_uplink::Unanswered;
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
 
+/// The SQLSTATE of a statement that may or may not have taken effect.
+pub(crate) const OUTCOME_UNKNOWN: &str = "40003";
+
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 #[error("{message}")]
 pub struct Error {
@@ -34,6 +37,10 @@ pub enum Kind {
     OutOfSequence {
         expected: u64,
     },
+    /// Other writes came in between, and nothing was applied. Run the statement or the transaction again.
+    Conflict,
+    /// Earlier statements of the request took effect. Send only the rest again.
+    PartlyApplied,
     /// Nothing was applied. Try again later.
     Overloaded,
     /// The outcome is unknown. Try again, on any gateway.
@@ -53,6 +60,8 @@ impl Error {
             Kind::TooSlow => ("57014", "Send the request again, without pausing."),
             Kind::TooLarge => ("54000", "Ask for less at a time."),
             Kind::OutOfSequence { .. } => ("55000", "Send the producer's batches in order, from `expected_seq` on."),
+            Kind::Conflict => ("40001", "Nothing was applied. Run the statement again."),
+            Kind::PartlyApplied => ("55000", "What took effect is not undone. Send only the rest again."),
             Kind::Overloaded => ("53000", "Nothing was applied. Wait a second, and try again."),
             Kind::Unavailable => ("57P03", "Try again, on any gateway. The status says what the cluster is doing."),
             Kind::Internal => ("XX000", "This is a bug in Freshet. Please report it, with the gateway's log."),
@@ -71,6 +80,10 @@ impl Error {
 
     pub fn unavailable(message: impl Display) -> Error {
         Error::new(Kind::Unavailable, "unavailable", message)
+    }
+
+    pub fn conflict(message: impl Display) -> Error {
+        Error::new(Kind::Conflict, "serialization_failure", message)
     }
 
     pub fn internal(message: impl Display) -> Error {

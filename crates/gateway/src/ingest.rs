@@ -15,12 +15,14 @@ use freshet_delivery::Version;
 use freshet_formats::Format;
 use freshet_limits::supervise;
 use freshet_plan::{Relation, Table};
-use freshet_protocol::gateway::{Sequence, Verdict, Write};
+use freshet_protocol::gateway::{Batch, Keys, Read, Sequence, Verdict, Write};
 use freshet_protocol::work::Operation;
 use freshet_protocol::{CatalogVersion, Epoch, TableId, Timestamp};
+use freshet_rows::{Codec, key_hash};
 use freshet_store::Block;
-use freshet_uplink::{Room, UnstoredWrite, Upload};
+use freshet_uplink::{Room, Unanswered, UnstoredWrite, Upload};
 
+use crate::error::OUTCOME_UNKNOWN;
 use crate::turns::Turn;
 use crate::{Error, Gateway, Kind, Result};
 
@@ -34,6 +36,8 @@ pub(crate) const TABLE_CHANGED: &str = "table_changed";
 const REREADS_MAX: usize = 3;
 /// One worker reads a slice whole, and the first stage of an epoch waits for the worker with the most to read.
 const SLICE_ROWS_MAX: usize = 4096;
+/// A batch of more rows does not list its keys to the coordinator, and counts as a write to all keys of its table.
+const LISTED_KEYS_MAX: usize = 256;
 const DAY_MICROS: i64 = 24 * 3600 * 1_000_000;
 
 /// Where a batch goes, and as what.
@@ -62,6 +66,8 @@ pub struct Admission {
     table: TableId,
     room: Room,
     turn: Option<Turn>,
+    /// What the rows depend on, if a statement computed them from those that they replace.
+    pub(crate) read: Option<Read>,
 }
 
 impl Gateway {
@@ -76,7 +82,34 @@ impl Gateway {
         let producer =
             destination.sequence.as_ref().map_or_else(|| client.into(), |sequence| sequence.producer.clone());
         let room = self.uplink.admit(producer, bytes).await?;
-        Ok(Admission { gateway: self.clone(), destination, client: client.into(), version, table, room, turn })
+        Ok(Admission {
+            gateway: self.clone(),
+            destination,
+            client: client.into(),
+            version,
+            table,
+            room,
+            turn,
+            read: None,
+        })
+    }
+
+    /// The answer to a numbered batch that was refused before the coordinator saw it.
+    ///
+    /// A refusal tells the producer that the number is still free. But an earlier attempt may have been applied, as before
+    /// the table was altered, and the producer's next batch would then be taken for a duplicate.
+    pub(crate) async fn unless_duplicate(&self, sequence: Sequence, refusal: Error) -> Result<Acknowledgement> {
+        if !matches!(refusal.kind, Kind::Invalid | Kind::NotFound | Kind::TooLarge | Kind::UnknownFormat) {
+            return Err(refusal);
+        }
+        let room = self.uplink.admit(sequence.producer.clone(), 0).await?;
+        // No batch can start at 0, so this one is never applied. It is judged after any attempt that is still waiting.
+        let batch = Batch { sequence: Some(Sequence { first: 0, ..sequence }), ..Batch::default() };
+        match self.uplink.ingest(Upload { batch, writes: Vec::new() }, room).await.map_err(unanswered)? {
+            Verdict::Duplicate(epoch) => Ok(Acknowledgement { epoch, rows: 0, duplicate: true }),
+            Verdict::Gap { .. } => Err(refusal),
+            _ => Err(Error::overloaded("the cluster is too far behind for more input")),
+        }
     }
 }
 
@@ -142,16 +175,19 @@ impl Admission {
     ) -> Result<Acknowledgement> {
         let (version, destination, id) = (self.version.clone(), self.destination.clone(), self.table);
         let horizon = self.gateway.uplink.now() + FUTURE_MAX;
-        let tried = (id, self.table().1.alterations.version);
+        let (tried, read) = ((id, self.table().1.alterations.version), self.read);
         let prepare = move || {
             let table = &version.catalog.tables[&id];
             let mut write = pack(id, table, destination.operation, Vec::new(), horizon);
+            let mut keys = Keys::Hashes(Vec::new());
             decode(table, &mut |columns| {
+                add_keys(&mut keys, table, &columns);
                 let more = pack(id, table, destination.operation, vec![columns], horizon);
                 write.newest = write.newest.max(more.newest);
                 write.slices.extend(more.slices);
             })?;
-            Ok(Upload::of(destination.sequence, write))
+            let batch = Batch { sequence: destination.sequence, keys, read, ..Batch::default() };
+            Ok(Upload { batch, writes: vec![write] })
         };
         let (upload, room) = match self.gateway.cores.run(move || within_room(self.room, prepare)).await {
             Ok(prepared) => prepared,
@@ -164,10 +200,7 @@ impl Admission {
         }
         let verdict = self.gateway.uplink.ingest(upload, room);
         drop(self.turn);
-        match verdict
-            .await
-            .map_err(|why| Error::from(why).hint("Send the batch again with the same seq, to any gateway."))?
-        {
+        match verdict.await.map_err(unanswered)? {
             Verdict::Applied(epoch) => Ok(Acknowledgement { epoch, rows, duplicate: false }),
             Verdict::Duplicate(epoch) => Ok(Acknowledgement { epoch, rows, duplicate: true }),
             Verdict::Gap { expected } => {
@@ -183,9 +216,8 @@ impl Admission {
                 Err(self.gateway.unless_replaced(&self.destination, tried, gone).await)
             }
             Verdict::Stopped(_) => Err(Error::table_stopped(format!("\"{}\" is stopped", self.destination.table))),
-            Verdict::Overloaded | Verdict::Conflict => {
-                Err(Error::overloaded("the cluster is too far behind for more input"))
-            }
+            Verdict::Overloaded => Err(Error::overloaded("the cluster is too far behind for more input")),
+            Verdict::Conflict => Err(Error::conflict("could not serialize access due to concurrent update")),
         }
     }
 }
@@ -205,12 +237,43 @@ impl Gateway {
             Err(_) => return error,
         };
         match destination.find(&version).map(|id| (id, version.catalog.tables[&id].alterations.version)) {
-            Ok(present) if present != tried => {
-                Error::new(Kind::Unavailable, TABLE_CHANGED, format!("\"{}\" has just been changed", destination.table))
-                    .hint("Nothing was applied. Send the rows again.")
-            }
+            Ok(present) if present != tried => table_changed(&destination.table),
             _ => error,
         }
+    }
+}
+
+fn unanswered(why: Unanswered) -> Error {
+    let error = Error::from(why).hint("Send the batch again with the same seq, to any gateway.");
+    if why == Unanswered::Unknown { Error { sqlstate: OUTCOME_UNKNOWN, ..error } } else { error }
+}
+
+pub(crate) fn table_changed(name: &str) -> Error {
+    Error::new(Kind::Unavailable, TABLE_CHANGED, format!("\"{name}\" has just been changed"))
+        .hint("Nothing was applied. Send the rows again.")
+}
+
+/// The key of each row of a keyed table, as bytes that are equal if the keys are.
+pub(crate) fn encode_keys(table: &Table, columns: &[ArrayRef]) -> freshet_rows::Rows {
+    let key = table.key.iter().flatten();
+    let (types, key): (Vec<_>, Vec<_>) = key.map(|at| (table.columns[*at].ty, columns[*at].clone())).unzip();
+    Codec::keys(&types).encode(&key, columns[0].len())
+}
+
+/// The keys of these slices, as the coordinator is told them.
+pub(crate) fn summarize_keys(table: &Table, slices: &[Vec<ArrayRef>]) -> Keys {
+    let mut keys = Keys::Hashes(Vec::new());
+    slices.iter().for_each(|columns| add_keys(&mut keys, table, columns));
+    keys
+}
+
+fn add_keys(keys: &mut Keys, table: &Table, columns: &[ArrayRef]) {
+    match keys {
+        Keys::Hashes(hashes) if table.key.is_some() && hashes.len() + columns[0].len() <= LISTED_KEYS_MAX => {
+            hashes.extend(encode_keys(table, columns).iter().map(|key| key_hash(key) as u32));
+            hashes.sort_unstable();
+        }
+        _ => *keys = Keys::Any,
     }
 }
 

@@ -25,6 +25,12 @@ pub enum Request {
     Sync(Ticket),
     /// Asks what an append-only table retains. The answer is a [`Notice::Retained`], and not a verdict.
     Retained(Ticket, TableId),
+    /// The verdict is `Applied` with the newest sealed epoch once the lock is held, or `Conflict` after too long a wait.
+    Lock(Ticket, Lock),
+    /// Gives up a lock, or the wait for it. It has no answer.
+    Unlock(LockId),
+    /// The verdict is `Applied` with an epoch after which nothing has been written to these tables.
+    LastWrite(Ticket, Vec<TableId>),
 }
 
 /// Pairs a verdict with its request, on one connection.
@@ -39,6 +45,49 @@ pub struct Batch {
     /// Other producers whose positions are set if the batch applies, whatever they were. A source records in them what
     /// must be sealed together with its rows, such as which tables it has copied.
     pub marks: Vec<(Arc<str>, u64)>,
+    /// The keys that it writes.
+    pub keys: Keys,
+    /// Present if its rows were computed from those that they replace.
+    pub read: Option<Read>,
+}
+
+/// Some keys of a table, or more than those.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub enum Keys {
+    #[default]
+    Any,
+    /// The keys with these hashes, which are sorted.
+    Hashes(Vec<u32>),
+}
+
+impl Keys {
+    pub fn overlap(&self, other: &Keys) -> bool {
+        match (self, other) {
+            (Keys::Any, Keys::Any) => true,
+            (Keys::Any, Keys::Hashes(hashes)) | (Keys::Hashes(hashes), Keys::Any) => !hashes.is_empty(),
+            (Keys::Hashes(these), Keys::Hashes(those)) => these.iter().any(|hash| those.binary_search(hash).is_ok()),
+        }
+    }
+}
+
+/// What a statement's batch depends on.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Read {
+    /// If one of the batch's keys may have been written after this epoch, the verdict is `Conflict`.
+    pub epoch: Epoch,
+    /// The statement's own lock, which ends when the batch is judged.
+    pub lock: Option<LockId>,
+}
+
+/// Drawn at random by a gateway.
+pub type LockId = u64;
+
+/// While it is held, other batches that write these keys wait. The coordinator may drop it at any time.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lock {
+    pub id: LockId,
+    pub table: TableId,
+    pub keys: Keys,
 }
 
 impl Batch {
@@ -166,6 +215,7 @@ pub enum Verdict {
     },
     /// No such table, or no such worker.
     Unknown,
+    /// Something else came first, and nothing was applied.
     Conflict,
     /// It waited too long for room in an epoch, and was not applied.
     Overloaded,

@@ -34,6 +34,8 @@ pub struct Write {
     /// Yields all of the table's columns, in their types. The caller must still check `NOT NULL`. For a plain `INSERT
     /// .. VALUES` it is one `Op::Values`, with the rows in the order written.
     pub plan: Plan,
+    /// Whether the caller must refuse two rows with one key, as `ON CONFLICT DO UPDATE` does.
+    pub needs_distinct_keys: bool,
 }
 
 /// What an `EXPLAIN` shows.

@@ -1,8 +1,9 @@
 //! A session's settings. Each is obeyed, or changes nothing that Freshet does, or is refused.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
+use freshet_protocol::{Epoch, TableId};
 use freshet_scalar::Zone;
 
 use crate::{Condition, Error, Result};
@@ -82,6 +83,8 @@ const HARMLESS: &[(&str, &str, Rule)] = &[
 const SETTINGS_MAX: usize = 128;
 /// The longest that a setting's name and value may be together.
 const SETTING_BYTES_MAX: usize = 1024;
+/// Beyond this many savepoints the oldest is forgotten, since some drivers set one for each statement and release none.
+const SAVEPOINTS_MAX: usize = 64;
 
 fn all_known() -> impl Iterator<Item = &'static (&'static str, &'static str, Rule)> {
     REPORTED.iter().chain(UNREPORTED).chain(HARMLESS)
@@ -110,7 +113,9 @@ pub enum Control {
     Begin(Vec<Assignment>),
     Commit,
     Rollback,
-    RollbackToSavepoint,
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
     DiscardAll,
     /// A statement that has nothing to do, such as `REFRESH MATERIALIZED VIEW`.
     Nothing,
@@ -118,14 +123,43 @@ pub enum Control {
 
 type Values = BTreeMap<String, String>;
 
-/// The values of one session's settings, by their names in lower case.
+#[derive(Clone, Debug)]
+struct Savepoint {
+    name: String,
+    session: Values,
+    local: Values,
+    changes: u64,
+}
+
+/// What is known of the present transaction. Outside `BEGIN`, that is the client's present request.
+#[derive(Clone, Debug, Default)]
+struct Transaction {
+    /// After `BEGIN`, the session's values as they were then.
+    before: Option<Values>,
+    /// Oldest first.
+    savepoints: VecDeque<Savepoint>,
+    /// How many of its statements have changed something, or may have. Nothing can undo those.
+    changes: u64,
+    snapshot: Option<Snapshot>,
+}
+
+/// What a transaction sees under `REPEATABLE READ`.
+#[derive(Clone, Debug)]
+pub struct Snapshot {
+    /// The epoch that its first query read.
+    pub epoch: Epoch,
+    /// The tables that it has written since, each with the epoch of its last write, or `None` if others had written the
+    /// table before that.
+    pub written: BTreeMap<TableId, Option<Epoch>>,
+}
+
+/// The values of one session's settings, by their names in lower case, and the transaction that they belong to.
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
     initial: Values,
     session: Values,
     local: Values,
-    /// Inside a transaction, `session` as it was at the start.
-    before_transaction: Option<Values>,
+    transaction: Transaction,
 }
 
 impl Settings {
@@ -136,29 +170,85 @@ impl Settings {
         Ok(())
     }
 
-    /// Carries out a statement. Returns a warning for the client if Freshet does not do exactly what it asks for.
-    pub fn apply(&mut self, control: &Control) -> Result<Option<&'static str>> {
-        let isolation = self.isolation().to_owned();
+    /// Carries out a statement. A `ROLLBACK` fails if it would have to undo a change, but still ends the transaction.
+    pub fn apply(&mut self, control: &Control) -> Result<()> {
+        let find = |name: &String| self.transaction.savepoints.iter().rposition(|savepoint| savepoint.name == *name);
         match control {
             Control::Set(assignments) | Control::Begin(assignments) => {
                 for assignment in assignments.iter() {
                     self.assign(assignment)?;
                 }
                 if let Control::Begin(_) = control {
-                    self.before_transaction.get_or_insert_with(|| self.session.clone());
+                    self.transaction.before.get_or_insert_with(|| self.session.clone());
                 }
             }
             Control::ResetAll | Control::DiscardAll => self.session.clear(),
-            Control::Commit | Control::Rollback => {
-                if let (Some(before), Control::Rollback) = (self.before_transaction.take(), control) {
+            Control::Commit => _ = self.end_transaction(),
+            Control::Rollback => {
+                let Transaction { before, changes, .. } = self.end_transaction();
+                if let Some(before) = before {
                     self.session = before;
                 }
-                self.local.clear();
+                check_undoable(changes)?;
             }
-            Control::RollbackToSavepoint | Control::Nothing => {}
+            Control::Savepoint(name) => {
+                let Transaction { savepoints, changes, .. } = &mut self.transaction;
+                let (session, local) = (self.session.clone(), self.local.clone());
+                savepoints.push_back(Savepoint { name: name.clone(), session, local, changes: *changes });
+                if savepoints.len() > SAVEPOINTS_MAX {
+                    savepoints.pop_front();
+                }
+            }
+            Control::Release(name) => {
+                if let Some(position) = find(name) {
+                    self.transaction.savepoints.truncate(position);
+                }
+            }
+            Control::RollbackTo(name) => {
+                let unknown = || Condition::UNDEFINED_SAVEPOINT.error(format!("savepoint \"{name}\" does not exist"));
+                let position = find(name).ok_or_else(unknown)?;
+                self.transaction.savepoints.truncate(position + 1);
+                let Savepoint { session, local, changes, .. } = self.transaction.savepoints[position].clone();
+                (self.session, self.local) = (session, local);
+                check_undoable(self.transaction.changes - changes)?;
+            }
+            Control::Nothing => {}
         }
-        let warning = "each statement reads a snapshot of its own, also under REPEATABLE READ";
-        Ok((self.isolation() != isolation && self.isolation() == "repeatable read").then_some(warning))
+        Ok(())
+    }
+
+    fn end_transaction(&mut self) -> Transaction {
+        self.local.clear();
+        std::mem::take(&mut self.transaction)
+    }
+
+    /// Whether `BEGIN` has started a transaction that has not ended.
+    pub fn is_in_transaction(&self) -> bool {
+        self.transaction.before.is_some()
+    }
+
+    /// Records that a statement has changed rows or the catalog, or may have.
+    pub fn note_change(&mut self) {
+        self.transaction.changes += 1;
+    }
+
+    /// Records that a query has read this epoch. Under `REPEATABLE READ`, the first one fixes the snapshot.
+    pub fn note_query(&mut self, epoch: Epoch) {
+        if self.is_repeatable_read() {
+            self.transaction.snapshot.get_or_insert(Snapshot { epoch, written: BTreeMap::new() });
+        }
+    }
+
+    /// Records a write in [`Snapshot::written`], if there is a snapshot.
+    pub fn note_write(&mut self, table: TableId, epoch: Option<Epoch>) {
+        if let Some(snapshot) = &mut self.transaction.snapshot {
+            snapshot.written.insert(table, epoch);
+        }
+    }
+
+    /// The transaction's snapshot, if it has taken one.
+    pub fn snapshot(&self) -> Option<&Snapshot> {
+        self.transaction.snapshot.as_ref()
     }
 
     pub(crate) fn assign(&mut self, Assignment { name, value, is_local }: &Assignment) -> Result<()> {
@@ -186,8 +276,8 @@ impl Settings {
 
     /// Ends an implicit transaction: discards the values of `SET LOCAL`, unless an explicit transaction is open.
     pub fn end_exchange(&mut self) {
-        if self.before_transaction.is_none() {
-            self.local.clear();
+        if !self.is_in_transaction() {
+            self.end_transaction();
         }
     }
 
@@ -240,9 +330,19 @@ impl Settings {
         self.value("search_path").split(',').any(|schema| schema.trim().trim_matches('"') == "public")
     }
 
-    fn isolation(&self) -> &str {
-        self.value("transaction_isolation")
+    /// Whether the transaction's isolation level is `REPEATABLE READ`.
+    pub fn is_repeatable_read(&self) -> bool {
+        self.value("transaction_isolation") == "repeatable read"
     }
+}
+
+fn check_undoable(changes: u64) -> Result<()> {
+    if changes == 0 {
+        return Ok(());
+    }
+    Err(Condition::CANNOT_ROLL_BACK
+        .error("ROLLBACK can't undo a write or DDL, since each statement takes effect by itself")
+        .hint("The changes remain. Undo them with statements of your own."))
 }
 
 fn unrecognized(name: &str) -> Error {

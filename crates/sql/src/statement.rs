@@ -4,7 +4,7 @@ use freshet_plan::{Expr, Relation, SortKey};
 use freshet_protocol::work::Operation;
 use freshet_scalar::text::{quote_identifier, quote_literal};
 
-use crate::bind::{Binder, Query};
+use crate::bind::{Binder, Query, updates_on_conflict};
 use crate::explain::explain;
 use crate::optimize::optimize;
 use crate::rel::Context;
@@ -16,7 +16,8 @@ pub fn plan(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<C
     let catalog = context.catalog;
     let write = |(table, rel, row), operation| {
         let plan = optimize(context, rel, row)?.plan;
-        Ok(Command::Write(Write { table, operation, plan }))
+        let needs_distinct_keys = matches!(syntax, Syntax::Insert(insert) if updates_on_conflict(insert));
+        Ok(Command::Write(Write { table, operation, plan, needs_distinct_keys }))
     };
     let explained = |query: Query| {
         Ok(Command::Explain(Explain::Text(explain(catalog, &optimize(context, query.rel, query.outputs)?.plan))))

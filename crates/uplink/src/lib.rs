@@ -23,7 +23,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_net::{Clock, Network};
-use freshet_protocol::gateway::{BuildChange, CatalogChange, PoolRules, Request, TableRules, Ticket, Verdict, Write};
+use freshet_protocol::gateway::{
+    BuildChange, CatalogChange, Lock, LockId, PoolRules, Request, TableRules, Ticket, Verdict, Write,
+};
 use freshet_protocol::results::{Answer, Question, Shortfall, Source};
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Generation, Kind, Name, Rank, TableId, Timestamp, Vnode};
 use freshet_store::{Block, Store};
@@ -184,6 +186,24 @@ impl Uplink {
     /// Afterwards [`Uplink::cluster`] knows every epoch that any gateway had acknowledged before the call.
     pub async fn sync(&self) -> Result<(), Unanswered> {
         self.request(Request::Sync).await.map(drop)
+    }
+
+    /// Waits for a lock. Call [`Uplink::unlock`] afterwards, whatever the outcome.
+    pub async fn lock(&self, lock: Lock) -> Result<Verdict, Unanswered> {
+        self.request(move |ticket| Request::Lock(ticket, lock)).await
+    }
+
+    /// If this does not reach the leader, the lock expires.
+    pub fn unlock(&self, id: LockId) {
+        self.command(Command::Tell(Request::Unlock(id)));
+    }
+
+    /// An epoch after which nothing has been written to these tables.
+    pub async fn last_write(&self, tables: Vec<TableId>) -> Result<Epoch, Unanswered> {
+        match self.request(move |ticket| Request::LastWrite(ticket, tables)).await? {
+            Verdict::Applied(epoch) => Ok(epoch),
+            _ => Err(Unanswered::Unknown),
+        }
     }
 
     /// A handle whose questions go to these pools, in place of the default pool. Each of them must be able to answer.

@@ -23,6 +23,8 @@ const TICK: Duration = Duration::from_millis(100);
 pub(crate) enum Command {
     Ingest(Upload, Waiter),
     Request(Unsent, Waiter),
+    /// A request that has no answer, and may be lost.
+    Tell(Request),
     Ask(Name, Question, Audience, oneshot::Sender<Answers>),
 }
 
@@ -95,6 +97,7 @@ impl Node {
         match command {
             Command::Ingest(upload, waiter) => self.segments.push(upload, waiter, Instant::now()),
             Command::Request(request, waiter) => self.requests.push(request, waiter, Instant::now()),
+            Command::Tell(request) => self.link.send(&mut self.network, Message::Request(request)),
             Command::Ask(pool, question, audience, reply) => self.questions_of(pool).ask(question, audience, reply),
         }
     }

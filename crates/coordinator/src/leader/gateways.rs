@@ -16,6 +16,7 @@ impl Leader {
         let sealed = self.ledger.sealed().epoch;
         match request {
             Request::Hello(name) => {
+                self.sealer.locks.hear_from(now, peer);
                 if self.gateways.insert(peer.clone()) {
                     tracing::info!(%name, "a gateway has connected");
                     self.welcome(now, peer);
@@ -26,6 +27,12 @@ impl Leader {
             }
             Request::Alter(ticket, change) => self.sealer.alter((peer.clone(), ticket), change),
             Request::Sync(ticket) => self.sealer.verdicts.push(((peer.clone(), ticket), Verdict::Applied(sealed))),
+            Request::Lock(ticket, lock) => self.sealer.locks.ask(now, (peer.clone(), ticket), lock),
+            Request::Unlock(id) => self.sealer.locks.release(id),
+            Request::LastWrite(ticket, tables) => {
+                let last = self.sealer.last_write(&tables, &self.ledger);
+                self.sealer.verdicts.push(((peer.clone(), ticket), Verdict::Applied(last)));
+            }
             // The ledger is durable, so even a deposed leader's answer is right for the epochs that it covers.
             Request::Retained(ticket, table) => {
                 self.notify([peer], &Notice::Retained(ticket, self.ledger.retained(table).map(Arc::new)));

@@ -101,7 +101,7 @@ mod tests {
             slices,
             newest: None,
         }];
-        Batch { sequence, writes, marks: Vec::new() }
+        Batch { sequence, writes, ..Batch::default() }
     }
 
     #[test]

@@ -4,6 +4,7 @@
 
 mod admission;
 mod build;
+mod conflicts;
 mod fairness;
 mod pacing;
 mod row_cost;
@@ -12,13 +13,16 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_protocol::gateway::{Batch, BuildChange, CatalogChange, Sequence, TableRules, Ticket, Verdict, Write};
+use freshet_protocol::gateway::{
+    Batch, BuildChange, CatalogChange, Keys, Sequence, TableRules, Ticket, Verdict, Write,
+};
 use freshet_protocol::work::{Input, Work};
 use freshet_protocol::{CatalogRef, CatalogVersion, Epoch, ObjectKey, Peer, TableId, Timestamp};
 use tokio::time::Instant;
 
 pub use admission::{Admission, Restraint};
 pub use build::Builder;
+use conflicts::{Locks, Writes};
 use fairness::{Turn, Turns};
 pub use pacing::{Activity, Pacing};
 
@@ -63,6 +67,8 @@ pub struct Sealer {
     /// Offers that skip ahead of their producer's next batch.
     early: Vec<Offer>,
     changes: VecDeque<(Asker, CatalogChange)>,
+    writes: Writes,
+    pub locks: Locks,
     last: Instant,
     epoch_interval: Duration,
     orphan_epochs: u64,
@@ -91,6 +97,8 @@ impl Sealer {
             oldest: None,
             early: Vec::new(),
             changes: VecDeque::new(),
+            writes: Writes::default(),
+            locks: Locks::default(),
             last: now,
             epoch_interval: config.epoch_interval,
             orphan_epochs: config.orphan_epochs,
@@ -109,6 +117,12 @@ impl Sealer {
 
     pub fn alter(&mut self, asker: Asker, change: CatalogChange) {
         self.changes.push_back((asker, change));
+    }
+
+    /// An epoch after which nothing has been written to these tables.
+    pub fn last_write(&mut self, tables: &[TableId], ledger: &Ledger) -> Epoch {
+        self.writes.begin_after(ledger.sealed().epoch);
+        tables.iter().map(|table| self.writes.last(*table, &Keys::Any)).max().unwrap_or_default()
     }
 
     /// How long the oldest batch has waited.
@@ -131,6 +145,10 @@ impl Sealer {
             self.refuse_overdue(now);
         }
         let before = ledger.sealed();
+        self.writes.begin_after(before.epoch);
+        self.verdicts.extend(self.locks.grant(now, before.epoch, |lock, asked| {
+            self.offers.iter().any(|offer| offer.since < asked && conflicts::covers(lock, &offer.batch))
+        }));
         let (epoch, open) = (before.epoch.next(), before.epoch.0 - admission.computed().max(self.replica_computed).0);
         let change = self.next_change(ledger, epoch);
         let room = admission.room(now);
@@ -226,10 +244,13 @@ impl Sealer {
         admission: &Admission,
     ) -> Intake {
         let (mut intake, epoch) = (Intake::default(), ledger.sealed().epoch.next());
+        if let Some(tables) = new_tables {
+            self.writes.retain(|table| tables.iter().any(|rules| rules.id == table));
+        }
         let overdue = |offer: &Offer| now - offer.since > EARLY_WAIT_MAX;
         let given_up: Vec<Offer> = self.early.extract_if(.., |offer| overdue(offer)).collect();
         given_up.into_iter().for_each(|offer| self.offers.push_front(offer));
-        // A producer's batches keep their order, so one that waits for memory keeps the later ones waiting too.
+        // A producer's batches keep their order, so one that waits for memory or a lock keeps the later ones waiting too.
         let (mut waiting, mut waiting_producers) = (Vec::new(), BTreeSet::new());
         while intake.rows < room
             && let Some(offer) = self.next_offer(now)
@@ -237,10 +258,18 @@ impl Sealer {
             let producer = offer.batch.sequence.as_ref().map(|sequence| sequence.producer.clone());
             let stopped = offer.batch.writes.iter().map(|write| write.table).find(|table| ledger.is_stopped(*table));
             let is_behind = producer.as_ref().is_some_and(|producer| waiting_producers.contains(producer));
-            if is_behind || stopped.is_none() && !admission.has_memory_for(&offer.batch) {
+            // A statement does not wait behind a lock, since what it has read would be out of date by then.
+            let is_locked_out = offer.batch.read.is_none() && self.locks.block(&offer.batch);
+            if is_behind || is_locked_out || stopped.is_none() && !admission.has_memory_for(&offer.batch) {
                 waiting_producers.extend(producer);
                 waiting.push(offer);
                 continue;
+            }
+            if let Some(lock) = offer.batch.read.and_then(|read| read.lock) {
+                // The batches that waited for it follow in this epoch, before the next lock is granted.
+                self.locks.release(lock);
+                waiting_producers.clear();
+                waiting.drain(..).rev().for_each(|offer| self.offers.push_front(offer));
             }
             let misplaced = offer.batch.sequence.as_ref().and_then(|sequence| intake.misplaced(sequence, ledger));
             let first = offer.batch.sequence.as_ref().map_or(0, |sequence| sequence.first);
@@ -261,6 +290,7 @@ impl Sealer {
                 None if !exists => Verdict::Unknown,
                 None if let Some(table) = stopped => Verdict::Stopped(table),
                 None if batch.slices().any(|slice| self.is_too_old(slice.extent.object, ledger)) => Verdict::Overloaded,
+                None if self.writes.conflict_with(&batch) || self.locks.block(&batch) => Verdict::Conflict,
                 None => {
                     let follows = |early: &Offer| {
                         let sequences = early.batch.sequence.as_ref().zip(batch.sequence.as_ref());
@@ -271,6 +301,7 @@ impl Sealer {
                     if let Some(next) = self.early.iter().position(follows) {
                         self.offers.push_front(self.early.swap_remove(next));
                     }
+                    self.writes.record(&batch, epoch);
                     intake.push(batch, ledger);
                     self.verdicts.push((asker, Verdict::Applied(epoch)));
                     continue;
@@ -329,7 +360,7 @@ impl Intake {
         }
     }
 
-    fn push(&mut self, Batch { sequence, writes, marks }: Batch, ledger: &Ledger) {
+    fn push(&mut self, Batch { sequence, writes, marks, .. }: Batch, ledger: &Ledger) {
         for write in writes {
             self.write(write, ledger);
         }

@@ -1,3 +1,5 @@
+use freshet_protocol::gateway::{Lock, LockId, Read};
+use freshet_protocol::work::{Operation, Slice};
 use freshet_protocol::{Extent, Kind, Term};
 
 use super::*;
@@ -26,12 +28,13 @@ impl Bench {
     }
 
     fn alter(&mut self, build: BuildChange) -> Verdict {
+        self.define(Vec::new(), build)
+    }
+
+    fn define(&mut self, tables: Vec<TableRules>, build: BuildChange) -> Verdict {
         let extent = Extent { object: ObjectKey { kind: Kind::Catalog, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
         let base = self.ledger.sealed().catalog.version;
-        self.sealer.alter(
-            (Peer::Accepted(0), 0),
-            CatalogChange { base, extent, tables: Vec::new(), pools: Vec::new(), build },
-        );
+        self.sealer.alter((Peer::Accepted(0), 0), CatalogChange { base, extent, tables, pools: Vec::new(), build });
         self.seal(Timestamp(0));
         self.sealer.verdicts.pop().expect("it was judged").1
     }
@@ -57,4 +60,89 @@ fn a_build_that_has_ended_can_not_be_cancelled() {
     assert_eq!(bench.alter(BuildChange::Cancel), Verdict::Conflict);
     assert_eq!(bench.ledger.sealed().catalog.version, CatalogVersion(1));
     assert_eq!(bench.alter(BuildChange::Keep), Verdict::Applied(Epoch(3)));
+}
+
+const TABLE: TableId = TableId(1);
+const GATEWAY: Peer = Peer::Accepted(0);
+
+impl Bench {
+    /// With one table, at epoch 1.
+    fn with_table() -> Bench {
+        let mut bench = Bench::new();
+        let (altered, resumed) = Default::default();
+        let rules = TableRules { id: TABLE, retention: None, altered, watermark_delay: None, resumed };
+        assert_eq!(bench.define(vec![rules], BuildChange::Keep), Verdict::Applied(Epoch(1)));
+        bench
+    }
+
+    /// Offers a batch of one row. `read` is the epoch that its statement has read, and its lock.
+    fn write(&mut self, ticket: Ticket, keys: Keys, read: Option<(u64, Option<LockId>)>) {
+        let extent = Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
+        let (slices, operation) = (vec![Slice { extent, rows: 1 }], Operation::Insert);
+        let writes = vec![Write { table: TABLE, altered: Default::default(), operation, slices, newest: None }];
+        let read = read.map(|(epoch, lock)| Read { epoch: Epoch(epoch), lock });
+        self.sealer.offer(self.now, (GATEWAY, ticket), Batch { writes, keys, read, ..Batch::default() });
+    }
+
+    fn lock(&mut self, id: LockId, keys: Keys) {
+        self.sealer.locks.ask(self.now, (GATEWAY, id), Lock { id, table: TABLE, keys });
+    }
+
+    /// Seals an epoch, and gives the tickets that were applied and those that met a conflict.
+    fn judge(&mut self) -> (Vec<Ticket>, Vec<Ticket>) {
+        self.seal(Timestamp(0));
+        let verdicts = std::mem::take(&mut self.sealer.verdicts);
+        let (conflicts, applied): (Vec<_>, Vec<_>) = verdicts.iter().partition(|(_, it)| *it == Verdict::Conflict);
+        assert!(applied.iter().all(|(_, verdict)| matches!(verdict, Verdict::Applied(_))), "{verdicts:?}");
+        let tickets = |verdicts: Vec<&(Asker, Verdict)>| verdicts.iter().map(|((_, ticket), _)| *ticket).collect();
+        (tickets(applied), tickets(conflicts))
+    }
+}
+
+fn key(hash: u32) -> Keys {
+    Keys::Hashes(vec![hash])
+}
+
+#[test]
+fn concurrent_writes_lost_no_more_since_only_the_first_writer_of_a_key_applies() {
+    let mut bench = Bench::with_table();
+    for (ticket, hash) in [(1, 7), (2, 7), (3, 8)] {
+        bench.write(ticket, key(hash), Some((1, None)));
+    }
+    assert_eq!(bench.judge(), (vec![1, 3], vec![2]));
+    bench.write(4, Keys::Any, Some((1, None)));
+    bench.write(5, key(7), Some((2, None)));
+    bench.write(6, Keys::Any, None);
+    bench.write(7, key(9), Some((2, None)));
+    assert_eq!(bench.judge(), (vec![5, 6], vec![4, 7]));
+}
+
+#[test]
+fn a_new_leader_refuses_a_statement_that_read_before_the_last_epoch_of_the_old_one() {
+    let mut bench = Bench::with_table();
+    bench.write(1, key(7), None);
+    bench.judge();
+    bench.sealer = Bench::new().sealer;
+    bench.write(2, key(7), Some((1, None)));
+    bench.write(3, key(7), Some((2, None)));
+    assert_eq!(bench.judge(), (vec![3], vec![2]));
+}
+
+#[test]
+fn a_lock_holds_back_only_its_keys_and_the_batches_that_waited_go_before_the_next_lock() {
+    let mut bench = Bench::with_table();
+    bench.lock(10, key(7));
+    bench.lock(11, key(7));
+    assert_eq!(bench.judge(), (vec![10], vec![]));
+    bench.write(1, Keys::Any, None);
+    bench.write(2, key(8), None);
+    bench.write(3, key(7), Some((2, None)));
+    assert_eq!(bench.judge(), (vec![2], vec![3]));
+    bench.sealer.locks.hear_from(bench.now, &GATEWAY);
+    bench.write(4, key(7), Some((1, Some(10))));
+    assert_eq!(bench.judge(), (vec![4, 1], vec![]));
+    assert_eq!(bench.judge(), (vec![11], vec![]));
+
+    bench.write(5, key(7), None);
+    assert_eq!(bench.judge(), (vec![5], vec![]), "a gateway that falls silent loses its lock");
 }

@@ -100,6 +100,7 @@ impl IntoResponse for Error {
                 error["expected_seq"] = expected.into();
                 (StatusCode::CONFLICT, None)
             }
+            Kind::Conflict | Kind::PartlyApplied => (StatusCode::CONFLICT, None),
             Kind::Overloaded => (StatusCode::TOO_MANY_REQUESTS, Some((RETRY_AFTER, "1"))),
             Kind::Unavailable => (StatusCode::SERVICE_UNAVAILABLE, None),
             Kind::Internal => (StatusCode::INTERNAL_SERVER_ERROR, None),

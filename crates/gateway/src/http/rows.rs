@@ -29,22 +29,33 @@ pub(super) async fn ingest(
     headers: HeaderMap,
     body: Body,
 ) -> Result<Json<Acknowledgement>> {
-    let (upload, client) = (Upload::new(&headers, body, BATCH_BYTES_MAX)?, client.to_string());
-    let length = upload.length;
-    let admit = async {
-        let (mut destination, format) = (destination(table?.0, &parameters)?, format(&headers)?);
-        grant.scope(&mut destination)?;
-        Ok((gateway.admit(destination, &client, length).await?, format))
+    let upload = Upload::new(&headers, body, BATCH_BYTES_MAX);
+    let destination = table.map_err(Error::from).and_then(|table| {
+        let mut destination = destination(table.0, &parameters)?;
+        grant.scope(&mut destination).map(|()| destination)
+    });
+    let sequence = destination.as_ref().ok().and_then(|destination| destination.sequence.clone());
+    let receive = async {
+        let upload = upload?;
+        let length = upload.length;
+        let admit = async {
+            let (destination, format) = (destination?, format(&headers)?);
+            Ok((gateway.admit(destination, &client.to_string(), length).await?, format))
+        };
+        match admit.await {
+            Ok((mut admission, format)) => {
+                let body = upload.read(&gateway, &grant, |bytes| admission.grow_to(bytes)).await?;
+                admission.ingest(format, body).await
+            }
+            Err(error) => {
+                upload.discard().await;
+                Err(error)
+            }
+        }
     };
-    match admit.await {
-        Ok((mut admission, format)) => {
-            let body = upload.read(&gateway, &grant, |bytes| admission.grow_to(bytes)).await?;
-            admission.ingest(format, body).await.map(Json)
-        }
-        Err(error) => {
-            upload.discard().await;
-            Err(error)
-        }
+    match (receive.await, sequence) {
+        (Err(refusal), Some(sequence)) => gateway.unless_duplicate(sequence, refusal).await.map(Json),
+        (outcome, _) => outcome.map(Json),
     }
 }
 

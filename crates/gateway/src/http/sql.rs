@@ -10,6 +10,7 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use freshet_formats::JsonRows;
 use freshet_protocol::Epoch;
+use freshet_sql::Parameter;
 use futures::stream;
 use serde_json::json;
 
@@ -17,7 +18,7 @@ use super::Parameters;
 use super::body::Upload;
 use super::reply::in_pieces;
 use crate::limits::hold_text;
-use crate::{Error, Gateway, Grant, Kind, Outcome, Result, Rows};
+use crate::{Error, Gateway, Grant, Kind, Outcome, Result, Rows, Session};
 
 /// Room for tens of thousands of views.
 const SQL_BYTES_MAX: usize = 8 * 1024 * 1024;
@@ -39,7 +40,11 @@ pub(super) async fn run(
     let not_text = |_| Error::new(Kind::Invalid, "character_not_in_repertoire", "the SQL is not UTF-8");
     let mut session = gateway.session(client.to_string(), Epoch(parameters.number("min_epoch")?.unwrap_or(0)), grant);
     let (sql, values) = (String::from_utf8(sql.into()).map_err(not_text)?, parameters.values("params")?);
-    let outcome = match session.point_query(&sql, &values).await {
+    respond(&gateway, &mut session, sql, &values).await.map_err(|error| session.explain_failure(error))
+}
+
+async fn respond(gateway: &Gateway, session: &mut Session, sql: String, values: &[Parameter]) -> Result<Response> {
+    let outcome = match session.point_query(&sql, values).await {
         Some(rows) => Outcome::Rows(rows.into()),
         None => match session.parse(sql).await? {
             none if none.is_empty() => {
@@ -47,7 +52,7 @@ pub(super) async fn run(
             }
             statements if values.is_empty() => session.run_script(statements).await?,
             statements => match &statements[..] {
-                [statement] if !statement.is_ddl() => session.run(statement, &values).await?,
+                [statement] if !statement.is_ddl() => session.run(statement, values).await?,
                 _ => return Err(super::invalid("`params` is for one statement, which is no DDL")),
             },
         },

@@ -1,7 +1,7 @@
 //! One client's connection: handles its messages in order, and implements the simple query protocol.
 //!
-//! There are no transactions. `BEGIN` and `COMMIT` only decide how long cursors and settings live, since drivers rely
-//! on that.
+//! Each statement takes effect by itself. `BEGIN` and `COMMIT` only decide how long cursors, settings and a snapshot
+//! live, and a `ROLLBACK` that would have to undo a change is an error.
 
 use std::collections::HashMap;
 use std::net::IpAddr;
@@ -46,8 +46,6 @@ pub struct Connection {
     pub prepared: HashMap<String, Prepared>,
     /// The open portals, by name. A cursor is a portal too.
     pub portals: HashMap<String, Portal>,
-    /// `None` outside a transaction. Inside one, whether anything has been changed since `BEGIN`.
-    pub transaction: Option<bool>,
     text_memory: Claim,
 }
 
@@ -59,19 +57,7 @@ impl Connection {
         session.settings = settings;
         let (prepared, portals) = Default::default();
         let text_memory = front.gateway.memory.text.claim();
-        Connection {
-            text_memory,
-            front,
-            wire,
-            client,
-            grant,
-            reported,
-            session,
-            cancel,
-            prepared,
-            portals,
-            transaction: None,
-        }
+        Connection { text_memory, front, wire, client, grant, reported, session, cancel, prepared, portals }
     }
 
     pub async fn run(mut self) {
@@ -106,7 +92,10 @@ impl Connection {
             self.wire.holding = None;
             let outcome = outcome.and_then(|()| self.account_for_statements());
             failed = match outcome {
-                Err(Fault::Refused(error)) => self.wire.send_error("ERROR", &error).await.map(|()| !ends_exchange)?,
+                Err(Fault::Refused(error)) => {
+                    let error = self.session.explain_failure(error);
+                    self.wire.send_error("ERROR", &error).await.map(|()| !ends_exchange)?
+                }
                 outcome => outcome.map(|()| false)?,
             };
             if ends_exchange {
@@ -146,17 +135,18 @@ impl Connection {
     }
 
     async fn ready(&mut self) -> Result<()> {
-        if self.transaction.is_none() {
+        let is_in_transaction = self.session.settings.is_in_transaction();
+        if !is_in_transaction {
             self.portals.retain(|_, portal| portal.is_held);
         }
-        self.session.settings.end_exchange();
+        self.session.end_exchange();
         for ((name, value), known) in self.session.settings.reported().zip(&mut self.reported) {
             if value != known {
                 value.clone_into(known);
                 self.wire.send(ParameterStatus::new(name.into(), value.into())).await?;
             }
         }
-        let status = if self.transaction.is_some() { TransactionStatus::Transaction } else { TransactionStatus::Idle };
+        let status = if is_in_transaction { TransactionStatus::Transaction } else { TransactionStatus::Idle };
         self.wire.send(ReadyForQuery::new(status)).await
     }
 
@@ -175,7 +165,6 @@ impl Connection {
                 [statement] => self.simple_statement(statement).await?,
                 // Consecutive DDL statements are applied as one change of the catalog, with one backfill.
                 ddl => {
-                    self.note_change();
                     unless_cancelled(&self.cancel, &mut self.wire, self.session.run_script(ddl.to_vec())).await?;
                     for statement in ddl {
                         self.wire.send(CommandComplete::new(statement.tag().into())).await?;
@@ -192,11 +181,6 @@ impl Connection {
             self.describe_portal(&mut portal).await?;
         }
         self.run_portal(&mut portal, None).await
-    }
-
-    pub fn note_change(&mut self) {
-        let may_change = self.session.settings.check_writable("").is_ok();
-        self.transaction = self.transaction.map(|has_changed| has_changed || may_change);
     }
 }
 
@@ -219,6 +203,5 @@ pub async fn unless_cancelled<T>(
 }
 
 pub fn cancelled() -> Fault {
-    let hint = "If it was to change something, it may still do so.";
-    refusal("57014", "canceling statement due to user request").hint(hint).into()
+    refusal("57014", "canceling statement due to user request").hint("Nothing was applied.").into()
 }

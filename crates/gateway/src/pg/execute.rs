@@ -8,12 +8,12 @@ use freshet_protocol::Epoch;
 use freshet_sql::{Control, Directive, Parameter, Statement};
 use pgwire::messages::data::{FieldDescription, NoData, RowDescription};
 use pgwire::messages::extendedquery::PortalSuspended;
-use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, NoticeResponse};
+use pgwire::messages::response::{CommandComplete, EmptyQueryResponse};
 
 use super::connection::{Connection, unless_cancelled};
 use super::cursor::Cursor;
 use super::transfer::{Encoding, Limit};
-use super::wire::{Result, fields};
+use super::wire::Result;
 use super::{refusal, values};
 use crate::{LiveSql, Outcome};
 
@@ -221,35 +221,24 @@ impl Connection {
     /// Runs a statement that returns no rows. Returns the number of rows that it wrote.
     async fn change(&mut self, statement: &Statement, parameters: &[Parameter]) -> Result<u64> {
         if let Some(control) = statement.control() {
-            return self.control(control).await.map(|()| 0);
+            return self.control(control).map(|()| 0);
         }
-        self.note_change();
         match unless_cancelled(&self.cancel, &mut self.wire, self.session.run(statement, parameters)).await? {
             Outcome::Done { rows, .. } => Ok(rows),
             Outcome::Rows(_) => Ok(0),
         }
     }
 
-    async fn control(&mut self, control: &Control) -> Result<()> {
-        let mut warning = self.session.settings.apply(control)?;
-        if matches!(control, Control::Rollback | Control::RollbackToSavepoint) && self.transaction == Some(true) {
-            warning = Some("nothing was rolled back");
-        }
+    fn control(&mut self, control: &Control) -> Result<()> {
         match control {
-            Control::Begin(_) => _ = self.transaction.get_or_insert(false),
-            Control::Commit | Control::Rollback => {
-                self.portals.retain(|_, portal| portal.is_held);
-                self.transaction = None;
-            }
+            Control::Commit | Control::Rollback => self.portals.retain(|_, portal| portal.is_held),
             Control::DiscardAll => {
                 self.portals.clear();
                 self.prepared.clear();
             }
             _ => {}
         }
-        let Some(warning) = warning else { return Ok(()) };
-        let warning = refusal("01000", warning).hint("Each statement takes effect by itself.");
-        self.wire.send(NoticeResponse::new(fields("WARNING", &warning))).await
+        Ok(self.session.settings.apply(control).map_err(crate::Error::from)?)
     }
 
     /// Carries out a directive. Returns the number of rows sent or received.
@@ -260,7 +249,7 @@ impl Connection {
                 let portal = Portal::open(source.tag(), self.open(source, parameters).await?);
                 self.add_portal(
                     cursor.clone(),
-                    Portal { is_held: *with_hold || self.transaction.is_none(), ..portal },
+                    Portal { is_held: *with_hold || !self.session.settings.is_in_transaction(), ..portal },
                 )?;
             }
             Directive::Fetch { cursor: name, count } => {

@@ -170,20 +170,19 @@ impl Connection {
             .map_err(|_| Error::new(Kind::TooSlow, "too_slow", "COPY's data took too long"))??;
 
         self.grant.is_valid()?;
-        self.note_change();
-        let written = admission.ingest_each(move |table, take| {
-            let csv = copy::to_csv(&format, &columns, &zone, &{ body })?;
-            freshet_formats::decode_each(Format::Csv, &csv, table, Operation::Insert, take)
-                .map_err(|error| refusal("22P04", error))
+        let written = self.session.submit(admission, |admission| {
+            admission.ingest_each(move |table, take| {
+                let csv = copy::to_csv(&format, &columns, &zone, &{ body })?;
+                freshet_formats::decode_each(Format::Csv, &csv, table, Operation::Insert, take)
+                    .map_err(|error| refusal("22P04", error))
+            })
         });
         let written = written.await.map_err(|error| match error.kind {
-            Kind::Unavailable => error.hint("The rows may or may not have been written. Look before you try again."),
             Kind::Invalid => {
                 error.hint("No row was stored. Correct the row that the message names, and copy all of the data again.")
             }
             _ => error,
         })?;
-        self.session.follow(written.epoch);
         Ok(written.rows)
     }
 }

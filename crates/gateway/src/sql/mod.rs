@@ -2,6 +2,7 @@
 
 mod define;
 mod explain;
+mod failure;
 mod order;
 mod point;
 mod pools;
@@ -11,6 +12,7 @@ mod rights;
 mod rows;
 mod scan;
 mod select;
+mod snapshot;
 mod swap;
 mod threads;
 mod visible;
@@ -24,10 +26,11 @@ use freshet_delivery::Version;
 use freshet_plan::{Plan, Type, Value};
 use freshet_protocol::{Epoch, Timestamp};
 use freshet_rows::Batch;
-use freshet_sql::{Command, Description, Environment, Explain, Parameter, Settings, Statement};
+use freshet_sql::{Command, Condition, Description, Environment, Explain, Parameter, Settings, Statement};
 use tokio::sync::{Mutex, Semaphore};
 
 pub(crate) use define::Planner;
+use failure::{Created, Effect};
 use rights::{permit, refuse_blind_insert};
 pub use rows::Rows;
 pub(crate) use threads::{Running, StatementThreads};
@@ -72,6 +75,21 @@ pub struct Session {
     grant: Grant,
     /// What `SET` has done.
     pub settings: Settings,
+    /// How many statements of the present request have changed something.
+    changes: u64,
+    /// Whether a change has been handed over, and its outcome is not known yet.
+    is_in_doubt: bool,
+}
+
+/// How far a script has come.
+#[derive(Default)]
+struct Progress {
+    /// The position of the statement that is running.
+    running: usize,
+    /// The DDL among this many statements has been applied.
+    defined: usize,
+    /// What that DDL has made, if it did nothing else and more DDL is to follow.
+    created: Option<Vec<Created>>,
 }
 
 pub enum Outcome {
@@ -85,7 +103,15 @@ pub enum Outcome {
 
 impl Gateway {
     pub fn session(&self, client: String, min_epoch: Epoch, grant: Grant) -> Session {
-        Session { gateway: self.clone(), client, min_epoch, grant, settings: Settings::default() }
+        Session {
+            gateway: self.clone(),
+            client,
+            min_epoch,
+            grant,
+            settings: Settings::default(),
+            changes: 0,
+            is_in_doubt: false,
+        }
     }
 }
 
@@ -112,21 +138,48 @@ impl Session {
         if statements.len() > 1 && !statements.iter().all(Statement::is_ddl) {
             self.rehearse(statements.clone()).await?;
         }
+        let mut progress = Progress::default();
+        let error = match self.run_in_order(&statements, &mut progress).await {
+            Err(error) if self.changes > 0 => error,
+            outcome => return outcome,
+        };
+        // A request's DDL is to apply whole or not at all.
+        let Progress { running, defined, created } = progress;
+        let mut note = String::new();
+        if let Some(created) = created.filter(|created| !created.is_empty() && error.kind != Kind::Unavailable)
+            && self.undo(&created).await.unwrap_or(false)
+        {
+            self.changes -= 1;
+            note = ", and the request's DDL was undone".into();
+        } else if statements[running..defined.max(running)].iter().any(Statement::is_ddl) {
+            note = format!(" after the DDL up to statement {defined} was applied");
+        }
+        if self.changes == 0 {
+            return Err(error);
+        }
+        Err(Error { message: format!("statement {} failed{note}: {error}", running + 1), ..error })
+    }
+
+    async fn run_in_order(&mut self, statements: &[Statement], progress: &mut Progress) -> Result<Outcome> {
         let mut outcome = Outcome::Done { epoch: self.gateway.delivery.visible().epoch, rows: 0 };
-        let mut defined = 0;
         for (index, statement) in statements.iter().enumerate() {
             if let Outcome::Rows(rows) = &mut outcome {
                 while rows.next().await?.is_some() {}
             }
             drop(outcome);
+            progress.running = index;
             outcome = if !statement.is_ddl() {
                 self.run(statement, &[]).await?
-            } else if index < defined {
+            } else if index < progress.defined {
                 Outcome::Done { epoch: self.min_epoch, rows: 0 }
             } else {
-                defined = index + one_change(&statements[index..]);
-                let change = statements[index..defined].iter().filter(|other| other.is_ddl()).cloned().collect();
-                self.define(change).await?
+                let end = index + one_change(&statements[index..]);
+                let change: Arc<[_]> = statements[index..end].iter().filter(|other| other.is_ddl()).cloned().collect();
+                let may_be_undone = progress.defined == 0 && statements[end..].iter().any(Statement::is_ddl);
+                let created = if may_be_undone { self.creations(change.clone()).await? } else { None };
+                let outcome = self.define(change).await?;
+                (progress.defined, progress.created) = (end, created);
+                outcome
             };
         }
         Ok(outcome)
@@ -144,7 +197,10 @@ impl Session {
         };
         tokio::time::timeout(limit, self.run_unlimited(statement, parameters)).await.unwrap_or_else(|_| {
             let error = Error::new(Kind::Invalid, "query_canceled", "canceling statement due to statement timeout");
-            Err(Error { sqlstate: "57014", ..error.hint("If it was to change something, it may still do so.") })
+            Err(Error {
+                sqlstate: "57014",
+                ..error.hint("Nothing was applied. Ask for less, or set a longer timeout.")
+            })
         })
     }
 
@@ -203,7 +259,17 @@ impl Session {
     async fn define(&mut self, statements: Arc<[Statement]>) -> Result<Outcome> {
         self.settings.check_writable(statements[0].tag())?;
         self.grant.may_administer()?;
-        let epoch = self.gateway.define(&self.start()?, statements).await?;
+        let (gateway, running) = (self.gateway.clone(), self.start()?);
+        let version = async || gateway.delivery.catalogs().newest().await.ok().map(|it| it.catalog.version);
+        let before = version().await;
+        self.is_in_doubt = true;
+        let defined = gateway.define(&running, statements).await;
+        self.settle(match &defined {
+            Ok(_) if before.is_none() || version().await != before => Effect::Changed,
+            Err(error) if matches!(error.kind, Kind::Unavailable | Kind::Internal) => Effect::Unknown,
+            _ => Effect::Nothing,
+        });
+        let epoch = defined?;
         self.min_epoch = self.min_epoch.max(epoch);
         Ok(Outcome::Done { epoch, rows: 0 })
     }
@@ -215,7 +281,7 @@ impl Session {
         statement: &Statement,
         parameters: &[Parameter],
     ) -> Result<Outcome> {
-        let (gateway, epoch) = (&self.gateway, self.gateway.delivery.visible().epoch);
+        let (gateway, epoch) = (self.gateway.clone(), self.gateway.delivery.visible().epoch);
         let (catalog, statement, parameters) = (version.clone(), statement.clone(), parameters.to_vec());
         let (grant, settings, tag) = (self.grant.clone(), self.settings.clone(), statement.tag());
         let bind = move |environment: &Environment| Ok(environment.bind(&catalog.catalog, &statement, &parameters)?);
@@ -224,11 +290,16 @@ impl Session {
         refuse_blind_insert(&self.grant, &version.catalog, &command, tag)?;
         self.settings = settings;
         let rows = match command {
-            Command::Select(select) => running.select(version, select, self.min_epoch).await?,
+            Command::Select(select) => {
+                let rows = self.select(running, version, select, self.min_epoch).await?;
+                if tag == "SELECT" {
+                    self.settings.note_query(rows.epoch);
+                }
+                rows
+            }
             Command::Write(write) => {
                 self.settings.check_writable(tag)?;
-                let written = gateway.write(running, version, write, self.min_epoch, &self.client).await?;
-                self.min_epoch = self.min_epoch.max(written.epoch);
+                let written = self.write(running, version, write).await?;
                 return Ok(Outcome::Done { epoch: written.epoch, rows: written.rows });
             }
             Command::Explain(Explain::Text(text)) => Rows::of_text(epoch, "QUERY PLAN", &text),
@@ -256,13 +327,21 @@ impl Session {
             catalog.version = catalog.version.next();
             for run in statements.chunk_by(|a, b| a.is_ddl() && b.is_ddl()) {
                 if run[0].is_ddl() {
-                    freshet_sql::define(&mut catalog, run)?;
+                    if freshet_sql::define(&mut catalog, run)? {
+                        settings.note_change();
+                    }
                 } else if let Some(control) = run[0].control() {
-                    settings.apply(control)?;
+                    settings.apply(control).map_err(|error| match error.condition {
+                        Condition::CANNOT_ROLL_BACK => Error::from(error).hint("No statement of the request was run."),
+                        _ => error.into(),
+                    })?;
                 } else {
                     let command;
                     (command, settings) = in_session(&grant, settings, |it| Ok(it.bind(&catalog, &run[0], &[])?))?;
                     permit(&grant, &catalog, &command)?;
+                    if let Command::Write(_) = command {
+                        settings.note_change();
+                    }
                 }
             }
             Ok(())

@@ -234,7 +234,8 @@ impl Templates {
 impl Session {
     /// The rows of a point query. `None` if the statement must be run in the general way.
     pub async fn point_query(&mut self, sql: &str, parameters: &[Parameter]) -> Option<Rows> {
-        let (parts, running) = (Parts::read(sql)?, self.start().ok()?);
+        let parts = Parts::read(sql).filter(|_| !self.settings.is_repeatable_read())?;
+        let running = self.start().ok()?;
         let catalogs = self.gateway.delivery.catalogs();
         let version = catalogs.newest().await.ok()?;
         // Whether the catalog was the newest is found out meanwhile.

@@ -21,6 +21,7 @@ use freshet_rows::lookup::{Collected, Lookup};
 use freshet_rows::{Batch, Codec};
 use freshet_sql::Select;
 use freshet_uplink::Unread;
+use futures::FutureExt;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -78,7 +79,14 @@ impl Gateway {
 }
 
 impl Running {
-    pub(super) async fn select(&self, version: &Arc<Version>, select: Select, min_epoch: Epoch) -> Result<Rows> {
+    /// Reads the `pinned` epoch if there is one and the workers still keep it, and otherwise one from `min_epoch` on.
+    pub(super) async fn select(
+        &self,
+        version: &Arc<Version>,
+        select: Select,
+        min_epoch: Epoch,
+        mut pinned: Option<Sealed>,
+    ) -> Result<Rows> {
         let gateway = self.gateway();
         let (sources, select) = (sources(&select.plan), Arc::new(select));
         let inputs = self.inputs(version, &select.plan, &sources);
@@ -88,7 +96,10 @@ impl Running {
         let mut routes: Vec<Route> = routes_in(version);
         let mut least = if sources.is_empty() { min_epoch } else { min_epoch.max(version.since) };
         loop {
-            let readable = || patiently(format!("epoch {least}"), gateway.delivery.until_readable(&routes, least));
+            let readable = || {
+                let newest = gateway.delivery.until_readable(&routes, least);
+                patiently(format!("epoch {least}"), newest.map(move |newest| pinned.unwrap_or(newest)))
+            };
             let mut at = readable().await?;
             self.check_policies(version, &inputs, at).await?;
             let by_lookup = match &query {
@@ -112,7 +123,7 @@ impl Running {
             match started {
                 Ok(rows) => return Ok(rows),
                 Err(Stop::Error(error)) => return Err(error),
-                Err(Stop::TooOld) => least = at.epoch.next(),
+                Err(Stop::TooOld) => (least, pinned) = (least.max(at.epoch.next()), None),
             }
             let newest = gateway.delivery.catalogs().newest().await?;
             if sources.iter().any(|(source, _)| is_gone(*source, &newest)) {

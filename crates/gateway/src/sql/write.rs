@@ -1,40 +1,168 @@
 //! `INSERT`, `UPDATE` and `DELETE`: the rows of a query, ingested as one batch.
 //!
-//! The query reads one epoch and the batch lands in a later one, so what others write in between is not seen.
+//! The query reads an epoch that has every write acknowledged so far, and the batch lands in a later one. If it read
+//! the table that it writes, the coordinator refuses the batch when somebody has written one of its keys in between. The
+//! statement then runs again under a lock on those keys, and if need be under a lock on the whole table.
+
+use std::collections::{BTreeSet, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
 
 use arrow::array::Array;
 use freshet_delivery::Version;
-use freshet_plan::{Op, Table};
-use freshet_protocol::Epoch;
+use freshet_limits::Claim;
+use freshet_plan::{Catalog, Op, Relation, Table};
+use freshet_protocol::gateway::{Keys, Lock, LockId, Read, Verdict};
 use freshet_protocol::work::Operation;
+use freshet_protocol::{Epoch, TableId};
 use freshet_rows::Batch;
 use freshet_sql::{Select, Write};
+use freshet_uplink::Uplink;
+use tokio::time::Instant;
 
-use super::Running;
-use crate::{Acknowledgement, Destination, Error, Gateway, Kind, Result};
+use super::failure::Effect;
+use super::select::sources;
+use super::{Running, Session};
+use crate::error::OUTCOME_UNKNOWN;
+use crate::ingest::{encode_keys, summarize_keys, table_changed};
+use crate::{Acknowledgement, Admission, Destination, Error, Gateway, Kind, Result};
 
 /// As for a batch that is sent as such.
 const WRITE_BYTES_MAX: usize = 64 * 1024 * 1024;
+/// After this long, a statement that still meets conflicts is given up.
+const CONFLICT_TIME_MAX: Duration = Duration::from_secs(60);
+
+/// A lock that was asked for. Dropping it releases it.
+pub(super) struct LockGuard {
+    uplink: Uplink,
+    id: LockId,
+}
+
+impl Drop for LockGuard {
+    fn drop(&mut self) {
+        self.uplink.unlock(self.id);
+    }
+}
 
 impl Gateway {
+    /// An epoch that has every write that any gateway has acknowledged.
+    async fn newest_epoch(&self) -> Result<Epoch> {
+        self.uplink.sync().await.map_err(|_| Error::unavailable("no coordinator answered, and nothing was applied"))?;
+        Ok(self.uplink.cluster().sealed_epoch().unwrap_or_default())
+    }
+
+    /// Keeps other writers from these keys, and returns an epoch that has all their writes so far. `None` if the lock
+    /// could not be had for now.
+    pub(super) async fn lock(&self, table: TableId, keys: Keys) -> Option<(LockGuard, Epoch)> {
+        let guard = LockGuard { uplink: self.uplink.clone(), id: rand::random() };
+        match self.uplink.lock(Lock { id: guard.id, table, keys }).await {
+            Ok(Verdict::Applied(epoch)) => Some((guard, epoch)),
+            _ => None,
+        }
+    }
+}
+
+/// The rows that one attempt is to write.
+struct Computed {
+    batches: Vec<Batch>,
+    bytes: usize,
+    /// The epoch that they were computed from.
+    epoch: Epoch,
+    _memory: Claim,
+}
+
+impl Session {
     pub(super) async fn write(
+        &mut self,
+        running: &Running,
+        version: &Arc<Version>,
+        write: Write,
+    ) -> Result<Acknowledgement> {
+        let (gateway, table) = (self.gateway.clone(), &version.catalog.tables[&write.table]);
+        let is_checked = table.key.is_some() && reads_its_target(&version.catalog, &write);
+        let (reads, mut first_conflict, mut lock) = (!sources(&write.plan).is_empty(), None, None::<(LockGuard, _)>);
+        loop {
+            let newest = match &lock {
+                Some((_, epoch)) => *epoch,
+                None if reads => gateway.newest_epoch().await?,
+                None => Epoch(0),
+            };
+            let rows = self.compute(running, version, &write, self.min_epoch.max(newest)).await?;
+            let slices: Vec<_> = rows.batches.into_iter().map(|batch| batch.columns).collect();
+            let keys = summarize_keys(table, &slices);
+
+            let destination = Destination { table: table.name.clone(), operation: write.operation, sequence: None };
+            let mut admission = gateway.admit(destination, &self.client, rows.bytes).await?;
+            let (id, admitted) = admission.table();
+            if (id, admitted.alterations.version) != (write.table, table.alterations.version) {
+                return Err(table_changed(&table.name));
+            }
+            let read = Read { epoch: rows.epoch, lock: lock.as_ref().map(|(guard, _)| guard.id) };
+            admission.read = is_checked.then_some(read);
+            let conflict = match self.submit(admission, |admission| admission.ingest_with(|_| Ok(slices))).await {
+                Err(error) if error.kind == Kind::Conflict => error,
+                outcome => return outcome,
+            };
+            // Under `REPEATABLE READ` it would only read the same rows again.
+            if self.settings.snapshot().is_some()
+                || first_conflict.get_or_insert_with(Instant::now).elapsed() > CONFLICT_TIME_MAX
+            {
+                return Err(conflict);
+            }
+            // A conflict in spite of a lock means that the statement finds other rows each time.
+            let keys = if lock.take().is_some() { Keys::Any } else { keys };
+            lock = gateway.lock(write.table, keys).await;
+        }
+    }
+
+    /// Has `ingest` send an admitted batch, and keeps track of whether that changed anything.
+    pub(crate) async fn submit<F: Future<Output = Result<Acknowledgement>>>(
+        &mut self,
+        admission: Admission,
+        ingest: impl FnOnce(Admission) -> F,
+    ) -> Result<Acknowledgement> {
+        let table = admission.table().0;
+        let has_seen_all = self.has_seen_all_of(table).await?;
+        self.is_in_doubt = true;
+        let written = ingest(admission).await;
+        let effect = match &written {
+            Ok(written) if written.rows > 0 => Effect::Changed,
+            Err(error) if error.sqlstate == OUTCOME_UNKNOWN => Effect::Unknown,
+            _ => Effect::Nothing,
+        };
+        self.settle(effect);
+        if effect != Effect::Nothing {
+            self.settings.note_write(table, written.as_ref().ok().map(|it| it.epoch).filter(|_| has_seen_all));
+        }
+        let written = written.map_err(|error| match error.kind {
+            _ if error.sqlstate == OUTCOME_UNKNOWN => {
+                error.hint("The rows may or may not have been written. Look before you try again.")
+            }
+            Kind::Unavailable => error.hint("Nothing was applied. Try again, on any gateway."),
+            _ => error,
+        })?;
+        self.min_epoch = self.min_epoch.max(written.epoch);
+        Ok(written)
+    }
+
+    async fn compute(
         &self,
         running: &Running,
-        version: &std::sync::Arc<Version>,
-        write: Write,
+        version: &Arc<Version>,
+        write: &Write,
         min_epoch: Epoch,
-        client: &str,
-    ) -> Result<Acknowledgement> {
-        let Write { table: id, operation, plan } = write;
-        let table = &version.catalog.tables[&id];
-        let (mut batches, mut bytes, mut memory) = (Vec::new(), 0, self.memory.statements.claim());
+    ) -> Result<Computed> {
+        let (table, plan) = (&version.catalog.tables[&write.table], &write.plan);
+        let (mut batches, mut bytes, mut epoch) = (Vec::new(), 0, min_epoch);
+        let mut memory = running.gateway().memory.statements.claim();
         // Of two rows with one key the later wins, so rows that are written out keep their order.
-        if let Op::Values(rows) = plan.op {
-            let rows: Vec<_> = rows.into_iter().map(|row| (row, 1)).collect();
+        if let Op::Values(rows) = &plan.op {
+            let rows: Vec<_> = rows.iter().map(|row| (row.clone(), 1)).collect();
             batches.extend(Batch::from_values(&plan.types, &rows).chunks());
         } else {
-            let select = Select { plan, columns: table.columns.clone(), order: Vec::new() };
-            let mut rows = running.select(version, select, min_epoch).await?;
+            let select = Select { plan: plan.clone(), columns: table.columns.clone(), order: Vec::new() };
+            let mut rows = self.select(running, version, select, min_epoch).await?;
+            epoch = rows.epoch;
             while let Some(batch) = rows.next().await? {
                 bytes += batch
                     .columns
@@ -48,21 +176,32 @@ impl Gateway {
                 batches.push(batch);
             }
         }
-        batches.iter().try_for_each(|batch| check_required(table, operation, batch))?;
-
-        let destination = Destination { table: table.name.clone(), operation, sequence: None };
-        let admission = self.admit(destination, client, bytes).await?;
-        if admission.table().0 != id {
-            return Err(Error::new(Kind::NotFound, "undefined_table", format!("\"{}\" was dropped", table.name)));
+        batches.iter().try_for_each(|batch| check_required(table, write.operation, batch))?;
+        if write.needs_distinct_keys {
+            let table = table.clone();
+            batches = running.compute(move || check_distinct(&table, &batches).map(|()| batches)).await?;
         }
-        let written = admission.ingest_with(|_| Ok(batches.into_iter().map(|batch| batch.columns).collect())).await;
-        written.map_err(|error| match error.kind {
-            Kind::Unavailable if error.code == "unavailable" => {
-                error.hint("The rows may or may not have been written. Look before you try again.")
-            }
-            _ => error,
-        })
+        Ok(Computed { batches, bytes, epoch, _memory: memory })
     }
+}
+
+/// The tables that these relations are, or are computed from.
+pub(super) fn tables_behind(catalog: &Catalog, relations: impl Iterator<Item = Relation>) -> BTreeSet<TableId> {
+    let (mut tables, mut seen, mut unvisited) = (BTreeSet::new(), BTreeSet::new(), Vec::from_iter(relations));
+    while let Some(relation) = unvisited.pop() {
+        match relation {
+            Relation::Table(id) => _ = tables.insert(id),
+            Relation::View(id) => {
+                let reads = catalog.views.get(&id).into_iter().flat_map(|view| &view.reads);
+                unvisited.extend(reads.filter(|read| seen.insert(**read)));
+            }
+        }
+    }
+    tables
+}
+
+fn reads_its_target(catalog: &Catalog, write: &Write) -> bool {
+    tables_behind(catalog, sources(&write.plan).into_iter().map(|(source, _)| source.into())).contains(&write.table)
 }
 
 fn check_required(table: &Table, operation: Operation, batch: &Batch) -> Result<()> {
@@ -71,4 +210,15 @@ fn check_required(table: &Table, operation: Operation, batch: &Batch) -> Result<
     let Some(column) = required.iter().find(|column| batch.columns[**column].null_count() > 0) else { return Ok(()) };
     let message = format!("column \"{}\" of \"{}\" can't be NULL", table.columns[*column].name, table.name);
     Err(Error { sqlstate: "23502", ..Error::new(Kind::Invalid, "not_null_violation", message) })
+}
+
+fn check_distinct(table: &Table, batches: &[Batch]) -> Result<()> {
+    let keys: Vec<_> = batches.iter().map(|batch| encode_keys(table, &batch.columns)).collect();
+    let mut seen = HashSet::new();
+    if keys.iter().flat_map(|keys| keys.iter()).all(|key| seen.insert(key)) {
+        return Ok(());
+    }
+    let message = "ON CONFLICT DO UPDATE command cannot affect row a second time";
+    Err(Error { sqlstate: "21000", ..Error::new(Kind::Invalid, "cardinality_violation", message) }
+        .hint("Nothing was applied. Give each key only one row in the statement."))
 }

@@ -12,3 +12,4 @@ mod postgres;
 mod retained;
 mod sql;
 mod subscribe;
+mod writes;

@@ -90,6 +90,21 @@ async fn psycopg_passes_values_errors_cursors_and_subscriptions() {
     futures::future::join_all(["values", "mistakes", "cursors", "subscriptions"].map(run)).await;
 }
 
+async fn psycopg_passes(check: &str) {
+    let mut cluster = Cluster::start("SELECT 1").await;
+    succeeds(psycopg(check, &conninfo(listen(&mut cluster, |_| {}).await, ""))).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rollback_keeps_writes() {
+    psycopg_passes("rollback_keeps_writes").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repeatable_read_is_not() {
+    psycopg_passes("repeatable_read_is_not").await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn the_password_is_a_token_with_its_rights_until_it_is_revoked() {
     let schema = "CREATE TABLE t (n INT); CREATE TABLE u (n INT);

@@ -69,11 +69,50 @@ def mistakes():
     refused(errors.NotNullViolation, db.cursor().executemany, "INSERT INTO t VALUES (%s, %s)", [(1, 1), (2, None), (3, 3)])
     assert db.execute("SELECT * FROM t").fetchall() == [(1, 1)]
 
-    notices, db = [], connect(autocommit=False)
-    db.add_notice_handler(lambda notice: notices.append(notice.message_primary))
-    db.execute("DELETE FROM t")
-    db.rollback()
-    assert notices == ["nothing was rolled back"] and db.execute("TABLE t").fetchall() == []
+
+def rollback_keeps_writes():
+    """A ROLLBACK fails if, and only if, it would have to undo something. It ends the transaction either way."""
+    db = connect()
+    db.execute("CREATE TABLE t (id INT PRIMARY KEY, n INT NOT NULL); INSERT INTO t SELECT generate_series(1, 3), 0")
+    for change in ["DELETE FROM t WHERE id = 1", "CREATE TABLE u (n INT)"]:
+        db.execute("BEGIN")
+        db.execute(change)
+        refused(errors.InvalidTransactionTermination, db.execute, "ROLLBACK")
+        assert db.info.transaction_status == psycopg.pq.TransactionStatus.IDLE
+    refused(errors.InvalidTransactionTermination, db.execute, "DELETE FROM t WHERE id = 2; ROLLBACK")
+
+    db.execute("BEGIN; DELETE FROM t WHERE id = 9; CREATE TABLE IF NOT EXISTS u (n INT)")
+    refused(errors.NotNullViolation, db.execute, "INSERT INTO t VALUES (4, NULL)")
+    db.execute("ROLLBACK")
+
+    db.execute("BEGIN; SAVEPOINT early; UPDATE t SET n = 1; SAVEPOINT late; ROLLBACK TO late")
+    refused(errors.InvalidTransactionTermination, db.execute, "ROLLBACK TO SAVEPOINT early")
+    refused(errors.InvalidSavepointSpecification, db.execute, "ROLLBACK TO late")
+    db.execute("COMMIT; ROLLBACK")
+    assert db.execute("TABLE t").fetchall() == [(3, 1)]
+    failure = refused(errors.NotNullViolation, db.execute, "DELETE FROM t; INSERT INTO t VALUES (4, NULL)")
+    assert "the statements before it took effect" in str(failure)
+
+
+def repeatable_read_is_not():
+    """A transaction sees the epoch of its first query and its own writes, or else it fails."""
+    db, other = connect(), connect()
+    db.execute("CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE TABLE log (n INT); CREATE TABLE own (n INT)")
+    db.execute("CREATE MATERIALIZED VIEW total AS SELECT sum(n) FROM t; INSERT INTO t VALUES (1, 1)")
+    queries = ["TABLE t", "SELECT n FROM t WHERE id = 1", "TABLE total", "SELECT count(*) FROM log"]
+    read = lambda: [db.execute(query).fetchall() for query in queries]
+    db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+    first = read()
+    other.execute("INSERT INTO t VALUES (1, 5), (2, 5); INSERT INTO log VALUES (1); TABLE t")
+    assert read() == first
+    refused(errors.SerializationFailure, db.execute, "UPDATE t SET n = 2 WHERE id = 1")
+    db.execute("INSERT INTO own VALUES (1)")
+    assert db.execute("TABLE own").fetchall() == [(1,)] and read() == first
+    refused(errors.SerializationFailure, db.execute, "SELECT * FROM own, t")
+    db.execute("INSERT INTO log VALUES (2)")
+    refused(errors.SerializationFailure, db.execute, "TABLE log")
+    db.execute("COMMIT")
+    assert db.execute("TABLE total").fetchall() == [(10,)]
 
 
 def cursors():

@@ -1,6 +1,6 @@
 //! `INSERT`, `UPDATE` and `DELETE`, each as the query for the batch that it ingests.
 
-use freshet_plan::{Comparison, Expr, JoinKind, Op, Relation, Table, TopN};
+use freshet_plan::{Comparison, Expr, JoinKind, Op, Relation, SortKey, Table, TopN};
 use freshet_protocol::TableId;
 use freshet_scalar as scalar;
 use sqlparser::ast::{
@@ -12,16 +12,26 @@ use super::scope::Scope;
 use super::{Binder, Query};
 use crate::error::refuse;
 use crate::rel::Rel;
-use crate::rel::exprs::{boolean, compare, if_else, is_null, null, or};
+use crate::rel::exprs::{ascending, bigint, boolean, compare, if_else, is_null, null, or};
 use crate::syntax::{identifier, name_parts, relation_name};
 use crate::{Condition, Error, Result};
 
 /// The table to write to, a relation, and an expression over it for each of the table's columns.
 pub type Batch = (TableId, Rel, Vec<Expr>);
 
+/// Whether the statement says `ON CONFLICT DO UPDATE`.
+pub fn updates_on_conflict(insert: &ast::Insert) -> bool {
+    matches!(&insert.on, Some(OnInsert::OnConflict(ast::OnConflict { action: OnConflictAction::DoUpdate(_), .. })))
+}
+
 impl<'a> Binder<'a> {
     pub fn insert(&mut self, insert: &ast::Insert) -> Result<Batch> {
-        refuse(insert.returning.is_some(), "RETURNING")?;
+        refuse(insert.returning.is_some() || insert.output.is_some(), "RETURNING")?;
+        if insert.or.is_some() || insert.ignore || insert.replace_into || insert.overwrite {
+            return Err(Error::unsupported("INSERT with OR, IGNORE, REPLACE or OVERWRITE").hint("Use ON CONFLICT."));
+        }
+        refuse(insert.partitioned.is_some() || !insert.after_columns.is_empty(), "INSERT with PARTITION")?;
+        let keeps_first = insert.on.is_some() && !updates_on_conflict(insert);
         let (TableObject::TableName(name), Some(source)) = (&insert.table, &insert.source) else {
             return Err(Error::unsupported("INSERT without rows"));
         };
@@ -34,15 +44,19 @@ impl<'a> Binder<'a> {
             let fits = width == targets.len() || insert.columns.is_empty() && width < targets.len();
             Condition::SYNTAX.unless(fits, format_args!("INSERT has {width} expressions for {} columns", targets.len()))
         };
-        let Query { rel, outputs, .. } = match &*source.body {
+        let Query { rel, outputs, order, .. } = match &*source.body {
             SetExpr::Values(values)
                 if source.with.is_none() && source.limit_clause.is_none() && source.fetch.is_none() =>
             {
-                let rows = values.rows.iter().map(|row| {
+                let rows = values.rows.iter().zip(0..).map(|(row, position)| {
                     check(row.len())?;
-                    self.values_row(row, |binder, at, value| binder.stored(value, table, targets[at]))
+                    let mut row = self.values_row(row, |binder, at, value| binder.stored(value, table, targets[at]))?;
+                    row.outputs.extend(keeps_first.then(|| bigint(position)));
+                    Ok(row)
                 });
-                rows.collect::<Result<_>>().and_then(|rows| self.values(rows))?
+                let mut query = rows.collect::<Result<_>>().and_then(|rows| self.values(rows))?;
+                query.order.extend(query.outputs.pop_if(|_| keeps_first).map(ascending));
+                query
             }
             _ => self.query(source)?,
         };
@@ -55,14 +69,21 @@ impl<'a> Binder<'a> {
             None => Ok((id, rel, row)),
             Some(OnInsert::OnConflict(conflict)) => {
                 let alias = insert.table_alias.as_ref().map_or(table.name.clone(), |alias| identifier(&alias.alias));
-                self.on_conflict((id, rel, row), &alias, conflict)
+                self.on_conflict((id, rel, row), order, &alias, conflict)
             }
             Some(other) => Err(Error::unsupported(other)),
         }
     }
 
-    /// Applies `ON CONFLICT`. Without that clause, an inserted row replaces any row with the same key.
-    fn on_conflict(&mut self, (id, mut rel, row): Batch, alias: &str, conflict: &ast::OnConflict) -> Result<Batch> {
+    /// Applies `ON CONFLICT`. Without that clause, an inserted row replaces any row with the same key. `order` is that
+    /// of the inserted rows, of which `DO NOTHING` keeps the first for each key.
+    fn on_conflict(
+        &mut self,
+        (id, mut rel, row): Batch,
+        order: Vec<SortKey>,
+        alias: &str,
+        conflict: &ast::OnConflict,
+    ) -> Result<Batch> {
         let table = &self.context.catalog.tables[&id];
         let key = table.key.as_deref().unwrap_or_default();
         if let Some(ConflictTarget::Columns(columns)) = &conflict.conflict_target {
@@ -70,8 +91,15 @@ impl<'a> Binder<'a> {
             let is_key = columns.len() == key.len() && key.iter().all(is_named);
             Condition::INVALID_COLUMN_REFERENCE.unless(is_key, "ON CONFLICT must name the table's primary key")?;
         }
+        let does_nothing = matches!(conflict.action, OnConflictAction::DoNothing);
         if key.is_empty() {
+            let message = format_args!("\"{}\" has no primary key for ON CONFLICT to go by", table.name);
+            Condition::INVALID_COLUMN_REFERENCE.unless(does_nothing && conflict.conflict_target.is_none(), message)?;
             return Ok((id, rel, row));
+        }
+        if does_nothing {
+            let first = TopN::first(key.iter().map(|at| row[*at].clone()).collect(), order);
+            rel = rel.then(Op::TopN(first), Vec::new());
         }
         let (new, existing) = (self.context.name(&mut rel, row), self.source(Op::Table(id), &table.columns)?);
         let (old, mut changed) = (existing.rel.columns(), existing.outputs);
@@ -113,7 +141,8 @@ impl<'a> Binder<'a> {
     }
 
     pub fn update(&mut self, update: &ast::Update) -> Result<Batch> {
-        refuse(update.returning.is_some() || update.limit.is_some(), "RETURNING or LIMIT")?;
+        refuse(update.returning.is_some() || update.output.is_some() || update.limit.is_some(), "RETURNING or LIMIT")?;
+        refuse(update.or.is_some(), "UPDATE OR")?;
         let others = match &update.from {
             Some(UpdateTableFromKind::BeforeSet(others) | UpdateTableFromKind::AfterSet(others)) => &others[..],
             None => &[],
@@ -122,7 +151,8 @@ impl<'a> Binder<'a> {
     }
 
     pub fn delete(&mut self, delete: &ast::Delete) -> Result<Batch> {
-        refuse(delete.returning.is_some() || delete.limit.is_some(), "RETURNING or LIMIT")?;
+        refuse(delete.returning.is_some() || delete.output.is_some() || delete.limit.is_some(), "RETURNING or LIMIT")?;
+        refuse(!delete.tables.is_empty(), "naming a table before FROM in DELETE")?;
         let (FromTable::WithFromKeyword(tables) | FromTable::WithoutKeyword(tables)) = &delete.from;
         let [table] = &tables[..] else { return Err(Error::unsupported("deleting from several tables")) };
         self.existing_rows(table, delete.using.as_deref().unwrap_or_default(), delete.selection.as_ref(), &[])

@@ -5,7 +5,7 @@ use sqlparser::parser::Parser;
 use sqlparser::tokenizer::Token;
 
 use super::directive::skip;
-use super::{expected, name_parts, rest};
+use super::{expected, identifier, name_parts, rest};
 use crate::error::refuse;
 use crate::{Assignment, Control, Result};
 
@@ -25,15 +25,15 @@ pub fn control(parser: &mut Parser) -> Result<Option<(&'static str, Control)>> {
         "begin" => ("BEGIN", Control::Begin(modes(parser, "")?)),
         "start" => ("START TRANSACTION", Control::Begin(modes(parser, "")?)),
         "commit" | "end" => ("COMMIT", Control::Commit),
-        "rollback" | "abort" if skip(parser, &["to"]) => (ignored(parser, "ROLLBACK").0, Control::RollbackToSavepoint),
+        "rollback" | "abort" if skip(parser, &["to"]) => ("ROLLBACK", Control::RollbackTo(savepoint(parser)?)),
         "rollback" | "abort" => ("ROLLBACK", Control::Rollback),
         "set" => ("SET", Control::Set(set(parser)?)),
         "reset" if skip(parser, &["all"]) => ("RESET", Control::ResetAll),
         "reset" => ("RESET", Control::Set(vec![Assignment { name: setting(parser)?, value: None, is_local: false }])),
         "discard" if skip(parser, &["all"]) => ("DISCARD ALL", Control::DiscardAll),
         "discard" => ignored(parser, "DISCARD"),
-        "savepoint" => ignored(parser, "SAVEPOINT"),
-        "release" => ignored(parser, "RELEASE"),
+        "savepoint" => ("SAVEPOINT", Control::Savepoint(savepoint(parser)?)),
+        "release" => ("RELEASE", Control::Release(savepoint(parser)?)),
         "unlisten" => ignored(parser, "UNLISTEN"),
         "analyze" => ignored(parser, "ANALYZE"),
         "refresh" => {
@@ -50,6 +50,14 @@ pub fn control(parser: &mut Parser) -> Result<Option<(&'static str, Control)>> {
             return Ok(None);
         }
     }))
+}
+
+/// `[SAVEPOINT] name`. As in PostgreSQL, only the first 63 characters of the name count.
+fn savepoint(parser: &mut Parser) -> Result<String> {
+    if parser.peek_nth_token_ref(1).token != Token::EOF {
+        skip(parser, &["savepoint"]);
+    }
+    Ok(identifier(&parser.parse_identifier()?).chars().take(63).collect())
 }
 
 fn words(parser: &mut Parser) -> String {

@@ -1,0 +1,152 @@
+//! Keeps a statement that reads rows and then writes them from undoing what others wrote in between.
+//!
+//! This is optimistic concurrency control, in which the first writer wins: a batch is refused if one of its keys was
+//! written after the epoch that it read. That check alone makes the outcome right. The locks only let a statement that
+//! was refused succeed the next time, so any lock may be dropped at any moment, and none outlives its leader.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
+
+use freshet_protocol::gateway::{Batch, Keys, Lock, LockId, Verdict};
+use freshet_protocol::{Epoch, Peer, TableId};
+use tokio::time::Instant;
+
+use super::Asker;
+
+/// The most keys that are remembered one by one. Beyond it they are all forgotten, and count as just written.
+const KEYS_MAX: usize = 64 * 1024;
+/// A request for a lock is refused after this long, which is before its gateway stops waiting for the verdict.
+const LOCK_WAIT_MAX: Duration = Duration::from_secs(15);
+/// The longest that one statement may keep other writers waiting.
+const LOCK_HOLD_MAX: Duration = Duration::from_secs(30);
+/// A gateway that has been silent for this long loses its locks.
+const SILENCE_MAX: Duration = Duration::from_secs(2);
+
+/// The last epoch in which each key may have been written. It errs only towards later epochs.
+#[derive(Default)]
+pub struct Writes {
+    /// The newest epoch of an earlier leader. What was written up to it is unknown.
+    inherited: Option<Epoch>,
+    tables: BTreeMap<TableId, TableWrites>,
+    keys: BTreeMap<(TableId, u32), Epoch>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct TableWrites {
+    last: Epoch,
+    /// The last write whose keys are not in [`Writes::keys`].
+    last_unlisted: Epoch,
+}
+
+impl Writes {
+    /// Call it before anything else with the newest sealed epoch. Only the first call counts.
+    pub fn begin_after(&mut self, sealed: Epoch) {
+        self.inherited.get_or_insert(sealed);
+    }
+
+    pub fn last(&self, table: TableId, keys: &Keys) -> Epoch {
+        let known = self.tables.get(&table).copied().unwrap_or_default();
+        let of_key = |hash: &u32| self.keys.get(&(table, *hash)).copied().unwrap_or_default();
+        let last = match keys {
+            Keys::Any => Some(known.last),
+            Keys::Hashes(hashes) => hashes.iter().map(|hash| of_key(hash).max(known.last_unlisted)).max(),
+        };
+        last.map_or(Epoch(0), |last| last.max(self.inherited.expect("it has begun")))
+    }
+
+    /// Whether the batch would overwrite something that its statement has not seen.
+    pub fn conflict_with(&self, batch: &Batch) -> bool {
+        batch.read.is_some_and(|read| batch.writes.iter().any(|write| self.last(write.table, &batch.keys) > read.epoch))
+    }
+
+    pub fn record(&mut self, batch: &Batch, epoch: Epoch) {
+        if self.keys.len() > KEYS_MAX {
+            self.keys.clear();
+            self.tables.values_mut().for_each(|known| known.last_unlisted = known.last);
+        }
+        for write in batch.writes.iter().filter(|write| !write.slices.is_empty()) {
+            let known = self.tables.entry(write.table).or_default();
+            known.last = epoch;
+            match &batch.keys {
+                Keys::Any => known.last_unlisted = epoch,
+                Keys::Hashes(hashes) => self.keys.extend(hashes.iter().map(|hash| ((write.table, *hash), epoch))),
+            }
+        }
+    }
+
+    /// Forgets the tables that have been dropped.
+    pub fn retain(&mut self, exists: impl Fn(TableId) -> bool) {
+        self.tables.retain(|table, _| exists(*table));
+    }
+}
+
+struct Claim {
+    asker: Asker,
+    lock: Lock,
+    /// When it was asked for, and then when it was granted.
+    since: Instant,
+    /// When its gateway was last heard from.
+    heard: Instant,
+}
+
+/// Each statement has at most one lock, so there can be no deadlock. Gateways' connections bound their number.
+#[derive(Default)]
+pub struct Locks {
+    held: Vec<Claim>,
+    /// Oldest first.
+    waiting: VecDeque<Claim>,
+}
+
+fn overlap(one: &Lock, other: &Lock) -> bool {
+    one.table == other.table && one.keys.overlap(&other.keys)
+}
+
+pub fn covers(lock: &Lock, batch: &Batch) -> bool {
+    batch.writes.iter().any(|write| write.table == lock.table) && lock.keys.overlap(&batch.keys)
+}
+
+impl Locks {
+    pub fn ask(&mut self, now: Instant, asker: Asker, lock: Lock) {
+        self.waiting.push_back(Claim { asker, lock, since: now, heard: now });
+    }
+
+    pub fn hear_from(&mut self, now: Instant, gateway: &Peer) {
+        let claims = self.held.iter_mut().chain(&mut self.waiting);
+        claims.filter(|claim| claim.asker.0 == *gateway).for_each(|claim| claim.heard = now);
+    }
+
+    pub fn release(&mut self, id: LockId) {
+        self.held.retain(|claim| claim.lock.id != id);
+        self.waiting.retain(|claim| claim.lock.id != id);
+    }
+
+    /// Whether somebody holds a lock on keys that the batch writes.
+    pub fn block(&self, batch: &Batch) -> bool {
+        self.held.iter().any(|claim| covers(&claim.lock, batch))
+    }
+
+    /// Ends the locks that have expired, grants those that are free, and returns the verdicts. `yields` tells whether a
+    /// batch must go before a lock that was asked for at some time, so that a stream of statements starves no producer.
+    pub fn grant(
+        &mut self,
+        now: Instant,
+        sealed: Epoch,
+        yields: impl Fn(&Lock, Instant) -> bool,
+    ) -> Vec<(Asker, Verdict)> {
+        let has_expired = |claim: &Claim, limit| now - claim.since > limit || now - claim.heard > SILENCE_MAX;
+        self.held.retain(|claim| !has_expired(claim, LOCK_HOLD_MAX));
+        let mut verdicts = Vec::new();
+        for claim in std::mem::take(&mut self.waiting) {
+            let mut ahead = self.held.iter().chain(&self.waiting);
+            if has_expired(&claim, LOCK_WAIT_MAX) {
+                verdicts.push((claim.asker, Verdict::Conflict));
+            } else if ahead.any(|other| overlap(&other.lock, &claim.lock)) || yields(&claim.lock, claim.since) {
+                self.waiting.push_back(claim);
+            } else {
+                verdicts.push((claim.asker.clone(), Verdict::Applied(sealed)));
+                self.held.push(Claim { since: now, ..claim });
+            }
+        }
+        verdicts
+    }
+}

@@ -1,0 +1,179 @@
+//! Writes beside each other, and what a refusal says about them.
+
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+use futures::future::{join, join_all};
+use serde_json::{Value, json};
+
+use crate::cluster::Cluster;
+
+async fn run(cluster: &Cluster, gateway: usize, sql: &str) -> (u16, Value) {
+    cluster.post(gateway, "/v1/sql", "text/plain", sql.to_owned()).await
+}
+
+/// How many rows the statement wrote.
+async fn write(cluster: &Cluster, gateway: usize, sql: &str) -> u64 {
+    let (status, reply) = run(cluster, gateway, sql).await;
+    assert_eq!(status, 200, "{sql}: {reply}");
+    reply["written"].as_u64().unwrap()
+}
+
+/// The query's rows at an epoch that has every write so far.
+async fn newest(cluster: &Cluster, query: &str) -> Value {
+    let epoch = cluster.sql("INSERT INTO marks VALUES (1)").await;
+    cluster.select(query, epoch).await
+}
+
+async fn start(ddl: &str) -> Cluster {
+    Cluster::start(&format!("CREATE TABLE marks (n INT); {ddl}")).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn write_misses_earlier_write() {
+    // The view keeps the workers a little behind.
+    let cluster = start(
+        "CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE MATERIALIZED VIEW costly AS
+         SELECT count(*) FROM t, generate_series(1, 50000) g WHERE md5((id + n + g)::text) < '1'",
+    )
+    .await;
+    for id in 0..3 {
+        write(&cluster, 0, &format!("INSERT INTO t VALUES ({id}, 0)")).await;
+        assert_eq!(write(&cluster, 1, "UPDATE t SET n = n + 1").await, 1);
+        assert_eq!(write(&cluster, 0, "DELETE FROM t WHERE n = 1").await, 1);
+        assert_eq!(write(&cluster, 1, "UPDATE t SET n = 7").await, 0);
+    }
+    assert_eq!(newest(&cluster, "TABLE t").await, json!([]));
+}
+
+/// Also `concurrent_updates_lost`.
+#[tokio::test(flavor = "multi_thread")]
+async fn concurrent_writes_lost() {
+    let cluster = &start(
+        "CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE MATERIALIZED VIEW v AS TABLE t; INSERT INTO t VALUES (1, 0)",
+    )
+    .await;
+    let client = async |client: usize| {
+        write(cluster, client % 2, "UPDATE t SET n = n + 1 WHERE id = 1").await;
+        write(cluster, client % 2, "INSERT INTO t VALUES (2, 1) ON CONFLICT (id) DO UPDATE SET n = t.n + 1").await;
+        write(cluster, client % 2, "INSERT INTO t SELECT id, n + 1 FROM v WHERE id = 1").await;
+        write(cluster, client % 2, "INSERT INTO t VALUES (3, 0) ON CONFLICT DO NOTHING").await
+    };
+    assert_eq!(join_all((0..6).map(client)).await.iter().sum::<u64>(), 1);
+    assert_eq!(newest(cluster, "SELECT n FROM t ORDER BY id").await, json!([[12], [6], [0]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_update_is_not_starved_by_producers_whose_batches_are_too_large_to_list_their_keys() {
+    let cluster = &start("CREATE TABLE t (id INT PRIMARY KEY, n INT); INSERT INTO t VALUES (0, 0)").await;
+    let is_over = AtomicBool::new(false);
+    let rows: String = (1..1000).map(|id| format!("{{\"id\": {id}}}\n")).collect();
+    let produce = async |gateway| {
+        while !is_over.load(Relaxed) {
+            cluster.post(gateway, "/v1/tables/t/rows", "application/x-ndjson", rows.clone()).await;
+        }
+    };
+    let update = async {
+        for gateway in [0, 1, 0] {
+            write(cluster, gateway, "UPDATE t SET n = n + 1 WHERE id = 0").await;
+        }
+        is_over.store(true, Relaxed);
+    };
+    join(join_all([0, 1, 0, 1].map(produce)), update).await;
+    assert_eq!(newest(cluster, "SELECT n FROM t WHERE id = 0").await, json!([[3]]));
+}
+
+/// Also `retry_refused_after_alter` and `producer_loses_next_batch`.
+#[tokio::test(flavor = "multi_thread")]
+async fn resent_batch_frees_its_seq() {
+    let cluster = start("CREATE TABLE t (id INT)").await;
+    let send = async |seq: u64, format: &str| {
+        let path = format!("/v1/tables/t/rows?producer=p&seq={seq}");
+        cluster.post(1, &path, format, r#"{"id": 1, "eta": "soon"}"#).await
+    };
+    let (_, first) = send(1, "application/x-ndjson").await;
+    for (change, format, refusal) in [
+        ("SELECT 1", "image/png", 415),
+        ("ALTER TABLE t ADD COLUMN eta INT", "application/x-ndjson", 400),
+        ("ALTER TABLE t RENAME TO u", "application/x-ndjson", 404),
+        ("DROP TABLE u", "application/x-ndjson", 404),
+    ] {
+        cluster.sql(change).await;
+        let (status, again) = send(1, format).await;
+        assert_eq!((status, &again["duplicate"], &again["epoch"]), (200, &json!(true), &first["epoch"]), "{change}");
+        assert_eq!(send(2, format).await.0, refusal, "{change}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn rollback_keeps_writes_over_http() {
+    let cluster = start("CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t VALUES (1)").await;
+    for script in
+        ["BEGIN; DELETE FROM t; ROLLBACK", "TRUNCATE t; ROLLBACK", "SAVEPOINT s; DELETE FROM t; ROLLBACK TO s"]
+    {
+        let (status, reply) = run(&cluster, 0, script).await;
+        assert_eq!((status, &reply["error"]["code"]), (400, &json!("invalid_transaction_termination")), "{script}");
+    }
+    cluster.sql("BEGIN; TABLE t; ROLLBACK; BEGIN; INSERT INTO t VALUES (2); COMMIT").await;
+    assert_eq!(newest(&cluster, "SELECT id FROM t ORDER BY id").await, json!([[1], [2]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn failed_request_half_applied() {
+    let cluster = start("CREATE TABLE old (n INT); INSERT INTO old VALUES (0); CREATE TABLE t (n INT)").await;
+    let (make, bad) = ("CREATE TABLE \"New\" (n INT)", "INSERT INTO t SELECT 1 / n FROM old");
+    let alone = run(&cluster, 0, bad).await;
+    assert_eq!(alone.0, 400);
+    let script = format!("{make}; CREATE MATERIALIZED VIEW v AS TABLE \"New\"; {bad}; DROP TABLE old");
+    assert_eq!(run(&cluster, 0, &script).await, alone);
+    assert_eq!(
+        newest(&cluster, "SELECT count(*) FROM pg_class WHERE relname IN ('old', 'New', 'v')").await,
+        json!([[1]])
+    );
+
+    let filled = format!("{make}; INSERT INTO \"New\" VALUES (1)");
+    for (first, number) in [("INSERT INTO t VALUES (1)", 2), ("TRUNCATE t", 2), (&filled, 3)] {
+        let (status, reply) = run(&cluster, 0, &format!("{first}; {bad}; DROP TABLE old")).await;
+        let message = format!("statement {number} failed: division by zero; the statements before it took effect");
+        assert_eq!((status, &reply["error"]["message"]), (409, &json!(message)));
+    }
+    assert_eq!(newest(&cluster, "TABLE \"New\"").await, json!([[1]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn cancelled_write_applies() {
+    let cluster = start("CREATE TABLE t (n INT)").await;
+    let mut refused = Vec::new();
+    for n in 1..20 {
+        let script = format!("SET statement_timeout = {n}; INSERT INTO t VALUES ({n})");
+        match run(&cluster, 0, &script).await {
+            (200, _) => {}
+            (503, reply) => assert_eq!(reply["error"]["code"], "statement_completion_unknown"),
+            _ => refused.push(json!([n])),
+        }
+    }
+    let stored = newest(&cluster, "TABLE t").await;
+    assert!(!stored.as_array().unwrap().iter().any(|row| refused.contains(row)), "{stored} has some of {refused:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn conflict_clause_not_obeyed() {
+    let cluster = start("CREATE TABLE t (id INT PRIMARY KEY, n INT); CREATE TABLE log (n INT)").await;
+    for (rows, written) in [
+        ("VALUES (1, 3), (1, 2), (2, 2), (2, 3)", 2),
+        ("VALUES (1, 0), (3, (SELECT max(n) FROM t)), (3, 1), (3, 9)", 1),
+        ("SELECT 4, n FROM generate_series(1, 5) n ORDER BY -n", 1),
+    ] {
+        assert_eq!(write(&cluster, 0, &format!("INSERT INTO t {rows} ON CONFLICT DO NOTHING")).await, written);
+    }
+    for (statement, code) in [
+        ("INSERT INTO t VALUES (1, 1), (1, 2) ON CONFLICT (id) DO UPDATE SET n = t.n + 1", "cardinality_violation"),
+        ("INSERT INTO t VALUES (9, 1), (9, 1) ON CONFLICT (id) DO UPDATE SET n = t.n + 1", "cardinality_violation"),
+        ("INSERT OR IGNORE INTO t VALUES (1, 0)", "feature_not_supported"),
+        ("INSERT OVERWRITE t VALUES (1, 0)", "feature_not_supported"),
+        ("INSERT INTO log VALUES (1) ON CONFLICT ON CONSTRAINT log_pkey DO NOTHING", "invalid_column_reference"),
+        ("INSERT INTO log VALUES (1) ON CONFLICT DO UPDATE SET n = 2", "invalid_column_reference"),
+    ] {
+        assert_eq!(run(&cluster, 0, statement).await.1["error"]["code"], code, "{statement}");
+    }
+    assert_eq!(newest(&cluster, "SELECT n FROM t ORDER BY id").await, json!([[3], [2], [3], [5]]));
+}
