@@ -9,6 +9,8 @@ use crate::{Generation, Rank};
 pub struct Envelope {
     pub generation: Generation,
     pub from: Rank,
+    /// An address may lead to another worker than the one that advertised it, so the receiver checks this.
+    pub to: Rank,
     pub body: Body,
 }
 

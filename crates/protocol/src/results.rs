@@ -8,12 +8,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::samples::Samples;
-use crate::{Epoch, Generation, TableId, ViewId, ViewSet, Vnode};
+use crate::{Epoch, Generation, Rank, TableId, ViewId, ViewSet, Vnode};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Query {
     pub id: u64,
     pub generation: Generation,
+    /// Only this member may answer. An address may lead to another worker than the one that advertised it.
+    pub to: Rank,
     pub question: Question,
 }
 
@@ -289,10 +291,15 @@ impl Failure {
         Failure { view, code: "out_of_memory".into(), message }
     }
 
+    /// Whether it is a [`Failure::snapshot_too_large`].
+    pub fn is_snapshot_too_large(&self) -> bool {
+        self.message.starts_with(Failure::NO_ROOM)
+    }
+
     /// What the user can do about it.
     pub fn hint(&self) -> &'static str {
-        if self.message.starts_with(Failure::NO_ROOM) {
-            "Subscribe to a part of the view, with a filter or a live query, or give the gateway more --memory."
+        if self.is_snapshot_too_large() {
+            "Subscribe to a part of the view, with a live query, or give the gateway more --memory."
         } else if self.code == "query_too_costly" {
             "Narrow the live query, or make a materialized view of it. The view that it reads is running."
         } else {

@@ -80,7 +80,7 @@ impl Questions {
             Audience::OwnersOf(vnodes) if let Some(owners) = &self.owners => {
                 vnodes.iter().map(|vnode| owners[vnode.index()]).collect()
             }
-            Audience::Everyone | Audience::OwnersOf(_) => self.ranks.values().copied().collect(),
+            Audience::Everyone | Audience::OwnersOf(_) => (0..).map(Rank).take(self.members.len()).collect(),
             Audience::Member(generation, rank) if *generation == self.generation => [*rank].into(),
             Audience::Member(..) => return,
         };
@@ -182,14 +182,14 @@ impl Questions {
     fn probe(&mut self, member: Address) {
         self.closed(&member);
         let question = Question::SmallViews { views: Default::default(), epoch: Epoch(0) };
-        let probe = Query { id: 0, generation: Generation(0), question };
+        let probe = Query { id: 0, generation: Generation(0), to: Rank(0), question };
         self.actions.extend([Action::Close(member.clone()), Action::Send(member, probe)]);
     }
 
     fn send_unasked(&mut self, id: u64) {
         let inquiry = self.open.get_mut(&id).expect("only open inquiries are sent");
         while let Some(rank) = inquiry.unasked.pop_first() {
-            let query = Query { id, generation: self.generation, question: inquiry.question.clone() };
+            let query = Query { id, generation: self.generation, to: rank, question: inquiry.question.clone() };
             let to = self.members[rank.index()].clone();
             self.actions.push(match self.detours.via(&to) {
                 Some(via) => Action::Detour { via: via.clone(), to, query },
@@ -248,6 +248,15 @@ mod tests {
         assert!(answers.try_recv().is_err());
         answer(&mut questions, "b", 3, Reply::TooOld);
         assert_eq!(answers.try_recv().unwrap().generation, Generation(2));
+    }
+
+    #[test]
+    fn shared_address_hides_rows() {
+        let (mut questions, mut answers) = asking();
+        questions.set_members(Generation(2), vec!["a".into(), "b".into(), "a".into()]);
+        answer(&mut questions, "a", 3, Reply::TooOld);
+        answer(&mut questions, "b", 3, Reply::TooOld);
+        assert!(answers.try_recv().is_err(), "two answers were taken for three");
     }
 
     #[test]

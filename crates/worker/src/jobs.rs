@@ -145,6 +145,7 @@ impl Worker {
     pub(crate) fn take_question(&mut self, peer: Peer, query: Query) {
         let is_due = self.done_in(query.generation).is_some_and(|done| query.question.epoch() <= done);
         if is_due
+            && self.member.as_ref().is_some_and(|member| member.peers.me() == query.to)
             && matches!(query.question, Question::Lookups { .. })
             && let Some(reply) = self.compute.read_concurrently(&query.question)
         {
@@ -170,8 +171,9 @@ impl Worker {
 
     fn answer(&mut self, live: bool) -> Option<Task> {
         let (done, readable) = self.sound_member().map(|member| (member.pipeline.done(), member.readable))?;
+        let me = self.member.as_ref()?.peers.me();
         // Every gateway waits for the same epoch, and handing a job over costs more than such an answer.
-        let due = std::iter::from_fn(|| self.questions.next_due(self.generation, done, live));
+        let due = std::iter::from_fn(|| self.questions.next_due(self.generation, me, done, live));
         let due: Vec<_> = due.take(if live { ANSWERS_A_JOB_MAX } else { 1 }).collect();
         if due.is_empty() {
             return None;

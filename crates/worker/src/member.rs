@@ -153,7 +153,11 @@ impl Member {
         began
     }
 
-    pub fn receive(&mut self, Envelope { from, body, .. }: Envelope) {
+    pub fn receive(&mut self, Envelope { from, to, body, .. }: Envelope) {
+        // Its sender will find the real addressee unreachable.
+        if to != self.peers.me() {
+            return;
+        }
         match self.peers.receive(from, body) {
             Ok(None) => {}
             Ok(Some(frame)) => {

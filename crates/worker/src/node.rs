@@ -390,7 +390,8 @@ impl Worker {
             self.start_job();
         }
         let oldest = if self.member.is_some() { self.generation } else { self.generation.next() };
-        while let Some((peer, query)) = self.questions.next_superseded(oldest) {
+        let me = self.member.as_ref().map(|member| member.peers.me());
+        while let Some((peer, query)) = self.questions.next_superseded(oldest, me) {
             let answer = Answer { id: query.id, done: Epoch(0), reply: Reply::Superseded };
             self.network.send(&peer, Message::Answer(answer));
         }

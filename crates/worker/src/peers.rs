@@ -61,13 +61,18 @@ impl Peers {
         }
     }
 
+    /// This worker's own rank.
+    pub fn me(&self) -> Rank {
+        self.me
+    }
+
     pub fn contacts(&self) -> impl Iterator<Item = &Contact> {
         self.links.values().map(|link| &link.contact)
     }
 
     fn post(&mut self, to: Rank, body: impl FnOnce(&mut Link) -> Body) {
         let link = self.links.get_mut(&to).expect("the route's peers are the assignment's");
-        let envelope = Envelope { generation: self.generation, from: self.me, body: body(link) };
+        let envelope = Envelope { generation: self.generation, from: self.me, to, body: body(link) };
         self.outbox.push((Peer::Dialed(link.contact.address.clone()), Message::Exchange(envelope)));
     }
 

@@ -5,7 +5,7 @@ use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
 use freshet_protocol::results::{Query, Reply};
-use freshet_protocol::{Epoch, Generation, Peer};
+use freshet_protocol::{Epoch, Generation, Peer, Rank};
 use futures::FutureExt;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
@@ -57,16 +57,19 @@ impl Questions {
     }
 
     /// One that will never be answered. `oldest` is the oldest generation that we may yet answer for.
-    pub fn next_superseded(&mut self, oldest: Generation) -> Option<(Peer, Query)> {
+    /// `me` is this worker's rank in it, if it is a member.
+    pub fn next_superseded(&mut self, oldest: Generation, me: Option<Rank>) -> Option<(Peer, Query)> {
         let crowded = self.waiting.len() > WAITING_MAX;
-        let position = self.waiting.iter().position(|(_, query)| crowded || query.generation < oldest)?;
+        let is_misdirected = |query: &Query| query.generation == oldest && me.is_some_and(|me| me != query.to);
+        let position =
+            self.waiting.iter().position(|(_, query)| crowded || query.generation < oldest || is_misdirected(query))?;
         self.waiting.remove(position)
     }
 
     /// One that can be answered now: about changes if `live`, otherwise about contents.
-    pub fn next_due(&mut self, generation: Generation, done: Epoch, live: bool) -> Option<(Peer, Query)> {
-        let position = self.waiting.iter().position(|(_, Query { generation: asked, question, .. })| {
-            *asked == generation && question.epoch() <= done && question.is_about_changes() == live
+    pub fn next_due(&mut self, generation: Generation, me: Rank, done: Epoch, live: bool) -> Option<(Peer, Query)> {
+        let position = self.waiting.iter().position(|(_, Query { generation: asked, to, question, .. })| {
+            (*asked, *to) == (generation, me) && question.epoch() <= done && question.is_about_changes() == live
         })?;
         self.waiting.remove(position)
     }
@@ -86,5 +89,24 @@ impl Questions {
         self.pins.retain(|_, pin| now - pin.last < idle_max && now - pin.first < PIN_MAX);
         let reads = self.waiting.iter().filter(|(_, query)| !query.question.is_about_changes());
         reads.map(|(_, query)| query.question.epoch()).chain(self.pins.keys().next().copied()).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_protocol::results::Question;
+
+    use super::*;
+
+    /// Two addresses may also differ as text and lead to one worker.
+    #[test]
+    fn shared_address_hides_rows() {
+        let (mut questions, generation) = (Questions::default(), Generation(3));
+        for rank in [1, 0] {
+            let question = Question::SmallViews { views: Default::default(), epoch: Epoch(1) };
+            questions.push(Peer::Accepted(0), Query { id: rank.into(), generation, to: Rank(rank), question });
+        }
+        assert_eq!(questions.next_due(generation, Rank(0), Epoch(1), false).unwrap().1.id, 0);
+        assert_eq!(questions.next_superseded(generation, Some(Rank(0))).unwrap().1.id, 1);
     }
 }

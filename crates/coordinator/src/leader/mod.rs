@@ -63,6 +63,8 @@ pub struct Leader {
     /// As [`freshet_protocol::status::Status::common_format`].
     pub common_format: Format,
     pub problem: Option<String>,
+    /// Says which two workers advertise one address, with when that was last seen.
+    address_clash: Option<(String, Instant)>,
     pub store_trouble: Option<String>,
     outbox: Vec<(Peer, Message)>,
     /// Connections for the driver to close.
@@ -100,6 +102,7 @@ impl Leader {
             usage: Usage::default(),
             common_format: version::in_use(),
             problem: None,
+            address_clash: None,
             store_trouble: None,
             outbox: Vec::new(),
             hang_ups: Vec::new(),

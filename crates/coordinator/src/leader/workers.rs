@@ -15,6 +15,9 @@ use crate::trace::Tracer;
 /// A pool that may fall behind is sent at most this many epochs beyond what it has computed. Checkpoints are taken at
 /// the newest epoch sent, so this also bounds what its workers must be able to undo while they catch up.
 const DISPATCH_AHEAD_MAX: u64 = 64;
+/// The same for the default pool, which holds producers back, and so is this far behind only after an outage. It is well
+/// below the number of messages that a connection queues before it is closed.
+const DEFAULT_DISPATCH_AHEAD_MAX: u64 = 1024;
 
 /// What the leader knows of one pool, beyond what is in the log.
 pub struct Pool {
@@ -146,15 +149,14 @@ impl Pool {
         }
         self.steering.dispatched = ledger.checkpoint.epoch;
         self.steering.started(now, ledger);
+        // How far epochs are sent must follow from this generation's progress, which is all that a new leader knows.
+        self.observe(now, ledger);
     }
 
     /// The newest epoch that the members may be sent.
     fn dispatchable(&self, ledger: &PoolLedger) -> Epoch {
-        if *self.name == *DEFAULT_POOL {
-            ledger.sealed().epoch
-        } else {
-            ledger.sealed().epoch.min(Epoch(self.admission.computed().0 + DISPATCH_AHEAD_MAX))
-        }
+        let ahead = if *self.name == *DEFAULT_POOL { DEFAULT_DISPATCH_AHEAD_MAX } else { DISPATCH_AHEAD_MAX };
+        ledger.sealed().epoch.min(Epoch(self.admission.computed().0 + ahead))
     }
 
     /// Sends the members the sealed epochs that they have not had, unless those are for the next generation.
@@ -223,5 +225,44 @@ impl Pool {
             }
         }
         self.admission.observe_progress(now, self.steering.dispatched);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use freshet_protocol::work::Work;
+
+    use super::*;
+    use crate::log::Ledger;
+
+    fn sealed_upto(last: u64) -> Ledger {
+        let epochs = (1..=last).map(|epoch| Arc::new(Work { epoch: Epoch(epoch), ..Work::default() })).collect();
+        let mut ledger = Ledger { epochs, ..Ledger::default() };
+        ledger.recent.push_back(freshet_protocol::gateway::Sealed { epoch: Epoch(last), ..ledger.sealed() });
+        ledger
+    }
+
+    /// A new leader knows only how far the new generation has come, and must not order an earlier checkpoint than this one.
+    #[test]
+    fn new_leader_ends_checkpoints() {
+        let ledger = sealed_upto(5000);
+        let (config, ledger, now) = (Config::new("c".into(), "c".into()), ledger.pool(DEFAULT_POOL), Instant::now());
+        let mut pool = Pool::new(DEFAULT_POOL.into(), &config, now, Term(1), &ledger);
+        pool.admission.observe(now, Epoch(2000), 1, None);
+        pool.start_generation(now, &ledger);
+        assert_eq!(pool.dispatchable(&ledger), Epoch(DEFAULT_DISPATCH_AHEAD_MAX));
+    }
+
+    #[test]
+    fn long_outage_wedges_cluster() {
+        let ledger = sealed_upto(20_000);
+        let (config, ledger, now) = (Config::new("c".into(), "c".into()), ledger.pool(DEFAULT_POOL), Instant::now());
+        let mut pool = Pool::new(DEFAULT_POOL.into(), &config, now, Term(1), &ledger);
+        // A connection is closed when 16,384 messages wait in it.
+        assert_eq!(pool.steering.dispatched, Epoch(DEFAULT_DISPATCH_AHEAD_MAX));
+        pool.admission.observe(now, Epoch(19_500), 1, None);
+        assert_eq!(pool.dispatchable(&ledger), Epoch(20_000));
     }
 }

@@ -197,6 +197,13 @@ impl Doctor {
                 // Better a worker that has just failed than none.
                 workers.extend(roster.iter().filter(|it| roster.is_alive(now, it)).map(|it| it.identity.clone()));
             }
+            if !self.fits(&workers, members) {
+                // A worker that is slow, banned or has just been blamed is better than no results.
+                let is_staying = |known: &&Known| !known.progress.draining || members.workers.contains(&known.identity);
+                let alive = roster.iter().filter(|known| roster.is_alive(now, known)).filter(is_staying);
+                let others: Vec<_> = alive.map(|it| it.identity.clone()).filter(|it| !workers.contains(it)).collect();
+                workers.extend(others);
+            }
             if workers.is_empty() {
                 self.case.ailing_since = None;
             }
@@ -231,6 +238,19 @@ impl Doctor {
             self.warden.note_loss(now, members.workers.len());
         }
         Diagnosis::Restart { workers, stops, since }
+    }
+
+    /// The workers that should be the members. Slow and banned members stay while the others lack the memory to do
+    /// without them.
+    pub fn wanted(&self, now: Instant, roster: &Roster, members: &Members) -> Vec<Identity> {
+        let mut wanted = roster.wanted(now);
+        if !wanted.is_empty() && !self.fits(&wanted, members) {
+            let is_willing = |known: &Known| roster.is_alive(now, known) && !known.progress.draining;
+            let willing = members.workers.iter().filter(|worker| roster.process(worker).is_some_and(is_willing));
+            let needed: Vec<_> = willing.filter(|worker| !wanted.contains(worker)).cloned().collect();
+            wanted.extend(needed);
+        }
+        wanted
     }
 
     /// Whether these workers can take the state over from the members.
@@ -316,4 +336,53 @@ fn store_waits<'a>(roster: &Roster, members: &'a Members) -> Vec<Wait<'a>> {
 
 fn ranks(members: &Members) -> impl Iterator<Item = (Rank, &Identity)> {
     (0..).map(Rank).zip(&members.workers)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use freshet_protocol::control::Progress;
+    use freshet_protocol::{DEFAULT_POOL, Peer};
+
+    use super::*;
+    use crate::log::Ledger;
+
+    fn worker(incarnation: u64, memory_mib: u64) -> Identity {
+        let (name, address) = (format!("w{incarnation}").into(), format!("host:{incarnation}").into());
+        Identity { name, address, pool: DEFAULT_POOL.into(), incarnation, threads: 1, memory_budget: memory_mib << 20 }
+    }
+
+    /// Examines a pool of a small and a large member, whose state only a large worker can hold. Of the workers, `alive`
+    /// are connected, and the small one has reported `fault`. Returns the incarnations of the next members.
+    fn recover(alive: &[Identity], fault: Option<Fault>) -> Vec<u64> {
+        let (began, mut ledger) = (Instant::now(), Ledger::default());
+        let members = Members { workers: vec![worker(1, 128), worker(2, 2048)], ..Members::default() };
+        ledger.default_pool.members = Arc::new(members);
+        let (mut doctor, mut roster) = (Doctor::new(began), Roster::new(Duration::from_secs(60), began));
+        doctor.essential_bytes = 500 << 20;
+        let now = began + RECONNECT_GRACE;
+        for worker in alive {
+            let progress = Progress { fault: fault.clone().filter(|_| worker.incarnation == 1), ..Progress::default() };
+            roster.hello(began, Peer::Accepted(worker.incarnation), worker.clone(), progress);
+        }
+        // It is unwanted, as a slow worker is.
+        roster.get_mut(&"w3".into()).into_iter().for_each(|known| known.failed(now, 3));
+        doctor.case.ailing_since = Some(now);
+        let diagnosis = doctor.examine(now + HEARING, &mut roster, &ledger.pool(DEFAULT_POOL), Duration::ZERO);
+        let Diagnosis::Restart { workers, .. } = diagnosis else { panic!("no generation: {:?}", doctor.shortage) };
+        let members = Members { workers, ..Members::default() };
+        assert!(doctor.wanted(now + HEARING, &roster, &members) == members.workers, "a planned move would undo it");
+        members.workers.iter().map(|worker| worker.incarnation).collect()
+    }
+
+    #[test]
+    fn pause_wedges_cluster() {
+        assert_eq!(recover(&[worker(1, 128), worker(2, 2048)], Some(Fault::Unreachable(vec![Rank(1)]))), [1, 2]);
+    }
+
+    #[test]
+    fn shortage_ignores_slow_worker() {
+        assert_eq!(recover(&[worker(1, 128), worker(3, 2048)], None), [1, 3]);
+    }
 }

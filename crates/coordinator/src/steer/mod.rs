@@ -229,8 +229,8 @@ impl Steering {
     }
 
     fn advance_move(&mut self, now: Instant, ledger: &PoolLedger, may_pause: bool) {
-        let must_yield =
-            |target: &Target| target.is_for_skew() && !Target::is_met(ledger.members, &self.roster.wanted(now));
+        let wanted = || self.doctor.wanted(now, &self.roster, ledger.members);
+        let must_yield = |target: &Target| target.is_for_skew() && !Target::is_met(ledger.members, &wanted());
         let is_off = |moving: &mut Move| {
             !moving.target.is_possible(now, &self.roster) || moving.last_epoch.is_none() && must_yield(&moving.target)
         };
@@ -261,7 +261,7 @@ impl Steering {
 
     /// `may_pause` says whether a move that could wait is welcome now.
     fn consider_move(&mut self, now: Instant, ledger: &PoolLedger, may_pause: bool) {
-        let wanted = self.roster.wanted(now);
+        let wanted = self.doctor.wanted(now, &self.roster, ledger.members);
         self.roster.dismiss(ledger.members, wanted.is_empty());
         let is_well_routed = ledger.members.routing == self.traffic.routing(&target::machines(&wanted));
         if wanted.is_empty() || (is_well_routed || !may_pause) && Target::is_met(ledger.members, &wanted) {
