@@ -147,12 +147,15 @@ impl Catalogs {
 
     /// As [`Catalogs::certain`] if the coordinator answers soon, and else the newest. A crowd shares one call.
     pub async fn confirmed(&self) -> Result<Arc<Version>, NoCatalog> {
+        self.confirm_within(CONFIRM_WAIT_MAX).await;
+        self.newest().await
+    }
+
+    /// Returns whether the coordinator has vouched in time that this gateway has heard of the newest catalog.
+    pub(crate) async fn confirm_within(&self, wait: Duration) -> bool {
         let next_check = self.checks_begun.load(SeqCst) + 1;
         self.check_wanted.notify_one();
-        _ = timeout(CONFIRM_WAIT_MAX, self.checks_ended.subscribe().wait_for(|ended| *ended >= next_check))
-            .await
-            .map(drop);
-        self.newest().await
+        timeout(wait, self.checks_ended.subscribe().wait_for(|ended| *ended >= next_check)).await.is_ok()
     }
 
     /// As [`Catalogs::confirmed`], but it does not wait while an earlier check vouches for the catalog. Calls that keep

@@ -113,6 +113,10 @@ pub(crate) struct State {
     /// The view's contents at a recent epoch, or why there are none, and when that was learned.
     pub base: Option<(Result<Arc<Base>, Failure>, Instant)>,
     pub base_wanted: bool,
+    /// Counts the times that pages of a base have come.
+    pub base_reads: u64,
+    /// The size of the last base that was read in pages, until a snapshot has been made of it.
+    pub unserved_base_bytes: usize,
     /// The oldest epoch that a waiting subscriber is at.
     pub changes_wanted: Option<Epoch>,
     /// Recalled changes are old, so they need sparing until their subscribers have had their turn.
@@ -178,6 +182,8 @@ impl Channel {
             recent: Epoch(0),
             base: None,
             base_wanted: false,
+            base_reads: 0,
+            unserved_base_bytes: 0,
             changes_wanted: None,
             spared_until: Instant::now(),
             arrangements: Arrangements::default(),

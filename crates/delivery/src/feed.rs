@@ -70,6 +70,17 @@ impl Channels {
         lock(&self.0).channels.get(&channel.id).is_some_and(|(watched, _)| Arc::ptr_eq(watched, channel))
     }
 
+    /// Frees the bases that nobody is reading, and whose subscribers have had their turn.
+    pub fn forget_idle_bases(&self) {
+        for (channel, _) in lock(&self.0).channels.values() {
+            let mut state = channel.state();
+            let is_served = state.unserved_base_bytes == 0;
+            state.base.take_if(|(base, read)| {
+                is_served && read.elapsed() > RING_AGE_MIN && base.as_ref().is_ok_and(|it| Arc::strong_count(it) == 1)
+            });
+        }
+    }
+
     pub fn disagreements(&self) -> Vec<String> {
         lock(&self.0).disagreements.values().cloned().collect()
     }
@@ -83,6 +94,10 @@ impl Shared {
         self.reroute(version);
         let (mut watched, now) = (lock(&self.channels.0), Instant::now());
         let Watched { channels, routed_by, .. } = &mut *watched;
+        // It may have been resumed or moved since it ended. If not, the workers will end the new channel too.
+        if channels.get(&id).is_some_and(|(channel, _)| channel.state().ring.end().is_some()) {
+            channels.remove(&id);
+        }
         let (channel, used) = channels.entry(id).or_insert_with(|| {
             let route = Route::of(&routed_by.catalog, source);
             self.note_use_of_pools(&route);
@@ -241,7 +256,7 @@ fn publish(shared: &Shared, round: &mut Round, history: &mut History) {
         {
             disagreements.entry(*id).or_insert_with(|| report_disagreement(channel, round));
         }
-        // A view that has ended keeps the pace of any pool, so that its subscribers come to its end.
+        // A view that has ended is never behind.
         let reached = if state.ring.end().is_some() { sealed.epoch } else { state.ring.head() };
         if state.shown.epoch < sealed.epoch {
             // Changes that came late are recent to their subscribers, however long ago the feed passed their epochs.

@@ -21,6 +21,8 @@ pub(crate) struct Origin {
     interest: Interest,
     /// All that it depends on, by the names that it uses.
     relations: Vec<(String, Relation)>,
+    /// The request itself names the first so many of them. It reads the others through plain views.
+    named: usize,
     /// The newest version in which one of them was defined. It can't be followed from an epoch before that.
     pub defined_in: CatalogVersion,
     /// None of them has changed up to this version.
@@ -40,14 +42,20 @@ pub(crate) enum Renewal {
 }
 
 impl Origin {
-    pub fn new(interest: Interest, relations: Vec<(String, Relation)>, version: &Version) -> Origin {
-        let catalog = &version.catalog;
+    pub fn new(
+        interest: Interest,
+        mut relations: Vec<(String, Relation)>,
+        underlying: Vec<(String, Relation)>,
+        version: &Version,
+    ) -> Origin {
+        let (catalog, named) = (&version.catalog, relations.len());
+        relations.extend(underlying);
         let since = |(name, relation): &(String, Relation)| {
             catalog.defined_in(*relation).max(meaning(version, name).map(|(_, named)| named))
         };
         let defined_in = relations.iter().filter_map(since).max().unwrap_or_default();
         let mut origin =
-            Origin { interest, relations, defined_in, checked: catalog.version, concealed_errors: Vec::new() };
+            Origin { interest, relations, named, defined_in, checked: catalog.version, concealed_errors: Vec::new() };
         origin.note_checked(catalog);
         origin
     }
@@ -86,7 +94,7 @@ impl Origin {
             version.catalog.defined_in(*relation).is_none()
                 && (meaning(&version, name).is_none() || version.catalog.dropped.iter().any(is_it))
         };
-        if self.relations.iter().any(was_dropped) {
+        if self.relations[..self.named].iter().any(was_dropped) {
             return Renewal::Ended(Reason::ViewDropped);
         }
         // She may use former names even if she holds nothing yet.

@@ -3,15 +3,21 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use freshet_plan::Relation;
-use freshet_protocol::results::Source;
+use freshet_plan::{Relation, Type};
+use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::{Epoch, ViewId};
+use futures::future::try_join_all;
+use tokio::time::timeout;
 
+use crate::channel::{Channel, State};
 use crate::delta::Filter;
 use crate::live::LiveQuery;
 use crate::origin::{Origin, meaning};
 use crate::subscription::Followed;
 use crate::{Delivery, NoCatalog, Planner, Shape, Shared, Subscription, Version};
+
+/// A new subscriber is accepted when no more of her view's rows have come for this long, whatever its size may be.
+const PAGE_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// What a subscriber asks for.
 #[derive(Clone, Debug, Default)]
@@ -37,6 +43,8 @@ pub enum Refusal {
     NoSuchColumn(String),
     #[error("the filter on \"{column}\" is wrong: {error}")]
     BadValue { column: String, error: freshet_scalar::Error },
+    #[error("{}", .0.message)]
+    TooLarge(Box<Failure>),
     #[error(transparent)]
     NoCatalog(#[from] NoCatalog),
     /// A [`Planner`]'s own error, with its code. `may_pass` if the same request may succeed a little later.
@@ -80,6 +88,9 @@ impl Delivery {
         }
         Ok(match resolved? {
             Resolved::Following(followed, origin) => {
+                if interest.after.is_none() {
+                    Box::pin(self.0.check_sizes(&followed)).await?;
+                }
                 Subscription::new(self.0.clone(), followed, Some(origin.into()), interest.after, interest.every)
             }
             Resolved::Dropped(last) => Subscription::dropped(self.0.clone(), last),
@@ -88,6 +99,36 @@ impl Delivery {
 }
 
 impl Shared {
+    /// Starts to read the views' rows, and refuses a view that turns out to be larger than this gateway can hold.
+    async fn check_sizes(&self, followed: &[Followed]) -> Result<(), Refusal> {
+        let views = followed.iter().filter(|followed| followed.live.is_none()).map(|followed| &followed.channel);
+        let check = async |channel: &Arc<Channel>| {
+            let mut recalled = channel.recalled.subscribe();
+            {
+                let mut state = channel.state();
+                if state.base.is_none() && state.shown.ready >= channel.created {
+                    self.recall.want_base(channel, &mut state);
+                }
+            }
+            let mut seen = None;
+            loop {
+                let reads = match &*channel.state() {
+                    State { base: Some((Err(failure), _)), .. } if failure.is_snapshot_too_large() => {
+                        return Err(Refusal::TooLarge(failure.clone().into()));
+                    }
+                    State { base: None, base_wanted: true, base_reads, .. } => *base_reads,
+                    _ => return Ok(()),
+                };
+                if seen == Some(reads) {
+                    return Ok(());
+                }
+                let is_quiet = timeout(PAGE_WAIT_MAX, recalled.changed()).await.is_err();
+                seen = is_quiet.then_some(reads);
+            }
+        };
+        try_join_all(views.map(check)).await.map(drop)
+    }
+
     pub async fn resolve(self: &Arc<Self>, interest: Interest, version: &Arc<Version>) -> Result<Resolved, Refusal> {
         let dropped = |names: &[&str]| interest.after.and_then(|after| dropped_since(version, names, after));
         if let Some(last) = dropped(&interest.views.iter().map(String::as_str).collect::<Vec<_>>()) {
@@ -106,8 +147,9 @@ impl Shared {
         }
         let mut plans = plans?;
         let queries = plans.iter().filter(|plan| !interest.views.contains(&plan.definition.name));
-        let read = queries.flat_map(|plan| &plan.relations).map(|it| (version.catalog.describe(*it).0.to_owned(), *it));
-        let mut relations: Vec<(String, Relation)> = read.collect();
+        let with_name = |relation: &Relation| (version.catalog.describe(*relation).0.to_owned(), *relation);
+        let mut relations: Vec<_> = queries.clone().filter_map(|plan| plan.relations.first()).map(with_name).collect();
+        let underlying = queries.flat_map(|plan| plan.relations.iter().skip(1)).map(with_name).collect();
         if let Some(last) = dropped(&relations.iter().map(|(name, _)| name.as_str()).collect::<Vec<_>>()) {
             return Ok(Resolved::Dropped(last));
         }
@@ -133,7 +175,7 @@ impl Shared {
         if let Some((name, _)) = interest.filters.iter().find(|(name, _)| !is_used(name)) {
             return Err(Refusal::NoSuchColumn(name.clone()));
         }
-        Ok(Resolved::Following(followed.into(), Origin::new(interest, relations, version)))
+        Ok(Resolved::Following(followed.into(), Origin::new(interest, relations, underlying, version)))
     }
 }
 
@@ -156,13 +198,27 @@ fn dropped_since(version: &Version, names: &[&str], after: Epoch) -> Option<Epoc
 }
 
 fn filter(shape: &Shape, filters: &[(String, String)]) -> Result<Filter, Refusal> {
-    let (mut columns, mut values) = (Vec::new(), Vec::new());
+    let (mut columns, mut values, mut can_match) = (Vec::new(), Vec::new(), true);
     for (index, column) in shape.columns.iter().enumerate() {
         for (name, text) in filters.iter().filter(|(name, _)| *name == column.name) {
             let value = freshet_scalar::parse(text, column.ty);
             values.push(value.map_err(|error| Refusal::BadValue { column: name.clone(), error })?);
             columns.push(index);
+            can_match &= !matches!(column.ty, Type::Numeric { scale, .. } if decimal_places(text) > scale.into());
         }
     }
-    Ok(Filter { values: shape.key_codec(&columns).encode_values(&values).into(), columns: columns.into() })
+    // The key of one or more columns is never empty.
+    let values = if can_match { shape.key_codec(&columns).encode_values(&values) } else { Vec::new() };
+    Ok(Filter { values: values.into(), columns: columns.into() })
+}
+
+/// The least scale that holds a valid number without rounding. It may be negative.
+fn decimal_places(number: &str) -> i64 {
+    let number = number.trim();
+    let (digits, exponent) = number.split_once(['e', 'E']).unwrap_or((number, "0"));
+    let fraction = digits.split_once('.').map_or(0, |(_, fraction)| fraction.len());
+    match digits.bytes().rev().filter(u8::is_ascii_digit).position(|digit| digit != b'0') {
+        Some(trailing_zeros) => fraction as i64 - trailing_zeros as i64 - exponent.parse().unwrap_or(0),
+        None => 0,
+    }
 }

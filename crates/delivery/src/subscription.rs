@@ -27,6 +27,10 @@ use crate::{Body, InError, Message, Reason, Shared, Snapshot};
 const QUIET_MAX: Duration = Duration::from_millis(950).saturating_sub(TURN_GAP_MAX);
 /// Even a poller that does not want to wait for news waits this long for what is only being recalled.
 const RECALL_WAIT_MAX: Duration = Duration::from_secs(5);
+/// A stream that has not been looked at for this long may have to recall what it has missed.
+const ABSENCE_MIN: Duration = Duration::from_secs(1);
+/// For the coordinator to confirm a drop. The subscriber gets her `progress` in time all the same, and it is asked again.
+const CONFIRM_WAIT_MAX: Duration = Duration::from_millis(100);
 /// A subscriber whose next delta has not fitted for this long gets a snapshot. She may otherwise wait for ever, for memory
 /// that the deltas of her own other views hold.
 const ROOM_WAIT_MAX: Duration = Duration::from_secs(10);
@@ -69,8 +73,13 @@ pub struct Subscription {
     every: Duration,
     /// When the last message was handed out, or else when the subscription began.
     spoke: Instant,
-    /// A stream owes a rest after each message.
-    resting: bool,
+    /// After each message a stream waits for its turn, and first until this time.
+    resting_until: Option<Instant>,
+    /// When a stream last looked for something to say.
+    looked: Instant,
+    /// A reader who has been away is not told of `progress` before this, while what she missed is being recalled. She
+    /// might otherwise go away with that each time, and never get her rows.
+    recalling_until: Instant,
     /// Since when there has been no room for its next delta.
     cramped_since: Option<Instant>,
     ticket: Ticket,
@@ -80,8 +89,8 @@ pub struct Subscription {
 enum Position {
     /// The client says that it holds this epoch, which we have not yet reached or checked.
     Resuming(Epoch),
-    /// The client needs a snapshot, of this epoch or a later one.
-    Empty(Epoch),
+    /// The client holds nothing, and needs a snapshot.
+    Empty,
     /// The client holds this epoch, from which no delta leads on. It is told of progress until it has its snapshot.
     Stranded(Epoch),
     /// The client came back with this epoch, and has not been taken further yet.
@@ -111,7 +120,7 @@ impl Subscription {
         every: Duration,
     ) -> Self {
         shared.subscribers.fetch_add(1, Relaxed);
-        let position = after.map_or(Position::Empty(Epoch(1)), Position::Resuming);
+        let position = after.map_or(Position::Empty, Position::Resuming);
         let ticket = shared.pacer.line_up();
         Subscription {
             shared,
@@ -121,7 +130,9 @@ impl Subscription {
             target: None,
             every,
             spoke: Instant::now(),
-            resting: false,
+            resting_until: None,
+            looked: Instant::now(),
+            recalling_until: Instant::now(),
             cramped_since: None,
             ticket,
         }
@@ -136,7 +147,7 @@ impl Subscription {
     /// The epoch to resume after, unless the client holds nothing.
     pub fn epoch(&self) -> Option<Epoch> {
         match self.position {
-            Position::Empty(_) | Position::Dropped(_) => None,
+            Position::Empty | Position::Dropped(_) => None,
             Position::Resuming(epoch)
             | Position::Stranded(epoch)
             | Position::Resumed(epoch)
@@ -157,14 +168,15 @@ impl Subscription {
 
     /// The next message of a stream, or `None` after its `end`.
     pub async fn next(&mut self) -> Option<Message> {
-        if self.resting {
-            if !self.every.is_zero() {
-                Box::pin(sleep_until(self.spoke + self.every)).await;
+        if let Some(rested) = self.resting_until {
+            if rested > self.spoke {
+                Box::pin(sleep_until(rested)).await;
             }
             self.wait(None).await;
-            self.resting = false;
+            self.resting_until = None;
         }
         loop {
+            self.note_absence();
             let shown = self.target.unwrap_or_else(|| self.shown());
             let recalled = match self.step(shown).await? {
                 Step::Say(epoch, body) => return Some(self.say(epoch, body, &shown)),
@@ -173,12 +185,23 @@ impl Subscription {
                 Step::Lacking(recalled) => Some(recalled),
             };
             if let Some(epoch) = self.epoch()
-                && self.spoke.elapsed() >= QUIET_MAX
+                && self.spoke.elapsed() >= QUIET_MAX.max(self.every)
+                && (recalled.is_none() || self.looked >= self.recalling_until)
                 && self.shared.uplink.cluster().sealed_epoch() >= Some(epoch)
             {
                 return Some(self.say(epoch, Body::Progress, &shown));
             }
             self.wait(recalled).await;
+        }
+    }
+
+    /// The longer a reader has been away, the longer a recall may take. Her own rest may delay `progress` only a little.
+    fn note_absence(&mut self) {
+        let now = Instant::now();
+        let absence = now - std::mem::replace(&mut self.looked, now);
+        if absence > ABSENCE_MIN {
+            let wait = (absence.saturating_sub(self.every) / 4).clamp(QUIET_MAX, RECALL_WAIT_MAX);
+            self.recalling_until = now + wait;
         }
     }
 
@@ -216,14 +239,19 @@ impl Subscription {
 
     /// The newest epoch that all its views have come to.
     fn shown(&self) -> Sealed {
-        let (default, uses_pools) = {
+        let (default, foremost) = {
             let visible = self.shared.visible.borrow();
-            (visible.default, visible.uses_pools)
+            if !visible.uses_pools {
+                return visible.default;
+            }
+            let pools = visible.others.values().chain([&visible.default]);
+            (visible.default, pools.copied().max_by_key(|sealed| sealed.epoch).unwrap_or(visible.default))
         };
-        if !uses_pools {
-            return default;
-        }
-        let each = self.followed.iter().map(|followed| followed.channel.state().shown);
+        // A view that has ended keeps the pace of any pool, so that its subscribers come to its end.
+        let each = self.followed.iter().map(|followed| {
+            let state = followed.channel.state();
+            if state.ring.end().is_some() { foremost } else { state.shown }
+        });
         each.min_by_key(|shown| shown.epoch).unwrap_or(default)
     }
 
@@ -249,7 +277,14 @@ impl Subscription {
             (_, resumed @ Position::Resumed(held)) if held == epoch => resumed,
             _ => Position::Holding(epoch),
         };
-        (self.spoke, self.resting) = (Instant::now(), !matches!(body, Body::End(_)));
+        self.spoke = Instant::now();
+        let is_up_to_date = epoch >= shown.epoch && !matches!(self.position, Position::Stranded(_));
+        self.resting_until = match body {
+            Body::End(_) => None,
+            // One who rested now would fall further behind with each message.
+            Body::Delta { .. } | Body::Progress if !is_up_to_date => Some(self.spoke),
+            _ => Some(self.spoke + self.every),
+        };
         let lag = if epoch == shown.epoch { self.shared.since(shown.time) } else { self.shared.age(epoch) };
         Message { epoch, lag, body }
     }
@@ -264,8 +299,8 @@ impl Subscription {
         // Workers may drop a view before the epoch that does so is shown, and something may have taken its place.
         if let (Step::Say(_, Body::End(Reason::ViewDropped)), Some(_)) = (&step, &self.origin) {
             // They may even know of that version before this gateway does.
-            let Ok(_) = Box::pin(self.shared.catalogs.confirmed()).await else { return Some(Step::Idle) };
-            return Some(Box::pin(self.renew()).await.unwrap_or(step));
+            let is_confirmed = Box::pin(self.shared.catalogs.confirm_within(CONFIRM_WAIT_MAX)).await;
+            return Some(Box::pin(self.renew()).await.unwrap_or(if is_confirmed { step } else { Step::Idle }));
         }
         if matches!(step, Step::Lacking(_)) && self.followed.iter().any(|followed| followed.live.is_some()) {
             self.target = Some(shown);
@@ -301,13 +336,14 @@ impl Subscription {
     async fn step_as_planned(&mut self, shown: Sealed) -> Option<Step> {
         Some(match self.position {
             Position::Resumed(epoch) | Position::Holding(epoch) => self.advance(epoch, shown.epoch).await,
-            Position::Empty(least) | Position::Stranded(least) => Box::pin(self.snapshot(least, shown)).await,
+            Position::Empty => Box::pin(self.snapshot(Epoch(1), shown)).await,
+            Position::Stranded(least) => Box::pin(self.snapshot(least, shown)).await,
             Position::Resuming(epoch) if epoch > shown.epoch => Step::Idle,
             Position::Resuming(epoch) => {
                 // A view's first rows come in no delta, so it can't be followed from before it was built.
                 let sealed = self.shared.uplink.cluster().at_or_before(epoch);
                 let built = sealed.is_some_and(|sealed| self.exists_at(&sealed));
-                self.position = if built { Position::Resumed(epoch) } else { Position::Empty(epoch) };
+                self.position = if built { Position::Resumed(epoch) } else { Position::Stranded(epoch) };
                 Step::Again
             }
             Position::Dropped(last) => Step::Say(last, Body::End(Reason::ViewDropped)),
@@ -413,7 +449,7 @@ impl Subscription {
         if visible.epoch < least || !self.exists_at(&visible) {
             return Step::Idle;
         }
-        let (mut parts, mut errors, mut lacking) = (Vec::new(), Vec::new(), None);
+        let (mut parts, mut errors, mut lacking, mut reread) = (Vec::new(), Vec::new(), None, None);
         for followed in &self.followed {
             if let Some(provided) = followed.provide(Need::Snapshot(visible.epoch)) {
                 lacking = Some(provided);
@@ -432,6 +468,9 @@ impl Subscription {
                 // Another subscriber has taken the query on since, or it has ended.
                 None if followed.live.is_some() => return Step::Again,
                 None => {
+                    if state.unserved_base_bytes > 0 {
+                        reread = Some(&followed.channel);
+                    }
                     self.shared.recall.want_base(&followed.channel, &mut state);
                     lacking = Some(followed.channel.recalled.subscribe());
                     continue;
@@ -470,8 +509,15 @@ impl Subscription {
                 }
             }
         }
-        if let Some(recalled) = lacking {
+        // Views that do not fit together would push each other's rows out for ever.
+        let unserved = || self.followed.iter().map(|it| it.output().state().unserved_base_bytes).sum::<usize>();
+        let too_large = reread.filter(|_| unserved() > self.memory().capacity());
+        if let Some(recalled) = lacking.filter(|_| too_large.is_none()) {
             return Step::Lacking(recalled);
+        }
+        self.followed.iter().for_each(|followed| followed.output().state().unserved_base_bytes = 0);
+        if let Some(channel) = too_large {
+            return ending(Failure::snapshot_too_large(channel.id, &channel.shape.name), least);
         }
         let mut snapshots = Vec::new();
         for (followed, base, since) in parts {

@@ -62,7 +62,7 @@ impl Evaluator {
     /// Takes one epoch's changes of the rows that pass the lookup and are within the bound. Returns the result's changes.
     pub fn apply(&mut self, changes: Changes, time: Timestamp) -> Result<Changes, Stall> {
         let Evaluator { query, state, errors } = self;
-        let changes = stage::apply(&query.first_stages, changes, errors);
+        let changes = stage::apply(&query.first_stages, query.layout.pad(changes), errors);
         let output = match (state, &query.body) {
             (State::Rows { rows, bytes }, _) => {
                 let changes = changes.consolidate();

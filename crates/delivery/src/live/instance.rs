@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use freshet_limits::{Claim, supervise};
+use freshet_limits::supervise;
 use freshet_live::{Arrangement, Evaluator, Probe, Query, Stall};
 use freshet_protocol::results::{Failure, OnError, ViewError};
 use freshet_protocol::{Epoch, Timestamp};
@@ -21,6 +21,7 @@ use tokio::time::Instant;
 
 use super::LiveQuery;
 use super::arrangements::SharedArrangement;
+use super::memory::{BLAMELESS_BYTES_MAX, QueryMemory, RETRY_PAUSE, ROOM_WAIT_MAX};
 use crate::compute;
 use crate::ring::{Coverage, Run};
 
@@ -33,14 +34,10 @@ const INLINE_EPOCH_BYTES_MAX: usize = 1 << 20;
 const UNCLAIMED_BYTES_MAX: usize = 32 * 1024;
 /// A change's length and count take about this much, beside its row.
 const CHANGE_OVERHEAD_BYTES: usize = 4;
-/// A step that holds more than this is ended if the gateway's memory is overdrawn. Smaller ones are not to blame for that.
-const BLAMELESS_BYTES_MAX: usize = 4 << 20;
 /// For loading a query, or for one epoch's changes.
 const STEP_TIME_MAX: Duration = Duration::from_secs(10);
 /// A query may use half of a thread. It is ended when it has used this much more than that.
 const TIME_DEBT_MAX: Duration = Duration::from_secs(10);
-/// One query may hold one in so many of the budget's bytes.
-pub(super) const MEMORY_SHARE: usize = 2;
 /// What a query holds beside its rows: its plan, its programs and its channel.
 const QUERY_BYTES: usize = 4096;
 /// When a window is too short as soon as it is loaded, the next is this many times as long.
@@ -48,7 +45,7 @@ const WINDOW_GROWTH: u64 = 4;
 
 /// Why an instance can't be had at an epoch.
 pub(super) enum Halt {
-    /// The source's changes do not reach back that far.
+    /// The source's changes do not reach back that far, or the instance was given up for a passing lack of memory.
     Lost,
     /// The query can't go on at all.
     Ended(Failure),
@@ -65,7 +62,7 @@ pub(super) struct Instance {
     /// same changes, and a subscriber's delta can be pieced together from those of several.
     is_source_in_error: bool,
     probe: Arc<Probe>,
-    memory: Claim,
+    memory: QueryMemory,
     /// When the time that it has used on other threads will have been paid for.
     solvent_at: Instant,
 }
@@ -88,7 +85,7 @@ impl Instance {
             own_error: None,
             is_source_in_error: false,
             probe: Probe::new(&live.query.lookup, false).into(),
-            memory: live.shared.memory.main.claim(),
+            memory: QueryMemory::new(&live.shared),
             solvent_at: Instant::now(),
         };
         let (mut lookup, mut on_error) = (live.query.lookup.clone(), OnError::Refuse);
@@ -117,7 +114,7 @@ impl Instance {
             for later in &since {
                 let (changes, _memory) = live.select(&instance.probe, bound.as_deref(), later).await?;
                 rows.extend(changes.iter().map(|(row, count)| (row, -count)));
-                if instance.memory.resize_patiently(rows.as_bytes().len()).await.is_err() {
+                if instance.memory.resize(rows.as_bytes().len(), ROOM_WAIT_MAX).await.is_err() {
                     return Err(live.out_of_memory());
                 }
             }
@@ -220,12 +217,7 @@ impl Instance {
     /// Takes in an evaluator that has changed.
     async fn put_back(&mut self, live: &LiveQuery, mut evaluator: Box<Evaluator>) -> Result<(), Halt> {
         let bytes = QUERY_BYTES + evaluator.bytes();
-        let is_too_large = bytes > self.memory.budget().capacity() / MEMORY_SHARE;
-        if is_too_large
-            || self.memory.resize(bytes).is_err() && Box::pin(self.memory.resize_patiently(bytes)).await.is_err()
-        {
-            return Err(live.out_of_memory());
-        }
+        self.memory.resize(bytes, ROOM_WAIT_MAX).await.map_err(|_| live.out_of_memory())?;
         if evaluator.bound().is_some() != self.probe.has_bound() {
             self.probe = Probe::new(&live.query.lookup, evaluator.bound().is_some()).into();
         }
@@ -255,18 +247,23 @@ impl Instance {
         enum Excess {
             Time,
             Memory,
+            /// Others have taken the memory that it needs.
+            Crowded,
         }
         let thread = live.shared.live.heavy_threads.clone().acquire_owned().await;
-        let (shared, mut memory) = (live.shared.clone(), live.shared.memory.main.claim());
+        let (shared, mut memory) = (live.shared.clone(), QueryMemory::new(&live.shared));
         let supervised = tokio::task::spawn_blocking(move || {
             let (began, _thread) = (std::time::Instant::now(), thread);
             let check = move |held: usize| {
                 let overdraws = held > BLAMELESS_BYTES_MAX.max(memory.bytes())
                     && !shared.memory.can_overdraw_by(held - memory.bytes());
-                if overdraws || held > memory.budget().capacity() / MEMORY_SHARE {
+                memory.force(held);
+                if held > memory.bytes_max() || overdraws && memory.is_to_blame() {
                     return Err(Excess::Memory);
                 }
-                memory.force(held);
+                if overdraws {
+                    return Err(Excess::Crowded);
+                }
                 if began.elapsed() > STEP_TIME_MAX { Err(Excess::Time) } else { Ok(()) }
             };
             (supervise(check, work), began.elapsed())
@@ -278,6 +275,10 @@ impl Instance {
             Ok(result) if self.solvent_at <= now + 2 * TIME_DEBT_MAX => Ok(result),
             Ok(_) | Err(Excess::Time) => Err(live.too_costly("it takes more time than a gateway has for one query")),
             Err(Excess::Memory) => Err(live.out_of_memory()),
+            Err(Excess::Crowded) => {
+                tokio::time::sleep(RETRY_PAUSE + 2 * spent).await;
+                Err(Halt::Lost)
+            }
         }
     }
 }
@@ -323,14 +324,14 @@ impl LiveQuery {
         probe: &Arc<Probe>,
         bound: Option<&[u8]>,
         source: &SourceEpoch,
-    ) -> Result<(Changes, Option<Claim>), Halt> {
+    ) -> Result<(Changes, Option<QueryMemory>), Halt> {
         let few = self.fill(Selection::up_to(UNCLAIMED_BYTES_MAX), probe, bound, source).await;
         if few.bytes <= UNCLAIMED_BYTES_MAX {
             return Ok((few.changes, None));
         }
-        let (bytes, mut memory) = (few.bytes, self.shared.memory.main.claim());
+        let (bytes, mut memory) = (few.bytes, QueryMemory::new(&self.shared));
         drop(few);
-        Box::pin(memory.resize_patiently(bytes)).await.map_err(|_| self.out_of_memory())?;
+        Box::pin(memory.resize(bytes, ROOM_WAIT_MAX)).await.map_err(|_| self.out_of_memory())?;
         let all = Selection { changes: Changes::with_capacity(bytes), ..Selection::up_to(usize::MAX) };
         Ok((Box::pin(self.fill(all, probe, bound, source)).await.changes, Some(memory)))
     }

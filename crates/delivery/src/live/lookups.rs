@@ -4,10 +4,10 @@
 //! number of lookups without an index share one scan, of which the gateway holds only a page from each worker at a time.
 
 use std::sync::{Arc, Mutex};
+use std::time::Duration;
 
 use bytes::Bytes;
 use foldhash::HashMap;
-use freshet_limits::Claim;
 use freshet_live::{Arrangement, Probe, Query};
 use freshet_protocol::gateway::Sealed;
 use freshet_protocol::results::{Failure, Found, OnError, Question, Reply, Source, ViewError};
@@ -17,7 +17,7 @@ use freshet_rows::{Changes, vnode_of};
 use freshet_uplink::{Unread, Uplink};
 use tokio::sync::oneshot;
 
-use super::instance::MEMORY_SHARE;
+use super::memory::QueryMemory;
 use crate::{Delivery, Route, Shared, Version, compute, lock};
 
 pub(super) const TOO_MANY_ROWS: &str = "it needs more rows than this gateway has memory for";
@@ -102,7 +102,7 @@ struct ScanRequest {
     query: Arc<Query>,
     probe: Probe,
     collector: Collector,
-    memory: Claim,
+    memory: QueryMemory,
     reply: oneshot::Sender<(Epoch, Result<Collected, Unread>)>,
 }
 
@@ -218,7 +218,7 @@ impl Shared {
         let ((reply, found), place) = (oneshot::channel(), Place { source, pools: route.pools().collect(), on_error });
         let (probe, collector) = (Probe::new(lookup, false), Collector::new(lookup.clone(), query.layout.clone()));
         let request =
-            ScanRequest { least, query: query.clone(), probe, collector, memory: self.memory.main.claim(), reply };
+            ScanRequest { least, query: query.clone(), probe, collector, memory: QueryMemory::new(self), reply };
         if self.live.lookups.scans.push(&place, request, SCANS_IN_FLIGHT_MAX) {
             tokio::spawn(self.clone().serve_scans(place));
         }
@@ -278,8 +278,8 @@ async fn scan_together(
             taken
         });
         for mut request in collected.await {
-            let (bytes, memory) = (request.collector.bytes(), &mut request.memory);
-            if bytes <= memory.budget().capacity() / MEMORY_SHARE && memory.resize(bytes).is_ok() {
+            // The others would have to wait with one that is too costly.
+            if request.memory.resize(request.collector.bytes(), Duration::ZERO).await.is_ok() {
                 requests.push(request);
             } else {
                 let view = source.changes_id().expect("a live query reads no late rows");

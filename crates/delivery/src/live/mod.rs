@@ -12,6 +12,7 @@
 mod arrangements;
 mod instance;
 mod lookups;
+mod memory;
 
 use std::fmt::Debug;
 use std::sync::{Arc, Mutex, Weak};
@@ -19,6 +20,7 @@ use std::task::{Context, Waker};
 use std::time::Duration;
 
 use foldhash::HashMap;
+use freshet_limits::Budget;
 use freshet_live::Query;
 use freshet_plan::{Column, Expr, Plan, Relation};
 use freshet_protocol::results::{Failure, Source};
@@ -63,7 +65,7 @@ pub struct LivePlan {
     pub definition: Definition,
     /// Compiled from the definition.
     pub query: Query,
-    /// All that it depends on.
+    /// All that it depends on, beginning with the relation that it names.
     pub relations: Vec<Relation>,
 }
 
@@ -90,12 +92,15 @@ pub(crate) struct LiveQueries {
     lingering: Mutex<HashMap<usize, (Arc<LiveQuery>, Instant)>>,
     lookups: lookups::Lookups,
     heavy_threads: Arc<Semaphore>,
+    /// Only counts what they hold or are waiting for.
+    wanted_memory: Budget,
 }
 
 impl Default for LiveQueries {
     fn default() -> LiveQueries {
         let (by_identity, lingering, lookups) = Default::default();
-        LiveQueries { by_identity, lingering, lookups, heavy_threads: Semaphore::new(HEAVY_THREADS).into() }
+        let (heavy_threads, wanted_memory) = (Semaphore::new(HEAVY_THREADS).into(), Budget::new(usize::MAX));
+        LiveQueries { by_identity, lingering, lookups, heavy_threads, wanted_memory }
     }
 }
 
@@ -166,7 +171,8 @@ impl LiveQuery {
         let defined_in = version.catalog.defined_in(plan.definition.source.into());
         let identity = Identity::new((plan.definition, defined_in));
         let running = lock(&shared.live.by_identity).get(&identity).and_then(Weak::upgrade);
-        if let Some(running) = running.filter(|running| running.output.state().ring.end().is_none()) {
+        let is_sound = |it: &Arc<LiveQuery>| Arc::ptr_eq(&it.source, source) && it.output.state().ring.end().is_none();
+        if let Some(running) = running.filter(is_sound) {
             return running;
         }
         let Definition { name, columns, key, .. } = &identity.0;

@@ -56,11 +56,7 @@ impl Reader<'_> {
             }
         };
         if self.recaller.unless_rerouted(&channels, work).await.is_none() {
-            // Their subscribers will ask again.
-            for channel in channels {
-                channel.state().base_wanted = false;
-                channel.recalled.send_replace(());
-            }
+            channels.iter().for_each(|channel| give_up(channel));
         }
     }
 
@@ -92,7 +88,8 @@ impl Reader<'_> {
         loop {
             epoch = self.visible_after(epoch).await;
             match self.read_pages(&channel, epoch).await {
-                Ok(base) => return deliver(&channel, Ok(base)),
+                Ok(Some(base)) => return deliver(&channel, Ok(base)),
+                Ok(None) => return give_up(&channel),
                 Err(Unread::Failed(failure)) => return deliver(&channel, Err(failure)),
                 Err(Unread::InError(error)) => {
                     return deliver(&channel, Ok(Base::in_error(epoch, error, self.shared.memory.main.claim())));
@@ -102,16 +99,27 @@ impl Reader<'_> {
         }
     }
 
-    async fn read_pages(&self, channel: &Channel, epoch: Epoch) -> Result<Base, Unread> {
+    /// `None` if there is no room for them at the moment.
+    async fn read_pages(&self, channel: &Channel, epoch: Epoch) -> Result<Option<Base>, Unread> {
         let mut contents = self.recaller.uplink.contents(Source::View(channel.id), epoch);
         let (mut pages, mut memory) = (Vec::new(), self.shared.memory.main.claim());
         while let Some(more) = contents.next().await? {
-            if !self.shared.memory.grow_for_view(&mut memory, more.iter().map(Bytes::len).sum()).await {
+            let (bytes, main) = (more.iter().map(Bytes::len).sum::<usize>(), &self.shared.memory.main);
+            if memory.bytes() + bytes > main.capacity() {
                 return Err(Unread::Failed(Failure::snapshot_too_large(channel.id, &channel.shape.name)));
             }
+            if main.claimed() + bytes > main.capacity() {
+                self.shared.channels.forget_idle_bases();
+            }
+            if !self.shared.memory.grow_for_view(&mut memory, bytes).await {
+                // Others hold the memory, and may be waiting for ours.
+                return Ok(None);
+            }
             pages.extend(more);
+            channel.state().base_reads += 1;
         }
-        Ok(Base::new(epoch, pages, memory))
+        channel.state().unserved_base_bytes = memory.bytes();
+        Ok(Some(Base::new(epoch, pages, memory)))
     }
 
     async fn visible_after(&self, tried: Epoch) -> Epoch {
@@ -132,6 +140,12 @@ fn gather(replies: impl Iterator<Item = Reply>) -> Option<(Pages, BTreeSet<ViewI
         all_left_out.extend(left_out);
     }
     Some((pages, all_left_out))
+}
+
+/// The subscribers who are still waiting will ask again.
+fn give_up(channel: &Channel) {
+    channel.state().base_wanted = false;
+    channel.recalled.send_replace(());
 }
 
 fn deliver(channel: &Channel, base: Result<Base, Failure>) {

@@ -1,5 +1,6 @@
 //! Delivery on a simulated clock, against a cluster that knows the right answer at every epoch.
 
+mod streams;
 mod world;
 
 use std::time::Duration;

@@ -7,9 +7,9 @@ use std::time::Duration;
 
 use freshet_delivery::Delivery;
 use freshet_net::{Clock, Event, Network, Transport};
-use freshet_plan::{Catalog, Column, Materialized, Op, Plan, Type, Value, View};
+use freshet_plan::{Catalog, Column, Materialized, Op, Plan, Relation, Type, Value, View};
 use freshet_protocol::gateway::{Notice, Request, Sealed, Verdict};
-use freshet_protocol::results::{Answer, Change, ChangeSize, Query, Question, Reply, Source};
+use freshet_protocol::results::{Answer, Change, ChangeSize, Failure, Query, Question, Reply, Source};
 use freshet_protocol::status::Status;
 use freshet_protocol::*;
 use freshet_rows::{Changes, Codec};
@@ -50,10 +50,15 @@ pub struct World {
     pub claimed_change_bytes: Option<u64>,
     /// A page of a view's rows comes only once so many more epochs are done.
     pub page_delay_epochs: u64,
+    /// The workers report this for its view, in place of its changes.
+    pub failure: Option<Failure>,
+    /// The coordinator does not answer the gateway's requests.
+    pub ignores_requests: bool,
     pub questions: usize,
     random: SmallRng,
     clock: Clock,
     catalog: CatalogRef,
+    redefined: CatalogRef,
     done: Epoch,
     generation: Generation,
     waiting: Vec<(Peer, Query)>,
@@ -76,6 +81,9 @@ pub async fn start(seed: u64) -> (Handle, Delivery) {
     store.set_leader(&LeaderHint { term: Term(1), name: "c".into(), address: "c".into() }).await;
     let mut object = store.object(Kind::Catalog, Epoch(0));
     let extent = Some(object.push(Block::pack(&catalog().encode())));
+    let redefined = (0..VIEWS).map(|id| (Relation::View(ViewId(id)), CatalogVersion(2))).collect();
+    let redefined = Catalog { version: CatalogVersion(2), redefined, ..catalog() };
+    let redefined = Some(object.push(Block::pack(&redefined.encode())));
     store.put(object).await;
 
     let ((events, inbox), clock) =
@@ -88,10 +96,13 @@ pub async fn start(seed: u64) -> (Handle, Delivery) {
         loses_pages: false,
         claimed_change_bytes: None,
         page_delay_epochs: 0,
+        failure: None,
+        ignores_requests: false,
         questions: 0,
         random: SmallRng::seed_from_u64(seed),
         clock,
         catalog: CatalogRef { version: CatalogVersion(1), extent, since: Epoch(1) },
+        redefined: CatalogRef { version: CatalogVersion(2), extent: redefined, since: Epoch(1) },
         done: Epoch(0),
         generation: Generation(0),
         waiting: Vec::new(),
@@ -146,6 +157,11 @@ impl World {
             generation: self.generation,
             addresses,
         });
+    }
+
+    /// From the next epoch on, the catalog is one in which every view has been defined anew.
+    pub fn redefine(&mut self) {
+        self.catalog = CatalogRef { since: Epoch(self.history.len() as u64), ..self.redefined };
     }
 
     /// View `v` changes in about one epoch of `v + 1`, and often back to what it was.
@@ -227,7 +243,8 @@ impl World {
                     bytes: self.claimed_change_bytes.unwrap_or(rows.len() as u64),
                 };
                 let left_out = left_out.into_iter().map(size).collect();
-                Reply::Changes { changes, failures: Vec::new(), errors: Vec::new(), left_out }
+                let failures = self.failure.iter().filter(|failure| views.contains(failure.view)).cloned().collect();
+                Reply::Changes { changes, failures, errors: Vec::new(), left_out }
             }
             &Question::ChangesPage { view, after, upto, from, .. } => {
                 let Some(all) = changes(&[view].into_iter().collect(), after, upto) else { return Reply::TooOld };
@@ -262,7 +279,7 @@ impl Transport for Wire {
                 world.questions += 1;
                 world.consider(peer.clone(), query);
             }
-            Message::Request(Request::Sync(ticket)) => {
+            Message::Request(Request::Sync(ticket)) if !world.ignores_requests => {
                 world.notify(Notice::Verdicts(vec![(ticket, Verdict::Applied(world.done))]));
             }
             _ => {}

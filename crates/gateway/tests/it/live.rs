@@ -205,3 +205,61 @@ async fn a_reader_resumes_from_before_an_error_that_still_lasts_and_gets_a_delta
         assert_eq!(reply["messages"][0]["views"], json!({"q": {"delete": [[2]]}}), "{query}: {reply}");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn index_revives_deleted_rows() {
+    let cluster = Cluster::start("CREATE TABLE t (id INT PRIMARY KEY, desk INT, n INT)").await;
+    cluster.sql("INSERT INTO t VALUES (1, 1, 1), (2, 1, 2), (3, 1, 3)").await;
+    cluster.sql("CREATE INDEX ON t (desk)").await;
+    cluster.sql("ALTER TABLE t ADD COLUMN note TEXT").await;
+    let follow = |query| (Subscription::new(cluster.client(0), &[""; 0]).query("q", query), Replica::default());
+    let mut whole = follow("SELECT * FROM t WHERE desk = 1");
+    let mut page = follow("SELECT id, n FROM t WHERE desk = 1 ORDER BY n LIMIT 2");
+    until_rows(&mut whole.0, &mut whole.1, json!([[1, 1, 1, null], [2, 1, 2, null], [3, 1, 3, null]])).await;
+    until_rows(&mut page.0, &mut page.1, json!([[1, 1], [2, 2]])).await;
+    cluster.sql("DELETE FROM t WHERE id = 1; UPDATE t SET n = 20 WHERE id = 2").await;
+    until_rows(&mut page.0, &mut page.1, json!([[2, 20], [3, 3]])).await;
+    until_rows(&mut whole.0, &mut whole.1, json!([[2, 1, 20, null], [3, 1, 3, null]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn filter_matches_other_values() {
+    let ddl = "CREATE TABLE t (amount NUMERIC(10, 2)); INSERT INTO t VALUES (1.01), (0);
+        CREATE MATERIALIZED VIEW v AS SELECT * FROM t";
+    let cluster = Cluster::start(ddl).await;
+    for (amount, rows) in [("1.005", 0), ("1005e-3", 0), ("0.001", 0), ("1.0100", 1), ("10100e-4", 1), ("0.000", 1)] {
+        let (_, reply) = cluster.get(0, &format!("/v1/fetch?views=v&filter.amount={amount}")).await;
+        assert_eq!(reply["messages"][0]["views"]["v"]["rows"].as_array().unwrap().len(), rows, "{amount}");
+    }
+    assert!(freshet_sql::parse("SUBSCRIBE v WHERE name = 'null'").is_ok());
+    assert!(freshet_sql::parse("SUBSCRIBE v WHERE name = NULL").is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn repointed_plain_view_ends_stream() {
+    let ddl = "CREATE TABLE t (id INT PRIMARY KEY); CREATE MATERIALIZED VIEW blue AS SELECT count(*) AS n FROM t;
+        CREATE MATERIALIZED VIEW green AS SELECT count(*) + 1 AS n FROM t; CREATE VIEW board AS SELECT * FROM blue";
+    let cluster = Cluster::start(ddl).await;
+    let (mut subscription, mut replica) =
+        (Subscription::new(cluster.client(0), &[""; 0]).query("q", "SELECT * FROM board"), Replica::default());
+    until_rows(&mut subscription, &mut replica, json!([[0]])).await;
+    cluster.sql("CREATE OR REPLACE VIEW board AS SELECT * FROM green; DROP MATERIALIZED VIEW blue").await;
+    until_rows(&mut subscription, &mut replica, json!([[1]])).await;
+    cluster.sql("DROP MATERIALIZED VIEW green CASCADE").await;
+    while !matches!(subscription.next().await.unwrap(), Message::End { reason, .. } if reason == "view_dropped") {}
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn running_view_is_called_failed() {
+    let ddl = "CREATE TABLE t (id INT PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 30000)";
+    let mut cluster = Cluster::start(ddl).await;
+    let made = cluster.sql("CREATE MATERIALIZED VIEW v AS SELECT id, repeat('x', 1000) FROM t").await;
+    let gateway = cluster.add_gateway(|options| options.memory_bytes = 64 << 20).await;
+    cluster.client(gateway).select("SELECT id FROM v WHERE id = 1", made).await.unwrap();
+    // If the workers are slow to send the rows, she is accepted before their size is known. Her next attempt is refused.
+    let mut reply = cluster.get(gateway, "/v1/fetch?views=v&wait_ms=60000").await;
+    if reply.0 == 200 {
+        reply = cluster.get(gateway, "/v1/fetch?views=v").await;
+    }
+    assert_eq!((reply.0, &reply.1["error"]["code"]), (400, &json!("out_of_memory")));
+}

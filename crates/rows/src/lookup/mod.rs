@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 pub use collector::{Collected, Collector};
 pub use index::{IndexLayout, IndexRange};
 
-use crate::Field;
+use crate::{Changes, Field};
 
 /// How NULL is encoded in a row. It sorts above every value.
 pub const NULL: &[u8] = &[0xff];
@@ -83,6 +83,27 @@ impl RowLayout {
     pub fn field<'a>(&self, row: &'a [u8], column: usize) -> &'a [u8] {
         let start = self.0[..column].iter().fold(0, |at, field| at + field.len(&row[at..]));
         if start == row.len() { NULL } else { &row[start..start + self.0[column].len(&row[start..])] }
+    }
+
+    /// Gives the rows from before a column was added their [`NULL`], so that equal rows have equal bytes.
+    pub fn pad(&self, changes: Changes) -> Changes {
+        let missing = |row: &[u8]| {
+            let mut at = 0;
+            let is_absent = |field: &&Field| {
+                let is_absent = at == row.len();
+                at += if is_absent { 0 } else { field.len(&row[at..]) };
+                is_absent
+            };
+            self.0.iter().filter(is_absent).count()
+        };
+        if changes.iter().all(|(row, _)| missing(row) == 0) {
+            return changes;
+        }
+        let mut padded = Changes::default();
+        for (row, count) in changes.iter() {
+            padded.push(&[row, &NULL.repeat(missing(row))].concat(), count);
+        }
+        padded.consolidate()
     }
 
     /// One column's bytes as [`Field::key`] would encode them.

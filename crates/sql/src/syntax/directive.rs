@@ -136,6 +136,9 @@ fn subscribe(parser: &mut Parser, sql: &str) -> Result<Subscribe> {
     while skip(parser, &[if subscribe.filters.is_empty() { "where" } else { "and" }]) {
         let column = name(parser)?;
         parser.expect_token(&Token::Eq)?;
+        if is_word(Some(parser.peek_token_ref()), &["null"]) {
+            return expected(parser, "a constant other than NULL, which nothing equals");
+        }
         subscribe.filters.push((column, value(parser)?));
     }
     let mut more = skip(parser, &["with"]) && parser.expect_token(&Token::LParen).map(|_| true)?;

@@ -1,0 +1,91 @@
+//! Decides whether a live query that needs more memory gets it, waits for it, or is too costly.
+//!
+//! The budget is shared with the views' changes and snapshots, which fill it now and then. That is no query's fault, so it
+//! waits. It is too costly only if it is large itself: beyond one query's share, or among the large ones when the live
+//! queries together have filled the budget.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_limits::Claim;
+use tokio::time::{Instant, sleep};
+
+use crate::Shared;
+
+/// One query may hold one in so many of the budget's bytes.
+const MEMORY_SHARE: usize = 2;
+/// A query is never large with up to the first of these sizes, and always with more than the second. In between, it
+/// depends on how many queries there are.
+const SMALL_BYTES_MAX: usize = 64 << 10;
+pub(super) const BLAMELESS_BYTES_MAX: usize = 4 << 20;
+/// The live queries have this much whatever else the budget holds. Small ones may also overdraw it by this much.
+const RESERVE_BYTES: usize = 8 << 20;
+/// Long enough for stalled readers to be cut off.
+pub(super) const ROOM_WAIT_MAX: Duration = Duration::from_secs(3);
+pub(super) const RETRY_PAUSE: Duration = Duration::from_millis(50);
+
+/// The query needs more memory than it may have.
+pub(super) struct TooCostly;
+
+/// A live query's claim on the gateway's memory.
+pub(super) struct QueryMemory {
+    shared: Arc<Shared>,
+    held: Claim,
+    wanted: Claim,
+}
+
+impl QueryMemory {
+    pub fn new(shared: &Arc<Shared>) -> QueryMemory {
+        let (held, wanted) = (shared.memory.main.claim(), shared.live.wanted_memory.claim());
+        QueryMemory { shared: shared.clone(), held, wanted }
+    }
+
+    pub fn bytes(&self) -> usize {
+        self.held.bytes()
+    }
+
+    /// The most that one query may hold.
+    pub fn bytes_max(&self) -> usize {
+        self.held.budget().capacity() / MEMORY_SHARE
+    }
+
+    /// For memory that is already allocated.
+    pub fn force(&mut self, bytes: usize) {
+        self.held.force(bytes);
+        self.wanted.force(bytes);
+    }
+
+    /// Waits for room. A query that is to blame for the shortage waits only for `patience`.
+    pub async fn resize(&mut self, bytes: usize, patience: Duration) -> Result<(), TooCostly> {
+        if bytes > self.bytes_max() {
+            return Err(TooCostly);
+        }
+        self.wanted.force(bytes);
+        let mut blamed_since = None;
+        while self.held.resize(bytes).is_err() {
+            let main = self.held.budget();
+            let is_slight = main.claimed() + bytes - self.bytes() <= main.capacity() + RESERVE_BYTES;
+            if self.wanted.budget().claimed() <= RESERVE_BYTES || is_slight && !self.is_large() {
+                self.held.force(bytes);
+                break;
+            }
+            if !self.is_to_blame() {
+                blamed_since = None;
+            } else if blamed_since.get_or_insert_with(Instant::now).elapsed() >= patience {
+                return Err(TooCostly);
+            }
+            Box::pin(sleep(RETRY_PAUSE)).await;
+        }
+        Ok(())
+    }
+
+    /// Whether a shortage of memory is due to the live queries, and this is one of the large ones.
+    pub fn is_to_blame(&self) -> bool {
+        self.wanted.budget().claimed() > self.bytes_max() && self.is_large()
+    }
+
+    fn is_large(&self) -> bool {
+        let equal_share = self.bytes_max() / self.shared.live.len().max(1);
+        self.wanted.bytes() > equal_share.clamp(SMALL_BYTES_MAX, BLAMELESS_BYTES_MAX)
+    }
+}
