@@ -51,7 +51,11 @@ impl Origin {
         let (catalog, named) = (&version.catalog, relations.len());
         relations.extend(underlying);
         let since = |(name, relation): &(String, Relation)| {
-            catalog.defined_in(*relation).max(meaning(version, name).map(|(_, named)| named))
+            let named = match relation {
+                Relation::View(id) if catalog.views[id].name == *name => Some(catalog.views[id].definition.named),
+                _ => meaning(version, name).filter(|(bearer, _)| bearer == relation).map(|(_, named)| named),
+            };
+            catalog.defined_in(*relation).max(named)
         };
         let defined_in = relations.iter().filter_map(since).max().unwrap_or_default();
         let mut origin =
@@ -83,7 +87,8 @@ impl Origin {
         let Ok(version) = shared.catalogs.newest().await else { return Renewal::Unknown };
         let is_unchanged = |(name, relation): &(String, Relation)| {
             version.catalog.defined_in(*relation).is_some_and(|it| it <= self.checked)
-                && meaning(&version, name).is_none_or(|(bearer, _)| bearer == *relation)
+                && (version.find(name) == Some(*relation)
+                    || meaning(&version, name).is_none_or(|(bearer, _)| bearer == *relation))
         };
         if self.relations.iter().all(is_unchanged) {
             self.note_checked(&version.catalog);
@@ -118,11 +123,14 @@ impl Origin {
     }
 }
 
-/// What a name stands for, and since which version. If nothing has the name, that is the view that was renamed from it.
+/// What a name stands for, and since which version. If no materialized view has the name, that is the view that was renamed
+/// from it, if there is one.
 pub(crate) fn meaning(version: &Version, name: &str) -> Option<(Relation, CatalogVersion)> {
-    match version.find(name) {
-        Some(view @ Relation::View(id)) => Some((view, version.catalog.views[&id].definition.named)),
-        Some(table) => Some((table, CatalogVersion(0))),
-        None => version.catalog.former_names.get(name).map(|former| (Relation::View(former.view), former.named)),
+    if let Some(former) = version.catalog.former_names.get(name) {
+        return Some((Relation::View(former.view), former.named));
+    }
+    match version.find(name)? {
+        view @ Relation::View(id) => Some((view, version.catalog.views[&id].definition.named)),
+        table => Some((table, CatalogVersion(0))),
     }
 }

@@ -3,18 +3,19 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use freshet_plan::{Catalog, Purpose, Relation, Replica};
-use freshet_protocol::results::Failure;
+use freshet_plan::{Catalog, Purpose, Stops};
+use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::status::{ClusterState, Status};
 use freshet_protocol::stop::{DROPPED, StoppedTable, TABLE_STOPPED};
 use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
-use freshet_sql::Statement;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use crate::{Error, Gateway, Kind, Result};
 
 /// How long `ALTER TABLE .. RESUME` waits for its table to catch up. The table goes on doing so afterwards.
 const CATCH_UP_WAIT_MAX: Duration = Duration::from_secs(120);
+/// How often a query that waits for its pools checks whether they have stopped what it reads.
+const STOP_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A stopped view or table, as the status shows it.
 #[derive(Clone, Debug, serde::Serialize)]
@@ -103,103 +104,21 @@ impl Stopped {
         tables.chain(views).collect()
     }
 
-    /// Leaves out each `RESUME` of something that is running, or that an earlier statement resumes.
-    pub fn without_needless_resumes(mut self, catalog: &Catalog, statements: &[Statement]) -> Result<Vec<Statement>> {
-        let mut needed = Vec::new();
-        for statement in statements {
-            match statement.resumes().and_then(|name| catalog.find(&name)) {
-                Some(Relation::View(view)) if let Some(message) = self.describe_partial_stop(catalog, view) => {
-                    return Err(would_interrupt(message));
-                }
-                Some(relation) if !self.contains(relation) => {
-                    // It must still name the right kind of thing.
-                    freshet_sql::define(&mut catalog.clone(), std::slice::from_ref(statement))?;
-                    continue;
-                }
-                Some(Relation::View(view)) => {
-                    self.check_sources(catalog, view)?;
-                    let renewed = catalog.with_readers(&[view]);
-                    self.check_readers(catalog, view, &renewed)?;
-                    self.views.retain(|view, _| !renewed.contains(view));
-                    for stopped in self.in_pools.values_mut() {
-                        stopped.retain(|view, _| !renewed.contains(view));
-                    }
-                }
-                _ => {}
-            }
-            needed.push(statement.clone());
-        }
-        Ok(needed)
-    }
-
-    fn contains(&self, relation: Relation) -> bool {
-        match relation {
-            Relation::Table(table) => self.tables.contains_key(&table),
-            Relation::View(view) => self.views.contains_key(&view),
-        }
-    }
-
-    /// A view's readers are built again with it. One of them may be running in another pool, on that pool's own copy.
-    fn check_readers(&self, catalog: &Catalog, view: ViewId, readers: &BTreeSet<ViewId>) -> Result<()> {
-        for reader in readers {
-            if let Some(pool) = self.pools_serving(catalog, *reader).first() {
-                let (name, reader) = (&catalog.views[&view].name, &catalog.views[reader].name);
-                return Err(would_interrupt(format!(
-                    "\"{name}\" is read by \"{reader}\", which the pool \"{pool}\" still serves"
-                )));
+    /// As the planner of DDL takes it.
+    pub fn into_stops(self) -> Stops {
+        let mut stops = Stops { tables: self.tables.into_keys().collect(), views: BTreeMap::new() };
+        for (pool, views) in self.in_pools {
+            for (view, failure) in views {
+                stops.views.entry(view).or_default().insert(pool.clone(), failure);
             }
         }
-        Ok(())
-    }
-
-    /// A view can't be resumed while something that it reads is stopped, be it only in one of the view's own pools.
-    fn check_sources(&self, catalog: &Catalog, view: ViewId) -> Result<()> {
-        let (mut unvisited, mut seen) = (catalog.views[&view].reads.clone(), BTreeSet::new());
-        while let Some(source) = unvisited.pop() {
-            let (name, kind) = match source {
-                Relation::Table(table) => (&catalog.tables[&table].name, "TABLE"),
-                Relation::View(view) => {
-                    unvisited.extend(catalog.views[&view].reads.iter().filter(|read| seen.insert(**read)));
-                    (&catalog.views[&view].name, "MATERIALIZED VIEW")
-                }
-            };
-            if self.contains(source) {
-                let message = format!("\"{}\" reads \"{name}\", which is stopped", catalog.views[&view].name);
-                let error = Error::new(Kind::Invalid, "object_not_in_prerequisite_state", message);
-                let hint = format!("First send ALTER {kind} {name} RESUME, in a request of its own.");
-                return Err(Error { sqlstate: "55000", ..error }.hint(hint));
-            }
-            if let Relation::View(source) = source
-                && let Some(pool) = self.pool_that_lacks(source, &catalog.replicas(view))
-            {
-                let reader = &catalog.views[&view].name;
-                let message = format!("\"{reader}\" reads \"{name}\", which the pool \"{pool}\" has stopped");
-                let error = Error::new(Kind::Invalid, "object_not_in_prerequisite_state", message);
-                let hint =
-                    format!("CREATE OR REPLACE of \"{name}\" builds it and its readers again in all their pools.");
-                return Err(Error { sqlstate: "55000", ..error }.hint(hint));
-            }
-        }
-        Ok(())
-    }
-
-    /// A pool of one of these replicas that has stopped `view`.
-    fn pool_that_lacks(&self, view: ViewId, replicas: &[Replica]) -> Option<Name> {
-        replicas.iter().map(|replica| &replica.pool).find(|pool| self.is_in_pool(view, pool)).cloned()
+        stops
     }
 }
 
 /// The stops of tables that are in force in any pool, but for those that only keep a dropped table out of a replay.
 fn table_stops(status: &Status) -> impl Iterator<Item = &StoppedTable> + Clone {
     status.pools.iter().flat_map(|pool| &pool.table_stops).filter(|stop| stop.is_stopped() && stop.code != DROPPED)
-}
-
-/// Refuses a `RESUME` that would build a running view again. That would end the view's subscriptions, and lose what it
-/// covers beyond its tables' retention.
-fn would_interrupt(message: String) -> Error {
-    let error = Error::new(Kind::Invalid, "object_not_in_prerequisite_state", message);
-    Error { sqlstate: "55000", ..error }
-        .hint("CREATE OR REPLACE builds it again in all its pools from what is retained, and keeps its subscribers.")
 }
 
 impl Error {
@@ -223,12 +142,24 @@ impl Gateway {
         cluster.status().is_some_and(|status| table_stops(status).any(|stop| tables.contains(&stop.table)))
     }
 
+    /// Waits until one of these sources is a stopped view. Its pool's workers would say so, but it may have none.
+    pub(crate) async fn until_stopped(&self, catalog: &Catalog, sources: &[Source]) -> Error {
+        loop {
+            sleep(STOP_CHECK_INTERVAL).await;
+            let mut stopped = self.stopped(catalog).views;
+            stopped.retain(|view, failure| failure.code != DROPPED && sources.contains(&Source::View(*view)));
+            if let Some((_, failure)) = stopped.pop_first() {
+                return failure.into();
+            }
+        }
+    }
+
     /// Waits until the tables that have just been resumed have caught up. Gives an epoch at which they can be read.
-    pub(crate) async fn until_resumed(&self, names: &[String], epoch: Epoch) -> Result<Epoch> {
+    pub(crate) async fn until_resumed(&self, tables: &BTreeSet<TableId>, epoch: Epoch) -> Result<Epoch> {
         let version = self.delivery.catalogs().newest().await?;
         let mut readable = epoch;
-        for name in names {
-            let Some(Relation::Table(table)) = version.find(name) else { continue };
+        for &table in tables {
+            let Some(name) = version.catalog.tables.get(&table).map(|table| &table.name) else { continue };
             let resumed: CatalogVersion = version.catalog.resumed.get(&table).copied().unwrap_or_default();
             let outcome = self.uplink.until(|cluster| {
                 let status = cluster.status()?;
@@ -249,6 +180,7 @@ impl Gateway {
 
 #[cfg(test)]
 mod tests {
+    use freshet_plan::Relation;
     use freshet_protocol::status::PoolStatus;
 
     use super::*;
@@ -299,8 +231,9 @@ mod tests {
         /// Whether `RESUME` would build the view again, or why it is refused.
         fn resumes(&self, view: &str) -> Result<bool, String> {
             let statements = freshet_sql::parse(&format!("ALTER MATERIALIZED VIEW {view} RESUME")).unwrap();
-            let needed = self.stopped().without_needless_resumes(&self.catalog, &statements);
-            needed.map(|needed| !needed.is_empty()).map_err(|error| error.message)
+            let defined =
+                freshet_sql::define_request(&mut self.catalog.clone(), &statements, &self.stopped().into_stops());
+            defined.map(|defined| defined.has_changed).map_err(|error| error.message)
         }
     }
 
@@ -319,7 +252,7 @@ mod tests {
     }
 
     #[test]
-    fn a_table_that_one_pool_has_stopped_stops_only_the_views_in_that_pool() {
+    fn resume_of_running_view_loses_nothing_as_a_table_is_stopped_only_in_one_pool() {
         let mut scene = Scene::new(VIEWS);
         scene.stop("adhoc", "t", "out_of_memory");
         assert_eq!(scene.listed(), ["t", "there"]);
@@ -342,7 +275,7 @@ mod tests {
     }
 
     #[test]
-    fn a_view_that_another_pool_only_reads_is_stopped_and_is_not_resumed_under_its_reader() {
+    fn stopped_view_passes_for_served_no_more_where_another_pool_only_reads_it() {
         let reader = "CREATE MATERIALIZED VIEW reader WITH (pool = 'adhoc') AS SELECT * FROM here";
         let mut scene = Scene::new(&format!("{VIEWS}; {reader}"));
         scene.stop("default", "here", "out_of_memory");

@@ -10,7 +10,10 @@ use freshet_protocol::version::{self, Unreadable};
 use freshet_protocol::{CatalogVersion, Epoch, Name, TableId, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, Graph, Plan, Policy, Pools, PostgresDatabase, PostgresSource, Statistics, TableSource, Token};
+use crate::{
+    Column, GivenUp, Graph, PendingSwap, Plan, Policy, Pools, PostgresDatabase, PostgresSource, Statistics,
+    TableSource, Token,
+};
 
 /// One version of the cluster's tables, views, access rules and dataflow graphs.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -25,10 +28,15 @@ pub struct Catalog {
     /// Materialized views that were dropped, so that a returning subscriber can be told. Only the latest are kept.
     pub dropped: Vec<Dropped>,
     /// The names that materialized views had before they were renamed, for their subscribers. A name stays here until its
-    /// view is dropped, or something else takes it.
+    /// view is dropped, or another materialized view takes it.
     pub former_names: BTreeMap<String, FormerName>,
     /// A request that replaces views. It takes effect once the new views have been backfilled.
     pub pending: Option<PendingSwap>,
+    /// The latest replacements and moves that were given up, by the versions in which they began.
+    pub given_up: BTreeMap<CatalogVersion, GivenUp>,
+    /// The views that stayed stopped when a view that they read was resumed, because a backfill would have cost them
+    /// rows. They have got new ids with that view, so the pools' own stops no longer name them.
+    pub left_stopped: BTreeMap<ViewId, Failure>,
     /// The epoch at which each earlier version took effect, for the versions that this catalog still refers to. A
     /// version can't list its own epoch, which is decided only after it has been stored.
     pub epochs: BTreeMap<CatalogVersion, Epoch>,
@@ -138,25 +146,6 @@ pub struct FormerName {
     pub view: ViewId,
     /// The version in which the view got that name.
     pub named: CatalogVersion,
-}
-
-/// A request that replaces views, from the version that starts to backfill the new views until the version that swaps
-/// them in.
-///
-/// Meanwhile the catalog is as it was before the request, except that it also has the request's new tables and views.
-/// These are *staged*: they have temporary names, which only `DROP` accepts.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct PendingSwap {
-    /// The version that staged the request.
-    pub version: CatalogVersion,
-    /// The request's statements. The swap applies them again.
-    pub statements: Vec<String>,
-    /// [`Catalog::next_id`] before the request.
-    pub first_id: u32,
-    pub staged: BTreeSet<Relation>,
-    /// The tables to which the request adds columns, each with its earlier number of columns. The new columns have no
-    /// names until the swap.
-    pub widened: Vec<(TableId, usize)>,
 }
 
 /// What a materialized view has beyond a plain view's definition.
@@ -352,7 +341,8 @@ impl Catalog {
         computed_since: impl Fn(ViewId) -> Option<CatalogVersion>,
     ) -> BTreeMap<ViewId, Failure> {
         let mut stopped = BTreeMap::new();
-        for failure in views.iter().filter(|failure| computed_since(failure.view).is_some()) {
+        for failure in self.left_stopped.values().chain(views).filter(|failure| computed_since(failure.view).is_some())
+        {
             for view in self.with_readers(&[failure.view]) {
                 stopped.insert(view, Failure { view, ..failure.clone() });
             }

@@ -10,7 +10,7 @@ use freshet_protocol::gateway::PoolSettings;
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Name, ViewId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Build, Catalog, Graph};
+use crate::{Build, Catalog, Graph, Move};
 
 /// The catalog's information about pools. It is empty in a cluster that uses only the default pool.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -20,6 +20,8 @@ pub struct Pools {
     /// The pools that compute each materialized view. A view that is not listed has been only in the default pool since
     /// its creation. The planner derives this from [`crate::Materialized::pools`] when it builds the graphs.
     pub replicas: BTreeMap<ViewId, Vec<Replica>>,
+    /// The views that have a [`Purpose::Leaving`] replica.
+    pub moves: BTreeMap<ViewId, Move>,
     /// The dataflow of each pool that has views. The default pool's is in [`Catalog::graph`] and [`Catalog::build`]
     /// instead.
     pub dataflows: BTreeMap<Name, PoolDataflow>,

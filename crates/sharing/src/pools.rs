@@ -130,6 +130,8 @@ fn place_views(old: &Catalog, new: &mut Catalog) -> Result<(), WouldLoseRows> {
             }
         }
     }
+    let is_leaving = |replicas: &Vec<Replica>| replicas.iter().any(|replica| replica.purpose == Purpose::Leaving);
+    new.pools.moves.retain(|view, _| new.pools.replicas.get(view).is_some_and(is_leaving));
     Ok(())
 }
 

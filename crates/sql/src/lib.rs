@@ -23,7 +23,7 @@ use freshet_plan::{Catalog, Expr, Reader, Relation, Type};
 
 pub use command::*;
 use define::Definer;
-pub use define::swap::{abandon_swap, define_or_stage, name_after_swap, swap};
+pub use define::swap::{Defined, abandon_swap, define_or_stage, define_request, name_after_swap, swap};
 pub use environment::{Environment, Evaluate};
 pub use error::{Condition, Error, Result};
 pub use explain::describe_operator;
@@ -61,27 +61,6 @@ impl Statement {
         self.directive.as_deref()
     }
 
-    /// The name of the table or view to resume, if the statement is an `ALTER .. RESUME`.
-    pub fn resumes(&self) -> Option<String> {
-        match self.alteration()? {
-            syntax::Syntax::Resume(_, name) => Some(name),
-            _ => None,
-        }
-    }
-
-    /// The name of the view whose pools are set, if the statement is an `ALTER MATERIALIZED VIEW .. SET`.
-    pub fn moves(&self) -> Option<String> {
-        match self.alteration()? {
-            syntax::Syntax::SetViewOptions(options) => Some(options.name),
-            _ => None,
-        }
-    }
-
-    /// The statement's syntax tree, if it is an `ALTER`.
-    fn alteration(&self) -> Option<syntax::Syntax> {
-        self.tag.starts_with("ALTER").then(|| on_large_stack(|| syntax::parse_statement(&self.sql)).ok())?
-    }
-
     /// The statement as a [`Control`], if it only concerns the session. [`Settings::apply`] carries those out.
     pub fn control(&self) -> Option<&Control> {
         self.control.as_ref()
@@ -112,8 +91,8 @@ pub fn parse(sql: &str) -> Result<Vec<Statement>> {
 /// `epochs` alone. The caller must first set `catalog.version` to the new version, and must discard the catalog after
 /// an error.
 ///
-/// A replaced view is removed at once. A running cluster uses [`define_or_stage`] instead, which keeps it until its
-/// successor is ready.
+/// A replaced view is removed at once. A running cluster uses [`define_request`] instead, which keeps it until its
+/// successor is ready. Nothing counts as stopped, so `RESUME` does nothing.
 pub fn define(catalog: &mut Catalog, statements: &[Statement]) -> Result<bool> {
     Definer::new(catalog).apply_all(statements)
 }

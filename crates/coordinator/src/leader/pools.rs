@@ -9,19 +9,19 @@ use std::time::Duration;
 use freshet_protocol::control::{Identity, Report};
 use freshet_protocol::gateway::PoolSettings;
 use freshet_protocol::results::Failure;
-use freshet_protocol::{DEFAULT_POOL, Name, Peer};
+use freshet_protocol::{DEFAULT_POOL, Epoch, Name, Peer};
 use tokio::time::Instant;
 
 use super::Leader;
 use super::workers::Pool;
-use crate::log::{PoolRecord, Record};
+use crate::log::{Ledger, PoolRecord, Record};
 
 /// A pool without views is closed after its last worker has been away for this long.
 const CLOSE_AFTER: Duration = Duration::from_secs(10);
 /// A worker that was turned away calls again well within this time.
 const CLASH_SHOWN_FOR: Duration = Duration::from_secs(10);
-/// An epoch adds at most this much to a pool's lag. Sealed time jumps when a leader takes over whose clock is ahead, and
-/// that must not get views stopped.
+/// An epoch adds at most this much to a pool's lag. Sealed time jumps after an outage or a restore, and when a leader takes
+/// over whose clock is ahead. None of that must get views stopped.
 const EPOCH_LAG_MAX: Duration = Duration::from_secs(5);
 
 /// A pool that holds producers back does so, replica or not, once an acknowledged row has waited for it this long.
@@ -80,7 +80,7 @@ impl Leader {
             pool.observe(now, &ledger);
             pool.dispatch(&ledger);
         }
-        let building = || self.pools.values().filter(|pool| self.ledger.pool(&pool.name).is_building());
+        let building = || self.pools.values().filter(|pool| self.ledger.pool(&pool.name).paces_build());
         let built = building().map(|pool| pool.admission.computed()).min();
         self.sealer.builder.observe(now, built.unwrap_or(self.ledger.sealed().epoch));
         if self.ledger.build.is_none() {
@@ -163,12 +163,10 @@ impl Leader {
         let mut views = self.ledger.rules_of(name).into_iter().flat_map(|rules| rules.views.iter());
         let has_running_views = views.any(|view| !ledger.members.has_stopped(view));
         let settings = if has_running_views { self.ledger.settings_of(name) } else { PoolSettings::default() };
-        let waiting = self.ledger.epochs_after(pool.furthest).next()?;
-        let epochs = u32::try_from(self.ledger.sealed().epoch.0 - pool.furthest.0).unwrap_or(u32::MAX);
-        let is_lost = self.ledger.sealed().time.since(waiting.time).min(EPOCH_LAG_MAX * epochs) > settings.max_lag;
         // A new leader must hear from the workers before it can know how far they have come.
         let is_known = now - self.leading_since > CLOSE_AFTER;
-        if settings.backpressure || !is_lost || !is_known || fork <= pool.furthest {
+        let is_lost = || is_behind_by(&self.ledger, pool.furthest, settings.max_lag);
+        if settings.backpressure || !is_known || fork <= pool.furthest || !is_lost() {
             return None;
         }
         tracing::warn!(pool = %name, max_lag = ?settings.max_lag, "a pool is too far behind; stopping its views");
@@ -207,6 +205,37 @@ impl Leader {
             // First, so that a client who is told of a stop by the new members finds it in the status too.
             self.send_status(now);
             self.announce_members(name, &self.gateways.iter().cloned().collect::<Vec<_>>());
+        }
+    }
+}
+
+/// Whether the epochs after `computed` span more than `lag` of the time in which the cluster was running.
+fn is_behind_by(ledger: &Ledger, computed: Epoch, lag: Duration) -> bool {
+    let times = || ledger.epochs_after(computed).map(|work| work.time);
+    let steps = times().zip(times().skip(1)).map(|(earlier, later)| later.since(earlier).min(EPOCH_LAG_MAX));
+    // The first test spares a pool that keeps within its lag the sum.
+    times().next().is_some_and(|first| ledger.sealed().time.since(first) > lag) && steps.sum::<Duration>() > lag
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use freshet_protocol::Timestamp;
+    use freshet_protocol::gateway::Sealed;
+    use freshet_protocol::work::Work;
+
+    use super::*;
+
+    #[test]
+    fn downtime_does_not_count_against_max_lag() {
+        // An epoch a second, with an outage of an hour after the first ten.
+        let mut ledger = Ledger::default();
+        for epoch in 1..=60 {
+            let time = Timestamp(0) + Duration::from_secs(epoch + if epoch > 10 { 3600 } else { 0 });
+            ledger.epochs.push_back(Arc::new(Work { epoch: Epoch(epoch), time, ..Work::default() }));
+            ledger.recent.push_back(Sealed { epoch: Epoch(epoch), time, ..ledger.sealed() });
+            assert_eq!(is_behind_by(&ledger, Epoch(0), Duration::from_secs(40)), epoch > 37, "epoch {epoch}");
         }
     }
 }

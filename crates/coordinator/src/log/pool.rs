@@ -79,6 +79,16 @@ impl<'a> PoolLedger<'a> {
         self.build.as_ref().is_some_and(|build| self.state.builds.contains(&build.version))
     }
 
+    /// Whether the running build must keep this pool's pace. It need not once the pool has no members, and all of its views
+    /// are stopped. To wait for such a pool would hold up every later build.
+    pub fn paces_build(&self) -> bool {
+        let mut views = self.rules_of(self.name).into_iter().flat_map(|rules| rules.views.iter());
+        let is_given_up = self.name != DEFAULT_POOL
+            && self.members.workers.is_empty()
+            && views.all(|view| self.members.has_stopped(view));
+        self.is_building() && !is_given_up
+    }
+
     /// Whether the newest catalog gives the pool this view.
     pub fn computes(&self, view: ViewId) -> bool {
         self.rules_of(self.name).is_some_and(|rules| rules.views.contains(view))
@@ -91,8 +101,8 @@ impl<'a> PoolLedger<'a> {
             && !self.state.dropped.iter().any(|(_, dropped)| *dropped == view)
     }
 
-    /// Leaves out the step of a build that only other pools take part in, and the input of stopped tables. Adds the held
-    /// input of tables that are being resumed.
+    /// Leaves out the step of a build that only other pools take part in, and the input of stopped tables and builds.
+    /// Adds the held input of tables that are being resumed.
     fn own_part(&self, work: &'a Work) -> Cow<'a, Work> {
         let mut own = match &work.build {
             Some(step) if !self.state.builds.contains(&step.version) => Cow::Owned(Work {
@@ -103,6 +113,9 @@ impl<'a> PoolLedger<'a> {
             }),
             _ => Cow::Borrowed(work),
         };
+        if own.build.as_ref().is_some_and(|step| self.members.has_stopped(ViewId::of_replan(step.version))) {
+            own.to_mut().build.iter_mut().for_each(|step| step.inputs.clear());
+        }
         if self.members.stopped_tables.iter().any(StoppedTable::is_stopped) {
             let own = own.to_mut();
             own.inputs.retain(|input| !self.members.has_stopped_table(input.table));
@@ -158,6 +171,12 @@ impl Ledger {
     /// Whether the next epoch may give the pool a view.
     pub fn can_take_views(&self, pool: &str) -> bool {
         pool == DEFAULT_POOL || self.other_pools.get(pool).is_some_and(|pool| pool.forked < self.sealed().epoch)
+    }
+
+    /// Whether these rules would give a pool back a view that has left it, before it has lifted that view's stop.
+    pub fn revives_stop(&self, rules: &PoolRules) -> bool {
+        let Some(pool) = self.is_open(&rules.name).then(|| self.pool(&rules.name)) else { return false };
+        pool.members.stopped.iter().any(|stop| rules.views.contains(stop.view) && !pool.computes(stop.view))
     }
 
     /// Whether any pool has stopped the table. It then takes no batches.

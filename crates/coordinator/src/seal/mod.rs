@@ -227,7 +227,7 @@ impl Sealer {
             let stale = change.base != ledger.sealed().catalog.version || self.is_too_old(change.extent.object, ledger);
             let lacks_pool =
                 change.pools.iter().any(|pool| !pool.views.is_empty() && !ledger.can_take_views(&pool.name));
-            if !crosses_build && !stale && !lacks_pool {
+            if !crosses_build && !stale && !lacks_pool && !change.pools.iter().any(|pool| ledger.revives_stop(pool)) {
                 self.verdicts.push((asker, Verdict::Applied(epoch)));
                 return Some(change);
             }

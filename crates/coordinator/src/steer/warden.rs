@@ -234,7 +234,10 @@ impl Warden {
         }
         let mut suspects = roster.progress(members).flatten().filter_map(|progress| progress.suspect.as_ref());
         let may_be_the_cause = |suspect| standstill > STUCK_ON_OTHERS_AFTER || names_dropped(suspect, ledger);
-        if standstill > STUCK_AFTER && (suspects.any(may_be_the_cause) || self.fatal_generations.len() > 1) {
+        // A member that can't read an input names no suspect.
+        let has_problem = |worker| roster.process(worker).is_some_and(|known| known.vitals.problem.is_some());
+        let is_blocked = self.fatal_generations.len() > 1 || members.workers.iter().any(has_problem);
+        if standstill > STUCK_AFTER && (suspects.any(may_be_the_cause) || is_blocked) {
             stop_dropped(ledger, &mut stops);
         }
         stops.add(&Culprit::Views(self.hogs(now, roster, ledger)), OUT_OF_MEMORY);
@@ -307,17 +310,27 @@ fn names_dropped(suspect: &Suspect, ledger: &PoolLedger) -> bool {
     }
 }
 
-/// Adds the views and tables that have been dropped, but that a replay from the checkpoint would still compute.
+/// Adds the views and tables that have been dropped, and the builds that have been cancelled, but that a replay from the checkpoint would still compute.
 fn stop_dropped(ledger: &PoolLedger, stops: &mut Stops) {
     // A view that was moved away may have been moved back since.
     let is_due = |view: &ViewId| !ledger.members.has_stopped(*view) && !ledger.computes(*view);
     let views = ledger.state.dropped.iter().map(|(_, view)| *view).filter(is_due);
     stops.add(&Culprit::Views(views.collect()), DROPPED);
+    let mut unfinished = BTreeSet::new();
     for work in ledger.epochs_after(ledger.checkpoint.epoch) {
-        for input in work.inputs.iter().filter(|input| !ledger.tables.contains_key(&input.table)) {
+        for input in work.all_inputs().filter(|input| !ledger.tables.contains_key(&input.table)) {
             stops.add(&Culprit::Table(input.table), DROPPED);
         }
+        if let Some(step) = &work.build {
+            if step.last {
+                unfinished.remove(&step.version);
+            } else if !step.inputs.is_empty() && ledger.build.as_ref().is_none_or(|build| build.version != step.version)
+            {
+                unfinished.insert(step.version);
+            }
+        }
     }
+    stops.add(&Culprit::Views(unfinished.into_iter().rev().map(ViewId::of_replan).collect()), DROPPED);
 }
 
 #[cfg(test)]

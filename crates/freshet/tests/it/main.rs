@@ -22,6 +22,7 @@ mod policies;
 mod pools;
 mod refusals;
 mod replication;
+mod requests;
 mod runaways;
 mod s3;
 mod spilling;

@@ -9,7 +9,7 @@ use freshet_plan::Catalog;
 use freshet_protocol::gateway::{BuildChange, PoolRules, TableRules, Verdict};
 use freshet_protocol::status::Status;
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, ViewId};
-use freshet_sql::{Condition, Statement};
+use freshet_sql::{Condition, Defined, Statement};
 use freshet_store::Block;
 
 use super::Running;
@@ -20,6 +20,8 @@ use crate::{Error, Gateway, Result};
 const CONFLICTS_MAX: u32 = 200;
 /// A lost race is run again after up to this long, so that the same gateway does not always lose.
 const BACKOFF_MAX_MS: u64 = 50;
+/// The hint for a change whose outcome is unknown.
+const UNKNOWN: &str = "The change may or may not have been made. Look first, or use IF NOT EXISTS and IF EXISTS.";
 
 pub(crate) trait Change: Fn(&mut Catalog) -> Result<bool> + Send + 'static {}
 
@@ -41,9 +43,26 @@ struct Draft {
     tables: Vec<TableRules>,
     build: BuildChange,
     pools: Vec<PoolRules>,
-    /// The views that it takes out of a pool that serves them.
-    moves: BTreeSet<ViewId>,
     changes_retention: bool,
+}
+
+/// What a request must wait for once its first version is in effect.
+#[derive(Default)]
+struct Planned {
+    defined: Defined,
+    /// That version, if it has only staged the request.
+    staged: Option<CatalogVersion>,
+    /// The moves that it begins or joins, each as its view and its [`freshet_plan::Move::version`].
+    moves: Vec<(ViewId, CatalogVersion)>,
+}
+
+impl Planned {
+    fn of(defined: Defined, catalog: &Catalog) -> Planned {
+        let staged = catalog.pending.as_ref().map(|pending| pending.version).filter(|it| *it == catalog.version);
+        let begun_in = |view| catalog.pools.moves.get(view).map(|it| it.version).or(staged);
+        let moves = defined.placed.iter().filter_map(|view| Some((*view, begun_in(view)?))).collect();
+        Planned { defined, staged, moves }
+    }
 }
 
 impl Gateway {
@@ -53,25 +72,33 @@ impl Gateway {
             matches!(statement.tag(), "CREATE MATERIALIZED VIEW" | "CREATE INDEX" | "ALTER MATERIALIZED VIEW")
         });
         let before = self.delivery.catalogs().newest().await?;
-        let staged = Arc::new(Mutex::new(None));
-        let (noted, gateway) = (staged.clone(), self.clone());
-        let resumed: Vec<String> = statements.iter().filter_map(Statement::resumes).collect();
-        let moved: Vec<String> = statements.iter().filter_map(Statement::moves).collect();
+        let is_alone = statements.len() == 1;
+        let planned = Arc::new(Mutex::new(Planned::default()));
+        let (noted, gateway) = (planned.clone(), self.clone());
         let change = move |catalog: &mut Catalog| {
-            let statements = gateway.stopped(catalog).without_needless_resumes(catalog, &statements)?;
-            let has_changed = freshet_sql::define_or_stage(catalog, &statements)?;
-            *noted.lock().unwrap() = catalog.pending.clone().filter(|pending| pending.version == catalog.version);
+            let stops = gateway.stopped(catalog).into_stops();
+            let defined = freshet_sql::define_request(catalog, &statements, &stops)?;
+            let has_changed = defined.has_changed;
+            *noted.lock().unwrap() = Planned::of(defined, catalog);
             Ok(has_changed)
         };
-        let epoch = self.change_catalog(Planner::Statement { running, builds }, change).await?;
-        let staged = staged.lock().unwrap().take();
-        let epoch = match staged {
-            Some(pending) => self.finish_swap(running, &pending).await?,
-            None => epoch,
+        let mut epoch = self.change_catalog(Planner::Statement { running, builds }, change).await?;
+        let Planned { defined, staged, moves } = std::mem::take(&mut *planned.lock().unwrap());
+        if let Some(request) = staged {
+            epoch =
+                self.finish_swap(running, request).await.map_err(|error| Error::unavailable(error).hint(UNKNOWN))??;
+        }
+        let settle = async {
+            let epoch = epoch.max(self.until_placed(&defined.placed, &moves).await?);
+            let epoch = self.wait_for_copies(&before.catalog).await.map_or(epoch, |copied| copied.max(epoch));
+            self.until_resumed(&defined.resumed, epoch).await
         };
-        let epoch = if moved.is_empty() { epoch } else { epoch.max(self.until_placed(&moved).await?) };
-        let epoch = self.wait_for_copies(&before.catalog).await.map_or(epoch, |copied| copied.max(epoch));
-        if resumed.is_empty() { Ok(epoch) } else { self.until_resumed(&resumed, epoch).await }
+        // A refusal would say that none of the statements has taken effect.
+        settle.await.map_err(|error| match is_alone || !defined.has_changed {
+            true => error,
+            false => Error::unavailable(format!("the request was applied, but then {error}"))
+                .hint("Its other statements have taken effect, so send only the one that failed again."),
+        })
     }
 
     /// `change` tells whether it changed anything, and is run again if another change comes first.
@@ -87,7 +114,10 @@ impl Gateway {
             let running = old.catalog.newest_build().filter(|build| *build > sealed.ready);
             let is_replanning = running.is_some_and(|build| old.catalog.is_replan(build));
             let (base, change) = (old.catalog.version, change.clone());
-            let work = move || draft(&old, change, running, &status);
+            let work = {
+                let old = old.clone();
+                move || draft(&old, change, running, &status)
+            };
             let draft = match planner {
                 Planner::Own => self.sql.administration.run(work).await,
                 Planner::Replan => self.sql.replanning.run(work).await,
@@ -100,7 +130,7 @@ impl Gateway {
                 }
                 draft => draft?,
             };
-            let Some(Draft { version, catalog, tables, build, pools, moves, changes_retention }) = draft else {
+            let Some(Draft { version, catalog, tables, build, pools, changes_retention }) = draft else {
                 // `IF NOT EXISTS` found its view, which may be one that is still being built.
                 return Ok(if builds { self.built_in(&[DEFAULT_POOL.into()], base).await } else { sealed.epoch });
             };
@@ -116,18 +146,18 @@ impl Gateway {
                 }
                 continue;
             }
-            let hint = "The change may or may not have been made. Look first, or use IF NOT EXISTS and IF EXISTS.";
+            if self.waited_for_old_stops(&old.catalog, &pools).await? {
+                continue;
+            }
             let building: Vec<Name> = pools.iter().filter(|pool| pool.builds).map(|pool| pool.name.clone()).collect();
             let verdict = self.uplink.alter(base, catalog, tables, build, pools).await;
-            let Verdict::Applied(epoch) = verdict.map_err(|why| Error::from(why).hint(hint))? else {
+            let Verdict::Applied(epoch) = verdict.map_err(|why| Error::from(why).hint(UNKNOWN))? else {
                 tokio::time::sleep(Duration::from_millis(self.uplink.store().nonce() % BACKOFF_MAX_MS)).await;
                 continue;
             };
             // Until then another gateway may take the old catalog for the newest.
             let leases_run_out = tokio::time::sleep(freshet_delivery::CATALOG_LEASE);
-            let epoch = if !moves.is_empty() {
-                self.moved(&moves, version).await?
-            } else if starts && builds {
+            let epoch = if starts && builds {
                 // A DROP may start a build too, but nothing waits for that.
                 self.built_in(&building, version).await
             } else {
@@ -156,7 +186,6 @@ fn draft(
     new.epochs.insert(old.catalog.version, old.since);
     forget_unmentioned_epochs(&mut new);
     let (build, pools) = super::pools::plan(&old.catalog, &mut new, running, status)?;
-    let moves = super::pools::started_moves(&old.catalog, &new);
     let changes_retention = new
         .tables
         .iter()
@@ -174,7 +203,6 @@ fn draft(
         catalog: Block::pack(&new.encode()),
         build,
         pools,
-        moves,
         changes_retention,
     }))
 }

@@ -277,7 +277,11 @@ impl Session {
         };
         let mut lookup = query.lookup.clone();
         lookup.conditions.extend(parts.conditions(columns, parameters)?);
-        let at = gateway.delivery.until_readable(std::slice::from_ref(route), self.min_epoch.max(version.since)).await;
+        let at = tokio::select! {
+            biased;
+            at = gateway.delivery.until_readable(std::slice::from_ref(route), self.min_epoch.max(version.since)) => at,
+            _ = gateway.until_stopped(catalog, std::slice::from_ref(source)) => return None,
+        };
         // The reader chooses `min_epoch`, and that epoch may have policies that this catalog lacks.
         if at.catalog.version > catalog.version {
             return None;

@@ -2,18 +2,21 @@
 //!
 //! A move takes two versions of the catalog. The first builds the view in its new pools while the old ones go on serving
 //! it. The second takes it out of the old ones. Any gateway makes that one, so a move outlives the gateway that began it.
+//! If a new pool stops the view, the second version puts it back instead, and records that for whoever waits.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use freshet_plan::{Catalog, Purpose, Relation, Replica, View};
+use freshet_plan::{Catalog, GivenUp, Move, Outcome, Purpose, Replica, View};
 use freshet_protocol::gateway::{BuildChange, PoolRules};
-use freshet_protocol::status::{Status, WorkerState, WorkerStatus};
+use freshet_protocol::status::{ClusterState, PoolStatus, Status, WorkerState, WorkerStatus};
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, ViewId};
 use freshet_sharing::WouldLoseRows;
+use freshet_uplink::Cluster;
 use tokio::time::{sleep, timeout};
 
 use super::Planner;
+use super::swap::placed_with;
 use crate::{Error, Gateway, Kind, Result};
 
 /// How long an old pool has to come as far as the epoch at which the new ones took over. A pool that is further behind
@@ -21,6 +24,8 @@ use crate::{Error, Gateway, Kind, Result};
 const OLD_POOL_WAIT_MAX: Duration = Duration::from_secs(10);
 /// Other gateways have this long to hear the same from both pools.
 const HANDOVER_GRACE: Duration = Duration::from_secs(1);
+/// How long a pool has to lift an old stop. Even an idle pool takes several checkpoints in this time.
+const LIFT_WAIT_MAX: Duration = Duration::from_secs(40);
 /// After a move could not be ended.
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 
@@ -100,37 +105,75 @@ fn departures(catalog: &Catalog) -> BTreeSet<(ViewId, Name)> {
     replicas.filter(|(_, replica)| replica.purpose == Purpose::Leaving).map(|(id, it)| (id, it.pool.clone())).collect()
 }
 
-/// The views that the new catalog begins to take out of a pool that serves them.
-pub(super) fn started_moves(old: &Catalog, new: &Catalog) -> BTreeSet<ViewId> {
-    departures(new).difference(&departures(old)).map(|(view, _)| *view).collect()
-}
-
 impl Gateway {
     /// Waits until these pools have built the views of a version, and gives an epoch at which they have.
     pub(super) async fn built_in(&self, pools: &[Name], version: CatalogVersion) -> Epoch {
         let mut epochs = Vec::new();
         for pool in pools {
             // A pool is closed only when its views have been dropped.
-            let closed =
-                self.uplink.until(|cluster| cluster.newest().filter(|_| cluster.computed_epoch(pool).is_none()));
+            let gone = self.uplink.until(|cluster| {
+                let is_given_up = cluster.status().is_some_and(|status| is_given_up(status, pool));
+                cluster
+                    .newest()
+                    .filter(|it| cluster.computed_epoch(pool).is_none() || is_given_up && it.ready >= version)
+            });
             epochs.push(tokio::select! {
                 visible = self.delivery.until_visible_in(pool, |visible| visible.ready >= version) => visible.epoch,
-                sealed = closed => sealed.epoch,
+                sealed = gone => sealed.epoch,
             });
         }
         epochs.into_iter().min().unwrap_or_default()
     }
 
-    /// Waits until these views are in all the pools that they name, and in no other. Gives an epoch at which they are.
-    /// It is for a statement that is sent again after its first attempt has begun a move.
-    pub(super) async fn until_placed(&self, names: &[String]) -> Result<Epoch> {
-        let newest = self.delivery.catalogs().newest().await?;
-        let find = |name: &String| match newest.find(name)? {
-            Relation::View(view) => Some(view),
-            Relation::Table(_) => None,
+    /// A pool lifts the stop of a view that has left it with its next checkpoint. If the view came back before that, it
+    /// would be stopped for good. So this waits until `pools` bring no such view back, and tells whether it had to.
+    pub(super) async fn waited_for_old_stops(&self, old: &Catalog, pools: &[PoolRules]) -> Result<bool> {
+        let blocked_pool = |cluster: &Cluster| {
+            let is_blocked = |pool: &&PoolStatus| {
+                let gets = |view| pools.iter().any(|rules| rules.name == pool.name && rules.views.contains(view));
+                let has = |view| old.replicas(view).iter().any(|replica| replica.pool == pool.name);
+                pool.view_stops.iter().any(|stop| gets(stop.view) && !has(stop.view))
+            };
+            cluster.status()?.pools.iter().find(is_blocked).map(|pool| pool.name.clone())
         };
-        let views: BTreeSet<ViewId> = names.iter().filter_map(find).collect();
-        let mut epoch = self.moved(&views, newest.catalog.version).await?;
+        let Some(pool) = blocked_pool(&self.uplink.cluster()) else { return Ok(false) };
+        let lifted = self.uplink.until(|cluster| blocked_pool(cluster).is_none().then_some(true));
+        timeout(LIFT_WAIT_MAX, lifted).await.map_err(|_| {
+            Error::unavailable(format!("the pool \"{pool}\" has yet to let go of a view that it would get back"))
+                .hint("Nothing has changed. Try again when the pool has caught up.")
+        })
+    }
+
+    /// Waits until these moves have ended, and these views are built in all their pools. Gives an epoch at which they are.
+    pub(super) async fn until_placed(
+        &self,
+        views: &BTreeSet<ViewId>,
+        moves: &[(ViewId, CatalogVersion)],
+    ) -> Result<Epoch> {
+        if views.is_empty() {
+            return Ok(Epoch(0));
+        }
+        let mut newest = self.delivery.catalogs().certain().await?;
+        while moves
+            .iter()
+            .any(|(view, begun)| newest.catalog.pools.moves.get(view).is_some_and(|it| it.version == *begun))
+        {
+            self.uplink
+                .until(|cluster| cluster.newest().filter(|it| it.catalog.version > newest.catalog.version))
+                .await;
+            newest = self.delivery.catalogs().newest().await?;
+        }
+        for (_, begun) in moves {
+            match newest.catalog.outcome(*begun) {
+                Outcome::Applied => {}
+                Outcome::GivenUp(GivenUp::Move(reason) | GivenUp::Request(reason)) => {
+                    return Err(Error::new(Kind::Invalid, "view_stopped", reason)
+                        .hint("Nothing has changed. Remove the cause of the stop, or move the view to another pool."));
+                }
+                Outcome::Forgotten => return Err(Error::unavailable("the outcome of the move is no longer on record")),
+            }
+        }
+        let mut epoch = newest.since;
         for replica in views.iter().flat_map(|view| newest.catalog.serving_replicas(*view)) {
             if self.delivery.visible_in(&replica.pool).is_some_and(|visible| visible.ready < replica.since) {
                 epoch = epoch.max(self.built_in(&[replica.pool], replica.since).await);
@@ -139,35 +182,32 @@ impl Gateway {
         Ok(epoch)
     }
 
-    /// Waits until the moves of these views that were under way in this version have ended, and gives an epoch at which
-    /// they have.
-    pub(super) async fn moved(&self, views: &BTreeSet<ViewId>, version: CatalogVersion) -> Result<Epoch> {
-        let mut awaited: Option<BTreeSet<_>> = None;
-        loop {
-            self.uplink.until(|cluster| cluster.newest().filter(|sealed| sealed.catalog.version >= version)).await;
-            let newest = self.delivery.catalogs().newest().await?;
-            let mut departures = departures(&newest.catalog);
-            departures.retain(|(view, _)| views.contains(view));
-            if awaited.get_or_insert_with(|| departures.clone()).is_disjoint(&departures) {
-                return Ok(newest.since);
+    /// Each view whose move has failed, with the reason: a new pool has stopped it or its index.
+    fn failed_moves(&self, catalog: &Catalog) -> BTreeMap<ViewId, String> {
+        let stopped = self.stopped(catalog);
+        let failure = |(view, _): (ViewId, Name)| {
+            let replicas = catalog.replicas(view);
+            let Replica { pool, .. } = serving(&replicas).find(|replica| stopped.is_in_pool(view, &replica.pool))?;
+            let (moved, name) = (placed_with(catalog, view), &catalog.views[&view].name);
+            let reason = format!("the pool \"{pool}\" has stopped \"{name}\", so it stays in its old pools");
+            catalog.pools.moves.contains_key(&moved).then_some((moved, reason))
+        };
+        departures(catalog).into_iter().filter_map(failure).collect()
+    }
+
+    /// Puts the views whose moves have failed back into their old pools.
+    async fn give_up_failed_moves(&self) -> Result<Epoch> {
+        let gateway = self.clone();
+        let give_up = move |catalog: &mut Catalog| {
+            let failed = gateway.failed_moves(catalog);
+            for (view, reason) in &failed {
+                let Move { version, from } = catalog.pools.moves.remove(view).expect("it was just listed");
+                catalog.restore_pools(*view, from);
+                catalog.note_given_up(version, GivenUp::Move(reason.clone()));
             }
-            let stopped = self.stopped(&newest.catalog);
-            for (view, _) in awaited.iter().flatten().filter(|departure| departures.contains(departure)) {
-                let replicas = newest.catalog.replicas(*view);
-                let mut new = serving(&replicas);
-                if let Some(Replica { pool, .. }) = new.find(|replica| stopped.is_in_pool(*view, &replica.pool)) {
-                    let name = &newest.catalog.views[view].name;
-                    let message =
-                        format!("the pool \"{pool}\" has stopped \"{name}\", so its old pools go on serving it");
-                    return Err(
-                        Error::new(Kind::Invalid, "view_stopped", message).hint("Set its pool back, or to another.")
-                    );
-                }
-            }
-            let changed =
-                self.uplink.until(|cluster| cluster.newest().filter(|it| it.catalog.version > newest.catalog.version));
-            timeout(RETRY_PAUSE, changed).await.ok();
-        }
+            Ok(!failed.is_empty())
+        };
+        self.change_catalog(Planner::Own, give_up).await
     }
 
     /// Takes moved views out of their old pools, once the new ones serve them. It never returns.
@@ -179,10 +219,16 @@ impl Gateway {
                 sleep(RETRY_PAUSE).await;
                 continue;
             };
+            if !version.catalog.pools.moves.is_empty() && !self.failed_moves(&version.catalog).is_empty() {
+                if self.give_up_failed_moves().await.is_err() {
+                    sleep(RETRY_PAUSE).await;
+                }
+                continue;
+            }
             let moving: BTreeSet<ViewId> = departures(&version.catalog).into_iter().map(|(view, _)| view).collect();
             let moves: Vec<_> =
                 moving.into_iter().map(|view| (view, version.catalog.replicas(view).to_vec())).collect();
-            if !moves.is_empty() && !self.finish(&version.catalog, moves).await {
+            if !moves.is_empty() && !self.finish(moves).await {
                 sleep(RETRY_PAUSE).await;
                 continue;
             }
@@ -191,9 +237,9 @@ impl Gateway {
     }
 
     /// Ends those of the moves that are due, and tells whether those were all.
-    async fn finish(&self, catalog: &Catalog, moves: Vec<(ViewId, Vec<Replica>)>) -> bool {
+    async fn finish(&self, moves: Vec<(ViewId, Vec<Replica>)>) -> bool {
         let count = moves.len();
-        let mut due: Vec<_> = moves.into_iter().filter(|(_, replicas)| self.has_arrived(replicas)).collect();
+        let due: Vec<_> = moves.into_iter().filter(|(_, replicas)| self.has_arrived(replicas)).collect();
         if due.is_empty() {
             return false;
         }
@@ -208,14 +254,12 @@ impl Gateway {
         timeout(OLD_POOL_WAIT_MAX, handover).await.ok();
         sleep(HANDOVER_GRACE).await;
 
-        // A view is not given up for a pool that has stopped it. This is judged last, by the newest status.
-        let stopped = self.stopped(catalog);
-        due.retain(|(view, replicas)| !serving(replicas).any(|replica| stopped.is_in_pool(*view, &replica.pool)));
-        if due.is_empty() {
-            return false;
-        }
-        let are_all = due.len() == count;
+        let (are_all, gateway) = (due.len() == count, self.clone());
         let end_moves = move |catalog: &mut Catalog| {
+            // A view is not given up for a pool that has stopped it. This is judged last, by the newest status.
+            if !gateway.failed_moves(catalog).is_empty() {
+                return Err(Error::unavailable("a move has failed, and must be given up first"));
+            }
             let mut has_changed = false;
             for (view, judged) in &due {
                 // One that has been moved again meanwhile is judged anew.
@@ -235,6 +279,14 @@ impl Gateway {
             self.delivery.visible_in(&replica.pool).is_some_and(|visible| visible.ready >= replica.since)
         })
     }
+}
+
+/// Whether a pool has had its views stopped at its `max_lag`, and has had no worker since.
+fn is_given_up(status: &Status, pool: &Name) -> bool {
+    let has_begun_again =
+        |it: &PoolStatus| it.name == *pool && it.state == ClusterState::Starting && !it.view_stops.is_empty();
+    status.pools.iter().any(has_begun_again)
+        && status.workers.iter().all(|worker| worker.pool != *pool || worker.state == WorkerState::Down)
 }
 
 /// The replicas in the pools that their view names.

@@ -21,7 +21,6 @@ use freshet_rows::lookup::{Collected, Lookup};
 use freshet_rows::{Batch, Codec};
 use freshet_sql::Select;
 use freshet_uplink::Unread;
-use futures::FutureExt;
 use tokio::sync::mpsc;
 use tokio::time::timeout;
 
@@ -94,11 +93,16 @@ impl Running {
         let routes_in =
             |version: &Version| sources.iter().map(|(source, _)| Route::of(&version.catalog, *source)).collect();
         let mut routes: Vec<Route> = routes_in(version);
+        let read: Vec<Source> = inputs.iter().map(|input| input.source).collect();
         let mut least = if sources.is_empty() { min_epoch } else { min_epoch.max(version.since) };
         loop {
-            let readable = || {
-                let newest = gateway.delivery.until_readable(&routes, least);
-                patiently(format!("epoch {least}"), newest.map(move |newest| pinned.unwrap_or(newest)))
+            let readable = || async {
+                let newest = patiently(format!("epoch {least}"), gateway.delivery.until_readable(&routes, least));
+                tokio::select! {
+                    biased;
+                    newest = newest => Ok(pinned.unwrap_or(newest?)),
+                    error = gateway.until_stopped(&version.catalog, &read) => Err::<_, Error>(error),
+                }
             };
             let mut at = readable().await?;
             self.check_policies(version, &inputs, at).await?;

@@ -1,70 +1,110 @@
-//! The second step of a request that replaces views: once the new ones are built, it swaps them in.
+//! The second step of a staged request: once its views are built, it swaps them in. If it can't, it gives the request up.
 //!
 //! The gateway that took the request does this. If it has died, or its client has left, any other does so a little later.
-//! They can't both succeed, since each change of the catalog names the version that it was made from.
+//! They can't both succeed, since each change of the catalog names the version that it was made from. The reply comes
+//! from the outcome that the catalog has recorded, so a request that is refused is no longer pending.
 
 use std::collections::BTreeSet;
-use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use freshet_plan::{Catalog, PendingSwap, Relation};
-use freshet_protocol::{Epoch, ViewId};
-use tokio::time::sleep;
+use freshet_plan::{Catalog, GivenUp, Outcome, PendingSwap, Relation, assigned_pools};
+use freshet_protocol::{CatalogVersion, Epoch, Name, ViewId};
+use tokio::time::{sleep, timeout};
 
 use super::{Planner, Running};
 use crate::{Error, Gateway, Grant, Kind, Result};
 
 /// How often a gateway looks for a pending swap, and how long it leaves a ready one to the gateway that staged it.
 const TAKEOVER_INTERVAL: Duration = Duration::from_secs(1);
+/// During the backfill, how often a gateway checks that the request can still succeed.
+const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 impl Gateway {
-    /// Waits for the staged views, and swaps them in. Returns an epoch at which that has taken effect.
-    pub(super) async fn finish_swap(&self, running: &Running, pending: &PendingSwap) -> Result<Epoch> {
-        self.staged_views_built(pending).await?;
-        let stopped = self.stopped_among(pending).await;
-        let (version, reason) = (pending.version, Arc::new(OnceLock::new()));
-        let noted = reason.clone();
-        let change = move |catalog: &mut Catalog| {
-            if catalog.pending.as_ref().is_none_or(|pending| pending.version != version) {
-                return Ok(false);
+    /// Ends the request that was staged in this version. Returns an epoch at which it has taken effect, or else the
+    /// refusal. The outer error leaves the outcome unknown.
+    pub(super) async fn finish_swap(&self, running: &Running, request: CatalogVersion) -> Result<Result<Epoch>> {
+        let ended = loop {
+            self.until_swap_is_due(request).await?;
+            self.swap_or_give_up(running, request).await?;
+            let newest = self.delivery.catalogs().newest().await?;
+            if pending_since(&newest.catalog, request).is_none() {
+                break newest;
             }
-            if let Err(why) = swap_unless_stopped(catalog, stopped) {
-                _ = noted.set(why);
-                freshet_sql::abandon_swap(catalog);
+        };
+        // Another gateway may have ended it just now.
+        sleep(freshet_delivery::CATALOG_LEASE).await;
+        match ended.catalog.outcome(request) {
+            Outcome::Applied | Outcome::GivenUp(GivenUp::Move(_)) => Ok(Ok(ended.since)),
+            Outcome::GivenUp(GivenUp::Request(reason)) => {
+                let message = format!("the request was given up, because {reason}");
+                let refusal = Error::new(Kind::Invalid, "replacement_failed", message);
+                Ok(Err(refusal.hint("Nothing has changed, and the old views go on.")))
+            }
+            Outcome::Forgotten => Err(Error::unavailable("the outcome of the request is no longer on record")),
+        }
+    }
+
+    async fn swap_or_give_up(&self, running: &Running, request: CatalogVersion) -> Result<Epoch> {
+        let gateway = self.clone();
+        let swap = move |catalog: &mut Catalog| {
+            let Some(pending) = pending_since(catalog, request) else { return Ok(false) };
+            match gateway.stop_that_fails(catalog, pending) {
+                Some(reason) => freshet_sql::abandon_swap(catalog, reason),
+                None if gateway.is_built(catalog, pending) => freshet_sql::swap(catalog)?,
+                None => return Ok(false),
             }
             Ok(true)
         };
-        let epoch = self.change_catalog(Planner::Statement { running, builds: false }, change).await?;
+        let reason = match self.change_catalog(Planner::Statement { running, builds: false }, swap).await {
+            Err(error) if !matches!(error.kind, Kind::Unavailable | Kind::Overloaded) => error.message,
+            outcome => return outcome,
+        };
+        let abandon = move |catalog: &mut Catalog| {
+            let is_pending = pending_since(catalog, request).is_some();
+            if is_pending {
+                freshet_sql::abandon_swap(catalog, reason.clone());
+            }
+            Ok(is_pending)
+        };
+        self.change_catalog(Planner::Own, abandon).await
+    }
 
-        let outcome = self.delivery.catalogs().certain().await?;
-        let is_there =
-            |staged: &Relation| matches!(staged, Relation::View(id) if outcome.catalog.views.contains_key(id));
-        if pending.staged.iter().any(is_there) {
-            return Ok(epoch);
+    /// Waits until the request's views are built, or one of them is stopped, or the request has ended.
+    async fn until_swap_is_due(&self, request: CatalogVersion) -> Result<()> {
+        self.uplink.until(|cluster| cluster.newest().filter(|sealed| sealed.catalog.version >= request)).await;
+        loop {
+            let catalog = &self.delivery.catalogs().newest().await?.catalog;
+            let Some(pending) = pending_since(catalog, request) else { return Ok(()) };
+            if self.is_built(catalog, pending) || self.stop_that_fails(catalog, pending).is_some() {
+                return Ok(());
+            }
+            let built = async {
+                for pool in pools_of(catalog, pending) {
+                    self.delivery.until_visible_in(&pool, |visible| visible.ready >= request).await;
+                }
+            };
+            timeout(CHECK_INTERVAL, built).await.ok();
         }
-        let reason = reason.get().map_or("one of its new views was dropped or stopped", String::as_str);
-        Err(Error::new(Kind::Invalid, "replacement_failed", format!("the request was given up, because {reason}"))
-            .hint("Nothing has changed, and the old views go on."))
     }
 
-    /// Waits until every pool that computes a staged view has built it.
-    async fn staged_views_built(&self, pending: &PendingSwap) -> Result<()> {
-        let version = self.delivery.catalogs().newest().await?;
-        let views =
-            pending.staged.iter().filter_map(|staged| if let Relation::View(id) = staged { Some(*id) } else { None });
-        let pools = views.flat_map(|view| version.catalog.replicas(view).into_owned()).map(|replica| replica.pool);
-        self.built_in(&Vec::from_iter(pools.collect::<BTreeSet<_>>()), pending.version).await;
-        Ok(())
+    fn is_built(&self, catalog: &Catalog, pending: &PendingSwap) -> bool {
+        let has_built = |pool: &Name| self.delivery.visible_in(pool).is_some_and(|it| it.ready >= pending.version);
+        pools_of(catalog, pending).iter().all(has_built)
     }
 
-    /// One of the staged views that a pool has stopped, if there is any.
-    async fn stopped_among(&self, pending: &PendingSwap) -> Option<ViewId> {
-        // Only a status from after the build is sure to list a stop during it.
-        let heard = self.uplink.cluster().sealed_epoch().unwrap_or_default();
-        let status =
-            self.uplink.until(|cluster| cluster.status().filter(|status| status.sealed_epoch > heard).cloned()).await;
-        let mut stopped = status.pools.iter().flat_map(|pool| &pool.view_stops).map(|stop| stop.view);
-        stopped.find(|view| pending.staged.contains(&Relation::View(*view)))
+    /// The reason to give the request up, if it would put a stopped view in the place of one that runs.
+    fn stop_that_fails(&self, catalog: &Catalog, pending: &PendingSwap) -> Option<String> {
+        let status = self.uplink.cluster().status().cloned()?;
+        status.pools.iter().find_map(|pool| {
+            let is_own_stop = |view| pool.view_stops.iter().any(|stop| stop.view == view);
+            let was_stopped = |view| pending.stopped_before.get(&view).is_some_and(|pools| pools.contains(&pool.name));
+            let fails = |&view: &ViewId| match pending.moves.get(&placed_with(catalog, view)) {
+                Some(staged) => assigned_pools(&staged.to).contains(&pool.name),
+                None => catalog.is_staged(Relation::View(view)) && (is_own_stop(view) || !was_stopped(view)),
+            };
+            let name = freshet_sql::name_after_swap(catalog, catalog.stopped_in(pool).into_keys().find(fails)?);
+            Some(format!("the pool \"{}\" has stopped \"{name}\", or something that it reads", pool.name))
+        })
     }
 
     /// Finishes the swaps that other gateways have left pending. It never ends.
@@ -74,9 +114,9 @@ impl Gateway {
             let Ok(version) = self.delivery.catalogs().newest().await else { continue };
             let Some(pending) = &version.catalog.pending else { continue };
             let finish = async {
-                self.staged_views_built(pending).await?;
+                self.until_swap_is_due(pending.version).await?;
                 sleep(TAKEOVER_INTERVAL).await;
-                self.finish_swap(&self.start_statement(&Grant::default())?, pending).await
+                self.finish_swap(&self.start_statement(&Grant::default())?, pending.version).await?
             };
             if let Err(error) = finish.await {
                 tracing::warn!(version = %pending.version, "a pending replacement of views did not succeed: {error}");
@@ -85,13 +125,22 @@ impl Gateway {
     }
 }
 
-/// Leaves the catalog as it is if the swap can't be made, and says why.
-fn swap_unless_stopped(catalog: &mut Catalog, stopped: Option<ViewId>) -> Result<(), String> {
-    if let Some(view) = stopped.and_then(|view| catalog.views.get(&view)) {
-        return Err(format!("the cluster stopped \"{}\" while it was being built", view.name));
+fn pending_since(catalog: &Catalog, request: CatalogVersion) -> Option<&PendingSwap> {
+    catalog.pending.as_ref().filter(|pending| pending.version == request)
+}
+
+/// The view whose pools this one is in: itself, unless it is the index of a view.
+pub(super) fn placed_with(catalog: &Catalog, id: ViewId) -> ViewId {
+    let view = &catalog.views[&id];
+    match view.reads[..] {
+        [Relation::View(indexed)] if view.index.is_some() => indexed,
+        _ => id,
     }
-    let mut swapped = catalog.clone();
-    freshet_sql::swap(&mut swapped).map_err(|error| error.message)?;
-    *catalog = swapped;
-    Ok(())
+}
+
+/// The pools that must have built something before the request can be applied.
+fn pools_of(catalog: &Catalog, pending: &PendingSwap) -> BTreeSet<Name> {
+    let views = catalog.views.keys().filter(|view| pending.staged.contains(&Relation::View(**view)));
+    let of_staged = views.flat_map(|view| catalog.replicas(*view).into_owned()).map(|replica| replica.pool);
+    of_staged.chain(pending.moves.values().flat_map(|staged| assigned_pools(&staged.to))).collect()
 }

@@ -156,3 +156,32 @@ async fn statements_that_race_with_changes_are_planned_again() {
         () = statements => {}
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_truncate_runs_later_no_more() {
+    let cluster = Cluster::start(SCHEMA).await;
+    for rest in ["ALTER POOL nowhere SET (backpressure = true)", "ALTER MATERIALIZED VIEW one SET (pool = 'nowhere')"] {
+        let epoch = cluster.sql("CREATE MATERIALIZED VIEW IF NOT EXISTS one AS SELECT 1").await;
+        let (status, reply) = cluster.post(0, "/v1/sql", "text/plain", format!("TRUNCATE t; {rest}")).await;
+        assert!(status == 400 && reply.to_string().contains("has no worker"), "{reply}");
+        let (_, catalog) = cluster.get(1, "/v1/catalog").await;
+        assert_eq!([&catalog["tables"], &catalog["views"]].map(|list| list.as_array().unwrap().len()), [1, 4]);
+        assert_eq!(cluster.select("SELECT * FROM other", epoch).await, json!([[2]]));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn plain_view_under_old_name_ends_stream_no_more() {
+    let cluster = Cluster::start(SCHEMA).await;
+    let (mut old, mut held) = (Subscription::new(cluster.client(1), &["other"]), Replica::default());
+    let before = cluster.sql("INSERT INTO t VALUES (2, 5)").await;
+    follow(&mut old, &mut held, before).await;
+    for (change, count) in [
+        ("ALTER MATERIALIZED VIEW other RENAME TO counted; CREATE VIEW other AS SELECT * FROM counted", 4),
+        ("DROP VIEW other; CREATE TABLE other (k INT PRIMARY KEY)", 5),
+    ] {
+        cluster.sql(&format!("{change}; INSERT INTO t VALUES (2, 5)")).await;
+        assert_eq!(news(&mut old).await["views"]["other"]["put"], json!([[count]]));
+        assert_eq!(first_polled(&cluster, "other", before).await["views"], json!({"other": {"put": [[count]]}}));
+    }
+}

@@ -12,11 +12,12 @@ pub mod swap;
 mod table;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::Range;
 
 use freshet_plan::{
-    Catalog, Column, Definition, Dropped, KafkaSource, Materialized, Relation, Table, TableSource, View,
+    Catalog, Column, Definition, Dropped, KafkaSource, Materialized, Relation, Stops, Table, TableSource, View,
 };
-use freshet_protocol::{CatalogVersion, TableId, ViewId};
+use freshet_protocol::{CatalogVersion, Name, TableId, ViewId};
 use sqlparser::ast;
 
 use crate::bind::{Binder, LATE_SUFFIX, Mention, Parameters, find_late_rows};
@@ -39,6 +40,18 @@ pub struct Definer<'a> {
     first_id: u32,
     /// The new materialized views that replace views which existed before the first statement.
     successors: BTreeSet<ViewId>,
+    /// The new ids that `RESUME` has given to views which existed before the first statement.
+    renewed: BTreeSet<ViewId>,
+    /// The first version of the request. It is earlier than the catalog's if the request was staged.
+    request: CatalogVersion,
+    /// The ids that other requests have taken since this one was staged.
+    taken_ids: Range<u32>,
+    stops: Stops,
+    /// As [`freshet_plan::PendingSwap::stopped_before`].
+    stopped_before: BTreeMap<ViewId, Vec<Name>>,
+    /// As in [`swap::Defined`].
+    resumed: BTreeSet<TableId>,
+    placed: BTreeSet<ViewId>,
 }
 
 /// A view's query after binding, and after planning if that was asked for.
@@ -60,7 +73,20 @@ impl<'a> Definer<'a> {
                 readers.entry(*read).or_default().push(*id);
             }
         }
-        Self { first_id: catalog.next_id, catalog, names, readers, successors: BTreeSet::new() }
+        Self {
+            first_id: catalog.next_id,
+            request: catalog.version,
+            catalog,
+            names,
+            readers,
+            successors: BTreeSet::new(),
+            renewed: BTreeSet::new(),
+            taken_ids: 0..0,
+            stops: Stops::default(),
+            stopped_before: BTreeMap::new(),
+            resumed: BTreeSet::new(),
+            placed: BTreeSet::new(),
+        }
     }
 
     /// Applies statements in order, and tells whether anything changed.
@@ -71,8 +97,21 @@ impl<'a> Definer<'a> {
                 has_changed |= self.apply(statement)?;
             }
             policy::check_policies(self.catalog)?;
+            self.check_no_new_view_reads_resumed_table()?;
+            self.forget_what_is_gone();
             Ok(has_changed)
         })
+    }
+
+    /// Forgets the stops of views that are gone, and each former name that a materialized view has in the end. Subscribers
+    /// who use such a name then follow that view.
+    fn forget_what_is_gone(&mut self) {
+        let Catalog { views, former_names, left_stopped, .. } = self.catalog;
+        left_stopped.retain(|view, _| views.contains_key(view));
+        former_names.retain(|name, _| match self.names.get(name) {
+            Some(Relation::View(id)) => views[id].materialized.is_none() || views[id].index.is_some(),
+            _ => true,
+        });
     }
 
     fn apply(&mut self, statement: &Statement) -> Result<bool> {
@@ -99,16 +138,15 @@ impl<'a> Definer<'a> {
         find(name).is_some() || find_late_rows(self.catalog, &find, name).is_some()
     }
 
-    /// Reserves a name, and fails if a relation has it. If it is a view's former name, subscribers can no longer resume
-    /// under it.
-    fn claim(&mut self, name: &str) -> Result<()> {
-        self.catalog.former_names.remove(name);
+    /// Fails if a relation has the name.
+    fn claim(&self, name: &str) -> Result<()> {
         Condition::DUPLICATE_TABLE.unless(!self.is_taken(name), format_args!("relation \"{name}\" already exists"))
     }
 
     fn next_id(&mut self) -> u32 {
-        self.catalog.next_id += 1;
-        self.catalog.next_id - 1
+        let id = self.catalog.next_id;
+        self.catalog.next_id = if self.taken_ids.contains(&(id + 1)) { self.taken_ids.end } else { id + 1 };
+        id
     }
 
     fn create_table(&mut self, create: &CreateTable) -> Result<bool> {
@@ -269,7 +307,7 @@ impl<'a> Definer<'a> {
                 let View { created, materialized, .. } = self.catalog.views.remove(&id).expect("it has a name");
                 // Nobody has seen a view that was created in this same version, unless it replaced an older one. So its
                 // drop needs no record.
-                if materialized.is_some() && (created != self.catalog.version || self.successors.contains(&id)) {
+                if materialized.is_some() && (created != self.catalog.version || self.is_from_before(id)) {
                     self.note_drop(id, name, created);
                 }
             }
@@ -278,9 +316,11 @@ impl<'a> Definer<'a> {
 
     /// Remembers a dropped view under its name and its former names, so that its subscribers are told.
     fn note_drop(&mut self, id: ViewId, name: String, created: CatalogVersion) {
+        // If it took another view's former name in this request, those who use that name have never followed it.
+        let name = Some(name).filter(|name| !self.catalog.former_names.contains_key(name));
         let former = self.catalog.former_names.extract_if(.., |_, former| former.view == id).map(|(name, _)| name);
         let dropped = self.catalog.version;
-        self.catalog.dropped.extend(former.chain([name]).map(|name| Dropped { id, name, created, dropped }));
+        self.catalog.dropped.extend(former.chain(name).map(|name| Dropped { id, name, created, dropped }));
     }
 
     fn describe(&self, relation: Relation) -> (String, RelationKind) {

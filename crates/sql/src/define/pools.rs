@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use freshet_plan::{Relation, Type, Value, View, is_pool_name};
+use freshet_plan::{Move, Relation, Type, Value, View, is_pool_name};
 use freshet_protocol::gateway::PoolSettings;
 use freshet_protocol::{DEFAULT_POOL, Name};
 use freshet_scalar as scalar;
@@ -58,23 +58,24 @@ fn named_pools(options: &[SqlOption]) -> Result<Vec<Name>> {
 
 impl Definer<'_> {
     pub(super) fn set_view_options(&mut self, SetOptions { name, options }: &SetOptions) -> Result<bool> {
-        let view = match self.names.get(name) {
-            Some(Relation::View(id)) => self
-                .catalog
-                .views
-                .get_mut(id)
-                .filter(|view| view.index.is_none())
-                .and_then(|view| view.materialized.as_mut()),
-            Some(Relation::Table(_)) => None,
+        let not_materialized = || Condition::WRONG_OBJECT_TYPE.error(format!("\"{name}\" is not a materialized view"));
+        let id = match self.names.get(name) {
+            Some(Relation::View(id)) => *id,
+            Some(Relation::Table(_)) => return Err(not_materialized()),
             None => {
                 return Err(Condition::UNDEFINED_TABLE.error(format!("materialized view \"{name}\" does not exist")));
             }
         };
-        let view =
-            view.ok_or_else(|| Condition::WRONG_OBJECT_TYPE.error(format!("\"{name}\" is not a materialized view")))?;
+        let view = self.catalog.views.get_mut(&id).filter(|view| view.index.is_none());
+        let view = view.and_then(|view| view.materialized.as_mut()).ok_or_else(not_materialized)?;
         INVALID.unless(!options.is_empty(), "SET needs an option, as in SET (pool = 'adhoc')")?;
-        let pools = named_pools(options)?;
-        Ok(std::mem::replace(&mut view.pools, pools) != view.pools)
+        let from = std::mem::replace(&mut view.pools, named_pools(options)?);
+        self.placed.insert(id);
+        if from == view.pools {
+            return Ok(false);
+        }
+        self.catalog.pools.moves.entry(id).or_insert(Move { version: self.request, from });
+        Ok(true)
     }
 
     pub(super) fn alter_pool(&mut self, SetOptions { name, options }: &SetOptions) -> Result<bool> {

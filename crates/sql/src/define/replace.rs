@@ -99,13 +99,13 @@ impl Definer<'_> {
     }
 
     /// Whether the view, or one that it has replaced, existed before the first statement.
-    fn is_from_before(&self, view: ViewId) -> bool {
-        view.0 < self.first_id || self.successors.contains(&view)
+    pub(super) fn is_from_before(&self, view: ViewId) -> bool {
+        view.0 < self.first_id || self.successors.contains(&view) || self.renewed.contains(&view)
     }
 
     /// A table with a retention that the plan reads, unless these statements have created or truncated it. Backfilling
     /// from such a table would miss its expired rows.
-    fn forgetful_table(&self, plan: &Plan) -> Option<TableId> {
+    pub(super) fn forgetful_table(&self, plan: &Plan) -> Option<TableId> {
         match plan.op {
             Op::Table(id) | Op::Late(id) => {
                 (id.0 < self.first_id && self.catalog.tables[&id].retention.is_some()).then_some(id)
@@ -120,6 +120,7 @@ impl Definer<'_> {
         self.catalog.views.remove(&old);
         let id = self.add_view(view);
         self.pass_policies(Relation::View(old), Relation::View(id));
+        self.pass_stops(old, id);
         if has_subscribers {
             self.successors.insert(id);
         }

@@ -1,14 +1,17 @@
-//! `ALTER .. RESUME`. The catalog does not know what is stopped, so the caller must skip the statement if its table or
-//! view is running. Backfilling a running view again would lose the rows that are past its table's retention.
+//! `ALTER .. RESUME`. Backfilling a view again loses the rows that are past its tables' retention. So it is never done to
+//! a view that runs in any pool, nor to a view over a retention that the statement does not name.
+//!
+//! The catalog does not know what is stopped, so the caller says that, by id.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::{FormerName, Op, Plan, Relation};
-use freshet_protocol::ViewId;
+use freshet_plan::{FormerName, Op, Plan, Relation, assigned_pools};
+use freshet_protocol::results::Failure;
+use freshet_protocol::{Name, ViewId};
 
 use super::Definer;
 use crate::syntax::RelationKind;
-use crate::{Condition, Result};
+use crate::{Condition, Error, Result};
 
 impl Definer<'_> {
     pub(super) fn resume(&mut self, kind: RelationKind, name: &str) -> Result<bool> {
@@ -18,18 +21,143 @@ impl Definer<'_> {
         Condition::WRONG_OBJECT_TYPE
             .unless(self.describe(relation).1 == kind, format_args!("\"{name}\" is not a {}", kind.name()))?;
         match relation {
-            Relation::Table(table) => {
+            Relation::Table(table) if self.stops.tables.contains(&table) => {
                 self.catalog.resumed.insert(table, self.catalog.version);
+                // The table applies its held batches in other epochs than before, so no delta leads across the stop.
+                self.catalog.redefined.insert(relation, self.catalog.version);
+                self.resumed.insert(table);
             }
-            Relation::View(view) => self.renew(view),
+            Relation::Table(_) => return Ok(false),
+            Relation::View(view) if self.is_stopped(view) => {
+                self.check_sources(view)?;
+                self.check_readers(view)?;
+                self.renew(view);
+            }
+            Relation::View(view) => {
+                return match self.pools_of(view).into_iter().find(|pool| self.is_stopped_in(view, pool)) {
+                    Some(pool) => Err(would_interrupt(format!(
+                        "the pool \"{pool}\" has stopped \"{name}\", which another pool still serves"
+                    ))),
+                    None => Ok(false),
+                };
+            }
         }
         Ok(true)
     }
 
+    fn is_stopped_in(&self, view: ViewId, pool: &str) -> bool {
+        self.stops.views.get(&view).is_some_and(|pools| pools.contains_key(pool))
+    }
+
+    /// The pools that a view is assigned to.
+    fn pools_of(&self, view: ViewId) -> BTreeSet<Name> {
+        self.catalog.views[&view].materialized.iter().flat_map(|view| assigned_pools(&view.pools)).collect()
+    }
+
+    /// A pool that serves the view, and has not stopped it.
+    fn running_in(&self, view: ViewId) -> Option<Name> {
+        let replicas = self.catalog.serving_replicas(view).into_iter().filter(|_| view.0 < self.first_id);
+        replicas.map(|replica| replica.pool).find(|pool| !self.is_stopped_in(view, pool))
+    }
+
+    /// Why the view is stopped, if no pool serves it.
+    fn failure(&self, view: ViewId) -> Option<&Failure> {
+        if view.0 >= self.first_id {
+            return self.catalog.left_stopped.get(&view);
+        }
+        self.stops.views.get(&view)?.values().next().filter(|_| self.running_in(view).is_none())
+    }
+
+    fn is_stopped(&self, view: ViewId) -> bool {
+        self.failure(view).is_some()
+    }
+
+    /// A view's readers get new ids with it. One of them may be running in another pool, on that pool's own copy.
+    fn check_readers(&self, view: ViewId) -> Result<()> {
+        for reader in self.catalog.with_readers(&[view]) {
+            if let Some(pool) = self.running_in(reader) {
+                let (name, reader) = (&self.catalog.views[&view].name, &self.catalog.views[&reader].name);
+                return Err(would_interrupt(format!(
+                    "\"{name}\" is read by \"{reader}\", which the pool \"{pool}\" still serves"
+                )));
+            }
+        }
+        Ok(())
+    }
+
+    /// Everything that a view reads, directly or not.
+    fn sources_of(&self, view: ViewId) -> BTreeSet<Relation> {
+        let (mut found, mut unvisited) = (BTreeSet::new(), self.catalog.views[&view].reads.clone());
+        while let Some(source) = unvisited.pop() {
+            if let (true, Relation::View(view)) = (found.insert(source), source) {
+                unvisited.extend(&self.catalog.views[&view].reads);
+            }
+        }
+        found
+    }
+
+    /// A view can't be resumed while something that it reads is stopped, be it only in one of the view's own pools.
+    fn check_sources(&self, view: ViewId) -> Result<()> {
+        let mut pools = self.pools_of(view);
+        if view.0 < self.first_id {
+            pools.extend(self.catalog.replicas(view).iter().map(|replica| replica.pool.clone()));
+        }
+        for source in self.sources_of(view) {
+            match source {
+                Relation::Table(table) if !self.stops.tables.contains(&table) => {}
+                Relation::View(source) if !self.is_stopped(source) => {
+                    let Some(pool) = pools.iter().find(|pool| self.is_stopped_in(source, pool)) else { continue };
+                    let (reader, name) = (&self.catalog.views[&view].name, &self.catalog.views[&source].name);
+                    return Err(Condition::NOT_IN_PREREQUISITE_STATE
+                        .error(format!("\"{reader}\" reads \"{name}\", which the pool \"{pool}\" has stopped"))
+                        .hint(format!(
+                            "CREATE OR REPLACE of \"{name}\" builds it and its readers again in all their pools."
+                        )));
+                }
+                _ => return Err(self.reads_stopped(view, source)),
+            }
+        }
+        Ok(())
+    }
+
+    fn reads_stopped(&self, view: ViewId, source: Relation) -> Error {
+        let (reader, (name, kind)) = (&self.catalog.views[&view].name, self.describe(source));
+        Condition::NOT_IN_PREREQUISITE_STATE
+            .error(format!("\"{reader}\" reads \"{name}\", which is stopped"))
+            .hint(format!("First send ALTER {} {name} RESUME, in a request of its own.", kind.name().to_uppercase()))
+    }
+
+    /// A table catches up only after the request that resumes it, so a view that this request makes would miss its rows.
+    pub(super) fn check_no_new_view_reads_resumed_table(&self) -> Result<()> {
+        let new_views = self.catalog.views.range(ViewId(self.first_id)..).filter(|_| !self.resumed.is_empty());
+        for (&view, _) in new_views.filter(|(_, view)| view.materialized.is_some()) {
+            let sources = self.sources_of(view);
+            if let Some(table) = self.resumed.iter().map(|id| Relation::Table(*id)).find(|it| sources.contains(it)) {
+                return Err(self.reads_stopped(view, table));
+            }
+        }
+        Ok(())
+    }
+
+    /// Notes that a new view takes the place of an old one, which some pools may have stopped.
+    pub(super) fn pass_stops(&mut self, old: ViewId, new: ViewId) {
+        let own = self.stops.views.get(&old).map(|pools| pools.keys().cloned().collect());
+        if let Some(pools) = self.stopped_before.remove(&old).or(own) {
+            self.stopped_before.insert(new, pools);
+        }
+    }
+
     /// Gives a view and all its readers new ids, as if they were created now. Views are stopped by id, so the new ones
-    /// run, and are backfilled from scratch.
-    fn renew(&mut self, view: ViewId) {
-        let old_ids = self.catalog.with_readers(&[view]);
+    /// run, and are backfilled from scratch. But a reader that would lose rows by that is left stopped, with its readers.
+    fn renew(&mut self, named: ViewId) {
+        let old_ids = self.catalog.with_readers(&[named]);
+        let mut left_stopped = BTreeMap::new();
+        for &id in old_ids.iter().filter(|id| **id != named) {
+            let Some(materialized) = &self.catalog.views[&id].materialized else { continue };
+            if let Some(failure) = self.failure(id).filter(|_| self.forgetful_table(&materialized.plan).is_some()) {
+                left_stopped.extend(self.catalog.with_readers(&[id]).into_iter().map(|view| (view, failure.clone())));
+            }
+        }
         let new_ids: BTreeMap<ViewId, ViewId> = old_ids.into_iter().map(|old| (old, ViewId(self.next_id()))).collect();
         for (old, new) in &new_ids {
             let mut view = self.catalog.views.remove(old).expect("it was just listed");
@@ -42,10 +170,19 @@ impl Definer<'_> {
             }
             if let Some(materialized) = &mut view.materialized {
                 renumber(&mut materialized.plan, &new_ids);
+                let failure = left_stopped.remove(old).map(|failure| (*new, Failure { view: *new, ..failure }));
+                self.catalog.left_stopped.extend(failure);
             }
             self.names.insert(view.name.clone(), Relation::View(*new));
             self.catalog.views.insert(*new, view);
             self.pass_policies(Relation::View(*old), Relation::View(*new));
+            self.pass_stops(*old, *new);
+            if self.successors.remove(old) {
+                self.successors.insert(*new);
+            }
+            if old.0 < self.first_id || self.renewed.remove(old) {
+                self.renewed.insert(*new);
+            }
         }
         for former in self.catalog.former_names.values_mut() {
             if let Some(new) = new_ids.get(&former.view) {
@@ -53,6 +190,14 @@ impl Definer<'_> {
             }
         }
     }
+}
+
+/// Refuses a `RESUME` that would build a running view again. That would end the view's subscriptions, and lose what it
+/// covers beyond its tables' retention.
+fn would_interrupt(message: String) -> Error {
+    Condition::NOT_IN_PREREQUISITE_STATE
+        .error(message)
+        .hint("CREATE OR REPLACE builds it again in all its pools from what is retained, and keeps its subscribers.")
 }
 
 fn renumber(plan: &mut Plan, new_ids: &BTreeMap<ViewId, ViewId>) {

@@ -1,67 +1,108 @@
 //! Applies a request that replaces materialized views in two versions of the catalog, so that readers are never without
-//! them.
+//! them. A request that moves a view beside other statements takes the same way, since the move may fail.
 //!
 //! The first version only *stages* the request's new tables and views beside the old ones; see [`PendingSwap`]. Once
 //! they are backfilled, the second version applies the whole request, which gives them their names and removes the old
-//! ones. The catalog has all that the second step needs, so any gateway can take it. If that step fails, the old views
-//! remain.
+//! ones. The catalog has all that the second step needs, so any gateway can take it.
+//!
+//! The second step must make exactly the staged tables and views, under the same ids, and may change only what the first
+//! step meant to change. Otherwise the request is given up, and the old views remain.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use freshet_plan::{Catalog, Column, PendingSwap, Relation, View};
+use freshet_plan::{Catalog, Column, GivenUp, PendingSwap, Relation, StagedMove, Stops, Table, View, assigned_pools};
+use freshet_protocol::{Name, TableId, ViewId};
 
 use super::Definer;
-use crate::{Condition, Result, Statement, parse};
+use crate::{Condition, Error, Result, Statement, parse};
+
+/// What a request has done or staged, by id, since it may also have changed the names.
+#[derive(Clone, Debug, Default)]
+pub struct Defined {
+    pub has_changed: bool,
+    /// The stopped tables that it resumes.
+    pub resumed: BTreeSet<TableId>,
+    /// The views whose pools it sets, even to what they were.
+    pub placed: BTreeSet<ViewId>,
+}
+
+/// As [`define_request`] where nothing is stopped. Returns whether anything changed.
+pub fn define_or_stage(catalog: &mut Catalog, statements: &[Statement]) -> Result<bool> {
+    Ok(define_request(catalog, statements, &Stops::default())?.has_changed)
+}
 
 /// As [`crate::define`], but statements that replace a materialized view are staged: they then set [`Catalog::pending`], and
 /// take effect with [`swap`].
 ///
 /// While a swap is pending, only `DROP` and `CREATE TABLE` are applied. Others fail with [`Condition::SWAP_PENDING`].
-pub fn define_or_stage(catalog: &mut Catalog, statements: &[Statement]) -> Result<bool> {
+pub fn define_request(catalog: &mut Catalog, statements: &[Statement], stops: &Stops) -> Result<Defined> {
     if catalog.pending.is_some() {
-        return define_beside_swap(catalog, statements);
+        return Ok(Defined { has_changed: define_beside_swap(catalog, statements)?, ..Defined::default() });
     }
     let may_replace = statements.iter().any(|statement| !statement.only_creates() && !is_drop(statement));
     let before = may_replace.then(|| catalog.clone());
     let mut definer = Definer::new(catalog);
+    definer.stops = stops.clone();
     let has_changed = definer.apply_all(statements)?;
-    let successors = definer.successors;
-    if let Some(before) = before.filter(|_| successors.iter().any(|view| catalog.views.contains_key(view))) {
-        let after = std::mem::replace(catalog, before);
-        stage(catalog, after, statements);
+    let Definer { successors, stopped_before, resumed, placed, .. } = definer;
+    if let Some(before) = before {
+        let moves = moves(&before, catalog, &placed);
+        let may_fail_alone = statements.len() > 1
+            && moves.values().any(|StagedMove { from, to }| !assigned_pools(from).is_subset(&assigned_pools(to)));
+        if may_fail_alone || successors.iter().any(|view| catalog.views.contains_key(view)) {
+            let is_moving = moves.keys().any(|view| before.pools.moves.contains_key(view));
+            Condition::SWAP_PENDING.unless(!is_moving, "another request is moving the view")?;
+            let pending = PendingSwap {
+                version: catalog.version,
+                statements: statements.iter().map(|statement| statement.sql().to_owned()).collect(),
+                stops: stops.clone(),
+                first_id: before.next_id,
+                end_id: catalog.next_id,
+                staged: BTreeSet::new(),
+                changed: changed(&before, catalog).collect(),
+                widened: Vec::new(),
+                moves,
+                stopped_before,
+            };
+            let after = std::mem::replace(catalog, before);
+            stage(catalog, after, pending);
+        }
     }
-    Ok(has_changed)
+    Ok(Defined { has_changed, resumed, placed })
 }
 
 fn is_drop(statement: &Statement) -> bool {
     statement.tag().starts_with("DROP")
 }
 
+/// Those of the `placed` views that are in both catalogs, with different pools.
+fn moves(before: &Catalog, after: &Catalog, placed: &BTreeSet<ViewId>) -> BTreeMap<ViewId, StagedMove> {
+    let pools = |catalog: &Catalog, view| Some(catalog.views.get(&view)?.materialized.as_ref()?.pools.clone());
+    let staged = |&view: &ViewId| Some((view, StagedMove { from: pools(before, view)?, to: pools(after, view)? }));
+    placed.iter().filter_map(staged).filter(|(_, it)| it.from != it.to).collect()
+}
+
+/// The tables and views of `before` that `after` lacks, or defines otherwise.
+fn changed<'a>(before: &'a Catalog, after: &'a Catalog) -> impl Iterator<Item = Relation> {
+    let tables = before.tables.iter().filter(|(id, table)| after.tables.get(id) != Some(table));
+    let views = before.views.iter().filter(|(id, view)| after.views.get(id) != Some(view));
+    tables.map(|(id, _)| Relation::Table(*id)).chain(views.map(|(id, _)| Relation::View(*id)))
+}
+
 /// Applies the statements that are allowed while a swap is pending. `DROP` is among them because it may be the only way
-/// out of a backfill that never ends. If it removes anything that is staged, the swap is abandoned.
+/// out of a backfill that never ends. If the swap can't be made after them, it is given up.
 fn define_beside_swap(catalog: &mut Catalog, statements: &[Statement]) -> Result<bool> {
     let is_harmless = |statement: &Statement| is_drop(statement) || statement.tag() == "CREATE TABLE";
     Condition::SWAP_PENDING.unless(statements.iter().all(is_harmless), "another request is replacing views")?;
     let has_changed = crate::define(catalog, statements)?;
-    let exists = |relation: &Relation| match relation {
-        Relation::Table(id) => catalog.tables.contains_key(id),
-        Relation::View(id) => catalog.views.contains_key(id),
-    };
-    if catalog.pending.as_ref().is_some_and(|pending| !pending.staged.iter().all(exists)) {
-        abandon_swap(catalog);
+    if has_changed && let Err(error) = swap(&mut catalog.clone()) {
+        abandon_swap(catalog, error.message);
     }
     Ok(has_changed)
 }
 
 /// Adds to the catalog what is new in `after`, which is the catalog as the statements leave it.
-fn stage(catalog: &mut Catalog, after: Catalog, statements: &[Statement]) {
-    let mut pending = PendingSwap {
-        version: catalog.version,
-        statements: statements.iter().map(|statement| statement.sql().to_owned()).collect(),
-        first_id: catalog.next_id,
-        staged: Default::default(),
-        widened: Vec::new(),
-    };
+fn stage(catalog: &mut Catalog, after: Catalog, mut pending: PendingSwap) {
     for (id, mut table) in after.tables {
         match catalog.tables.get_mut(&id) {
             Some(old) if old.columns.len() < table.columns.len() => {
@@ -83,8 +124,18 @@ fn stage(catalog: &mut Catalog, after: Catalog, statements: &[Statement]) {
         catalog.views.insert(id, View { name: staged_name(&view.name, id.0), ..view });
         pending.staged.insert(Relation::View(id));
     }
+    for (view, StagedMove { from, to }) in &pending.moves {
+        set_pools(catalog, *view, (&assigned_pools(from) | &assigned_pools(to)).into_iter().collect());
+    }
+    catalog.left_stopped.extend(after.left_stopped);
     catalog.next_id = after.next_id;
     catalog.pending = Some(pending);
+}
+
+fn set_pools(catalog: &mut Catalog, view: ViewId, pools: Vec<Name>) {
+    if let Some(materialized) = catalog.views.get_mut(&view).and_then(|view| view.materialized.as_mut()) {
+        materialized.pools = pools;
+    }
 }
 
 fn staged_name(name: &str, id: u32) -> String {
@@ -92,7 +143,7 @@ fn staged_name(name: &str, id: u32) -> String {
 }
 
 /// A view's name, or if it is staged, the one that the swap will give it.
-pub fn name_after_swap(catalog: &Catalog, view: freshet_protocol::ViewId) -> &str {
+pub fn name_after_swap(catalog: &Catalog, view: ViewId) -> &str {
     let name = &catalog.views[&view].name;
     name.strip_suffix(&staged_name("", view.0)).filter(|_| catalog.is_staged(Relation::View(view))).unwrap_or(name)
 }
@@ -102,41 +153,77 @@ pub fn name_after_swap(catalog: &Catalog, view: freshet_protocol::ViewId) -> &st
 ///
 /// The statements take the same ids as when they were staged, so the views that they create are the backfilled ones.
 pub fn swap(catalog: &mut Catalog) -> Result<()> {
-    let pending = catalog.pending.clone().expect("a swap is pending");
-    let mut built = catalog.views.clone();
-    built.retain(|id, _| pending.staged.contains(&Relation::View(*id)));
-    abandon_swap(catalog);
+    let pending = catalog.pending.take().expect("a swap is pending");
+    let (tables, views) = take_staged(catalog, &pending);
     for (id, width) in &pending.widened {
         if let Some(table) = catalog.tables.get_mut(id) {
             let added = &mut table.alterations.added;
             added.truncate(added.len() - table.columns.drain(*width..).count());
         }
     }
+    for (view, staged) in &pending.moves {
+        set_pools(catalog, *view, staged.from.clone());
+    }
 
     let statements: Vec<_> = pending.statements.iter().map(|sql| parse(sql)).collect::<Result<_>>()?;
-    let next_id = std::mem::replace(&mut catalog.next_id, pending.first_id);
-    crate::define(catalog, &statements.concat())?;
-    catalog.next_id = catalog.next_id.max(next_id);
-    adopt(catalog, built, pending.first_id)
+    let before = catalog.clone();
+    if pending.first_id < pending.end_id {
+        catalog.next_id = pending.first_id;
+    }
+    let mut definer = Definer::new(catalog);
+    definer.first_id = pending.first_id;
+    definer.taken_ids = pending.end_id..before.next_id;
+    definer.request = pending.version;
+    definer.stops = pending.stops.clone();
+    definer.apply_all(&statements.concat())?;
+    if catalog.next_id != before.next_id || !changed(&before, catalog).all(|it| pending.changed.contains(&it)) {
+        return Err(overtaken());
+    }
+    adopt(catalog, tables, views, &pending)
 }
 
-/// Checks that the statements have created exactly the views that were backfilled, and gives them the plans that they
-/// were backfilled with.
-fn adopt(catalog: &mut Catalog, mut built: BTreeMap<freshet_protocol::ViewId, View>, first_id: u32) -> Result<()> {
-    let differs = || Condition::NOT_IN_PREREQUISITE_STATE.error("something that it depends on was dropped meanwhile");
-    for (id, view) in catalog.views.iter_mut().filter(|(id, _)| id.0 >= first_id) {
+fn overtaken() -> Error {
+    Condition::NOT_IN_PREREQUISITE_STATE.error("another request has dropped or created something that it depends on")
+}
+
+/// Checks that the statements have created exactly what was staged, and gives the views the plans that they were
+/// backfilled with.
+fn adopt(
+    catalog: &mut Catalog,
+    mut tables: BTreeMap<TableId, Table>,
+    mut views: BTreeMap<ViewId, View>,
+    pending: &PendingSwap,
+) -> Result<()> {
+    for (id, table) in catalog.tables.range(TableId(pending.first_id)..TableId(pending.end_id)) {
+        let mut staged = tables.remove(id).ok_or_else(overtaken)?;
+        staged.alterations.version = table.alterations.version;
+        if staged != (Table { name: staged_name(&table.name, id.0), ..table.clone() }) {
+            return Err(overtaken());
+        }
+    }
+    for (id, view) in catalog.views.range_mut(ViewId(pending.first_id)..) {
         let same = |built: &View| (&built.sql, &built.reads, &built.columns) == (&view.sql, &view.reads, &view.columns);
-        let built = built.remove(id).filter(same).ok_or_else(differs)?;
+        let built = views.remove(id).filter(same).ok_or_else(overtaken)?;
         view.created = built.created;
         view.materialized = built.materialized;
     }
-    if built.is_empty() { Ok(()) } else { Err(differs()) }
+    if tables.is_empty() && views.is_empty() { Ok(()) } else { Err(overtaken()) }
 }
 
-/// Removes everything that is staged. Columns that the request added remain as dropped columns, since stored rows may
-/// have them.
-pub fn abandon_swap(catalog: &mut Catalog) {
-    let staged = catalog.pending.take().map(|pending| pending.staged).unwrap_or_default();
-    catalog.tables.retain(|id, _| !staged.contains(&Relation::Table(*id)));
-    catalog.views.retain(|id, _| !staged.contains(&Relation::View(*id)));
+/// Gives the pending request up, and records the reason for whoever waits for it. Columns that the request added remain
+/// as dropped columns, since stored rows may have them.
+pub fn abandon_swap(catalog: &mut Catalog, reason: String) {
+    let pending = catalog.pending.take().expect("a swap is pending");
+    take_staged(catalog, &pending);
+    for (view, staged) in pending.moves {
+        catalog.restore_pools(view, staged.from);
+    }
+    catalog.note_given_up(pending.version, GivenUp::Request(reason));
+}
+
+fn take_staged(catalog: &mut Catalog, pending: &PendingSwap) -> (BTreeMap<TableId, Table>, BTreeMap<ViewId, View>) {
+    catalog.left_stopped.retain(|id, _| !pending.staged.contains(&Relation::View(*id)));
+    let tables = catalog.tables.extract_if(.., |id, _| pending.staged.contains(&Relation::Table(*id)));
+    let views = catalog.views.extract_if(.., |id, _| pending.staged.contains(&Relation::View(*id)));
+    (tables.collect(), views.collect())
 }

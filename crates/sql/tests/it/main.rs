@@ -2,4 +2,5 @@ mod cluster;
 mod limits;
 mod plans;
 mod postgres;
+mod requests;
 mod slt;

@@ -133,18 +133,3 @@ fn tidewater_plans() {
         assert_eq!(catalog.views.values().filter(|view| view.materialized.is_some()).count(), mix.views().len());
     }
 }
-
-#[test]
-fn a_resumed_view_keeps_its_former_names() {
-    let mut catalog = Catalog::default();
-    for sql in [
-        "CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW old AS SELECT n FROM t",
-        "ALTER MATERIALIZED VIEW old RENAME TO new",
-        "ALTER MATERIALIZED VIEW new RESUME",
-    ] {
-        catalog.version = catalog.version.next();
-        define(&mut catalog, &parse(sql).unwrap()).unwrap();
-    }
-    let former = &catalog.former_names["old"];
-    assert_eq!(catalog.views.get(&former.view).map(|view| view.name.as_str()), Some("new"));
-}

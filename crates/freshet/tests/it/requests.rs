@@ -1,0 +1,200 @@
+//! DDL that takes several versions of the catalog applies whole or not at all, and its reply says which.
+
+use freshet_client::{Client, Error};
+use freshet_launch::{Cluster, Layout};
+use serde_json::{Value, json};
+use tempfile::TempDir;
+
+use crate::loaded::{soon, until};
+use crate::support::{cluster, until_problem};
+
+/// A cluster whose pool `adhoc` has one worker, and whose table `t` has 100 rows.
+struct Scene {
+    _directory: TempDir,
+    cluster: Cluster,
+    client: Client,
+    worker: String,
+}
+
+impl Scene {
+    async fn new(ddl: &str) -> Scene {
+        // A frozen worker must still count as running when a request is planned.
+        let environment = vec![("FRESHET_FAILURE_TIMEOUT".to_owned(), "60s".to_owned())];
+        let (_directory, mut cluster) =
+            cluster(|layout| Layout { workers: 1, gateways: 2, environment, ..layout }).await;
+        let worker = cluster.add_to_pool("adhoc").unwrap();
+        cluster.settle().await.unwrap();
+        let scene = Scene { _directory, client: cluster.client_of("g2"), cluster, worker };
+        scene.run(&format!("CREATE TABLE t (n INT); INSERT INTO t SELECT generate_series(1, 100); {ddl}")).await;
+        scene
+    }
+
+    /// A statement's rows as of the newest epoch, or its error code.
+    async fn ask(&self, sql: &str) -> Result<Value, String> {
+        let sealed = self.client.status().await.unwrap().sealed_epoch;
+        match soon(sql, self.client.select(sql, sealed)).await {
+            Ok(answer) => Ok(json!(answer.rows)),
+            Err(Error::Refused { refusal, .. }) => Err(refusal.code),
+            Err(error) => panic!("{sql}: {error}"),
+        }
+    }
+
+    async fn run(&self, sql: &str) -> Value {
+        self.ask(sql).await.unwrap_or_else(|code| panic!("{sql}: {code}"))
+    }
+
+    /// The pools of each view, staged ones too, by its name.
+    async fn views(&self) -> serde_json::Map<String, Value> {
+        let reply = reqwest::get(self.client.gateways()[0].join("/v1/catalog").unwrap()).await.unwrap();
+        let catalog: Value = serde_json::from_slice(&reply.bytes().await.unwrap()).unwrap();
+        let entry = |view: &Value| (view["name"].as_str().unwrap().to_owned(), view["pools"].clone());
+        catalog["views"].as_array().unwrap().iter().map(entry).collect()
+    }
+
+    /// Sends a request that adds a view to `adhoc` through g1, while that pool is frozen. The task gives the reply's status.
+    async fn begin_in_frozen_pool(&mut self, sql: &'static str) -> tokio::task::JoinHandle<u16> {
+        let (before, url) = (self.views().await, self.cluster.client_of("g1").gateways()[0].join("/v1/sql").unwrap());
+        self.cluster.pause(&self.worker).unwrap();
+        let request = reqwest::Client::new().post(url).body(sql).send();
+        let request = tokio::spawn(async { request.await.unwrap().status().as_u16() });
+        until("the backfill", async || self.views().await != before).await;
+        request
+    }
+
+    /// Kills the worker of `adhoc`, and waits until that pool's `max_lag` has stopped its views.
+    async fn lose_pool(&mut self) {
+        self.cluster.kill(&self.worker).unwrap();
+        let has_stops = |pool: &freshet_client::PoolStatus| pool.others["view_stops"] != json!([]);
+        until("the stop", async || self.client.status().await.unwrap().pools.iter().any(has_stops)).await;
+    }
+
+    async fn restore_pool(&mut self) {
+        self.run("ALTER POOL adhoc SET (max_lag = '1 hour')").await;
+        self.cluster.restart(&self.worker).unwrap();
+        self.cluster.settle().await.unwrap();
+    }
+}
+
+const TOTAL: &str = "CREATE MATERIALIZED VIEW total WITH (pool = 'adhoc') AS SELECT count(*) FROM t";
+const IMPATIENT: &str = "ALTER POOL adhoc SET (max_lag = '5 seconds')";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn applied_swap_is_called_failed_no_more() {
+    let mut scene = Scene::new(TOTAL).await;
+    let request = scene.begin_in_frozen_pool("TRUNCATE t").await;
+    scene.cluster.pause("g1").unwrap();
+    scene.cluster.resume(&scene.worker).unwrap();
+    until("the swap", async || scene.views().await.len() == 1).await;
+    scene.run("DROP MATERIALIZED VIEW total").await;
+    scene.cluster.resume("g1").unwrap();
+    // The gateway may have lost its coordinator meanwhile, and then says that it does not know.
+    let status = soon("the reply", request).await.unwrap();
+    assert!([200, 503].contains(&status), "{status}");
+    assert_eq!(scene.run("SELECT count(*) FROM t").await, json!([[0]]));
+}
+
+/// It also covers `move_gives_up_running_view` and `swap_takes_stopped_view`.
+#[tokio::test(flavor = "multi_thread")]
+async fn refused_move_applies_the_rest_no_more() {
+    let mut scene = Scene::new(
+        "CREATE TABLE u (n INT); CREATE MATERIALIZED VIEW twice WITH (pool = 'adhoc,default') AS SELECT count(*) FROM u;
+         CREATE MATERIALIZED VIEW reader AS SELECT * FROM twice; CREATE MATERIALIZED VIEW one AS SELECT 1",
+    )
+    .await;
+    scene.run(IMPATIENT).await;
+    scene.lose_pool().await;
+    scene.restore_pool().await;
+    let before = scene.views().await;
+    for (request, code) in [
+        ("ALTER MATERIALIZED VIEW reader SET (pool = 'adhoc')", "view_stopped"),
+        ("TRUNCATE t; ALTER MATERIALIZED VIEW reader SET (pool = 'adhoc')", "replacement_failed"),
+        ("CREATE OR REPLACE MATERIALIZED VIEW reader WITH (pool = 'adhoc') AS TABLE twice", "replacement_failed"),
+    ] {
+        assert_eq!(scene.ask(request).await, Err(code.to_owned()), "{request}");
+        assert_eq!(scene.views().await, before, "{request}");
+        assert_eq!(scene.run("SELECT *, (SELECT count(*) FROM t) FROM reader").await, json!([[0, 100]]));
+    }
+
+    scene.run("TRUNCATE t; ALTER MATERIALIZED VIEW one SET (pool = 'adhoc')").await;
+    assert_eq!(scene.views().await["one"], json!(["adhoc"]));
+    assert_eq!(scene.run("SELECT *, (SELECT count(*) FROM t) FROM one").await, json!([[1, 0]]));
+}
+
+/// It also covers `stopped_view_select_waits`.
+#[tokio::test(flavor = "multi_thread")]
+async fn dead_pool_holds_swap_only_until_its_max_lag() {
+    let keyed = "CREATE MATERIALIZED VIEW keyed WITH (pool = 'adhoc') AS SELECT n, count(*) FROM t GROUP BY n";
+    let mut scene = Scene::new(&format!("{TOTAL}; {keyed}; {IMPATIENT}")).await;
+    let request = scene.begin_in_frozen_pool("TRUNCATE t").await;
+    scene.lose_pool().await;
+    assert_eq!(soon("the reply", request).await.unwrap(), 400);
+    assert_eq!(scene.run("CREATE MATERIALIZED VIEW v AS SELECT max(n) FROM t; TABLE v").await, json!([[100]]));
+    for query in ["SELECT * FROM total", "SELECT * FROM keyed WHERE n = 1"] {
+        assert_eq!(scene.ask(query).await.unwrap_err(), "view_failed");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dead_pool_holds_build_only_until_its_max_lag() {
+    let mut scene = Scene::new(&format!("{IMPATIENT}; INSERT INTO t SELECT generate_series(1, 300000)")).await;
+    let request = scene.begin_in_frozen_pool(TOTAL).await;
+    scene.lose_pool().await;
+    assert_eq!(scene.run("CREATE MATERIALIZED VIEW v AS SELECT max(n) FROM t; TABLE v").await, json!([[300_000]]));
+    soon("the reply", request).await.unwrap();
+    scene.restore_pool().await;
+    assert_eq!(scene.run("ALTER MATERIALIZED VIEW total RESUME; TABLE total").await, json!([[300_100]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn resume_rebuilds_readers_over_a_retention_only_when_they_are_named() {
+    let mut scene = Scene::new(&format!(
+        "CREATE TABLE kept (n INT) WITH (retention = '1 day'); INSERT INTO kept VALUES (100); {TOTAL};
+         CREATE MATERIALIZED VIEW reader WITH (pool = 'adhoc') AS SELECT n FROM kept JOIN total ON n = count; {IMPATIENT}"
+    ))
+    .await;
+    scene.lose_pool().await;
+    scene.restore_pool().await;
+    assert_eq!(scene.run("ALTER MATERIALIZED VIEW total RESUME; TABLE total").await, json!([[100]]));
+    assert_eq!(scene.ask("TABLE reader").await.unwrap_err(), "view_failed");
+    assert_eq!(scene.client.status().await.unwrap().others["stopped_views"], json!(["reader"]));
+    let twin = "CREATE MATERIALIZED VIEW twin WITH (pool = 'adhoc') AS SELECT n FROM kept JOIN total ON n = count";
+    assert_eq!(scene.run(&format!("{twin}; TABLE twin")).await, json!([[100]]));
+    assert_eq!(scene.run("ALTER MATERIALIZED VIEW reader RESUME; TABLE reader").await, json!([[100]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn moved_view_is_stopped_for_good_no_more_even_if_it_returns_at_once() {
+    let twice = "CREATE MATERIALIZED VIEW twice WITH (pool = 'adhoc,default') AS SELECT count(*) FROM t";
+    let mut scene = Scene::new(&format!("{twice}; {IMPATIENT}")).await;
+    scene.lose_pool().await;
+    scene.restore_pool().await;
+    for pool in ["default", "adhoc"] {
+        scene.run(&format!("ALTER MATERIALIZED VIEW twice SET (pool = '{pool}')")).await;
+    }
+    assert_eq!(scene.run("TABLE twice").await, json!([[100]]));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn drop_does_not_pass_damage_no_more() {
+    let scene =
+        Scene::new("CREATE TABLE beat (n INT); CREATE MATERIALIZED VIEW beats AS SELECT count(*) FROM beat").await;
+    let written = scene.client.status().await.unwrap().sealed_epoch;
+    let has_saved = |pool: &freshet_client::PoolStatus| pool.others["checkpoint_epoch"].as_u64() >= Some(written);
+    until("the checkpoints", async || scene.client.status().await.unwrap().pools.iter().all(has_saved)).await;
+    for segment in std::fs::read_dir(std::path::Path::new(&scene.cluster.layout().store).join("segments")).unwrap() {
+        let path = segment.unwrap().path();
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[40] ^= 1;
+        std::fs::write(path, bytes).unwrap();
+    }
+    for (drop, beats) in [("DROP MATERIALIZED VIEW v", 1), ("DROP TABLE t CASCADE", 2)] {
+        let client = scene.cluster.client_of("g1");
+        let create =
+            tokio::spawn(async move { client.sql("CREATE MATERIALIZED VIEW v AS SELECT sum(n) FROM t").await });
+        until_problem(&scene.cluster, &["segments/"]).await;
+        soon(drop, scene.client.sql(drop)).await.unwrap();
+        until("the problem's end", async || scene.client.status().await.unwrap().problems.is_empty()).await;
+        assert_eq!(scene.run("INSERT INTO beat VALUES (1); TABLE beats").await, json!([[beats]]));
+        create.abort();
+    }
+}

@@ -1,0 +1,182 @@
+//! Requests of several statements, and requests that meet a pending one.
+
+use freshet_plan::{Catalog, GivenUp, Outcome, Relation, Stops};
+use freshet_protocol::results::Failure;
+use freshet_protocol::{DEFAULT_POOL, ViewId};
+use freshet_sql::{Defined, define_request, parse, swap};
+
+/// A catalog, and what its default pool has stopped.
+#[derive(Default)]
+struct Scene {
+    catalog: Catalog,
+    stops: Stops,
+}
+
+impl Scene {
+    fn new(sql: &str) -> Scene {
+        let mut scene = Scene::default();
+        scene.run(sql).unwrap();
+        scene
+    }
+
+    fn run(&mut self, sql: &str) -> Result<Defined, String> {
+        let mut new = Catalog { version: self.catalog.version.next(), ..self.catalog.clone() };
+        let defined = define_request(&mut new, &parse(sql).unwrap(), &self.stops).map_err(|error| error.message)?;
+        self.catalog = new;
+        Ok(defined)
+    }
+
+    /// Stages one request, applies another, and then swaps if that is still due. Returns whether the first was applied.
+    fn interleave(&mut self, staged: &str, meanwhile: &str) -> bool {
+        self.run(staged).unwrap();
+        let request = self.catalog.pending.as_ref().expect("it is staged").version;
+        self.run(meanwhile).unwrap();
+        if self.catalog.pending.is_some() {
+            self.catalog.version = self.catalog.version.next();
+            swap(&mut self.catalog).unwrap();
+        }
+        let outcome = self.catalog.outcome(request);
+        assert!(matches!(outcome, Outcome::Applied | Outcome::GivenUp(GivenUp::Request(_))));
+        outcome == Outcome::Applied
+    }
+
+    fn view(&self, name: &str) -> ViewId {
+        let Some(Relation::View(view)) = self.catalog.find(name) else { panic!("there is no view {name}") };
+        view
+    }
+
+    fn stop(&mut self, name: &str) {
+        match self.catalog.find(name).unwrap() {
+            Relation::Table(table) => _ = self.stops.tables.insert(table),
+            Relation::View(view) => {
+                for view in self.catalog.with_readers(&[view]) {
+                    self.stops.views.insert(view, [(DEFAULT_POOL.into(), Failure::out_of_memory(view))].into());
+                }
+            }
+        }
+    }
+
+    /// The views that a worker would leave out although its pool has stopped none.
+    fn left_stopped(&self) -> Vec<&str> {
+        self.catalog.stopped_views(&[], &[]).keys().map(|view| &*self.catalog.views[view].name).collect()
+    }
+}
+
+const SCHEMA: &str = "CREATE TABLE t (id INT PRIMARY KEY, x INT); CREATE TABLE scratch (n INT);
+    CREATE MATERIALIZED VIEW v AS SELECT 0::bigint AS sum";
+const REPLACE: &str = "CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT sum(x) FROM t";
+
+#[test]
+fn swap_overwrites_new_table_no_more() {
+    for (rest, meanwhile) in [
+        ("CREATE TABLE IF NOT EXISTS scratch (n INT)", "DROP TABLE scratch; CREATE TABLE orders (n INT)"),
+        ("DROP TABLE IF EXISTS orders", "CREATE TABLE orders (n INT)"),
+        ("ALTER TABLE IF EXISTS orders DROP COLUMN n", "CREATE TABLE orders (id INT, n INT)"),
+        ("CREATE TABLE IF NOT EXISTS orders (n TEXT)", "CREATE TABLE orders (n INT)"),
+    ] {
+        let mut scene = Scene::new(SCHEMA);
+        assert!(!scene.interleave(&format!("{REPLACE}; {rest}"), meanwhile), "{rest}");
+        assert!(scene.catalog.find("orders").is_some(), "{rest}");
+    }
+}
+
+#[test]
+fn swap_reads_the_wrong_column_no_more() {
+    for columns in ["id INT PRIMARY KEY, y INT, x INT", "id INT PRIMARY KEY, x INT"] {
+        let mut scene = Scene::new(SCHEMA);
+        let meanwhile = format!("DROP TABLE t CASCADE; CREATE TABLE t ({columns})");
+        assert!(!scene.interleave(&format!("TRUNCATE t; {REPLACE}"), &meanwhile), "{columns}");
+        assert!(scene.catalog.views[&scene.view("v")].reads.is_empty());
+    }
+}
+
+#[test]
+fn a_swap_goes_ahead_beside_unrelated_changes() {
+    let rest = "ALTER TABLE t ADD y INT; CREATE TABLE new (n INT); DROP TABLE IF EXISTS scratch";
+    for meanwhile in ["CREATE TABLE orders (n INT)", "DROP TABLE scratch"] {
+        assert!(Scene::new(SCHEMA).interleave(&format!("{REPLACE}; {rest}"), meanwhile), "{meanwhile}");
+    }
+    let moving = "ALTER MATERIALIZED VIEW v SET (pool = 'adhoc'); DROP TABLE scratch";
+    assert!(Scene::new(SCHEMA).interleave(moving, "CREATE TABLE orders (n INT)"));
+}
+
+#[test]
+fn resume_after_rename_loses_rows_no_more() {
+    let mut scene = Scene::new(&format!("{SCHEMA}; CREATE MATERIALIZED VIEW broken AS SELECT x FROM t"));
+    let (running, broken) = (scene.view("v"), scene.view("broken"));
+    scene.stop("broken");
+    scene.run("ALTER MATERIALIZED VIEW v RENAME TO w; ALTER MATERIALIZED VIEW w RESUME").unwrap();
+    assert_eq!(scene.view("w"), running);
+    let exchange = "ALTER MATERIALIZED VIEW broken RENAME TO v; ALTER MATERIALIZED VIEW w RENAME TO broken;
+        ALTER MATERIALIZED VIEW broken RESUME; ALTER MATERIALIZED VIEW v RESUME";
+    scene.run(exchange).unwrap();
+    assert_eq!((scene.view("broken"), scene.view("v") > broken), (running, true));
+}
+
+#[test]
+fn resume_rebuilds_readers_only_if_they_lose_nothing_or_are_named() {
+    let mut scene = Scene::new(
+        "CREATE TABLE ports (id INT PRIMARY KEY); CREATE TABLE moves (id INT) WITH (retention = '1 second');
+         CREATE MATERIALIZED VIEW names AS SELECT id FROM ports;
+         CREATE MATERIALIZED VIEW copied AS SELECT id FROM names;
+         CREATE MATERIALIZED VIEW total AS SELECT count(*) FROM moves JOIN names USING (id);
+         CREATE MATERIALIZED VIEW top AS SELECT * FROM total",
+    );
+    scene.stop("names");
+    let mut together = Scene { catalog: scene.catalog.clone(), stops: scene.stops.clone() };
+    together.run("ALTER MATERIALIZED VIEW names RESUME; ALTER MATERIALIZED VIEW total RESUME").unwrap();
+    assert_eq!(together.left_stopped(), [""; 0]);
+
+    scene.run("ALTER MATERIALIZED VIEW names RESUME").unwrap();
+    assert_eq!(scene.left_stopped(), ["total", "top"]);
+    scene.stop("total");
+    assert!(scene.run("ALTER MATERIALIZED VIEW top RESUME").unwrap_err().contains("\"total\", which is stopped"));
+    scene.run("ALTER MATERIALIZED VIEW total RESUME").unwrap();
+    assert_eq!(scene.left_stopped(), [""; 0]);
+}
+
+#[test]
+fn renamed_table_resumes_too_soon_no_more() {
+    let mut scene = Scene::new(SCHEMA);
+    scene.stop("t");
+    let defined = scene.run("ALTER TABLE t RESUME; ALTER TABLE t RENAME TO u; ALTER TABLE scratch RESUME").unwrap();
+    assert_eq!(defined.resumed, scene.stops.tables);
+}
+
+#[test]
+fn a_request_makes_no_view_of_a_table_that_it_resumes() {
+    let mut scene = Scene::new(SCHEMA);
+    scene.stop("t");
+    let refusal = scene.run("ALTER TABLE t RESUME; CREATE MATERIALIZED VIEW w AS SELECT x FROM t").unwrap_err();
+    assert_eq!(refusal, "\"w\" reads \"t\", which is stopped");
+}
+
+#[test]
+fn resumed_table_repeats_rows_no_more_since_its_subscribers_get_a_snapshot() {
+    let mut scene = Scene::new(SCHEMA);
+    scene.stop("t");
+    scene.run("ALTER TABLE t RESUME").unwrap();
+    assert_eq!(scene.catalog.defined_in(scene.catalog.find("t").unwrap()), Some(scene.catalog.version));
+}
+
+#[test]
+fn resume_strands_former_name_no_more() {
+    let mut scene = Scene::new(SCHEMA);
+    let before = scene.view("v");
+    scene.run("ALTER MATERIALIZED VIEW v RENAME TO w").unwrap();
+    scene.stop("w");
+    scene.run("ALTER MATERIALIZED VIEW w RESUME").unwrap();
+    assert_ne!(scene.view("w"), before);
+    assert_eq!(scene.catalog.former_names["v"].view, scene.view("w"));
+}
+
+#[test]
+fn a_former_name_outlasts_a_view_that_has_it_only_within_one_request() {
+    let mut scene = Scene::new(&format!("{SCHEMA}; CREATE MATERIALIZED VIEW other AS SELECT 1"));
+    scene.run("ALTER MATERIALIZED VIEW v RENAME TO w").unwrap();
+    for take in ["CREATE MATERIALIZED VIEW v AS SELECT 2", "ALTER MATERIALIZED VIEW other RENAME TO v"] {
+        scene.run(&format!("{take}; DROP MATERIALIZED VIEW v")).unwrap();
+        assert_eq!(scene.catalog.former_names["v"].view, scene.view("w"));
+        assert!(scene.catalog.dropped.iter().all(|dropped| dropped.name != "v"));
+    }
+}
