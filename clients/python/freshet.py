@@ -10,6 +10,7 @@ import threading
 import time
 import uuid
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from decimal import Decimal
 from urllib.error import HTTPError, URLError
 from urllib.parse import quote, urlencode
 from urllib.request import Request, urlopen
@@ -41,7 +42,7 @@ class Query:
     """SQL with the values of its `$1`, `$2` and so on. They travel apart from it, so no value can change its meaning."""
 
     def __init__(self, text: str, *values):
-        self.text, self.params = text, json.dumps([_parameter(value) for value in values])
+        self.text, self.params = text, f"[{', '.join(map(_parameter, values))}]"
 
 
 def identifier(name: str) -> str:
@@ -148,7 +149,7 @@ class Producer:
 
     def send(self, table: str, rows: Iterable[Mapping], delete: bool = False) -> dict:
         """Returns once the rows are durable, however long that takes. They are in every result from `epoch` on."""
-        body = "".join(json.dumps(row, default=str) + "\n" for row in rows).encode()
+        body = "".join(json.dumps(row, default=_text) + "\n" for row in rows).encode()
         path, batch = f"tables/{quote(table, safe='')}/rows", (table, delete, body)
         with self._turn:
             if self._in_doubt not in (None, batch):
@@ -211,13 +212,19 @@ def _as_query(text: str | Query) -> Query:
     return text if isinstance(text, Query) else Query(text)
 
 
-def _parameter(value) -> str | None:
-    """As PostgreSQL would write it, without quotes."""
-    if isinstance(value, (bytes, bytearray)):
-        return "\\x" + value.hex()
-    if isinstance(value, (bool, dict, list)):
-        return json.dumps(value, default=str)
-    return None if value is None else str(value)
+def _text(value) -> str:
+    """A value that JSON has no form for, as PostgreSQL would write it."""
+    return "\\x" + value.hex() if isinstance(value, (bytes, bytearray, memoryview)) else str(value)
+
+
+def _parameter(value) -> str:
+    """As JSON. A number or a boolean stays one, and anything else is read like a quoted literal."""
+    if isinstance(value, (dict, list)):
+        value = json.dumps(value, default=_text)
+    elif isinstance(value, (float, Decimal)):
+        number = Decimal(str(value))
+        return str(number) if number.is_finite() else f'"{number}"'
+    return json.dumps(value, default=_text)
 
 
 def _named(columns, rows):

@@ -64,11 +64,23 @@ export class Query {
     const params: unknown[] = [];
     const spell = (value: unknown): string => {
       if (value instanceof Query) return value.pieces.reduce((text, piece, at) => text + spell(value.values[at - 1]) + piece);
-      if (Array.isArray(value)) return value.map(spell).join(", ") || "NULL";
+      if (Array.isArray(value)) return value.map(spell).join(", ") || EMPTY_LIST;
       return `$${params.push(value ?? null)}`;
     };
-    return { text: spell(this), params: stringify(params) };
+    return { text: withoutEmptyLists(spell(this)), params: stringify(params) };
   }
+}
+
+/** Stands for an empty array while a query is put together. No SQL can contain it. */
+const EMPTY_LIST = "\0";
+
+/** SQL has no empty list, and NULL in its place would make `NOT IN` hide every row. */
+function withoutEmptyLists(text: string): string {
+  return text
+    .replace(/\0\s*,|,\s*\0/g, "")
+    .replace(/\b(NOT\s+)?IN\s*\(\s*\0\s*\)/gi, (_, not) => (not ? " <> ALL('{}')" : " = ANY('{}')"))
+    .replace(/\bARRAY\s*\[\s*\0\s*\]/gi, "'{}'")
+    .replaceAll(EMPTY_LIST, "");
 }
 
 /** sql`SELECT * FROM late WHERE desk = ${desk}`. An array becomes a list for `IN (..)`, and a `Query` is spliced in. */
@@ -316,24 +328,27 @@ async function* wholeLines(text: AsyncIterable<string>): AsyncGenerator<string> 
   }
 }
 
-const STRING_OR_LONG_INTEGER = /"(?:[^"\\]|\\.)*"|(?<=[[,])-?\d{16,}(?=[,\]])/g;
+const STRING_OR_NUMBER = /"[^"\\]*(?:\\.[^"\\]*)*"|-?\d[\d.eE+-]*/g;
 
 /** A key that no JSON column has by chance, and that nobody who writes one can guess. */
 const WRAPPER = `int${Math.random()}`;
+const WRAPPED = new RegExp(`\\{"${WRAPPER}":"(-?\\d+)"\\}`, "g");
 
 /** JSON.parse would round long integers, and two keys could become one. They pass through it in a wrapper. */
 function parse<T>(text: string): T {
-  if (!/[[,]-?\d{16}/.test(text)) return JSON.parse(text);
-  const wrap = (token: string) => (token[0] === '"' || Number.isSafeInteger(+token) ? token : `{"${WRAPPER}":"${token}"}`);
-  return JSON.parse(text.replace(STRING_OR_LONG_INTEGER, wrap), (_, value) =>
-    value?.[WRAPPER] ? BigInt(value[WRAPPER]) : value,
-  );
+  if (!/\d{16}/.test(text)) return JSON.parse(text);
+  const isLong = (token: string) => /^-?\d+$/.test(token) && !Number.isSafeInteger(+token);
+  const wrap = (token: string) => (isLong(token) ? `{"${WRAPPER}":"${token}"}` : token);
+  return JSON.parse(text.replace(STRING_OR_NUMBER, wrap), (_, value) => (value?.[WRAPPER] ? BigInt(value[WRAPPER]) : value));
 }
 
 /** JSON.stringify would refuse a bigint, and turn NaN into null. */
 function stringify(value: unknown): string {
-  const needsText = (it: unknown) => typeof it === "bigint" || (typeof it === "number" && !Number.isFinite(it));
-  return JSON.stringify(value, (_, it) => (needsText(it) ? String(it) : it));
+  const replace = (_: string, it: unknown) => {
+    if (typeof it === "bigint") return { [WRAPPER]: String(it) };
+    return typeof it === "number" && !Number.isFinite(it) ? String(it) : it;
+  };
+  return JSON.stringify(value, replace).replace(WRAPPED, "$1");
 }
 
 function named(columns: Column[], rows: unknown[][]): Row[] {

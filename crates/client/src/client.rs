@@ -8,6 +8,7 @@ use std::{
 
 use reqwest::{Method, RequestBuilder, Response, Url};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use serde_json::value::RawValue;
 
 use crate::patience::CONNECT_WAIT_MAX;
 use crate::{Column, Epoch, Error, Message, Placement, Row, Status};
@@ -83,6 +84,12 @@ impl Client {
         let parameters = [("min_epoch", min_epoch.to_string())];
         self.any_gateway(|| self.json(Method::POST, &["sql"], &parameters, |request| request.body(query.to_owned())))
             .await
+    }
+
+    /// As [`Client::sql`], at `min_epoch` or later, and returns the reply as it came.
+    pub async fn sql_json(&self, statements: &str, min_epoch: Option<Epoch>) -> Result<Box<RawValue>, Error> {
+        let parameters = Vec::from_iter(min_epoch.map(|epoch| ("min_epoch", epoch.to_string())));
+        self.json(Method::POST, &["sql"], &parameters, |request| request.body(statements.to_owned())).await
     }
 
     /// Polls for the messages since `after`. It returns as soon as there are any, or with none once `wait` has passed.

@@ -6,6 +6,7 @@
 
 mod client;
 mod error;
+mod exact;
 mod message;
 pub mod patience;
 mod producer;

@@ -15,6 +15,7 @@ pub struct Breach(pub String);
 pub struct Replica {
     epoch: Option<Epoch>,
     views: BTreeMap<String, View>,
+    is_lenient: bool,
 }
 
 /// The local copy of one view.
@@ -26,9 +27,16 @@ pub struct View {
     key: Option<Vec<usize>>,
     /// Each row and its number of copies, by its key as JSON.
     rows: BTreeMap<String, (Row, usize)>,
+    is_lenient: bool,
 }
 
 impl Replica {
+    /// A copy that allows for different rows with the same JSON, as with NULL and JSON's null. The default one takes a
+    /// change that it can't see for a [`Breach`].
+    pub fn lenient() -> Replica {
+        Replica { is_lenient: true, ..Replica::default() }
+    }
+
     /// The epoch that is held, once a snapshot has come.
     pub fn epoch(&self) -> Option<Epoch> {
         self.epoch
@@ -47,7 +55,9 @@ impl Replica {
                 return Err(Breach(format!("epoch {} came after epoch {held}", message.epoch())));
             }
             (Message::Snapshot { views, .. }, _) => {
-                let views = views.iter().map(|(name, view)| Ok((name.clone(), View::new(view).map_err(within(name))?)));
+                let views = views
+                    .iter()
+                    .map(|(name, view)| Ok((name.clone(), View::new(view, self.is_lenient).map_err(within(name))?)));
                 self.views = views.collect::<Result<_, Breach>>()?;
             }
             (_, None) => return Err(Breach("the stream does not begin with a snapshot".into())),
@@ -80,15 +90,16 @@ impl View {
         self.rows.values().flat_map(|(row, copies)| std::iter::repeat_n(row, *copies))
     }
 
-    fn new(snapshot: &Snapshot) -> Result<View, String> {
+    fn new(snapshot: &Snapshot, is_lenient: bool) -> Result<View, String> {
         let mut view = View {
             columns: snapshot.columns.clone(),
             error: snapshot.error.clone(),
             key: snapshot.key.clone(),
             rows: BTreeMap::new(),
+            is_lenient,
         };
         snapshot.rows.iter().try_for_each(|row| view.put(row))?;
-        if view.rows().count() != snapshot.rows.len() {
+        if view.rows().count() != snapshot.rows.len() && !is_lenient {
             return Err("two rows of the snapshot have the same key".into());
         }
         Ok(view)
@@ -109,7 +120,7 @@ impl View {
         }
         let deleted: Vec<Row> = delta.delete.iter().map(|key| self.delete(key)).collect::<Result<_, _>>()?;
         let deleted: std::collections::HashSet<&Row> = deleted.iter().collect();
-        if let Some(row) = delta.put.iter().find(|row| deleted.contains(row)) {
+        if let Some(row) = delta.put.iter().find(|row| deleted.contains(row) && !self.is_lenient) {
             return Err(format!("{} is deleted and put back", json(row)));
         }
         delta.put.iter().try_for_each(|row| self.put(row))
@@ -117,6 +128,7 @@ impl View {
 
     fn delete(&mut self, key: &Row) -> Result<Row, String> {
         match self.rows.entry(json(key)) {
+            Entry::Vacant(_) if self.is_lenient => Ok(Row::new()),
             Entry::Vacant(entry) => Err(format!("{} is deleted but not held", entry.key())),
             Entry::Occupied(entry) if entry.get().1 == 1 => Ok(entry.remove().0),
             Entry::Occupied(mut entry) => {
@@ -136,7 +148,7 @@ impl View {
         };
         let key: Vec<_> = key.iter().map(|&column| row.get(column)).collect();
         match self.rows.insert(json(&key), (row.clone(), 1)) {
-            Some((old, _)) if old == *row => Err(format!("{} is put but already held", json(row))),
+            Some((old, _)) if old == *row && !self.is_lenient => Err(format!("{} is put but already held", json(row))),
             _ => Ok(()),
         }
     }
@@ -149,6 +161,22 @@ fn json(values: &impl serde::Serialize) -> String {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// What `freshet watch` does on a terminal. Also `watch_mangles_json`.
+    #[test]
+    fn watch_exits_on_equal_json() {
+        let lines = [
+            r#"{"type":"snapshot","epoch":1,"lag_ms":0,"views":{"a":{
+                "columns":[{"name":"id","type":"integer"},{"name":"doc","type":"jsonb"}],"key":[0],"rows":[[1,null]]}}}"#,
+            r#"{"type":"delta","after":1,"epoch":2,"lag_ms":0,"views":{"a":{"put":[[1,null],[2,1e400],[3,[1.10]]]}}}"#,
+        ];
+        let mut replica = Replica::lenient();
+        for line in lines {
+            replica.apply(&Message::for_display(serde_json::from_str(line).unwrap()).unwrap()).unwrap();
+        }
+        let rows: Vec<_> = replica.views()["a"].rows().collect();
+        assert_eq!(json(&rows), r#"[[1,null],[2,"1e400"],[3,"[1.10]"]]"#);
+    }
 
     /// Without `float_roundtrip`, `serde_json` reads both numbers as -14.4.
     #[test]

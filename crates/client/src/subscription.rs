@@ -3,9 +3,10 @@
 use std::time::Duration;
 
 use reqwest::{Method, Response};
+use serde_json::value::RawValue;
 
 use crate::patience::{FIRST_MESSAGE_WAIT_MAX, SILENCE_MAX, reconnect_pause};
-use crate::{Client, Epoch, Error, Message};
+use crate::{Client, Epoch, Error, Heading, Message};
 
 /// A subscription to some views and live queries. It connects when [`Subscription::next`] is first called.
 #[derive(Debug)]
@@ -86,6 +87,13 @@ impl Subscription {
         let message: Message = serde_json::from_slice(&self.next_line().await?)?;
         self.after = Some(message.epoch());
         Ok(message)
+    }
+
+    /// As [`Subscription::next`], but returns the message as it came.
+    pub async fn next_json(&mut self) -> Result<Box<RawValue>, Error> {
+        let json: Box<RawValue> = serde_json::from_slice(&self.next_line().await?)?;
+        self.after = Some(serde_json::from_str::<Heading>(json.get())?.epoch);
+        Ok(json)
     }
 
     async fn next_line(&mut self) -> Result<Vec<u8>, Error> {

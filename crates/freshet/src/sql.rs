@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
+use freshet_client::Rows;
 
 use crate::{gateways, process::print, table};
 
@@ -32,13 +33,12 @@ pub async fn run(flags: Flags) -> Result<()> {
     let client = flags.gateways.client()?;
     // Statements are sent only once, so find a gateway that answers first.
     client.status().await?;
-    let reply = match flags.min_epoch {
-        Some(epoch) => client.select(&statements, epoch).await?,
-        None => client.sql(&statements).await?,
-    };
+    let reply = client.sql_json(&statements, flags.min_epoch).await?;
     if flags.json {
-        print(serde_json::to_string(&reply)?)
-    } else if reply.columns.is_empty() {
+        return print(reply);
+    }
+    let reply = Rows::for_display(&reply)?;
+    if reply.columns.is_empty() {
         print(format_args!("done at epoch {}", reply.epoch))
     } else {
         let (count, plural) = (reply.rows.len(), if reply.rows.len() == 1 { "" } else { "s" });

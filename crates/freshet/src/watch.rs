@@ -38,11 +38,12 @@ pub async fn run(flags: Flags) -> Result<()> {
         subscription = subscription.filter(column, value);
     }
     let terminal = Term::stdout();
-    let mut replica = (terminal.is_term() && !flags.json && flags.after.is_none()).then(Replica::default);
+    let mut replica = (terminal.is_term() && !flags.json && flags.after.is_none()).then(Replica::lenient);
     loop {
-        let message = subscription.next().await?;
+        let json = subscription.next_json().await?;
+        let message = Message::for_display(&json)?;
         match &mut replica {
-            None => print(serde_json::to_string(&message)?)?,
+            None => print(json)?,
             Some(replica) => {
                 replica.apply(&message)?;
                 let rows_each = (terminal.size().0 as usize / flags.views.len()).saturating_sub(6).max(1);

@@ -65,7 +65,9 @@ fn check_queries(queries: &[LiveSql], views: &[String]) -> Result<()> {
     }
     for LiveSql { name, sql, parameters } in queries {
         let parameter_bytes = parameters.iter().map(|parameter| match parameter {
-            Parameter::Unknown(Some(text)) | Parameter::Typed(freshet_plan::Value::Text(text), _) => text.len(),
+            Parameter::Unknown(Some(text))
+            | Parameter::Literal(text)
+            | Parameter::Typed(freshet_plan::Value::Text(text), _) => text.len(),
             Parameter::Typed(freshet_plan::Value::Bytes(bytes), _) => bytes.len(),
             _ => 8,
         });

@@ -54,6 +54,9 @@ pub enum Explain {
 pub enum Parameter {
     /// Text that takes its type from its context, as a quoted literal does. `None` is NULL.
     Unknown(Option<String>),
+    /// A number or a boolean, as SQL writes it. Where that does not fit, it is read as a quoted literal.
+    Literal(String),
+    /// Text is read as a quoted literal where it does not fit, since JDBC declares all strings as `varchar`.
     Typed(Value, Type),
 }
 

@@ -4,7 +4,7 @@ use std::cell::RefCell;
 
 use freshet_plan::{Catalog, Column, Plan, Reader, Type, Value};
 
-use crate::bind::{Binder, Parameters};
+use crate::bind::{Binder, Parameters, with_either_typing};
 use crate::limits::on_large_stack;
 use crate::rel::Context;
 use crate::{Command, Description, Error, Parameter, Result, Settings, Statement, statement, syntax};
@@ -60,15 +60,16 @@ impl Environment<'_> {
     /// Plans a statement. Also returns the parameters' types, if they were to be inferred.
     fn plan(&self, catalog: &Catalog, statement: &Statement, parameters: Parameters) -> Result<(Command, Vec<Type>)> {
         let zone = self.settings.borrow().time_zone();
-        let plan = || {
+        let plan = |quotes_parameters| {
             let (mut context, find) = (Context::new(catalog), |name: &str| catalog.find(name));
             context.environment = Some(self);
             context.reader = Some(self.reader);
-            let mut binder = Binder::new(&context, &find, parameters);
+            let mut binder = Binder::new(&context, &find, parameters.clone());
+            binder.quotes_parameters = quotes_parameters;
             let command = statement::plan(&context, &mut binder, &syntax::parse_statement(statement.sql())?)?;
             let inferred = if let Parameters::Inferred(types) = binder.parameters { types } else { Vec::new() };
             Ok((command, inferred.into_iter().map(|ty| ty.unwrap_or(Type::Text)).collect()))
         };
-        on_large_stack(|| freshet_scalar::in_time_zone(&zone, plan))
+        on_large_stack(|| freshet_scalar::in_time_zone(&zone, || with_either_typing(&parameters, plan)))
     }
 }

@@ -7,7 +7,7 @@ use freshet_protocol::results::Source;
 use sqlparser::keywords::Keyword;
 use sqlparser::tokenizer::Token;
 
-use crate::bind::{Binder, Parameters};
+use crate::bind::{Binder, Parameters, with_either_typing};
 use crate::limits::on_large_stack;
 use crate::optimize::optimize;
 use crate::rel::{Context, Rel};
@@ -35,13 +35,14 @@ pub fn bind_live(
     parameters: &[Parameter],
     reader: Reader,
 ) -> Result<LiveSelect> {
-    on_large_stack(|| {
+    let bind = |quotes_parameters| {
         let Syntax::Query(query) = parse_statement(statement.sql())? else {
             return Err(refusal(statement.tag()));
         };
         let (mut context, find) = (Context::new(catalog), |name: &str| catalog.find(name));
         context.reader = Some(reader);
         let mut binder = Binder::new(&context, &find, Parameters::Given(parameters));
+        binder.quotes_parameters = quotes_parameters;
         let bound = binder.query(&query)?;
         check_one_select(statement.sql())?;
         let source = only_source(catalog, &bound.rel)?;
@@ -57,7 +58,8 @@ pub fn bind_live(
         }
         let optimized = optimize(&context, bound.rel, bound.outputs)?;
         Ok(LiveSelect { plan: optimized.plan, source, columns, key: optimized.key, relations })
-    })
+    };
+    on_large_stack(|| with_either_typing(&Parameters::Given(parameters), bind))
 }
 
 /// The name by which a live query reads a relation that does not exist, if that is why [`bind_live`] refuses it.

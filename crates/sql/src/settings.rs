@@ -311,7 +311,15 @@ impl Settings {
 
     /// The zone in which the session's own queries read, print and take apart a `timestamptz`.
     pub fn time_zone(&self) -> Zone {
-        self.value("TimeZone").parse().expect("it was checked when it was set")
+        // In this setting, unlike in `AT TIME ZONE`, PostgreSQL takes these for zones with summer time.
+        let name = self.value("TimeZone");
+        let name = match name.to_ascii_uppercase().as_str() {
+            "WET" => "Europe/Lisbon",
+            "CET" | "MET" => "Europe/Brussels",
+            "EET" => "Europe/Athens",
+            _ => name,
+        };
+        name.parse().expect("it was checked when it was set")
     }
 
     /// How long a statement may take to produce its first row.

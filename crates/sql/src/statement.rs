@@ -3,16 +3,51 @@
 use freshet_plan::{Expr, Relation, SortKey};
 use freshet_protocol::work::Operation;
 use freshet_scalar::text::{quote_identifier, quote_literal};
+use sqlparser::ast;
 
 use crate::bind::{Binder, Query, updates_on_conflict};
+use crate::error::refuse;
 use crate::explain::explain;
 use crate::optimize::optimize;
 use crate::rel::Context;
 use crate::rel::exprs::intern;
-use crate::syntax::{Syntax, parse_query};
+use crate::syntax::{Syntax, name_parts, parse_query};
 use crate::{Command, Condition, Error, Explain, Result, Select, Write};
 
 pub fn plan(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Command> {
+    let command = command(context, binder, syntax)?;
+    // `set_config` acts while it is bound, so each call must be one that is certain to run.
+    let is_uncertain = binder.settings_changed > 0 && binder.settings_changed != certain_set_configs(syntax);
+    refuse(is_uncertain, "a set_config that may not be called")?;
+    Ok(command)
+}
+
+/// How many calls of `set_config` are in the select list of a query that has exactly one row, and under no condition.
+fn certain_set_configs(syntax: &Syntax) -> usize {
+    fn within(expr: &ast::Expr) -> usize {
+        use ast::Expr as E;
+        match expr {
+            E::Function(call) => usize::from(name_parts(&call.name).last().is_some_and(|name| name == "set_config")),
+            E::Nested(expr) | E::Cast { expr, .. } | E::IsNull(expr) | E::IsNotNull(expr) => within(expr),
+            E::BinaryOp { op: ast::BinaryOperator::And | ast::BinaryOperator::Or, .. } => 0,
+            E::BinaryOp { left, right, .. } => within(left) + within(right),
+            _ => 0,
+        }
+    }
+    let Syntax::Query(query) = syntax else { return 0 };
+    let ast::SetExpr::Select(select) = &*query.body else { return 0 };
+    let is_limited = query.limit_clause.is_some() || query.fetch.is_some();
+    if is_limited || !select.from.is_empty() || select.selection.is_some() || select.having.is_some() {
+        return 0;
+    }
+    let calls = |item: &ast::SelectItem| match item {
+        ast::SelectItem::UnnamedExpr(expr) | ast::SelectItem::ExprWithAlias { expr, .. } => within(expr),
+        _ => 0,
+    };
+    select.projection.iter().map(calls).sum()
+}
+
+fn command(context: &Context, binder: &mut Binder, syntax: &Syntax) -> Result<Command> {
     let catalog = context.catalog;
     let write = |(table, rel, row), operation| {
         let plan = optimize(context, rel, row)?.plan;

@@ -4,7 +4,7 @@ use std::{path::Path, process::Command, time::Duration};
 
 use freshet_launch::{Cluster, Layout};
 
-use crate::support::{cluster, eventually, in_repository, spawn, succeeds};
+use crate::support::{cluster, eventually, freshet, in_repository, spawn, start, succeeds};
 
 /// A row that is replaced, rows with a key too long for a float that come and go, and a bag.
 const VIEWS: &str = "CREATE TABLE events (id BIGINT, odd INT);
@@ -40,6 +40,45 @@ async fn a_react_component_follows_its_queries() {
     let script = built.path().join("hooks.mjs");
     std::fs::copy(in_repository("crates/freshet/tests/it/scripts/hooks.mjs"), &script).unwrap();
     succeeds(Command::new("node").arg(script).arg(cluster.client().gateways()[0].as_str()));
+}
+
+#[tokio::test]
+async fn python_stores_repr_of_bytes() {
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    let script = r#"
+import sys, decimal, freshet
+client = freshet.Client(sys.argv[1:])
+client.sql("CREATE TABLE t (body BYTEA, parts BYTEA[])")
+epoch = client.producer().send("t", [{"body": b"ab", "parts": [bytearray(b"c")]}])["epoch"]
+query = "SELECT body = $1 AND parts[1] = 'c' AND greatest($2, $3) = 10 AND $4::float8 = 'NaN' AS ok FROM t"
+rows = client.sql(freshet.Query(query, b"ab", 10, decimal.Decimal("9.5"), float("nan")), epoch)
+assert rows == [{"ok": True}], rows"#;
+    let mut python = Command::new("python3");
+    python.env("PYTHONPATH", in_repository("clients/python")).args(["-c", script]);
+    succeeds(python.arg(cluster.client().gateways()[0].as_str()));
+}
+
+/// Also `typescript_empty_list_hides_rows`.
+#[tokio::test]
+async fn typescript_rounds_json_integers() {
+    let (built, (_directory, cluster)) = (tempfile::tempdir().unwrap(), cluster(|layout| layout).await);
+    compile(built.path());
+    let mut node = Command::new("node");
+    node.arg(in_repository("crates/freshet/tests/it/scripts/values.mjs")).arg(built.path().join("freshet.js"));
+    succeeds(node.arg(cluster.client().gateways()[0].as_str()));
+}
+
+/// `freshet sql` must not round either.
+#[tokio::test]
+async fn watch_mangles_json() {
+    let (directory, cluster) = cluster(|layout| layout).await;
+    let (gateway, long) = (cluster.client().gateways()[0].to_string(), format!("1{}1", "0".repeat(400)));
+    let view = format!("CREATE MATERIALIZED VIEW v AS SELECT '[{long}]'::jsonb AS doc");
+    cluster.client().sql(&view).await.unwrap();
+    let _watch = start(directory.path(), &format!("watch v -g {gateway}"), &long);
+    for flags in ["", "--json"] {
+        assert!(succeeds(freshet(&format!("sql -g {gateway} {flags}")).arg("TABLE v")).contains(&long));
+    }
 }
 
 fn compile(into: &Path) {

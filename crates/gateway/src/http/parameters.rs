@@ -45,14 +45,17 @@ impl Parameters {
         self.text(name).map(|text| number(name, text)).transpose()
     }
 
-    /// The values of a statement's `$1`, `$2` and so on, from a JSON array. Each is read as a quoted literal would be.
+    /// The values of a statement's `$1`, `$2` and so on, from a JSON array.
     pub fn values(&self, name: &str) -> Result<Vec<Parameter>> {
         let not_a_list = |error| invalid(format!("`{name}` needs a JSON array: {error}"));
         let values: Vec<&RawValue> = serde_json::from_str(self.text(name).unwrap_or("[]")).map_err(not_a_list)?;
         // A number keeps all its digits, and an array or an object is its own text.
-        let text =
-            |value: &RawValue| serde_json::from_str(value.get()).unwrap_or_else(|_| Some(value.get().to_owned()));
-        Ok(values.into_iter().map(|value| Parameter::Unknown(text(value))).collect())
+        let parameter = |value: &RawValue| match serde_json::from_str(value.get()) {
+            Ok(text) => Parameter::Unknown(text),
+            Err(_) if value.get().starts_with(['[', '{', '"']) => Parameter::Unknown(Some(value.get().to_owned())),
+            Err(_) => Parameter::Literal(value.get().to_owned()),
+        };
+        Ok(values.into_iter().map(parameter).collect())
     }
 
     /// Those with this prefix, by the rest of their names.

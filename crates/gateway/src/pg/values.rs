@@ -143,7 +143,8 @@ pub fn parameter(bytes: Option<&[u8]>, ty: Option<Type>, binary: bool, zone: &Zo
         (None, None) => Parameter::Unknown(None),
         (None, Some(ty)) => Parameter::Typed(Value::Null, ty),
         (Some(_), None) if binary => return Err(malformed()),
-        (Some(bytes), None | Some(Type::Text)) => Parameter::Unknown(Some(text(bytes)?)),
+        (Some(bytes), None) => Parameter::Unknown(Some(text(bytes)?)),
+        (Some(bytes), Some(Type::Text)) => Parameter::Typed(Value::Text(text(bytes)?), Type::Text),
         (Some(bytes), Some(Type::Numeric { .. })) => {
             let digits = if binary { decode_numeric(bytes).ok_or_else(malformed)? } else { text(bytes)? };
             let number = freshet_scalar::cast_to_numeric(Expr::literal(Value::Text(digits), Type::Text))?;

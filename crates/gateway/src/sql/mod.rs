@@ -288,10 +288,11 @@ impl Session {
         let (command, settings) = running.compute(move || in_session(&grant, settings, bind)).await?;
         permit(&self.grant, &version.catalog, &command)?;
         refuse_blind_insert(&self.grant, &version.catalog, &command, tag)?;
-        self.settings = settings;
         let rows = match command {
             Command::Select(select) => {
                 let rows = self.select(running, version, select, self.min_epoch).await?;
+                // A query that fails does not change a setting with `set_config`.
+                self.settings = settings;
                 if tag == "SELECT" {
                     self.settings.note_query(rows.epoch);
                 }

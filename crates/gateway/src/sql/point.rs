@@ -147,6 +147,7 @@ impl<'a> Parts<'a> {
                 Written::Quoted(text) => parse(text),
                 Written::Parameter(number) => match parameters.get(number.checked_sub(1)?)? {
                     Parameter::Unknown(text) => parse(text.as_deref()?),
+                    Parameter::Literal(text) | Parameter::Typed(Value::Text(text), Type::Text) => parse(text),
                     Parameter::Typed(Value::Int(number), given) if is_integer(*given) && is_integer(ty) => {
                         parse(&number.to_string())
                     }

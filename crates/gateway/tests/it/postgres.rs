@@ -106,6 +106,11 @@ async fn repeatable_read_is_not() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn parameter_takes_wrong_type() {
+    psycopg_passes("parameter_takes_wrong_type").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_password_is_a_token_with_its_rights_until_it_is_revoked() {
     let schema = "CREATE TABLE t (n INT); CREATE TABLE u (n INT);
                   CREATE MATERIALIZED VIEW mine AS TABLE t; CREATE MATERIALIZED VIEW theirs AS TABLE u";

@@ -115,6 +115,21 @@ def repeatable_read_is_not():
     assert db.execute("TABLE total").fetchall() == [(10,)]
 
 
+def parameter_takes_wrong_type():
+    """A parameter keeps the type that it was declared with or first used as, unless that does not fit."""
+    db, unknown, text, varchar = connect(), 0, 25, 1043
+    for query, value, oid, expected in [
+        ("SELECT substr('abc', $1)", "2", unknown, "bc"),
+        ("SELECT ARRAY['a'] || $1", "{b,c}", text, '{a,"{b,c}"}'),
+        ("SELECT ARRAY['a'] || $1", "{b,c}", unknown, "{a,b,c}"),
+        ("SELECT $1::float8 + $1 / 2", "5", unknown, "7.5"),
+        ("SELECT 5 = $1 AND 'a'::text || 5 = 'a' || $1 AND '5'::text = $1", "5", unknown, "t"),
+        ("SELECT 5 = $1 AND 1 + $1 = 6", "5", varchar, "t"),
+    ]:
+        result = db.pgconn.exec_params(query.encode(), [value.encode()], [oid])
+        assert result.ntuples == 1 and result.get_value(0, 0).decode() == expected, (query, result.error_message)
+
+
 def cursors():
     """A large result comes in pieces."""
     db = connect(autocommit=False)

@@ -118,3 +118,42 @@ async fn views_are_planned_again_once_a_dimension_is_seen_to_be_edited() {
         json!([[1, 50_000, 5_000_100_000_u64], [9, 150_000, 15_000_000_000_u64]])
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn number_parameter_is_text() {
+    let cluster = Cluster::start("CREATE TABLE t (name TEXT PRIMARY KEY, doc JSONB)").await;
+    let epoch = cluster.sql("INSERT INTO t VALUES ('7', '7')").await;
+    for (query, params, expected) in [
+        ("SELECT '[5, 6]'::jsonb ->> $1", "[1]", json!("6")),
+        ("SELECT substring('abc' FROM $1)", "[2]", json!("bc")),
+        ("SELECT DATE '2027-01-01' + $1", "[1]", json!("2027-01-02")),
+        ("SELECT jsonb_build_object('n', $1, 'ok', $2)", "[1,true]", json!({"n": 1, "ok": true})),
+        // Where a number does not fit, it is read as if it were quoted.
+        ("SELECT greatest($2, $3) FROM t WHERE name = $1 AND doc = $1 AND length($1) = 1", "[7,10,9]", json!(10)),
+        ("SELECT name FROM t UNION SELECT $1", "[7]", json!("7")),
+    ] {
+        let (_, reply) =
+            cluster.post(0, &format!("/v1/sql?min_epoch={epoch}&params={params}"), "text/plain", query).await;
+        assert_eq!(reply["rows"], json!([[expected]]), "{query}: {reply}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn setting_not_obeyed() {
+    let cluster = Cluster::start("SELECT 1").await;
+    for (script, expected) in [
+        ("SET timezone = 'CET'; SELECT (TIMESTAMPTZ '2027-07-01 12:00' AT TIME ZONE 'UTC')::time::text", "10:00:00"),
+        ("BEGIN; SAVEPOINT s; SET timezone = 'Asia/Tokyo'; ROLLBACK TO s; COMMIT; SHOW timezone", "UTC"),
+        ("SET app.tenant = \"Acme\"; SHOW app.tenant", "Acme"),
+        ("SELECT pg_catalog.set_config('app.tenant', 'a', false) AS it; SHOW app.tenant", "a"),
+    ] {
+        assert_eq!(cluster.select(script, 0).await, json!([[expected]]), "{script}");
+    }
+    for query in
+        ["SELECT {} WHERE false", "SELECT {} LIMIT 0", "SELECT CASE WHEN false THEN {} END", "EXPLAIN SELECT {}"]
+    {
+        let query = query.replace("{}", "set_config('app.tenant', 'a', false)");
+        let (_, reply) = cluster.post(0, "/v1/sql", "text/plain", query).await;
+        assert_eq!(reply["error"]["code"], "feature_not_supported", "{reply}");
+    }
+}

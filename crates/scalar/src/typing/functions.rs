@@ -55,6 +55,8 @@ pub fn resolve(name: &str, mut args: Vec<Expr>) -> Result<Expr> {
             overload::call(named("to_char in zone"), [args, vec![zone_argument()]].concat())
         }
         ("make_interval", ..7) => resolve(name, [args, vec![integer(0)]].concat()),
+        // Unlike `substring`, it takes no pattern.
+        ("substr", 2) => resolve("substring", vec![args.remove(0), coerce(args.remove(0), Type::Int4)?]),
         ("mod", 2) => overload::call(Function::Modulo, args),
         ("round" | "trunc", 2) => {
             // The places decide the result's scale, if they are known.

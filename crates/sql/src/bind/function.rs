@@ -283,8 +283,9 @@ impl Binder<'_> {
             E::Substring { expr, substring_from: None, substring_for: Some(length), .. } => {
                 Ok(scalar::resolve("substring", vec![self.expr(expr)?, integer(1), self.expr(length)?])?)
             }
-            E::Substring { expr, substring_from, substring_for, .. } => {
-                self.call("substring", &present([Some(expr), substring_from.as_ref(), substring_for.as_ref()]))
+            E::Substring { expr, substring_from, substring_for, shorthand, .. } => {
+                let name = if *shorthand { "substr" } else { "substring" };
+                self.call(name, &present([Some(expr), substring_from.as_ref(), substring_for.as_ref()]))
             }
             E::Overlay { expr, overlay_what, overlay_from, overlay_for } => self
                 .call("overlay", &present([Some(expr), Some(overlay_what), Some(overlay_from), overlay_for.as_ref()])),

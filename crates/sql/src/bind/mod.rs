@@ -28,7 +28,7 @@ mod table_function;
 mod window;
 mod write;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::{AggregateCall, Catalog, Column, Expr, Op, Relation, SortKey, Type};
 use freshet_protocol::TableId;
@@ -37,6 +37,7 @@ use sqlparser::tokenizer::Span;
 
 use array::Unnesting;
 pub use literal::{data_type, literal, named_type};
+pub use parameter::with_either_typing;
 pub use policy::{any_policy, policy_condition};
 use query::Cte;
 use scope::Scope;
@@ -66,6 +67,12 @@ pub struct Binder<'a> {
     context: &'a Context<'a>,
     find: &'a Find<'a>,
     pub parameters: Parameters<'a>,
+    /// The types that the first uses of given parameters have settled on, by the parameters' positions.
+    parameter_types: BTreeMap<usize, Type>,
+    /// Whether every parameter that can be is read as a quoted literal. See [`with_either_typing`].
+    pub quotes_parameters: bool,
+    /// How many calls of `set_config` have changed a setting.
+    pub settings_changed: usize,
     /// The queries around the current position, outermost first.
     levels: Vec<Level>,
     ctes: Vec<Cte>,
@@ -93,6 +100,7 @@ pub struct Mention {
 }
 
 /// The statement's `$n` parameters: either their values, or their types while it is only being described.
+#[derive(Clone)]
 pub enum Parameters<'a> {
     Given(&'a [Parameter]),
     /// The parameters' types, as far as they are known yet. Each parameter is bound as a NULL.
@@ -167,6 +175,9 @@ impl<'a> Binder<'a> {
             context,
             find,
             parameters,
+            parameter_types: BTreeMap::new(),
+            quotes_parameters: false,
+            settings_changed: 0,
             levels: Vec::new(),
             ctes: Vec::new(),
             reads: BTreeSet::new(),

@@ -1,6 +1,9 @@
 //! Parameters (`$n`). A statement is bound again for each set of values, which appear in it as literals.
+//!
+//! A parameter has the type that it came with, or else the one that its first use gives it. Clients are careless about
+//! types, so where that type does not fit, the value is read as a quoted literal.
 
-use freshet_plan::{Expr, Type};
+use freshet_plan::{Expr, Function, Type, Value};
 use freshet_scalar as scalar;
 use sqlparser::ast;
 
@@ -9,12 +12,21 @@ use crate::limits::PARAMETERS_MAX;
 use crate::rel::exprs::{self, null, text};
 use crate::{Condition, Parameter, Result};
 
+/// Binds a statement, and if that fails and it has parameters, again with [`Binder::quotes_parameters`].
+pub fn with_either_typing<T>(parameters: &Parameters, bind: impl Fn(bool) -> Result<T>) -> Result<T> {
+    match bind(false) {
+        Err(_) if !matches!(parameters, Parameters::Given([])) => bind(true),
+        bound => bound,
+    }
+}
+
 impl Binder<'_> {
     /// Binds an expression. If it is a parameter whose type is not known yet, it gets the type `ty`.
     pub(super) fn expr_near(&mut self, written: &ast::Expr, ty: Type) -> Result<Expr> {
         let expr = self.expr(written)?;
         self.infer(written, ty);
-        Ok(expr)
+        let fits = || ty != Type::Text && scalar::assign(Expr::column(0, expr.ty), ty).is_ok();
+        Ok(self.quoted(written).filter(|_| !fits()).unwrap_or(expr))
     }
 
     /// Builds a call, and infers the types of any parameters among its arguments from the resolved function.
@@ -22,9 +34,20 @@ impl Binder<'_> {
         &mut self,
         written: &[&ast::Expr],
         args: Vec<Expr>,
-        build: impl FnOnce(Vec<Expr>) -> scalar::Result<Expr>,
+        build: impl Fn(Vec<Expr>) -> scalar::Result<Expr>,
     ) -> Result<Expr> {
-        let call = build(args)?;
+        let call = if written.iter().any(|arg| parameter_index(arg).is_some()) {
+            let pairs = || written.iter().zip(args.iter().cloned());
+            // A text literal would take any type, and the result of a cast does not.
+            let as_declared = pairs().map(|(written, arg)| match self.is_declared_text(written) {
+                true => Expr::call(Function::Cast, vec![arg], Type::Text),
+                false => arg,
+            });
+            build(as_declared.collect())
+                .or_else(|_| build(pairs().map(|(written, arg)| self.quoted(written).unwrap_or(arg)).collect()))?
+        } else {
+            build(args)?
+        };
         if exprs::args(&call).len() == written.len() {
             for (written, arg) in written.iter().zip(exprs::args(&call)) {
                 self.infer(written, arg.ty);
@@ -35,11 +58,30 @@ impl Binder<'_> {
 
     /// Records `ty` as the expression's type, if it is a parameter whose type is not known yet.
     pub(super) fn infer(&mut self, written: &ast::Expr, ty: Type) {
-        if let (Some(index), Parameters::Inferred(types)) = (parameter_index(written), &mut self.parameters) {
-            // Drop a numeric's precision and scale, so that the parameter is not rounded to those of what it is
-            // compared with.
-            types[index].get_or_insert(scalar::oid::type_of(scalar::oid::oid_of(ty)).unwrap_or(ty));
+        let Some(index) = parameter_index(written) else { return };
+        // Drop a numeric's precision and scale, so that the parameter is not rounded to those of what it is compared
+        // with.
+        let ty = scalar::oid::type_of(scalar::oid::oid_of(ty)).unwrap_or(ty);
+        match &mut self.parameters {
+            Parameters::Inferred(types) => types[index].get_or_insert(ty),
+            Parameters::Given(_) => self.parameter_types.entry(index).or_insert(ty),
+        };
+    }
+
+    /// The expression as a quoted literal, if it is a parameter that may be read as one.
+    fn quoted(&self, written: &ast::Expr) -> Option<Expr> {
+        let Parameters::Given(given) = &self.parameters else { return None };
+        match given.get(parameter_index(written)?)? {
+            Parameter::Literal(value) | Parameter::Unknown(Some(value)) => Some(text(value)),
+            _ => None,
         }
+    }
+
+    fn is_declared_text(&self, written: &ast::Expr) -> bool {
+        parameter_index(written).filter(|_| !self.quotes_parameters).is_some_and(|index| match &self.parameters {
+            Parameters::Inferred(types) => types[index] == Some(Type::Text),
+            Parameters::Given(given) => matches!(given[index], Parameter::Typed(_, Type::Text)),
+        })
     }
 
     pub(super) fn parameter(&mut self, index: usize) -> Result<Expr> {
@@ -50,7 +92,20 @@ impl Binder<'_> {
             }
             Parameters::Given(given) => match given.get(index) {
                 Some(Parameter::Typed(value, ty)) => Ok(Expr::literal(value.clone(), *ty)),
-                Some(Parameter::Unknown(value)) => Ok(value.as_deref().map_or(null(Type::Text), text)),
+                Some(Parameter::Unknown(None)) => Ok(null(Type::Text)),
+                Some(parameter @ (Parameter::Literal(value) | Parameter::Unknown(Some(value)))) => {
+                    let typed = match (parameter, self.parameter_types.get(&index)) {
+                        _ if self.quotes_parameters => None,
+                        (Parameter::Literal(_), _) => match value.parse() {
+                            Ok(truth) => Some(Expr::literal(Value::Bool(truth), Type::Bool)),
+                            Err(_) => scalar::number(value).ok(),
+                        },
+                        (_, Some(Type::Numeric { .. })) => scalar::cast_to_numeric(text(value)).ok(),
+                        (_, Some(ty)) => scalar::cast(text(value), *ty).ok(),
+                        (_, None) => None,
+                    };
+                    Ok(typed.unwrap_or_else(|| text(value)))
+                }
                 None => Err(Condition::UNDEFINED_PARAMETER.error(format!("there is no parameter ${}", index + 1))),
             },
         }

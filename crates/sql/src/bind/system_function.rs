@@ -149,6 +149,7 @@ impl<'a> Binder<'a> {
             matches!(&self.levels[..], [only] if only.clause == Clause::Output && only.scope.columns.is_empty());
         refuse(!is_alone, REFUSAL)?;
         let value = if let Value::Text(value) = value { Some(value) } else { None };
+        self.settings_changed += 1;
         let mut settings = environment.settings.borrow_mut();
         settings.assign(&Assignment { name: name.clone(), value, is_local })?;
         Ok(typed(text(settings.get(&name)?.1)))

@@ -116,6 +116,7 @@ pub fn value(parser: &mut Parser) -> Result<String> {
     let text = match &parser.peek_token_ref().token {
         Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) => text.clone(),
         Token::Number(digits, _) => format!("{sign}{digits}"),
+        Token::Word(word) if word.quote_style.is_some() => word.value.clone(),
         Token::Word(word) => word.value.to_ascii_lowercase(),
         _ => return expected(parser, "a constant"),
     };

@@ -1,0 +1,28 @@
+// Sends values through the TypeScript client. Run by clients.rs, with the compiled client and a gateway's address.
+
+import assert from "node:assert/strict";
+
+const { Client, sql } = await import(process.argv[2]);
+const client = new Client([process.argv[3]]);
+await client.sql("CREATE TABLE t (id INT PRIMARY KEY, doc JSONB, name TEXT)");
+
+const long = 9007199254740993n;
+const doc = { id: long, ids: [1, -long], near: 0.12345678901234568, text: `[${long}]` };
+const { epoch } = await client.producer().send("t", [{ id: 1, doc, name: long }, { id: 2 }]);
+const stored = await client.sql("SELECT doc, name, jsonb_typeof(doc -> 'id') AS kind FROM t WHERE id = 1", epoch);
+assert.deepEqual(stored, [{ doc, name: `${long}`, kind: "number" }]);
+
+for (const [condition, count] of [
+  [sql`id IN (${[]})`, 0],
+  [sql`id NOT IN (${[]})`, 2],
+  [sql`NOT (name IN (${[]}))`, 2],
+  [sql`id NOT IN (${[]}, ${[1]}, ${[]})`, 1],
+  [sql`id <> ALL (ARRAY[${[]}])`, 2],
+]) {
+  const query = sql`SELECT id FROM t WHERE ${condition}`;
+  assert.equal((await client.sql(query, epoch)).length, count, query.encode().text);
+  for await (const live of client.live([], { queries: { query } })) {
+    assert.equal(live.rows("query").length, count, query.encode().text);
+    break;
+  }
+}
