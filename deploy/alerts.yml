@@ -63,7 +63,7 @@ groups:
         expr: max(freshet_stopped_views) > 0
         for: 5m
         labels: { severity: critical }
-        annotations: { summary: "A view has failed or outgrown the workers' memory. Drop it." }
+        annotations: { summary: "A view or a table is stopped. The status says why. Remove the cause, and RESUME it." }
 
       - alert: FreshetViewInError
         expr: max(freshet_failing_views) > 0

@@ -27,6 +27,8 @@ pub struct Status {
     pub common_format: u16,
     pub coordinator: Option<String>,
     pub coordinator_usage: Usage,
+    /// The operating system's id for the gateway that answered.
+    pub gateway_process_id: u32,
     /// What the gateway that answered has used.
     pub gateway_usage: Usage,
     pub workers: Vec<WorkerStatus>,

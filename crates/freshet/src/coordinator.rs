@@ -1,5 +1,6 @@
 //! `freshet coordinator`: the node that seals epochs and decides on placement, or stands by to do so.
 
+use std::pin::pin;
 use std::time::Duration;
 
 use anyhow::Result;
@@ -32,9 +33,16 @@ pub struct Flags {
 }
 
 pub async fn run(flags: Flags) -> Result<()> {
-    let stop = stop_requested()?;
-    let (store, network, address) = flags.node.join().await?;
-    store.probe(&flags.node.store).await?;
+    let mut stop = pin!(stop_requested()?);
+    let join = async {
+        let (store, network, address) = flags.node.join().await?;
+        store.probe(&flags.node.store).await?;
+        anyhow::Ok((store, network, address))
+    };
+    let (store, network, address) = tokio::select! {
+        () = &mut stop => return Ok(()),
+        joined = join => joined?,
+    };
     let usual = Config::new(flags.node.name.into(), address);
     let config = Config {
         epoch_interval: flags.epoch_interval.unwrap_or(usual.epoch_interval),

@@ -24,6 +24,7 @@ mod upgrade;
 mod watch;
 mod worker;
 
+use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{Arg, CommandFactory, FromArgMatches, Parser, Subcommand};
@@ -137,7 +138,7 @@ fn main() -> ExitCode {
     match process::run(&cli.logs, threads, cli.command.run()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("error: {error:#}");
+            _ = writeln!(std::io::stderr(), "error: {error:#}");
             ExitCode::FAILURE
         }
     }

@@ -27,7 +27,8 @@ pub struct LogFlags {
 /// Sets up logging and the runtime, and runs a command. If `threads` is `None`, there is one for each core.
 pub fn run(logs: &LogFlags, threads: Option<usize>, command: impl Future<Output = Result<()>>) -> Result<()> {
     let filter = EnvFilter::try_new(&logs.log).context("--log is not a filter")?;
-    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr);
+    // A line that can't be written is dropped. The logger would report that on standard error too, and panic.
+    let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(io::stderr).log_internal_errors(false);
     match logs.log_json {
         true => logger.json().flatten_event(true).init(),
         false => logger.with_ansi(io::stderr().is_terminal()).init(),

@@ -1,6 +1,7 @@
 //! `freshet status`: the cluster at a glance.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use freshet_client::Status;
 use indicatif::HumanBytes;
 
 use crate::{gateways, process::print, table};
@@ -19,8 +20,16 @@ pub struct Flags {
 pub async fn run(flags: Flags) -> Result<()> {
     let status = flags.gateways.client()?.status().await?;
     if flags.json {
-        return print(serde_json::to_string(&status)?);
+        print(serde_json::to_string(&status)?)?
+    } else {
+        describe(&status)?
     }
+    // So that the command can serve as a health check.
+    ensure!(!matches!(&*status.state, "starting" | "unavailable"), "the cluster is {}", status.state);
+    Ok(())
+}
+
+fn describe(status: &Status) -> Result<()> {
     let leader = status.coordinator.as_deref().filter(|name| !name.is_empty()).unwrap_or("nobody");
     print(format_args!("{}, {} ms behind, led by {leader}", status.state, status.lag_ms))?;
     let (sealed, visible, saved) = (status.sealed_epoch, status.visible_epoch, status.checkpoint_epoch);

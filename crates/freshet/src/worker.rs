@@ -2,6 +2,7 @@
 
 use std::num::NonZeroU16;
 use std::os::unix::process::CommandExt;
+use std::pin::pin;
 use std::process::Command;
 use std::time::Duration;
 
@@ -53,8 +54,11 @@ fn pool_name(name: &str) -> Result<Name, &'static str> {
 }
 
 pub async fn run(flags: Flags) -> Result<()> {
-    let stop = stop_requested()?;
-    let (store, network, address) = flags.node.join().await?;
+    let mut stop = pin!(stop_requested()?);
+    let (store, network, address) = tokio::select! {
+        () = &mut stop => return Ok(()),
+        joined = flags.node.join() => joined?,
+    };
     let cores = std::thread::available_parallelism().map_or(1, |cores| cores.get().min(u16::MAX.into()) as u16);
     let threads = flags.threads.map_or(cores, NonZeroU16::get);
     let memory = flags.memory.map_or_else(|| freshet_net::machine_memory() / 2, |size| size.as_u64());

@@ -27,6 +27,8 @@ pub struct Status {
     /// As of `visible_epoch`.
     pub catalog_version: CatalogVersion,
     pub gateway: Name,
+    /// By this, whoever has started a gateway can tell it from another that listens at the same address.
+    pub gateway_process_id: u32,
     pub gateway_usage: Usage,
     pub subscribers: usize,
     pub watched_views: usize,
@@ -116,6 +118,7 @@ impl Gateway {
             lag_ms: self.uplink.now().since(visible.time).as_millis() as u64,
             catalog_version: visible.catalog.version,
             gateway: self.name.clone(),
+            gateway_process_id: std::process::id(),
             gateway_usage: freshet_net::process_usage(self.uplink.store()),
             subscribers: self.delivery.subscribers(),
             watched_views: self.delivery.watched_views(),

@@ -14,7 +14,7 @@ use anyhow::{Context, Result, bail};
 use freshet_client::{Client, Status};
 use rustix::process::Signal;
 
-use crate::{Process, Spawner, free_address};
+use crate::{Process, Spawner, free_address, ports::check_free};
 
 const SETTLE_WAIT_MAX: Duration = Duration::from_secs(90);
 const POLL_PAUSE: Duration = Duration::from_millis(50);
@@ -102,6 +102,10 @@ pub struct Cluster {
 impl Cluster {
     /// Starts the nodes and waits until they have [settled](Cluster::settle).
     pub async fn start(layout: Layout) -> Result<Cluster> {
+        if let Some(address) = layout.listen {
+            check_free(address)
+                .with_context(|| format!("can't listen on {address}; --listen needs a free HOST:PORT"))?;
+        }
         fs::create_dir_all(&layout.logs).with_context(|| format!("can't create {}", layout.logs.display()))?;
         let roles = [
             (Role::Coordinator, layout.coordinators),
@@ -283,6 +287,9 @@ impl Cluster {
         let mut last = None;
         for gateway in self.running(Role::Gateway) {
             let status = self.client_of(&gateway).status().await?;
+            if self.nodes[&gateway].process.as_ref().map(Process::id) != Some(status.gateway_process_id) {
+                bail!("another cluster's gateway answers at {}", self.nodes[&gateway].address);
+            }
             let holders = status.workers.iter().filter(|worker| worker.vnodes > 0 && worker.state == "active");
             let mut holders: Vec<_> = holders.map(|worker| worker.name.clone()).collect();
             holders.sort();

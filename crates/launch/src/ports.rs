@@ -33,13 +33,18 @@ pub fn address_or_free(preferred: SocketAddr) -> Result<SocketAddr> {
 
 fn claim(address: SocketAddr) -> io::Result<()> {
     let claim = UdpSocket::bind(address)?;
-    // The probe only binds, and never listens. If it listened, a child that another thread forks at this moment would
-    // inherit the socket, and block the port until it calls exec.
-    let probe = TcpSocket::new_v4()?;
-    probe.set_reuseaddr(true)?;
-    probe.bind(address)?;
+    check_free(address)?;
     std::mem::forget(claim);
     Ok(())
+}
+
+/// Fails if somebody listens on the address.
+pub(crate) fn check_free(address: SocketAddr) -> io::Result<()> {
+    // The probe only binds, and never listens. If it listened, a child that another thread forks at this moment would
+    // inherit the socket, and block the port until it calls exec.
+    let probe = if address.is_ipv4() { TcpSocket::new_v4()? } else { TcpSocket::new_v6()? };
+    probe.set_reuseaddr(true)?;
+    probe.bind(address)
 }
 
 #[cfg(test)]

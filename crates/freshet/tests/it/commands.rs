@@ -1,10 +1,10 @@
 //! The commands that people type.
 
-use std::{fs, path::Path};
+use std::{fs, net::TcpListener, path::Path};
 
 use freshet_launch::{Signal, free_address};
 
-use crate::support::{eventually, fails, freshet, start, succeeds, up};
+use crate::support::{cluster, eventually, fails, freshet, spawn, start, succeeds, up};
 
 /// How many running processes have this directory in their arguments.
 fn nodes_in(directory: &Path) -> usize {
@@ -101,4 +101,61 @@ fn ingest_resumes_other_files() {
     assert!(is_refused("ingest t files --producer load"), "a refused run takes no name");
     succeeds(here("sql").arg("DROP TABLE t; CREATE TABLE t (port TEXT)"));
     assert!(is_refused("ingest t files/oslo.csv --producer load"));
+}
+
+/// It also covers `demo_fills_other_cluster`.
+#[test]
+fn up_takes_other_cluster_for_own() {
+    let (first, second) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (_up, address) = up(first.path());
+    for command in ["up", "demo"] {
+        let mut command = freshet(&format!("{command} --workers 2 --listen {address}"));
+        command.current_dir(&second).env("TMPDIR", second.path());
+        let mut process = spawn(command);
+        assert_eq!(eventually("it gives up", || process.exit_status()).code(), Some(1));
+    }
+    let views = succeeds(freshet(&format!("sql --json -g {address}")).arg("SELECT count(*) FROM pg_matviews"));
+    assert!(views.contains("[[0]]"), "{views}");
+}
+
+/// It also covers `drain_of_last_worker_hangs`.
+#[tokio::test]
+async fn drain_of_last_worker_never_ends() {
+    let (_directory, mut cluster) = cluster(|layout| layout).await;
+    let gateway = cluster.client().gateways()[0].to_string();
+    let mut drain = spawn(freshet(&format!("drain w1 -g {gateway}")));
+    assert!(eventually("the command ends", || drain.exit_status()).success());
+    assert!(cluster.exited("w1").await.unwrap().success());
+    assert!(fails(&mut freshet(&format!("status -g {gateway}"))).contains("unavailable"));
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn full_log_disk_kills_nodes() {
+    let (directory, address) = (tempfile::tempdir().unwrap(), free_address().unwrap());
+    let [coordinator, worker] = [(); 2].map(|()| free_address().unwrap());
+    let mut nodes = [("coordinator", coordinator), ("worker", worker), ("gateway", address)].map(|(role, address)| {
+        let mut command = freshet(&format!("{role} --store store --cache cache --name {role} --listen {address}"));
+        command.current_dir(&directory).stderr(fs::File::options().write(true).open("/dev/full").unwrap());
+        spawn(command)
+    });
+    eventually("the cluster is healthy", || {
+        assert!(nodes.iter_mut().all(|node| node.exit_status().is_none()));
+        freshet(&format!("status -g {address}")).output().unwrap().stdout.starts_with(b"healthy").then_some(())
+    });
+}
+
+#[test]
+fn waiting_node_ignores_sigterm() {
+    for role in ["coordinator", "worker"] {
+        let store = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut command = freshet(&format!("{role} --store s3://bucket/store --name n --listen 127.0.0.1:0"));
+        command.env("AWS_ENDPOINT", format!("http://{}", store.local_addr().unwrap()));
+        command.envs(["AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY", "AWS_REGION"].map(|name| (name, "none")));
+        let mut node = spawn(command);
+        store.set_nonblocking(true).unwrap();
+        let _unanswered = eventually("it calls the store", || store.accept().ok());
+        node.signal(Signal::TERM);
+        assert!(eventually("it exits", || node.exit_status()).success());
+    }
 }
