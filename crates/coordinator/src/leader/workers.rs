@@ -40,7 +40,8 @@ pub struct Pool {
 
 impl Pool {
     pub fn new(name: Name, config: &Config, now: Instant, term: Term, ledger: &PoolLedger) -> Pool {
-        let mut admission = Admission::new(now, ledger.checkpoint.epoch, ledger.window);
+        let mut admission = Admission::new(now, ledger.checkpoint.epoch, ledger.window)
+            .with_checkpoint_interval(config.checkpoint_interval);
         for work in ledger.epochs_after(ledger.checkpoint.epoch) {
             // The backlog keeps its age, or each change of leader would admit a few more seconds of input.
             admission.inherit(now.checked_sub(ledger.sealed().time.since(work.time)).unwrap_or(now), &work);

@@ -86,6 +86,7 @@ impl Effort {
 }
 
 pub struct Admission {
+    unsaved_age_max: Duration,
     /// The epochs with rows that are not in a checkpoint yet.
     unsaved: VecDeque<Admitted>,
     pub unsaved_limit: UnsavedLimit,
@@ -121,6 +122,7 @@ impl Admission {
     pub fn new(now: Instant, computed: Epoch, window: u64) -> Admission {
         let (seconds, floor) = if window > 0 { (SECONDS_MIN, MEMBER_ROWS_MIN) } else { (0.0, MEMBER_ROWS_PRESUMED) };
         Admission {
+            unsaved_age_max: UNSAVED_AGE_MAX,
             unsaved: VecDeque::new(),
             unsaved_limit: UnsavedLimit::default(),
             computed,
@@ -139,6 +141,12 @@ impl Admission {
             furthest: computed,
             waiting_since: None,
         }
+    }
+
+    /// Lets rows wait for checkpoints that are this far apart. A large cluster takes twice as long between two, and
+    /// writing one takes time as well.
+    pub fn with_checkpoint_interval(self, interval: Duration) -> Admission {
+        Admission { unsaved_age_max: UNSAVED_AGE_MAX.max(interval.saturating_mul(3)), ..self }
     }
 
     pub fn computed(&self) -> Epoch {
@@ -297,7 +305,10 @@ impl Admission {
         } else if self.unsaved_rows() as f64 >= self.unsaved_limit.rows_max() {
             Some(Restraint::Unsaved)
         } else {
-            self.unsaved.front().filter(|oldest| now - oldest.sealed > UNSAVED_AGE_MAX).map(|_| Restraint::Checkpoint)
+            self.unsaved
+                .front()
+                .filter(|oldest| now - oldest.sealed > self.unsaved_age_max)
+                .map(|_| Restraint::Checkpoint)
         }
     }
 
@@ -414,6 +425,16 @@ mod tests {
     fn epochs_that_wait_on_the_way_may_be_more_but_hold_no_more_than_three_seconds() {
         let seconds = |busy| admission_after(&steady(100_000, 0.1, 1.5), busy).backlog_rows_max() / 1e6;
         assert!((0.9..1.1).contains(&seconds(1.0)) && (2.5..3.0).contains(&seconds(0.6)) && seconds(0.4) < 3.3);
+    }
+
+    #[test]
+    fn rare_checkpoints_refuse_batches() {
+        let (start, minute) = (Instant::now(), Duration::from_secs(60));
+        let mut admission = admission_after(&[(10, 0.0, 0.1)], 0.1).with_checkpoint_interval(minute);
+        assert!(admission.has_unsaved());
+        assert_eq!(admission.restraint(start + 2 * minute), None);
+        admission = admission.with_checkpoint_interval(Duration::from_secs(1));
+        assert_eq!(admission.restraint(start + 2 * minute), Some(Restraint::Checkpoint));
     }
 
     #[test]
