@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::pin::pin;
+use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_net::{Clock, Event, Network};
@@ -14,8 +15,8 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 
 use crate::Config;
 use crate::leader::{Leader, TICK};
-use crate::log::{Collector, Entry, Ledger, Log, Page, PageRef};
-use crate::standby::stand_by;
+use crate::log::{Collector, Entry, Ledger, Log, Page, write_page};
+use crate::standby::{Memory, stand_by};
 
 /// The leader's address is written again this often, in case a deposed leader's write of its own has landed late.
 const HINT_INTERVAL: Duration = Duration::from_secs(3);
@@ -61,15 +62,11 @@ async fn advertise(store: Store, hint: LeaderHint) {
     }
 }
 
-type Housekept = (Collector, Result<(), StoreError>, Option<PageRef>);
-
-async fn keep_house(mut collector: Collector, ledger: Ledger, interval: Duration) -> Housekept {
+async fn collect(mut collector: Collector, ledger: Ledger) -> (Collector, Result<(), StoreError>) {
     let began = Instant::now();
     let outcome = collector.collect(&ledger).await;
-    // Writes may never end in a full store, which needs the next round's deletes.
-    let page = tokio::time::timeout(interval.max(Duration::from_secs(10)), collector.compact(&ledger)).await;
     tracing::debug!(took = ?began.elapsed(), "collected garbage");
-    (collector, outcome, page.ok().flatten())
+    (collector, outcome)
 }
 
 async fn read_page(store: Store, extent: Extent) -> (Extent, Result<Page, StoreError>) {
@@ -82,33 +79,37 @@ async fn read_page(store: Store, extent: Extent) -> (Extent, Result<Page, StoreE
 
 impl Node {
     async fn live(&mut self) {
-        let mut known = None;
+        let mut memory = Memory::default();
         loop {
-            let (ledger, nonce) = stand_by(&self.config, &self.log, &mut self.network, known).await;
+            let (ledger, nonce) = stand_by(&self.config, &self.log, &mut self.network, memory).await;
             tracing::info!(term = %ledger.term, "leading");
-            known = Some(self.lead(Leader::new(self.config.clone(), Instant::now(), ledger, nonce)).await);
+            memory = self.lead(Leader::new(self.config.clone(), Instant::now(), ledger, nonce)).await;
             tracing::warn!("deposed; standing by");
         }
     }
 
-    async fn lead(&mut self, mut leader: Leader) -> Ledger {
+    async fn lead(&mut self, mut leader: Leader) -> Memory {
         let Config { name, address, collect_interval, orphan_epochs, .. } = self.config.clone();
         let store = self.log.store.clone();
         let hint = LeaderHint { term: leader.ledger().term, name, address };
         let mut advertising = pin!(join(advertise(store.clone(), hint), store.withdraw_complaint()));
-        let mut appending: Fuse<BoxFuture<Option<Entry>>> = Fuse::terminated();
-        let (housekeeping, reading) = (Fuse::terminated(), Fuse::terminated());
-        pin_mut!(housekeeping, reading);
+        let mut appending: Fuse<BoxFuture<Result<Option<Entry>, StoreError>>> = Fuse::terminated();
+        // None of these waits for another. A collection may take so long that a page from its ledger would be too old,
+        // and in a full store writes end only after a collection.
+        let (collecting, compacting, paging) = (Fuse::terminated(), Fuse::terminated(), Fuse::terminated());
+        let reading = Fuse::terminated();
+        pin_mut!(collecting, compacting, paging, reading);
+        let mut compact_at = Instant::now() + collect_interval;
         let mut collector = Some(Collector::new(self.log.clone(), orphan_epochs));
         let (mut collect_began, mut collect_at) = (Instant::now(), Instant::now() + collect_interval);
         let (mut peers, mut ticks) = (BTreeSet::<Peer>::new(), interval(TICK));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        loop {
+        let error = loop {
             tokio::select! {
                 biased;
                 entry = &mut appending => match entry {
-                    Some(entry) => leader.committed(Instant::now(), &entry),
-                    None => break,
+                    Ok(Some(entry)) => leader.committed(Instant::now(), &entry),
+                    lost => break lost.err(),
                 },
                 _ = ticks.tick() => {
                     let now = Instant::now();
@@ -117,23 +118,36 @@ impl Node {
                         leader.common_format = self.network.common_format();
                     }
                     if appending.is_terminated() && let Some(entry) = leader.propose(now, self.clock.now()) {
-                        let (log, number) = (self.log.clone(), leader.ledger().next_entry);
-                        appending = async move { log.append(number, &entry).await.then_some(entry) }.boxed().fuse();
+                        let (log, position) = (self.log.clone(), leader.ledger().position());
+                        appending = async move { Ok(log.append(position, &entry).await?.then_some(entry)) }.boxed().fuse();
                     }
                     if let Some(collector) = collector.take_if(|_| now >= collect_at) {
                         collect_began = now;
-                        housekeeping.set(keep_house(collector, leader.ledger().clone(), collect_interval).fuse());
+                        collecting.set(collect(collector, leader.ledger().clone()).fuse());
+                    }
+                    if now >= compact_at {
+                        compact_at = now + collect_interval;
+                        let ledger = Arc::new(leader.ledger().clone());
+                        if compacting.is_terminated() {
+                            let (log, ledger) = (self.log.clone(), Arc::clone(&ledger));
+                            compacting.set(async move { log.compact(&ledger).await }.fuse());
+                        }
+                        if paging.is_terminated() {
+                            let (store, epochs_min) = (store.clone(), self.log.block_entries / 2);
+                            paging.set(async move { write_page(&store, &ledger, epochs_min).await }.fuse());
+                        }
                     }
                     if reading.is_terminated() && let Some(extent) = leader.wanted_page() {
                         reading.set(read_page(store.clone(), extent).fuse());
                     }
                 }
                 _ = &mut advertising => {}
-                (rested, outcome, page) = &mut housekeeping => {
+                () = &mut compacting => {}
+                page = &mut paging => page.into_iter().for_each(|page| leader.page_written(page)),
+                (rested, outcome) = &mut collecting => {
                     let rest = (collect_began.elapsed() * COLLECT_DUTY).min(collect_interval * COLLECT_DUTY);
                     (collector, collect_at) = (Some(rested), Instant::now() + collect_interval.max(rest));
                     leader.problem = outcome.err().map(|error| error.to_string());
-                    page.into_iter().for_each(|page| leader.page_written(page));
                 }
                 (extent, page) = &mut reading => match page {
                     Ok(page) => leader.page_read(extent, page),
@@ -143,7 +157,7 @@ impl Node {
                     let (peer, welcome) = match event {
                         Event::Message(peer, Message::Vigil(term)) if term > leader.ledger().term => {
                             peers.insert(peer);
-                            break;
+                            break None;
                         }
                         Event::Message(peer, message) => (peer.clone(), leader.receive(Instant::now(), &peer, message)),
                         Event::Closed(peer) => (peer, false),
@@ -162,8 +176,11 @@ impl Node {
                 peers.remove(&peer);
             }
             leader.take_messages().into_iter().for_each(|(peer, message)| self.network.send(&peer, message));
-        }
+        };
         peers.iter().for_each(|peer| self.network.close(peer));
-        leader.into_ledger()
+        let mut memory = Memory::default();
+        memory.ledger = Some(leader.into_ledger());
+        error.iter().for_each(|error| memory.note(error));
+        memory
     }
 }

@@ -6,14 +6,14 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use freshet_net::{Event, Network};
-use freshet_protocol::{Message, Peer, Term};
+use freshet_protocol::{Epoch, Message, Peer, Term};
 use freshet_store::{LeaderHint, Store, StoreError};
 use futures::FutureExt;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::Config;
-use crate::log::{Entry, Ledger, Log};
+use crate::log::{Entry, Ledger, Log, Record};
 use crate::node::DAMAGE_RETRY;
 
 /// A standby takes over when the log has not grown for this long. If the store is merely slow, the leader's write began
@@ -23,15 +23,33 @@ const FOLLOW_INTERVAL: Duration = Duration::from_millis(150);
 /// How often it looks up whom to watch.
 const LOOKUP_INTERVAL: Duration = Duration::from_secs(1);
 
+/// What a coordinator has learnt of the log. It outlasts any error, so that the coordinator never goes back behind it.
+#[derive(Default)]
+pub struct Memory {
+    pub ledger: Option<Ledger>,
+    /// If it has found the store replaced: the ledger's `trusted_since` at that time, which changes once any
+    /// coordinator has logged the interruption.
+    interruption: Option<Epoch>,
+}
+
+impl Memory {
+    pub fn note(&mut self, error: &StoreError) {
+        if let (StoreError::Replaced(_), Some(ledger)) = (error, &self.ledger) {
+            self.interruption = Some(ledger.trusted_since);
+        }
+    }
+}
+
 /// Returns once this coordinator leads, with the ledger and the nonce of its term.
-pub async fn stand_by(config: &Config, log: &Log, network: &mut Network, mut known: Option<Ledger>) -> (Ledger, u64) {
+pub async fn stand_by(config: &Config, log: &Log, network: &mut Network, mut memory: Memory) -> (Ledger, u64) {
     let (obituary, mut dead) = watch::channel(None);
     let mut vigil = Vigil { watched: None, obituary };
     let elected = async {
         loop {
-            match follow(config, log, known.take(), &mut dead).await {
+            match follow(config, log, &mut memory, &mut dead).await {
                 Ok(elected) => return elected,
                 Err(error) => {
+                    memory.note(&error);
                     tracing::error!("can't read the log: {error}");
                     let complaint = format!("coordinator {} can't read the log: {error}", config.name);
                     _ = timeout(DAMAGE_RETRY, log.store.set_complaint(&complaint)).await;
@@ -54,29 +72,33 @@ pub async fn stand_by(config: &Config, log: &Log, network: &mut Network, mut kno
 async fn follow(
     config: &Config,
     log: &Log,
-    known: Option<Ledger>,
+    memory: &mut Memory,
     dead: &mut watch::Receiver<Option<Term>>,
 ) -> Result<(Ledger, u64), StoreError> {
-    let (mut ledger, mut is_vacant) = match known {
+    let (ledger, mut is_vacant) = match &mut memory.ledger {
         Some(ledger) => (ledger, false),
-        None => log.load().await.map(|ledger| {
+        unknown @ None => {
+            let ledger = unknown.insert(log.load().await?);
             let is_vacant = ledger.next_entry == 0 || ledger.leader == config.name;
             (ledger, is_vacant)
-        })?,
+        }
     };
     let mut grown = Instant::now();
     loop {
         let asked = Instant::now();
-        if log.follow(&mut ledger).await? {
+        if log.follow(ledger).await? {
             (grown, is_vacant) = (Instant::now(), false);
         }
         let is_dead = *dead.borrow_and_update() == Some(ledger.term);
         if is_vacant || is_dead || asked > grown + TAKEOVER_AFTER {
             let nonce = log.store.nonce();
-            let entry = Entry { term: ledger.term.next(), leader: config.name.clone(), nonce, records: Vec::new() };
-            if log.append(ledger.next_entry, &entry).await {
+            let is_interrupted = memory.interruption == Some(ledger.trusted_since);
+            let records = if is_interrupted { vec![Record::Interrupted] } else { Vec::new() };
+            let (term, follows) = (ledger.term.next(), ledger.last_nonce);
+            let entry = Entry { term, leader: config.name.clone(), nonce, follows, records };
+            if log.append(ledger.position(), &entry).await? {
                 ledger.apply(&entry);
-                return Ok((ledger, nonce));
+                return Ok((std::mem::take(ledger), nonce));
             }
         }
         _ = timeout(FOLLOW_INTERVAL, dead.changed()).await;

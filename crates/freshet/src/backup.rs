@@ -15,9 +15,6 @@ pub struct BackupFlags {
     /// An empty directory or prefix, or an earlier backup of this cluster, to which only what is new is copied
     #[arg(long, value_name = "STORE")]
     to: String,
-    /// Also read all that the earlier backup holds, and copy again what is damaged
-    #[arg(long)]
-    verify: bool,
 }
 
 #[derive(clap::Args)]
@@ -30,8 +27,8 @@ pub struct RestoreFlags {
     store: String,
 }
 
-pub async fn back_up(BackupFlags { store, to, verify }: BackupFlags) -> Result<()> {
-    let Copied { epoch, objects, bytes, damaged } = freshet_coordinator::back_up(&store, &to, verify).await?;
+pub async fn back_up(BackupFlags { store, to }: BackupFlags) -> Result<()> {
+    let Copied { epoch, objects, bytes, damaged } = freshet_coordinator::back_up(&store, &to).await?;
     if damaged > 0 {
         print(format_args!("{damaged} objects of the earlier backup were damaged, and the backup is now sound again"))?;
     }

@@ -11,6 +11,9 @@ use humantime::parse_duration;
 use crate::node::NodeFlags;
 use crate::process::stop_requested;
 
+/// A coordinator needs less than this, but its allocator would keep what a long listing has freed.
+const FRUGAL_AT_BYTES: u64 = 48 << 20;
+
 #[derive(clap::Args)]
 pub struct Flags {
     #[command(flatten)]
@@ -33,6 +36,7 @@ pub struct Flags {
 }
 
 pub async fn run(flags: Flags) -> Result<()> {
+    crate::allocator::become_frugal_at(FRUGAL_AT_BYTES)?;
     let mut stop = pin!(stop_requested()?);
     let join = async {
         let (store, network, address) = flags.node.join().await?;

@@ -198,6 +198,8 @@ pub enum Order {
     Drain,
     /// You hold nothing that anybody needs.
     Exit,
+    /// What you have written since the last checkpoint may not be in the store. Start afresh, as a new incarnation.
+    Restart,
     /// A sign of life. A leader that has not been able to write lately is not `sure` that it still leads.
     Tick {
         sure: bool,

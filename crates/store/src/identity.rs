@@ -11,6 +11,11 @@ use std::time::SystemTime;
 
 use serde::{Deserialize, Serialize};
 
+use crate::{Store, StoreError};
+
+/// The object that holds an [`Identity`].
+pub(crate) const IDENTITY: &str = "identity";
+
 /// A random number that identifies one cluster. A restored cluster gets a new one. It need not be kept secret.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ClusterId(pub u64);
@@ -29,14 +34,72 @@ pub enum Identity {
     Cluster { id: ClusterId, secret: [u8; 32], home: Place },
     /// A backup of the cluster `of`. It does not contain that cluster's secret.
     Backup { of: ClusterId },
-    /// A restore into this store has begun, and has not finished.
-    Restoring,
+    /// A restore into this store has begun, and has not finished. It will then be this cluster's.
+    Restoring { id: ClusterId, secret: [u8; 32], home: Place },
+    /// The store has lost its identity, and has a log of the cluster `of`. This is never stored.
+    Lost { of: ClusterId },
 }
 
 impl Identity {
+    /// The cluster whose objects the store holds.
+    pub fn cluster(&self) -> ClusterId {
+        let (Identity::Cluster { id, .. }
+        | Identity::Restoring { id, .. }
+        | Identity::Backup { of: id }
+        | Identity::Lost { of: id }) = self;
+        *id
+    }
+
+    /// The identity of a store at `home` into which a restore begins.
+    pub fn of_new_restore(home: Place) -> Identity {
+        Identity::Restoring { id: ClusterId(rand::random()), secret: rand::random(), home }
+    }
+
     pub(crate) fn of_new_cluster(home: Place) -> Identity {
         Identity::Cluster { id: ClusterId(rand::random()), secret: rand::random(), home }
     }
+}
+
+impl Store {
+    /// The id of the cluster that owns this store. Anything that a node keeps outside the store, such as cached files,
+    /// must have this id in its name. It is zero for a store that came from [`Store::over`].
+    pub fn cluster_id(&self) -> ClusterId {
+        self.0.identity.get().map(Identity::cluster).unwrap_or_default()
+    }
+
+    /// The name under which this cluster's object `path` is stored.
+    pub fn stored_name(&self, path: impl fmt::Display) -> String {
+        let path = path.to_string();
+        match self.0.identity.get() {
+            Some(identity) if !crate::open::COMMON_OBJECTS.contains(&&*path) => {
+                format!("{path}.{}", identity.cluster())
+            }
+            _ => path,
+        }
+    }
+
+    /// The inverse of [`Store::stored_name`]. It is `None` for an object of another cluster.
+    pub(crate) fn own_name<'a>(&self, stored: &'a str) -> Option<&'a str> {
+        let (name, owner) = split_stored_name(stored);
+        (owner == self.0.identity.get().map(Identity::cluster)).then_some(name)
+    }
+
+    /// Fails unless the store still has the identity with which it was opened.
+    pub async fn check_identity(&self) -> Result<(), StoreError> {
+        let Some(identity) = self.0.identity.get().filter(|it| !matches!(it, Identity::Lost { .. })) else {
+            return Ok(());
+        };
+        match self.get::<Identity>(IDENTITY).await? {
+            Some(found) if found == *identity => Ok(()),
+            _ => Err(StoreError::Replaced(IDENTITY.to_owned())),
+        }
+    }
+}
+
+/// Separates a stored name from the id that it ends with.
+pub(crate) fn split_stored_name(stored: &str) -> (&str, Option<ClusterId>) {
+    let split = stored.rsplit_once('.').and_then(|(name, id)| Some((name, u64::from_str_radix(id, 16).ok()?)));
+    split.map_or((stored, None), |(name, id)| (name, Some(ClusterId(id))))
 }
 
 /// The location of a store, described by properties that a copy of it would not have.

@@ -7,8 +7,11 @@
 //! - A request that fails or is slow is retried until it succeeds, so the only errors are those that waiting can't
 //!   cure. To give up, drop the future. [`Store::trouble`] says why requests are failing.
 //! - A write that was given up may still take effect, at any later time.
+//! - An object's stored name ends with its cluster's id. So if another cluster takes over the location, the nodes of
+//!   the first can't replace or delete any of its objects, however late their requests arrive.
 
 mod block;
+mod directory;
 mod identity;
 mod listing;
 pub mod lz4;
@@ -29,7 +32,7 @@ use rand::{Rng, SeedableRng};
 pub use block::Block;
 pub use identity::{ClusterId, Identity, Place};
 pub use named::LeaderHint;
-pub use objects::Object;
+pub use objects::{Listed, Object};
 pub use open::bucket_from_environment;
 pub use open::{Found, OpenError};
 
@@ -42,6 +45,11 @@ pub enum StoreError {
     Damaged { path: String, reason: &'static str },
     #[error("the object {path} is in format {format}, which this version of Freshet can't read; run a newer one")]
     OtherFormat { path: String, format: Format },
+    #[error(
+        "the store lacks the object {0} that this cluster wrote, so it has been emptied or replaced. \
+         The cluster goes on once its own store is back"
+    )]
+    Replaced(String),
 }
 
 impl StoreError {
@@ -70,8 +78,8 @@ struct Shared {
     reads: persist::Lane,
     writes: persist::Lane,
     bytes_written: AtomicU64,
-    /// The cluster's id and secret, once the store has been opened for a node.
-    cluster: OnceLock<(ClusterId, [u8; 32])>,
+    /// The identity that the store had when it was opened or claimed.
+    identity: OnceLock<Identity>,
 }
 
 impl Store {
@@ -89,8 +97,13 @@ impl Store {
             reads: persist::Lane::new(hedged),
             writes: persist::Lane::new(hedged),
             bytes_written: AtomicU64::new(0),
-            cluster: OnceLock::new(),
+            identity: OnceLock::new(),
         }))
+    }
+
+    /// Whether the store is a directory, where a read costs far less than a write.
+    pub fn is_directory(&self) -> bool {
+        !self.0.writes.is_hedged()
     }
 
     /// A random 64-bit number, for names that must not collide with those of other processes.

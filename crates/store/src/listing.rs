@@ -1,19 +1,22 @@
-//! Lists a folder. A bucket answers in pages, and each page is retried by itself. If one failed page restarted the
+//! Lists a folder, a page at a time. A bucket's pages are each retried by themselves. If one failed page restarted the
 //! whole listing, a long listing on an unreliable store might never finish.
 
 use std::sync::Arc;
 
-use futures::TryStreamExt;
+use futures::lock::Mutex;
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use object_store::ObjectMeta;
 use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 
 use crate::Store;
 
-/// A request's time limits grow with its size in bytes, but a listing's size is not known beforehand. So one page is
-/// treated as a read of `PAGE_BYTES`, and a directory's whole listing as a read of `WHOLE_BYTES`.
+/// A request's time limits grow with its size in bytes, but a page's size is not known beforehand. So it is treated as
+/// a read of this many bytes.
 const PAGE_BYTES: usize = 10_000_000;
-const WHOLE_BYTES: usize = 200_000_000;
+/// How many names make a page, where the store has no pages of its own.
+const PAGE_NAMES: usize = 1000;
 
 /// Access to a bucket's paginated listing.
 pub(crate) struct Pages {
@@ -23,28 +26,48 @@ pub(crate) struct Pages {
 }
 
 impl Store {
-    /// The names in a folder, sorted.
+    /// The names of this cluster's objects in a small folder, sorted.
     pub async fn list(&self, folder: &str) -> Vec<String> {
-        let path = Path::from(folder);
-        let found = match &self.0.pages {
-            Some(pages) => self.list_pages(pages, folder).await,
-            None => self.0.reads.persist(WHOLE_BYTES, || self.0.backend.list(Some(&path)).try_collect()).await,
-        };
-        let mut names: Vec<_> = found.iter().filter_map(|meta| meta.location.filename().map(String::from)).collect();
+        let mut names = Vec::new();
+        self.scan(folder, |stored| names.extend(self.own_name(stored).map(String::from))).await;
         names.sort_unstable();
+        names.dedup();
         names
     }
 
-    async fn list_pages(&self, Pages { bucket, root }: &Pages, folder: &str) -> Vec<ObjectMeta> {
-        let prefix = format!("{}/", Path::from_iter(root.parts().chain([folder.into()])));
-        let (mut found, mut options) = (Vec::new(), PaginatedListOptions::default());
-        loop {
-            let page = self.0.reads.persist(PAGE_BYTES, || bucket.list_paginated(Some(&prefix), options.clone())).await;
-            found.extend(page.result.objects);
-            options.page_token = page.page_token.filter(|token| !token.is_empty());
-            if options.page_token.is_none() {
-                return found;
+    /// Calls `visit` with each name in a folder, as it is stored, in no particular order. After a failure, a name may
+    /// be visited again. Only one page is held in memory, and other tasks get a turn after each.
+    pub(crate) async fn scan(&self, folder: &str, mut visit: impl FnMut(&str)) {
+        let mut visit_all =
+            |page: &[ObjectMeta]| page.iter().filter_map(|it| it.location.filename()).for_each(&mut visit);
+        if let Some(Pages { bucket, root }) = &self.0.pages {
+            let prefix = format!("{}/", Path::from_iter(root.parts().chain([folder.into()])));
+            let mut options = PaginatedListOptions::default();
+            loop {
+                let request = || bucket.list_paginated(Some(&prefix), options.clone());
+                let page = self.0.reads.persist(PAGE_BYTES, request).await;
+                visit_all(&page.result.objects);
+                options.page_token = page.page_token.filter(|token| !token.is_empty());
+                if options.page_token.is_none() {
+                    return;
+                }
             }
+        }
+        // An attempt takes the listing, and puts it back if it succeeds. So any other attempt begins a new one.
+        let (folder, rest) = (Path::from(folder), Mutex::new(None::<BoxStream<_>>));
+        let request = || async {
+            let mut listing = rest.lock().await.take().unwrap_or_else(|| self.0.backend.list(Some(&folder)));
+            let page: Vec<_> = listing.by_ref().take(PAGE_NAMES).try_collect().await?;
+            *rest.lock().await = Some(listing);
+            Ok(page)
+        };
+        loop {
+            let page = self.0.reads.persist(PAGE_BYTES, request).await;
+            visit_all(&page);
+            if page.len() < PAGE_NAMES {
+                return;
+            }
+            tokio::task::yield_now().await;
         }
     }
 }

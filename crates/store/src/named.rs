@@ -32,18 +32,18 @@ impl Store {
     /// Reads the value at `path`. Returns `None` if there is no such object.
     pub async fn get<T: DeserializeOwned>(&self, path: &str) -> Result<Option<T>, StoreError> {
         let Some(bytes) = self.get_unpacked(path).await? else { return Ok(None) };
-        version::decode(&bytes).map(Some).map_err(|why| StoreError::unreadable(path, why))
+        version::decode(&bytes).map(Some).map_err(|why| StoreError::unreadable(self.stored_name(path), why))
     }
 
     pub(crate) async fn get_unpacked(&self, path: &str) -> Result<Option<Bytes>, StoreError> {
         let Some(stored) = self.get_bytes(path).await else { return Ok(None) };
         Block::unpack(&stored, path, 0)
             .map(Some)
-            .map_err(|reason| StoreError::Damaged { path: path.to_owned(), reason })
+            .map_err(|reason| StoreError::Damaged { path: self.stored_name(path), reason })
     }
 
-    async fn get_bytes(&self, path: &str) -> Option<Bytes> {
-        let path = Path::from(path);
+    pub(crate) async fn get_bytes(&self, path: &str) -> Option<Bytes> {
+        let path = Path::from(self.stored_name(path));
         let request = || async {
             match self.0.backend.get(&path).await {
                 Ok(found) => found.bytes().await.map(Some),
@@ -70,7 +70,7 @@ impl Store {
 
     /// Creates the object unless it exists. Returns `true` only if the store confirmed that this request created it.
     pub(crate) async fn create_bytes(&self, path: &str, bytes: &Bytes) -> bool {
-        let path = Path::from(path);
+        let path = Path::from(self.stored_name(path));
         self.0.bytes_written.fetch_add(bytes.len() as u64, Relaxed);
         let request = || async {
             match self.0.backend.put_opts(&path, PutPayload::from(bytes.clone()), PutMode::Create.into()).await {
@@ -86,6 +86,11 @@ impl Store {
 
     /// Tries once to delete these objects. Any that remain are found again by the next garbage collection.
     pub async fn delete(&self, paths: Vec<String>) {
+        self.delete_stored(paths.iter().map(|path| self.stored_name(path)).collect()).await;
+    }
+
+    /// Like [`Store::delete`], for objects of any cluster, by the names under which they are stored.
+    pub async fn delete_stored(&self, paths: Vec<String>) {
         let paths = stream::iter(paths).map(|path| Ok(Path::from(path))).boxed();
         let failed = self.0.backend.delete_stream(paths).filter(|outcome| std::future::ready(outcome.is_err()));
         let failed = failed.count().await;
@@ -102,12 +107,17 @@ impl Store {
     /// The reason why a coordinator could not take the lead, unless one has succeeded since. It is kept in the store
     /// because without a leader, gateways have nobody to ask.
     pub async fn complaint(&self) -> Option<String> {
+        if let Err(error) = self.check_identity().await {
+            return Some(error.to_string());
+        }
         self.get(COMPLAINT).await.ok().flatten()
     }
 
     /// Records why this coordinator can't take the lead. See [`Store::complaint`].
     pub async fn set_complaint(&self, complaint: &str) {
-        self.set(COMPLAINT, &complaint).await;
+        if self.check_identity().await.is_ok() {
+            self.set(COMPLAINT, &complaint).await;
+        }
     }
 
     /// Removes the record that [`Store::set_complaint`] wrote, if there is one.
@@ -117,8 +127,10 @@ impl Store {
         }
     }
 
-    /// Publishes the leader's address, for the other nodes to find.
+    /// Publishes the leader's address, for the other nodes to find, unless the store is no longer this cluster's.
     pub async fn set_leader(&self, hint: &LeaderHint) {
-        self.set(LEADER, hint).await;
+        if self.check_identity().await.is_ok() {
+            self.set(LEADER, hint).await;
+        }
     }
 }

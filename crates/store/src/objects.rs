@@ -3,6 +3,7 @@
 //! Each ends with a checksum of its key and of all its other bytes. So a backup can verify an object without knowing
 //! what is in it. A reader of blocks never looks at that checksum.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -14,6 +15,7 @@ use object_store::{GetOptions, ObjectStoreExt, PutPayload, PutPayloadMut};
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
+use crate::identity::split_stored_name;
 use crate::{Block, Store, StoreError};
 
 /// Blocks this close are read in one request, since a request costs more than the bytes between them.
@@ -78,6 +80,13 @@ impl Object {
     }
 }
 
+/// An object that a listing has found.
+pub enum Listed {
+    Own(ObjectKey),
+    /// The stored name of one that another cluster's node has left here.
+    Stray(String),
+}
+
 /// One ranged read, and the positions of the extents that it serves.
 struct Request {
     object: ObjectKey,
@@ -129,7 +138,7 @@ impl Store {
     /// Writes bytes at `path`. The request is allowed `patience` times as long as is usual for its size, before it is
     /// hedged or abandoned.
     pub(crate) async fn write(&self, path: &str, payload: PutPayload, patience: usize) {
-        let path = Path::from(path);
+        let path = Path::from(self.stored_name(path));
         self.0.bytes_written.fetch_add(payload.content_length() as u64, Relaxed);
         self.0.writes.persist(payload.content_length() * patience, || self.0.backend.put(&path, payload.clone())).await;
     }
@@ -178,7 +187,7 @@ impl Store {
                 let stored = bytes.slice(start.min(bytes.len())..(start + extents[i].len as usize).min(bytes.len()));
                 let stored = if is_sparse { Bytes::copy_from_slice(&stored) } else { stored };
                 blocks[i] = unpack(&stored, &path, extents[i].offset)
-                    .map_err(|reason| StoreError::Damaged { path: path.clone(), reason })?;
+                    .map_err(|reason| StoreError::Damaged { path: self.stored_name(&path), reason })?;
             }
             // Lets heartbeats through while a large read is unpacked.
             if bytes.len() as u64 > REQUEST_BYTES_MAX / 4 {
@@ -195,12 +204,13 @@ impl Store {
 
     /// Reads a block that was made by [`Block::of`].
     pub async fn read_value<T: DeserializeOwned>(&self, extent: Extent) -> Result<T, StoreError> {
-        version::decode(&self.read_one(extent).await?).map_err(|why| StoreError::unreadable(extent.object, why))
+        version::decode(&self.read_one(extent).await?)
+            .map_err(|why| StoreError::unreadable(self.stored_name(extent.object), why))
     }
 
     /// Reads a byte range. The result is shorter than the range if the object ends before the range does.
     async fn read_range(&self, name: &str, range: Range<u64>) -> Result<Bytes, StoreError> {
-        let (backend, path) = (&self.0.backend, Path::from(name));
+        let (backend, path) = (&self.0.backend, Path::from(self.stored_name(name)));
         let request = || async {
             let options = GetOptions { range: Some(range.clone().into()), ..GetOptions::default() };
             match backend.get_opts(&path, options).await {
@@ -214,7 +224,7 @@ impl Store {
             }
         };
         let bytes = self.0.reads.persist((range.end - range.start) as usize, request).await;
-        bytes.ok_or_else(|| StoreError::Missing(name.to_owned()))
+        bytes.ok_or_else(|| StoreError::Missing(self.stored_name(name)))
     }
 
     /// Verifies the object, writes it to another store under the same key, and gives its size.
@@ -232,7 +242,7 @@ impl Store {
 
     /// All of an object, with its trailer.
     async fn read_verified(&self, key: ObjectKey) -> Result<Bytes, StoreError> {
-        let (name, path) = (key.to_string(), Path::from(key.to_string()));
+        let (name, path) = (key.to_string(), Path::from(self.stored_name(key)));
         let size = || async {
             match self.0.backend.head(&path).await {
                 Ok(meta) => Ok(Some(meta.size)),
@@ -240,20 +250,33 @@ impl Store {
                 Err(error) => Err(error),
             }
         };
-        let size = self.0.reads.persist(0, size).await.ok_or_else(|| StoreError::Missing(name.clone()))?;
+        let size = self.0.reads.persist(0, size).await.ok_or_else(|| StoreError::Missing(path.to_string()))?;
         let bytes = self.read_range(&name, 0..size).await?;
         match bytes.split_last_chunk() {
             Some((contents, stored)) if *stored == trailer(key, [&bytes.slice_ref(contents)]) => Ok(bytes),
-            _ => Err(StoreError::Damaged { path: name, reason: "its checksum is wrong" }),
+            _ => Err(StoreError::Damaged { path: path.to_string(), reason: "its checksum is wrong" }),
         }
     }
 
-    /// The keys of all objects of one kind.
-    pub async fn list_objects(&self, kind: Kind) -> Vec<ObjectKey> {
-        let parse = |name: &String| {
+    /// Calls `visit` for each object of one kind, in no particular order, and after a failure perhaps again.
+    pub async fn scan_objects(&self, kind: Kind, mut visit: impl FnMut(Listed)) {
+        let parse = |name: &str| {
             let (born, nonce) = name.split_once('-')?;
             Some(ObjectKey { kind, born: Epoch(born.parse().ok()?), nonce: u64::from_str_radix(nonce, 16).ok()? })
         };
-        self.list(kind.folder()).await.iter().filter_map(parse).collect()
+        let sort = |stored: &str| match parse(split_stored_name(stored).0) {
+            Some(key) if self.own_name(stored).is_some() => visit(Listed::Own(key)),
+            Some(_) => visit(Listed::Stray(format!("{}/{stored}", kind.folder()))),
+            None => {}
+        };
+        self.scan(kind.folder(), sort).await;
+    }
+
+    /// The keys of all of this cluster's objects of one kind.
+    pub async fn list_objects(&self, kind: Kind) -> Vec<ObjectKey> {
+        let mut keys = BTreeSet::new();
+        self.scan_objects(kind, |listed| keys.extend(if let Listed::Own(key) = listed { Some(key) } else { None }))
+            .await;
+        keys.into_iter().collect()
     }
 }

@@ -8,22 +8,25 @@ use std::time::Duration;
 use bytes::Bytes;
 use freshet_protocol::version::{self, Format, NEWEST, OLDEST};
 use futures::TryStreamExt;
-use object_store::aws::AmazonS3Builder;
-use object_store::local::LocalFileSystem;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey};
 use object_store::prefix::PrefixStore;
-use object_store::{ObjectStore, RetryConfig};
+use object_store::{ClientConfigKey, ObjectStore, RetryConfig};
 use tokio::time::timeout;
 
+use crate::directory::Directory;
+use crate::identity::{IDENTITY, split_stored_name};
 use crate::listing::Pages;
-use crate::{ClusterId, Identity, Place, Store, StoreError};
+use crate::{Identity, Place, Store, StoreError};
 
 /// The first object in every store. It holds the store's format and then [`MAGIC`], in every format.
 const MARKER: &str = "cluster";
 const MAGIC: [u8; 7] = *b"freshet";
-/// Holds an [`Identity`].
-const IDENTITY: &str = "identity";
 const UPGRADE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const PROBE: &str = "probe";
+/// The objects whose names do not end with a cluster's id.
+pub(crate) const COMMON_OBJECTS: [&str; 3] = [MARKER, IDENTITY, PROBE];
+/// A store that has anything in one of these folders has had an identity.
+const FOLDERS_IN_USE: [&str; 4] = ["log", "snapshots", "catalogs", "state"];
 /// How often a node logs that it is still waiting for its store.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 /// Parts of error messages which mean that the store is reachable, but that our configuration or credentials are wrong.
@@ -55,18 +58,25 @@ pub enum OpenError {
     Backup(String),
     #[error("the restore into {0} has not finished. Wait for it, or run `freshet restore` again")]
     Restoring(String),
+    #[error(
+        "the object identity is missing from {0}. Put it back, \
+         or make a new cluster of the store with `freshet restore --from {0} --store NEW_STORE`"
+    )]
+    IdentityLost(String),
     #[error(transparent)]
     Damaged(#[from] StoreError),
 }
 
-fn bucket(location: &str) -> Result<(Store, Place), String> {
+fn bucket(location: &str) -> Result<(Store, Place, Option<Directory>), String> {
     let (bucket, prefix) = location.split_once('/').unwrap_or((location, ""));
     // The library's own retries are turned off, because `persist` retries, hedges and counts the requests.
     let builder = bucket_from_environment(bucket).with_retry(RetryConfig { max_retries: 0, ..RetryConfig::default() });
+    // So is its time limit, which does not grow with a request's size.
+    let builder = builder.with_config(AmazonS3ConfigKey::Client(ClientConfigKey::Timeout), "1day");
     let bucket = builder.build().map_err(|error| error.to_string())?;
     let pages = Pages { bucket: Arc::new(bucket.clone()), root: prefix.into() };
     let store = Store::new(Arc::new(PrefixStore::new(bucket, prefix)), Some(pages), rand::random(), true);
-    Ok((store, Place::of_bucket(location)))
+    Ok((store, Place::of_bucket(location), None))
 }
 
 /// Configures access to a bucket from the `AWS_*` environment variables. If the endpoint starts with `http://`,
@@ -79,15 +89,14 @@ pub fn bucket_from_environment(name: &str) -> AmazonS3Builder {
     if plain { builder.with_allow_http(true) } else { builder }
 }
 
-fn directory(location: &str) -> Result<(Store, Place), String> {
+fn directory(location: &str) -> Result<(Store, Place, Option<Directory>), String> {
     if location.contains("://") {
         return Err("only s3:// is known".to_owned());
     }
-    std::fs::create_dir_all(location).map_err(|error| error.to_string())?;
-    let files = LocalFileSystem::new_with_prefix(location).map_err(|error| error.to_string())?.with_fsync(true);
+    let files = Directory::open(location).map_err(|error| error.to_string())?;
     let place = Place::of_directory(location.as_ref()).map_err(|error| error.to_string())?;
-    // A disk is not hedged: a second attempt could see the first one's file before it is synced.
-    Ok((Store::new(Arc::new(files), None, rand::random(), false), place))
+    // A disk is not hedged, since a second attempt would only queue behind the first.
+    Ok((Store::new(Arc::new(files.clone()), None, rand::random(), false), place, Some(files)))
 }
 
 /// Removes the permissions of "others" from a directory, because it will hold the cluster's secret and all its data.
@@ -110,16 +119,20 @@ pub struct Found {
     /// The store's format. `None` if the store is empty.
     pub format: Option<Format>,
     location: String,
+    directory: Option<Directory>,
 }
 
 impl Found {
     /// Inspects the store at `location`, without writing any object. If the store is down, this waits for it, so that
     /// nodes can start during an outage.
     pub async fn at(location: &str) -> Result<Found, OpenError> {
-        let (store, place) = (location.strip_prefix("s3://").map_or_else(|| directory(location), bucket))
+        let (store, place, directory) = (location.strip_prefix("s3://").map_or_else(|| directory(location), bucket))
             .map_err(|reason| OpenError::Unusable { location: location.to_owned(), reason })?;
         let (format, identity) = store.complaining(location, store.inspect(location)).await?;
-        Ok(Found { store, place, identity, format, location: location.to_owned() })
+        if let Some(identity) = &identity {
+            store.0.identity.get_or_init(|| identity.clone());
+        }
+        Ok(Found { store, place, identity, format, location: location.to_owned(), directory })
     }
 
     /// Gives the store this identity, unless it already has one. Returns the identity that the store ends up with,
@@ -136,7 +149,8 @@ impl Found {
             // A node of another build may have been first.
             self.put_format_in_use().await?;
             self.store.create(IDENTITY, &identity).await;
-            Ok(self.store.get(IDENTITY).await?.ok_or_else(|| StoreError::Missing(IDENTITY.to_owned()))?)
+            let found = self.store.get(IDENTITY).await?.ok_or_else(|| StoreError::Missing(IDENTITY.to_owned()))?;
+            Ok(self.store.0.identity.get_or_init(|| found).clone())
         };
         self.store.complaining(&self.location, claim).await
     }
@@ -159,9 +173,12 @@ impl Found {
         Ok(())
     }
 
-    /// Ends a restore: from now on this is the store of a new cluster.
+    /// Ends a restore: from now on this is the store of the cluster that was drawn when it was claimed. All attempts
+    /// write the same, so a late one changes nothing.
     pub async fn become_new_cluster(&self) {
-        self.store.set(IDENTITY, &Identity::of_new_cluster(self.place.clone())).await;
+        if let Some(Identity::Restoring { id, secret, home }) = self.store.0.identity.get().cloned() {
+            self.store.set(IDENTITY, &Identity::Cluster { id, secret, home }).await;
+        }
     }
 }
 
@@ -172,14 +189,19 @@ impl Store {
         version::put_in_use(found.format.unwrap_or(NEWEST));
         let location = location.to_owned();
         match found.claim(Identity::of_new_cluster(found.place.clone())).await? {
-            Identity::Cluster { id, secret, home } if home.is_same_as(&found.place) => {
-                found.store.0.cluster.get_or_init(|| (id, secret));
+            Identity::Cluster { home, .. } if home.is_same_as(&found.place) => {
+                if let Some(directory) = &found.directory {
+                    let stored = found.store.get_bytes(IDENTITY).await;
+                    directory.require_identity(stored.ok_or_else(|| OpenError::IdentityLost(location.clone()))?.into());
+                    found.store.check_identity().await?;
+                }
                 tokio::spawn(found.store.clone().follow_upgrade(location));
                 Ok(found.store)
             }
             Identity::Cluster { home, .. } => Err(OpenError::Copy { location, home }),
             Identity::Backup { .. } => Err(OpenError::Backup(location)),
-            Identity::Restoring => Err(OpenError::Restoring(location)),
+            Identity::Restoring { .. } => Err(OpenError::Restoring(location)),
+            Identity::Lost { .. } => Err(OpenError::IdentityLost(location)),
         }
     }
 
@@ -214,7 +236,17 @@ impl Store {
             // Another node may be starting too. It writes the marker first, so look for that again after the listing.
             format = Some(self.format(location).await?.ok_or_else(|| OpenError::Foreign(location.to_owned()))?);
         }
-        Ok((format, self.get(IDENTITY).await?))
+        if let Some(identity) = self.get(IDENTITY).await? {
+            return Ok((format, Some(identity)));
+        }
+        let mut owner = None;
+        for folder in FOLDERS_IN_USE {
+            if owner.is_none() {
+                self.scan(folder, |stored| owner = owner.or(split_stored_name(stored).1)).await;
+            }
+        }
+        // Another node may have claimed the store, and begun to use it, since the first look.
+        Ok((format, self.get(IDENTITY).await?.or(owner.map(|of| Identity::Lost { of }))))
     }
 
     /// The format that the store is in, if it has a marker. It is an error if this build does not know it.
@@ -247,15 +279,12 @@ impl Store {
         }
     }
 
-    /// The id of the cluster that owns this store. Anything that a node keeps outside the store, such as cached files,
-    /// must have this id in its name. It is zero unless the store came from [`Store::open`].
-    pub fn cluster_id(&self) -> ClusterId {
-        self.0.cluster.get().map(|(id, _)| *id).unwrap_or_default()
-    }
-
     /// The secret from which nodes derive their TLS keys. Anybody who can read the store has it.
     pub fn secret(&self) -> [u8; 32] {
-        self.0.cluster.get().expect("a node's store comes from `Store::open`").1
+        match self.0.identity.get() {
+            Some(Identity::Cluster { secret, .. }) => *secret,
+            _ => panic!("a node's store comes from `Store::open`"),
+        }
     }
 
     /// Checks that the store honours conditional creates, by creating one object twice. The log depends on them, so a

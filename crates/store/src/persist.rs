@@ -20,6 +20,9 @@ const HEDGE_AFTER_MIN: Duration = Duration::from_millis(30);
 const CROWD: u32 = 8;
 /// A request gets extra time for its size, at this assumed speed, before it is hedged.
 const BYTES_PER_SECOND_MIN: f64 = 20e6;
+/// Each time that an attempt is abandoned, later ones get four times as long, since the link may only be slow. That ends
+/// at the time that the request takes at this speed.
+const BYTES_PER_SECOND_SLOWEST: f64 = 10e3;
 const BACKOFF_MIN: Duration = Duration::from_millis(20);
 const BACKOFF_MAX: Duration = Duration::from_millis(500);
 
@@ -48,6 +51,10 @@ impl Lane {
         self.record.lock().expect("bookkeeping can't panic")
     }
 
+    pub fn is_hedged(&self) -> bool {
+        self.hedged
+    }
+
     pub fn requests(&self) -> u64 {
         self.record().requests
     }
@@ -63,16 +70,20 @@ impl Lane {
         F: Future<Output = object_store::Result<T>>,
     {
         let allowance = Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_MIN);
-        let attempt = || {
+        let (mut limit, limit_max) = (
+            ATTEMPT_TIMEOUT + 4 * allowance,
+            ATTEMPT_TIMEOUT + Duration::from_secs_f64(bytes as f64 / BYTES_PER_SECOND_SLOWEST),
+        );
+        let attempt = |limit| {
             self.record().requests += 1;
             let (started, request) = (Instant::now(), request());
-            async move { (timeout(ATTEMPT_TIMEOUT + 4 * allowance, request).await, started.elapsed()) }
+            async move { (timeout(limit, request).await, started.elapsed()) }
         };
         let _open = Arc::clone(&self.open);
         let crowd = 1 + Arc::strong_count(&self.open) as u32 / CROWD;
         let mut patience = (HEDGE_AFTER_MIN + 3 * self.record().typical + allowance) * crowd;
         let (mut attempts, mut backoff) = (FuturesUnordered::new(), BACKOFF_MIN);
-        attempts.push(attempt());
+        attempts.push(attempt(limit));
         let mut next = Instant::now() + patience;
         loop {
             let room = attempts.len() < if self.hedged { ATTEMPTS_MAX } else { 1 };
@@ -87,7 +98,10 @@ impl Lane {
                             return value;
                         }
                         Ok(Err(error)) => error.to_string(),
-                        Err(_) => format!("no answer in {took:.0?}"),
+                        Err(_) => {
+                            limit = limit.max(took * 4).min(limit_max);
+                            format!("no answer in {took:.0?}")
+                        }
                     };
                     if self.record().trouble.replace(format!("the store is failing: {error}")).is_none() {
                         tracing::warn!(error, "a store request failed; retrying");
@@ -96,11 +110,29 @@ impl Lane {
                     backoff = (backoff * 2).min(BACKOFF_MAX);
                 }
                 () = sleep_until(next), if room => {
-                    attempts.push(attempt());
+                    attempts.push(attempt(limit));
                     patience = (patience * 2).min(ATTEMPT_TIMEOUT);
                     next = Instant::now() + patience;
                 }
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// It also covers `slow_upload_wedges_gateway`.
+    #[tokio::test(start_paused = true)]
+    async fn slow_backup_never_ends() {
+        for (hedged, seconds) in [(true, 48), (false, 48), (true, 1000)] {
+            let (lane, takes) = (Lane::new(hedged), Duration::from_secs(seconds));
+            let upload = || async {
+                tokio::time::sleep(takes).await;
+                Ok(())
+            };
+            timeout(3 * takes, lane.persist(48_000_000, upload)).await.expect("a slow upload ends");
         }
     }
 }

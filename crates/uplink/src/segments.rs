@@ -101,10 +101,20 @@ impl Segments {
             }
             let store = self.store.clone();
             let write = async move {
-                if segment.size() > 0 {
-                    store.put(segment).await;
+                if segment.size() == 0 {
+                    return batches;
                 }
-                batches
+                // Later segments wait for this one, so it is given up once nobody else does.
+                let abandoned = async {
+                    for (_, waiter) in &mut batches {
+                        waiter.reply.closed().await;
+                    }
+                };
+                tokio::select! {
+                    biased;
+                    () = store.put(segment) => batches,
+                    () = abandoned => Vec::new(),
+                }
             };
             self.in_flight.push_back(write.boxed());
             self.next_start = now + SEGMENT_INTERVAL;
@@ -123,5 +133,34 @@ impl Segments {
             self.waiting_bytes -= upload.bytes();
             waiter.tell(Err(Unanswered::NoLeader));
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use freshet_protocol::work::Operation;
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use tokio::sync::oneshot;
+    use tokio::time::timeout;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn slow_upload_wedges_gateway() {
+        let stalled = ThrottleConfig { wait_put_per_call: Duration::from_secs(1_000_000), ..ThrottleConfig::default() };
+        let mut segments = Segments::new(Store::over(Arc::new(ThrottledStore::new(InMemory::new(), stalled)), 0));
+        let (table, altered, slices) = (Default::default(), Default::default(), vec![(Block::pack(b"rows"), 1)]);
+        let write = Write { table, altered, operation: Operation::Insert, slices, newest: None };
+        let (reply, producer) = oneshot::channel();
+        segments.push(Upload::of(None, write), Waiter { reply, _room: None }, Instant::now());
+        segments.start(Epoch(1), Instant::now());
+        assert!(timeout(Duration::from_secs(60), segments.durable()).await.is_err());
+
+        drop(producer);
+        let offered = timeout(Duration::from_secs(1), segments.durable()).await.expect("the upload is given up");
+        assert!(offered.is_some_and(|batches| batches.is_empty()));
     }
 }

@@ -82,7 +82,7 @@ pub(crate) struct Worker {
     pub store_served: Instant,
     pub exit: bool,
     /// Since when the engine has been lost.
-    lost_since: Option<Instant>,
+    pub lost_since: Option<Instant>,
 }
 
 /// Why [`run`] has returned.

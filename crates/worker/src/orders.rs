@@ -37,6 +37,7 @@ impl Worker {
             (Order::Mirror(sources), _) => self.mirror(&sources),
             (Order::Arrange(groups), _) => self.arrangement.regroup(&groups),
             (Order::Drain, _) => self.progress.draining = true,
+            (Order::Restart, _) => _ = self.lost_since.get_or_insert_with(Instant::now),
             (Order::Exit, _) => self.exit = true,
             (Order::Tick { stamp, .. }, _) => self.leader_tick = Some((stamp, Instant::now())),
             (Order::Rest | Order::Run(_) | Order::Save(_), _) => {}

@@ -16,7 +16,7 @@ use std::time::Duration;
 use freshet_protocol::gateway::Verdict;
 use freshet_protocol::status::{Timings, Usage};
 use freshet_protocol::version::{self, Format};
-use freshet_protocol::{DEFAULT_POOL, Epoch, Extent, Message, Name, Peer, Term, Timestamp};
+use freshet_protocol::{DEFAULT_POOL, Extent, Message, Name, Peer, Term, Timestamp};
 use tokio::time::Instant;
 
 use crate::Config;
@@ -196,8 +196,7 @@ impl Leader {
             Response::KeepSilent => return None,
         }
         let mut records = Vec::new();
-        let oldest = self.ledger.epochs.front().map_or(Epoch(u64::MAX), |work| work.epoch);
-        let page = self.page.take().filter(|page| page.last >= oldest);
+        let page = self.page.take().filter(|page| self.ledger.is_next_page(page));
         records
             .extend(page.filter(|page| !self.sealer.is_too_old(page.extent.object, &self.ledger)).map(Record::Paged));
         let strictest = &self.pools[&self.strictest_pool(now).name].admission;
@@ -214,7 +213,13 @@ impl Leader {
     fn entry(&mut self, now: Instant, records: Vec<Record>) -> Entry {
         self.promised = std::mem::take(&mut self.sealer.verdicts);
         self.proposed = now;
-        Entry { term: self.term, leader: self.config.name.clone(), nonce: self.nonce, records }
+        Entry {
+            term: self.term,
+            leader: self.config.name.clone(),
+            nonce: self.nonce,
+            follows: self.ledger.last_nonce,
+            records,
+        }
     }
 
     pub fn committed(&mut self, now: Instant, entry: &Entry) {
@@ -238,7 +243,7 @@ impl Leader {
                     self.announce_epoch();
                 }
                 Record::Pool(name, record) => self.pool_committed(now, name, record),
-                Record::Paged(_) | Record::Yielding(_) => {}
+                Record::Paged(_) | Record::Yielding(_) | Record::Interrupted => {}
             }
         }
         for pool in self.pools.values_mut() {

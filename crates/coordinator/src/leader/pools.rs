@@ -6,10 +6,10 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use freshet_protocol::control::{Identity, Report};
+use freshet_protocol::control::{Identity, Order, Report};
 use freshet_protocol::gateway::PoolSettings;
 use freshet_protocol::results::Failure;
-use freshet_protocol::{DEFAULT_POOL, Epoch, Name, Peer};
+use freshet_protocol::{DEFAULT_POOL, Epoch, Message, Name, Peer};
 use tokio::time::Instant;
 
 use super::Leader;
@@ -34,6 +34,10 @@ impl Leader {
             let pool = self.pools.values_mut().find(|pool| pool.steering.roster.knows(peer));
             return pool.is_some_and(|pool| pool.report(now, &self.ledger.pool(&pool.name), peer, report));
         };
+        if self.ledger.distrusted_workers.contains(&identity.incarnation) {
+            self.outbox.push((peer.clone(), Message::Order(self.term, Order::Restart)));
+            return true;
+        }
         let (worker, own) = (identity.name.clone(), identity.pool.clone());
         let has_namesake = self.pools.values().filter(|pool| pool.name != own).any(|pool| {
             let roster = &pool.steering.roster;

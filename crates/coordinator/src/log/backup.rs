@@ -6,7 +6,7 @@
 //! - A snapshot is written after all objects that it refers to, so an interrupted backup leaves the last one intact.
 //! - The cluster knows nothing of a backup, and goes on collecting. If an object is gone before it has been copied,
 //!   the backup moves on to a newer ledger, which does not need it.
-//! - Every object is verified as it is copied. A restore verifies all of them before it writes anything.
+//! - Every object is verified, whether it is copied or the backup has it already. A restore verifies all of them before it writes anything.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -22,6 +22,10 @@ use crate::Config;
 
 /// Objects in flight. Each is held in memory whole.
 const COPIES_MAX: usize = 8;
+/// A restored cluster's epochs begin at least this far beyond the backup's, which is years of the original's epochs.
+const EPOCH_GAP_MIN: u64 = 1_000_000_000;
+/// The number of a restored cluster's first entry. All restores into a store compete for the snapshot of that number.
+const RESTORED_NEXT_ENTRY: u64 = 1;
 
 /// Why there is no backup, or no restored store.
 #[derive(Debug, thiserror::Error)]
@@ -32,6 +36,8 @@ pub enum BackupError {
     Occupied(String),
     #[error("the backup is newer than the store, which must be an old copy. Give an empty directory or prefix")]
     Ahead,
+    #[error("another restore into {0} has finished first, and the store holds what that one restored")]
+    Overtaken(String),
     #[error("{location} can't be restored, because {}. Nothing was written", flaw(.error))]
     Unsound { location: String, error: StoreError },
     #[error(transparent)]
@@ -45,7 +51,7 @@ fn flaw(error: &StoreError) -> String {
     match error {
         StoreError::Missing(path) => format!("it lacks the object {path}"),
         StoreError::Damaged { path, reason } => format!("its object {path} is damaged ({reason})"),
-        StoreError::OtherFormat { .. } => error.to_string(),
+        StoreError::OtherFormat { .. } | StoreError::Replaced(_) => error.to_string(),
     }
 }
 
@@ -63,48 +69,37 @@ pub struct Copied {
 
 /// Brings the backup at `to` up to date with the store at `from`. It then holds every batch acknowledged before the call.
 ///
-/// With `verify`, it also reads the objects that the backup has already, and replaces those that are damaged.
-pub async fn back_up(from: &str, to: &str, verify: bool) -> Result<Copied, BackupError> {
+/// It also reads the objects that the backup has already, and replaces those that are damaged.
+pub async fn back_up(from: &str, to: &str) -> Result<Copied, BackupError> {
     let (source, cluster) = open_source(from).await?;
     let (backup, purpose) = (Found::at(to).await?, Identity::Backup { of: cluster });
     if backup.place == source.place || backup.claim(purpose.clone()).await? != purpose {
         return Err(BackupError::Occupied(to.to_owned()));
     }
     backup.raise_format(source.format.expect("it has an identity")).await?;
-    let damaged = if verify { damaged_objects(&backup.store).await } else { BTreeSet::new() };
-    extend(&usual_config(), &source.store, &backup.store, &damaged).await
+    extend_backup(&usual_config(), &source.store, &backup.store).await
 }
 
-async fn all_objects(store: &Store) -> BTreeSet<ObjectKey> {
-    let mut objects = BTreeSet::new();
+/// The objects of a store that are as they were written, and the number of the others.
+async fn sound_objects(store: &Store) -> (BTreeSet<ObjectKey>, u64) {
+    let mut objects = Vec::new();
     for kind in Kind::ALL {
         objects.extend(store.list_objects(kind).await);
     }
-    objects
-}
-
-async fn damaged_objects(store: &Store) -> BTreeSet<ObjectKey> {
-    let verify = |key| async move { store.verify_object(key).await.is_err().then_some(key) };
-    let outcomes = stream::iter(all_objects(store).await).map(verify).buffer_unordered(COPIES_MAX);
-    outcomes.filter_map(std::future::ready).collect().await
+    let verify = |key| async move { store.verify_object(key).await.is_ok().then_some(key) };
+    let count = objects.len();
+    let outcomes = stream::iter(objects).map(verify).buffer_unordered(COPIES_MAX);
+    let sound: BTreeSet<_> = outcomes.filter_map(std::future::ready).collect().await;
+    let damaged = (count - sound.len()) as u64;
+    (sound, damaged)
 }
 
 /// As [`back_up`], between stores that are known to be fit for it. `config` is that of the cluster's coordinators.
 pub async fn extend_backup(config: &Config, from: &Store, to: &Store) -> Result<Copied, BackupError> {
-    extend(config, from, to, &BTreeSet::new()).await
-}
-
-/// The `damaged` objects of the backup count as absent.
-async fn extend(
-    config: &Config,
-    from: &Store,
-    to: &Store,
-    damaged: &BTreeSet<ObjectKey>,
-) -> Result<Copied, BackupError> {
     let log = log_of(config, to);
     let earlier = log.numbers(SNAPSHOTS).await;
-    let present = &all_objects(to).await - damaged;
-    let (ledger, copied) =
+    let (present, damaged) = sound_objects(to).await;
+    let (mut ledger, copied) =
         visit_live_objects(config, from, present, async |key| from.copy_object(key, to).await).await?;
     if ledger.next_entry == 0 {
         return Err(BackupError::NothingToCopy);
@@ -112,14 +107,16 @@ async fn extend(
     if earlier.last() > Some(&ledger.next_entry) {
         return Err(BackupError::Ahead);
     }
+    ledger.last_nonce = None;
+    to.check_identity().await?;
     to.set(&path(SNAPSHOTS, ledger.next_entry), &ledger).await;
 
     let older = earlier.into_iter().filter(|number| *number < ledger.next_entry);
     to.delete(older.map(|number| path(SNAPSHOTS, number)).collect()).await;
     let mut collector = Collector::new(log, config.orphan_epochs);
     collector.collect(&ledger).await?;
-    collector.delete_garbage().await;
-    Ok(Copied { damaged: damaged.len() as u64, ..copied })
+    collector.delete_garbage().await?;
+    Ok(Copied { damaged, ..copied })
 }
 
 /// Makes `to` the store of a new cluster, from a backup or from any other copy of a store. `now` is the time of day.
@@ -132,33 +129,35 @@ pub async fn restore(from: &str, to: &str, now: Timestamp) -> Result<Copied, Bac
         return Err(BackupError::NothingToCopy);
     }
     let restored = Found::at(to).await?;
-    if restored.claim(Identity::Restoring).await? != Identity::Restoring {
+    if !matches!(restored.claim(Identity::of_new_restore(restored.place.clone())).await?, Identity::Restoring { .. }) {
         return Err(BackupError::Occupied(to.to_owned()));
     }
     restored.raise_format(source.format.expect("it has an identity")).await?;
-    // An earlier attempt may have got as far as its snapshot.
-    let stale = log_of(&config, &restored.store).numbers(SNAPSHOTS).await;
-    restored.store.delete(stale.into_iter().map(|number| path(SNAPSHOTS, number)).collect()).await;
 
     // What an earlier attempt left may be of another backup, but an object's key names its contents for good.
-    let present = all_objects(&restored.store).await;
+    let (present, _) = sound_objects(&restored.store).await;
     let copy = async |key| source.store.copy_object(key, &restored.store).await;
     let (mut ledger, copied) = visit_live_objects(&config, &source.store, present, copy).await?;
     ledger.begin_new_cluster(now);
-    restored.store.set(&path(SNAPSHOTS, ledger.next_entry), &ledger).await;
-    restored.become_new_cluster().await;
-    Ok(copied)
+    // The first snapshot decides between attempts. One that loses still ends the restore, in case the winner has died.
+    let overtaken = || BackupError::Overtaken(to.to_owned());
+    restored.store.check_identity().await.map_err(|_| overtaken())?;
+    let is_first = restored.store.create(&path(SNAPSHOTS, ledger.next_entry), &ledger).await;
+    if restored.store.check_identity().await.is_ok() {
+        restored.become_new_cluster().await;
+    }
+    if is_first { Ok(copied) } else { Err(overtaken()) }
 }
 
 async fn open_source(location: &str) -> Result<(Found, ClusterId), BackupError> {
     let source = Found::at(location).await?;
     match source.identity {
-        Some(Identity::Cluster { id, .. } | Identity::Backup { of: id }) => {
+        Some(Identity::Cluster { id, .. } | Identity::Backup { of: id } | Identity::Lost { of: id }) => {
             // So that the copy is in the same format, and the build that made the original can run on it.
             source.put_format_in_use().await?;
             Ok((source, id))
         }
-        Some(Identity::Restoring) | None => Err(BackupError::NothingToCopy),
+        Some(Identity::Restoring { .. }) | None => Err(BackupError::NothingToCopy),
     }
 }
 
@@ -179,7 +178,7 @@ async fn visit_live_objects(
     visit: impl AsyncFn(ObjectKey) -> Result<u64, StoreError>,
 ) -> Result<(Ledger, Copied), StoreError> {
     let log = log_of(config, from);
-    let mut collector = Collector::new(log.clone(), config.orphan_epochs);
+    let collector = Collector::new(log.clone(), config.orphan_epochs);
     let (mut copied, mut vanished) = (Copied::default(), Vec::new());
     loop {
         let ledger = log.load().await?;
@@ -231,13 +230,15 @@ impl Ledger {
     ///
     /// The original goes on counting epochs, and its subscribers may come here with any of them. So the newest epoch
     /// gets the number of milliseconds since 1970, which no cluster that began earlier will ever reach: each seals far
-    /// fewer than 1,000 epochs a second. All other epochs are forgotten, and who resumes from one gets a snapshot.
+    /// fewer than 1,000 epochs a second. But the original may have been restored itself, by a clock that was ahead, so
+    /// the number is also far beyond the backup's, by a distance that differs between restores. All other epochs are forgotten, and who resumes from one gets a snapshot.
     ///
     /// To a worker it is as if many empty epochs had come just before its checkpoint. So epochs that are only recalled
     /// as being in the past keep their numbers, as do all that are stored outside the ledger.
-    fn begin_new_cluster(&mut self, now: Timestamp) {
+    pub(super) fn begin_new_cluster(&mut self, now: Timestamp) {
         let newest = self.sealed();
-        let shift = (now.0.max(0) as u64 / 1000).saturating_sub(newest.epoch.0);
+        let millis = now.0.max(0) as u64 / 1000;
+        let shift = millis.saturating_sub(newest.epoch.0).max(EPOCH_GAP_MIN + millis % EPOCH_GAP_MIN);
         let oldest_unpaged = self.epochs.front().map_or(newest.epoch.next(), |work| work.epoch);
         let renumber = |epoch: Epoch| Epoch(epoch.0 + shift);
         // Pages keep their numbers, so only what points beyond them changes.
@@ -262,6 +263,6 @@ impl Ledger {
             let Members { workers, owners, topology, .. } = Members::default();
             pool.members = Arc::new(Members { workers, owners, topology, ..Members::clone(&pool.members) });
         }
-        self.yielded = None;
+        (self.next_entry, self.last_nonce, self.yielded) = (RESTORED_NEXT_ENTRY, None, None);
     }
 }

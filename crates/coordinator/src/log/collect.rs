@@ -2,29 +2,51 @@
 //!
 //! It judges by any durable ledger, however old, and needs no leadership: what a ledger does not refer to, and is too
 //! old to be named later, no later ledger refers to either.
+//!
+//! A table may retain more segments than a coordinator can hold the names of. So a listing is only counted, by the
+//! *window* of epochs in which each segment was born, and a bounded number of names is compared with the history's
+//! pages. A window whose segments were all needed is *settled*: its names are passed over until their count changes,
+//! or what its pages retain.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
 
 use freshet_protocol::index::Index;
-use freshet_protocol::{Epoch, Extent, Kind, ObjectKey, TableId, Timestamp};
-use freshet_store::StoreError;
+use freshet_protocol::{Epoch, Extent, Kind, ObjectKey};
+use freshet_store::{Listed, StoreError};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use super::{Ledger, Log, Page, PageRef, history};
+use super::{Ledger, Log, Page, PageRef, Position};
 
-/// Indexes read at once.
+/// Indexes or pages read at once.
 const READS_MAX: usize = 16;
+/// The most objects of one kind that a round judges, which takes about 10 MB. Half are the newest, and half
+/// are those before [`Collector::cursor`]. So recent garbage goes soon, and the rest in the end.
+const CANDIDATES_MAX: usize = 200_000;
+/// Objects deleted after one check that the store is still the cluster's.
+const DELETIONS_MAX: usize = 5000;
+const WINDOW_EPOCHS: u64 = 64;
 
 pub struct Collector {
     log: Log,
     orphan_epochs: u64,
-    /// The segments that each page refers to, so that a page is read only once.
-    pages: BTreeMap<Extent, BTreeSet<(ObjectKey, TableId, Timestamp)>>,
-    /// Found in the last round.
+    pub(super) candidates_max: usize,
+    settled: BTreeMap<u64, Settled>,
+    /// The oldest segment that the last round judged, if it left older ones for later.
+    cursor: Option<ObjectKey>,
+    /// Found in the last round, by a ledger that ended at `judged_at`.
     garbage: Vec<ObjectKey>,
+    strays: Vec<String>,
+    judged_at: Option<Position>,
 }
 
-/// What a ledger keeps alive.
+struct Settled {
+    segments: u64,
+    /// See [`retention_digests`].
+    digest: u64,
+}
+
+/// What a ledger keeps alive, apart from the segments in its pages.
 struct Live {
     /// Those that it refers to.
     objects: BTreeSet<ObjectKey>,
@@ -32,44 +54,137 @@ struct Live {
     merging_since: Option<Epoch>,
 }
 
+fn window_of(born: Epoch) -> u64 {
+    born.0 / WINDOW_EPOCHS
+}
+
+/// For each of these windows, a number that changes whenever the pages let go of a segment that was born in it. It is
+/// `None` while the window's segments are passing their retention one by one.
+fn retention_digests(ledger: &Ledger, windows: impl Iterator<Item = u64>) -> BTreeMap<u64, Option<u64>> {
+    let mut digests: BTreeMap<_, _> = windows.map(|window| (window, Some(0u64))).collect();
+    for page in ledger.pages.iter().filter(|page| !page.born.is_empty()) {
+        let (mut hasher, mut is_expiring) = (DefaultHasher::new(), false);
+        for (table, _) in &page.rows {
+            let is_retained = ledger.retains(*table, page.time);
+            (page.extent, table, is_retained).hash(&mut hasher);
+            is_expiring |= is_retained != ledger.retains(*table, page.first_time);
+        }
+        for (_, digest) in digests.range_mut(window_of(page.born.start)..=window_of(page.born.end)) {
+            *digest = digest.filter(|_| !is_expiring).map(|digest| digest.wrapping_add(hasher.finish()));
+        }
+    }
+    digests
+}
+
 impl Collector {
     pub fn new(log: Log, orphan_epochs: u64) -> Collector {
-        Collector { log, orphan_epochs, pages: BTreeMap::new(), garbage: Vec::new() }
+        let (settled, cursor, garbage, strays, judged_at) = Default::default();
+        Collector { log, orphan_epochs, candidates_max: CANDIDATES_MAX, settled, cursor, garbage, strays, judged_at }
     }
 
-    /// The first half of a round. It only deletes, so it frees space also in a store that is full.
+    /// Deletes what the last round found, and looks for more. It writes nothing, so it also works in a full store.
     pub async fn collect(&mut self, ledger: &Ledger) -> Result<(), StoreError> {
-        let store = self.log.store.clone();
-        self.delete_garbage().await;
-        let Live { objects: live, merging_since } = self.survey(ledger).await?;
+        self.delete_garbage().await?;
+        self.judged_at = Some(ledger.position());
+        let live = self.survey(ledger).await?;
+        let digests = retention_digests(ledger, self.settled.keys().copied());
+        self.settled.retain(|window, settled| digests[window] == Some(settled.digest));
         for kind in Kind::ALL {
-            let can_still_be_named = |key: &ObjectKey| match kind {
-                Kind::State => key.born > ledger.oldest_checkpoint() || merging_since.is_some_and(|it| key.born >= it),
-                _ => key.born.0 + self.orphan_epochs >= ledger.sealed().epoch.0,
-            };
-            let found = store.list_objects(kind).await;
-            self.garbage.extend(found.into_iter().filter(|key| !live.contains(key) && !can_still_be_named(key)));
+            self.find_garbage(kind, ledger, &live).await?;
         }
         Ok(())
     }
 
-    /// Deletes what the last call of [`Collector::collect`] found.
-    pub async fn delete_garbage(&mut self) {
-        self.log.store.delete(self.garbage.drain(..).map(|key| key.to_string()).collect()).await;
+    async fn find_garbage(&mut self, kind: Kind, ledger: &Ledger, live: &Live) -> Result<(), StoreError> {
+        let can_still_be_named = |born: Epoch| match kind {
+            Kind::State => born > ledger.oldest_checkpoint() || live.merging_since.is_some_and(|since| born >= since),
+            _ => born.0 + self.orphan_epochs >= ledger.sealed().epoch.0,
+        };
+        let (mut halves, mut counts) = ([BTreeSet::new(), BTreeSet::new()], BTreeMap::<u64, u64>::new());
+        let (cursor, mut cuts) = (self.cursor.filter(|cursor| cursor.kind == kind), [None; 2]);
+        // The windows with an object that this round does not compare with the pages, or that is garbage.
+        let mut unsettled = BTreeSet::new();
+        let sort = |listed| match listed {
+            Listed::Stray(name) if self.strays.len() < self.candidates_max => self.strays.push(name),
+            Listed::Stray(_) => {}
+            Listed::Own(key) => {
+                let window = window_of(key.born);
+                *counts.entry(window).or_default() += 1;
+                if can_still_be_named(key.born) || live.objects.contains(&key) {
+                    unsettled.insert(window);
+                } else if kind != Kind::Segment || !self.settled.contains_key(&window) {
+                    let half = usize::from(Some(key) < cursor);
+                    halves[half].insert(key);
+                    if halves[half].len() > self.candidates_max / 2 {
+                        unsettled.extend(halves[half].pop_first().map(|oldest| window_of(oldest.born)));
+                        cuts[half] = halves[half].first().copied();
+                    }
+                }
+            }
+        };
+        self.log.store.scan_objects(kind, sort).await;
+        let mut candidates: BTreeSet<_> = halves.into_iter().flatten().collect();
+        if kind == Kind::Segment {
+            self.cursor = cuts[1].or(cuts[0]);
+            let first_key = |born| ObjectKey { kind, born, nonce: 0 };
+            let may_have_candidate = |page: &&PageRef| {
+                candidates.range(first_key(page.born.start)..first_key(page.born.end)).next().is_some()
+            };
+            let pages = ledger.pages.iter().filter(may_have_candidate).map(|page| page.extent).collect();
+            self.visit_retained(ledger, pages, |key| _ = candidates.remove(&key)).await?;
+            unsettled.extend(candidates.iter().map(|key| window_of(key.born)));
+
+            // A count changes if an upload lands late. The next round then looks at that window's names.
+            let changed = self.settled.extract_if(.., |window, it| counts.get(window) != Some(&it.segments));
+            unsettled.extend(changed.map(|(window, _)| window));
+            let digests = retention_digests(ledger, counts.keys().copied().filter(|it| !unsettled.contains(it)));
+            let settle = |(window, digest): (u64, Option<u64>)| {
+                Some((window, Settled { segments: counts[&window], digest: digest? }))
+            };
+            self.settled.extend(digests.into_iter().filter_map(settle));
+        }
+        self.garbage.extend(candidates);
+        Ok(())
     }
 
-    /// The second half: shortens the log, and gives a page of history for it to name.
-    pub async fn compact(&self, ledger: &Ledger) -> Option<PageRef> {
-        self.log.compact(ledger).await;
-        history::write_page(&self.log.store, ledger, self.log.block_entries / 2).await
+    /// Deletes what the last call of [`Collector::collect`] found, unless the store has been replaced.
+    pub async fn delete_garbage(&mut self) -> Result<(), StoreError> {
+        let (garbage, strays) = (std::mem::take(&mut self.garbage), std::mem::take(&mut self.strays));
+        let store = &self.log.store;
+        let mut names = garbage.into_iter().map(|key| store.stored_name(key)).chain(strays).peekable();
+        while let Some(position) = self.judged_at.filter(|_| names.peek().is_some()) {
+            self.log.check(position).await?;
+            store.delete_stored(names.by_ref().take(DELETIONS_MAX).collect()).await;
+        }
+        Ok(())
     }
 
     /// Every object that the ledger refers to, directly or not. A backup copies exactly these.
-    pub async fn live(&mut self, ledger: &Ledger) -> Result<BTreeSet<ObjectKey>, StoreError> {
-        Ok(self.survey(ledger).await?.objects)
+    pub async fn live(&self, ledger: &Ledger) -> Result<BTreeSet<ObjectKey>, StoreError> {
+        let mut objects = self.survey(ledger).await?.objects;
+        let pages = ledger.pages.iter().map(|page| page.extent).collect();
+        self.visit_retained(ledger, pages, |key| _ = objects.insert(key)).await?;
+        Ok(objects)
     }
 
-    async fn survey(&mut self, ledger: &Ledger) -> Result<Live, StoreError> {
+    /// Calls `visit` for each segment that a table retains in these pages.
+    async fn visit_retained(
+        &self,
+        ledger: &Ledger,
+        pages: Vec<Extent>,
+        mut visit: impl FnMut(ObjectKey),
+    ) -> Result<(), StoreError> {
+        let mut pages = stream::iter(pages).map(|page| self.log.store.read_value::<Page>(page)).buffered(READS_MAX);
+        while let Some(page) = pages.try_next().await? {
+            for past in page {
+                let retained = past.inputs.iter().filter(|input| ledger.retains(input.table, past.time));
+                retained.for_each(|input| visit(input.slice.extent.object));
+            }
+        }
+        Ok(())
+    }
+
+    async fn survey(&self, ledger: &Ledger) -> Result<Live, StoreError> {
         let store = &self.log.store;
         let parts: Vec<Extent> =
             ledger.pools().flat_map(|pool| &pool.checkpoint.parts).map(|(_, index)| *index).collect();
@@ -90,21 +205,7 @@ impl Collector {
             live.extend(work.all_inputs().map(|input| input.slice.extent.object));
         }
         live.extend(ledger.pools().flat_map(|pool| pool.held.inputs()).map(|input| input.slice.extent.object));
-        let mut known = std::mem::take(&mut self.pages);
-        for page in &ledger.pages {
-            let segments = match known.remove(&page.extent) {
-                Some(segments) => segments,
-                None => segments_of(&store.read_value(page.extent).await?),
-            };
-            live.insert(page.extent.object);
-            live.extend(segments.iter().filter(|(_, table, time)| ledger.retains(*table, *time)).map(|(key, ..)| key));
-            self.pages.insert(page.extent, segments);
-        }
+        live.extend(ledger.pages.iter().map(|page| page.extent.object));
         Ok(Live { objects: live, merging_since })
     }
-}
-
-fn segments_of(page: &Page) -> BTreeSet<(ObjectKey, TableId, Timestamp)> {
-    let inputs = page.iter().flat_map(|past| past.inputs.iter().map(|input| (input, past.time)));
-    inputs.map(|(input, time)| (input.slice.extent.object, input.table, time)).collect()
 }

@@ -22,6 +22,8 @@ pub struct Entry {
     pub leader: Name,
     /// Drawn for each term, so that a leader recognises an entry of its own that landed although the write failed.
     pub nonce: u64,
+    /// The nonce of the entry before it, as in [`Ledger::last_nonce`](super::Ledger::last_nonce).
+    pub follows: Option<u64>,
     /// None, if the entry only shows that its leader is alive.
     pub records: Vec<Record>,
 }
@@ -35,6 +37,8 @@ pub enum Record {
     Paged(PageRef),
     /// The leader can reach only this much of its cluster, and falls silent so that a standby can try.
     Yielding(Reach),
+    /// For a while, something else stood in the store's place. Objects that were written meanwhile are not in this store.
+    Interrupted,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -2,6 +2,7 @@
 //! small however long the history is.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Arc;
 
 use freshet_protocol::gateway::Retained;
@@ -15,13 +16,23 @@ use super::Ledger;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PageRef {
     pub extent: Extent,
+    /// Its first epoch, and that epoch's time.
+    pub first: Epoch,
+    pub first_time: Timestamp,
     /// Its last epoch, and that epoch's time.
     pub last: Epoch,
     pub time: Timestamp,
     pub rows: Vec<(TableId, u64)>,
+    /// The segments that it refers to were born in these epochs.
+    pub born: Range<Epoch>,
 }
 
 impl Ledger {
+    /// Whether the page begins where the last one ended. One that was made before the last was logged does not.
+    pub fn is_next_page(&self, page: &PageRef) -> bool {
+        self.epochs.front().is_some_and(|oldest| oldest.epoch == page.first)
+    }
+
     /// Where the inputs are that a table retains now. `None` if there is no such table.
     pub fn retained(&self, id: TableId) -> Option<Retained> {
         let (table, sealed) = (self.tables.get(&id)?, self.sealed());
@@ -45,14 +56,17 @@ pub async fn write_page(store: &Store, ledger: &Ledger, epochs_min: u64) -> Opti
     let past = ledger.epochs.iter().take_while(|work| work.epoch <= checkpoint);
     let mut page: Page = past.map(|work| PastEpoch::from(&**work)).collect();
     let (last, time) = page.last().filter(|_| page.len() as u64 >= epochs_min).map(|past| (past.epoch, past.time))?;
+    let (first, first_time) = (page[0].epoch, page[0].time);
     let mut rows = BTreeMap::new();
     for past in &mut page {
         past.inputs.retain(|input| ledger.retains(input.table, past.time));
         past.inputs.iter().for_each(|input| *rows.entry(input.table).or_default() += u64::from(input.slice.rows));
     }
     page.retain(|past| !past.inputs.is_empty());
+    let births = || page.iter().flat_map(|past| &past.inputs).map(|input| input.slice.extent.object.born);
+    let born = births().min().unwrap_or_default()..births().max().map(Epoch::next).unwrap_or_default();
     let mut object = store.object(Kind::History, ledger.sealed().epoch);
     let extent = object.push(Block::of(&page));
     store.put(object).await;
-    Some(PageRef { extent, last, time, rows: rows.into_iter().collect() })
+    Some(PageRef { extent, first, first_time, last, time, rows: rows.into_iter().collect(), born })
 }

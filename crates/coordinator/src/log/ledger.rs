@@ -1,6 +1,6 @@
 //! What the log adds up to. Every coordinator that has read the same entries has the same ledger.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use freshet_protocol::gateway::{PoolRules, Sealed, TableRules};
@@ -19,6 +19,13 @@ const RECENT_EPOCHS_MAX: usize = 2000;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ledger {
     pub next_entry: u64,
+    /// The nonce of the last entry. It is `None` if the store is not meant to have that entry: before the first one, and
+    /// in a snapshot that a backup or a restore wrote.
+    pub last_nonce: Option<u64>,
+    /// After a [`Record::Interrupted`], the log names no segment or catalog that was born before this epoch, and no
+    /// checkpoint of the workers with these incarnations.
+    pub trusted_since: Epoch,
+    pub distrusted_workers: BTreeSet<u64>,
     pub term: Term,
     pub leader: Name,
     /// What the last leader to write more than its first entry could reach, if it then yielded.
@@ -95,6 +102,7 @@ impl Ledger {
     pub fn apply(&mut self, entry: &Entry) {
         assert!(entry.term >= self.term, "entry {} goes back to term {}", self.next_entry, entry.term);
         self.next_entry += 1;
+        self.last_nonce = Some(entry.nonce);
         self.yielded.take_if(|_| entry.term == self.term);
         self.term = entry.term;
         self.leader.clone_from(&entry.leader);
@@ -103,7 +111,13 @@ impl Ledger {
                 Record::Seal(seal) => self.seal(seal),
                 Record::Pool(name, record) => self.apply_to_pool(name, record),
                 Record::Yielding(reach) => self.yielded = Some(*reach),
+                Record::Interrupted => {
+                    self.trusted_since = self.sealed().epoch.next();
+                    let workers = self.pools().flat_map(|pool| &pool.members.workers);
+                    self.distrusted_workers = workers.map(|worker| worker.incarnation).collect();
+                }
                 Record::Paged(page) => {
+                    assert!(self.is_next_page(page), "pages neither overlap nor leave gaps");
                     self.epochs.retain(|work| work.epoch > page.last);
                     let mut pages = std::mem::take(&mut self.pages);
                     pages.push(page.clone());

@@ -3,6 +3,9 @@
 //! Deleting an entry would let a stalled writer create it again. So before a block of entries is deleted, a marker that
 //! is never deleted *retires* it, and nobody trusts an entry, read or written, until it has seen that its block was
 //! not retired afterwards. No clock is involved.
+//!
+//! Nor does anybody trust an entry unless the store has its cluster's identity, and the entry before it. So a log never
+//! goes on in a store that has been emptied, or replaced by an older copy.
 
 mod backup;
 mod collect;
@@ -11,15 +14,17 @@ mod held;
 mod history;
 mod ledger;
 mod pool;
+#[cfg(test)]
+mod tests;
 
 use freshet_store::{Store, StoreError};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, join, stream};
 
 pub use backup::{BackupError, Copied, back_up, extend_backup, restore};
 pub use collect::Collector;
 pub use entry::*;
 pub use freshet_protocol::work::{Page, PastEpoch};
-pub use history::PageRef;
+pub use history::{PageRef, write_page};
 pub use ledger::Ledger;
 pub use pool::{PoolLedger, PoolState};
 
@@ -31,6 +36,19 @@ const READ_AHEAD: usize = 32;
 
 fn path(folder: &str, number: u64) -> String {
     format!("{folder}/{number:016}")
+}
+
+/// Where a ledger ends.
+#[derive(Clone, Copy)]
+pub struct Position {
+    next_entry: u64,
+    last_nonce: Option<u64>,
+}
+
+impl Ledger {
+    pub fn position(&self) -> Position {
+        Position { next_entry: self.next_entry, last_nonce: self.last_nonce }
+    }
 }
 
 #[derive(Clone)]
@@ -49,15 +67,56 @@ impl Log {
         self.store.get::<()>(&path(RETIRED, number / self.block_entries)).await != Ok(None)
     }
 
-    /// Whether this is now the entry of that number. If not, somebody else leads.
-    pub async fn append(&self, number: u64, entry: &Entry) -> bool {
-        self.store.create(&path(ENTRIES, number), entry).await && !self.is_retired(number).await
+    /// Fails with [`StoreError::Replaced`] unless this is the store in which the log came as far as `position`. Damage
+    /// says nothing about that, and is left for whoever needs the object.
+    async fn check(&self, position: Position) -> Result<(), StoreError> {
+        let has_last_entry = async {
+            let Some(nonce) = position.last_nonce else { return Ok(()) };
+            let last = position.next_entry - 1;
+            match self.store.get::<Entry>(&path(ENTRIES, last)).await {
+                Ok(found) if found.as_ref().is_none_or(|it| it.nonce != nonce) && !self.is_retired(last).await => {
+                    Err(StoreError::Replaced(self.store.stored_name(path(ENTRIES, last))))
+                }
+                _ => Ok(()),
+            }
+        };
+        match join!(self.store.check_identity(), has_last_entry) {
+            (Err(error @ StoreError::Replaced(_)), _) => Err(error),
+            (_, outcome) => outcome,
+        }
+    }
+
+    /// Whether this is now the entry that follows `position`. If not, somebody else leads.
+    pub async fn append(&self, position: Position, entry: &Entry) -> Result<bool, StoreError> {
+        // Only the check after the write is needed for safety. This one keeps the entry out of an older copy, where it
+        // would follow a hole. In a bucket it would add a round trip to every acknowledgement.
+        if self.store.is_directory() {
+            self.check(position).await?;
+        }
+        let is_created = self.store.create(&path(ENTRIES, position.next_entry), entry).await;
+        let (is_retired, checked) = join!(self.is_retired(position.next_entry), self.check(position));
+        checked.map(|()| is_created && !is_retired)
+    }
+
+    /// Applies an entry that was read from the store.
+    fn apply(&self, ledger: &mut Ledger, entry: &Entry) -> Result<(), StoreError> {
+        if entry.follows != ledger.last_nonce {
+            let path = self.store.stored_name(path(ENTRIES, ledger.next_entry));
+            return Err(StoreError::Damaged { path, reason: "it belongs to another copy of the store" });
+        }
+        ledger.apply(entry);
+        Ok(())
+    }
+
+    fn missing_entry(&self, number: u64) -> StoreError {
+        StoreError::Missing(self.store.stored_name(path(ENTRIES, number)))
     }
 
     /// The newest snapshot, and the entries after it.
     pub async fn load(&self) -> Result<Ledger, StoreError> {
         loop {
-            let snapshot = self.numbers(SNAPSHOTS).await.last().copied();
+            let (snapshots, hint) = join!(self.numbers(SNAPSHOTS), self.store.leader());
+            let snapshot = snapshots.last().copied();
             let mut ledger = match snapshot {
                 Some(number) => match self.store.get(&path(SNAPSHOTS, number)).await? {
                     Some(ledger) => ledger,
@@ -68,14 +127,21 @@ impl Log {
             let first = ledger.next_entry;
             let end = self.numbers(ENTRIES).await.last().map_or(0, |last| last + 1);
             let read = |number| async move {
-                let path = path(ENTRIES, number);
-                self.store.get::<Entry>(&path).await?.ok_or(StoreError::Missing(path))
+                self.store.get::<Entry>(&path(ENTRIES, number)).await?.ok_or_else(|| self.missing_entry(number))
             };
             let entries: Vec<_> = stream::iter(first..end).map(read).buffered(READ_AHEAD).collect().await;
             if !self.is_retired(first).await {
+                // A log is never deleted up to its newest snapshot, so there may have been entries after it too.
+                if ledger.last_nonce.is_some() && end < first {
+                    return Err(self.missing_entry(first - 1));
+                }
                 // A hole must stop us: filling it would fork the log.
                 for entry in entries {
-                    ledger.apply(&entry?);
+                    self.apply(&mut ledger, &entry?)?;
+                }
+                // A leader publishes its address only after the first entry of its term.
+                if hint.is_some_and(|hint| hint.term > ledger.term) {
+                    return Err(self.missing_entry(ledger.next_entry));
                 }
                 return Ok(ledger);
             }
@@ -85,28 +151,36 @@ impl Log {
         }
     }
 
-    /// Applies what others have appended, and says whether there was any.
+    /// Applies what others have appended, and says whether there was any. The ledger never goes back.
     pub async fn follow(&self, ledger: &mut Ledger) -> Result<bool, StoreError> {
         let (first, mut entries) = (ledger.next_entry, Vec::new());
-        while let Some(entry) = self.store.get::<Entry>(&path(ENTRIES, first + entries.len() as u64)).await? {
-            entries.push(entry);
-            if entries.len() == READ_AHEAD {
-                break;
+        let is_at_end = loop {
+            match self.store.get::<Entry>(&path(ENTRIES, first + entries.len() as u64)).await {
+                Ok(None) => break true,
+                Ok(Some(entry)) if entries.len() + 1 < READ_AHEAD => entries.push(entry),
+                // A snapshot may cover an entry that is damaged.
+                _ => break false,
             }
-        }
-        if entries.len() == READ_AHEAD || self.is_retired(first).await {
-            *ledger = self.load().await?;
+        };
+        let (is_retired, checked) = join!(self.is_retired(first), self.check(ledger.position()));
+        checked?;
+        if is_at_end && !is_retired {
+            entries.iter().try_for_each(|entry| self.apply(ledger, entry))?;
         } else {
-            entries.iter().for_each(|entry| ledger.apply(entry));
+            let loaded = self.load().await?;
+            if loaded.next_entry < first {
+                return Err(StoreError::Replaced(self.store.stored_name(path(ENTRIES, first - 1))));
+            }
+            *ledger = loaded;
         }
         Ok(ledger.next_entry > first)
     }
 
     /// Stores a snapshot, and deletes what the one before it already covered.
-    async fn compact(&self, ledger: &Ledger) {
+    pub async fn compact(&self, ledger: &Ledger) {
         let snapshots = self.numbers(SNAPSHOTS).await;
         let covered = snapshots.last().copied().unwrap_or(0);
-        if ledger.next_entry < covered + self.block_entries {
+        if ledger.next_entry < covered + self.block_entries || self.check(ledger.position()).await.is_err() {
             return;
         }
         self.store.set(&path(SNAPSHOTS, ledger.next_entry), ledger).await;

@@ -134,9 +134,9 @@ impl Sealer {
         self.offers.iter().flat_map(|offer| offer.batch.slices()).map(|slice| u64::from(slice.rows)).sum()
     }
 
-    /// Whether the collector may already have taken it for an orphan.
+    /// Whether the collector may already have taken it for an orphan, or it may have been written to another store.
     pub fn is_too_old(&self, object: ObjectKey, ledger: &Ledger) -> bool {
-        object.born.0 + self.orphan_epochs < ledger.sealed().epoch.0
+        object.born.0 + self.orphan_epochs < ledger.sealed().epoch.0 || object.born < ledger.trusted_since
     }
 
     /// The next epoch, if it is time for one. `admission` is that of the pool that holds producers back the most.

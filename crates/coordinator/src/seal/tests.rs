@@ -23,7 +23,13 @@ impl Bench {
         self.now += Duration::from_secs(1);
         let admission = Admission::new(self.now, self.ledger.sealed().epoch, 0);
         let seal = self.sealer.seal(self.now, time, &self.ledger, &admission).expect("one is due");
-        self.ledger.apply(&Entry { term: Term(1), leader: "c".into(), nonce: 0, records: vec![Record::Seal(seal)] });
+        self.ledger.apply(&Entry {
+            term: Term(1),
+            leader: "c".into(),
+            nonce: 0,
+            follows: None,
+            records: vec![Record::Seal(seal)],
+        });
         self.ledger.sealed().time
     }
 

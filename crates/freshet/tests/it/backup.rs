@@ -144,9 +144,9 @@ async fn a_damaged_or_incomplete_backup_is_refused_before_anything_is_written() 
     until("a checkpoint", async || client.status().await.unwrap().checkpoint_epoch >= sent).await;
     cluster.kill_all();
     let path = |name: &str| directory.path().join(name);
-    let back_up = |flags: &str| freshet(&format!("backup --store store --to backup {flags}"));
+    let back_up = || freshet("backup --store store --to backup");
     let restore = || freshet("restore --from backup --store new");
-    succeeds(back_up("").current_dir(&directory));
+    succeeds(back_up().current_dir(&directory));
 
     let folders = ["segments", "catalogs", "state", "snapshots"].map(|name| path("backup").join(name));
     let files = folders.iter().flat_map(|folder| std::fs::read_dir(folder).unwrap());
@@ -164,7 +164,7 @@ async fn a_damaged_or_incomplete_backup_is_refused_before_anything_is_written() 
         assert!(!path("new").exists());
 
         std::fs::write(&file, flipped).unwrap();
-        succeeds(back_up("--verify").current_dir(&directory));
+        succeeds(back_up().current_dir(&directory));
         assert_eq!(std::fs::read(&file).unwrap(), sound, "{name}");
     }
 

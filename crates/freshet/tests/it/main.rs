@@ -26,6 +26,7 @@ mod requests;
 mod runaways;
 mod s3;
 mod spilling;
+mod stores;
 mod support;
 mod tutorial;
 mod upgrade;

@@ -23,7 +23,7 @@ async fn a_cut_or_missing_object_is_named() {
     let mut object = store.object(Kind::State, Epoch(3));
     let [_, last] = [b"first", b"other"].map(|bytes| object.push(Block::pack(bytes)));
     store.put(object).await;
-    let (name, file) = (last.object.to_string(), folder.path().join(last.object.to_string()));
+    let (name, file) = (store.stored_name(last.object), folder.path().join(store.stored_name(last.object)));
     std::fs::write(&file, b"cut").unwrap();
     assert!(matches!(store.read_one(last).await, Err(StoreError::Damaged { path, .. }) if path == name));
     std::fs::remove_file(&file).unwrap();
@@ -37,7 +37,7 @@ async fn any_change_to_an_object_fails_its_verification() {
     object.push(Block::pack(b"a block"));
     let key = object.push_plain(b"plain bytes").object;
     store.put(object).await;
-    let file = folder.path().join(key.to_string());
+    let file = folder.path().join(store.stored_name(key));
     let stored = std::fs::read(&file).unwrap();
     assert_eq!(store.verify_object(key).await, Ok(stored.len() as u64));
     for position in 0..stored.len() {
@@ -49,7 +49,7 @@ async fn any_change_to_an_object_fails_its_verification() {
         }
     }
     let other = freshet_protocol::ObjectKey { nonce: key.nonce ^ 1, ..key };
-    std::fs::write(folder.path().join(other.to_string()), stored).unwrap();
+    std::fs::write(folder.path().join(store.stored_name(other)), stored).unwrap();
     assert!(matches!(store.verify_object(other).await, Err(StoreError::Damaged { .. })));
 }
 
@@ -111,4 +111,42 @@ async fn a_store_of_another_version_is_refused() {
     assert!(matches!(reopen().await, Some(OpenError::OtherVersion { found: 999, .. })));
     overwrite(vec![7; 32]).unwrap();
     assert!(matches!(reopen().await, Some(OpenError::OtherVersion { found: 0, .. })));
+}
+
+#[tokio::test]
+async fn absent_store_is_made_again() {
+    let folder = tempfile::tempdir().unwrap();
+    let [path, aside] = ["store", "aside"].map(|name| folder.path().join(name));
+    let store = Store::open(path.to_str().unwrap()).await.unwrap();
+    // A volume that is unmounted leaves either nothing or an empty directory.
+    for (name, leaves_directory) in [("log/1", false), ("log/2", true)] {
+        std::fs::rename(&path, &aside).unwrap();
+        if leaves_directory {
+            std::fs::create_dir(&path).unwrap();
+        }
+        let mut write = std::pin::pin!(store.create(name, &"entry"));
+        let failure = async {
+            while store.trouble().is_none() {
+                tokio::time::sleep(std::time::Duration::from_millis(5)).await;
+            }
+        };
+        tokio::select! {
+            _ = &mut write => panic!("it wrote to a store that is away"),
+            () = failure => {}
+        }
+        assert_eq!(std::fs::read_dir(&path).ok().map(Iterator::count), leaves_directory.then_some(0));
+        std::fs::rename(&aside, &path).unwrap();
+        assert!(write.await);
+    }
+    assert_eq!(store.list("log").await, ["1", "2"]);
+}
+
+#[tokio::test]
+async fn missing_identity_is_made_anew() {
+    let (folder, store) = open().await;
+    store.set("log/1", &"entry").await;
+    let identity = folder.path().join("identity");
+    std::fs::remove_file(&identity).unwrap();
+    assert!(matches!(Store::open(folder.path().to_str().unwrap()).await, Err(OpenError::IdentityLost(_))));
+    assert!(!identity.exists());
 }

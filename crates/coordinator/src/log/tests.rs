@@ -1,0 +1,325 @@
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::Path;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use freshet_protocol::gateway::TableRules;
+use freshet_protocol::work::{Input, Operation, Slice, Work};
+use freshet_protocol::{CatalogVersion, Epoch, Extent, Kind, ObjectKey, TableId, Term, Timestamp};
+use freshet_store::{Block, Found, Identity, LeaderHint};
+use object_store::memory::InMemory;
+use object_store::throttle::{ThrottleConfig, ThrottledStore};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::*;
+use crate::Config;
+use crate::leader::Leader;
+
+const TABLE: TableId = TableId(1);
+const ORPHAN_EPOCHS: u64 = 8;
+
+/// A leader that writes the entries that a test asks for. Its epochs are a second apart.
+struct Writer {
+    log: Log,
+    ledger: Ledger,
+    nonce: u64,
+    retention: Option<Duration>,
+}
+
+impl Writer {
+    async fn over(store: Store) -> Writer {
+        let log = Log { store, block_entries: 4 };
+        Writer { ledger: log.load().await.unwrap(), nonce: log.store.nonce(), log, retention: None }
+    }
+
+    async fn at(path: &Path) -> Writer {
+        Writer::over(Store::open(text(path)).await.unwrap()).await
+    }
+
+    async fn append(&mut self, records: Vec<Record>) -> Result<(), StoreError> {
+        let entry =
+            Entry { term: Term(1), leader: "c".into(), nonce: self.nonce, follows: self.ledger.last_nonce, records };
+        assert!(self.log.append(self.ledger.position(), &entry).await?);
+        self.ledger.apply(&entry);
+        Ok(())
+    }
+
+    async fn segment(&self, born: Epoch) -> Extent {
+        let mut segment = self.log.store.object(Kind::Segment, born);
+        let extent = segment.push(Block::pack(b"a row"));
+        self.log.store.put(segment).await;
+        extent
+    }
+
+    /// Seals so many epochs of one segment each, and logs a checkpoint of the last.
+    async fn seal(&mut self, epochs: u64) -> BTreeSet<ObjectKey> {
+        let (mut keys, built) = (BTreeSet::new(), CatalogVersion(0));
+        for _ in 0..epochs {
+            let (epoch, catalog) = (self.ledger.sealed().epoch.next(), self.ledger.sealed().catalog);
+            let slice = Slice { extent: self.segment(self.ledger.sealed().epoch).await, rows: 1 };
+            keys.insert(slice.extent.object);
+            let inputs =
+                vec![Input { table: TABLE, operation: Operation::Insert, slice, position: 0, watermark: None }];
+            let time = Timestamp(0) + Duration::from_secs(epoch.0);
+            let work = Work { epoch, time, catalog, watermarks: Vec::new(), inputs, quiet: false, build: None, built };
+            let retention = self.retention;
+            let rules = TableRules { id: TABLE, retention, altered: built, watermark_delay: None, resumed: built };
+            let (sequences, newest, resuming) = Default::default();
+            let (work, tables) = (Arc::new(work), Some(vec![rules]));
+            let seal = Seal { work, sequences, newest, tables, pools: None, build: None, resuming, window: 0 };
+            self.append(vec![Record::Seal(seal)]).await.unwrap();
+        }
+        let checkpoint = Checkpoint { epoch: self.ledger.sealed().epoch, ..Checkpoint::default() };
+        let record = Record::Pool(freshet_protocol::DEFAULT_POOL.into(), PoolRecord::Checkpoint(checkpoint.into()));
+        self.append(vec![record]).await.unwrap();
+        keys
+    }
+
+    async fn write_page(&self) -> PageRef {
+        write_page(&self.log.store, &self.ledger, 1).await.unwrap()
+    }
+
+    async fn page(&mut self) {
+        self.append(vec![Record::Paged(self.write_page().await)]).await.unwrap();
+    }
+
+    async fn segments(&self) -> BTreeSet<ObjectKey> {
+        self.log.store.list_objects(Kind::Segment).await.into_iter().collect()
+    }
+}
+
+fn text(path: &Path) -> &str {
+    path.to_str().unwrap()
+}
+
+fn in_memory() -> Store {
+    Store::over(Arc::new(InMemory::new()), 0)
+}
+
+fn config() -> Config {
+    Config::new("c".into(), "c".into())
+}
+
+/// A handle with the identity of the store at `path` that writes there whatever becomes of it, as one to a bucket does.
+async fn unguarded(path: &Path) -> Store {
+    Found::at(text(path)).await.unwrap().store
+}
+
+#[tokio::test]
+async fn store_stall_doubles_rows() {
+    let mut writer = Writer::over(in_memory()).await;
+    writer.seal(3).await;
+    let first = writer.write_page().await;
+    writer.seal(2).await;
+    // The entry that names the first page is stalled while the next page is written.
+    let overlapping = writer.write_page().await;
+    writer.append(vec![Record::Paged(first)]).await.unwrap();
+    for (page, is_logged) in [(overlapping, false), (writer.write_page().await, true)] {
+        let mut leader = Leader::new(config(), Instant::now(), writer.ledger.clone(), 0);
+        leader.page_written(page);
+        let records = leader.propose(Instant::now(), Timestamp(0)).map(|entry| entry.records).unwrap_or_default();
+        assert_eq!(records.iter().any(|record| matches!(record, Record::Paged(_))), is_logged);
+    }
+}
+
+#[tokio::test]
+async fn missing_log_is_not_noticed() {
+    for has_snapshot in [true, false] {
+        let folder = tempfile::tempdir().unwrap();
+        let mut writer = Writer::at(folder.path()).await;
+        writer.seal(5).await;
+        match has_snapshot {
+            true => writer.log.compact(&writer.ledger).await,
+            false => {
+                writer.log.store.set_leader(&LeaderHint { term: Term(1), name: "c".into(), address: "c".into() }).await
+            }
+        }
+        writer.seal(1).await;
+        assert_eq!(writer.log.load().await.unwrap(), writer.ledger);
+        fs::remove_dir_all(folder.path().join(ENTRIES)).unwrap();
+        assert!(matches!(writer.log.load().await, Err(StoreError::Missing(path)) if path.starts_with("log/")));
+    }
+}
+
+#[tokio::test]
+async fn a_log_does_not_go_on_in_an_older_copy() {
+    let mut writer = Writer::over(in_memory()).await;
+    writer.seal(3).await;
+    let last = writer.ledger.next_entry - 1;
+    writer.log.store.delete(vec![path(ENTRIES, last)]).await;
+    let mut fork = Writer { nonce: !writer.nonce, ..Writer::over(writer.log.store.clone()).await };
+    for has_forked in [false, true] {
+        if has_forked {
+            fork.append(Vec::new()).await.unwrap();
+        }
+        assert!(matches!(writer.log.follow(&mut writer.ledger.clone()).await, Err(StoreError::Replaced(_))));
+        assert!(matches!(writer.append(Vec::new()).await, Err(StoreError::Replaced(_))));
+    }
+    // Nor does the copy's own history take in the entry that those attempts left.
+    assert!(matches!(fork.log.follow(&mut fork.ledger).await, Err(StoreError::Damaged { .. })));
+}
+
+#[tokio::test]
+async fn old_leader_deletes_new_cluster() {
+    let folder = tempfile::tempdir().unwrap();
+    Store::open(text(folder.path())).await.unwrap();
+    let mut old = Writer::over(unguarded(folder.path()).await).await;
+    old.seal(2 * ORPHAN_EPOCHS).await;
+    fs::remove_dir_all(folder.path()).unwrap();
+    let mut new = Writer::at(folder.path()).await;
+    let acknowledged = new.seal(2).await;
+
+    let mut collector = Collector::new(old.log.clone(), ORPHAN_EPOCHS);
+    collector.collect(&old.ledger).await.unwrap();
+    assert!(matches!(collector.delete_garbage().await, Err(StoreError::Replaced(_))));
+    assert!(matches!(old.append(Vec::new()).await, Err(StoreError::Replaced(_))));
+    assert_eq!(new.segments().await, acknowledged);
+}
+
+#[tokio::test]
+async fn old_leader_wedges_restored_store() {
+    let folder = tempfile::tempdir().unwrap();
+    let [store, backup] = ["store", "backup"].map(|name| folder.path().join(name));
+    Store::open(text(&store)).await.unwrap();
+    let mut old = Writer::over(unguarded(&store).await).await;
+    let acknowledged = old.seal(2).await;
+    back_up(text(&store), text(&backup)).await.unwrap();
+    fs::remove_dir_all(&store).unwrap();
+    restore(text(&backup), text(&store), Timestamp(0)).await.unwrap();
+
+    // These requests were on their way already, so no check can stop them.
+    for number in 0..10 {
+        old.log.store.set(&path(ENTRIES, number), &"a late entry").await;
+    }
+    old.log.store.delete(acknowledged.iter().map(ObjectKey::to_string).collect()).await;
+
+    let mut new = Writer::at(&store).await;
+    assert_eq!(new.segments().await, acknowledged);
+    new.seal(10).await;
+    assert_eq!(new.log.load().await.unwrap(), new.ledger);
+}
+
+#[tokio::test]
+async fn second_restore_overwrites_cluster() {
+    let folder = tempfile::tempdir().unwrap();
+    let [store, backup, restored] = ["store", "backup", "restored"].map(|name| folder.path().join(name));
+    Writer::at(&store).await.seal(20).await;
+    back_up(text(&store), text(&backup)).await.unwrap();
+
+    // The first restore gets no further turn once it has begun to copy.
+    let mut first = pin!(restore(text(&backup), text(&restored), Timestamp(1_000)));
+    while !restored.join(Kind::Segment.folder()).exists() {
+        assert!(futures::poll!(&mut first).is_pending());
+        sleep(Duration::from_millis(1)).await;
+    }
+    restore(text(&backup), text(&restored), Timestamp(9_000_000)).await.unwrap();
+    let mut writer = Writer::at(&restored).await;
+    writer.seal(1).await;
+
+    assert!(matches!(first.await, Err(BackupError::Overtaken(_))));
+    let restarted = Writer::at(&restored).await;
+    assert_eq!((restarted.log.store.secret(), restarted.ledger), (writer.log.store.secret(), writer.ledger));
+}
+
+#[tokio::test]
+async fn a_store_that_has_lost_its_identity_can_be_restored() {
+    let folder = tempfile::tempdir().unwrap();
+    let [store, restored] = ["store", "restored"].map(|name| folder.path().join(name));
+    let acknowledged = Writer::at(&store).await.seal(2).await;
+    fs::remove_file(store.join("identity")).unwrap();
+    assert!(matches!(Found::at(text(&store)).await.unwrap().identity, Some(Identity::Lost { .. })));
+    restore(text(&store), text(&restored), Timestamp(0)).await.unwrap();
+    assert_eq!(Writer::at(&restored).await.segments().await, acknowledged);
+}
+
+/// It also covers `backup_copies_damage`.
+#[tokio::test]
+async fn backup_keeps_truncated_copy() {
+    let folder = tempfile::tempdir().unwrap();
+    let [store, backup, restored] = ["store", "backup", "restored"].map(|name| folder.path().join(name));
+    let mut writer = Writer::at(&store).await;
+    let name = writer.seal(1).await.pop_first().map(|key| writer.log.store.stored_name(key)).unwrap();
+    let sound = back_up(text(&store), text(&backup)).await.unwrap();
+    fs::write(backup.join(&name), "").unwrap();
+    assert_eq!(back_up(text(&store), text(&backup)).await.unwrap().damaged, 1);
+
+    let name = writer.seal(1).await.pop_first().map(|key| writer.log.store.stored_name(key)).unwrap();
+    fs::write(store.join(name), "not what was written").unwrap();
+    assert!(matches!(back_up(text(&store), text(&backup)).await, Err(BackupError::Store(StoreError::Damaged { .. }))));
+    assert_eq!(restore(text(&backup), text(&restored), Timestamp(0)).await.unwrap().epoch, sound.epoch);
+}
+
+#[tokio::test]
+async fn restored_epochs_by_clock() {
+    let mut writer = Writer::over(in_memory()).await;
+    writer.seal(1).await;
+    let (now, hour) = (Timestamp(0) + Duration::from_secs(1_800_000_000), Duration::from_secs(3600));
+    writer.ledger.begin_new_cluster(now + hour);
+    let original = writer.ledger.sealed().epoch;
+    let [one, other] = [now, now + hour / 2].map(|now| {
+        let mut restored = writer.ledger.clone();
+        restored.begin_new_cluster(now);
+        restored.sealed().epoch
+    });
+    let epochs_in_a_year = 10 * 3600 * 24 * 365;
+    assert!(one.min(other).0 > original.0 + epochs_in_a_year && one.0.abs_diff(other.0) > 1_000_000);
+}
+
+#[tokio::test]
+async fn history_outgrows_coordinator() {
+    const CANDIDATES: usize = 200;
+    let mut writer = Writer::over(in_memory()).await;
+    let mut kept = BTreeSet::new();
+    for _ in 0..20 {
+        kept.extend(writer.seal(50).await);
+        writer.page().await;
+    }
+    let mut collector = Collector::new(writer.log.clone(), ORPHAN_EPOCHS);
+    collector.candidates_max = CANDIDATES;
+    // Gives the number of reads in the last round.
+    let mut collect = async |writer: &Writer| {
+        let mut reads = 0;
+        for _ in 0..40 {
+            let (before, reads_before) = (writer.segments().await.len(), writer.log.store.usage().store_reads);
+            collector.collect(&writer.ledger).await.unwrap();
+            reads = writer.log.store.usage().store_reads - reads_before;
+            assert!(before - writer.segments().await.len() <= CANDIDATES, "it held more names than it may");
+        }
+        reads
+    };
+    for born in 0..300 {
+        writer.segment(Epoch(born)).await;
+    }
+    assert!(collect(&writer).await < 10, "it reads pages again that it has judged");
+    assert_eq!((&writer.segments().await ^ &kept).len(), 0);
+
+    // An upload lands late, among segments that have been judged.
+    writer.segment(Epoch(5)).await;
+    collect(&writer).await;
+    assert_eq!((&writer.segments().await ^ &kept).len(), 0);
+
+    // Segments that were judged to be needed pass a retention, first many at once and then one by one.
+    writer.retention = Some(Duration::from_secs(420));
+    for _ in 0..3 {
+        kept.extend(writer.seal(1).await);
+        kept.retain(|key| key.born.0 + 420 >= writer.ledger.sealed().epoch.0);
+        collect(&writer).await;
+        assert_eq!((&writer.segments().await ^ &kept).len(), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn slow_listing_ends_retention() {
+    let backend = Arc::new(ThrottledStore::new(InMemory::new(), ThrottleConfig::default()));
+    let mut writer = Writer::over(Store::over(backend.clone(), 0)).await;
+    writer.seal(3).await;
+    // Each listing takes as long as many orphans may live.
+    backend.config_mut(|throttle| throttle.wait_list_per_call = Duration::from_secs(15));
+    let config = Config { log_block_entries: 4, orphan_epochs: 2, ..config() };
+    let (store, network) = (writer.log.store.clone(), freshet_net::Network::tcp(None, [0; 32]));
+    let leading = crate::run(config, store, network, freshet_net::Clock::System, Store::usage, std::future::pending());
+    timeout(Duration::from_secs(200), leading).await.unwrap_err();
+    assert!(!writer.log.load().await.unwrap().pages.is_empty());
+}

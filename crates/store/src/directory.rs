@@ -1,0 +1,308 @@
+//! A directory as an object store.
+//!
+//! - A write succeeds only once the file and its name have been synced. That also holds for the answer that the file
+//!   exists already, since it may be left from an attempt whose sync failed.
+//! - The directory itself is never created here. While it is away, as when its volume is unmounted, requests fail and
+//!   are retried. For a node it is also away while it does not hold that node's identity.
+
+use std::collections::BTreeSet;
+use std::fs::{self, File, ReadDir};
+use std::io::{self, ErrorKind, Read, Write};
+use std::path::PathBuf;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use freshet_protocol::Kind;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{
+    CopyOptions, Error, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore, PutMode,
+    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+};
+use rustix::fs::{AtFlags, Mode, OFlags, fstatvfs, linkat, mkdirat, openat, renameat, unlinkat};
+use rustix::io::Errno;
+
+use crate::identity::IDENTITY;
+
+/// A file is written under its name, this character and a random number, and gets its name once it is whole.
+const DRAFT_MARK: char = '#';
+/// A listing deletes drafts of this age, whose writers must have been killed. One that is only slow tries again.
+const DRAFT_AGE_MAX: Duration = Duration::from_secs(3600);
+/// How many names a listing reads in one blocking call.
+const LISTED_AT_ONCE: usize = 1024;
+/// Batches leave this much of the file system free, or a quarter of it if that is less. Space is freed only after
+/// log entries and checkpoints have been written, so a store that batches had filled completely would stay full.
+const RESERVE_BYTES_MAX: u64 = 64 * 1024 * 1024;
+
+#[derive(Clone, Debug)]
+pub(crate) struct Directory(Arc<Shared>);
+
+#[derive(Debug)]
+struct Shared {
+    path: PathBuf,
+    files: LocalFileSystem,
+    /// The bytes that the identity's file must have.
+    identity: OnceLock<Vec<u8>>,
+    /// The folders whose own names this process has synced.
+    synced_folders: Mutex<BTreeSet<String>>,
+    sync: fn(&File) -> io::Result<()>,
+}
+
+impl Directory {
+    /// Opens a directory, and creates it if it does not exist.
+    pub fn open(location: &str) -> io::Result<Directory> {
+        let path = std::path::absolute(location)?;
+        let absent = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        fs::create_dir_all(&path)?;
+        for parent in path.ancestors().skip(1).take(absent) {
+            File::open(parent)?.sync_all()?;
+        }
+        Directory::syncing_with(path.canonicalize()?, File::sync_all)
+    }
+
+    fn syncing_with(path: PathBuf, sync: fn(&File) -> io::Result<()>) -> io::Result<Directory> {
+        let files = LocalFileSystem::new_with_prefix(&path)?;
+        let (identity, synced_folders) = Default::default();
+        Ok(Directory(Arc::new(Shared { path, files, identity, synced_folders, sync })))
+    }
+
+    /// From now on, the directory counts as away unless its identity's file has these bytes.
+    pub fn require_identity(&self, bytes: Vec<u8>) {
+        self.0.identity.get_or_init(|| bytes);
+    }
+
+    async fn blocking<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Shared) -> io::Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let shared = Arc::clone(&self.0);
+        let outcome = tokio::task::spawn_blocking(move || work(&shared)).await?;
+        outcome.map_err(|error| Error::Generic { store: "directory", source: error.into() })
+    }
+}
+
+fn open_in(folder: &File, name: &str, flags: OFlags) -> io::Result<File> {
+    Ok(openat(folder, name, flags | OFlags::CLOEXEC, Mode::from_raw_mode(0o666))?.into())
+}
+
+fn leaves_reserve(bytes: u64, free_bytes: u64, total_bytes: u64) -> bool {
+    free_bytes.saturating_sub(bytes) >= RESERVE_BYTES_MAX.min(total_bytes / 4)
+}
+
+impl Shared {
+    /// Opens the directory, unless it is away. What is done through the handle can't reach one that takes its place.
+    fn root(&self) -> io::Result<File> {
+        let away = |why: String| io::Error::other(format!("{} {why}", self.path.display()));
+        let root = File::open(&self.path).map_err(|error| away(format!("can't be opened: {error}")))?;
+        if let Some(expected) = self.identity.get() {
+            let mut found = Vec::new();
+            let read = open_in(&root, IDENTITY, OFlags::RDONLY).and_then(|mut file| file.read_to_end(&mut found));
+            read.map_err(|error| away(format!("has no readable object {IDENTITY}: {error}")))?;
+            if found != *expected {
+                return Err(away(format!("is no longer this cluster's store: its object {IDENTITY} has changed")));
+            }
+        }
+        Ok(root)
+    }
+
+    /// Opens a folder in the root, after making sure that it exists durably.
+    fn folder(&self, root: &File, name: &str) -> io::Result<File> {
+        let synced = || self.synced_folders.lock().expect("bookkeeping can't panic");
+        match open_in(root, name, OFlags::DIRECTORY) {
+            Ok(folder) if synced().contains(name) => return Ok(folder),
+            _ => synced().remove(name),
+        };
+        match mkdirat(root, name, Mode::from_raw_mode(0o777)) {
+            Ok(()) | Err(Errno::EXIST) => (self.sync)(root)?,
+            Err(error) => return Err(error.into()),
+        }
+        synced().insert(name.to_owned());
+        open_in(root, name, OFlags::DIRECTORY)
+    }
+
+    /// Returns whether it has written the file. It has not if the file exists, and `replaces` is false.
+    fn write(&self, path: &str, payload: &PutPayload, replaces: bool) -> io::Result<bool> {
+        let root = self.root()?;
+        if path.starts_with(Kind::Segment.folder()) {
+            let space = fstatvfs(&root)?;
+            let [free, total] = [space.f_bavail, space.f_blocks].map(|blocks| blocks.saturating_mul(space.f_frsize));
+            if !leaves_reserve(payload.content_length() as u64, free, total) {
+                return Err(io::Error::other("No space left on device for batches"));
+            }
+        }
+        let (folder, name) = match path.split_once('/') {
+            Some((folder, name)) => (self.folder(&root, folder)?, name),
+            None => (root, path),
+        };
+        let draft = format!("{name}{DRAFT_MARK}{}", rand::random::<u64>());
+        let mut file = open_in(&folder, &draft, OFlags::WRONLY | OFlags::CREATE | OFlags::EXCL)?;
+        let written = payload.iter().try_for_each(|piece| file.write_all(piece)).and_then(|()| (self.sync)(&file));
+        drop(file);
+        let named = written.and_then(|()| match replaces {
+            true => Ok(renameat(&folder, &draft, &folder, name)?),
+            false => Ok(linkat(&folder, &draft, &folder, name, AtFlags::empty())?),
+        });
+        if named.is_err() || !replaces {
+            _ = unlinkat(&folder, &draft, AtFlags::empty());
+        }
+        let is_written = match named {
+            Err(error) if error.kind() == ErrorKind::AlreadyExists && !replaces => false,
+            other => other.map(|()| true)?,
+        };
+        (self.sync)(&folder)?;
+        Ok(is_written)
+    }
+
+    /// Returns `None` if the store has no such folder.
+    fn begin_listing(&self, folder: &Path) -> io::Result<Option<ReadDir>> {
+        let entries = fs::read_dir(self.path.join(folder.as_ref()));
+        self.root()?;
+        match entries {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            other => other.map(Some),
+        }
+    }
+}
+
+/// The next files of a folder, or `None` after the last.
+fn continue_listing(folder: &Path, entries: &mut ReadDir) -> io::Result<Option<Vec<ObjectMeta>>> {
+    let mut found = None;
+    for entry in entries.take(LISTED_AT_ONCE) {
+        let (found, entry) = (found.get_or_insert_with(Vec::new), entry?);
+        let about = match entry.metadata() {
+            Err(error) if error.kind() == ErrorKind::NotFound => continue,
+            other => other?,
+        };
+        let (name, modified) = (entry.file_name().to_string_lossy().into_owned(), about.modified()?);
+        if !name.contains(DRAFT_MARK) {
+            let (location, size) = (folder.clone().join(name), about.len());
+            found.push(ObjectMeta { location, last_modified: modified.into(), size, e_tag: None, version: None });
+        } else if modified.elapsed().is_ok_and(|age| age > DRAFT_AGE_MAX) {
+            _ = fs::remove_file(entry.path());
+        }
+    }
+    Ok(found)
+}
+
+fn unused<T>() -> Result<T> {
+    Err(Error::NotSupported { source: "Freshet makes no such request".into() })
+}
+
+#[async_trait]
+impl ObjectStore for Directory {
+    async fn put_opts(&self, path: &Path, payload: PutPayload, options: PutOptions) -> Result<PutResult> {
+        let (name, replaces) = (path.to_string(), options.mode == PutMode::Overwrite);
+        if self.blocking(move |shared| shared.write(&name, &payload, replaces)).await? {
+            Ok(PutResult { e_tag: None, version: None, extensions: Default::default() })
+        } else {
+            Err(Error::AlreadyExists { path: path.to_string(), source: "the file exists".into() })
+        }
+    }
+
+    async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        let found = self.0.files.get_opts(path, options).await;
+        if found.is_err() {
+            self.blocking(Shared::root).await?;
+        }
+        found
+    }
+
+    fn delete_stream(&self, paths: BoxStream<'static, Result<Path>>) -> BoxStream<'static, Result<Path>> {
+        let directory = self.clone();
+        let delete = move |paths: Vec<Result<Path>>| {
+            let directory = directory.clone();
+            let unlink_all = |shared: &Shared| {
+                let root = shared.root()?;
+                let unlink = |path: Path| match unlinkat(&root, path.as_ref(), AtFlags::empty()) {
+                    Ok(()) => Ok(path),
+                    Err(error) => Err(Error::Generic { store: "directory", source: error.into() }),
+                };
+                Ok(stream::iter(paths.into_iter().map(|path| path.and_then(unlink)).collect::<Vec<_>>()))
+            };
+            async move { directory.blocking(unlink_all).await }
+        };
+        paths.chunks(LISTED_AT_ONCE).then(delete).try_flatten().boxed()
+    }
+
+    fn list(&self, folder: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
+        let Some(folder) = folder.cloned() else { return self.0.files.list(None) };
+        let directory = self.clone();
+        let next = move |entries: Option<ReadDir>| {
+            let (directory, folder) = (directory.clone(), folder.clone());
+            let read = move |shared: &Shared| {
+                let entries = entries.map_or_else(|| shared.begin_listing(&folder), |entries| Ok(Some(entries)))?;
+                let Some(mut entries) = entries else { return Ok(None) };
+                let found = continue_listing(&folder, &mut entries)?;
+                Ok(found.map(|found| (stream::iter(found).map(Ok), Some(entries))))
+            };
+            async move { directory.blocking(read).await }
+        };
+        stream::try_unfold(None, next).try_flatten().boxed()
+    }
+
+    async fn put_multipart_opts(&self, _: &Path, _: PutMultipartOptions) -> Result<Box<dyn MultipartUpload>> {
+        unused()
+    }
+
+    async fn list_with_delimiter(&self, _: Option<&Path>) -> Result<ListResult> {
+        unused()
+    }
+
+    async fn copy_opts(&self, _: &Path, _: &Path, _: CopyOptions) -> Result<()> {
+        unused()
+    }
+}
+
+impl std::fmt::Display for Directory {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.0.path.display().fmt(f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering::SeqCst};
+    use std::time::SystemTime;
+
+    use super::*;
+    use crate::Store;
+
+    #[tokio::test]
+    async fn failed_fsync_is_acknowledged() {
+        /// How many more syncs of the folder `log` fail.
+        static FAILURES: AtomicU32 = AtomicU32::new(3);
+        fn sync(file: &File) -> io::Result<()> {
+            let is_log = open_in(file, "1", OFlags::RDONLY).is_ok();
+            let fails = is_log && FAILURES.fetch_update(SeqCst, SeqCst, |left| left.checked_sub(1)).is_ok();
+            if fails { Err(Errno::IO.into()) } else { Ok(()) }
+        }
+        let folder = tempfile::tempdir().unwrap();
+        let directory = Directory::syncing_with(folder.path().to_owned(), sync).unwrap();
+        assert!(Store::new(Arc::new(directory), None, 0, false).create("log/1", &"mine").await);
+        assert_eq!(FAILURES.load(SeqCst), 0, "it gave up syncing before a sync had succeeded");
+    }
+
+    #[tokio::test]
+    async fn the_drafts_of_killed_writers_are_deleted() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(folder.path().to_str().unwrap()).await.unwrap();
+        store.set("log/1", &()).await;
+        let [old, new] = ["log/2#7", "log/3#8"].map(|name| folder.path().join(name));
+        File::create(&old).unwrap().set_modified(SystemTime::UNIX_EPOCH).unwrap();
+        File::create(&new).unwrap();
+        assert_eq!(store.list("log").await, ["1"]);
+        assert!(!old.exists() && new.exists());
+    }
+
+    #[test]
+    fn batches_leave_room_for_what_frees_space() {
+        const MB: u64 = 1 << 20;
+        assert!(leaves_reserve(MB, 5 * MB, 16 * MB) && !leaves_reserve(2 * MB, 5 * MB, 16 * MB));
+        assert!(leaves_reserve(MB, 100 * MB, MB * MB) && !leaves_reserve(MB, 60 * MB, MB * MB));
+        // Some file systems do not report their size.
+        assert!(leaves_reserve(MB, 0, 0));
+    }
+}
