@@ -6,7 +6,7 @@
 **Cause.** A gateway listed the members by address, so two of them became one, and one answer was taken for both. No message said whom it was for.
 
 **Fix.** A gateway asks every rank. Questions and exchange frames carry the rank that they are for, and no other worker takes them, so two spellings
-of one address do no harm either. The leader makes a joiner wait while a live worker has its address, and names both in `problems`.
+of one address do no harm either. Such a joiner is also [not admitted](0684-a-joiner-is-dialed-first.md).
 
 **Test.** `shared_address_hides_rows`, in `uplink/src/questions.rs` and in `worker/src/questions.rs`.
 

@@ -155,12 +155,10 @@ impl Shared {
             return;
         }
         match state.route.without(pool) {
-            Some(route) => {
-                state.route = route;
-                self.recall.reroute();
-            }
+            Some(route) => state.route = route,
             None => state.ring.fail(failure),
         }
+        self.recall.reroute();
     }
 
     fn note_use_of_pools(&self, route: &Route) {

@@ -25,12 +25,14 @@ const CHUNK_ROWS_MAX: i64 = 1024;
 pub(crate) const CHUNK_BYTES_MAX: usize = 32 * 1024;
 /// Each is a copy of the rows. A filter on yet other columns pushes out the oldest.
 const INDEXES_MAX: usize = 4;
+/// What an index takes for each different value, beside the rows.
+const GROUP_BYTES: usize = 192;
 
 /// The rows, by their values in some columns.
 struct Index {
     columns: Arc<[usize]>,
     groups: OnceCell<HashMap<Box<[u8]>, Bytes>>,
-    _memory: Claim,
+    memory: Mutex<Claim>,
 }
 
 #[derive(Default)]
@@ -69,8 +71,8 @@ impl Base {
         if let Some(index) = kept.iter().find(|index| index.columns == *columns) {
             return Some(index.clone());
         }
-        let mut _memory = self.memory.budget().claim();
-        let has_room = _memory.resize(self.memory.bytes()).is_ok();
+        let (mut memory, bytes) = (self.memory.budget().claim(), self.index_bytes_max());
+        let has_room = memory.resize(bytes).is_ok();
         let surplus = if has_room { (kept.len() + 1).saturating_sub(INDEXES_MAX) } else { kept.len() };
         evicted.extend(kept.drain(..surplus).map(|index| Arc::downgrade(&index)));
         evicted.retain(|index| index.strong_count() > 0);
@@ -78,8 +80,21 @@ impl Base {
             return None;
         }
         // One index is always allowed, or a view that takes over half of the budget could never be filtered.
-        _memory.force(self.memory.bytes());
-        Some(kept.push_mut(Arc::new(Index { columns: columns.clone(), groups: OnceCell::new(), _memory })).clone())
+        memory.force(bytes);
+        Some(
+            kept.push_mut(Arc::new(Index { columns: columns.clone(), groups: OnceCell::new(), memory: memory.into() }))
+                .clone(),
+        )
+    }
+
+    /// The size of an index in which all rows have different values. Their number is estimated from each page's first rows.
+    fn index_bytes_max(&self) -> usize {
+        let rows = |page: &Bytes| {
+            let sample =
+                Changes::read(page).take(16).fold((0, 0), |(rows, bytes), (row, _)| (rows + 1, bytes + row.len() + 2));
+            page.len() * sample.0 / sample.1.max(1)
+        };
+        self.memory.bytes() + GROUP_BYTES * self.pages.iter().map(rows).sum::<usize>()
     }
 
     /// The rows that pass a filter, from the index by its columns.
@@ -90,7 +105,9 @@ impl Base {
             groups.into_iter().map(|(values, rows)| (values, rows.into_bytes())).collect()
         };
         let bytes = self.pages.iter().map(Bytes::len).sum();
-        index.groups.get_or_init(|| compute(bytes, build)).await.get(&filter.values).cloned().into_iter().collect()
+        let groups = index.groups.get_or_init(|| compute(bytes, build)).await;
+        lock(&index.memory).force(bytes + GROUP_BYTES * groups.len());
+        groups.get(&filter.values).cloned().into_iter().collect()
     }
 }
 
@@ -208,5 +225,23 @@ impl Snapshot {
 
     fn is_finished(&self) -> bool {
         self.page > self.pages.len()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn filters_outgrow_gateway() {
+        let (rows, mut memory) =
+            ((0..10_000u32).map(u32::to_be_bytes).collect::<Vec<_>>(), freshet_limits::Budget::new(3 << 20).claim());
+        let page = rows.iter().map(|row| (&row[..], 1)).collect::<Changes>().into_bytes();
+        memory.force(page.len());
+        let base = Base::new(Epoch(1), vec![page], memory);
+        let first = base.index(&[0].into()).expect("one index is always allowed");
+        assert!(base.index(&[1].into()).is_none(), "there is no room for two while the first is being built");
+        drop(first);
+        assert!(base.index(&[1].into()).is_some());
     }
 }

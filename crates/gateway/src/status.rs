@@ -83,9 +83,11 @@ impl Gateway {
         }
         cluster.problems.extend(self.access.problem());
         cluster.problems.extend(source_problems);
-        let unseen = self.uplink.cluster().at_or_after(visible.epoch.next());
-        let unseen_for = unseen.map_or(Duration::ZERO, |sealed| self.uplink.now().since(sealed.time));
-        let is_behind_cluster = cluster.state == ClusterState::Healthy && unseen_for > UNSEEN_MAX;
+        let is_behind = |visible: Epoch| {
+            let unseen = self.uplink.cluster().at_or_after(visible.next());
+            unseen.is_some_and(|sealed| self.uplink.now().since(sealed.time) > UNSEEN_MAX)
+        };
+        let is_behind_cluster = cluster.state == ClusterState::Healthy && is_behind(visible.epoch);
         if is_behind_cluster {
             cluster.state = ClusterState::Overloaded;
             let bottleneck = format!("gateway {}: it is behind, or does not get every worker's results", self.name);
@@ -105,6 +107,8 @@ impl Gateway {
                 pool.state = cluster.state;
             } else if pool.state == ClusterState::Healthy && pool.visible_epoch == Epoch(0) {
                 pool.state = ClusterState::Starting;
+            } else if pool.state == ClusterState::Healthy && is_behind(pool.visible_epoch) {
+                pool.state = ClusterState::Overloaded;
             }
         }
         let trouble = self.uplink.store().trouble();

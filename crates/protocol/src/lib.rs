@@ -52,4 +52,6 @@ pub enum Message {
     /// Between two coordinators: the newest term that the sender knows. A standby's connection to the leader is there
     /// for its end to be noticed, and to tell the leader when it has been replaced.
     Vigil(Term),
+    /// Coordinator to the address that a worker advertises, with that worker's incarnation. Only it sends this back.
+    Knock(u64),
 }

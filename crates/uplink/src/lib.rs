@@ -56,6 +56,9 @@ const STAGED_EPOCHS: u64 = 72_000;
 /// A paged read stays with the pool that gave its first pages. If another pool could serve it, it waits only this long.
 const REPLICA_WAIT_MAX: Duration = Duration::from_secs(5);
 
+/// When one pool no longer has an epoch, the others get this long to do better.
+const TOO_OLD_WAIT_MAX: Duration = Duration::from_secs(2);
+
 /// Why a request has no verdict.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unanswered {
@@ -230,7 +233,14 @@ impl Uplink {
         let ask = |pool: &Name| self.inquire(pool, question.clone(), audience.clone());
         let mut asked: FuturesUnordered<_> = self.pools.iter().map(ask).collect();
         let mut lacking = Vec::new();
-        while let Some(answers) = asked.next().await {
+        loop {
+            // The caller can do without what is too old, so that is not worth waiting for a pool that may be dead.
+            let is_too_old = lacking.iter().any(|(shortfall, _)| *shortfall == Shortfall::TooOld);
+            let next = match is_too_old {
+                true => timeout(TOO_OLD_WAIT_MAX, asked.next()).await.ok().flatten(),
+                false => asked.next().await,
+            };
+            let Some(answers) = next else { break };
             let answers = or_never(answers).await;
             match answers.answers.iter().map(|answer| answer.reply.shortfall()).max() {
                 None | Some(Shortfall::Nothing) => return answers,

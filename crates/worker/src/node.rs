@@ -258,6 +258,9 @@ impl Worker {
                 }
                 self.early.push_back(envelope);
             }
+            (Event::Message(peer, Message::Knock(incarnation)), _) if incarnation == self.identity.incarnation => {
+                self.network.send(&peer, Message::Knock(incarnation));
+            }
             (Event::Message(peer, Message::Query(query)), _) => self.take_question(peer, query),
             (Event::Message(gateway, Message::QueryFor(to, query)), Some(_)) => {
                 let (peer, message) = self.courier.carry(gateway, to, query);

@@ -63,8 +63,6 @@ pub struct Leader {
     /// As [`freshet_protocol::status::Status::common_format`].
     pub common_format: Format,
     pub problem: Option<String>,
-    /// Says which two workers advertise one address, with when that was last seen.
-    address_clash: Option<(String, Instant)>,
     pub store_trouble: Option<String>,
     outbox: Vec<(Peer, Message)>,
     /// Connections for the driver to close.
@@ -102,7 +100,6 @@ impl Leader {
             usage: Usage::default(),
             common_format: version::in_use(),
             problem: None,
-            address_clash: None,
             store_trouble: None,
             outbox: Vec::new(),
             hang_ups: Vec::new(),
@@ -128,6 +125,11 @@ impl Leader {
             Message::Vigil(_) => {
                 self.outbox.push((peer.clone(), Message::Vigil(self.term)));
                 true
+            }
+            // The connection was made only for this answer.
+            Message::Knock(incarnation) => {
+                self.pools.values_mut().for_each(|pool| pool.steering.roster.note_reached(now, incarnation));
+                false
             }
             _ => false,
         }
@@ -170,6 +172,12 @@ impl Leader {
                 pool.steering.roster.excuse(now, gap);
             }
             self.gateway_heard = now;
+        }
+        for identity in self.pools.values_mut().flat_map(|pool| pool.steering.roster.due_for_knock(now)) {
+            // An earlier attempt may have left a connection that leads nowhere.
+            let peer = Peer::Dialed(identity.address);
+            self.hang_ups.push(peer.clone());
+            self.outbox.push((peer, Message::Knock(identity.incarnation)));
         }
         self.observe(now);
         note(&mut self.timings.admission_ms, self.sealer.waited(now));

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use freshet_protocol::control::{Identity, Order, Report};
+use freshet_protocol::control::{Order, Report};
 use freshet_protocol::gateway::PoolSettings;
 use freshet_protocol::results::Failure;
 use freshet_protocol::{DEFAULT_POOL, Epoch, Message, Name, Peer};
@@ -18,8 +18,6 @@ use crate::log::{Ledger, PoolRecord, Record};
 
 /// A pool without views is closed after its last worker has been away for this long.
 const CLOSE_AFTER: Duration = Duration::from_secs(10);
-/// A worker that was turned away calls again well within this time.
-const CLASH_SHOWN_FOR: Duration = Duration::from_secs(10);
 /// An epoch adds at most this much to a pool's lag. Sealed time jumps after an outage or a restore, and when a leader takes
 /// over whose clock is ahead. None of that must get views stopped.
 const EPOCH_LAG_MAX: Duration = Duration::from_secs(5);
@@ -43,33 +41,15 @@ impl Leader {
             let roster = &pool.steering.roster;
             roster.get(&worker).is_some_and(|known| roster.is_alive(now, known))
         });
-        if !self.pools.contains_key(&own) {
+        let Some(pool) = self.pools.get_mut(&own) else {
             self.unopened.insert(own);
             return false;
-        }
-        if let Some(other) = self.holder_of_address(now, identity) {
-            let address = &identity.address;
-            let clash = format!("workers {other} and {worker} both advertise {address}; give each its own --advertise");
-            self.address_clash = Some((clash, now));
-            return false;
-        }
-        let pool = self.pools.get_mut(&own).expect("it is open");
+        };
         let is_welcome = !has_namesake && pool.report(now, &self.ledger.pool(&own), peer, report);
         if !is_welcome {
             self.problem = Some(format!("two running workers are named {worker}; rename one"));
         }
         is_welcome
-    }
-
-    /// Another live worker that advertises the address of one that is not a member. The latter must wait.
-    fn holder_of_address(&self, now: Instant, worker: &Identity) -> Option<Name> {
-        if self.ledger.pool(&worker.pool).members.workers.contains(worker) {
-            return None;
-        }
-        let rosters = self.pools.values().map(|pool| &pool.steering.roster);
-        let alive = rosters.flat_map(|roster| roster.iter().filter(move |known| roster.is_alive(now, known)));
-        let mut others = alive.map(|known| &known.identity).filter(|other| other.name != worker.name);
-        others.find(|other| other.address == worker.address).map(|other| other.name.clone())
     }
 
     pub(super) fn default_pool(&self) -> &Pool {
@@ -78,7 +58,6 @@ impl Leader {
 
     /// Sums up every pool's reports, and sends each the epochs that it can take.
     pub(super) fn observe(&mut self, now: Instant) {
-        self.address_clash.take_if(|(_, seen)| now - *seen > CLASH_SHOWN_FOR);
         for pool in self.pools.values_mut() {
             let ledger = self.ledger.pool(&pool.name);
             pool.observe(now, &ledger);

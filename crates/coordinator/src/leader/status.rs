@@ -32,7 +32,7 @@ impl Leader {
         let of_workers = self.connected_workers();
         let of_workers = of_workers.filter_map(|known| known.vitals.problem.clone());
         let shortages = self.open_pools().filter_map(|pool| pool.steering.shortage().cloned());
-        let of_workers = of_workers.chain(self.address_clash.iter().map(|(clash, _)| clash.clone()));
+        let of_workers = of_workers.chain(self.connected_workers().filter_map(|known| known.address_problem(now)));
         let problems: BTreeSet<_> =
             of_workers.chain(shortages).chain(self.problem.clone()).chain(self.store_trouble.clone()).collect();
         let of_default = pools.iter().find(|pool| *pool.name == *DEFAULT_POOL).expect("there is a default pool");

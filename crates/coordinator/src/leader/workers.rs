@@ -70,6 +70,9 @@ impl Pool {
             Report::Hello(identity, progress) => {
                 let is_welcome = roster.hello(now, peer.clone(), (*identity).clone(), progress);
                 if is_welcome {
+                    if ledger.members.workers.contains(&identity) {
+                        roster.note_reached(now, identity.incarnation);
+                    }
                     self.brief(ledger, &identity);
                 }
                 is_welcome

@@ -111,6 +111,8 @@ pub struct Checkpoint {
     /// Which part has each vnode. The shared one is with vnode 0.
     pub owners: Owners,
     pub late_rows: u64,
+    /// The memory that the state takes at the least. A new leader must know it even if a member has died with the old one.
+    pub essential_bytes: u64,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]

@@ -74,6 +74,10 @@ impl<'a> PoolLedger<'a> {
         self.ledger.epochs_after(epoch).map(move |work| pool.own_part(work))
     }
 
+    pub fn settings(&self) -> PoolSettings {
+        self.settings_of(self.name)
+    }
+
     /// Whether a build is running that the pool takes part in.
     pub fn is_building(&self) -> bool {
         self.build.as_ref().is_some_and(|build| self.state.builds.contains(&build.version))

@@ -13,7 +13,7 @@ use super::storeless::{STORE_WAIT_MAX, StoreWaits, Wait};
 use super::target::machines;
 use super::warden::{Stops, Warden};
 use super::{Known, Roster};
-use crate::log::{Members, PoolLedger};
+use crate::log::{Checkpoint, Members, PoolLedger};
 
 /// A new leader gives the members this long to find it.
 const RECONNECT_GRACE: Duration = Duration::from_millis(1500);
@@ -83,13 +83,13 @@ pub struct Doctor {
     /// When a member last found damage that another has taken over reading.
     second_opinion: Option<Instant>,
     /// The memory that the pool's state takes at the least, as last reported by a generation that had loaded all of it.
-    essential_bytes: u64,
+    pub essential_bytes: u64,
     /// Why no generation can begin although there are workers.
     pub shortage: Option<String>,
 }
 
 impl Doctor {
-    pub fn new(now: Instant) -> Doctor {
+    pub fn new(now: Instant, checkpoint: &Checkpoint) -> Doctor {
         Doctor {
             leading_since: now,
             case: Case::default(),
@@ -98,7 +98,7 @@ impl Doctor {
             quarrels: Vec::new(),
             warden: Warden::default(),
             second_opinion: None,
-            essential_bytes: 0,
+            essential_bytes: checkpoint.essential_bytes,
             shortage: None,
         }
     }
@@ -199,7 +199,9 @@ impl Doctor {
             }
             if !self.fits(&workers, members) {
                 // A worker that is slow, banned or has just been blamed is better than no results.
-                let is_staying = |known: &&Known| !known.progress.draining || members.workers.contains(&known.identity);
+                let is_staying = |known: &&Known| {
+                    known.is_reachable() && !known.progress.draining || members.workers.contains(&known.identity)
+                };
                 let alive = roster.iter().filter(|known| roster.is_alive(now, known)).filter(is_staying);
                 let others: Vec<_> = alive.map(|it| it.identity.clone()).filter(|it| !workers.contains(it)).collect();
                 workers.extend(others);
@@ -359,12 +361,13 @@ mod tests {
         let (began, mut ledger) = (Instant::now(), Ledger::default());
         let members = Members { workers: vec![worker(1, 128), worker(2, 2048)], ..Members::default() };
         ledger.default_pool.members = Arc::new(members);
-        let (mut doctor, mut roster) = (Doctor::new(began), Roster::new(Duration::from_secs(60), began));
-        doctor.essential_bytes = 500 << 20;
+        let checkpoint = Checkpoint { essential_bytes: 500 << 20, ..Checkpoint::default() };
+        let (mut doctor, mut roster) = (Doctor::new(began, &checkpoint), Roster::new(Duration::from_secs(60), began));
         let now = began + RECONNECT_GRACE;
         for worker in alive {
             let progress = Progress { fault: fault.clone().filter(|_| worker.incarnation == 1), ..Progress::default() };
             roster.hello(began, Peer::Accepted(worker.incarnation), worker.clone(), progress);
+            roster.note_reached(began, worker.incarnation);
         }
         // It is unwanted, as a slow worker is.
         roster.get_mut(&"w3".into()).into_iter().for_each(|known| known.failed(now, 3));
@@ -379,6 +382,12 @@ mod tests {
     #[test]
     fn pause_wedges_cluster() {
         assert_eq!(recover(&[worker(1, 128), worker(2, 2048)], Some(Fault::Unreachable(vec![Rank(1)]))), [1, 2]);
+    }
+
+    #[test]
+    #[should_panic(expected = "the state needs 500 MiB")]
+    fn new_leader_forgets_shortage() {
+        recover(&[worker(1, 128)], None);
     }
 
     #[test]

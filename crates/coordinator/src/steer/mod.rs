@@ -95,7 +95,7 @@ impl Steering {
         Steering {
             config: config.clone(),
             roster: Roster::new(config.failure_timeout, now),
-            doctor: Doctor::new(now),
+            doctor: Doctor::new(now, ledger.checkpoint),
             traffic: Traffic::new(config, now, ledger.members),
             skew: Skew::new(config, now),
             moving: None,
@@ -158,7 +158,10 @@ impl Steering {
         slow::review(now, &mut self.roster, backlog_age);
         self.traffic.review(now, &self.roster, ledger.members);
         let mut records = Vec::new();
-        let checkpoint = self.saving.and_then(|save| self.roster.checkpoint(save.epoch, ledger)).map(Arc::new);
+        let checkpoint = self
+            .saving
+            .and_then(|save| self.roster.checkpoint(save.epoch, ledger, self.doctor.essential_bytes))
+            .map(Arc::new);
         if let Some(save) = self.saving.filter(|_| checkpoint.is_some()) {
             self.save_took = (now - self.last_save).saturating_sub(save.spread);
         }
@@ -211,9 +214,16 @@ impl Steering {
         );
         let is_first = ledger.members.workers.is_empty();
         self.catch_up =
-            Some(CatchUp { after_failure, is_first, epoch: ledger.sealed().epoch.next(), began, rebalances });
+            Some(CatchUp { after_failure, is_first, epoch: self.catch_up_epoch(ledger, is_first), began, rebalances });
         records.push(PoolRecord::Members(Arc::new(members)));
         records
+    }
+
+    /// The epoch with which a new generation has caught up. A pool that may fall behind only has to get back to where it
+    /// was, since it makes no other change of members until then, and more workers are the cure for its lag.
+    fn catch_up_epoch(&self, ledger: &PoolLedger, is_first: bool) -> Epoch {
+        let reached = if is_first || ledger.settings().backpressure { ledger.sealed().epoch } else { self.dispatched };
+        reached.next()
     }
 
     fn finish_catch_up(&mut self, now: Instant) -> Option<PoolRecord> {
@@ -367,6 +377,27 @@ impl Steering {
         if suspects != self.suspects && self.moving.is_none() {
             self.suspects = suspects;
             self.choose_guests(ledger);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_protocol::DEFAULT_POOL;
+    use freshet_protocol::gateway::Sealed;
+
+    use super::*;
+    use crate::log::Ledger;
+
+    #[test]
+    fn lagging_pool_takes_no_workers() {
+        let mut ledger = Ledger { other_pools: [("side".into(), Default::default())].into(), ..Ledger::default() };
+        ledger.recent.push_back(Sealed { epoch: Epoch(5000), ..ledger.sealed() });
+        for (pool, caught_up) in [("side", 101), (DEFAULT_POOL, 5001)] {
+            let (config, ledger) = (Config::new("c".into(), "c".into()), ledger.pool(pool));
+            let steering =
+                Steering { dispatched: Epoch(100), ..Steering::new(&config, Instant::now(), Term(1), &ledger) };
+            assert_eq!(steering.catch_up_epoch(&ledger, false), Epoch(caught_up));
         }
     }
 }

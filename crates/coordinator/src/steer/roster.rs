@@ -19,8 +19,19 @@ const FORGIVE_AFTER: Duration = Duration::from_secs(120);
 const FORGET_AFTER: Duration = Duration::from_secs(300);
 /// The weight of one heartbeat. Among many workers one is always fully busy for a moment, which says nothing.
 const BUSY_SMOOTHING: f32 = 0.2;
+/// A worker that has not answered at its address is dialed again this often.
+const KNOCK_INTERVAL: Duration = Duration::from_secs(2);
 /// A tick's echo waits for the worker's next heartbeat.
 const ECHO_DELAY: Duration = Duration::from_millis(250);
+
+/// Whether a worker answers at the address that it advertises. One that does not would fail every generation it is in.
+#[derive(Clone, Copy, PartialEq)]
+enum Reachability {
+    Untried,
+    /// When it was first dialed, and when last.
+    Unanswered(Instant, Instant),
+    Reached,
+}
 
 pub struct Known {
     pub identity: Identity,
@@ -35,6 +46,7 @@ pub struct Known {
     pub speed: Speed,
     /// The share of the last second or two that it spent computing.
     pub busy: f32,
+    reachability: Reachability,
     /// How often it has been given up lately, and when last.
     failures: Option<(u32, Instant)>,
     /// The part of `progress.loaded_bytes` that a rebalance has been charged with.
@@ -45,6 +57,17 @@ impl Known {
     fn is_banned(&self, now: Instant) -> bool {
         self.failures
             .is_some_and(|(count, last)| count > 1 && now - last < (BAN_MIN * (1 << (count - 2).min(8))).min(BAN_MAX))
+    }
+
+    pub fn is_reachable(&self) -> bool {
+        self.reachability == Reachability::Reached
+    }
+
+    /// For the status, if it has not answered at its address in time.
+    pub fn address_problem(&self, now: Instant) -> Option<String> {
+        let Identity { name, address, .. } = &self.identity;
+        matches!(self.reachability, Reachability::Unanswered(first, _) if now - first > KNOCK_INTERVAL)
+            .then(|| format!("worker {name} does not answer at {address}; check its --advertise and the firewall"))
     }
 
     /// For how long we have not heard it, or it has not heard us. Either way it finishes no epoch.
@@ -171,6 +194,13 @@ impl Roster {
             busy: 0.0,
             predecessor: before.as_ref().filter(|_| !same).map(|it| (it.identity.incarnation, it.progress.clone())),
             vitals: Vitals::default(),
+            // A process that has restarted at its old address must be able to take its old place at once.
+            reachability: match &before {
+                Some(known) if known.is_reachable() && known.identity.address == identity.address => {
+                    Reachability::Reached
+                }
+                _ => Reachability::Untried,
+            },
             failures: before.as_ref().and_then(|known| known.failures),
             speed: before.filter(|_| same).map(|known| known.speed).unwrap_or_default(),
             charged_bytes: progress.loaded_bytes,
@@ -181,6 +211,28 @@ impl Roster {
         self.names.insert(peer, known.identity.name.clone());
         self.workers.insert(known.identity.name.clone(), known);
         true
+    }
+
+    /// The workers whose addresses are to be dialed now.
+    pub fn due_for_knock(&mut self, now: Instant) -> Vec<Identity> {
+        let knock = |known: &mut Known| {
+            let first = match known.reachability {
+                Reachability::Untried => now,
+                Reachability::Unanswered(first, last) if now - last >= KNOCK_INTERVAL => first,
+                Reachability::Unanswered(..) | Reachability::Reached => return None,
+            };
+            known.reachability = Reachability::Unanswered(first, now);
+            Some(known.identity.clone())
+        };
+        self.iter_mut().filter(|known| known.peer.is_some()).filter_map(knock).collect()
+    }
+
+    /// The worker of this incarnation has answered at its address, or was a member before this leader knew it.
+    pub fn note_reached(&mut self, now: Instant, incarnation: u64) {
+        let is_it = |known: &&mut Known| known.identity.incarnation == incarnation && !known.is_reachable();
+        if let Some(known) = self.workers.values_mut().find(is_it) {
+            (known.reachability, self.changed) = (Reachability::Reached, now);
+        }
     }
 
     /// Whether the connection is that of one of these workers.
@@ -245,7 +297,7 @@ impl Roster {
 
     /// Whether it may be made a member now.
     pub fn is_eligible(&self, now: Instant, known: &Known) -> bool {
-        self.is_alive(now, known) && !known.is_banned(now)
+        self.is_alive(now, known) && known.is_reachable() && !known.is_banned(now)
     }
 
     /// The workers that should be the members. Slow ones are better than none.
@@ -272,7 +324,7 @@ impl Roster {
     }
 
     /// The checkpoint at this epoch, if every member has written its part.
-    pub fn checkpoint(&self, epoch: Epoch, ledger: &PoolLedger) -> Option<Checkpoint> {
+    pub fn checkpoint(&self, epoch: Epoch, ledger: &PoolLedger, essential_bytes: u64) -> Option<Checkpoint> {
         let members = ledger.members;
         let saved = self.progress(members).map(|progress| progress?.saved.filter(|saved| saved.epoch == epoch));
         let saved: Vec<_> = saved.collect::<Option<_>>()?;
@@ -282,6 +334,7 @@ impl Roster {
             built: ledger.work(epoch).ready(),
             parts: members.workers.iter().zip(&saved).map(|(worker, part)| (worker.name.clone(), part.index)).collect(),
             owners: members.owners.clone(),
+            essential_bytes,
             late_rows: members.late_rows + saved.iter().map(|part| part.late_rows).sum::<u64>(),
         })
     }
@@ -297,6 +350,23 @@ impl Roster {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Also firewalled_joiners_stall_cluster.
+    #[test]
+    fn firewalled_joiner_takes_all() {
+        let (name, address, pool) = ("w1".into(), "host:1".into(), "default".into());
+        let joiner = Identity { name, address, pool, incarnation: 7, threads: 2, memory_budget: 1 << 30 };
+        let began = Instant::now();
+        let mut roster = Roster::new(Duration::from_secs(60), began);
+        roster.hello(began, Peer::Accepted(1), joiner.clone(), Progress::default());
+        assert_eq!((roster.due_for_knock(began).len(), roster.due_for_knock(began).len()), (1, 0));
+        let later = began + 2 * KNOCK_INTERVAL;
+        roster.note_reached(later, 8);
+        assert_eq!((roster.wanted(later).len(), roster.due_for_knock(later).len()), (0, 1));
+        assert!(roster.get(&joiner.name).unwrap().address_problem(later).is_some());
+        roster.note_reached(later, 7);
+        assert_eq!(roster.wanted(later), [joiner]);
+    }
 
     /// During an upgrade, the log's copy of an identity lacks the fields that only the newer format has.
     #[test]

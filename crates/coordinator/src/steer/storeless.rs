@@ -50,6 +50,8 @@ pub struct StoreWaits {
     /// Who was put out lately, and when.
     put_out: BTreeMap<u64, Instant>,
     doubted: Option<Instant>,
+    /// Since when many members have been waiting while some other has been served promptly.
+    divided: Option<Instant>,
     /// The machines whose overdue requests were served in the end, and when the last of them was.
     served_late: BTreeMap<String, Instant>,
     /// The members that had a request overdue in the last review.
@@ -74,13 +76,19 @@ impl StoreWaits {
             self.arrears.insert(wait.incarnation, Arrears { total, last: now });
         }
         self.note_late_service(now, waits);
+        let many_wait = 3 * overdue.len() > waits.len();
+        let is_any_served = waits.iter().any(|wait| !self.arrears.contains_key(&wait.incarnation));
+        self.divided = (many_wait && is_any_served).then(|| self.divided.unwrap_or(now));
         if overdue.is_empty() {
             return Vec::new();
         }
-        // When the store is slow for many, nobody is to blame.
-        if 3 * overdue.len() > waits.len() {
+        // When the store is slow for many, nobody is to blame, unless it serves another member well for all that time.
+        if many_wait {
             self.doubted = Some(now);
-            return Vec::new();
+            let divided_for = self.divided.map_or(Duration::ZERO, |since| now - since);
+            let cut_off = overdue.iter().filter(|(_, wait)| wait.waited.min(divided_for) > DOUBTFUL_WAIT_MAX);
+            self.put_out.extend(cut_off.clone().map(|(_, wait)| (wait.incarnation, now)));
+            return cut_off.map(|(rank, _)| *rank).collect();
         }
         let bad_paths_max = (machines(waits.iter()) / MACHINES_PER_BAD_PATH).max(1);
         // An overloaded store need not keep many waiting at once. It may as well keep one after another waiting.
@@ -179,6 +187,13 @@ mod tests {
             let now = start + Duration::from_millis(review * 100);
             assert_eq!(judge.review(now, &(0..12).map(wait).collect::<Vec<_>>()), []);
         }
+    }
+
+    #[test]
+    fn storeless_worker_is_kept() {
+        assert_eq!(put_out([0, 0, 0, 0, 0, 0, 99, 99, 99, 99, 99, 99]), 6);
+        assert_eq!(put_out([99; 12]), 0);
+        assert_eq!(put_out([20, 20, 20, 20, 20, 20, 30, 30, 30, 30, 30, 30]), 0);
     }
 
     #[test]

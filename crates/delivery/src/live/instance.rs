@@ -484,19 +484,23 @@ impl LiveQuery {
                 let state = self.source.state();
                 state.ring.end().map_or(Ok(state.route.clone()), |end| Err(Halt::Ended(end.failure.clone())))?
             };
-            let at = self.shared.until_readable(std::slice::from_ref(&route), least).await;
+            let (source, pools) = (std::slice::from_ref(&self.source), route.pools().collect::<Vec<_>>());
+            let readable = self.shared.until_readable(std::slice::from_ref(&route), least);
+            let Some(at) = self.shared.recall.unless_rerouted(source, &pools, readable).await else { continue };
             let Ok(version) = self.shared.catalogs.newest().await else { continue };
             // Its rows may look different by now. The subscribers plan again when they see the query end.
             if version.catalog.defined_in(definition.source.into()) != *defined_in {
                 return Err(Halt::Ended(Failure::dropped(self.source.id)));
             }
             let asked = self.query.for_workers(lookup);
-            let found = match self.shared.look_up(&version, definition.source, &asked, at, Some(&route), on_error).await
-            {
-                Some((epoch, Ok(found))) => (epoch, Ok(Box::pin(self.without_hidden_rows(lookup, found)).await)),
-                Some(found) => found,
-                None => self.shared.scan(definition.source, route, &self.query, lookup, at.epoch, on_error).await,
+            let find = async {
+                match self.shared.look_up(&version, definition.source, &asked, at, Some(&route), on_error).await {
+                    Some((epoch, Ok(found))) => (epoch, Ok(Box::pin(self.without_hidden_rows(lookup, found)).await)),
+                    Some(found) => found,
+                    None => self.shared.scan(definition.source, route, &self.query, lookup, at.epoch, on_error).await,
+                }
             };
+            let Some(found) = self.shared.recall.unless_rerouted(source, &pools, find).await else { continue };
             match found {
                 (epoch, Ok(found)) => return Ok((epoch, Ok(found))),
                 (epoch, Err(Unread::InError(error))) => return Ok((epoch, Err(error))),

@@ -107,15 +107,26 @@ struct Recaller<'a> {
 }
 
 impl Recaller<'_> {
-    /// Gives `None` as soon as one of the views has ended or has other pools, since these may never answer.
     async fn unless_rerouted<T>(&self, channels: &[Arc<Channel>], work: impl Future<Output = T>) -> Option<T> {
+        self.shared.recall.unless_rerouted(channels, &self.pools, work).await
+    }
+}
+
+impl Recall {
+    /// Gives `None` as soon as one of the views has ended or has other pools than these, which may never answer.
+    pub async fn unless_rerouted<T>(
+        &self,
+        channels: &[Arc<Channel>],
+        pools: &[Name],
+        work: impl Future<Output = T>,
+    ) -> Option<T> {
         let is_rerouted = |channel: &Arc<Channel>| {
             let state = channel.state();
-            state.ring.end().is_some() || !state.route.pools().eq(self.pools.iter().cloned())
+            state.ring.end().is_some() || !state.route.pools().eq(pools.iter().cloned())
         };
         let rerouted = async {
             loop {
-                let signal = self.shared.recall.rerouted.notified();
+                let signal = self.rerouted.notified();
                 if channels.iter().any(is_rerouted) {
                     return;
                 }

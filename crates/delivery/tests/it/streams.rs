@@ -6,7 +6,7 @@ use freshet_client::Message;
 use freshet_delivery::{Body, Definition, Delivery, Interest, LivePlan, Planner, Refusal, Version};
 use freshet_live::Query;
 use freshet_plan::{Op, Plan, Relation};
-use freshet_protocol::results::{Failure, Source};
+use freshet_protocol::results::{Failure, Question, Reply, Source};
 use freshet_protocol::{Epoch, ViewId};
 use futures::future::BoxFuture;
 use tokio::time::{Instant, sleep, timeout};
@@ -187,4 +187,15 @@ async fn moving_view_crashes_gateway() {
     world.world().loses_pages = false;
     assert!(matches!(query.next().await, Message::Snapshot { .. }));
     query.catch_up().await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn dead_replica_blocks_resuming() {
+    let (world, _delivery) = world::start(1).await;
+    sleep(70 * SECOND).await;
+    let uplink = world.world().uplink.as_ref().unwrap().among(["default".into(), "dead".into()]);
+    let views = [ViewId(1)].into_iter().collect();
+    let asked = uplink.ask(Question::Changes { views, after: Epoch(1), upto: Epoch(2), bytes_max: 1000 });
+    let answers = timeout(10 * SECOND, asked).await.expect("the dead pool is not awaited").answers;
+    assert_eq!(answers[0].reply, Reply::TooOld);
 }

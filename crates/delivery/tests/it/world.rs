@@ -55,6 +55,8 @@ pub struct World {
     /// The coordinator does not answer the gateway's requests.
     pub ignores_requests: bool,
     pub questions: usize,
+    /// The gateway's, once it has connected.
+    pub uplink: Option<freshet_uplink::Uplink>,
     random: SmallRng,
     clock: Clock,
     catalog: CatalogRef,
@@ -99,6 +101,7 @@ pub async fn start(seed: u64) -> (Handle, Delivery) {
         failure: None,
         ignores_requests: false,
         questions: 0,
+        uplink: None,
         random: SmallRng::seed_from_u64(seed),
         clock,
         catalog: CatalogRef { version: CatalogVersion(1), extent, since: Epoch(1) },
@@ -110,6 +113,7 @@ pub async fn start(seed: u64) -> (Handle, Delivery) {
     })));
     let (uplink, linking) =
         freshet_uplink::connect("g".into(), store, Network::over(Wire(handle.clone(), inbox)), clock);
+    handle.world().uplink = Some(uplink.clone());
     let (delivery, delivering) =
         freshet_delivery::start(uplink, MESSAGE_RATE.try_into().unwrap(), freshet_limits::Budget::new(1 << 30));
     let sealer = handle.clone();

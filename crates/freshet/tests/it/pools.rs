@@ -355,3 +355,21 @@ async fn a_replacement_may_be_tried_again_while_the_pool_of_its_view_is_down() {
     it.selects("SELECT * FROM v").await;
     it.finish().await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn live_query_waits_for_former_pool() {
+    let (_directory, mut cluster) =
+        cluster(|layout| freshet_launch::Layout { workers: 1, gateways: 1, ..layout }).await;
+    let spare = cluster.add_to_pool("spare").unwrap();
+    cluster.settle().await.unwrap();
+    let client = cluster.client();
+    let ddl = "CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v WITH (pool = 'spare') AS SELECT count(*) FROM t";
+    client.select("SELECT * FROM v", client.sql(ddl).await.unwrap().epoch).await.unwrap();
+    cluster.kill(&spare).unwrap();
+    let mut early = Subscription::new(client.clone(), &[""; 0]).query("q", "SELECT * FROM v");
+    assert!(tokio::time::timeout(Duration::from_secs(1), early.next()).await.is_err());
+    client.sql("ALTER MATERIALIZED VIEW v SET (pool = 'default')").await.unwrap();
+    let mut later = Subscription::new(client, &[""; 0]).query("q", "SELECT * FROM v");
+    let first = tokio::time::timeout(Duration::from_secs(90), later.next()).await.expect("the new pool answers");
+    assert!(matches!(first.unwrap(), Message::Snapshot { .. }));
+}

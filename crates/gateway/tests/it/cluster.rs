@@ -56,6 +56,23 @@ impl Cluster {
         cluster
     }
 
+    /// Adds a worker that the other nodes dial through a relay. Aborting the returned task cuts them off from it.
+    pub async fn add_relayed_worker(&self, pool: &str) -> tokio::task::JoinHandle<()> {
+        let ((network, address), relay) = (listen().await, TcpListener::bind("127.0.0.1:0").await.unwrap());
+        let mut config =
+            freshet_worker::Config::new(pool.into(), relay.local_addr().unwrap().to_string().into(), 1, MEMORY);
+        config.pool = pool.into();
+        let compute = ComputeThread::spawn(Dataflow::new(1, MEMORY), None).unwrap();
+        tokio::spawn(freshet_worker::run(config, self.store(), network, compute, pending()));
+        tokio::spawn(async move {
+            let mut connections = tokio::task::JoinSet::new();
+            while let Ok((mut caller, _)) = relay.accept().await {
+                let mut worker = tokio::net::TcpStream::connect(&*address).await.unwrap();
+                connections.spawn(async move { tokio::io::copy_bidirectional(&mut caller, &mut worker).await });
+            }
+        })
+    }
+
     /// Gives its number.
     pub async fn add_gateway(&mut self, adjust: impl FnOnce(&mut Options)) -> usize {
         let listen = TcpListener::bind("127.0.0.1:0").await.unwrap().local_addr().unwrap();

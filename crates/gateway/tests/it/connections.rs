@@ -58,3 +58,17 @@ async fn subscribers_can_not_take_the_last_connections() {
     assert_eq!(cluster.get(small, "/v1/subscribe?views=v").await.0, 503);
     assert_eq!(cluster.get(small, "/v1/status").await.1["subscribers"], 2);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unreachable_pool_is_healthy() {
+    let cluster = Cluster::start("CREATE TABLE t (n INT)").await;
+    let relay = cluster.add_relayed_worker("side").await;
+    let until_side_is = async |state: &str| {
+        while !cluster.client(0).status().await.unwrap().pools.iter().any(|it| it.name == "side" && it.state == state) {
+            tokio::time::sleep(std::time::Duration::from_millis(50)).await;
+        }
+    };
+    until_side_is("healthy").await;
+    relay.abort();
+    tokio::time::timeout(std::time::Duration::from_secs(60), until_side_is("overloaded")).await.expect("it is noticed");
+}
