@@ -73,7 +73,7 @@ impl fmt::Display for Report {
     }
 }
 
-/// Turns a panic into its place and message, without printing it.
+/// Turns a panic into its place and message, after those of the panics that led to it, without printing them.
 pub(crate) fn catch<T>(work: impl FnOnce() -> T) -> Result<T, String> {
     thread_local! {
         /// `Some` while this thread's panics are caught.
@@ -83,7 +83,7 @@ pub(crate) fn catch<T>(work: impl FnOnce() -> T) -> Result<T, String> {
     HOOK.call_once(|| {
         let print = panic::take_hook();
         panic::set_hook(Box::new(move |info| match CAUGHT.take() {
-            Some(_) => CAUGHT.set(Some(info.to_string())),
+            Some(earlier) => CAUGHT.set(Some(format!("{earlier}{info}\n"))),
             None => print(info),
         }));
     });

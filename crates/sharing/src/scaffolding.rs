@@ -60,6 +60,13 @@ impl Scaffolding<'_> {
     }
 }
 
+/// The scaffolding as a circuit that can go on after its build: what reads a gate reads the gate's input.
+pub fn without_gates(scaffolding: &Circuit) -> Circuit {
+    let past_gate = |id| if scaffolding[&id].task == Task::Gate { scaffolding[&id].inputs[0].from } else { id };
+    let parts = scaffolding.iter().filter(|(_, part)| part.task != Task::Gate);
+    parts.map(|(id, part)| (*id, part.renamed(past_gate))).collect()
+}
+
 /// Says what the gates need to be fed.
 pub fn start(catalog: &Catalog, scaffolding: &Circuit) -> BuildChange {
     let (mut replay, mut scan) = (BTreeSet::new(), BTreeSet::new());

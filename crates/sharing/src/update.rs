@@ -23,7 +23,7 @@ use crate::draft::{Draft, draft};
 use crate::narrowing::without_narrowed;
 use crate::normalize;
 use crate::predicates::{ALTERNATIVES_MAX, alternatives};
-use crate::scaffolding::{erect, start};
+use crate::scaffolding::{erect, start, without_gates};
 use crate::sources::{Sources, fingerprint};
 use crate::star::Star;
 
@@ -52,7 +52,19 @@ pub fn update(old: &Catalog, new: &mut Catalog, old_build_running: bool, stopped
         }
         Some(build) if fresh.is_empty() => {
             change.contents.extend(&build.graph.contents);
-            (Some((build.version, without_dropped_tables(&build.graph, new))), BuildChange::Keep)
+            let scaffolding = without_dropped_tables(&build.graph, new);
+            // A node that has been given only part of a dropped table must never be joined up with one that has all of it.
+            // So every view keeps the nodes that it reads during the build.
+            if build
+                .graph
+                .nodes
+                .values()
+                .any(|node| node.task == Task::Gate && is_dropped(&build.graph, node.inputs[0].node, new))
+            {
+                change.circuit = without_gates(&scaffolding);
+                change.contents = build.graph.contents.clone();
+            }
+            (Some((build.version, scaffolding)), BuildChange::Keep)
         }
         _ => {
             let scaffolding = if !fresh.is_empty() || new.statistics != old.statistics {
@@ -201,14 +213,17 @@ impl Change {
 /// A shared join keeps the lookups of views that are gone until it is planned again, which over a retention it never is.
 /// So a table can be dropped while the graph still reads it, although no view has any use for its columns.
 fn without_dropped_tables(graph: &Graph, catalog: &Catalog) -> Circuit {
-    let is_dropped = |id: &NodeId| matches!(&graph.nodes[id].task, Task::Op(Op::Table(table) | Op::Late(table)) if !catalog.tables.contains_key(table));
     let mut circuit = split(graph);
     for (id, part) in &mut circuit {
-        if is_dropped(id) || part.task == Task::Gate && is_dropped(&part.inputs[0].from) {
+        if is_dropped(graph, if part.task == Task::Gate { part.inputs[0].from } else { *id }, catalog) {
             *part = Part::new(Task::Op(Op::Values(Vec::new())), Vec::new(), part.outputs.clone());
         }
     }
     circuit
+}
+
+fn is_dropped(graph: &Graph, node: NodeId, catalog: &Catalog) -> bool {
+    matches!(&graph.nodes[&node].task, Task::Op(Op::Table(table) | Op::Late(table)) if !catalog.tables.contains_key(table))
 }
 
 /// A guess at how much a node keeps for the sake of joining, in a unit of no meaning.

@@ -43,6 +43,17 @@ fn views_equal_postgres_while_tables_are_truncated_and_dropped() -> anyhow::Resu
     Ok(())
 }
 
+/// Nodes that a backfill had given part of a dropped table once came to read nodes that had all of it.
+#[test]
+fn a_table_may_be_dropped_during_a_replan() -> anyhow::Result<()> {
+    let campaign = Campaign { seeds: 9_100_174..9_100_175, ..seeds(1) };
+    assert_clean(
+        &queries::run_truncations(&campaign, &Server::start()?)?,
+        &[("tables that were dropped beside views", 1)],
+    );
+    Ok(())
+}
+
 #[test]
 fn views_equal_postgres_at_every_epoch() -> anyhow::Result<()> {
     let report = queries::run(&seeds(40), &Server::start()?)?;
