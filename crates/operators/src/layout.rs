@@ -2,7 +2,7 @@
 //! whole row. A column that is itself one of those expressions is not spelled again.
 
 use arrow::array::ArrayRef;
-use freshet_plan::{Expr, SortKey, Type};
+use freshet_plan::{Expr, SortKey, Type, Window};
 use freshet_rows::{Batch, Codec, Field, Rows};
 
 use crate::{Errors, Evaluator};
@@ -61,6 +61,13 @@ impl Layout {
             extended: Codec::new(row.chain(extras.iter().map(|(_, field)| *field))),
             positions,
         }
+    }
+
+    /// The layout of a window's rows. They are sorted by its order and its ties, but [`Layout::order`] has only the former.
+    pub fn of_window(types: &[Type], window: &Window, extras: &[(Expr, Field)]) -> Self {
+        let keys = [&window.order[..], &window.ties].concat();
+        let layout = Self::custom(types, &window.partition, &keys, 0..types.len(), extras);
+        Self { order: Codec::new(layout.order.fields()[..window.order.len()].iter().copied()), ..layout }
     }
 
     /// Parts a row from whatever follows it.

@@ -112,6 +112,8 @@ pub enum AggregateFunction {
     VarSamp,
     StddevPop,
     StddevSamp,
+    /// The population covariance of pairs, each given as an array of two `float8`s.
+    CovarPop,
     /// `fraction` is the bits of an `f64`. The argument is the `WITHIN GROUP` expression.
     Percentile {
         fraction: u64,
@@ -183,11 +185,13 @@ impl TopN {
 }
 
 /// Window functions over one partitioning and order. It yields each row followed by the calls' results. Where ties
-/// matter, they break on the whole row.
+/// matter, they break on `ties`, and then on the whole row.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Window {
     pub partition: Vec<Expr>,
     pub order: Vec<SortKey>,
+    /// The order among peers. Unlike further keys of `order`, it leaves them peers.
+    pub ties: Vec<SortKey>,
     pub calls: Vec<WindowCall>,
 }
 
@@ -207,7 +211,20 @@ pub enum WindowCall {
     },
     FirstValue(Expr, Frame),
     LastValue(Expr, Frame),
+    /// The value in the frame's row that follows so many others.
+    NthValue(Expr, u32, Frame),
     Aggregate(AggregateCall, Frame),
+}
+
+impl WindowCall {
+    /// Whether its results depend on the order among peers.
+    pub fn breaks_ties(&self) -> bool {
+        match self {
+            Self::Rank | Self::DenseRank => false,
+            Self::Aggregate(_, frame) => [&frame.start, &frame.end].iter().any(|bound| matches!(bound, Bound::Rows(_))),
+            _ => true,
+        }
+    }
 }
 
 /// The rows around the current one that a window function reads, with both bounds included.

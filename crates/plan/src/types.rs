@@ -108,6 +108,11 @@ impl Type {
             _ => true,
         }
     }
+
+    /// Whether a value loses more than the sign of a zero by becoming a key, as `1 year` does in becoming `360 days`.
+    pub fn changes_as_key(self) -> bool {
+        !self.has_one_form() && !matches!(self, Self::Float4 | Self::Float8)
+    }
 }
 
 /// One value of a type that is known from its context.

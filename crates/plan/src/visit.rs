@@ -49,13 +49,15 @@ impl AggregateCall {
 impl Window {
     /// All expressions of the partitioning, the order, the calls and their frames.
     pub fn exprs_mut(&mut self) -> Vec<&mut Expr> {
-        let mut exprs: Vec<_> =
-            self.partition.iter_mut().chain(self.order.iter_mut().map(|key| &mut key.expr)).collect();
+        let keys = self.order.iter_mut().chain(&mut self.ties).map(|key| &mut key.expr);
+        let mut exprs: Vec<_> = self.partition.iter_mut().chain(keys).collect();
         for call in &mut self.calls {
             match call {
                 WindowCall::RowNumber | WindowCall::Rank | WindowCall::DenseRank | WindowCall::Ntile(_) => {}
                 WindowCall::Shift { arg, default, .. } => exprs.extend([arg, default]),
-                WindowCall::FirstValue(arg, frame) | WindowCall::LastValue(arg, frame) => {
+                WindowCall::FirstValue(arg, frame)
+                | WindowCall::LastValue(arg, frame)
+                | WindowCall::NthValue(arg, _, frame) => {
                     exprs.extend(frame.exprs_mut().chain([arg]));
                 }
                 WindowCall::Aggregate(call, frame) => exprs.extend(call.exprs_mut().chain(frame.exprs_mut())),

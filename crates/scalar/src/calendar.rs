@@ -17,6 +17,8 @@ pub const DAY: i64 = 24 * HOUR;
 pub const YEAR_MAX: i64 = 99_999;
 /// The start of the year 1, in microseconds since 1970. No timestamp is earlier.
 pub const EARLIEST_TIMESTAMP: i64 = FIRST_DAY * DAY;
+/// The last timestamp that there is, in microseconds since 1970.
+pub const LATEST_TIMESTAMP: i64 = (LAST_DAY + 1) * DAY - 1;
 
 const FIRST_DAY: i64 = Civil { year: 1, month: 1, day: 1 }.days();
 const LAST_DAY: i64 = Civil { year: YEAR_MAX, month: 12, day: 31 }.days();
@@ -112,7 +114,7 @@ pub fn date(days: i64) -> Result<i32> {
 /// Checks that a number of microseconds since 1970 is in the range of timestamps.
 #[inline]
 pub fn timestamp(micros: i64) -> Result<i64> {
-    if (EARLIEST_TIMESTAMP..(LAST_DAY + 1) * DAY).contains(&micros) { Ok(micros) } else { Err(timestamp_overflow()) }
+    if (EARLIEST_TIMESTAMP..=LATEST_TIMESTAMP).contains(&micros) { Ok(micros) } else { Err(timestamp_overflow()) }
 }
 
 pub(crate) fn timestamp_overflow() -> Error {

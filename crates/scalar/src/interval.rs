@@ -64,6 +64,15 @@ impl Interval {
         self.scale(|part| part * factor)
     }
 
+    /// The interval that lies this fraction of the way to another.
+    #[must_use]
+    pub fn towards(self, other: Self, fraction: f64) -> Self {
+        let by_difference = || other.plus(self.negated()?)?.multiply(fraction)?.plus(self);
+        // The difference may be out of range, although the result is not.
+        let by_weights = |_| self.multiply(1.0 - fraction)?.plus(other.multiply(fraction)?);
+        by_difference().or_else(by_weights).unwrap_or(self)
+    }
+
     /// Divides the interval by a number. Fractions of months and days are carried into the smaller parts.
     pub fn divide(self, divisor: f64) -> Result<Self> {
         if divisor == 0.0 { Err(Error::division_by_zero()) } else { self.scale(|part| part / divisor) }

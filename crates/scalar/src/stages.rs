@@ -40,7 +40,7 @@ impl Stages {
     /// sums, so nothing is rounded and nothing can overflow before the final result.
     pub fn add_exactly(&mut self, call: &AggregateCall, filter: Vec<Expr>) -> Option<Expr> {
         use AggregateFunction::*;
-        if call.distinct || !matches!(call.function, Sum | Avg | VarPop | VarSamp | StddevPop | StddevSamp) {
+        if call.distinct || !matches!(call.function, Sum | Avg | VarPop | VarSamp | StddevPop | StddevSamp | CovarPop) {
             return None;
         }
         let (function, arg) = (Box::new(call.function.clone()), call.arg.as_ref()?.ty);

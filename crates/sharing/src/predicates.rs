@@ -112,6 +112,8 @@ pub fn can_overflow(call: &AggregateCall) -> bool {
             whole + scale > SUMMED_DIGITS_MAX || whole > 19 && call.function == Avg
         }
         (Final { .. }, _) => true,
-        (function, _) => matches!(function, Sum | Avg | VarPop | VarSamp | StddevPop | StddevSamp | StringAgg { .. }),
+        (function, _) => {
+            matches!(function, Sum | Avg | VarPop | VarSamp | StddevPop | StddevSamp | CovarPop | StringAgg { .. })
+        }
     }
 }

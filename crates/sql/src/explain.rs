@@ -60,7 +60,9 @@ pub fn describe_operator(catalog: &Catalog, op: &Op, width: usize) -> String {
             format!("TopN{}{offset}{limit}", over(&top.partition, &top.order))
         }
         Op::Window(window) => {
-            format!("Window{}{}", over(&window.partition, &window.order), labelled("calls", &window.calls, window_call))
+            let (order, ties) = (over(&window.partition, &window.order), over(&[], &window.ties));
+            let ties = ties.replacen("order", "ties", 1);
+            format!("Window{order}{ties}{}", labelled("calls", &window.calls, window_call))
         }
     }
 }
@@ -116,6 +118,9 @@ fn window_call(window_call: &WindowCall) -> String {
         WindowCall::Shift { arg, offset, default } => format!("lead({}, {offset}, {})", expr(arg), expr(default)),
         WindowCall::FirstValue(arg, within) => format!("first_value({}){}", expr(arg), frame(within)),
         WindowCall::LastValue(arg, within) => format!("last_value({}){}", expr(arg), frame(within)),
+        WindowCall::NthValue(arg, skipped, within) => {
+            format!("nth_value({}, {}){}", expr(arg), skipped + 1, frame(within))
+        }
         WindowCall::Aggregate(aggregate, within) => call(aggregate) + &frame(within),
     }
 }

@@ -317,6 +317,16 @@ async fn an_array_of_a_billion_copies_is_stopped_before_it_is_made() {
     .await;
 }
 
+#[tokio::test]
+async fn array_agg_aborts_gateway_no_more() {
+    let mut scene = Scene::new(1, "256MiB", "1h").await;
+    let joins: String = (0..8).map(|n| format!(" JOIN t t{n} USING (k)")).collect();
+    let query =
+        format!("WITH t (k) AS (VALUES {}) SELECT cardinality(array_agg(k)) FROM t{joins}", ["(1)"; 100].join(", "));
+    assert!(scene.ask(&query).await.is_err());
+    assert_eq!(scene.stops().await, [""; 0]);
+}
+
 /// The payloads of the next epoch once began as large as those of the last, at the expense of the first view to send.
 #[tokio::test]
 async fn the_epoch_after_a_very_large_one_stops_no_view() {

@@ -1,5 +1,7 @@
 //! The calls that need all of a group's values: a minimum that may be retracted, a percentile, a joined text.
 
+use std::collections::BTreeMap;
+
 use freshet_limits::{before_allocating, note_stored_rows};
 use freshet_plan::{AggregateFunction, TotalsCall, Value};
 use freshet_rows::{Changes, Codec, Field, varint};
@@ -132,6 +134,15 @@ fn result_of(call: &TotalsCall, fields: &[Field], values: Rows) -> Value {
             joined(rows.collect::<Vec<_>>().iter().copied(), fields, separator)
         }
         AggregateFunction::ArrayAgg { .. } => listed(rows, fields),
+        AggregateFunction::Mode { descending } if call.ty.changes_as_key() => {
+            // Values that are equal are counted together, and shown as the first of them is spelled.
+            let (key, mut counts) = (Codec::new([Field::sort(call.ty, *descending, false)]), BTreeMap::new());
+            for (mut bytes, count) in rows {
+                let value = fields[0].take_value(&mut bytes);
+                counts.entry(key.encode_values(std::slice::from_ref(&value))).or_insert((value, 0)).1 += count;
+            }
+            counts.into_values().rev().max_by_key(|(_, count)| *count).expect("there is a first").0
+        }
         // Of equal counts, `max_by_key` takes the last.
         AggregateFunction::Mode { .. } => {
             let (mut most_frequent, _) = rows.rev().max_by_key(|(_, count)| *count).expect("there is a first");

@@ -87,7 +87,7 @@ pub fn can_fail(call: &TotalsCall, has_exceptions: bool) -> bool {
     match (&call.function, call.ty) {
         (Count, _) | (Sum | Avg, Type::Int8 | Type::Float4 | Type::Float8) => has_exceptions,
         (Sum | Avg, Type::Numeric { scale, .. }) => has_exceptions || scale > scale_of_argument(call) + SPARE_DIGITS,
-        (Sum | Avg | VarPop | VarSamp | StddevPop | StddevSamp, _) => true,
+        (Sum | Avg | VarPop | VarSamp | StddevPop | StddevSamp | CovarPop, _) => true,
         _ => has_exceptions,
     }
 }
@@ -126,6 +126,12 @@ pub fn result(call: &TotalsCall, sums: &[Exact]) -> Result<Value> {
             (true, true, false) => Ok(float(f64::NEG_INFINITY)),
             _ => Ok(float(f64::NAN)),
         },
+        (CovarPop, _, [firsts, seconds, products, unusual]) if unusual.is_zero() => {
+            let mut dividend = products.times(&Exact::integer(len));
+            dividend.add(&firsts.times(seconds).times(&Exact::integer(-1)));
+            finite(dividend.over(len as f64 * len as f64), call.ty)
+        }
+        (CovarPop, ..) => Ok(float(f64::NAN)),
         (VarSamp | StddevSamp, ..) if len == 1 => Ok(Value::Null),
         (_, _, [_, _, unusual @ ..]) if !unusual.iter().all(Exact::is_zero) => Ok(float(f64::NAN)),
         (_, _, [total, squares, ..]) => spread(call, len, total, squares, scale),

@@ -7,6 +7,7 @@ use std::ops::Bound::{Excluded, Included, Unbounded};
 
 use freshet_plan::Value;
 use freshet_rows::{Codec, Field, varint};
+use freshet_scalar::Interval;
 use freshet_state::Rows;
 
 use super::group::take_bytes;
@@ -85,8 +86,18 @@ pub fn percentile<'a>(
             let (low, high) = (f64::from_bits(low), f64::from_bits(high));
             Value::Float((low + position.fract() * (high - low)).to_bits())
         }
-        (low, _) => low,
+        (low, high) => match interval(&low).zip(interval(&high)) {
+            Some((low, high)) => {
+                let Interval { months, days, micros } = low.towards(high, position.fract());
+                Value::Interval { months, days, micros }
+            }
+            None => low,
+        },
     }
+}
+
+fn interval(value: &Value) -> Option<Interval> {
+    if let Value::Interval { months, days, micros } = *value { Some(Interval { months, days, micros }) } else { None }
 }
 
 /// The value that has so many before it, found from the start.

@@ -6,7 +6,8 @@
 use arrow::array::{Array, AsArray};
 use arrow::buffer::NullBuffer;
 use arrow::datatypes::{DataType, Decimal128Type, Float32Type, Float64Type, IntervalMonthDayNanoType};
-use freshet_plan::Value;
+use freshet_plan::{Element, Value};
+use freshet_rows::array::List;
 
 use super::exact::Exact;
 use super::grouping::Grouped;
@@ -26,12 +27,36 @@ pub enum Tally {
     Months,
     Days,
     Micros,
+    /// Of pairs of finite floats: their first items, their second ones, and the products of the two.
+    Firsts,
+    Seconds,
+    Products,
+    /// One for each other pair.
+    UnusualPairs,
 }
 
 impl Tally {
     /// Whether it counts values, and so stays smaller than their totals.
     pub fn is_count(self) -> bool {
-        matches!(self, Tally::Values | Tally::NaNs | Tally::Infinities | Tally::NegativeInfinities)
+        matches!(
+            self,
+            Tally::Values | Tally::NaNs | Tally::Infinities | Tally::NegativeInfinities | Tally::UnusualPairs
+        )
+    }
+
+    /// What a pair adds, which is an array of two floats.
+    fn addend_of_pair(self, bytes: &[u8]) -> Exact {
+        let mut finite = List { bytes, element: Element::Float8 }.values().filter_map(|item| match item {
+            Value::Float(bits) if f64::from_bits(bits).is_finite() => Some(Tally::Total.addend(&item)),
+            _ => None,
+        });
+        match (self, finite.next().zip(finite.next())) {
+            (Tally::Firsts, Some((first, _))) => first,
+            (Tally::Seconds, Some((_, second))) => second,
+            (Tally::Products, Some((first, second))) => first.times(&second),
+            (Tally::UnusualPairs, None) => Exact::integer(1),
+            _ => Exact::ZERO,
+        }
     }
 
     /// What one value adds. It must not be NULL.
@@ -39,6 +64,7 @@ impl Tally {
         let float = if let Value::Float(bits) = value { f64::from_bits(*bits) } else { 0.0 };
         match (self, value) {
             (Tally::Values, _) => Exact::integer(1),
+            (_, Value::Bytes(pair)) => self.addend_of_pair(pair),
             (Tally::NaNs, _) => Exact::integer(float.is_nan()),
             (Tally::Infinities, _) => Exact::integer(float == f64::INFINITY),
             (Tally::NegativeInfinities, _) => Exact::integer(float == f64::NEG_INFINITY),
@@ -96,6 +122,10 @@ impl Addends {
                 let floats: Vec<f64> =
                     array.as_primitive::<Float32Type>().values().iter().map(|float| f64::from(*float)).collect();
                 Self::of_floats(&floats, tally, weights)
+            }
+            DataType::Binary => {
+                let pairs = array.as_binary::<i32>().iter();
+                Self::wide(pairs.map(|pair| tally.addend_of_pair(pair.unwrap_or_default())), tally, weights)
             }
             DataType::Interval(_) => {
                 let intervals = array.as_primitive::<IntervalMonthDayNanoType>().values().iter();

@@ -14,9 +14,15 @@ pub enum Call {
     RowNumber,
     Rank,
     DenseRank,
-    Shift { arg: Input, offset: i64, default: Input },
+    Shift {
+        arg: Input,
+        offset: i64,
+        default: Input,
+    },
     First(Input, Edges),
     Last(Input, Edges),
+    /// Its summary is a number of rows, and then its value if that is among them.
+    Nth(Input, u64, Edges),
     Aggregate(Sliding, Input, Edges),
 }
 
@@ -56,6 +62,9 @@ impl Call {
             }
             WindowCall::FirstValue(arg, frame) => Call::First(value(arg, inputs), edges(frame, inputs)),
             WindowCall::LastValue(arg, frame) => Call::Last(value(arg, inputs), edges(frame, inputs)),
+            WindowCall::NthValue(arg, skipped, frame) => {
+                Call::Nth(value(arg, inputs), (*skipped).into(), edges(frame, inputs))
+            }
             WindowCall::Aggregate(call, frame) => {
                 let sliding = Sliding::new(call);
                 let input = inputs.add(&sliding.inputs);
@@ -67,7 +76,7 @@ impl Call {
     pub fn ty(&self) -> Type {
         match self {
             Call::RowNumber | Call::Rank | Call::DenseRank => Type::Int8,
-            Call::Shift { arg, .. } | Call::First(arg, _) | Call::Last(arg, _) => arg.field.ty,
+            Call::Shift { arg, .. } | Call::First(arg, _) | Call::Last(arg, _) | Call::Nth(arg, ..) => arg.field.ty,
             Call::Aggregate(sliding, ..) => sliding.ty(),
         }
     }
@@ -78,7 +87,9 @@ impl Call {
             Call::RowNumber => [Edge::Unbounded, Edge::Rows(0)],
             Call::Rank | Call::DenseRank => [Edge::Unbounded, Edge::Peers],
             Call::Shift { offset, .. } => [Edge::Rows(*offset); 2],
-            Call::First(_, edges) | Call::Last(_, edges) | Call::Aggregate(_, _, edges) => edges.0,
+            Call::First(_, edges) | Call::Last(_, edges) | Call::Nth(_, _, edges) | Call::Aggregate(_, _, edges) => {
+                edges.0
+            }
         }
     }
 
@@ -129,6 +140,16 @@ impl Call {
                     last => pick(arg, last),
                 })
             })),
+            Call::Nth(arg, skipped, edges) => {
+                let mut value = summary;
+                let left = skipped.checked_sub(varint::take(&mut value).unwrap_or(0));
+                out.extend(wanted.inspect(|_| interruption_point()).map(|at| {
+                    Ok(match left {
+                        Some(left) => pick(arg, rows[edges.frame(rows, at)].get(left as usize)),
+                        None => arg.field.take_value(&mut &value[..]),
+                    })
+                }));
+            }
             Call::Aggregate(sliding, input, edges) => {
                 let (mut accumulator, mut held, mut result) = (sliding.resume(summary), 0..0, None);
                 for frame in wanted.map(|at| edges.frame(rows, at)) {
@@ -163,6 +184,11 @@ impl Call {
                 out.extend_from_slice(if summary.is_empty() { rows[0].input(*arg) } else { summary })
             }
             Call::Last(arg, _) => out.extend_from_slice(rows[rows.len() - 1].input(*arg)),
+            Call::Nth(_, skipped, _) if before > *skipped => out.extend_from_slice(summary),
+            Call::Nth(arg, skipped, _) => {
+                varint::put(out, before + rows.len() as u64);
+                out.extend_from_slice(rows.get((skipped - before) as usize).map_or(&[], |row| row.input(*arg)));
+            }
             Call::Aggregate(sliding, input, _) => {
                 let mut accumulator = sliding.resume(summary);
                 rows.iter().for_each(|row| accumulator.add(row.input(*input), 1));

@@ -51,7 +51,7 @@ impl Window {
         let order = window.order.first().map(|sort| Field::sort(sort.expr.ty, sort.descending, sort.nulls_first));
         let mut inputs = Inputs::default();
         let calls: Vec<_> = window.calls.iter().map(|call| Call::new(call, order, &mut inputs)).collect();
-        let layout = Layout::custom(&input.types, &window.partition, &window.order, 0..input.types.len(), &inputs.0);
+        let layout = Layout::of_window(&input.types, window, &inputs.0);
         let reach = Reach::of(&calls, !inputs.0.iter().any(|(expr, _)| adds_months(expr)));
         let has_marks = reach.unbounded == [true, false] && calls.iter().all(Call::can_summarize);
         let time =

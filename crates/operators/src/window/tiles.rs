@@ -47,7 +47,7 @@ struct Output {
 
 impl Tiles {
     pub fn new(window: &freshet_plan::Window, tiles: u32, input: &Input) -> Self {
-        Self { layout: Layout::new(&input.types, &window.partition, &window.order), tiles: tiles.into() }
+        Self { layout: Layout::of_window(&input.types, window, &[]), tiles: tiles.into() }
     }
 
     /// How many of `len` rows come before the tile with this number, from 0. The earlier tiles take the odd rows.

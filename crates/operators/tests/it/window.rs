@@ -39,6 +39,7 @@ fn value(window: &Window, call: &WindowCall, rows: &[Row], orders: &[Vec<i64>], 
         WindowCall::Shift { offset, .. } => {
             rows.get(at.wrapping_add_signed(*offset as isize)).map_or(rows[at][0].clone(), |row| row[2].clone())
         }
+        WindowCall::NthValue(_, skipped, edges) => pick(frame(window, edges, rows, orders, at).get(*skipped as usize)),
         WindowCall::FirstValue(_, edges) => pick(frame(window, edges, rows, orders, at).first()),
         WindowCall::LastValue(_, edges) => pick(frame(window, edges, rows, orders, at).last()),
         WindowCall::Aggregate(call, edges) => {
@@ -102,6 +103,7 @@ fn every_epoch_equals_a_recomputation() {
     for seed in 0..600 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let window = Window {
+            ties: Vec::new(),
             partition: vec![column(0); rng.random_range(0..2)],
             order: vec![random_sort(rng, column(1))],
             calls: (0..rng.random_range(1..4)).map(|_| random_call(rng, |by| op(column(1), "+", int(by)))).collect(),
@@ -121,6 +123,7 @@ fn rows_far_behind_a_watermark_go_without_changing_an_answer() {
     for seed in 0..100 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let window = Window {
+            ties: Vec::new(),
             partition: Vec::new(),
             order: vec![SortKey { expr: Expr::column(1, Type::Timestamp), descending: false, nulls_first: false }],
             calls: (0..rng.random_range(1..3)).map(|_| random_call(rng, |by| time(1, by))).collect(),

@@ -19,7 +19,10 @@ pub(super) fn call(function: Function, args: Vec<Expr>) -> Result<Expr> {
         return Err(undefined(name, &args));
     };
     let is_zoned = args.iter().all(|arg| arg.ty != Type::Timestamp);
+    // Beside a `timestamptz`, a `timestamp` is a time in the session's zone. In UTC that changes nothing.
+    let is_mixed = !super::zoned::is_in_utc() && args.iter().any(|arg| arg.ty == Type::TimestampTz);
     let convert = |(arg, &param): (Expr, &Type)| match param {
+        Type::Timestamp if is_mixed => coerce(arg, Type::TimestampTz),
         _ if takes(param, arg.ty) => Ok(arg),
         Type::Numeric { .. } => cast_to_numeric(arg),
         Type::Timestamp if is_zoned => coerce(arg, Type::TimestampTz),

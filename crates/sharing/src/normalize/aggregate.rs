@@ -26,7 +26,7 @@ impl Normalizer<'_> {
         let labels: Vec<_> = aggregate.group.iter_mut().map(number_labels).collect();
         let pins = self.unpin_aggregate(&mut input.rows, &mut aggregate);
 
-        let mut totals = self.totals(&input.rows, aggregate);
+        let mut totals = self.totals_showing(&input.rows, aggregate, needed.range(..width).copied());
         totals.pin_columns(width, pins);
         let mut columns: Vec<Expr> = plan.types.iter().copied().map(null).collect();
         for (position, column) in (0..width).chain(needed.range(width..).copied()).zip(totals.columns) {
@@ -43,13 +43,39 @@ impl Normalizer<'_> {
         self.totals_of(rows, aggregate, false)
     }
 
+    /// As [`Self::totals`], but the grouping columns at these positions have values that occur in their groups.
+    ///
+    /// A key stands for all values that are equal, and may be spelled as none of them is. So a group shows its least.
+    fn totals_showing(
+        &mut self,
+        rows: &Rows,
+        mut aggregate: Aggregate,
+        shown: impl IntoIterator<Item = usize>,
+    ) -> Query {
+        let shown: Vec<usize> = shown.into_iter().filter(|at| aggregate.group[*at].ty.changes_as_key()).collect();
+        for arg in shown.iter().map(|at| aggregate.group[*at].clone()) {
+            let function = AggregateFunction::Min;
+            aggregate.calls.push(AggregateCall { function, ty: arg.ty, arg: Some(arg), distinct: false, filter: None });
+        }
+        let mut totals = self.totals(rows, aggregate);
+        for at in shown.into_iter().rev() {
+            totals.columns[at] = totals.columns.pop().expect("each call has a result");
+        }
+        totals
+    }
+
     /// `only_counted` is as [`freshet_plan::Totals::only_counted`].
     fn totals_of(&mut self, rows: &Rows, mut aggregate: Aggregate, only_counted: bool) -> Query {
-        use AggregateFunction::{BoolAnd, BoolOr, Max, Min};
-        let append_only = self.sources.is_append_only(rows, aggregate.exprs());
+        use AggregateFunction::{BoolAnd, BoolOr, Count, Max, Min};
         for call in aggregate.calls.iter_mut().filter(|call| matches!(call.function, Min | Max | BoolAnd | BoolOr)) {
             call.distinct = false;
         }
+        // A distinct value is replaced when an equal one comes that is spelled otherwise.
+        let is_respelled = |call: &AggregateCall| {
+            call.distinct && call.function != Count && call.arg.as_ref().is_some_and(|arg| arg.ty.changes_as_key())
+        };
+        let append_only =
+            self.sources.is_append_only(rows, aggregate.exprs()) && !aggregate.calls.iter().any(is_respelled);
         let (distinct, plain): (Vec<_>, Vec<_>) = aggregate.calls.iter().cloned().partition(|call| call.distinct);
         // Some part must see every row, or groups would go missing.
         let has_plain_part = !plain.is_empty() || distinct.iter().all(|call| call.filter.is_some());
@@ -112,7 +138,12 @@ impl Normalizer<'_> {
     fn distinct_part(&mut self, rows: &Rows, arg: &Expr, mut part: Aggregate, calls: &[usize]) -> (Rows, Aggregate) {
         let group: Vec<Expr> = part.group.iter().chain([arg]).cloned().collect();
         let only_counted = calls.iter().all(|index| part.calls[*index].function == AggregateFunction::Count);
-        let mut pairs = self.totals_of(rows, Aggregate { group, calls: Vec::new() }, only_counted);
+        let pairs = Aggregate { group, calls: Vec::new() };
+        let mut pairs = if only_counted {
+            self.totals_of(rows, pairs, true)
+        } else {
+            self.totals_showing(rows, pairs, [part.group.len()])
+        };
         let value = pairs.columns.pop().expect("the argument");
         part.group = pairs.columns;
         for &index in calls {

@@ -1,6 +1,8 @@
 //! Aggregate functions and their result types. A function that the operators do not implement is rewritten as a formula
 //! over those that they do.
 
+use std::collections::BTreeMap;
+
 use freshet_plan::{AggregateCall, AggregateFunction, Expr, SortKey, Type, Value};
 use freshet_scalar::{self as scalar, QUOTIENT, coerce, nested, resolve};
 use sqlparser::ast;
@@ -11,7 +13,7 @@ use super::query::sort_key;
 use super::{Binder, Clause, bits, regression};
 use crate::error::refuse;
 use crate::rel::exprs::{self, count_rows, is_not_null, text};
-use crate::rel::{Ids, Var};
+use crate::rel::{Context, Ids, Var};
 use crate::{Condition, Error, Result};
 
 /// The aggregates of one argument.
@@ -110,10 +112,7 @@ impl Binder<'_> {
 
     fn filter_and_order(&mut self, call: &Call) -> Result<(Option<Expr>, Vec<SortKey>)> {
         let order = match call.order {
-            [] if !call.distinct && !WITHIN_GROUP.contains(&call.name.as_str()) => {
-                let scope = &self.level().scope;
-                if scope.order.is_empty() { scope.positions.clone() } else { scope.order.clone() }
-            }
+            [] if !call.distinct && !WITHIN_GROUP.contains(&call.name.as_str()) => self.level().scope.row_order(),
             keys => keys.iter().map(|key| sort_key(self.expr(&key.expr)?, key)).collect::<Result<_>>()?,
         };
         Ok((call.filter.map(|filter| self.condition(filter)).transpose()?, order))
@@ -239,6 +238,30 @@ impl Binder<'_> {
         }
         Ok(Formula { calls, name: call.name.clone(), json_separator })
     }
+}
+
+/// Makes the collecting aggregates that have the same `ORDER BY` break its ties alike, so that the items at one position
+/// come from one row.
+pub fn keep_in_step<'a>(context: &Context, calls: impl Iterator<Item = &'a mut AggregateCall>) -> Result<()> {
+    use AggregateFunction::{ArrayAgg, Nth, StringAgg};
+    let mut alike = BTreeMap::<Vec<SortKey>, (Vec<SortKey>, Vec<_>)>::new();
+    for call in calls.filter(|call| !call.distinct) {
+        if let (StringAgg { order, .. } | ArrayAgg { order } | Nth { order, .. }, Some(arg)) =
+            (&mut call.function, &call.arg)
+        {
+            let (ties, orders) = alike.entry(order.clone()).or_default();
+            if order.iter().all(|key| key.expr != *arg) {
+                // Another call's filter may let a row pass for which this argument fails.
+                exprs::intern(ties, exprs::ascending(exprs::or_null(arg.clone())));
+                orders.push(order);
+            }
+        }
+    }
+    for (ties, orders) in alike.into_values().filter(|(ties, _)| ties.len() > 1) {
+        context.budget.spend(orders.len() * ties.iter().map(|key| exprs::size(&key.expr)).sum::<usize>())?;
+        orders.into_iter().for_each(|order| order.extend_from_slice(&ties));
+    }
+    Ok(())
 }
 
 /// The call that collects its argument into an array.

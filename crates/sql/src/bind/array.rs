@@ -1,6 +1,6 @@
 //! The syntax of arrays and JSON: constructors, subscripts, `ANY` and `ALL`, and the functions that yield their items as rows.
 
-use freshet_plan::{AggregateFunction, Element, Expr, Op, Type, Value};
+use freshet_plan::{AggregateFunction, Element, Expr, Op, SortKey, Type, Value};
 use freshet_scalar::{self as scalar, binary, nested, resolve};
 use sqlparser::ast::{self, AccessExpr, Subscript};
 
@@ -8,7 +8,7 @@ use super::expr::row_fields;
 use super::function::Call;
 use super::{Binder, Clause, Query};
 use crate::error::refuse;
-use crate::rel::exprs::{self, and, as_literal, bigint, coalesce, if_else, integer, is_null, null, text};
+use crate::rel::exprs::{self, and, as_literal, ascending, bigint, coalesce, if_else, integer, is_null, null, text};
 use crate::rel::{Rel, Var};
 use crate::syntax::identifier;
 use crate::{Condition, Error, Result};
@@ -126,9 +126,26 @@ impl Binder<'_> {
     pub(super) fn array_of_query(&mut self, query: &ast::Query) -> Result<Expr> {
         let Query { rel, mut outputs, order, .. } = self.query(query)?;
         Condition::SYNTAX.unless(outputs.len() == 1, "subquery must return only one column")?;
+        let order = [order, self.yielding_order(&rel)?].concat();
         let call = super::aggregate::array_agg(nested::plain(outputs.remove(0))?, order)?;
         let empty = Expr::literal(Value::Bytes(Vec::new()), call.ty);
         Ok(coalesce(self.summarize(rel, vec![call])?.remove(0), empty))
+    }
+
+    /// The order in which the set-returning functions on top of a relation yield its rows: one input row after another.
+    fn yielding_order(&self, rel: &Rel) -> Result<Vec<SortKey>> {
+        let own = match &rel.op {
+            Op::Project(_) | Op::Filter(_) => return self.yielding_order(&rel.inputs[0]),
+            Op::Unnest(_) => vec![ascending(rel.defines[1].expr())],
+            Op::Series { step, .. } => {
+                let (value, falls) = (rel.defines[0].expr(), scalar::binary("<", step.clone(), text("0"))?);
+                let when_falling = scalar::fold(if_else(falls, value.clone(), null(value.ty)));
+                vec![SortKey { descending: true, ..ascending(when_falling) }, ascending(value)]
+            }
+            _ => return Ok(Vec::new()),
+        };
+        let rows = rel.inputs[0].identifying_columns(self.context).into_iter().map(|var| ascending(var.expr()));
+        Ok(rows.chain(own).filter(|key| as_literal(&key.expr).is_none()).collect())
     }
 
     /// `root[..]..`, where `root` may be a column that is named with its table.

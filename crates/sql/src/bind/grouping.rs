@@ -195,7 +195,8 @@ impl Binder<'_> {
             }
         }
 
-        let (calls, groupings) = (std::mem::take(&mut level.aggregates), std::mem::take(&mut level.groupings));
+        let (mut calls, groupings) = (std::mem::take(&mut level.aggregates), std::mem::take(&mut level.groupings));
+        super::aggregate::keep_in_step(context, calls.iter_mut().map(|(_, call)| call))?;
         let in_group = |arg: &Expr| group.columns[..written].iter().any(|(_, expr)| expr == arg);
         let message = "arguments to GROUPING must be grouping expressions of the associated query level";
         Condition::GROUPING.unless(groupings.iter().flat_map(|(_, args)| args).all(in_group), message)?;

@@ -1,32 +1,29 @@
 //! The aggregates of two arguments, as formulas over means and variances.
 
 use freshet_plan::{AggregateCall, AggregateFunction, Comparison, Expr, Type, Value};
-use freshet_scalar::{binary, coerce, resolve};
+use freshet_scalar::{binary, coerce, nested, resolve};
 
 use crate::Result;
 use crate::rel::exprs::{self, coalesce, compare, count_rows, if_else, is_not_null, null};
 
 /// The moments that all these aggregates are computed from, over the rows where neither argument is NULL: the count,
-/// both means, and the variances of `y`, `x`, `x + y` and `x - y`.
-///
-/// The covariance is a quarter of the difference of the last two. Unlike a sum of products, that stays accurate for
-/// values far from zero.
+/// both means, both variances, and the covariance. Each comes of exact sums, and so is rounded only once.
 pub fn moments(y: Expr, x: Expr) -> Result<Vec<AggregateCall>> {
     let both = Some(exprs::and(vec![is_not_null(y.clone()), is_not_null(x.clone())]));
     let means = [y.clone(), x.clone()].map(|arg| exprs::aggregate(AggregateFunction::Avg, arg));
-    let (sum, difference) = (binary("+", x.clone(), y.clone())?, binary("-", x.clone(), y.clone())?);
-    let variances = [y, x, sum, difference].map(|arg| exprs::aggregate(AggregateFunction::VarPop, arg));
-    let calls = [count_rows(None)].into_iter().chain(means).chain(variances);
+    let pair = nested::array(vec![y.clone(), x.clone()])?;
+    let covariance = AggregateCall { ty: Type::Float8, ..exprs::aggregate(AggregateFunction::CovarPop, pair) };
+    let variances = [y, x].map(|arg| exprs::aggregate(AggregateFunction::VarPop, arg));
+    let calls = [count_rows(None)].into_iter().chain(means).chain(variances).chain([covariance]);
     Ok(calls.map(|call| AggregateCall { filter: both.clone(), ..call }).collect())
 }
 
 /// The aggregate of this name, from the results of its [`moments`].
 pub fn value(name: &str, results: Vec<Expr>) -> Result<Expr> {
-    let [count, mean_y, mean_x, var_y, var_x, var_sum, var_difference] = results.try_into().expect("the moments");
+    let [count, mean_y, mean_x, var_y, var_x, covariance] = results.try_into().expect("the moments");
     let float = |value: f64| Expr::literal(Value::Float(value.to_bits()), Type::Float8);
     let times = |left: &Expr, right: &Expr| binary("*", left.clone(), right.clone());
     let over = |left: Expr, right: Expr| binary("/", left, resolve("nullif", vec![right, float(0.0)])?);
-    let covariance = binary("/", binary("-", var_sum, var_difference)?, float(4.0))?;
     let n = coerce(count.clone(), Type::Float8)?;
     Ok(match name {
         "regr_count" => count,

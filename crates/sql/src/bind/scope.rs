@@ -65,6 +65,11 @@ impl Scope {
         Some(if_else(is_missing, null(freshet_plan::Type::Oid), super::system::oid_literal(*oid)))
     }
 
+    /// The order in which an aggregate or a window takes the rows, unless it has one of its own.
+    pub fn row_order(&self) -> Vec<SortKey> {
+        if self.order.is_empty() { self.positions.clone() } else { self.order.clone() }
+    }
+
     pub fn has(&self, id: usize) -> bool {
         self.columns.iter().any(|column| column.var.id == id)
     }

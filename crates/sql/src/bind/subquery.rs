@@ -13,7 +13,8 @@ use crate::limits::check_depth;
 use crate::optimize::opposite;
 use crate::rel::exprs::replace;
 use crate::rel::exprs::{
-    aggregate, and, args, boolean, coalesce, compare, count_rows, if_else, is_not_null, is_null, not, null, or,
+    aggregate, and, args, boolean, coalesce, compare, count_rows, fails, if_else, is_not_null, is_null, not, null, or,
+    or_null, reads_any,
 };
 use crate::rel::{Ids, Rel, is_null_without_row, never_null};
 use crate::syntax::builtin_name;
@@ -305,7 +306,18 @@ impl Binder<'_> {
 
     fn any(&mut self, any: &Any) -> Result<Expr> {
         use AggregateFunction::{BoolOr, Max, Min};
-        let (rel, comparison) = self.compared(any)?;
+        let (rel, mut comparison) = self.compared(any)?;
+        // A join compares the operand for all rows, so it takes NULL where that fails. The error is raised by the result,
+        // where the query's guards apply.
+        let (columns, mut checks) = (rel.ids(), Vec::new());
+        if any.comparison == Comparison::Eq || row_fields(any.left).len() > 1 {
+            comparison = replace(&comparison, &mut |part| {
+                (!reads_any(part, &columns) && scalar::can_fail(part)).then(|| {
+                    checks.push(fails(part.clone()));
+                    or_null(part.clone())
+                })
+            });
+        }
         let (holds, unknown) = if row_fields(any.left).len() > 1 {
             let unknown = self.context.copy(&rel)?.filter(vec![is_null(comparison.clone())]);
             (self.exists(rel.filter(vec![comparison]))?, self.exists(unknown)?)
@@ -328,7 +340,7 @@ impl Binder<'_> {
             let unknown = and(vec![is_not_null(has_null.clone()), or(vec![has_null, is_null(left.clone())])]);
             (coalesce(holds, boolean(false)), unknown)
         };
-        Ok(or(vec![holds, and(vec![unknown, null(Type::Bool)])]))
+        Ok(or([vec![holds, and(vec![unknown, null(Type::Bool)])], checks].concat()))
     }
 
     /// The epoch's time.

@@ -1,10 +1,11 @@
 //! Window functions. Calls with the same partition and order share one operator.
 
 use freshet_plan::{AggregateFunction, Bound, Comparison, Expr, Frame, Op, SortKey, Type, Value, Window, WindowCall};
+use freshet_scalar::calendar::{EARLIEST_TIMESTAMP, LATEST_TIMESTAMP};
 use freshet_scalar::{self as scalar, binary};
 use sqlparser::ast::{self, NamedWindowExpr, WindowFrameBound, WindowFrameUnits, WindowSpec, WindowType};
 
-use super::aggregate::is_aggregate;
+use super::aggregate::{is_aggregate, keep_in_step};
 use super::expr::row_fields;
 use super::function::Call;
 use super::query::sort_key;
@@ -12,7 +13,8 @@ use super::{Binder, Clause};
 use crate::error::refuse;
 use crate::limits::check_depth;
 use crate::rel::exprs::{
-    UP_TO_PEERS, WHOLE_PARTITION, ascending, bigint, compare, count_rows, if_else, null, reads_any,
+    UP_TO_PEERS, WHOLE_PARTITION, ascending, bigint, coalesce, compare, count_rows, if_else, is_null, null, or_null,
+    reads_any, reads_only,
 };
 use crate::rel::{Ids, Rel, Var, op_exprs};
 use crate::syntax::identifier;
@@ -150,7 +152,11 @@ impl Binder<'_> {
             return Err(invalid());
         }
         let op = if (side(bound) < 0) == key.descending { "+" } else { "-" };
-        Ok(Bound::Range(binary(op, key.expr.clone(), offset)?))
+        let limit = match units {
+            WindowFrameUnits::Range => range_limit(key.expr.clone(), op, offset)?,
+            _ => binary(op, key.expr.clone(), offset)?,
+        };
+        Ok(Bound::Range(limit))
     }
 
     fn window_value(&mut self, call: &Call, over: &Over) -> Result<Expr> {
@@ -211,12 +217,9 @@ impl Binder<'_> {
                 self.window_call(over, pick(arg.clone(), frame), arg.ty)
             }
             ("nth_value", [arg, nth]) => {
-                // This is `lead(arg, nth - 1)` as seen from the frame's first row, if the frame has that many rows.
                 let (arg, nth) = (self.expr(arg)?, self.positive(nth, "the position of nth_value")?);
                 let ty = arg.ty;
-                let ahead = self.window_call(over, WindowCall::Shift { arg, offset: nth - 1, default: null(ty) }, ty);
-                let value = self.window_call(over, WindowCall::FirstValue(ahead, over.frame.clone()), ty);
-                if_else(compare(count(self, over.frame.clone()), Comparison::GtEq, bigint(nth)), value, null(ty))
+                self.window_call(over, WindowCall::NthValue(arg, nth as u32 - 1, over.frame.clone()), ty)
             }
             _ => {
                 return Err(Error::new(
@@ -251,7 +254,7 @@ impl Binder<'_> {
         // An aggregate over the whole partition does not depend on the order, so drop it and save the sorting.
         let is_unordered = matches!(&call, WindowCall::Aggregate(_, frame) if *frame == WHOLE_PARTITION);
         let order = if is_unordered { Vec::new() } else { over.order.clone() };
-        let op = Op::Window(Window { partition: over.partition.clone(), order, calls: vec![call] });
+        let op = Op::Window(Window { partition: over.partition.clone(), order, ties: Vec::new(), calls: vec![call] });
         if let Some(known) = self.level().windows.iter().find(|known| known.op == op) {
             return known.var.expr();
         }
@@ -263,14 +266,21 @@ impl Binder<'_> {
     pub(super) fn apply_windows(&mut self, mut rel: Rel) -> Result<Rel> {
         let mut waiting = std::mem::take(&mut self.level().windows);
         self.attach(&mut rel, waiting.iter().flat_map(|window| op_exprs(&window.op)))?;
-        // Windows without an order go on top, where the optimizer can turn them into joins.
-        waiting.sort_by_key(|it| matches!(&it.op, Op::Window(window) if window.order.is_empty()));
+        // Windows without an order go on top, where the optimizer can turn them into joins. An ntile goes first.
+        let results: Ids = waiting.iter().map(|window| window.var.id).collect();
+        waiting.sort_by_key(|WindowUse { op, .. }| {
+            let Op::Window(window) = op else { unreachable!("it is a window") };
+            let is_ready = op_exprs(op).iter().all(|expr| !reads_any(expr, &results));
+            (window.order.is_empty(), tiles(&window.calls).is_none() || !is_ready)
+        });
+        let (columns, given_order) = (rel.ids(), self.level().scope.row_order());
+        let given_order =
+            if given_order.iter().all(|key| reads_only(&key.expr, &columns)) { given_order } else { Vec::new() };
+        let mut tiled: Vec<(Vec<Expr>, Vec<SortKey>, Var)> = Vec::new();
         while let Some(first) = waiting.first() {
-            let Op::Window(Window { partition, order, calls }) = first.op.clone() else {
+            let Op::Window(Window { partition, order, calls, .. }) = first.op.clone() else {
                 unreachable!("it is a window")
             };
-            // An ntile has an operator to itself.
-            let tiles = |calls: &[WindowCall]| if let [WindowCall::Ntile(tiles)] = calls { Some(*tiles) } else { None };
             let first_tiles = tiles(&calls);
             let missing: Ids = waiting.iter().map(|window| window.var.id).collect();
             let mut calls = Vec::new();
@@ -285,11 +295,44 @@ impl Binder<'_> {
                 }
                 _ => true,
             });
-            rel = rel.window(partition, order, calls);
+            // An ntile has an operator to itself, so the other calls over its window take peers in the order of their tiles.
+            let earlier =
+                tiled.iter().filter(|it| (&it.0, &it.1) == (&partition, &order)).map(|it| ascending(it.2.expr()));
+            let ties = given_order.iter().filter(|_| order.is_empty()).cloned().chain(earlier).collect();
+            tiled.extend(first_tiles.map(|_| (partition.clone(), order.clone(), calls[0].0)));
+            keep_in_step(
+                self.context,
+                calls
+                    .iter_mut()
+                    .filter_map(|(_, call)| if let WindowCall::Aggregate(call, _) = call { Some(call) } else { None }),
+            )?;
+            let (defines, calls) = calls.into_iter().unzip();
+            rel = rel.then(Op::Window(Window { partition, order, ties, calls }), defines);
             check_depth(rel.depth())?;
         }
         Ok(rel)
     }
+}
+
+/// The number of tiles, if the only call is an ntile.
+fn tiles(calls: &[WindowCall]) -> Option<u32> {
+    if let [WindowCall::Ntile(tiles)] = calls { Some(*tiles) } else { None }
+}
+
+/// The limit `key + offset` or `key - offset` of a `RANGE` frame. It may lie beyond the values of the key's type.
+fn range_limit(key: Expr, op: &str, offset: Expr) -> scalar::Result<Expr> {
+    let wider = match (key.ty, offset.ty) {
+        (Type::Time, _) => Type::Interval,
+        (Type::Int2 | Type::Int4, Type::Int2 | Type::Int4) => Type::Int8,
+        (Type::Int2 | Type::Int4 | Type::Int8, Type::Int2 | Type::Int4 | Type::Int8) => {
+            Type::Numeric { precision: 38, scale: 0 }
+        }
+        (ty, _) => ty,
+    };
+    let limit = binary(op, if wider == key.ty { key.clone() } else { scalar::cast(key.clone(), wider)? }, offset)?;
+    let ty @ (Type::Timestamp | Type::TimestampTz) = limit.ty else { return Ok(limit) };
+    let beyond = Expr::literal(Value::Int(if op == "+" { LATEST_TIMESTAMP + 1 } else { EARLIEST_TIMESTAMP - 1 }), ty);
+    Ok(coalesce(or_null(limit), if_else(is_null(key), null(ty), beyond)))
 }
 
 /// Where a bound lies: -1 before the current row, 0 at it, and 1 after it.

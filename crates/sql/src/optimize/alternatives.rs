@@ -16,6 +16,7 @@ pub fn split_alternatives(context: &Context, mut rel: Rel) -> Result<Rel> {
     rel.inputs = rel.inputs.into_iter().map(|input| split_alternatives(context, input)).collect::<Result<_>>()?;
     let Some(conditions) = keyed_conditions(context, &rel) else { return Ok(rel) };
     let (kind, columns) = (rel.join_kind().expect("it has conditions"), rel.columns());
+    rel.settle_ties(context);
     let (left, right, _) = rel.into_sides();
     let join = |left: &Rel, kind, on: &[Expr]| -> Result<Rel> {
         Ok(context.copy(left)?.join(kind, context.copy(&right)?, on.to_vec()))

@@ -25,7 +25,8 @@ pub fn split_clock_joins(context: &Context, mut rel: Rel, needed: &Ids) -> Resul
     rel.inputs =
         rel.inputs.into_iter().map(|input| split_clock_joins(context, input, &below)).collect::<Result<_>>()?;
     let Some((term, time)) = compared_times(context, &rel, needed) else { return Ok(rel) };
-    let (facts, clock, on) = rel.into_sides();
+    let (facts, mut clock, on) = rel.into_sides();
+    clock.settle_ties(context);
     let defines = facts.columns();
 
     // Both windows read the same summary of the clock, and so share one copy of the facts in order of time.

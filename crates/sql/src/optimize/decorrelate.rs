@@ -10,7 +10,7 @@ use super::push_down::inline;
 use super::unnest::{Unnester, group_by_outer};
 use crate::Result;
 use crate::rel::exprs::{equalities, is_over, reads_any, replace};
-use crate::rel::{Context, Ids, Rel, Var};
+use crate::rel::{Context, Ids, Rel};
 
 /// Works from the innermost subquery outwards. A nested join treats the variables of the queries further out as
 /// constants.
@@ -66,8 +66,8 @@ fn join(context: &Context, left: Rel, mut kind: JoinKind, mut right: Rel, mut on
         Op::Aggregate(aggregate) if kind == JoinKind::Inner && aggregate.group.is_empty() => {
             let (left, input) = name_keys(context, left, right.inputs.remove(0));
             right.inputs.push(input);
-            let (left, right) = keep_forms(context, left, right);
-            let unnester = Unnester::new(context, &left, &right);
+            let (mut left, right) = keep_forms(context, left, right);
+            let unnester = Unnester::new(context, &mut left, &right);
             let (grouped, copies, counts) = group_by_outer(&unnester, right)?;
             let matched = unnester.matches(&grouped, &copies);
             return Ok(left.join(JoinKind::Left, grouped, matched).map(counts).filter(on));
@@ -79,8 +79,8 @@ fn join(context: &Context, left: Rel, mut kind: JoinKind, mut right: Rel, mut on
         return Ok(left.join(kind, right, on));
     }
     let (left, right) = name_keys(context, left, right);
-    let (left, right) = keep_forms(context, left, right);
-    let unnester = Unnester::new(context, &left, &right);
+    let (mut left, right) = keep_forms(context, left, right);
+    let unnester = Unnester::new(context, &mut left, &right);
     let (right, copies) = unnester.unnest(right)?;
     on.extend(unnester.matches(&right, &copies));
     Ok(left.join(kind, right, on))
@@ -181,8 +181,7 @@ fn name_keys(context: &Context, mut left: Rel, mut right: Rel) -> (Rel, Rel) {
 /// `30 days`, and JSON's `1.50` equals `1.5`, but a subquery can tell them apart.
 fn keep_forms(context: &Context, mut left: Rel, mut right: Rel) -> (Rel, Rel) {
     let free = right.free();
-    let loses_form = |var: &Var| !var.ty.has_one_form() && !matches!(var.ty, Type::Float4 | Type::Float8);
-    for var in left.columns().into_iter().filter(|var| free.contains(&var.id) && loses_form(var)) {
+    for var in left.columns().into_iter().filter(|var| free.contains(&var.id) && var.ty.changes_as_key()) {
         let text = context.name(&mut left, [Expr::call(Function::Cast, vec![var.expr()], Type::Text)])[0];
         let restored = Expr::call(Function::Cast, vec![text.expr()], var.ty);
         for expr in right.all_exprs_mut() {

@@ -97,7 +97,8 @@ pub fn limit_row_numbers(rel: &mut Rel, mut predicates: Vec<Expr>) -> Vec<Expr> 
         // The other calls may read the last row's peers.
         counting = Counting::Ranks;
     }
-    let first = TopN::first(window.partition.clone(), window.order.clone());
+    let ties = window.ties.iter().filter(|_| counting == Counting::Rows);
+    let first = TopN::first(window.partition.clone(), window.order.iter().chain(ties).cloned().collect());
     limit_input(rel, TopN { limit: Some(limit), counting, ..first });
     if is_only_call && limit == 1 {
         rel.op = Op::Project(vec![bigint(1)]);
@@ -127,7 +128,10 @@ fn looks_only_back(call: &WindowCall) -> bool {
         WindowCall::RowNumber | WindowCall::Rank | WindowCall::DenseRank => true,
         WindowCall::Ntile(_) => false,
         WindowCall::Shift { offset, .. } => *offset <= 0,
-        WindowCall::FirstValue(_, frame) | WindowCall::LastValue(_, frame) | WindowCall::Aggregate(_, frame) => {
+        WindowCall::FirstValue(_, frame)
+        | WindowCall::LastValue(_, frame)
+        | WindowCall::NthValue(_, _, frame)
+        | WindowCall::Aggregate(_, frame) => {
             matches!(frame.end, Bound::Peers | Bound::Rows(..=0))
         }
     }

@@ -45,6 +45,8 @@ pub struct Optimized {
 enum Pass {
     /// Refuses a query that has become too deep, or needs too many operators.
     CheckSize,
+    /// Makes the copies of a CTE or a subquery break ties alike.
+    SettleTies,
     /// Records the output columns that identify a row, if it can prove any. Otherwise the earlier key stands.
     FindKey,
     /// Removes the work whose results nobody reads.
@@ -80,6 +82,7 @@ enum Pass {
 /// The passes, in the order in which they run.
 const PASSES: &[Pass] = &[
     Pass::CheckSize,
+    Pass::SettleTies,
     // Filters go first, so that what decorrelation copies is small and has its join keys.
     Pass::Trim(JoinOrder::Open),
     Pass::PushDownFilters,
@@ -148,6 +151,10 @@ impl Optimizer<'_, '_> {
         Ok(match pass {
             Pass::CheckSize => {
                 check_size(&rel)?;
+                rel
+            }
+            Pass::SettleTies => {
+                rel.settle_ties_of_copies(context);
                 rel
             }
             Pass::FindKey => {

@@ -6,14 +6,14 @@
 //! else, as in `GROUP BY at > now() - '1 hour'`. Each row is repeated once for each possible outcome, and a semi join
 //! keeps the copy whose outcome is the true one.
 
-use freshet_plan::{Comparison, Expr, Function, JoinKind, Op, Type};
-use freshet_scalar::is_tame;
+use freshet_plan::{Comparison, Expr, ExprKind, Function, JoinKind, Op, Type};
+use freshet_scalar::{can_fail, is_tame};
 
 use super::differences::separate;
 use crate::Result;
 use crate::rel::exprs::{
-    args, as_across, boolean, compare, if_else, integer, intern, is_not_null, is_null, is_over, null, reads_any,
-    replace,
+    args, as_across, boolean, compare, fails, if_else, integer, intern, is_not_null, is_null, is_over, null, or_null,
+    reads_any, replace,
 };
 use crate::rel::{Context, Ids, Rel, Var, is_null_with, never_null};
 
@@ -86,8 +86,13 @@ fn mark_comparisons(context: &Context, rel: &mut Rel, value: &Rel) -> Result<boo
     let (steady, present) = (&rel.inputs[0].ids() - &moving, value.present(context));
     let mut marks: Vec<Mark> = Vec::new();
     for expr in rel.exprs_mut() {
-        *expr = replace(expr, &mut |part| {
+        let whole = expr.clone();
+        *expr = replace(&whole, &mut |part| {
             let comparison = as_comparison(part, &steady, &moving)?;
+            // The bound is computed in the semi join, where nothing guards it.
+            if can_overflow(&args(&comparison)[1]) && is_guarded(part, &whole, false) {
+                return None;
+            }
             if marks.iter().all(|mark| mark.comparison != comparison) {
                 let is_bound_present = never_null(&args(&comparison)[1], &present);
                 marks.push(Mark { var: context.var(Type::Int4), comparison: comparison.clone(), is_bound_present });
@@ -96,10 +101,27 @@ fn mark_comparisons(context: &Context, rel: &mut Rel, value: &Rel) -> Result<boo
         });
     }
     for mark in marks {
-        let value = context.copy(value)?;
+        let mut value = context.copy(value)?;
+        value.settle_ties(context);
         rel.inputs[0].update(|input| mark.apply(context, input, value));
     }
     Ok(rel.reads().is_disjoint(&moving))
+}
+
+/// Whether one side of a comparison can fail, but for a shift of a time, which every sliding window has.
+pub fn can_overflow(side: &Expr) -> bool {
+    can_fail(side) && !matches!(side.ty, Type::Timestamp | Type::TimestampTz | Type::Date)
+}
+
+/// Whether `part` occurs in `expr` in a place that only some rows reach, or whose errors are caught.
+fn is_guarded(part: &Expr, expr: &Expr, is_inside_guard: bool) -> bool {
+    let first_guarded = match &expr.kind {
+        _ if expr == part => return is_inside_guard,
+        ExprKind::Call(Function::OrNull, _) => 0,
+        ExprKind::Call(Function::Case | Function::Coalesce, _) => 1,
+        _ => usize::MAX,
+    };
+    args(expr).iter().enumerate().any(|(at, arg)| is_guarded(part, arg, is_inside_guard || at >= first_guarded))
 }
 
 /// The expression as a comparison with the `steady` columns on its left and the `moving` ones on its right, if it is
@@ -121,8 +143,12 @@ struct Mark {
 impl Mark {
     fn outcome(&self) -> Expr {
         let is = |code| compare(self.var.expr(), Comparison::Eq, integer(code));
-        let if_false = if_else(is_not_null(args(&self.comparison)[0].clone()), boolean(false), null(Type::Bool));
-        Expr::call(Function::Case, vec![is(1), boolean(true), is(0), if_false, null(Type::Bool)], Type::Bool)
+        let term = &args(&self.comparison)[0];
+        let if_false = if_else(is_not_null(term.clone()), boolean(false), null(Type::Bool));
+        // The semi join takes NULL for a term that fails. It is an error only here, where the query's guards apply.
+        let check = can_fail(term).then(|| [fails(term.clone()), null(Type::Bool)]).into_iter().flatten();
+        let branches = [is(1), boolean(true)].into_iter().chain(check).chain([is(0), if_false, null(Type::Bool)]);
+        Expr::call(Function::Case, branches.collect(), Type::Bool)
     }
 
     fn apply(&self, context: &Context, input: Rel, value: Rel) -> Rel {
@@ -130,7 +156,11 @@ impl Mark {
             true => (1, integer(0)),
             false => (2, if_else(is_null(args(&self.comparison)[1].clone()), integer(2), integer(0))),
         };
-        let code = if_else(self.comparison.clone(), integer(1), otherwise);
+        let mut comparison = self.comparison.clone();
+        if let ExprKind::Call(_, sides) = &mut comparison.kind {
+            sides[0] = or_null(sides[0].clone());
+        }
+        let code = if_else(comparison, integer(1), otherwise);
         let copies =
             input.then(Op::Series { start: integer(0), stop: integer(last), step: integer(1) }, vec![self.var]);
         // The input still has the value's variables, so this copy of the value needs new ones.

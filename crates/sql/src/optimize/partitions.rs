@@ -75,7 +75,7 @@ fn end_row(window: &Window) -> Option<(TopN, Vec<Expr>)> {
     });
     let (are_last, values): (Vec<bool>, Vec<Expr>) = ends.collect::<Option<_>>()?;
     let is_last = are_last.first().copied().filter(|first| are_last.iter().all(|other| other == first))?;
-    let order = window.order.iter().cloned().chain(values.iter().cloned().map(ascending));
+    let order = window.order.iter().chain(&window.ties).cloned().chain(values.iter().cloned().map(ascending));
     let turned = |key: SortKey| SortKey {
         descending: key.descending != is_last,
         nulls_first: key.nulls_first != is_last,

@@ -7,9 +7,9 @@
 use freshet_plan::{AggregateCall, AggregateFunction, Comparison, Expr, ExprKind, Function, Op, Type};
 use freshet_scalar::{cast, fold};
 
-use super::moving::as_comparison;
+use super::moving::{as_comparison, can_overflow};
 use crate::Result;
-use crate::rel::exprs::{and, boolean, coalesce, compare, integer, intern, not, null, or, reads_any};
+use crate::rel::exprs::{and, args, boolean, coalesce, compare, integer, intern, not, null, or, reads_any};
 use crate::rel::{Context, Ids, Rel, Var, never_null};
 
 /// `moving` are the variables of all moving values, as [`super::moving`] defines them.
@@ -52,11 +52,11 @@ struct Spans<'a> {
 impl Spans<'_> {
     /// Replaces a call's comparison with the moving value by a test for the copies of its span.
     fn confine(&mut self, call: &mut AggregateCall) {
-        let (bounds, mut filter) = call.filter.as_ref().map(|filter| self.part(filter)).unwrap_or_default();
+        let (bounds, mut filter) = call.filter.as_ref().map(|filter| self.part(filter, true)).unwrap_or_default();
         let mut copies = vec![and(bounds.clone())];
         if let Some(Expr { kind: ExprKind::Call(Function::Case, branches), .. }) = &mut call.arg
             && let [condition, then, otherwise] = &mut branches[..]
-            && let (within, rest) = self.part(condition)
+            && let (within, rest) = self.part(condition, filter.is_empty())
             && bounds.is_empty()
             && !within.is_empty()
         {
@@ -79,12 +79,12 @@ impl Spans<'_> {
     }
 
     /// The conjuncts that compare a row with the moving value, and the others.
-    fn part(&self, predicate: &Expr) -> (Vec<Expr>, Vec<Expr>) {
-        predicate
-            .conjuncts()
-            .into_iter()
-            .cloned()
-            .partition(|it| as_comparison(it, &self.steady, self.moving).is_some())
+    fn part(&self, predicate: &Expr, is_unguarded: bool) -> (Vec<Expr>, Vec<Expr>) {
+        // A span's filter is evaluated for all rows, so it takes nothing that the other conjuncts might guard.
+        let conjuncts = predicate.conjuncts();
+        let is_alone = conjuncts.len() == 1 && is_unguarded;
+        let is_safe = |comparison: Expr| is_alone || !args(&comparison).iter().any(can_overflow);
+        conjuncts.into_iter().cloned().partition(|it| as_comparison(it, &self.steady, self.moving).is_some_and(is_safe))
     }
 
     fn is_copy(&mut self, filter: Expr) -> Expr {

@@ -3,7 +3,7 @@
 
 use std::cell::LazyCell;
 
-use freshet_plan::{Expr, ExprKind, Function, JoinKind, Op};
+use freshet_plan::{Expr, ExprKind, Function, JoinKind, Op, WindowCall};
 
 use super::predicates::normalize;
 use crate::rel::{Context, Ids, Rel, Var, exprs, never_null, op_exprs_mut, rejects_nulls};
@@ -20,7 +20,12 @@ pub fn trim(context: &Context, order: JoinOrder, mut rel: Rel, mut needed: Ids) 
     settle_null_tests(context, &mut rel);
     match &mut rel.op {
         Op::Project(exprs) => retain(&mut rel.defines, exprs, &needed),
-        Op::Window(window) => retain(&mut rel.defines, &mut window.calls, &needed),
+        Op::Window(window) => {
+            retain(&mut rel.defines, &mut window.calls, &needed);
+            if !window.calls.iter().any(WindowCall::breaks_ties) {
+                window.ties.clear();
+            }
+        }
         Op::Aggregate(aggregate) => {
             let mut calls = rel.defines.split_off(aggregate.group.len());
             retain(&mut calls, &mut aggregate.calls, &needed);

@@ -19,9 +19,12 @@ pub struct Unnester<'a> {
 }
 
 impl<'a> Unnester<'a> {
-    pub fn new(context: &'a Context, left: &'a Rel, right: &Rel) -> Self {
+    pub fn new(context: &'a Context, left: &'a mut Rel, right: &Rel) -> Self {
         let free = right.free();
         let outer: Vec<Var> = left.columns().into_iter().filter(|var| free.contains(&var.id)).collect();
+        if !smallest_source(left, &ids(&outer)).is_repeatable() {
+            left.settle_ties(context);
+        }
         Self { context, source: smallest_source(left, &ids(&outer)), outer }
     }
 
@@ -173,8 +176,7 @@ pub fn group_by_outer(unnester: &Unnester, mut rel: Rel) -> Result<(Rel, Vec<Var
     Ok((grouped, copies, counts))
 }
 
-/// The smallest part of `rel` that has all its values of `vars`. Leaving out top-Ns also matters for correctness: two
-/// copies of one might break ties differently.
+/// The smallest part of `rel` that has all its values of `vars`.
 fn smallest_source<'a>(rel: &'a Rel, vars: &Ids) -> &'a Rel {
     let inputs = match (&rel.op, rel.join_kind()) {
         (_, Some(JoinKind::Inner)) => &rel.inputs[..],

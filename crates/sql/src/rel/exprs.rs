@@ -68,6 +68,17 @@ pub fn coalesce(first: Expr, second: Expr) -> Expr {
     Expr::call(Function::Coalesce, vec![first, second], ty)
 }
 
+/// NULL where the expression would fail.
+pub fn or_null(expr: Expr) -> Expr {
+    let ty = expr.ty;
+    if freshet_scalar::can_fail(&expr) { Expr::call(Function::OrNull, vec![expr], ty) } else { expr }
+}
+
+/// False, unless the expression fails. It raises in its place the errors that an [`or_null`] elsewhere has hidden.
+pub fn fails(expr: Expr) -> Expr {
+    not(same(expr.clone(), expr))
+}
+
 pub fn if_else(condition: Expr, then: Expr, otherwise: Expr) -> Expr {
     let ty = then.ty;
     Expr::call(Function::Case, vec![condition, then, otherwise], ty)

@@ -11,6 +11,7 @@
 pub mod exprs;
 mod keys;
 mod nulls;
+mod ties;
 mod visit;
 
 use std::cell::Cell;
@@ -154,7 +155,7 @@ impl Rel {
 
     pub fn window(self, partition: Vec<Expr>, order: Vec<SortKey>, calls: Vec<(Var, WindowCall)>) -> Rel {
         let (defines, calls) = calls.into_iter().unzip();
-        self.then(Op::Window(Window { partition, order, calls }), defines)
+        self.then(Op::Window(Window { partition, order, ties: Vec::new(), calls }), defines)
     }
 
     pub fn update(&mut self, change: impl FnOnce(Rel) -> Rel) {

@@ -24,9 +24,9 @@ macro_rules! expression_lists {
                     all.extend(partition);
                     all.extend(order.into_iter().map(|key| &$($mut)? key.expr));
                 }
-                Op::Window(Window { partition, order, calls }) => {
+                Op::Window(Window { partition, order, ties, calls }) => {
                     all.extend(partition);
-                    all.extend(order.into_iter().map(|key| &$($mut)? key.expr));
+                    all.extend(order.into_iter().chain(ties).map(|key| &$($mut)? key.expr));
                     for call in calls {
                         let frame = match call {
                             WindowCall::RowNumber | WindowCall::Rank | WindowCall::DenseRank | WindowCall::Ntile(_) => continue,
@@ -34,7 +34,9 @@ macro_rules! expression_lists {
                                 all.extend([arg, default]);
                                 continue;
                             }
-                            WindowCall::FirstValue(arg, frame) | WindowCall::LastValue(arg, frame) => {
+                            WindowCall::FirstValue(arg, frame)
+                            | WindowCall::LastValue(arg, frame)
+                            | WindowCall::NthValue(arg, _, frame) => {
                                 all.push(arg);
                                 frame
                             }

@@ -4,3 +4,4 @@ mod plans;
 mod postgres;
 mod requests;
 mod slt;
+mod zones;
