@@ -53,13 +53,13 @@ impl Gateway {
     }
 
     pub fn status(&self) -> Status {
-        self.status_with(self.source_problems.list())
+        self.status_with(self.problems_of_sources())
     }
 
     /// For those who are no administrators. A source's problem says what it concerns, but not why, which may quote a value.
     pub(crate) fn status_without_reasons(&self) -> Status {
         let concern = |problem: String| problem.split(": ").next().unwrap_or_default().to_owned();
-        self.status_with(self.source_problems.list().into_iter().map(concern).collect())
+        self.status_with(self.problems_of_sources().into_iter().map(concern).collect())
     }
 
     fn status_with(&self, source_problems: Vec<String>) -> Status {

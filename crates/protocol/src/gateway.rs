@@ -31,6 +31,8 @@ pub enum Request {
     Unlock(LockId),
     /// The verdict is `Applied` with an epoch after which nothing has been written to these tables.
     LastWrite(Ticket, Vec<TableId>),
+    /// All problems that this gateway's sources have now. The coordinator passes them on, as a [`Notice::Problems`].
+    Problems(Name, Vec<String>),
 }
 
 /// Pairs a verdict with its request, on one connection.
@@ -246,6 +248,8 @@ pub enum Notice {
         names: Vec<Name>,
         owners: crate::Owners,
     },
+    /// The problems of that gateway's sources. It repeats them for as long as they last.
+    Problems(Name, Vec<String>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

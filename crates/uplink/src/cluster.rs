@@ -13,6 +13,8 @@ use tokio::time::Instant;
 const SEALED_EPOCHS_MAX: usize = 16_384;
 /// A leader speaks several times a second, so after this its last status says nothing about the present.
 const STATUS_AGE_MAX: Duration = Duration::from_millis(2500);
+/// A gateway repeats its sources' problems every second, so after this it has lost its connection or is gone.
+const PROBLEMS_AGE_MAX: Duration = Duration::from_secs(4);
 
 #[derive(Debug, Default)]
 pub struct Cluster {
@@ -21,6 +23,8 @@ pub struct Cluster {
     status: Option<(Arc<Status>, Instant)>,
     /// Of each pool that has had members.
     pub placements: BTreeMap<Name, Arc<Placement>>,
+    /// The problems of each other gateway's sources, and when it told them.
+    problems: BTreeMap<Name, (Vec<String>, Instant)>,
 }
 
 #[derive(Debug)]
@@ -60,6 +64,17 @@ impl Cluster {
             total += later.time.aging_since(earlier.time, later.epoch.0 - earlier.epoch.0);
             total >= age
         })
+    }
+
+    /// The problems that the other gateways' sources have.
+    pub fn source_problems(&self) -> impl Iterator<Item = &String> {
+        let recent = self.problems.values().filter(|(_, told)| told.elapsed() < PROBLEMS_AGE_MAX);
+        recent.flat_map(|(problems, _)| problems)
+    }
+
+    pub(crate) fn set_problems(&mut self, gateway: Name, problems: Vec<String>) {
+        self.problems.retain(|_, (_, told)| told.elapsed() < PROBLEMS_AGE_MAX);
+        self.problems.insert(gateway, (problems, Instant::now()));
     }
 
     /// The last one heard, however old.

@@ -182,6 +182,11 @@ impl Uplink {
         self.request(move |ticket| Request::Alter(ticket, CatalogChange { base, extent, tables, build, pools })).await
     }
 
+    /// Tells the other gateways all problems of this one's sources. They forget them unless it is repeated every second.
+    pub fn share_problems(&self, problems: Vec<String>) {
+        self.command(Command::ShareProblems(problems));
+    }
+
     pub async fn drain(&self, worker: Name) -> Result<Verdict, Unanswered> {
         self.request(move |ticket| Request::Drain(ticket, worker)).await
     }

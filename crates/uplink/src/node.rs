@@ -25,6 +25,7 @@ pub(crate) enum Command {
     Request(Unsent, Waiter),
     /// A request that has no answer, and may be lost.
     Tell(Request),
+    ShareProblems(Vec<String>),
     Ask(Name, Question, Audience, oneshot::Sender<Answers>),
 }
 
@@ -98,6 +99,9 @@ impl Node {
             Command::Ingest(upload, waiter) => self.segments.push(upload, waiter, Instant::now()),
             Command::Request(request, waiter) => self.requests.push(request, waiter, Instant::now()),
             Command::Tell(request) => self.link.send(&mut self.network, Message::Request(request)),
+            Command::ShareProblems(problems) => {
+                self.link.send(&mut self.network, Message::Request(Request::Problems(self.name.clone(), problems)));
+            }
             Command::Ask(pool, question, audience, reply) => self.questions_of(pool).ask(question, audience, reply),
         }
     }
@@ -159,6 +163,10 @@ impl Node {
                     tracing::info!(coordinator = %status.coordinator, "connected");
                 }
                 self.cluster.send_modify(|cluster| cluster.set_status(status));
+            }
+            Notice::Problems(gateway, _) if gateway == self.name => {}
+            Notice::Problems(gateway, problems) => {
+                self.cluster.send_modify(|cluster| cluster.set_problems(gateway, problems));
             }
             Notice::Placement { pool, generation, epoch, names, owners } => {
                 self.questions_of(pool.clone()).set_owners(generation, owners.clone());

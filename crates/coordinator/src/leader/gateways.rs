@@ -37,6 +37,7 @@ impl Leader {
             Request::Retained(ticket, table) => {
                 self.notify([peer], &Notice::Retained(ticket, self.ledger.retained(table).map(Arc::new)));
             }
+            Request::Problems(name, problems) => self.notify_all(&Notice::Problems(name, problems)),
             Request::Drain(ticket, name) => {
                 let mut running = false;
                 for roster in self.pools.values_mut().map(|pool| &mut pool.steering.roster) {

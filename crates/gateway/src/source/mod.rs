@@ -1,14 +1,14 @@
 //! Sources: other systems that the gateways read by themselves, to feed tables.
 //!
-//! A source is a producer whose sequence numbers are positions in the other system's log. Freshet's log seals a position
-//! together with the rows up to it, and applies a batch only if it starts where the last one ended. So each change counts
+//! A source is a producer whose batches carry positions in the other system's log as marks. Freshet's log seals a position
+//! together with the rows up to it, and applies a batch only if it has the next number. So each change counts
 //! exactly once, whoever crashes, and it is safe for every gateway to run every source. Each source has its own way of
 //! keeping the gateways from duplicating the work.
 
 mod kafka;
 mod postgres;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
@@ -19,6 +19,7 @@ use freshet_protocol::TableId;
 use freshet_protocol::gateway::{Batch, Sequence, Verdict};
 use freshet_protocol::work::Operation;
 use freshet_uplink::{UnstoredWrite, Upload};
+use tokio::time::Instant;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::ingest::{FUTURE_MAX, pack};
@@ -29,6 +30,8 @@ pub(crate) const PRODUCER_PREFIX: &str = "source:";
 
 /// How often the catalog is checked for sources to start or stop.
 const CATALOG_INTERVAL: Duration = Duration::from_millis(100);
+/// How often the other gateways are told again of problems that last.
+const PROBLEMS_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A task that every gateway runs, such as reading a topic. The value holds all that the task needs from the catalog.
 trait Source: Clone + PartialEq + Send + 'static {
@@ -45,7 +48,30 @@ pub(crate) async fn run(gateway: Gateway, secrets: Option<PathBuf>) {
         supervise::<kafka::Topic>(&gateway, &secrets),
         supervise::<postgres::Database>(&gateway, &secrets),
         supervise::<postgres::UnusedSlot>(&gateway, &secrets),
+        share_problems(&gateway),
     );
+}
+
+/// Often only the gateway that does a source's work can know its problems, and every gateway's status must show them.
+async fn share_problems(gateway: &Gateway) {
+    let (mut shared, mut shared_at) = (Vec::new(), Instant::now());
+    loop {
+        let problems = gateway.source_problems.list();
+        if problems != shared || !problems.is_empty() && shared_at.elapsed() >= PROBLEMS_INTERVAL {
+            gateway.uplink.share_problems(problems.clone());
+            (shared, shared_at) = (problems, Instant::now());
+        }
+        tokio::time::sleep(CATALOG_INTERVAL).await;
+    }
+}
+
+impl Gateway {
+    /// The problems that the sources have on any gateway, each once.
+    pub(crate) fn problems_of_sources(&self) -> Vec<String> {
+        let mut problems = BTreeSet::from_iter(self.source_problems.list());
+        problems.extend(self.uplink.cluster().source_problems().cloned());
+        problems.into_iter().collect()
+    }
 }
 
 async fn supervise<S: Source>(gateway: &Gateway, secrets: &Option<PathBuf>) {
@@ -74,7 +100,7 @@ async fn supervise<S: Source>(gateway: &Gateway, secrets: &Option<PathBuf>) {
 pub(crate) struct Problems(Mutex<Vec<Weak<Mutex<Vec<String>>>>>);
 
 impl Problems {
-    pub fn list(&self) -> Vec<String> {
+    fn list(&self) -> Vec<String> {
         let sources = self.0.lock().unwrap();
         sources.iter().filter_map(Weak::upgrade).flat_map(|problems| problems.lock().unwrap().clone()).collect()
     }

@@ -45,7 +45,7 @@ async fn is_settled(context: &Context, id: TableId) -> crate::Result<bool> {
         return Ok(true);
     };
     let quoted = format!("\"{}\"", table.name);
-    if context.gateway.source_problems.list().iter().any(|problem| problem.contains(&quoted)) {
+    if context.gateway.problems_of_sources().iter().any(|problem| problem.contains(&quoted)) {
         return Ok(true);
     }
     let mark = context.position(&Slot::of(context, &source.database).copy_mark(id)).await?;
