@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use freshet_protocol::TableId;
 use serde::{Deserialize, Serialize};
 
-use crate::{Column, Table, Type};
+use crate::{Catalog, Column, Table, Type};
 
 /// The system that a table is fed from.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,6 +75,20 @@ impl KafkaSource {
             watermark: None,
             retention: None,
             alterations: Default::default(),
+        }
+    }
+}
+
+impl Catalog {
+    /// The columns of a table in which no row has a NULL.
+    ///
+    /// Debezium's update of a row that the table lacks leaves NULL in the columns whose values are unavailable, even in
+    /// those that are `NOT NULL`. So in a table of its changes only the key is certain.
+    pub fn never_null(&self, id: TableId) -> &[usize] {
+        let table = &self.tables[&id];
+        match self.sources.get(&id) {
+            Some(TableSource::Kafka(source)) if source.debezium => table.key.as_deref().unwrap_or_default(),
+            _ => &table.required,
         }
     }
 }

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tempfile::TempDir;
 use tokio::time::sleep;
 
-use crate::broker::{Broker, Producer};
+use crate::broker::{Broker, Mock, Producer};
 use crate::support::{cluster, eventually, in_repository, spawn, until_rows};
 
 /// A cluster whose table `events` has been fed from `avro_producer.py`, while a gateway and then all nodes were killed.
@@ -112,4 +112,40 @@ async fn debezium_in_json_is_read_with_and_without_its_schema() {
         json!([[1, true], [2, true], [3, true]]),
     )
     .await;
+}
+
+/// Feeds these events to a table of Debezium's changes, and waits until the query gives these rows.
+async fn until_debezium_gives(columns: &str, events: &[Value], query: &str, rows: Value) {
+    let broker = Mock::start(1);
+    let records = events.iter().map(|event| (0, String::new(), Some(event.to_string())));
+    Producer::new(broker.address(), &[]).send(records).await;
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    let options = format!("kafka_brokers = '{}', kafka_topic = 'events', envelope = 'debezium'", broker.address());
+    cluster.client().sql(&format!("CREATE TABLE t ({columns}) WITH ({options})")).await.unwrap();
+    until_rows(&cluster, query, rows).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn debezium_null_in_not_null() {
+    let event = json!({"op": "u", "after": {"id": 1, "body": "__debezium_unavailable_value"}});
+    let query = "SELECT id, body FROM t WHERE body IS NULL";
+    until_debezium_gives("id INT PRIMARY KEY, body TEXT NOT NULL", &[event], query, json!([[1, null]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn debezium_arrays_not_converted() {
+    let array = |field: &str, items: Value| json!({"field": field, "type": "array", "items": items});
+    let schema = json!({"type": "struct", "fields": [{"field": "after", "type": "struct", "fields": [
+        array("times", json!({"type": "int64", "name": "io.debezium.time.MicroTimestamp"})),
+        array("docs", json!({"type": "string", "name": "io.debezium.data.Json"})),
+        array("prices", json!({"type": "bytes", "parameters": {"scale": "2"}})),
+    ]}]});
+    let row = json!({"id": 1, "times": [1_500_000, null], "docs": ["{\"a\": 1}"], "prices": ["+y4="], "days": [19_756],
+        "bytes": ["AP8="]});
+    let event = json!({"schema": schema, "payload": {"op": "c", "after": row}});
+    let columns =
+        "id INT PRIMARY KEY, times TIMESTAMP[], docs JSONB[], prices NUMERIC(9, 2)[], days DATE[], bytes BYTEA[]";
+    let query = "SELECT times::text, docs[1] ->> 'a', prices::text, days::text, bytes[1]::text FROM t";
+    let rows = json!([["{\"1970-01-01 00:00:01.5\",NULL}", "1", "{-12.34}", "{2024-02-03}", "\\x00ff"]]);
+    until_debezium_gives(columns, &[event], query, rows).await;
 }

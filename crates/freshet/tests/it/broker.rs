@@ -8,7 +8,7 @@ use std::time::Duration;
 use freshet_launch::{Process, free_address};
 use rdkafka::mocking::MockCluster;
 use rdkafka::producer::{BaseProducer, DefaultProducerContext, FutureProducer, FutureRecord, Producer as _};
-use rdkafka::types::RDKafkaRespErr;
+use rdkafka::types::{RDKafkaApiKey, RDKafkaRespErr};
 use rdkafka::{ClientConfig, bindings};
 use tokio::io::{self, AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpListener;
@@ -58,6 +58,12 @@ impl Mock {
         let outcome = unsafe { bindings::rd_kafka_mock_topic_delete(self.native(), c"events".as_ptr()) };
         assert_eq!(outcome, RDKafkaRespErr::RD_KAFKA_RESP_ERR_NO_ERROR);
         self.cluster().create_topic("events", partitions, 1).unwrap();
+    }
+
+    /// Makes it a broker from before topics had ids. A topic that is made anew then looks like one that was truncated.
+    pub fn hide_topic_ids(&self) {
+        self.cluster().apiversion(RDKafkaApiKey::Metadata, Some(0), Some(9)).unwrap();
+        self.cluster().apiversion(RDKafkaApiKey::Fetch, Some(0), Some(11)).unwrap();
     }
 
     /// Of partition 0.

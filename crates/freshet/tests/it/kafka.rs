@@ -1,5 +1,6 @@
 //! Tables that are fed from Kafka topics.
 
+use std::hash::{BuildHasher, RandomState};
 use std::time::Duration;
 
 use freshet_launch::{Cluster, Layout};
@@ -205,4 +206,113 @@ async fn the_broker_is_reached_over_tls_with_a_password() {
 
     keep("wrong", "right-password");
     until_rows(&cluster, "SELECT id FROM unknown", json!([[7]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn kafka_backlog_stops_the_table() {
+    let broker = Mock::start(1);
+    let body = "on schedule. ".repeat(80);
+    let record = |id| (0, String::new(), Some(json!({ "id": id, "body": body }).to_string()));
+    let settings = [("compression.type", "gzip"), ("batch.size", "16000000"), ("message.max.bytes", "16000000")];
+    Producer::new(broker.address(), &settings).send((0..20_000).map(record)).await;
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    cluster
+        .client()
+        .sql(&format!("CREATE TABLE t (id INT, body TEXT) WITH ({})", source(broker.address())))
+        .await
+        .unwrap();
+    until_rows(&cluster, "SELECT count(*), count(DISTINCT id) FROM t", json!([[20_000, 20_000]])).await;
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn kafka_backlog_outgrows_memory() {
+    const PARTITIONS: i32 = 64;
+    // Each partition has 8 MB, which are about 300 kB when they are compressed.
+    let broker = Mock::start(PARTITIONS);
+    let settings = [("compression.type", "zstd"), ("batch.size", "16000000"), ("message.max.bytes", "16000000")];
+    let producer = Producer::new(broker.address(), &[&settings[..], &[("linger.ms", "500")]].concat());
+    let padding = "x".repeat(7500);
+    let record = |id: i32| {
+        let noise: String = (0..32).map(|part| format!("{:x}", RandomState::new().hash_one(part))).collect();
+        (id % PARTITIONS, String::new(), Some(format!(r#"{{"id": {id}, "ignored": "{noise}{padding}"}}"#)))
+    };
+    producer.send((0..PARTITIONS * 1000).map(record)).await;
+    let gateway_flags = vec!["--memory=256MiB".to_owned()];
+    let (_directory, mut cluster) = cluster(|layout| Layout { gateways: 1, gateway_flags, ..layout }).await;
+    cluster.client().sql(&format!("CREATE TABLE t (id INT) WITH ({})", source(broker.address()))).await.unwrap();
+    until_rows(&cluster, "SELECT count(*) FROM t", json!([[PARTITIONS * 1000]])).await;
+
+    let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.process_id("g1").unwrap())).unwrap();
+    let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
+    let peak_mib = peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() / 1024;
+    assert!(peak_mib < 256 + 200, "the gateway took {peak_mib} MiB");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn kafka_backlog_goes_late() {
+    const SECONDS: i64 = 60_000;
+    let broker = Mock::start(4);
+    let producer = Producer::new(broker.address(), &[]);
+    let record = |partition, second: i64| (partition, String::new(), Some(json!({ "at": second * 1000 }).to_string()));
+    // The partitions have different rates, and the last has no records.
+    let mut records = 0;
+    for (partition, step) in [(0, 1), (1, 2), (2, 100)] {
+        producer.send((0..SECONDS).step_by(step).map(|second| record(partition, second))).await;
+        records += SECONDS / step as i64;
+    }
+    let (_directory, cluster) = cluster(|layout| Layout { gateways: 2, ..layout }).await;
+    let columns = "at TIMESTAMP, WATERMARK FOR at AS at - INTERVAL '1' SECOND";
+    cluster.client().sql(&format!("CREATE TABLE t ({columns}) WITH ({})", source(broker.address()))).await.unwrap();
+    let counts = "SELECT (SELECT count(*) FROM t), (SELECT count(*) FROM t_late)";
+    until_rows(&cluster, counts, json!([[records, 0]])).await;
+
+    producer.send([record(3, 0), record(1, SECONDS)]).await;
+    until_rows(&cluster, counts, json!([[records + 1, 1]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn kafka_first_records_skipped() {
+    let broker = Mock::start(2);
+    let producer = Producer::new(broker.address(), &[]);
+    let (_directory, mut cluster) = cluster(|layout| layout).await;
+    let create = format!("CREATE TABLE t (id INT PRIMARY KEY) WITH ({})", source(broker.address()));
+    cluster.client().sql(&create).await.unwrap();
+    producer.send([event(1, 1)]).await;
+    until_rows(&cluster, "SELECT id FROM t", json!([[1]])).await;
+
+    cluster.kill("g1").unwrap();
+    producer.send([event(0, 2)]).await;
+    producer.send([event(0, 3), event(1, 4)]).await;
+    broker.drop_records_before(1);
+    cluster.restart("g1").unwrap();
+    until_problem(&cluster, &["\"t\"", "partition 0", "dropped its records from offset 0"]).await;
+    until_rows(&cluster, "SELECT id FROM t ORDER BY 1", json!([[1], [4]])).await;
+}
+
+/// Partition 0 is seen while it is shorter than before, and then gets the same record again. Partition 1 is as long as
+/// before by the time that it is seen. Partition 2 shows that the topic is being read.
+#[tokio::test(flavor = "multi_thread")]
+async fn kafka_truncated_log_skipped() {
+    let broker = Mock::start(3);
+    broker.hide_topic_ids();
+    let (_directory, mut cluster) = cluster(|layout| layout).await;
+    let create = format!("CREATE TABLE t (id INT PRIMARY KEY) WITH ({})", source(broker.address()));
+    cluster.client().sql(&create).await.unwrap();
+    Producer::new(broker.address(), &[]).send([event(0, 1), event(1, 2)]).await;
+    until_rows(&cluster, "SELECT count(*) FROM t", json!([[2]])).await;
+
+    cluster.kill("g1").unwrap();
+    broker.make_topic_anew(3);
+    let producer = Producer::new(broker.address(), &[]);
+    producer.send([event(1, 3), event(1, 4)]).await;
+    cluster.restart("g1").unwrap();
+    until_problem(&cluster, &["partition 0", "truncated"]).await;
+    until_problem(&cluster, &["partition 1", "truncated"]).await;
+
+    cluster.kill("g1").unwrap();
+    producer.send([event(0, 1), event(0, 5), event(2, 6)]).await;
+    cluster.restart("g1").unwrap();
+    until_problem(&cluster, &["partition 0", "truncated"]).await;
+    until_rows(&cluster, "SELECT id FROM t ORDER BY 1", json!([[1], [2], [6]])).await;
 }

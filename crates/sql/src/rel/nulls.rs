@@ -84,7 +84,7 @@ impl Rel {
             self.reads().into_iter().filter(rejected).collect()
         };
         match &self.op {
-            Op::Table(id) | Op::Late(id) => defined(&|at| context.catalog.tables[id].required.contains(&at)),
+            Op::Table(id) | Op::Late(id) => defined(&|at| context.catalog.never_null(*id).contains(&at)),
             Op::View(_) => Ids::new(),
             Op::Values(rows) => defined(&|at| rows.iter().all(|row| row[at] != Value::Null)),
             Op::Now => defined(&|_| true),

@@ -17,8 +17,8 @@ use num_bigint::BigInt;
 use super::debezium::Hints;
 
 /// The largest string or list in one record. The library allocates the size that a record declares before it reads the
-/// data, so this must be bounded.
-const ALLOCATION_BYTES_MAX: usize = 64 * 1024 * 1024;
+/// data, so this must be bounded. It also bounds a record's size as JSON.
+pub(super) const ALLOCATION_BYTES_MAX: usize = 64 * 1024 * 1024;
 /// The most decimal places, as in PostgreSQL. A larger scale would only let a record waste memory.
 const SCALE_MAX: usize = 16_383;
 
@@ -83,6 +83,9 @@ struct Writer<'a> {
 impl<'a> Writer<'a> {
     /// Writes a value as JSON. The schema is walked beside the value, because only it has a decimal's scale.
     fn value(&mut self, value: Avro, schema: &'a Schema) -> Result<(), String> {
+        if self.out.len() > ALLOCATION_BYTES_MAX {
+            return Err(format!("it takes over {} MiB as JSON", ALLOCATION_BYTES_MAX >> 20));
+        }
         match (value, schema) {
             (value, Schema::Ref { name }) => {
                 self.value(value, self.names.get(name).ok_or_else(|| format!("the type {name} is not defined"))?)?;

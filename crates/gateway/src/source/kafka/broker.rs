@@ -16,12 +16,9 @@ use tokio::time::{Instant, timeout_at};
 use super::identity::{TopicId, topic_id};
 use super::records::Record;
 
-/// The most bytes in one read, over all partitions. A feed makes about one read in each epoch.
-const READ_BYTES_MAX: usize = 16 * 1024 * 1024;
-/// The most records from one partition in one read. So many stay within the limit on a decoded batch even in the widest
-/// table.
-const READ_RECORDS_MAX: usize = 16_384;
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
+/// About what the client allocates for each record that it holds, beside the record's bytes.
+const RECORD_OVERHEAD_BYTES: usize = 256;
 
 const SETTINGS: &[(&str, &str)] = &[
     // The client insists on a group, although it only ever assigns itself partitions.
@@ -31,8 +28,10 @@ const SETTINGS: &[(&str, &str)] = &[
     ("auto.offset.reset", "error"),
     ("enable.partition.eof", "true"),
     ("check.crcs", "true"),
-    // The client prefetches this much and then pauses, which is how backpressure from the cluster reaches the topic.
-    ("queued.max.messages.kbytes", "32768"),
+    // The client decompresses a whole fetch at once, whatever it holds already, so fetches must be small. A broker sends
+    // a larger batch of records all the same. The second setting limits requests, and may not exceed the first.
+    ("fetch.max.bytes", "262144"),
+    ("message.max.bytes", "262144"),
     ("fetch.queue.backoff.ms", "10"),
     ("fetch.wait.max.ms", "100"),
     ("reconnect.backoff.max.ms", "2000"),
@@ -69,25 +68,28 @@ pub(super) struct Broker {
 
 struct Clients {
     consumer: StreamConsumer<Complaint>,
-    /// A second client, which asks for the topic's id. On the consumer's connections that request would wait behind a
-    /// fetch.
+    /// A second client, which asks for the topic's id and ends. On the consumer's connections those requests would wait
+    /// behind a fetch.
     witness: BaseConsumer<Complaint>,
 }
 
-/// What one read took from one partition.
-#[derive(Default)]
-pub(super) struct Stretch {
-    pub records: Vec<Record>,
-    /// The offset after what was read. It lies beyond the last record if a transaction marker follows that.
-    pub end: u64,
+/// What the client has fetched from a partition.
+pub(super) enum Event {
+    Record(i32, Record),
+    /// The partition has no more records for now, and the client has passed the offsets before this one. That lies
+    /// beyond the last record if a transaction marker follows it.
+    End(i32, u64),
 }
 
 impl Broker {
-    pub fn new(topic: &str, settings: Vec<(String, String)>) -> Result<Self, String> {
+    /// The client fetches about `ahead_bytes` and then pauses, which is how backpressure reaches the topic.
+    pub fn new(topic: &str, settings: Vec<(String, String)>, ahead_bytes: usize) -> Result<Self, String> {
         let mut config: ClientConfig = settings.into_iter().collect();
         for &(setting, value) in SETTINGS {
             config.set(setting, value);
         }
+        config.set("queued.max.messages.kbytes", (ahead_bytes / 1024).to_string());
+        config.set("queued.min.messages", (ahead_bytes / RECORD_OVERHEAD_BYTES).to_string());
         if config.get("ssl.ca.pem").is_none() {
             // OpenSSL is built in, so it does not know where this machine keeps its certificates.
             config.set("ssl.ca.location", "probe");
@@ -110,7 +112,7 @@ impl Broker {
         &self.clients().consumer
     }
 
-    /// Runs a blocking request on another thread. The future borrows nothing, so it can run beside [`Self::read`] or on
+    /// Runs a blocking request on another thread. The future borrows nothing, so it can run beside [`Self::receive`] or on
     /// a task of its own.
     fn ask<T: Send + 'static, Q>(&self, question: Q) -> impl Future<Output = Result<T, String>> + use<T, Q>
     where
@@ -149,6 +151,23 @@ impl Broker {
         })
     }
 
+    /// The offset at which each of these partitions ends now.
+    pub fn ends(&self, partitions: Vec<i32>) -> impl Future<Output = Result<BTreeMap<i32, u64>, String>> + use<> {
+        self.ask(move |Clients { witness, .. }, topic| {
+            let mut list = TopicPartitionList::new();
+            partitions.iter().try_for_each(|partition| list.add_partition_offset(topic, *partition, Offset::End))?;
+            let mut ends = BTreeMap::new();
+            for found in witness.offsets_for_times(list, ANSWER_WAIT_MAX)?.elements() {
+                found.error()?;
+                let Offset::Offset(end) = found.offset() else {
+                    return Err(KafkaError::OffsetFetch(RDKafkaErrorCode::OffsetNotAvailable));
+                };
+                ends.insert(found.partition(), end as u64);
+            }
+            Ok(ends)
+        })
+    }
+
     pub fn start(&self, partition: i32, offset: u64) -> Result<(), String> {
         let mut list = TopicPartitionList::new();
         list.add_partition_offset(&self.topic, partition, Offset::Offset(offset as i64))
@@ -163,34 +182,31 @@ impl Broker {
         self.consumer().incremental_unassign(&list).map_err(|error| error.to_string())
     }
 
-    /// Waits for a record until the deadline, and then takes all that have arrived, within the limits on a read. After
-    /// an error the partitions must be started again, since the client might skip what it could not read.
-    pub async fn read(&self, deadline: Instant) -> Result<BTreeMap<i32, Stretch>, String> {
-        let (mut partitions, mut bytes) = (BTreeMap::<_, Stretch>::new(), 0);
-        let mut next = timeout_at(deadline, self.consumer().recv()).await.ok();
-        while let Some(received) = next.take() {
-            match received {
+    /// Waits for an event until the deadline. After an error the partitions must be started again, since the client
+    /// might skip what it could not read.
+    pub async fn receive(&self, deadline: Instant) -> Result<Option<Event>, String> {
+        timeout_at(deadline, self.next_event()).await.ok().transpose()
+    }
+
+    /// As [`Self::receive`], but it does not wait.
+    pub fn try_receive(&self) -> Result<Option<Event>, String> {
+        self.next_event().now_or_never().transpose()
+    }
+
+    async fn next_event(&self) -> Result<Event, String> {
+        loop {
+            match self.consumer().recv().await {
                 Ok(message) => {
-                    let Stretch { records, end } = partitions.entry(message.partition()).or_default();
-                    *end = message.offset() as u64 + 1;
                     let value = message.payload().map(<[u8]>::to_vec);
                     let key = message.key().filter(|_| value.is_none()).map(<[u8]>::to_vec);
-                    records.push(Record { offset: message.offset() as u64, key, value });
-                    bytes += size_of::<Record>() + message.key_len() + message.payload_len();
-                    if bytes >= READ_BYTES_MAX || records.len() == READ_RECORDS_MAX {
-                        break;
-                    }
+                    let (offset, timestamp) = (message.offset() as u64, message.timestamp().to_millis().unwrap_or(0));
+                    return Ok(Event::Record(message.partition(), Record { offset, timestamp, key, value }));
                 }
-                Err(KafkaError::PartitionEOF(partition)) => {
-                    let stretch = partitions.entry(partition).or_default();
-                    stretch.end = stretch.end.max(self.passed(partition)?);
-                }
+                Err(KafkaError::PartitionEOF(partition)) => return Ok(Event::End(partition, self.passed(partition)?)),
                 Err(error) if is_passing(&error) => {}
                 Err(error) => return Err(error.to_string()),
             }
-            next = self.consumer().recv().now_or_never();
         }
-        Ok(partitions)
     }
 
     /// The offset after the last record or marker that the client went past. It may date from before the partition was

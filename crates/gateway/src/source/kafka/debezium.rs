@@ -39,33 +39,46 @@ struct Hint {
     name: String,
     /// The scale of a decimal that is written as bytes.
     scale: Option<usize>,
+    /// The encoding of an array's items.
+    items: Option<Box<Hint>>,
+}
+
+impl Hint {
+    fn of_avro(ty: &Json) -> Hint {
+        let ty = described(ty);
+        let items = ty.get("items").map(|items| Hint::of_avro(items).into());
+        Hint { name: ty["connect.name"].as_str().unwrap_or_default().to_owned(), scale: None, items }
+    }
+
+    fn of_connect(schema: &Json) -> Hint {
+        Hint {
+            name: schema["name"].as_str().unwrap_or_default().to_owned(),
+            scale: schema["parameters"]["scale"].as_str().and_then(|scale| scale.parse().ok()),
+            items: schema.get("items").map(|items| Hint::of_connect(items).into()),
+        }
+    }
+}
+
+/// An Avro type itself or, for a union, its first branch that has attributes.
+fn described(ty: &Json) -> &Json {
+    ty.as_array().and_then(|branches| branches.iter().find(|branch| branch.is_object())).unwrap_or(ty)
 }
 
 impl Hints {
     /// The hints in the Avro schema of an event or a key. The Avro library drops these attributes, so this reads the
     /// schema's text.
     pub fn of_avro(text: &str) -> Hints {
-        /// The type itself or, for a union, its first branch that has attributes.
-        fn described(ty: &Json) -> &Json {
-            ty.as_array().and_then(|branches| branches.iter().find(|branch| branch.is_object())).unwrap_or(ty)
-        }
         let schema: Json = serde_json::from_str(text).unwrap_or_default();
         let rows = fields_of(&schema).filter(|field| field["name"] == "before" || field["name"] == "after");
         let row = rows.map(|field| described(&field["type"])).find(|ty| ty.is_object()).unwrap_or(&schema);
-        let hint = |field: &Json| {
-            let name = described(&field["type"])["connect.name"].as_str()?.to_owned();
-            Some((field["name"].as_str()?.to_owned(), Hint { name, scale: None }))
-        };
+        let hint = |field: &Json| Some((field["name"].as_str()?.to_owned(), Hint::of_avro(&field["type"])));
         Hints(fields_of(row).filter_map(hint).collect())
     }
 
     /// The hints in Kafka Connect's schema of an event or a key.
     fn of_connect(schema: &Json) -> Hints {
         let row = fields_of(schema).find(|field| field["field"] == "after").unwrap_or(schema);
-        let hint = |field: &Json| {
-            let scale = field["parameters"]["scale"].as_str().and_then(|scale| scale.parse().ok());
-            Some((field["field"].as_str()?.to_owned(), Hint { name: field["name"].as_str()?.to_owned(), scale }))
-        };
+        let hint = |field: &Json| Some((field["field"].as_str()?.to_owned(), Hint::of_connect(field)));
         Hints(fields_of(row).filter_map(hint).collect())
     }
 }
@@ -134,12 +147,11 @@ fn row(fields: &Fields, hints: &Hints, table: &Table, only_key: bool) -> Result<
             continue;
         };
         let in_column = |why| format!("column \"{}\": {why}", column.name);
-        let converted =
-            convert(json, column.ty, hints.0.get(&column.name).unwrap_or(&Hint::default())).map_err(in_column)?;
-        let is_kept = match &converted {
-            Some((Value::Bytes(bytes), Type::Bytea)) => bytes == UNAVAILABLE.as_bytes(),
-            _ => is_unavailable(json),
-        };
+        let (none, mut converted) = (Hint::default(), Vec::new());
+        let is_kept = is_unavailable(json, column.ty);
+        if !is_kept {
+            write(json, column.ty, hints.0.get(&column.name).unwrap_or(&none), &mut converted).map_err(in_column)?;
+        }
         if is_kept {
             if is_key || index >= 64 {
                 return Err(in_column("its value is unavailable; set the table's REPLICA IDENTITY to FULL".to_owned()));
@@ -152,21 +164,45 @@ fn row(fields: &Fields, hints: &Hints, table: &Table, only_key: bool) -> Result<
         }
         serde_json::to_writer(&mut out, &column.name).expect("a vector can grow");
         out.push(b':');
-        match converted {
-            Some((value, ty)) => write_value(&value, ty, &mut out),
-            None => out.extend(json.bytes()),
-        }
+        out.extend(converted);
     }
     out.push(b'}');
     Ok((out, kept))
 }
 
-/// The placeholder is a string, an array of that string, an array of its bytes as integers, or [`UNAVAILABLE_UUIDS`].
-fn is_unavailable(json: &str) -> bool {
+/// The placeholder is a string or its bytes, an array of one of those, an array of its bytes as integers, or
+/// [`UNAVAILABLE_UUIDS`].
+fn is_unavailable(json: &str, ty: Type) -> bool {
     let has_its_bytes = || serde_json::from_str::<Vec<u8>>(json).is_ok_and(|bytes| bytes == UNAVAILABLE.as_bytes());
-    json.trim_matches(['"', '[', ']']) == UNAVAILABLE
+    let inner = json.trim_matches(['"', '[', ']']);
+    let is_binary = [Some(Type::Bytea), Type::Bytea.array()].contains(&Some(ty));
+    inner == UNAVAILABLE
+        || is_binary && bytes(&inner.replace("\\\\", "\\")).is_ok_and(|bytes| bytes == UNAVAILABLE.as_bytes())
         || json == UNAVAILABLE_UUIDS
         || json.starts_with("[95") && has_its_bytes()
+}
+
+/// Writes a value of Debezium's as JSON that Freshet reads.
+fn write(json: &str, ty: Type, hint: &Hint, out: &mut Vec<u8>) -> Result<(), String> {
+    if let Type::Array(element) = ty
+        && let Ok(items) = serde_json::from_str::<Vec<&RawValue>>(json)
+    {
+        let none = Hint::default();
+        out.push(b'[');
+        for (index, item) in items.iter().enumerate() {
+            if index > 0 {
+                out.push(b',');
+            }
+            write(item.get(), element.ty(), hint.items.as_deref().unwrap_or(&none), out)?;
+        }
+        out.push(b']');
+        return Ok(());
+    }
+    match convert(json, ty, hint)? {
+        Some((value, ty)) => write_value(&value, ty, out),
+        None => out.extend(json.bytes()),
+    }
+    Ok(())
 }
 
 /// Converts a value from Debezium's encoding. `None` if Freshet can read the JSON as it is.
@@ -194,7 +230,7 @@ fn convert(json: &str, ty: Type, hint: &Hint) -> Result<Option<(Value, Type)>, S
         }
         (Type::Interval, Ok(micros)) => Ok(Some((Value::Interval { months: 0, days: 0, micros }, ty))),
         // Debezium sends a JSON column as a string that holds the document.
-        (Type::Json | Type::Jsonb, _) if let Some(text) = string().filter(|text| text != UNAVAILABLE) => {
+        (Type::Json | Type::Jsonb, _) if let Some(text) = string() => {
             Ok(Some((freshet_scalar::parse(&text, ty).map_err(|error| error.to_string())?, ty)))
         }
         (Type::Bytea, _) => string().map(|text| Ok((Value::Bytes(bytes(&text)?), ty))).transpose(),

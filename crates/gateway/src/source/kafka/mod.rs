@@ -1,23 +1,28 @@
 //! Feeds tables from Kafka topics.
 //!
-//! A partition is a producer whose sequence numbers are its offsets. So the log seals a partition's position together
-//! with its rows, and applies a batch only if it starts where the last one ended: each record counts exactly once,
-//! whoever crashes. Nothing is committed to Kafka, and no consumer group is joined.
+//! A topic is one producer, whose batches are numbered. Each batch sets the positions of its partitions as marks. So the
+//! log seals the positions together with the rows, and applies a batch only if no other has come since those positions
+//! were read: each record counts exactly once, whoever crashes. Nothing is committed to Kafka, and no consumer group is
+//! joined.
 //! Offsets mean nothing in another topic of the same name, so the log also holds the topic's id, and no record is
 //! applied unless the topic still had that id after the record was read.
 //!
-//! That makes it safe for every gateway to read every partition. To save the effort, a gateway that loses a race for a
-//! partition only watches its position from then on, and takes over if the position stops moving.
+//! That makes it safe for every gateway to read the topic. To save the effort, a gateway that loses a race for a batch
+//! only watches the batches' number from then on, and takes over if that stops growing.
 
 mod avro;
 mod broker;
+mod buffer;
 mod debezium;
 mod feed;
 mod identity;
+mod position;
+mod reader;
 mod records;
 mod registry;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use freshet_plan::{Catalog, KafkaSource, Table, TableSource};
@@ -26,6 +31,9 @@ use freshet_protocol::TableId;
 use self::feed::{Feed, SURVEY_INTERVAL};
 use super::{Context, Source};
 
+/// The range of sizes of a topic's buffer. Within it, the topics share as much memory as one ingest buffer has.
+const BUFFER_BYTES: RangeInclusive<usize> = 1 << 20..=16 << 20;
+
 /// A topic and the table that it feeds.
 #[derive(Clone, PartialEq)]
 pub(super) struct Topic {
@@ -33,9 +41,16 @@ pub(super) struct Topic {
     id: TableId,
     table: Table,
     errors: Table,
+    /// How many topics the catalog has. It is rounded up to a power of two, since a change restarts all feeds.
+    sharers: usize,
 }
 
 impl Topic {
+    /// The most bytes of records that wait for a batch. The Kafka client fetches as much again ahead.
+    fn buffer_bytes(&self, context: &Context) -> usize {
+        (context.gateway.memory.ingest_buffer_bytes / self.sharers).clamp(*BUFFER_BYTES.start(), *BUFFER_BYTES.end())
+    }
+
     fn problem(&self, why: &str) -> String {
         format!("table \"{}\" can't read topic \"{}\": {why}", self.table.name, self.source.topic)
     }
@@ -43,10 +58,12 @@ impl Topic {
 
 impl Source for Topic {
     fn in_catalog(catalog: &Catalog) -> BTreeMap<u32, Topic> {
+        let topics = catalog.sources.values().filter(|source| matches!(source, TableSource::Kafka(_)));
+        let sharers = topics.count().next_power_of_two();
         let topic = |(id, source): (&TableId, &TableSource)| {
             let TableSource::Kafka(source) = source else { return None };
             let (table, errors) = (catalog.tables[id].clone(), catalog.tables[&source.errors].clone());
-            Some((id.0, Topic { source: source.clone(), id: *id, table, errors }))
+            Some((id.0, Topic { source: source.clone(), id: *id, table, errors, sharers }))
         };
         catalog.sources.iter().filter_map(topic).collect()
     }

@@ -4,13 +4,15 @@
 //! differently.
 
 use std::borrow::Cow;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
-use arrow::array::{ArrayRef, UInt32Array};
+use arrow::array::{ArrayRef, AsArray, UInt32Array};
 use arrow::compute::take_arrays;
+use arrow::datatypes::TimestampMicrosecondType;
 use foldhash::HashMap;
 use freshet_formats::{Format, RowError, decode};
 use freshet_plan::{KafkaSource, Table, Value};
+use freshet_protocol::Timestamp;
 use freshet_protocol::work::Operation;
 use freshet_rows::Codec;
 
@@ -19,9 +21,16 @@ use super::debezium::{self, Hints};
 
 /// How many bytes of a bad record are kept in the dead-letter table.
 const KEPT_BYTES_MAX: usize = 64 * 1024;
+/// Records are converted to about this much text and then decoded, so that the text of a whole batch is never in memory.
+const CHUNK_BYTES: usize = 4 * 1024 * 1024;
+/// What a column's value takes once it is decoded, even if the record has no field for it.
+const VALUE_BYTES: usize = 16;
 
+#[derive(Default)]
 pub(super) struct Record {
     pub offset: u64,
+    /// The time that Kafka keeps with the record, in milliseconds.
+    pub timestamp: i64,
     /// The key, which is kept only if there is no value.
     pub key: Option<Vec<u8>>,
     /// A record without a value is a tombstone, which deletes the row of its key.
@@ -33,33 +42,79 @@ impl Record {
     pub fn bytes(&self) -> Option<&[u8]> {
         self.value.as_deref().or(self.key.as_deref())
     }
+
+    /// The memory that it takes.
+    pub fn size(&self) -> usize {
+        size_of::<Record>() + self.bytes().map_or(0, <[u8]>::len)
+    }
 }
 
 /// Rows that all have the same operation, with all of the table's columns.
 pub(super) type Run = (Operation, Vec<ArrayRef>);
 
-/// Decodes a partition's records. Returns the runs in the order in which they must be applied, and a row of the
-/// dead-letter table for each record that can't be decoded.
-pub(super) fn runs(
-    (table, source): (&Table, &KafkaSource),
-    schemas: &Schemas,
+/// What some consecutive records of a partition decode to.
+pub(super) struct Chunk<'a> {
+    records: &'a [Record],
+    /// In the order in which they must be applied.
+    pub runs: Vec<Run>,
+    /// A row of the dead-letter table for each record that can't be decoded.
+    pub errors: Vec<Vec<Value>>,
+}
+
+/// Decodes a partition's records, one chunk at a time.
+pub(super) fn chunks<'a>(
+    (table, source): (&'a Table, &'a KafkaSource),
+    schemas: &'a Schemas,
     partition: i32,
-    records: &[Record],
-) -> (Vec<Run>, Vec<Vec<Value>>) {
+    mut records: &'a [Record],
+) -> impl Iterator<Item = Chunk<'a>> {
     let readers =
         schemas.iter().map(|(id, schema)| (*id, schema.as_ref().map_err(String::clone).and_then(avro::Reader::new)));
     let avro = source.registry.as_ref().map(|_| readers.collect());
     let mut translator = Translator { table, avro, debezium: source.debezium.then(debezium::Reader::default) };
+    std::iter::from_fn(move || {
+        let chunk = (!records.is_empty()).then(|| first_chunk(&mut translator, partition, records))?;
+        records = &records[chunk.records.len()..];
+        Some(chunk)
+    })
+}
+
+/// Each record's value in the table's watermark column. It is `None` if that is NULL, or if the record is bad.
+pub(super) fn event_times(
+    (table, source): (&Table, &KafkaSource),
+    schemas: &Schemas,
+    records: &[Record],
+) -> Vec<Option<Timestamp>> {
+    let column = table.watermark.expect("only a table with a watermark has event times").column;
+    let mut times = Vec::with_capacity(records.len());
+    for Chunk { records, runs, errors } in chunks((table, source), schemas, 0, records) {
+        // Such a table has no key, so each good record is one row, and the rows are in the records' order.
+        let mut rows = runs.iter().flat_map(|(_, columns)| columns[column].as_primitive::<TimestampMicrosecondType>());
+        let bad: BTreeSet<_> = errors.iter().map(|row| &row[1]).collect();
+        for record in records {
+            let is_bad = bad.contains(&Value::Int(record.offset as i64));
+            times.push(if is_bad { None } else { rows.next().expect("a good record is a row").map(Timestamp) });
+        }
+    }
+    times
+}
+
+fn first_chunk<'a>(translator: &mut Translator, partition: i32, records: &'a [Record]) -> Chunk<'a> {
+    let (table, is_debezium) = (translator.table, translator.debezium.is_some());
     let mut errors = Vec::new();
     let mut refuse = |record: &Record, why: String| {
         // Debezium sends a delete event before each tombstone, so nothing is lost if the tombstone's key can't be read.
-        if record.value.is_some() || !source.debezium {
+        if record.value.is_some() || !is_debezium {
             errors.push(error_row(partition, record, why));
         }
     };
     let mut groups: Vec<Group> = Vec::new();
-    for record in records {
-        match translator.line(record) {
+    let (mut count, mut bytes) = (0, 0);
+    while let Some(record) = records.get(count).filter(|_| bytes < CHUNK_BYTES) {
+        let line = translator.line(record);
+        count += 1;
+        bytes += line.as_ref().map_or(record.size(), |(_, line)| line.len() + table.columns.len() * VALUE_BYTES);
+        match line {
             Err(why) => refuse(record, why),
             Ok((operation, line)) => match groups.iter_mut().find(|group| group.operation == operation) {
                 Some(group) => group.lines.push((record, line)),
@@ -71,7 +126,7 @@ pub(super) fn runs(
     for group in groups {
         decoded.extend(group.decode(table, &mut refuse));
     }
-    (in_order(table, decoded), errors)
+    Chunk { records: &records[..count], runs: in_order(table, decoded), errors }
 }
 
 /// Records that have the same operation, each as a line of NDJSON.
@@ -210,9 +265,11 @@ mod tests {
         freshet_sql::define(&mut catalog, &freshet_sql::parse(&sql).unwrap()).unwrap();
         let Some((id, TableSource::Kafka(source))) = catalog.sources.first_key_value() else { unreachable!() };
 
-        let (runs, errors) = runs((&catalog.tables[id], source), &Schemas::new(), 0, records);
-        assert_eq!(errors, Vec::<Vec<Value>>::new());
-        let mut rows = Vec::new();
+        let (mut rows, mut runs) = (Vec::new(), Vec::new());
+        for chunk in chunks((&catalog.tables[id], source), &Schemas::new(), 0, records) {
+            assert_eq!(chunk.errors, Vec::<Vec<Value>>::new());
+            runs.extend(chunk.runs);
+        }
         for (operation, columns) in runs {
             for (row, _) in Batch::inserts(columns[..2].to_vec(), columns[0].len()).to_values() {
                 rows.push((operation, row[0].clone(), row[1].clone()));
@@ -231,6 +288,7 @@ mod tests {
             let value = format!(r#"{{"id": {id}, "version": {offset}, "body": "{text}"}}"#);
             Record {
                 offset,
+                timestamp: 0,
                 key: is_tombstone.then(|| id.to_string().into()),
                 value: (!is_tombstone).then(|| value.into()),
             }
@@ -253,9 +311,30 @@ mod tests {
     }
 
     #[test]
+    fn avro_record_outgrows_memory() {
+        let options =
+            "kafka_brokers = 'nowhere', kafka_topic = 't', format = 'avro', schema_registry = 'http://nowhere'";
+        let mut catalog = Catalog::default();
+        let statements = freshet_sql::parse(&format!("CREATE TABLE t (id INT) WITH ({options})")).unwrap();
+        freshet_sql::define(&mut catalog, &statements).unwrap();
+        let Some((id, TableSource::Kafka(source))) = catalog.sources.first_key_value() else { unreachable!() };
+        let schema = r#"{"type": "record", "name": "Event", "fields": [
+            {"name": "id", "type": "int"}, {"name": "unused", "type": {"type": "array", "items": "null"}}]}"#;
+        let schemas = Schemas::from([(1, avro::WriterSchema::parse(schema, &[]))]);
+
+        // Schema 1, the id 0, and a list of a million nulls, which takes 5 MB as JSON.
+        let record =
+            |offset| Record { offset, value: Some(b"\0\0\0\0\x01\0\x80\x89\x7a\0".into()), ..Record::default() };
+        let records: Vec<_> = (0..3).map(record).collect();
+        let chunks = chunks((&catalog.tables[id], source), &schemas, 0, &records);
+        assert_eq!(chunks.map(|chunk| (chunk.records.len(), chunk.errors.len())).collect::<Vec<_>>(), [(1, 0); 3]);
+    }
+
+    #[test]
     fn a_read_for_a_wide_table_may_take_several_pieces() {
         let columns: Vec<_> = (0..200).map(|number| format!("c{number} BIGINT")).collect();
-        let record = |offset| Record { offset, key: None, value: Some(format!(r#"{{"c0": {offset}}}"#).into()) };
+        let record =
+            |offset| Record { offset, timestamp: 0, key: None, value: Some(format!(r#"{{"c0": {offset}}}"#).into()) };
         let records: Vec<_> = (0..16_000).map(record).collect();
 
         let expected: Vec<_> = (0..16_000).map(|offset| (Operation::Insert, Value::Int(offset), Value::Null)).collect();

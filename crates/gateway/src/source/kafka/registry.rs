@@ -1,6 +1,7 @@
 //! Fetches schemas from a Confluent schema registry. An id never changes its meaning, so each is fetched once.
 
 use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -59,9 +60,9 @@ impl Registry {
         // Bad records may have any number of different ids, so failed lookups are not cached.
         schemas.retain(|_, schema| schema.is_ok());
         for id in ids {
-            if !schemas.contains_key(&id) {
-                let schema = self.schema(id, schemas.values().any(Result::is_ok)).await;
-                schemas.insert(id, schema.map_err(|why| format!("the schema registry at {} fails: {why}", self.url))?);
+            if let Entry::Vacant(entry) = schemas.entry(id) {
+                let schema = self.schema(id).await;
+                entry.insert(schema.map_err(|why| format!("the schema registry at {} fails: {why}", self.url))?);
             }
         }
         Ok(())
@@ -70,12 +71,12 @@ impl Registry {
     /// Fetches one schema. The outer error means that the registry failed, and the inner one that the id has no usable
     /// schema.
     ///
-    /// A wrong URL gives a 404 too. So a 404 means an unknown id only with the registry's own error code, or once the
-    /// registry `has_answered` with another schema.
-    async fn schema(&self, id: u32, has_answered: bool) -> Result<Result<WriterSchema, String>, String> {
+    /// A wrong URL gives a 404 too, and so may a proxy while the registry is away. So a 404 means an unknown id only with
+    /// the registry's own error code.
+    async fn schema(&self, id: u32) -> Result<Result<WriterSchema, String>, String> {
         let answer = match self.get(&["schemas", "ids", &id.to_string()]).await? {
             (StatusCode::OK, answer) if !answer.schema.is_empty() => answer,
-            (StatusCode::NOT_FOUND, answer) if has_answered || answer.error_code == SCHEMA_NOT_FOUND => {
+            (StatusCode::NOT_FOUND, answer) if answer.error_code == SCHEMA_NOT_FOUND => {
                 return Ok(Err(format!("the registry has no schema {id}")));
             }
             (status, _) => return Err(format!("it answers {status}, without schema {id}")),
@@ -121,5 +122,34 @@ impl Registry {
         let status = response.status();
         let body = response.bytes().await.map_err(|error| error.without_url().to_string())?;
         Ok((status, serde_json::from_slice(&body).unwrap_or_default()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+    use tokio::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn avro_registry_away() {
+        let answers = [(200, r#"{"schema": "\"int\""}"#), (404, r#"{"error_code": 40403}"#), (404, "page not found")];
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        tokio::spawn(async move {
+            for (status, body) in answers {
+                let mut request = BufReader::new(listener.accept().await.unwrap().0).lines();
+                while !request.next_line().await.unwrap().unwrap().is_empty() {}
+                let answer = format!("HTTP/1.1 {status} X\r\nConnection: close\r\n\r\n{body}");
+                request.into_inner().write_all(answer.as_bytes()).await.unwrap();
+            }
+        });
+
+        let client = reqwest::Client::builder().no_proxy().build().unwrap();
+        let registry = Registry { url, login: None, client, schemas: Arc::default() };
+        registry.load([1, 2].into()).await.unwrap();
+        assert_eq!(registry.schemas.read().await.values().map(Result::is_ok).collect::<Vec<_>>(), [true, false]);
+        assert!(registry.load([3].into()).await.is_err(), "the record must wait, and not be taken for a bad one");
     }
 }

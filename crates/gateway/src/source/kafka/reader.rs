@@ -1,0 +1,324 @@
+//! Turns a topic's records into batches, until another gateway seals one first.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use freshet_protocol::work::Operation;
+use freshet_rows::Batch;
+use freshet_uplink::{UnstoredWrite, Upload};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Topic;
+use super::avro::{ALLOCATION_BYTES_MAX, Schemas, unframe};
+use super::broker::Event;
+use super::buffer::{Buffer, Diverged};
+use super::feed::{Feed, Finding, SURVEY_INTERVAL, truncation};
+use super::position::Progress;
+use super::records::{Record, chunks, event_times};
+
+/// How long the reader waits for records, and so how long the result of a survey may go unnoticed.
+const READ_WAIT_MAX: Duration = Duration::from_millis(100);
+/// The most records in one batch. The reader seals about one batch in each epoch.
+const BATCH_RECORDS_MAX: usize = 65_536;
+/// A wait or a failure that lasts longer than this is reported as a problem.
+const QUIET_MAX: Duration = Duration::from_secs(5);
+/// The pause after the cluster has refused a batch, or has not answered.
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// Why a reader ends.
+enum End {
+    /// Another gateway has sealed a batch, so what this one has fetched is out of date.
+    Overtaken,
+    Failed(String),
+}
+
+impl From<String> for End {
+    fn from(why: String) -> End {
+        End::Failed(why)
+    }
+}
+
+pub(super) struct Reader {
+    feed: Arc<Feed>,
+    /// The number of the topic's last batch. All positions in `buffer` were read after it.
+    sequence: u64,
+    buffer: Buffer,
+    /// Less than [`BATCH_RECORDS_MAX`] while so many records would take too much memory as rows.
+    records_max: usize,
+    /// The partitions that the last survey found unreadable, and why.
+    unread: BTreeMap<i32, String>,
+    /// Whether some of those may become readable, with records that a merge must wait for.
+    has_unreachable: bool,
+    /// Since when the merge has waited for a partition's records.
+    waiting_since: Option<Instant>,
+    /// Since when the cluster has taken no batch, and its last reason.
+    refusal: Option<(Instant, String)>,
+}
+
+impl Reader {
+    pub fn new(feed: Arc<Feed>, sequence: u64) -> Reader {
+        Reader {
+            buffer: Buffer::new(feed.topic.buffer_bytes(&feed.context)),
+            feed,
+            sequence,
+            records_max: BATCH_RECORDS_MAX,
+            unread: BTreeMap::new(),
+            has_unreachable: false,
+            waiting_since: None,
+            refusal: None,
+        }
+    }
+
+    /// Returns `Ok` once another gateway has taken over, with the client fetching nothing.
+    pub async fn run(mut self) -> Result<(), String> {
+        let Err(end) = self.read().await;
+        if let End::Failed(why) = end {
+            return Err(why);
+        }
+        let mut fetched = self.buffer.queues.iter().filter(|(_, queue)| queue.is_fetching);
+        fetched.try_for_each(|(partition, _)| self.feed.broker.stop(*partition))
+    }
+
+    async fn read(&mut self) -> Result<std::convert::Infallible, End> {
+        let mut delay = Duration::ZERO;
+        loop {
+            let (feed, read) = (self.feed.clone(), self.buffer.queues.keys().copied().collect());
+            let survey = AbortOnDropHandle::new(tokio::spawn(async move {
+                sleep(delay).await;
+                feed.survey(read).await
+            }));
+            while !survey.is_finished() {
+                self.step().await?;
+            }
+            self.heed(survey.await.map_err(|error| error.to_string())??).await?;
+            // If the last reader failed, its problem stays until this one has had the time to get to the same point.
+            if !delay.is_zero() || !self.unread.is_empty() {
+                self.report();
+            }
+            delay = SURVEY_INTERVAL;
+        }
+    }
+
+    async fn heed(&mut self, findings: Vec<(i32, Finding)>) -> Result<(), End> {
+        let news = findings.iter().filter_map(|(partition, finding)| match finding {
+            Finding::Readable { position, is_sealed: false } => Some((*partition, Progress::At(*position))),
+            Finding::Truncated(offset) => Some((*partition, Progress::Truncated(*offset))),
+            _ => None,
+        });
+        self.record(&news.collect::<Vec<_>>()).await?;
+        self.has_unreachable = findings.iter().any(|(_, finding)| matches!(finding, Finding::Unreachable(_)));
+        self.unread.clear();
+        for (partition, finding) in findings {
+            match finding {
+                Finding::Readable { position, .. } => self.buffer.add(partition, position),
+                Finding::Truncated(offset) => _ = self.unread.insert(partition, truncation(offset)),
+                Finding::Broken(why) | Finding::Unreachable(why) => _ = self.unread.insert(partition, why),
+            }
+        }
+        let partitions = self.buffer.queues.len() + self.unread.len();
+        self.buffer.merges = self.feed.topic.table.watermark.is_some() && partitions > 1;
+        Ok(())
+    }
+
+    fn report(&self) {
+        let unread = self.unread.iter().map(|(partition, why)| format!("partition {partition}: {why}"));
+        let mut problems: Vec<_> = unread.collect();
+        if self.waiting_since.is_some_and(|since| since.elapsed() > QUIET_MAX) {
+            let why = "its records do not arrive, and the other partitions wait so as not to make them late";
+            problems.extend(self.buffer.awaited().first().map(|partition| format!("partition {partition}: {why}")));
+        }
+        problems.extend(self.refusal.clone().filter(|(since, _)| since.elapsed() > QUIET_MAX).map(|(_, why)| why));
+        self.feed.context.report(problems.iter().map(|why| self.feed.topic.problem(why)).collect());
+    }
+
+    /// Fetches records, and seals one batch of them if it can.
+    async fn step(&mut self) -> Result<(), End> {
+        for (partition, offset) in self.buffer.start_those_with_room() {
+            self.feed.broker.start(partition, offset)?;
+        }
+        self.receive().await?;
+        if self.buffer.merges && self.has_unreachable {
+            sleep(READ_WAIT_MAX).await;
+            return Ok(());
+        }
+        if self.buffer.needs_sweep() {
+            self.buffer.begin_sweep(&self.feed.broker.ends(self.buffer.queues.keys().copied().collect()).await?);
+            self.receive().await?;
+        }
+        self.check_awaited()?;
+        if self.buffer.needs_times(self.records_max) {
+            self.read_times().await?;
+        }
+        let cut = self.buffer.cut(self.records_max);
+        if !cut.is_empty()
+            && let Some(upload) = self.pack(&cut).await?
+            && self.seal(upload).await?
+        {
+            self.buffer.advance(&cut);
+        }
+        Ok(())
+    }
+
+    /// Takes what the client has fetched, and waits briefly for more unless the buffer is ready for a batch.
+    async fn receive(&mut self) -> Result<(), End> {
+        let (feed, deadline) = (self.feed.clone(), Instant::now() + READ_WAIT_MAX);
+        while !self.buffer.is_full() {
+            let mut event = feed.broker.try_receive()?;
+            if event.is_none() && !self.buffer.is_ready() {
+                event = feed.broker.receive(deadline).await?;
+            }
+            match event {
+                None => break,
+                Some(Event::End(partition, offset)) => self.buffer.reach_end(partition, offset),
+                Some(Event::Record(partition, record)) => match self.buffer.push(partition, record) {
+                    Ok(false) => {}
+                    Ok(true) => feed.broker.stop(partition)?,
+                    Err(Diverged) => {
+                        let queue = &self.buffer.queues[&partition];
+                        let offset = queue.fetched.offset;
+                        // If the record that differs was never sealed, the next reader checks the last one that was.
+                        if queue.records.is_empty() {
+                            self.record(&[(partition, Progress::Truncated(offset))]).await?;
+                        }
+                        return Err(format!("partition {partition}: {}", truncation(offset)).into());
+                    }
+                },
+            }
+        }
+        Ok(())
+    }
+
+    /// The last offsets of a sweep may belong to no record, and the client says only once that it is at the end. So if
+    /// the merge keeps waiting for a partition that seems to be at its end, the client is made to look again.
+    fn check_awaited(&mut self) -> Result<(), String> {
+        let awaited = self.buffer.awaited();
+        self.waiting_since = (!awaited.is_empty()).then(|| self.waiting_since.unwrap_or_else(Instant::now));
+        if self.waiting_since.is_some_and(|since| since.elapsed() > SURVEY_INTERVAL) {
+            for (partition, queue) in &mut self.buffer.queues {
+                if queue.is_at_end && awaited.contains(partition) {
+                    self.feed.broker.stop(*partition)?;
+                    self.feed.broker.start(*partition, queue.start())?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    async fn read_times(&mut self) -> Result<(), String> {
+        let untimed = self.buffer.queues.iter().map(|(id, queue)| (*id, queue.times.len()..queue.records.len()));
+        let untimed = untimed.filter(|(_, range)| !range.is_empty()).collect();
+        let read = |Feed { topic, .. }: &Feed, schemas: &Schemas, _, records: &[Record]| {
+            event_times((&topic.table, &topic.source), schemas, records)
+        };
+        for (partition, times) in self.decode(untimed, read).await? {
+            self.buffer.queues.entry(partition).and_modify(|queue| queue.times.extend(times));
+        }
+        Ok(())
+    }
+
+    /// Makes the batch of a cut, with its rows and its bad records. If that grows to twice the size of the buffer, it is
+    /// given up, and the next cut is smaller.
+    async fn pack(&mut self, cut: &[(i32, usize)]) -> Result<Option<Upload>, String> {
+        let records: usize = cut.iter().map(|(_, count)| count).sum();
+        let bytes_max = if records > 1 { 2 * self.feed.topic.buffer_bytes(&self.feed.context) } else { usize::MAX };
+        let bytes = Arc::new(AtomicUsize::new(0));
+        let pack = move |feed: &Feed, schemas: &Schemas, partition, records: &[Record]| {
+            let (context, Topic { source, id, table, errors, .. }) = (&feed.context, &feed.topic);
+            let mut writes = Vec::<UnstoredWrite>::new();
+            for chunk in chunks((table, source), schemas, partition, records) {
+                let mut part = Upload::default();
+                for (operation, columns) in chunk.runs {
+                    part.writes.push(context.pack(*id, table, operation, vec![columns]));
+                }
+                if !chunk.errors.is_empty() {
+                    let types: Vec<_> = errors.columns.iter().map(|column| column.ty).collect();
+                    let rows: Vec<_> = chunk.errors.into_iter().map(|row| (row, 1)).collect();
+                    let columns = Batch::from_values(&types, &rows).columns;
+                    part.writes.push(context.pack(source.errors, errors, Operation::Insert, vec![columns]));
+                }
+                if bytes.fetch_add(part.bytes(), Ordering::Relaxed) + part.bytes() > bytes_max {
+                    return None;
+                }
+                writes.extend(part.writes);
+            }
+            Some(writes)
+        };
+        let packed = self.decode(cut.iter().map(|&(partition, count)| (partition, 0..count)).collect(), pack).await?;
+        let Some(writes) = packed.into_iter().map(|(_, writes)| writes).collect::<Option<Vec<_>>>() else {
+            self.records_max = records / 2;
+            return Ok(None);
+        };
+        self.records_max = BATCH_RECORDS_MAX.min(self.records_max + self.records_max / 8 + 1);
+        let progress = |&(partition, count): &(i32, usize)| {
+            (partition, Progress::At(self.buffer.queues[&partition].position_after(count)))
+        };
+        let mut upload = self.feed.batch(self.sequence + 1, &cut.iter().map(progress).collect::<Vec<_>>());
+        upload.writes = writes.into_iter().flatten().collect();
+        Ok(Some(upload))
+    }
+
+    /// Runs `work` on the gateway's cores, on a range of the records of each of these partitions.
+    async fn decode<T: Send + 'static>(
+        &mut self,
+        ranges: Vec<(i32, Range<usize>)>,
+        work: impl Fn(&Feed, &Schemas, i32, &[Record]) -> T + Clone + Send + 'static,
+    ) -> Result<Vec<(i32, T)>, String> {
+        let (feed, queues) = (&self.feed, &mut self.buffer.queues);
+        // Each thread holds one chunk of records as text, and for Avro one record as the library represents it.
+        let mut threads = feed.context.gateway.memory.ingest_buffer_bytes / (4 << 20);
+        if let Some(registry) = &feed.registry {
+            let records = ranges.iter().flat_map(|(partition, range)| &queues[partition].records[range.clone()]);
+            registry.load(records.filter_map(|record| Some(unframe(record.bytes()?)?.0)).collect()).await?;
+            threads = 4 * feed.context.gateway.memory.ingest_buffer_bytes / ALLOCATION_BYTES_MAX;
+        }
+        let schemas = feed.registry.as_ref().map(|registry| registry.schemas.clone()).unwrap_or_default();
+        let schemas = Arc::new(schemas.read_owned().await);
+        let mut jobs = Vec::new();
+        for (partition, range) in ranges {
+            let records = std::mem::take(&mut queues.get_mut(&partition).expect("it has a queue").records);
+            let (shared, schemas, work) = (feed.clone(), schemas.clone(), work.clone());
+            let job = move || Ok((partition, work(&shared, &schemas, partition, &records[range]), records));
+            jobs.push(feed.context.gateway.cores.run(job));
+        }
+        let done = stream::iter(jobs).buffer_unordered(threads.max(1)).try_collect::<Vec<_>>().await;
+        let mut outcomes = Vec::new();
+        for (partition, outcome, records) in done.map_err(|error| error.to_string())? {
+            queues.entry(partition).and_modify(|queue| queue.records = records);
+            outcomes.push((partition, outcome));
+        }
+        Ok(outcomes)
+    }
+
+    /// Seals progress that comes with no records.
+    async fn record(&mut self, progress: &[(i32, Progress)]) -> Result<(), End> {
+        while !progress.is_empty() && !self.seal(self.feed.batch(self.sequence + 1, progress)).await? {
+            self.report();
+        }
+        Ok(())
+    }
+
+    /// Returns `false` if the cluster refused the batch or did not answer. Another batch may then take its number: if
+    /// this one was applied after all, the log refuses that one.
+    async fn seal(&mut self, upload: Upload) -> Result<bool, End> {
+        self.feed.check_topic().await?;
+        match self.feed.context.seal(upload).await {
+            Ok(true) => {
+                self.sequence += 1;
+                self.refusal = None;
+                Ok(true)
+            }
+            Ok(false) => Err(End::Overtaken),
+            Err(error) => {
+                let since = self.refusal.take().map_or_else(Instant::now, |(since, _)| since);
+                self.refusal = Some((since, error.to_string()));
+                sleep(RETRY_PAUSE).await;
+                Ok(false)
+            }
+        }
+    }
+}
