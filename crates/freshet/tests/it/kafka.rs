@@ -235,7 +235,7 @@ async fn kafka_backlog_outgrows_memory() {
     let padding = "x".repeat(7500);
     let record = |id: i32| {
         let noise: String = (0..32).map(|part| format!("{:x}", RandomState::new().hash_one(part))).collect();
-        (id % PARTITIONS, String::new(), Some(format!(r#"{{"id": {id}, "ignored": "{noise}{padding}"}}"#)))
+        (id / 1000, String::new(), Some(format!(r#"{{"id": {id}, "ignored": "{noise}{padding}"}}"#)))
     };
     producer.send((0..PARTITIONS * 1000).map(record)).await;
     let gateway_flags = vec!["--memory=256MiB".to_owned()];

@@ -2,6 +2,7 @@
 
 use std::os::unix::fs::{MetadataExt, PermissionsExt, chown};
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Command, Stdio};
 use std::time::Duration;
 
@@ -9,6 +10,8 @@ use freshet_client::{Client, Replica, Subscription, Token};
 use freshet_launch::{Cluster, Layout, Process, Signal, free_address};
 use serde_json::{Value, json};
 use tempfile::TempDir;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::watch;
 use tokio::time::sleep;
 
@@ -85,6 +88,16 @@ impl Postgres {
         let mut server = self.server.take().unwrap();
         server.signal(Signal::KILL);
         server.exited().await;
+        self.run();
+    }
+
+    /// Stops the server, runs a shell script in the folder that has its `data`, and starts it again.
+    fn while_stopped(&mut self, script: &str) {
+        let mut server = self.server.take().unwrap();
+        server.signal(Signal::QUIT);
+        eventually("PostgreSQL has ended", || server.exit_status());
+        let (mut shell, owner) = (Command::new("sh"), self.directory.path().metadata().unwrap());
+        succeeds(shell.current_dir(&self.directory).args(["-ec", script]).uid(owner.uid()).gid(owner.gid()));
         self.run();
     }
 
@@ -402,4 +415,357 @@ async fn what_can_not_be_followed_is_a_named_problem_and_never_a_gap() {
     postgres.sql(&problem[problem.rfind("SELECT").unwrap()..problem.rfind(" there").unwrap()]);
     until_t(&cluster, json!([[1, 2], [3, 3]])).await;
     until_no_problem(&cluster).await;
+}
+
+const ID_AND_V: &str = "id INT PRIMARY KEY, v TEXT";
+const PARTITIONED: &str = "CREATE TABLE t (id INT PRIMARY KEY, v TEXT) PARTITION BY RANGE (id);
+    CREATE TABLE low PARTITION OF t FOR VALUES FROM (0) TO (100);
+    CREATE TABLE high PARTITION OF t FOR VALUES FROM (100) TO (200);
+    INSERT INTO t VALUES (1, 'old'), (2, 'old'), (101, 'old');";
+
+/// A server that has run these statements, and a cluster that follows its table `t`.
+async fn following(statements: &str, columns: &str) -> (Postgres, TempDir, Cluster) {
+    let postgres = Postgres::start();
+    postgres.sql(statements);
+    let (directory, cluster) = cluster(|layout| layout).await;
+    cluster.client().sql(&postgres.follow("t", columns)).await.unwrap();
+    (postgres, directory, cluster)
+}
+
+/// The server has the folder `earlier`, from before a row that the cluster has read.
+async fn ahead_of_a_snapshot() -> (Postgres, TempDir, Cluster) {
+    let tables = format!("CREATE TABLE t ({ID_AND_V}); INSERT INTO t VALUES (1, 'both'); CREATE TABLE other (n INT)");
+    let (mut postgres, directory, cluster) = following(&tables, ID_AND_V).await;
+    postgres.until_equal(&cluster, "t", "id, v").await;
+    postgres.while_stopped("cp -a data earlier");
+    postgres.sql("INSERT INTO other SELECT generate_series(1, 10000); INSERT INTO t VALUES (2, 'undone')");
+    postgres.until_equal(&cluster, "t", "id, v").await;
+    (postgres, directory, cluster)
+}
+
+/// Writes a row at a position that was read before, and then makes the log longer than it was.
+fn write_another_history(postgres: &Postgres) {
+    postgres.sql("INSERT INTO t VALUES (3, 'new')");
+    postgres.sql("INSERT INTO other SELECT generate_series(1, 50000)");
+    postgres.sql("INSERT INTO t VALUES (4, 'later')");
+}
+
+/// Runs the statements that a problem gives.
+fn remedy(postgres: &Postgres, problem: &str) {
+    postgres.sql(&problem[problem.rfind("SELECT").unwrap()..problem.rfind(" there").unwrap()]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pg_failover_to_an_earlier_point() {
+    let (mut postgres, _directory, cluster) = ahead_of_a_snapshot().await;
+    postgres.while_stopped("mv data old; mv earlier data; rm -r data/pg_replslot/*; touch data/standby.signal");
+    postgres.sql("SELECT pg_promote()");
+    remedy(&postgres, &until_problem(&cluster, &["is lost"]).await);
+    write_another_history(&postgres);
+    postgres.until_equal(&cluster, "t", "id, v").await;
+    until_no_problem(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pg_restored_from_a_snapshot() {
+    let (mut postgres, _directory, cluster) = ahead_of_a_snapshot().await;
+    postgres.while_stopped("mv data old; mv earlier data");
+    postgres.until_equal(&cluster, "t", "id, v").await;
+    write_another_history(&postgres);
+    postgres.until_equal(&cluster, "t", "id, v").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pg_restored_from_a_snapshot_while_no_gateway_ran() {
+    let (mut postgres, _directory, mut cluster) = ahead_of_a_snapshot().await;
+    cluster.kill("g1").unwrap();
+    postgres.while_stopped("mv data old; mv earlier data");
+    write_another_history(&postgres);
+    cluster.restart("g1").unwrap();
+    postgres.until_equal(&cluster, "t", "id, v").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_crash_of_postgres_causes_no_copy() {
+    let (mut postgres, _directory, cluster) = ahead_of_a_snapshot().await;
+    postgres.kill_and_restart().await;
+    write_another_history(&postgres);
+    postgres.until_equal(&cluster, "t", "id, v").await;
+    let log = std::fs::read_to_string(cluster.layout().logs.join("g1.log")).unwrap();
+    assert!(!log.contains("copied again"), "{log}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pg_partition_beside_its_parent() {
+    let (postgres, _directory, cluster) = following(PARTITIONED, ID_AND_V).await;
+    cluster.client().sql(&postgres.follow("low", ID_AND_V)).await.unwrap();
+    for change in ["INSERT INTO t VALUES (3, 'new'); UPDATE t SET id = 102 WHERE id = 2", "TRUNCATE low"] {
+        postgres.sql(change);
+        postgres.until_equal(&cluster, "low", "id, v").await;
+        postgres.until_equal(&cluster, "t", "id, v").await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pg_partition_detached_and_attached() {
+    let (postgres, _directory, cluster) = following(PARTITIONED, ID_AND_V).await;
+    postgres.sql(
+        "ALTER TABLE t DETACH PARTITION low; INSERT INTO low VALUES (3, 'new'); DELETE FROM low WHERE id = 2;
+         ALTER TABLE t ATTACH PARTITION low FOR VALUES FROM (0) TO (100)",
+    );
+    postgres.until_equal(&cluster, "t", "id, v").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pg_unlogged_partition() {
+    let (postgres, _directory, cluster) = following(PARTITIONED, ID_AND_V).await;
+    postgres.sql("ALTER TABLE low SET UNLOGGED; INSERT INTO t VALUES (3, 'new'), (102, 'new')");
+    until_problem(&cluster, &["\"low\"", "not logged"]).await;
+    until_rows(&cluster, "SELECT id FROM t ORDER BY 1", json!([[1], [2], [101]])).await;
+    postgres.sql("ALTER TABLE low SET LOGGED");
+    postgres.until_equal(&cluster, "t", "id, v").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pg_partition_with_own_identity() {
+    let (postgres, _directory, cluster) = following(PARTITIONED, ID_AND_V).await;
+    postgres.sql(
+        "UPDATE low SET v = id; ALTER TABLE low ALTER v SET NOT NULL; CREATE UNIQUE INDEX by_v ON low (v);
+         ALTER TABLE low REPLICA IDENTITY USING INDEX by_v; UPDATE t SET id = 5 WHERE id = 1",
+    );
+    until_problem(&cluster, &["\"low\"", "replica identity"]).await;
+    postgres.sql("ALTER TABLE low REPLICA IDENTITY FULL");
+    postgres.until_equal(&cluster, "t", "id, v").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pg_key_dropped_for_a_load() {
+    let table =
+        format!("CREATE TABLE t ({ID_AND_V}); ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t VALUES (2, 'old')");
+    let (postgres, _directory, cluster) = following(&table, ID_AND_V).await;
+    postgres.sql(
+        "ALTER TABLE t DROP CONSTRAINT t_pkey; INSERT INTO t VALUES (2, 'new'), (3, 'new');
+         DELETE FROM t WHERE v = 'old'; ALTER TABLE t ADD PRIMARY KEY (id)",
+    );
+    postgres.until_equal(&cluster, "t", "id, v").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pg_partition_reload_shows_half() {
+    let (postgres, _directory, cluster) = following(PARTITIONED, ID_AND_V).await;
+    let view = "CREATE MATERIALIZED VIEW total AS SELECT count(*) AS n, max(v) AS version FROM t";
+    cluster.client().sql(view).await.unwrap();
+    let (mut subscription, mut replica) = (Subscription::new(cluster.client(), &["total"]), Replica::default());
+    for (version, reload) in [
+        ("old", "SELECT"),
+        ("v1", "TRUNCATE low; INSERT INTO t VALUES (10, 'v1'), (11, 'v1')"),
+        ("v2", "ALTER TABLE t DETACH PARTITION high; INSERT INTO t VALUES (12, 'v2')"),
+        ("v3", "CREATE TABLE rest PARTITION OF t DEFAULT; UPDATE t SET id = 500, v = 'v3' WHERE id = 10"),
+    ] {
+        postgres.sql(reload);
+        loop {
+            replica.apply(&subscription.next().await.unwrap()).unwrap();
+            let row = replica.views()["total"].rows().next().unwrap();
+            assert_eq!(row[0], 3, "a part of the transaction of {version} shows");
+            if row[1] == version {
+                break;
+            }
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pg_char_keeps_padding() {
+    let table =
+        "CREATE DOMAIN code AS CHAR(6); CREATE TABLE t (id CHAR(4) PRIMARY KEY, v code, list CHAR(3)[], other TEXT);
+        INSERT INTO t VALUES ('a', ' x', '{y,NULL}', 'z ')";
+    let (postgres, _directory, cluster) =
+        following(table, "id CHAR(4) PRIMARY KEY, v TEXT, list TEXT[], other TEXT").await;
+    postgres.sql(
+        "INSERT INTO t SELECT id, v, list, other FROM (SELECT v, list, other FROM t) t, unnest('{b,c}'::text[]) id",
+    );
+    postgres.sql("DELETE FROM t WHERE id = 'c'");
+    let rows = json!([["a", " x", "{y,NULL}", "z "], ["b", " x", "{y,NULL}", "z "]]);
+    until_rows(&cluster, "SELECT id, v, list::text, other FROM t ORDER BY 1", rows).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_that_round_to_one_value_are_a_problem() {
+    let table = "CREATE TABLE t (id NUMERIC PRIMARY KEY, v TEXT); INSERT INTO t VALUES (1.5, 'exact')";
+    let (postgres, _directory, cluster) = following(table, "id NUMERIC(9, 2) PRIMARY KEY, v TEXT").await;
+    postgres.sql("INSERT INTO t VALUES (1.501, 'rounded')");
+    until_problem(&cluster, &["\"t\"", "1.501", "1.50"]).await;
+    until_rows(&cluster, "SELECT v FROM t", json!([["exact"]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_publication_that_was_altered_or_dropped_loses_no_change() {
+    let (postgres, _directory, mut cluster) = following(PARTITIONED, ID_AND_V).await;
+    let name = postgres.sql("SELECT pubname FROM pg_publication");
+    for (id, change) in [(1, "SET (publish = 'insert')"), (2, "SET TABLE t WHERE (id > 100)")] {
+        // PostgreSQL allows a row filter on a partitioned table only with this option.
+        let root = format!("ALTER PUBLICATION {name} SET (publish_via_partition_root = {})", id == 2);
+        postgres.sql(&format!("{root}; ALTER PUBLICATION {name} {change}; UPDATE t SET v = 'new' WHERE id = {id}"));
+        postgres.until_equal(&cluster, "t", "id, v").await;
+        postgres.sql(&format!("DELETE FROM t WHERE id = {id}"));
+        postgres.until_equal(&cluster, "t", "id, v").await;
+    }
+
+    postgres.sql(&format!("DROP PUBLICATION {name}; INSERT INTO t VALUES (3, 'unpublished')"));
+    let problem = until_problem(&cluster, &["publication was dropped", "pg_drop_replication_slot"]).await;
+    cluster.kill("g1").unwrap();
+    eventually("the slot is free", || {
+        (postgres.sql("SELECT bool_or(active) FROM pg_replication_slots") == "f").then_some(())
+    });
+    postgres.sql(&format!("SELECT pg_drop_replication_slot('{name}')"));
+    remedy(&postgres, &problem);
+    cluster.restart("g1").unwrap();
+    postgres.until_equal(&cluster, "t", "id, v").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pg_restored_tables_disagree() {
+    const COLUMNS: &str = "id INT PRIMARY KEY, v NUMERIC";
+    let tables = format!(
+        "CREATE TABLE t ({COLUMNS}); CREATE TABLE u ({COLUMNS}); INSERT INTO t VALUES (1); INSERT INTO u VALUES (1)"
+    );
+    let (postgres, directory, mut original) = following(&tables, COLUMNS).await;
+    original.client().sql(&postgres.follow("u", COLUMNS)).await.unwrap();
+    let [backup, store] = ["backup", "restored"].map(|name| directory.path().join(name).display().to_string());
+    succeeds(&mut freshet(&format!("backup --store {} --to {backup}", original.layout().store)));
+    succeeds(&mut freshet(&format!("restore --from {backup} --store {store}")));
+    original.kill_all();
+    postgres.sql("INSERT INTO t VALUES (2, 5); INSERT INTO u VALUES (2, 'NaN')");
+
+    let (_directory, restored) = cluster(|layout| Layout { store, ..layout }).await;
+    until_problem(&restored, &["they wait for \"u\""]).await;
+    let counts = "SELECT (SELECT count(*) FROM t), (SELECT count(*) FROM u)";
+    until_rows(&restored, counts, json!([[1, 1]])).await;
+    postgres.sql("UPDATE u SET v = 5");
+    until_rows(&restored, counts, json!([[2, 2]])).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pg_copy_never_lands() {
+    let tables = format!(
+        "CREATE TABLE t ({ID_AND_V}); ALTER TABLE t ALTER v SET STORAGE EXTERNAL; CREATE TABLE other ({ID_AND_V});
+         INSERT INTO t VALUES (0, repeat('x', 5000)); INSERT INTO t SELECT -n FROM generate_series(1, 100000) n"
+    );
+    let (postgres, _directory, cluster) = following(&tables, ID_AND_V).await;
+    cluster.client().sql(&postgres.follow("other", ID_AND_V)).await.unwrap();
+    // Each of these updates needs a copy.
+    let updates = "DO $$ BEGIN FOR n IN 1..100000 LOOP
+        UPDATE t SET id = n WHERE id = n - 1; INSERT INTO other VALUES (n); COMMIT; PERFORM pg_sleep(0.01); END LOOP; END $$";
+    let mut writer = postgres.client_program("psql");
+    writer.args(["-c", updates]).stderr(Stdio::null());
+    let _writer = spawn(writer);
+    for _ in 0..2 {
+        let written = postgres.sql("SELECT count(*) + 1 FROM other");
+        let query = format!("SELECT count(*) >= {written} AND count(*) = (SELECT max(id) FROM t) FROM other");
+        until_rows(&cluster, &query, json!([[true]])).await;
+    }
+}
+
+fn bytes_under(path: &Path) -> u64 {
+    match std::fs::read_dir(path) {
+        Ok(entries) => entries.flatten().map(|entry| bytes_under(&entry.path())).sum(),
+        Err(_) => path.metadata().map_or(0, |file| file.len()),
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pg_failing_copy_fills_the_store() {
+    const COLUMNS: &str = "id INT PRIMARY KEY, v TEXT, amount NUMERIC";
+    let table = format!(
+        "CREATE TABLE t ({COLUMNS}); INSERT INTO t SELECT n, md5(n::text) || md5((-n)::text) FROM generate_series(1, 200000) n;
+         INSERT INTO t VALUES (0, '', 'NaN')"
+    );
+    let (_postgres, _directory, cluster) = following(&table, COLUMNS).await;
+    until_problem(&cluster, &["\"t\"", "NaN"]).await;
+    let store = Path::new(&cluster.layout().store);
+    eventually("what the copy had read is deleted", || (1..4 << 20).contains(&bytes_under(store)).then_some(()));
+}
+
+/// Relays connections to a port, and passes on at most 1 MB a second of the answers. Returns its own port.
+async fn slow_link(port: &str) -> u16 {
+    let (listener, server) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), format!("127.0.0.1:{port}"));
+    let own = listener.local_addr().unwrap().port();
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            let (mut from_client, mut to_client) = client.into_split();
+            let (mut from_server, mut to_server) = TcpStream::connect(&server).await.unwrap().into_split();
+            tokio::spawn(async move { tokio::io::copy(&mut from_client, &mut to_server).await });
+            tokio::spawn(async move {
+                let mut buffer = vec![0; 65_536];
+                while let Ok(bytes @ 1..) = from_server.read(&mut buffer).await
+                    && to_client.write_all(&buffer[..bytes]).await.is_ok()
+                {
+                    sleep(Duration::from_micros(bytes as u64)).await;
+                }
+            });
+        }
+    });
+    own
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pg_bad_table_starves_a_copy() {
+    let postgres = Postgres::start();
+    postgres.sql(&format!(
+        "CREATE TABLE bad (id INT PRIMARY KEY, v NUMERIC); INSERT INTO bad VALUES (1, 'NaN');
+         CREATE TABLE good ({ID_AND_V}); INSERT INTO good SELECT n, repeat('x', 1000) FROM generate_series(1, 7000) n"
+    ));
+    let (_directory, cluster) = cluster(|layout| layout).await;
+    let ddl = postgres.follow("bad", "id INT PRIMARY KEY, v NUMERIC") + &postgres.follow("good", ID_AND_V);
+    let port = slow_link(&postgres.port).await;
+    cluster.client().sql(&ddl.replace(&format!(":{}/", postgres.port), &format!(":{port}/"))).await.unwrap();
+    until_rows(&cluster, "SELECT count(*) FROM good", json!([[7000]])).await;
+    postgres.sql("UPDATE bad SET v = 1");
+    until_rows(&cluster, "SELECT id FROM bad", json!([[1]])).await;
+    until_no_problem(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pg_problem_on_one_gateway() {
+    let postgres = Postgres::start();
+    postgres.sql(&format!("CREATE TABLE t ({ID_AND_V})"));
+    let (_directory, cluster) = cluster(|layout| Layout { gateways: 2, ..layout }).await;
+    cluster.client().sql(&postgres.follow("t", ID_AND_V)).await.unwrap();
+    let mut transaction = postgres.client_program("psql");
+    transaction.args(["-c", "SELECT txid_current(); SELECT pg_sleep(600)"]).stdout(Stdio::null()).stderr(Stdio::null());
+    let _transaction = spawn(transaction);
+    let sleepers = "FROM pg_stat_activity WHERE wait_event = 'PgSleep'";
+    eventually("the transaction is open", || {
+        (postgres.sql(&format!("SELECT count(*) {sleepers}")) == "1").then_some(())
+    });
+    postgres.sql("ALTER TABLE t ALTER v TYPE VARCHAR; INSERT INTO t VALUES (1, '')");
+
+    for gateway in ["g1", "g2"] {
+        let client = cluster.client_of(gateway);
+        let wait = async {
+            while !client.status().await.is_ok_and(|status| status.problems.concat().contains("a copy waits")) {
+                sleep(Duration::from_millis(50)).await;
+            }
+        };
+        tokio::time::timeout(Duration::from_secs(90), wait).await.expect("each gateway has the problem");
+    }
+    postgres.sql(&format!("SELECT pg_terminate_backend(pid) {sleepers}"));
+    postgres.until_equal(&cluster, "t", "id, v").await;
+    until_no_problem(&cluster).await;
+}
+
+/// Until the commit ends, the stream has the transaction, but an inspection would not find its partition.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_transaction_is_not_sealed_before_its_definitions_can_be_seen() {
+    let (mut postgres, _directory, cluster) = following(PARTITIONED, ID_AND_V).await;
+    postgres.sql("ALTER SYSTEM SET synchronous_standby_names = 'absent'");
+    postgres.kill_and_restart().await;
+    let mut writer = postgres.client_program("psql");
+    writer.args(["-c", "CREATE TABLE rest PARTITION OF t DEFAULT; UPDATE t SET id = 500 WHERE id = 1"]);
+    writer.stdout(Stdio::null()).stderr(Stdio::null());
+    let _writer = spawn(writer);
+    until_problem(&cluster, &["synchronous standby"]).await;
+    until_rows(&cluster, "SELECT id FROM t ORDER BY 1", json!([[1], [2], [101]])).await;
+    postgres.sql("SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
+    until_rows(&cluster, "SELECT id FROM t ORDER BY 1", json!([[2], [101], [500]])).await;
 }

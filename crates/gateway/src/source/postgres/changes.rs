@@ -1,17 +1,19 @@
 //! Gathers the changes of some transactions into the writes of one batch, keeping only the outcome for each key.
 
-use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use foldhash::HashMap;
 use freshet_formats::{RowError, decode_values};
 use freshet_protocol::TableId;
-use freshet_protocol::gateway::Write;
 use freshet_protocol::work::Operation;
-use freshet_uplink::{UnstoredWrite, Upload};
+use freshet_uplink::UnstoredWrite;
 use pg_walstream::{ColumnInfo, TupleData};
 
+use super::inspect::Upstream;
+use super::staged::Staged;
+use super::values::{check_key, without_padding};
 use super::{Followed, Stop};
 use crate::source::Context;
 
@@ -25,6 +27,9 @@ type Row = Vec<Option<String>>;
 /// How to read the stream's rows of one table.
 pub(super) struct Layout {
     pub followed: Arc<Followed>,
+    /// Whether the rows are those of a partition, which has only a part of the table.
+    pub is_partition: bool,
+    padded: BTreeSet<usize>,
     /// Each column's position in the stream's rows, or why those rows can't be used. A dropped column has no position.
     positions: Result<Vec<Option<usize>>, String>,
 }
@@ -38,7 +43,7 @@ pub(super) struct RowChange<'a> {
 }
 
 impl Layout {
-    pub fn new(followed: Arc<Followed>, columns: &[ColumnInfo]) -> Layout {
+    pub fn new(followed: Arc<Followed>, upstream: &Upstream, columns: &[ColumnInfo]) -> Layout {
         let position = |name: &str| columns.iter().position(|column| *column.name == *name);
         let positions = followed.table.columns.iter().enumerate().map(|(index, column)| match position(&column.name) {
             None if column.name.is_empty() => Ok(None),
@@ -48,7 +53,12 @@ impl Layout {
             }
             Some(at) => Ok(Some(at)),
         });
-        Layout { positions: positions.collect(), followed }
+        Layout {
+            positions: positions.collect(),
+            is_partition: upstream.is_partitioned,
+            padded: upstream.padded.clone(),
+            followed,
+        }
     }
 
     /// A column's text, with the inner `None` for NULL. The outer `None` is a large value that has not changed, which
@@ -59,7 +69,13 @@ impl Layout {
         if value.is_unchanged() || value.is_null() {
             return Ok(value.is_null().then_some(None));
         }
-        Ok(Some(Some(str::from_utf8(value.as_bytes()).map_err(|_| "a value is not UTF-8")?.to_owned())))
+        let text = str::from_utf8(value.as_bytes()).map_err(|_| "a value is not UTF-8")?;
+        let here = &self.followed.table.columns[column];
+        let text = if self.padded.contains(&column) { without_padding(text, here.ty) } else { text.to_owned() };
+        if self.followed.key().contains(&column) {
+            check_key(&text, here)?;
+        }
+        Ok(Some(Some(text)))
     }
 
     /// A row with only the key's columns.
@@ -102,7 +118,7 @@ impl Layout {
 #[derive(Default)]
 pub(super) struct Changes {
     /// The earlier writes, which are already in the store.
-    pub staged: Vec<Write>,
+    pub staged: Vec<Staged>,
     tables: BTreeMap<TableId, TableChanges>,
     /// The size of the messages that `tables` was built from.
     bytes: usize,
@@ -167,18 +183,12 @@ impl Changes {
     /// Moves what is held in memory to the store.
     pub async fn stage(&mut self, context: &Context) -> Result<(), Stop> {
         let writes = self.pack(context).await?;
-        self.staged.extend(context.gateway.uplink.stage(writes).await);
+        self.staged.push(Staged::new(context, writes).await?);
         Ok(())
     }
 
-    /// Takes all of the writes.
-    pub async fn take(&mut self, context: &Context) -> Result<Upload, Stop> {
-        let mut upload = Upload { writes: self.pack(context).await?, ..Upload::default() };
-        upload.batch.writes = std::mem::take(&mut self.staged);
-        Ok(upload)
-    }
-
-    async fn pack(&mut self, context: &Context) -> Result<Vec<UnstoredWrite>, Stop> {
+    /// Takes the writes that are held in memory. They follow those in `staged`.
+    pub async fn pack(&mut self, context: &Context) -> Result<Vec<UnstoredWrite>, Stop> {
         self.bytes = 0;
         let (tables, shared) = (std::mem::take(&mut self.tables), context.clone());
         let pack = move || {

@@ -31,7 +31,7 @@ const MESSAGE_BYTES_MAX: usize = 1 << 30;
 const SESSION_SETTINGS: &str = "SET DateStyle = 'ISO'; SET IntervalStyle = 'postgres'; SET TimeZone = 'UTC'; \
     SET extra_float_digits = 3; SET bytea_output = 'hex'; SET standard_conforming_strings = on; \
     SET row_security = off; SET statement_timeout = 0; SET idle_in_transaction_session_timeout = 0; \
-    SET search_path = pg_catalog";
+    SET jit = off; SET search_path = pg_catalog";
 
 pub(super) struct Connection {
     socket: Box<dyn Socket>,

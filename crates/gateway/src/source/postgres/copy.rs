@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use freshet_formats::decode_values;
-use freshet_plan::{Column, PostgresDatabase};
-use freshet_protocol::gateway::Write;
+use freshet_plan::{Column, PostgresDatabase, Type};
 use freshet_protocol::work::Operation;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -12,12 +11,14 @@ use super::changes::{Changes, HELD_BYTES_MAX, describe};
 use super::connection::{Connection, Row, lsn, name};
 use super::inspect::Upstream;
 use super::slot::Slot;
+use super::staged::Staged;
+use super::values::check_key;
 use super::{Followed, Stop};
 use crate::source::Context;
 
 /// A transaction in PostgreSQL that sees exactly the transactions that committed before `position`.
 pub(super) struct Snapshot {
-    connection: Connection,
+    pub connection: Connection,
     pub position: u64,
 }
 
@@ -35,7 +36,7 @@ impl Snapshot {
     }
 
     /// Stages the writes that replace all rows of these tables.
-    pub async fn copy(mut self, context: Context, tables: Vec<(Arc<Followed>, Upstream)>) -> Result<Vec<Write>, Stop> {
+    pub async fn copy(mut self, context: Context, tables: Vec<(Arc<Followed>, Upstream)>) -> Result<Vec<Staged>, Stop> {
         let mut clears = Changes::default();
         for (followed, upstream) in &tables {
             self.lock(followed, upstream).await?;
@@ -49,14 +50,17 @@ impl Snapshot {
         Ok(writes)
     }
 
-    /// Locks a table, and checks that it has not been rewritten since the snapshot, in which it would then look empty.
+    /// Locks a table, and checks that it has not been rewritten since the snapshot, in which it would then look empty,
+    /// and that it has not lost a partition.
     async fn lock(&mut self, followed: &Followed, upstream: &Upstream) -> Result<(), Stop> {
         let Upstream { oid, .. } = upstream;
         let lock = format!("LOCK {} IN ACCESS SHARE MODE", relation(followed, upstream));
         self.connection.run(&lock).await.map_err(|why| Stop::CopyFailed(followed.id, why))?;
         let rewritten = format!(
             "SELECT oid FROM pg_class WHERE (oid = {oid} OR oid IN (SELECT relid FROM pg_partition_tree({oid})))
-             AND relfilenode <> pg_relation_filenode(oid)"
+             AND relfilenode <> pg_relation_filenode(oid)
+             UNION (SELECT unnest({}) EXCEPT SELECT {oid} EXCEPT SELECT relid::oid FROM pg_partition_tree({oid}))",
+            leaves(upstream)
         );
         if self.connection.rows::<1>(&rewritten).await?.is_empty() { Ok(()) } else { Err(Stop::Restart) }
     }
@@ -66,13 +70,22 @@ impl Snapshot {
         context: &Context,
         followed: &Arc<Followed>,
         upstream: &Upstream,
-    ) -> Result<Vec<Write>, Stop> {
-        let value = |column: &Column| if column.name.is_empty() { "NULL".to_owned() } else { name(&column.name) };
-        let columns: Vec<_> = followed.table.columns.iter().map(value).collect();
-        let query = format!("SELECT {} FROM {}", columns.join(", "), relation(followed, upstream));
+    ) -> Result<Vec<Staged>, Stop> {
+        let value = |(index, column): (usize, &Column)| match column.ty {
+            _ if column.name.is_empty() => "NULL".to_owned(),
+            _ if !upstream.padded.contains(&index) => name(&column.name),
+            // The cast removes the padding.
+            Type::Array(_) => format!("{}::text[]", name(&column.name)),
+            _ => format!("{}::text", name(&column.name)),
+        };
+        let columns: Vec<_> = followed.table.columns.iter().enumerate().map(value).collect();
+        // A query also reads the partitions that were attached after its snapshot.
+        let (columns, relation, leaves) = (columns.join(", "), relation(followed, upstream), leaves(upstream));
+        let filter = if upstream.is_partitioned { format!("WHERE tableoid = ANY ({leaves})") } else { String::new() };
+        let query = format!("SELECT {columns} FROM {relation} {filter}");
         self.connection.start(&query).await?;
         let mut writes = Vec::new();
-        let mut staging: Option<AbortOnDropHandle<Result<Vec<Write>, Stop>>> = None;
+        let mut staging: Option<AbortOnDropHandle<Result<Vec<Staged>, Stop>>> = None;
         loop {
             let (mut rows, mut bytes) = (Vec::new(), 0);
             while bytes < HELD_BYTES_MAX
@@ -102,12 +115,25 @@ fn relation(followed: &Followed, upstream: &Upstream) -> String {
     format!("{}{}", if upstream.is_partitioned { "" } else { "ONLY " }, followed.name_there)
 }
 
-async fn stage(context: Context, followed: Arc<Followed>, rows: Vec<Row>) -> Result<Vec<Write>, Stop> {
+/// The OIDs of the relations that hold the table's rows, as an SQL array.
+fn leaves(upstream: &Upstream) -> String {
+    let oids: Vec<_> = upstream.leaves.iter().map(u32::to_string).collect();
+    format!("'{{{}}}'::oid[]", oids.join(","))
+}
+
+async fn stage(context: Context, followed: Arc<Followed>, rows: Vec<Row>) -> Result<Vec<Staged>, Stop> {
     let shared = context.clone();
     let pack = move || {
         let Followed { id, table, .. } = &*followed;
         if rows.iter().any(|row| row.values().count() != table.columns.len()) {
             return Ok(Err(Stop::CopyFailed(*id, "the server sent a malformed row".to_owned())));
+        }
+        let check = |row: &Row, column: usize| match row.values().nth(column).flatten() {
+            Some(text) => check_key(text, &table.columns[column]),
+            None => Ok(()),
+        };
+        if let Err(why) = rows.iter().try_for_each(|row| followed.key().iter().try_for_each(|at| check(row, *at))) {
+            return Ok(Err(Stop::CopyFailed(*id, why)));
         }
         Ok(match decode_values(rows.iter().map(Row::values), table, Operation::Insert) {
             Ok(slices) => Ok(shared.pack(*id, table, Operation::Insert, slices)),
@@ -115,5 +141,5 @@ async fn stage(context: Context, followed: Arc<Followed>, rows: Vec<Row>) -> Res
         })
     };
     let write = context.gateway.cores.run(pack).await??;
-    Ok(context.gateway.uplink.stage(vec![write]).await)
+    Ok(vec![Staged::new(&context, vec![write]).await?])
 }

@@ -1,7 +1,7 @@
 //! Follows tables of PostgreSQL by logical replication (journal 0270).
 //!
-//! All tables that follow one database share a publication and a replication slot, which is one producer whose sequence
-//! numbers are positions in PostgreSQL's write-ahead log (LSNs). A batch holds whole transactions, over all tables.
+//! All tables that follow one database share a publication and a replication slot, which is one producer. A batch
+//! holds whole transactions, over all tables, and sets the position in PostgreSQL's write-ahead log (LSN) as a mark.
 //!
 //! - The tables that have been copied always hold what the database held at the sealed position.
 //! - Only a sealed position is confirmed to the slot, so PostgreSQL keeps all that another gateway needs to take over.
@@ -14,10 +14,13 @@ mod connection;
 mod copy;
 mod follower;
 mod inspect;
+mod sealed;
 mod session;
 mod slot;
+mod staged;
 mod stream;
 mod tls;
+mod values;
 mod wait;
 
 use std::collections::BTreeMap;
@@ -33,7 +36,7 @@ use self::slot::Slot;
 use super::{Context, Source};
 use crate::sql::Planner;
 
-/// The pause between attempts, and between inspections of the tables' definitions in PostgreSQL.
+/// The pause between attempts, and the longest between inspections of the tables' definitions in PostgreSQL.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// How long to try to drop a slot from which nothing was ever read. Most likely its address was wrong.
 const UNREAD_SLOT_PATIENCE: Duration = Duration::from_secs(60);

@@ -1,22 +1,29 @@
 //! Turns the stream into batches, for as long as this gateway has the slot.
 //!
-//! While tables are being copied, their changes from before the copy's position are skipped, and later ones are set
-//! aside. Once the copy is done and the stream has passed its position, the next batch includes the copy and those
-//! changes. So the new rows appear in one epoch, and at the same position as all other tables.
+//! While tables are being copied, their changes from before the copy's position are skipped. The new rows appear in one
+//! epoch, and at the same position as all other tables, in one of two ways:
+//!
+//! - A *blocking* copy is sealed exactly at its own position. The stream is read no further until then, so nothing that
+//!   happens later can spoil it.
+//! - Otherwise the other tables go on, and the copied tables' later changes are set aside. Once the copy is done and the
+//!   stream has passed its position, the next batch includes the copy and those changes.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::TableId;
-use freshet_protocol::gateway::{Sequence, Write};
-use freshet_uplink::Upload;
+use freshet_protocol::gateway::Batch;
+use freshet_uplink::{UnstoredWrite, Upload};
 use pg_walstream::LogicalReplicationMessage as Change;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::changes::{Changes, Layout, RowChange};
+use super::inspect::Upstream;
+use super::sealed::{Commit, Sealed};
 use super::slot::Slot;
+use super::staged::Staged;
 use super::stream::{Message, Stream};
 use super::{Followed, RETRY_INTERVAL, Stop};
 use crate::Kind;
@@ -28,62 +35,81 @@ const IDLE_SEAL_INTERVAL: Duration = Duration::from_secs(2);
 /// writes have grown too old in the same way, and that never passes.
 const OVERLOAD_WAIT_MAX: Duration = Duration::from_secs(600);
 
-/// The position in PostgreSQL's log that a sequence number stands for. Positions are always even, and a batch's last
-/// sequence number is normally its position. A copy may be sealed without the position moving, and then takes the odd
-/// number after it.
-pub(super) fn position_of(sequence: u64) -> u64 {
-    sequence & !1
-}
-
 /// A copy that is under way.
 pub(super) struct Copying {
     /// The copy includes the transactions that committed before this position.
     pub position: u64,
     /// The fingerprints of the tables being copied, which are sealed together with the copy.
     pub fingerprints: BTreeMap<TableId, u64>,
-    /// Whether some of the tables already have rows in Freshet. Those must not fall behind the other tables, so nothing
-    /// is sealed until the copy is.
-    pub replaces_rows: bool,
+    /// Whether nothing else is sealed until the copy is. That must be so if some of the tables already have rows in
+    /// Freshet, since those must not fall behind the other tables.
+    pub is_blocking: bool,
     /// The changes of the copied tables from `position` on.
     pub later: Changes,
-    pub task: AbortOnDropHandle<Result<Vec<Write>, Stop>>,
+    pub task: AbortOnDropHandle<Result<Vec<Staged>, Stop>>,
+}
+
+/// The part of the stream that was sealed before, but not confirmed. If PostgreSQL has been restored to an earlier
+/// point, so has its slot, and this part then has other transactions than the first time.
+struct Replay {
+    /// Where the slot begins.
+    from: u64,
+    last_commit: Option<Commit>,
+}
+
+/// The transaction that is being read.
+struct Transaction {
+    /// The position of its commit.
+    position: u64,
+    has_changes: bool,
 }
 
 pub(super) struct Session {
     context: Context,
     slot: Slot,
-    /// The followed tables, each with the OID of its table in PostgreSQL.
-    tables: Vec<(u32, Arc<Followed>)>,
+    /// See [`Sealed::server`].
+    server: u64,
+    tables: Vec<(Arc<Followed>, Upstream)>,
     /// The layouts of each PostgreSQL table's rows, by its OID, as the stream last described them.
     layouts: BTreeMap<u32, Vec<Layout>>,
-    /// The `last` of the newest sealed batch, and when that was sealed.
-    sequence: u64,
+    sealed: Sealed,
     sealed_at: Instant,
-    /// All transactions that end at or before this position are either sealed or in `changes`.
+    /// `None` once the stream has reached the sealed position.
+    replay: Option<Replay>,
+    /// The stream has sent all transactions that committed before this position. Those that are not sealed are in
+    /// `changes`.
     position: u64,
-    /// The position of the commit of the transaction that is being read.
-    transaction: Option<u64>,
+    /// The last of those that changed a published table.
+    last_commit: Commit,
+    transaction: Option<Transaction>,
+    /// The ids of the transactions that have been read since the last batch.
+    pub transaction_ids: Vec<u32>,
     changes: Changes,
-    copying: Option<Copying>,
+    pub copying: Option<Copying>,
 }
 
 impl Session {
+    /// `confirmed` is the position at which the slot begins.
     pub fn new(
-        context: Context,
-        slot: Slot,
-        sequence: u64,
-        tables: Vec<(u32, Arc<Followed>)>,
+        (context, slot): (Context, Slot),
+        (server, confirmed): (u64, u64),
+        sealed: Sealed,
+        tables: Vec<(Arc<Followed>, Upstream)>,
         copying: Option<Copying>,
     ) -> Session {
         Session {
             context,
             slot,
+            server,
             tables,
             layouts: BTreeMap::new(),
-            sequence,
+            last_commit: sealed.last_commit,
+            sealed,
             sealed_at: Instant::now(),
-            position: position_of(sequence),
+            replay: Some(Replay { from: confirmed, last_commit: None }),
+            position: confirmed,
             transaction: None,
+            transaction_ids: Vec::new(),
             changes: Changes::default(),
             copying,
         }
@@ -91,71 +117,93 @@ impl Session {
 
     /// Whether this session follows or copies the table.
     pub fn has(&self, table: TableId) -> bool {
-        self.tables.iter().any(|(_, followed)| followed.id == table)
+        self.tables.iter().any(|(followed, _)| followed.id == table)
     }
 
-    /// Reads the whole transactions that have arrived, and seals them if it may. Returns the tables whose copy it sealed.
-    pub async fn advance(&mut self, stream: &mut Stream) -> Result<Vec<TableId>, Stop> {
-        // A slot that was created again begins after the sealed position, and only that gap tells another gateway to
-        // copy again. Older servers let a confirmation move the slot back, which would hide the gap. So confirm nothing
-        // until the copy is sealed.
-        if self.copying.as_ref().is_none_or(|copying| !copying.replaces_rows) {
-            stream.sealed = position_of(self.sequence);
+    pub fn is_blocked(&self) -> bool {
+        self.copying.as_ref().is_some_and(|copying| copying.is_blocking)
+    }
+
+    /// Whether the next batch is to include the copy.
+    fn is_copy_due(&self) -> bool {
+        let is_due = |copy: &Copying| self.position >= copy.position && (copy.is_blocking || copy.task.is_finished());
+        self.copying.as_ref().is_some_and(is_due)
+    }
+
+    /// Reads the whole transactions that have arrived. Returns whether it is time to [seal](Session::seal) them.
+    pub async fn advance(&mut self, stream: &mut Stream) -> Result<bool, Stop> {
+        // A confirmation would destroy the evidence in the replay, so none is sent before that has been checked.
+        if self.replay.is_none() {
+            stream.sealed = self.sealed.position;
         }
         loop {
             let (message, bytes) = stream.next().await?;
             self.read(message, bytes)?;
+            if let Some(replay) = self.replay.take_if(|_| self.position >= self.sealed.position) {
+                stream.meanwhile(self.check(replay)).await??;
+            }
             let later = self.copying.as_mut().map(|copying| &mut copying.later);
             for changes in later.into_iter().chain([&mut self.changes]).filter(|changes| changes.is_full()) {
                 stream.meanwhile(changes.stage(&self.context)).await??;
+            }
+            // A transaction may have begun, but none of its changes has been read.
+            if self.is_blocked() && self.is_copy_due() {
+                return Ok(true);
             }
             if self.transaction.is_none() && !(stream.has_commit() && self.changes.staged.is_empty()) {
                 break;
             }
             tokio::task::consume_budget().await;
         }
-
-        let is_copy_ready = self
-            .copying
-            .as_ref()
-            .is_some_and(|copying| copying.task.is_finished() && self.position >= copying.position);
-        let copy = if is_copy_ready { self.copying.take() } else { None };
-        let has_moved = self.position > self.sequence;
+        let has_moved = self.position > self.sealed.position;
         let is_due = has_moved && (!self.changes.is_empty() || self.sealed_at.elapsed() >= IDLE_SEAL_INTERVAL);
-        if copy.is_some() || is_due && self.copying.as_ref().is_none_or(|copying| !copying.replaces_rows) {
-            return stream.meanwhile(self.seal(copy)).await?;
-        }
-        Ok(Vec::new())
+        Ok(self.is_copy_due() || is_due && !self.is_blocked())
     }
 
-    async fn seal(&mut self, copy: Option<Copying>) -> Result<Vec<TableId>, Stop> {
-        let (mut upload, mut copied) = (self.changes.take(&self.context).await?, Vec::new());
-        if let Some(Copying { fingerprints, mut later, task, .. }) = copy {
-            upload.batch.writes.extend(task.await.map_err(crate::Error::internal)??);
-            later.stage(&self.context).await?;
-            upload.batch.writes.extend(later.staged);
-            upload.batch.marks = fingerprints.iter().map(|(id, mark)| (self.slot.copy_mark(*id), *mark)).collect();
-            copied.extend(fingerprints.into_keys());
+    /// Ends the session unless the replay has ended with the same transaction as the first time.
+    async fn check(&mut self, replay: Replay) -> Result<(), Stop> {
+        let expected = Some(self.sealed.last_commit).filter(|commit| commit.position >= replay.from);
+        if replay.last_commit == expected {
+            return Ok(());
         }
-        let (first, last) = (self.sequence + 1, self.position.max(self.sequence + 1));
-        assert_eq!(position_of(last), self.position, "a second copy is always sealed at a later position");
-        upload.batch.sequence = Some(Sequence { producer: self.slot.producer.clone(), first, last });
-        if !self.offer(upload).await? {
+        self.sealed.forget(&self.context, &self.slot, "PostgreSQL's log no longer has what was read").await?;
+        Err(Stop::Restart)
+    }
+
+    /// Seals what has been read. Returns the tables whose copy that included.
+    pub async fn seal(&mut self) -> Result<Vec<TableId>, Stop> {
+        let (sequence, copies) = (self.sealed.sequence + 1, self.sealed.copies.clone());
+        let mut next =
+            Sealed { sequence, server: self.server, position: self.position, last_commit: self.last_commit, copies };
+        let writes = self.changes.pack(&self.context).await?;
+        let (mut staged, mut copied) = (std::mem::take(&mut self.changes.staged), Vec::new());
+        let is_copy_due = self.is_copy_due();
+        if let Some(Copying { fingerprints, mut later, task, .. }) = self.copying.take_if(|_| is_copy_due) {
+            staged.extend(task.await.map_err(crate::Error::internal)??);
+            later.stage(&self.context).await?;
+            staged.extend(later.staged);
+            copied.extend(fingerprints.keys());
+            next.copies.extend(fingerprints);
+        }
+        let mut batch = self.sealed.batch_to(&next, &self.slot);
+        batch.writes = staged.into_iter().flat_map(Staged::into_writes).collect();
+        if !self.offer(batch, writes).await? {
             return Err(Stop::Restart);
         }
-        self.sequence = last;
-        self.sealed_at = Instant::now();
+        (self.sealed, self.sealed_at) = (next, Instant::now());
+        // A transaction that has only begun belongs to the next batch.
+        self.transaction_ids.drain(..self.transaction_ids.len() - usize::from(self.transaction.is_some()));
         Ok(copied)
     }
 
-    /// Seals a batch. One with staged writes was costly to make, so it is retried during an overload. Any other is
-    /// given up, and its changes are read again.
-    async fn offer(&self, upload: Upload) -> crate::Result<bool> {
-        if upload.batch.writes.is_empty() {
-            return self.context.seal(upload).await;
+    /// Seals a batch, with `writes` after its own. One with staged writes was costly to make, so it is retried during
+    /// an overload. Any other is given up, and its changes are read again.
+    async fn offer(&self, mut batch: Batch, writes: Vec<UnstoredWrite>) -> crate::Result<bool> {
+        if batch.writes.is_empty() {
+            return self.context.seal(Upload { batch, writes }).await;
         }
-        let (mut batch, began) = (upload.batch, Instant::now());
-        batch.writes.extend(self.context.gateway.uplink.stage(upload.writes).await);
+        let began = Instant::now();
+        batch.writes.extend(self.context.gateway.uplink.stage(writes).await);
         loop {
             match self.context.seal(Upload { batch: batch.clone(), writes: Vec::new() }).await {
                 Err(error) if error.kind == Kind::Overloaded && began.elapsed() < OVERLOAD_WAIT_MAX => {
@@ -171,7 +219,7 @@ impl Session {
             Message::Change(change) => change,
             Message::Progress(position) => {
                 if self.transaction.is_none() {
-                    self.position = self.position.max(position_of(position));
+                    self.position = self.position.max(position);
                 }
                 return Ok(());
             }
@@ -187,6 +235,9 @@ impl Session {
             Change::Truncate { relation_ids, .. } => {
                 for oid in relation_ids {
                     self.apply(*oid, |changes, layout| {
+                        if layout.is_partition {
+                            return Err("a partition was truncated".to_owned());
+                        }
                         changes.clear(&layout.followed);
                         Ok(())
                     })?;
@@ -204,14 +255,24 @@ impl Session {
     /// Handles a message that changes no rows.
     fn note(&mut self, message: &Change) {
         match message {
-            Change::Begin { final_lsn, .. } => self.transaction = Some(*final_lsn),
-            Change::Commit { end_lsn, .. } => {
-                self.transaction = None;
+            Change::Begin { final_lsn, xid, .. } => {
+                self.transaction_ids.push(*xid);
+                self.transaction = Some(Transaction { position: *final_lsn, has_changes: false });
+                self.position = self.position.max(*final_lsn);
+            }
+            Change::Commit { end_lsn, timestamp, .. } => {
+                if let Some(Transaction { position, has_changes: true }) = self.transaction.take() {
+                    let commit = Commit { position, time: (*timestamp).max(0) as u64 };
+                    match &mut self.replay {
+                        Some(replay) => replay.last_commit = Some(commit),
+                        None => self.last_commit = commit,
+                    }
+                }
                 self.position = self.position.max(*end_lsn);
             }
             Change::Relation { relation_id, columns, .. } => {
-                let tables = self.tables.iter().filter(|(oid, _)| oid == relation_id);
-                let layouts = tables.map(|(_, followed)| Layout::new(followed.clone(), columns));
+                let tables = self.tables.iter().filter(|(_, upstream)| upstream.leaves.contains(relation_id));
+                let layouts = tables.map(|(followed, upstream)| Layout::new(followed.clone(), upstream, columns));
                 self.layouts.insert(*relation_id, layouts.collect());
             }
             _ => {}
@@ -221,9 +282,11 @@ impl Session {
     /// Calls `change` for each table that follows this OID and has yet to get the current transaction.
     fn apply(&mut self, oid: u32, change: impl Fn(&mut Changes, &Layout) -> Result<(), String>) -> Result<(), Stop> {
         let out_of_order = || "the server sent a change without its transaction or its table".to_owned();
-        let (commit, layouts) = self.transaction.zip(self.layouts.get(&oid)).ok_or_else(out_of_order)?;
+        let (transaction, layouts) = self.transaction.as_mut().zip(self.layouts.get(&oid)).ok_or_else(out_of_order)?;
+        transaction.has_changes = true;
+        let commit = transaction.position;
         // The slot resends transactions that have been sealed but not yet confirmed.
-        if commit < self.position {
+        if commit < self.sealed.position {
             return Ok(());
         }
         for layout in layouts {

@@ -14,8 +14,10 @@ pub(super) struct Slot {
     /// The name contains the cluster's id, so a cluster that was restored from a backup creates a slot of its own, and
     /// starts with no position.
     pub name: String,
-    /// The producer whose position says how far the slot's stream has been sealed.
+    /// The producer that numbers the batches of the slot's stream.
     pub producer: Arc<str>,
+    /// The slot's number in the catalog.
+    number: u32,
 }
 
 /// What PostgreSQL says of a slot.
@@ -29,12 +31,18 @@ pub(super) struct State {
 impl Slot {
     pub fn of(context: &Context, database: &PostgresDatabase) -> Slot {
         let name = format!("freshet_{}_{}", context.gateway.uplink.store().cluster_id(), database.slot);
-        Slot { producer: format!("{PRODUCER_PREFIX}{name}").into(), name }
+        Slot { producer: format!("{PRODUCER_PREFIX}{name}").into(), name, number: database.slot }
     }
 
-    /// The producer whose position is the fingerprint of a table as it was last copied, or 0 if it never was.
+    /// The producer whose position holds this fact about the slot's stream.
+    pub fn mark(&self, fact: &str) -> Arc<str> {
+        format!("{}:{fact}", self.producer).into()
+    }
+
+    /// The producer whose position is the fingerprint of a table as it was last copied, or 0 if it never was. Its name
+    /// has no cluster's id, since a cluster that was restored from a backup must know which tables have rows.
     pub fn copy_mark(&self, table: TableId) -> Arc<str> {
-        format!("{}:{}", self.producer, table.0).into()
+        format!("{PRODUCER_PREFIX}postgres:{}:{}", self.number, table.0).into()
     }
 
     /// `None` if there is no such slot.
@@ -45,9 +53,7 @@ impl Slot {
         );
         let Some([active, status, confirmed]) = connection.rows(&query).await?.pop() else { return Ok(None) };
         if status == "lost" {
-            return Err(
-                self.lost(&format!("PostgreSQL has discarded its log. Run SELECT pg_drop_replication_slot('{name}')"))
-            );
+            return Err(self.useless("PostgreSQL has discarded its log"));
         }
         // A slot has no position while it is being created.
         let confirmed = if confirmed.is_empty() { 0 } else { lsn(&confirmed)? };
@@ -63,6 +69,11 @@ impl Slot {
         )
     }
 
+    /// As [`Slot::lost`], for a slot that still exists.
+    pub fn useless(&self, why: &str) -> String {
+        self.lost(&format!("{why}. Run SELECT pg_drop_replication_slot('{}')", self.name))
+    }
+
     /// Creates the publication and the slot. The publication comes first, since the stream fails at any change that was
     /// made while it did not exist.
     pub async fn create(&self, connection: &mut Connection) -> Result<(), String> {
@@ -71,24 +82,36 @@ impl Slot {
         connection.run(&create).await
     }
 
-    /// Creates the publication if there is none. Unless `tables` is empty, the tables with these OIDs become its only
-    /// members.
+    /// Creates the publication if there is none, and makes it send every change. Unless `tables` is empty, the tables
+    /// with these OIDs become its only members.
     pub async fn publish(&self, connection: &mut Connection, tables: &BTreeSet<u32>) -> Result<(), String> {
+        // Through their root, the truncation of a partition is not sent, and a table that follows one gets nothing.
+        const OPTIONS: &str = "(publish = 'insert, update, delete, truncate', publish_via_partition_root = false)";
         let name = &self.name;
+        // Servers before version 15 have no row filters or column lists, nor the catalog's columns for them.
         let query = format!(
-            "SELECT prrelid FROM pg_publication p LEFT JOIN pg_publication_rel ON prpubid = p.oid WHERE pubname = '{name}'"
+            "SELECT prrelid, pubinsert AND pubupdate AND pubdelete AND pubtruncate AND NOT pubviaroot,
+                 concat(to_json(r) ->> 'prqual', to_json(r) ->> 'prattrs')
+             FROM pg_publication p LEFT JOIN pg_publication_rel r ON prpubid = p.oid WHERE pubname = '{name}'"
         );
-        let members = connection.rows::<1>(&query).await?;
+        let members = connection.rows::<3>(&query).await?;
         if members.is_empty() {
-            connection.run(&format!("CREATE PUBLICATION {name} WITH (publish_via_partition_root = true)")).await?;
+            connection.run(&format!("CREATE PUBLICATION {name} WITH {OPTIONS}")).await?;
         }
-        if tables.is_empty() || *tables == members.iter().filter_map(|[oid]| oid.parse().ok()).collect() {
+        if tables.is_empty() {
             return Ok(());
         }
-        let oids: Vec<_> = tables.iter().map(u32::to_string).collect();
-        let query = format!("SELECT 'ONLY ' || oid::regclass FROM pg_class WHERE oid IN ({})", oids.join(", "));
-        let names = connection.rows::<1>(&query).await?.into_flattened();
-        connection.run(&format!("ALTER PUBLICATION {name} SET TABLE {}", names.join(", "))).await
+        let whole = members.iter().filter(|[.., filter]| filter.is_empty()).filter_map(|[oid, ..]| oid.parse().ok());
+        if *tables != whole.collect() {
+            let oids: Vec<_> = tables.iter().map(u32::to_string).collect();
+            let query = format!("SELECT 'ONLY ' || oid::regclass FROM pg_class WHERE oid IN ({})", oids.join(", "));
+            let names = connection.rows::<1>(&query).await?.into_flattened();
+            connection.run(&format!("ALTER PUBLICATION {name} SET TABLE {}", names.join(", "))).await?;
+        }
+        if members.iter().any(|[_, has_options, _]| has_options != "t") {
+            connection.run(&format!("ALTER PUBLICATION {name} SET {OPTIONS}")).await?;
+        }
+        Ok(())
     }
 
     /// Drops the slot and the publication, if they are there. It fails while somebody streams from the slot.

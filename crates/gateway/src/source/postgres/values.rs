@@ -1,0 +1,78 @@
+//! Where a value's text in PostgreSQL does not mean the same here.
+
+use freshet_plan::{Column, Type};
+
+/// Removes the padding of a `char(n)`, or of the items of an array of them. PostgreSQL ignores it when it compares, and
+/// drops it in a cast to `text`.
+pub(super) fn without_padding(text: &str, ty: Type) -> String {
+    if !matches!(ty, Type::Array(_)) {
+        return text.trim_end_matches(' ').to_owned();
+    }
+    // An item with a space is always quoted, and a quote inside an item is escaped.
+    let (mut trimmed, mut is_escaped) = (String::with_capacity(text.len()), false);
+    for character in text.chars() {
+        if character == '"' && !is_escaped {
+            trimmed.truncate(trimmed.trim_end_matches(' ').len());
+        }
+        is_escaped = character == '\\' && !is_escaped;
+        trimmed.push(character);
+    }
+    trimmed
+}
+
+/// Fails if the type of a key's column would round or cut this value. Two rows could then become one.
+pub(super) fn check_key(text: &str, column: &Column) -> Result<(), String> {
+    let is_same: fn(&str, &str) -> bool = match column.ty {
+        Type::Int2 | Type::Int4 | Type::Int8 => |there, here| there == here,
+        Type::Numeric { .. } | Type::Float4 | Type::Float8 => |there, here| significand(there) == significand(here),
+        Type::Date => |there, _| there.split([' ', 'T']).nth(1).is_none_or(is_midnight),
+        _ => return Ok(()),
+    };
+    // A value that can't be read at all is refused when its row is decoded.
+    let Ok(value) = freshet_scalar::parse(text, column.ty) else { return Ok(()) };
+    let here = freshet_scalar::print(&value, column.ty);
+    if is_same(text, &here) {
+        return Ok(());
+    }
+    Err(format!(
+        "column \"{}\": the key \"{text}\" would become {here}, which another row may have; give the column a type that holds it",
+        column.name
+    ))
+}
+
+/// A number's digits, without the zeros at either end. Rounding a number always changes them.
+fn significand(number: &str) -> String {
+    let digits: String = number.chars().take_while(|it| !"eE".contains(*it)).filter(char::is_ascii_digit).collect();
+    digits.trim_matches('0').to_owned()
+}
+
+fn is_midnight(time: &str) -> bool {
+    !time.contains(|digit| ('1'..='9').contains(&digit))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_padding_of_items_is_removed() {
+        let text = r#"{"a b  ",NULL,"   ","c \"  ","d \\ "}"#;
+        assert_eq!(without_padding(text, Type::Text.array().unwrap()), r#"{"a b",NULL,"","c \"","d \\"}"#);
+    }
+
+    #[test]
+    fn a_key_may_change_its_form_but_not_its_value() {
+        let cents = Type::Numeric { precision: 30, scale: 2 };
+        for (ty, exact, inexact) in [
+            (cents, "1.5", "1.504"),
+            (cents, "1e+20", "0.001"),
+            (Type::Float8, "100000000000000000000", "9007199254740993"),
+            (Type::Float4, "0.1", "0.100000001"),
+            (Type::Int4, "-70", "007"),
+            (Type::Date, "2024-02-03 00:00:00+00", "2024-02-03 04:00:00"),
+        ] {
+            let check = |text| check_key(text, &Column { name: "id".to_owned(), ty });
+            assert!(check(exact).is_ok() && check(inexact).is_err(), "{exact} and {inexact} as {ty:?}");
+        }
+    }
+}
