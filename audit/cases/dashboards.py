@@ -12,6 +12,7 @@ import pyarrow.parquet
 from rig import Cluster, bug, main, spawn, until
 
 COURIER = Path(__file__).resolve().parents[2] / "workloads" / "courier"
+PROVOKING_MAX_S = 150
 STILL_MAX_S = 20  # Far longer than any of these epochs needs, so that only a wedge counts.
 
 
@@ -46,21 +47,41 @@ def watch(cluster, within):
     return round(longest, 1), saw_backfill, cluster.status().get("stopped_views", [])
 
 
+def edit_dimensions(cluster):
+    for table, column in [("cities", "city_name"), ("zones", "zone_name"), ("merchants", "brand"), ("couriers", "fleet")]:
+        cluster.run(f"UPDATE {table} SET {column} = md5({column})", timeout=70)
+
+
+def provoke_replan(cluster):
+    """Views are planned again only once edits have replayed many times all rows. Edits dimensions until that has happened."""
+    is_building, deadline = lambda: cluster.status().get("build"), time.time() + PROVOKING_MAX_S
+    while time.time() < deadline:
+        burst_ends = time.time() + 10
+        while time.time() < burst_ends and not is_building():
+            edit_dimensions(cluster)
+            cluster.sql("SELECT count(*) FROM cities", timeout=70)
+        if until(is_building, 8):  # A quiet cluster needs a quarter of the replays.
+            return
+    raise AssertionError("no replan began")
+
+
 def replanned(workers, during_backfill):
     with Cluster(workers=workers, flags={"worker": ["--memory", "2GiB"]}) as cluster:
         cluster.run((COURIER / "schema.sql").read_text() + courier("views.py"), timeout=120)
         load(cluster, 240_000)
         cluster.run("SELECT count(*) FROM cities", timeout=70)
+        provoke_replan(cluster)
         progress = lambda: (cluster.status().get("build") or {}).get("progress", 0)
         spawn(lambda: until(lambda: progress() > 0.1, 90) and during_backfill(cluster))
         still, saw_backfill, stopped = watch(cluster, 90)
+        assert saw_backfill, "the replan was over before it could be watched"
         evidence = f"replanned: {saw_backfill}; {len(stopped)} views stopped; results stood still for {still} s"
         return still > STILL_MAX_S or bool(stopped), evidence
 
 
 @bug
 def replan_wedges():
-    """With default settings, no fault and no input, an automatic replan stops all results of a one-worker cluster."""
+    """With default settings, no fault and no further input, an automatic replan stops all results of a one-worker cluster."""
     return replanned(1, lambda cluster: None)
 
 
@@ -69,7 +90,7 @@ def edit_during_replan_wedges():
     """Edits of the cities during an automatic replan stop all results of a two-worker cluster."""
     def edit(cluster):
         for _ in range(5):
-            cluster.sql("UPDATE cities SET name = name || '!'")
+            edit_dimensions(cluster)
     return replanned(2, edit)
 
 

@@ -21,7 +21,7 @@ use freshet_protocol::{DEFAULT_POOL, Epoch, Level, Name, ObjectKey, Vnode};
 use freshet_state::Unreadable;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
-use crate::blame::{LaneWatchdog, Limits};
+use crate::blame::{LaneWatchdog, Limits, thread_cpu_time};
 use crate::lane::{Lane, room_beside};
 use crate::shared_sources::SharedSources;
 use crate::source::Reading;
@@ -42,6 +42,8 @@ pub struct Dataflow {
     meter: Meter,
     memory_budget: u64,
     shared_sources: SharedSources,
+    /// As [`Engine::take_awaited_cpu_time`].
+    awaited_cpu_time: Duration,
 }
 
 impl Dataflow {
@@ -57,6 +59,7 @@ impl Dataflow {
             meter: Meter::default(),
             memory_budget,
             shared_sources: SharedSources::default(),
+            awaited_cpu_time: Duration::ZERO,
         }
     }
 
@@ -142,14 +145,21 @@ impl Dataflow {
     fn each<T: Send>(&mut self, task: impl Fn(usize, &mut Lane) -> T + Sync) -> Vec<T> {
         let (first, others) = self.lanes.split_first_mut().expect("there is a lane");
         let Some(pool) = &self.pool else { return vec![task(0, first)] };
-        let (task, mut results) = (&task, others.iter().map(|_| None).collect::<Vec<_>>());
+        let timed = |index, lane: &mut Lane| {
+            let began = thread_cpu_time();
+            (task(index, lane), thread_cpu_time() - began)
+        };
+        let (task, mut results) = (&timed, others.iter().map(|_| None).collect::<Vec<_>>());
         let first = pool.in_place_scope(|scope| {
             for ((lane, result), index) in others.iter_mut().zip(&mut results).zip(1..) {
                 scope.spawn(move |_| *result = Some(task(index, lane)));
             }
             task(0, first)
         });
-        std::iter::once(first).chain(results.into_iter().flatten()).collect()
+        let (results, times): (Vec<T>, Vec<Duration>) =
+            std::iter::once(first).chain(results.into_iter().flatten()).unzip();
+        self.awaited_cpu_time += times.iter().max().map_or(Duration::ZERO, |busiest| *busiest - times[0]);
+        results
     }
 }
 
@@ -295,6 +305,10 @@ impl Engine for Dataflow {
         self.lanes.iter().filter_map(|lane| lane.circuit.take_hotspot()).max_by_key(|hotspot| hotspot.micros)
     }
 
+    fn take_awaited_cpu_time(&mut self) -> Duration {
+        std::mem::take(&mut self.awaited_cpu_time)
+    }
+
     fn take_loads(&mut self) -> Vec<VnodeLoad> {
         self.lanes.iter().flat_map(Lane::take_loads).collect()
     }
@@ -316,5 +330,26 @@ impl Engine for Dataflow {
     fn watchdog(&self) -> Option<Box<dyn Watchdog>> {
         let probes = self.lanes.iter().map(|lane| lane.probe.clone());
         Some(Box::new(LaneWatchdog::new(self.lanes[0].limits.clone()?, probes)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A worker's speed is its time on the clock over its CPU time, and only that of the first lane was counted.
+    #[test]
+    fn hot_key_is_slow() {
+        const WORK: Duration = Duration::from_millis(50);
+        let awaited_with_hot_lane = |hot| {
+            let mut engine = Dataflow::new(4, u64::MAX);
+            engine.each(|index, _| {
+                let began = thread_cpu_time();
+                while index == hot && thread_cpu_time() - began < WORK {}
+            });
+            engine.take_awaited_cpu_time()
+        };
+        assert!(awaited_with_hot_lane(2) > WORK / 2);
+        assert_eq!(awaited_with_hot_lane(0), Duration::ZERO);
     }
 }

@@ -135,7 +135,7 @@ impl Lane {
         if first {
             assert!(self.flights.is_empty(), "the circuit can change only between epochs");
             let narrowed = narrowed::read(&mut self.state, work.epoch);
-            let stopped = self.stopped.keys().copied().chain(self.stopped_replan()).chain(self.narrowings()).collect();
+            let stopped = self.left_out();
             let mut samples = self.circuit.samples.take();
             samples.retain(|table| self.catalog.tables.contains_key(&table));
             self.circuit = Circuit::compile(&self.catalog, work.built, &stopped, &narrowed)?;
@@ -170,15 +170,14 @@ impl Lane {
         Ok(true)
     }
 
-    /// The [`ViewId::of_replan`] of the catalog's build, if that is a replan which has been stopped.
-    fn stopped_replan(&self) -> Option<ViewId> {
-        let replan = ViewId::of_replan(self.catalog.build.as_ref()?.version);
-        self.layout.as_ref()?.stopped.iter().any(|stop| stop.view == replan).then_some(replan)
-    }
-
-    /// The layout's stops that are a [`ViewId::narrowing`].
-    fn narrowings(&self) -> impl Iterator<Item = ViewId> {
-        self.layout.iter().flat_map(|layout| &layout.stopped).map(|stop| stop.view).filter(|view| view.is_narrowing())
+    /// What is stopped under the present catalog: views, their readers, a replan, and each [`ViewId::narrowing`].
+    fn left_out(&self) -> BTreeSet<ViewId> {
+        let Some(layout) = &self.layout else { return BTreeSet::new() };
+        let stops = layout.stopped.iter().filter(|stop| layout.stopped_since.holds(stop.view, self.catalog.version));
+        let stops: Vec<Failure> = stops.cloned().collect();
+        let replan = self.catalog.build.as_ref().map(|build| ViewId::of_replan(build.version));
+        let others = stops.iter().map(|stop| stop.view).filter(|view| Some(*view) == replan || view.is_narrowing());
+        self.catalog.stopped_views(&stops, &layout.stopped_tables).into_keys().chain(others).collect()
     }
 
     /// Does some of an open epoch's work.

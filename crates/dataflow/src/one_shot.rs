@@ -47,6 +47,7 @@ impl OneShot {
             members: 1,
             owners: vec![Rank(0); VNODES].into(),
             checkpoint: Epoch(0),
+            stopped_since: Default::default(),
             stopped: Vec::new(),
             stopped_tables: Vec::new(),
             built: catalog.version,

@@ -46,6 +46,9 @@ pub trait Emit: Errors {
     ///
     /// `pairs` has the columns of both sides, and the join's condition has not been applied to it.
     fn paired(&mut self, _pairing: Pairing, _pairs: &Batch) {}
+
+    /// So many of the rows that a star join is about to emit are old facts, which it joins again for an edit.
+    fn replaying(&mut self, _rows: usize) {}
 }
 
 /// The stored rows that a join has read.

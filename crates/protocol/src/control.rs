@@ -226,6 +226,7 @@ pub struct Assignment {
     /// The members that this one talks to.
     pub peers: Vec<(Rank, Contact)>,
     pub owners: Owners,
+    pub stopped_since: crate::stop::StoppedSince,
     pub stopped: Vec<Failure>,
     pub stopped_tables: Vec<StoppedTable>,
     /// Where the vnodes that it owns are, [`Vnode::SHARED`] among them.

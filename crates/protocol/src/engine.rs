@@ -82,6 +82,12 @@ pub trait Engine: Send {
         None
     }
 
+    /// By how much CPU time the engine's other threads have outlasted the calling one since the last call. The calling
+    /// thread has waited that long for work, and not for a processor.
+    fn take_awaited_cpu_time(&mut self) -> std::time::Duration {
+        std::time::Duration::ZERO
+    }
+
     /// What each owned vnode has cost since the last call.
     fn take_loads(&mut self) -> Vec<VnodeLoad> {
         Vec::new()
@@ -131,7 +137,8 @@ pub struct Layout {
     pub members: usize,
     pub owners: Owners,
     pub checkpoint: Epoch,
-    /// Views that must not be computed in any epoch of this generation, nor those that read them. Their state goes,
+    pub stopped_since: crate::stop::StoppedSince,
+    /// Views that must not be computed in this generation, nor those that read them. Their state goes,
     /// and any question about them is answered with this failure.
     pub stopped: Vec<Failure>,
     /// The tables that are stopped or once were. The views that have missed their input are stopped too.

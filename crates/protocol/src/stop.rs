@@ -1,7 +1,9 @@
 //! How the cluster gets past an epoch that can't be computed: it stops the views or the table that are to blame.
 //!
-//! A stop is part of a generation. It holds for every epoch after that generation's checkpoint, so the replay leaves out
-//! whatever was in the way.
+//! A stop is part of a generation. It holds for the epochs after that generation's checkpoint, so the replay leaves out
+//! whatever was in the way. [`StoppedSince`] has the exception.
+
+use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +15,33 @@ pub const TABLE_STOPPED: &str = "table_stopped";
 
 /// The code with which something that was dropped is stopped in older epochs.
 pub const DROPPED: &str = "view_dropped";
+
+/// The stopped views that a replay still computes under older catalogs, each with the first version that leaves it out.
+///
+/// Those epochs have finished once. A view that was made after them may share the stopped view's state, which must
+/// therefore be kept up until the catalog has that newer view.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct StoppedSince(BTreeMap<ViewId, CatalogVersion>);
+
+impl StoppedSince {
+    /// Whether the stop of a view holds in the epochs with this catalog.
+    pub fn holds(&self, view: ViewId, catalog: CatalogVersion) -> bool {
+        self.0.get(&view).is_none_or(|since| *since <= catalog)
+    }
+
+    /// Notes that `views` are stopped for an epoch with the catalog `stuck`. One that was stopped `before` has then been in
+    /// the way of an older epoch too, and is left out of all.
+    pub fn add(&mut self, views: &[Failure], before: &[Failure], stuck: CatalogVersion) {
+        self.0.extend(views.iter().map(|stop| (stop.view, stuck)));
+        let again = before.iter().filter(|earlier| views.iter().any(|stop| stop.view == earlier.view));
+        again.for_each(|stop| _ = self.0.remove(&stop.view));
+    }
+
+    /// No replay goes back before an epoch with this catalog any more.
+    pub fn forget(&mut self, checkpoint: CatalogVersion) {
+        self.0.retain(|_, since| *since > checkpoint);
+    }
+}
 
 /// What some work was done for.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

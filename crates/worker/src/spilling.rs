@@ -202,6 +202,7 @@ mod tests {
             topology: Topology { hub_of: vec![Rank(0)], hops: 1 },
             peers: Vec::new(),
             owners: vec![Rank(0); VNODES].into(),
+            stopped_since: Default::default(),
             stopped: Vec::new(),
             stopped_tables: Vec::new(),
             checkpoint: Sources::default(),

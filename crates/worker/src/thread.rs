@@ -83,7 +83,8 @@ impl ComputeThread {
                 let untallied = tally.running.take().map(|since| since.elapsed());
                 tally.busy += untallied.unwrap_or_default();
                 tally.wall += wall.elapsed();
-                tally.cpu += thread_cpu_time() - cpu;
+                // A hot key may keep another of the engine's threads busy while this one waits.
+                tally.cpu += thread_cpu_time() - cpu + engine.take_awaited_cpu_time();
             }
         })?;
         Ok(ComputeThread {

@@ -125,6 +125,7 @@ pub struct Members {
     pub owners: Owners,
     pub routing: Routing,
     pub topology: Topology,
+    pub stopped_since: freshet_protocol::stop::StoppedSince,
     /// In the order of their views.
     pub stopped: Vec<Failure>,
     pub stopped_tables: Vec<StoppedTable>,

@@ -36,6 +36,7 @@ pub fn assignment(members: &Members, checkpoint: &Checkpoint, me: Rank) -> Assig
         topology: members.topology.clone(),
         peers: Route::new(&members.topology).peers(me).into_iter().map(contact).collect(),
         owners: members.owners.clone(),
+        stopped_since: members.stopped_since.clone(),
         stopped: members.stopped.clone(),
         stopped_tables: members.stopped_tables.clone(),
         checkpoint: checkpoint.sources(owned),

@@ -200,7 +200,9 @@ impl Steering {
                 }
             };
         records.extend(self.finish_catch_up(now));
-        let (mut members, rebalances) = target.into_members(unused, ledger.members, &checkpoint, &self.traffic);
+        let unfinished = ledger.epochs_after(admission.computed()).next();
+        let stuck = unfinished.map_or(ledger.sealed().catalog, |work| work.catalog).version;
+        let (mut members, rebalances) = target.into_members(unused, ledger.members, &checkpoint, stuck, &self.traffic);
         tables.apply(&mut members, ledger);
         members.stopped.retain(|stop| !lifted.contains(&stop.view));
         tracing::info!(

@@ -6,7 +6,7 @@ use freshet_placement::{Candidate, Relief, place};
 use freshet_protocol::control::Identity;
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::{Cause, Rebalance};
-use freshet_protocol::{Generation, Name, Owners, VNODES, Vnode};
+use freshet_protocol::{CatalogVersion, Generation, Name, Owners, VNODES, Vnode};
 use tokio::time::Instant;
 
 use super::traffic::Traffic;
@@ -141,12 +141,13 @@ impl Target {
         losses
     }
 
-    /// The rebalances still lack their bytes and duration.
+    /// The rebalances still lack their bytes and duration. `stuck` is the catalog of the first unfinished epoch.
     pub fn into_members(
         self,
         generation: Generation,
         before: &Members,
         start: &Checkpoint,
+        stuck: CatalogVersion,
         traffic: &Traffic,
     ) -> (Members, Vec<Rebalance>) {
         let mut moved: BTreeMap<&Name, u16> = BTreeMap::new();
@@ -167,6 +168,9 @@ impl Target {
         };
         let rebalances = self.changes.iter().map(rebalance).collect();
         let stopped = self.newly_stopped.iter().chain(&before.stopped).map(|failure| (failure.view, failure.clone()));
+        let mut stopped_since = before.stopped_since.clone();
+        stopped_since.add(&self.newly_stopped, &before.stopped, stuck);
+        stopped_since.forget(start.catalog.version);
         let routing = traffic.routing(&machines(&self.workers));
         let members = Members {
             generation,
@@ -175,6 +179,7 @@ impl Target {
             workers: self.workers,
             weights: self.weights,
             owners: self.owners,
+            stopped_since,
             stopped: BTreeMap::from_iter(stopped).into_values().collect(),
             stopped_tables: before.stopped_tables.clone(),
             start: start.epoch,

@@ -187,6 +187,7 @@ impl Bench {
                     members,
                     owners: owners.clone(),
                     checkpoint,
+                    stopped_since: Default::default(),
                     stopped,
                     stopped_tables: Vec::new(),
                     built,

@@ -19,6 +19,11 @@ use super::{Probe, watchdog};
 /// What the views may spend on each row that is read, and on each of its bytes.
 const NANOS_PER_ROW: u64 = 100_000;
 const NANOS_PER_ROW_BYTE: u64 = 40;
+/// One edit can replay any number of stored rows, and admission can't make that smaller. So once a replay has earned this
+/// much, the views that can be built again may spend only so much on each of its rows and bytes.
+const REPLAY_NANOS_MIN: u64 = 4_000_000_000;
+const NANOS_PER_REPLAYED_ROW: u64 = 12_000;
+const NANOS_PER_REPLAYED_BYTE: u64 = 20;
 /// So much of that may be left over for later batches, since some operators gather many batches before they work.
 const UNSPENT_NANOS_MAX: u64 = 1_000_000_000;
 /// The most that a backfill gets on top of that. The other views wait for its steps too.
@@ -66,6 +71,9 @@ impl CostlyViews {
 pub struct Credit {
     /// All that rows have earned.
     earned: AtomicU64,
+    /// The part of that which replayed rows have earned, and what they would have at [`NANOS_PER_REPLAYED_ROW`].
+    earned_by_replay: AtomicU64,
+    earned_by_cheap_replay: AtomicU64,
     /// The time that rows have really taken, as far as they had earned it.
     spent: AtomicU64,
     unspent: AtomicU64,
@@ -87,19 +95,40 @@ fn nanos_for(rows: usize, bytes: usize) -> u64 {
 impl Credit {
     /// Takes over another's credit. A lane has several epochs open, and its probe has the credit of the one that runs.
     pub fn copy_from(&self, other: &Credit) {
-        let Credit { earned, spent, unspent, granted, advanced, bytes } = self;
-        let others = [&other.earned, &other.spent, &other.unspent, &other.granted, &other.advanced, &other.bytes];
-        for (own, other) in [earned, spent, unspent, granted, advanced, bytes].into_iter().zip(others) {
+        for (own, other) in self.counters().into_iter().zip(other.counters()) {
             own.store(other.load(Relaxed), Relaxed);
         }
+    }
+
+    fn counters(&self) -> [&AtomicU64; 8] {
+        let Credit { earned, earned_by_replay, earned_by_cheap_replay, spent, unspent, granted, advanced, bytes } =
+            self;
+        [earned, earned_by_replay, earned_by_cheap_replay, spent, unspent, granted, advanced, bytes]
     }
 
     /// The CPU time that a view may take in the epoch.
     ///
     /// Beyond the `limit`, the view must cost no more than its rows have earned, and must be getting through them.
     pub fn cpu_allowance(&self, limit: Duration) -> Duration {
+        self.cpu_allowance_for(self.earned.load(Relaxed), limit)
+    }
+
+    /// As [`Credit::cpu_allowance`], but a long replay counts only for as much as a cheap view needs.
+    pub fn strict_cpu_allowance(&self, limit: Duration) -> Duration {
+        let by_replay = self.earned_by_replay.load(Relaxed);
+        let excess = by_replay.saturating_sub(REPLAY_NANOS_MIN.max(self.earned_by_cheap_replay.load(Relaxed)));
+        self.cpu_allowance_for(self.earned.load(Relaxed).saturating_sub(excess), limit)
+    }
+
+    /// As [`Credit::cpu_allowance`], for a view that can't be built again. It may use all that the rows have earned, since an
+    /// operator may gather very many of them before it shows any progress.
+    pub fn lenient_cpu_allowance(&self, limit: Duration) -> Duration {
+        self.cpu_allowance(limit.max(Duration::from_nanos(self.earned.load(Relaxed))))
+    }
+
+    fn cpu_allowance_for(&self, earned_nanos: u64, limit: Duration) -> Duration {
         let time = |counter: &AtomicU64| Duration::from_nanos(counter.load(Relaxed));
-        let for_rows = time(&self.earned).clamp(limit, limit.saturating_add(time(&self.spent)));
+        let for_rows = Duration::from_nanos(earned_nanos).clamp(limit, limit.saturating_add(time(&self.spent)));
         for_rows.saturating_add(time(&self.granted) + time(&self.advanced))
     }
 
@@ -113,6 +142,31 @@ impl Credit {
         add(&self.earned, nanos_for(rows, bytes));
         add(&self.unspent, nanos_for(rows, bytes));
         self.allow_memory(rows, bytes);
+    }
+
+    /// The rows that are [`Credit::read`] next are stored ones, which a join goes over again for an edit.
+    pub fn replay(&self, rows: usize, bytes: usize) {
+        add(&self.earned_by_replay, nanos_for(rows, bytes));
+        self.allow_cheap_replay(rows, bytes);
+    }
+
+    /// As [`Credit::replay`], for the rows of a star join. Their bytes have earned already, as facts.
+    pub fn replay_joined_facts(&self, rows: usize, bytes: usize) {
+        add(&self.earned_by_replay, nanos_for(rows, 0));
+        self.allow_cheap_replay(rows, bytes);
+    }
+
+    fn allow_cheap_replay(&self, rows: usize, bytes: usize) {
+        add(
+            &self.earned_by_cheap_replay,
+            rows as u64 * NANOS_PER_REPLAYED_ROW + bytes as u64 * NANOS_PER_REPLAYED_BYTE,
+        );
+    }
+
+    /// The rows that were read last are replayed facts, and sending them to their star join has taken so long. That is no
+    /// view's doing, so only the rest of their credit counts as a replay's.
+    pub fn sent_facts(&self, rows: usize, bytes: usize, nanos: u64) {
+        add(&self.earned_by_replay, nanos_for(rows, bytes).saturating_sub(nanos));
     }
 
     /// The rows that were read last have taken so long.

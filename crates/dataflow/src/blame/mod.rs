@@ -29,7 +29,7 @@ pub use self::abort::catch_aborts;
 pub use self::credit::{Credit, CreditedReader};
 use self::pairs::PairSample;
 pub use self::supervisor::{Account, supervise};
-pub use self::watchdog::LaneWatchdog;
+pub use self::watchdog::{LaneWatchdog, thread_cpu_time};
 pub use self::wiring::Wiring;
 
 /// In place of an output's number: the work is for all outputs, or for those in [`Details::outputs`].
@@ -241,6 +241,18 @@ impl Probe {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// Five runaways in one epoch once took five times the limit to find.
+    #[test]
+    fn culprits_one_by_one() {
+        let limits = Limits::new(Duration::from_secs(2), 1);
+        let find = |view| {
+            let took = limits.cpu_limit(Epoch(7), &Culprit::Views(vec![ViewId(view)]));
+            limits.note_delayed(Epoch(7));
+            took
+        };
+        assert_eq!((1..=5).map(find).sum::<Duration>(), Duration::from_secs(6));
+    }
 
     #[test]
     fn only_an_epoch_that_a_stop_has_delayed_has_a_lower_limit_and_not_for_views_known_to_be_slow() {

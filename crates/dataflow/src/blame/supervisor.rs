@@ -177,7 +177,7 @@ impl Supervisor {
     fn review<T>(&mut self, judge: impl FnOnce(&mut Self) -> T) -> (T, Duration) {
         let clock = |this: &Self| match this.limits.simulated_step {
             Some(_) => Duration::from_nanos(this.probe.cpu_nanos()),
-            None => watchdog::read(watchdog::own_cpu_clock()),
+            None => watchdog::thread_cpu_time(),
         };
         self.take_cpu_time();
         let began = clock(self);
@@ -297,11 +297,18 @@ impl Supervisor {
     }
 
     fn cpu_allowance(&self, leader: &Leader) -> Duration {
-        let limit = match &leader.culprit {
-            Culprit::Views(views) if !self.wiring.can_rebuild(views) => self.limits.cpu,
-            culprit => self.limits.cpu_limit(self.epoch, culprit),
+        let (credit, limit) = (&self.probe.credit, self.limits.cpu_limit(self.epoch, &leader.culprit));
+        let allowance = match &leader.culprit {
+            Culprit::Views(views) if !self.wiring.can_rebuild(views) => match leader.join {
+                Some(_) => credit.cpu_allowance(self.limits.cpu),
+                None => credit.lenient_cpu_allowance(self.limits.cpu),
+            },
+            Culprit::Views(views) if views.len() <= WIDELY_SHARED_VIEWS && leader.join.is_none() => {
+                credit.strict_cpu_allowance(limit)
+            }
+            _ => credit.cpu_allowance(limit),
         };
-        self.probe.credit.cpu_allowance(limit).max(self.allowance_as_costly(leader))
+        allowance.max(self.allowance_as_costly(leader))
     }
 
     /// What to stop for a leader that is past its allowance, if any view is itself the cause.

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::Duration;
 
+use freshet_protocol::ViewId;
 use freshet_protocol::engine::{Halt, Inspection, Watchdog};
 use freshet_protocol::stop::{Culprit, Evidence, Suspect};
 
@@ -36,7 +37,12 @@ pub(super) fn own_cpu_clock() -> libc::clockid_t {
     clock
 }
 
-pub(super) fn read(clock: libc::clockid_t) -> Duration {
+/// The CPU time that the calling thread has used.
+pub fn thread_cpu_time() -> Duration {
+    read(libc::CLOCK_THREAD_CPUTIME_ID)
+}
+
+fn read(clock: libc::clockid_t) -> Duration {
     let mut time = libc::timespec { tv_sec: 0, tv_nsec: 0 };
     // SAFETY: the call only writes to `time`, and fails without harm if the clock's thread has ended.
     unsafe { libc::clock_gettime(clock, &raw mut time) };
@@ -87,13 +93,20 @@ impl Watchdog for LaneWatchdog {
             };
             let culprit = site.map(|site| wiring.culprit(&site));
             let is_interrupted = self.limits.interrupted.load(Relaxed);
+            let allowance = |views: &[ViewId]| {
+                if wiring.can_rebuild(views) {
+                    probe.allowance(&self.limits)
+                } else {
+                    probe.credit.lenient_cpu_allowance(self.limits.cpu)
+                }
+            };
             match culprit {
                 Some(culprit) if has_aborted => inspection.lost = Some(bug(culprit)),
                 None if has_aborted => inspection.lost = Some(Halt::Interrupted),
                 Some(Culprit::Views(_)) if is_interrupted && stuck_for > INTERRUPTION_WAIT_MAX => {
                     inspection.lost.get_or_insert(Halt::Interrupted);
                 }
-                Some(Culprit::Views(views)) if stuck_for > probe.allowance(&self.limits) => {
+                Some(Culprit::Views(views)) if stuck_for > allowance(&views) => {
                     inspection.lost = Some(broken(views, TOO_SLOW));
                 }
                 Some(culprit) => {

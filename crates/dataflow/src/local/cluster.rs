@@ -8,7 +8,7 @@ use bytes::Bytes;
 use freshet_protocol::engine::{Engine, Halt, Layout, Load, Step};
 use freshet_protocol::results::Failure;
 use freshet_protocol::runs::{RunChange, RunJob};
-use freshet_protocol::stop::Culprit;
+use freshet_protocol::stop::{Culprit, StoppedSince};
 use freshet_protocol::work::{BuildStep, Input, Work};
 use freshet_protocol::{CatalogVersion, Epoch, Extent, Level, Owners, Rank, VNODES, Vnode};
 use freshet_state::MemoryStore;
@@ -28,6 +28,7 @@ pub struct Cluster {
     /// For each rank, the vnodes of others that it keeps a copy of, as of the checkpoint.
     guests: Vec<BTreeSet<Vnode>>,
     pub stopped: Vec<Failure>,
+    stopped_since: StoppedSince,
     /// Engines that were given up, and may come back with whatever they held.
     spares: Vec<Dataflow>,
     pub owners: Owners,
@@ -69,6 +70,7 @@ impl Cluster {
             engines,
             guests,
             stopped,
+            stopped_since: StoppedSince::default(),
             spares,
             owners,
             checkpoint,
@@ -127,7 +129,11 @@ impl Cluster {
     }
 
     pub fn stop(&mut self, log: &Log, views: Vec<Failure>) {
-        assert!(views.iter().any(|view| !self.stopped.contains(view)), "stopping {views:?} does not help");
+        let before = self.stopped_since.clone();
+        // The open epochs all have the catalog that was set last.
+        self.stopped_since.add(&views, &self.stopped, self.catalog);
+        let is_new = views.iter().any(|view| !self.stopped.contains(view));
+        assert!(is_new || self.stopped_since != before, "stopping {views:?} does not help");
         self.stopped.extend(views);
         self.crash(log, self.engines.len());
     }
@@ -296,6 +302,7 @@ impl Cluster {
                     members: 1,
                     owners,
                     checkpoint: self.checkpoint,
+                    stopped_since: StoppedSince::default(),
                     stopped,
                     stopped_tables: Vec::new(),
                     built,
@@ -329,6 +336,7 @@ impl Cluster {
                 members: count,
                 owners,
                 checkpoint: self.checkpoint,
+                stopped_since: self.stopped_since.clone(),
                 stopped,
                 stopped_tables: Vec::new(),
                 built: next.built,

@@ -169,6 +169,12 @@ impl Local {
         self.cluster.crash(&self.log, members);
     }
 
+    /// Runs all sealed epochs, and then stops a view, as the coordinator does to one that was dropped if results stand still.
+    pub fn stop(&mut self, failure: Failure) {
+        self.cluster.run(&self.log);
+        self.cluster.stop(&self.log, vec![failure]);
+    }
+
     /// The views that outgrew the budget.
     pub fn stopped(&self) -> Vec<ViewId> {
         self.cluster.stopped.iter().map(|failure| failure.view).collect()

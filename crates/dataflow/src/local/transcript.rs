@@ -64,7 +64,11 @@ impl Transcript {
         for (engine, me) in local.cluster.engines.iter_mut().zip((0..).map(Rank)) {
             let (members, owners) = (self.members, self.owners.clone());
             let (checkpoint, stopped, stopped_tables, built) = Default::default();
-            engine.restart(Layout { me, members, owners, checkpoint, stopped, stopped_tables, built }, &[]);
+            let stopped_since = Default::default();
+            engine.restart(
+                Layout { me, members, owners, checkpoint, stopped_since, stopped, stopped_tables, built },
+                &[],
+            );
         }
         for (rank, call) in self.calls {
             let engine = &mut local.cluster.engines[rank.index()];

@@ -353,11 +353,21 @@ struct Emitter<'r, 'a> {
     pairing: Pairing,
     /// So many rows of its next batch have earned their credit already, as pairs.
     credited_rows: usize,
+    /// What is left of the rows that a star join has told [`Emit::replaying`].
+    replayed_rows: usize,
 }
 
 impl<'r, 'a> Emitter<'r, 'a> {
     fn new(run: &'r mut Run<'a>, vertex: usize) -> Self {
-        Self { run, vertex, rows: 0, is_receiving: false, pairing: Pairing::default(), credited_rows: 0 }
+        Self {
+            run,
+            vertex,
+            rows: 0,
+            is_receiving: false,
+            pairing: Pairing::default(),
+            credited_rows: 0,
+            replayed_rows: 0,
+        }
     }
 
     fn is_exploding(&self) -> bool {
@@ -388,7 +398,17 @@ impl Emit for Emitter<'_, '_> {
         let emits_stored_rows = this.kind == Kind::FactIndex || this.owner.is_some();
         let stored_bytes = if emits_stored_rows { batch.bytes() } else { 0 };
         let rows = batch.len().saturating_sub(std::mem::take(&mut self.credited_rows));
-        self.run.earning(rows, stored_bytes, |run| run.emit(port, &batch))
+        let (credit, unsettled_since) = (&self.run.probe.credit, self.run.settled_nanos);
+        if self.replayed_rows > 0 {
+            let replayed = self.replayed_rows.min(rows);
+            self.replayed_rows -= replayed;
+            credit.replay_joined_facts(replayed, batch.bytes());
+        }
+        self.run.earning(rows, stored_bytes, |run| run.emit(port, &batch))?;
+        if this.kind == Kind::FactIndex {
+            credit.sent_facts(rows, stored_bytes, self.run.settled_nanos - unsettled_since);
+        }
+        Ok(())
     }
 
     fn paired(&mut self, pairing: Pairing, pairs: &Batch) {
@@ -401,10 +421,17 @@ impl Emit for Emitter<'_, '_> {
             self.run.probe.explode(self.vertex);
             self.run.end_receiving();
         } else {
+            if pairing.first_bytes > 0 {
+                self.run.probe.credit.replay(pairing.first_rows as usize, pairing.first_bytes as usize);
+            }
             // The join's condition may reject them all, and then no emitted row earns for them.
             self.run.earning(pairing.first_rows as usize, pairing.first_bytes as usize, |_| {});
             self.credited_rows = pairing.first_rows as usize;
         }
+    }
+
+    fn replaying(&mut self, rows: usize) {
+        self.replayed_rows += rows;
     }
 
     fn work(&mut self, outputs: &[u32]) -> Result<(), OverBudget> {

@@ -3,6 +3,8 @@
 use std::time::Duration;
 
 use freshet_dataflow::local::Local;
+use freshet_protocol::results::Failure;
+use freshet_protocol::stop::DROPPED;
 
 use crate::Sql;
 
@@ -130,4 +132,82 @@ fn sharer_with_arithmetic() {
         assert!(is_too_slow(local, "hog"));
         assert_eq!(local.select("small").unwrap(), [[100, 81]]);
     });
+}
+
+/// No checkpoint lies between the two views, so the replay begins with only the older one.
+#[test]
+fn new_sharer_is_stopped() {
+    on_all_processors(|local| {
+        local.define(&format!("CREATE MATERIALIZED VIEW hog AS {PAIRS}"));
+        local.settle();
+        local.define(&format!("CREATE MATERIALIZED VIEW small AS {PAIRS} WHERE a.id < 10 AND b.id < 10"));
+        local.settle();
+        explode(local);
+        assert!(is_too_slow(local, "hog"));
+        assert_eq!(local.select("small").unwrap(), [[100, 81]]);
+    });
+}
+
+#[test]
+fn drop_stops_sharer() {
+    let mut local = Local::with_budget(2, 0, 1 << 30);
+    let query = "SELECT k, count(*) FROM t GROUP BY k";
+    local.define(&format!("CREATE TABLE t (k INT); CREATE MATERIALIZED VIEW old AS {query}"));
+    local.insert("t", &[[1]]);
+    local.settle();
+    local.define(&format!("CREATE MATERIALIZED VIEW new AS {query}"));
+    local.insert("t", &[[1]]);
+    local.settle();
+    let old = local.view("old");
+    local.define("DROP MATERIALIZED VIEW old");
+    local.seal();
+    local.stop(Failure::stopped(old, DROPPED, "it was dropped"));
+    assert_eq!(local.select("new").unwrap(), [[1, 2]]);
+}
+
+/// The newer view is planned while the epoch is stuck, and counts on rows that the join is about to miss.
+#[test]
+fn a_view_that_comes_too_late_for_a_narrowed_join_does_not_take_the_older_ones_with_it() {
+    on_all_processors(|local| {
+        let view = |n| format!("CREATE MATERIALIZED VIEW v{n} AS {PAIRS} WHERE a.id < {n} AND b.id < {n};");
+        local.define(&format!("CREATE MATERIALIZED VIEW hog AS {PAIRS}; {}", view(10)));
+        local.settle();
+        explode(local);
+        local.define(&view(20));
+        local.settle();
+        assert_eq!(local.select("v10").unwrap(), [[100, 81]]);
+    });
+}
+
+#[test]
+fn replay_holds_up_all() {
+    let is_stopped = |(step_millis, operators): (u64, usize), options: &str, filter: &str| {
+        let mut local = Local::supervised(1, 0, LIMIT, Duration::from_millis(step_millis));
+        let series: String = (0..operators).map(|k| format!(", generate_series(q{k}, q{k}) q{}", k + 1)).collect();
+        local.define(&format!(
+            "CREATE TABLE ports (id INT PRIMARY KEY, fee INT); CREATE TABLE moves (at INT, port INT) {options};
+             CREATE TABLE clock (id INT PRIMARY KEY, at INT);
+             CREATE MATERIALIZED VIEW paid AS SELECT max(q{operators})
+             FROM (SELECT moves.at # fee AS q0 FROM moves JOIN ports ON ports.id = port {filter}) joined {series}"
+        ));
+        local.insert("clock", &[[1, -1]]);
+        local.settle();
+        for first in (0..400_000).step_by(50_000) {
+            local.insert("moves", &(first..first + 50_000).map(|at| [at, 1]).collect::<Vec<_>>());
+            local.seal();
+        }
+        local.checkpoint();
+        assert_eq!(local.stopped(), []);
+        local.insert("ports", &[[1, 1]]);
+        local.seal();
+        is_too_slow(&mut local, "paid")
+    };
+    // Both take over 4 s, and the second has four more operators.
+    let (cheap, costly) = ((9, 0), (3, 4));
+    // The window makes it a star join.
+    for filter in ["", "WHERE moves.at > (SELECT at FROM clock)"] {
+        assert!(!is_stopped(cheap, "", filter), "a cheap view is stopped");
+        assert!(is_stopped(costly, "", filter), "a costly view holds up the others");
+        assert!(!is_stopped(costly, "WITH (retention = '1 hour')", filter), "a view has lost what it covered");
+    }
 }

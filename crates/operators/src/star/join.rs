@@ -144,6 +144,7 @@ impl StarJoin {
         for (lookup, matches) in self.lookups.iter().zip(matches) {
             lookup.add_columns(matches, facts.readers, &mut joined.columns);
         }
+        out.replaying(2 * replayed);
         if ends.len() == 1 {
             return out.emit(0, joined);
         }
