@@ -32,7 +32,7 @@ pub struct Stop {
 pub(crate) struct Stopped {
     /// The views that every pool which should serve them has stopped.
     pub views: BTreeMap<ViewId, Failure>,
-    /// The tables that any pool has stopped. They take no batches.
+    /// The tables that any pool has stopped.
     tables: BTreeMap<TableId, StoppedTable>,
     /// For each pool, the views that it should compute and does not, whether it serves them or only reads them.
     in_pools: BTreeMap<Name, BTreeMap<ViewId, Failure>>,
@@ -136,10 +136,11 @@ impl Gateway {
         Stopped::of(&status, catalog)
     }
 
-    /// Whether one of these tables is stopped in any pool, by the coordinator's last word.
+    /// Whether a pool that holds producers back has stopped one of these tables, by the coordinator's last word.
     pub(crate) fn has_stopped_any(&self, tables: &[TableId]) -> bool {
         let cluster = self.uplink.cluster();
-        cluster.status().is_some_and(|status| table_stops(status).any(|stop| tables.contains(&stop.table)))
+        let pools = cluster.status().into_iter().flat_map(|status| &status.pools).filter(|pool| pool.backpressure);
+        pools.flat_map(|pool| &pool.table_stops).any(|stop| stop.is_stopped() && tables.contains(&stop.table))
     }
 
     /// Waits until one of these sources is a stopped view. Its pool's workers would say so, but it may have none.

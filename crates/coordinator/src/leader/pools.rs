@@ -9,6 +9,7 @@ use std::time::Duration;
 use freshet_protocol::control::{Order, Report};
 use freshet_protocol::gateway::PoolSettings;
 use freshet_protocol::results::Failure;
+use freshet_protocol::stop::StoppedTable;
 use freshet_protocol::{DEFAULT_POOL, Epoch, Message, Name, Peer};
 use tokio::time::Instant;
 
@@ -141,6 +142,17 @@ impl Leader {
         }
         if !self.ledger.has_views(name) && pool.steering.roster.is_deserted(now, CLOSE_AFTER) {
             return Some(PoolRecord::Closed);
+        }
+        // A pool without views loses nothing by beginning again, from a checkpoint that has what it could not apply.
+        let is_own = |stop: &StoppedTable| {
+            let runs_in_default = !self.ledger.default_pool.members.has_stopped_table(stop.table);
+            stop.is_stopped() && runs_in_default && self.ledger.tables.contains_key(&stop.table)
+        };
+        if !self.ledger.has_views(name)
+            && fork > ledger.members.start.max(ledger.state.forked)
+            && ledger.members.stopped_tables.iter().any(is_own)
+        {
+            return Some(PoolRecord::Opened(Vec::new()));
         }
         // A pool with nothing left to stop only has to let go of the log in the end. It needs time to load its state.
         let mut views = self.ledger.rules_of(name).into_iter().flat_map(|rules| rules.views.iter());

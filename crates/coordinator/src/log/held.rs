@@ -3,6 +3,9 @@
 //! A stop takes effect at a checkpoint. The table's state stays as it was then, and the pool's workers are given none of
 //! its later input. After `RESUME` that input is fed to them again, in its order and a little with each epoch. Nobody can
 //! read the table meanwhile, so a batch that did not fit into one epoch may be spread over many.
+//!
+//! If the pool may not hold producers back, the table goes on taking batches. They are held behind the others. Once all of
+//! those have been fed, new ones pass in their own epochs, so the table catches up although its producers never rest.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -15,6 +18,10 @@ use serde::{Deserialize, Serialize};
 const FEED_ROWS: u64 = 64 * 1024;
 const FEED_BYTES: u64 = 256 * 1024;
 
+/// A table with this many slices waiting takes no more batches, even for a pool without backpressure. Each slice takes about
+/// 100 bytes of the ledger.
+const WAITING_SLICES_MAX: usize = 100_000;
+
 /// The input of one pool's stopped tables that is not in its checkpoint.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Held(BTreeMap<TableId, Backlog>);
@@ -25,16 +32,18 @@ struct Backlog {
     stopped_in: Generation,
     /// What has been fed again, each with the epoch that it went into. All of it comes before what is waiting.
     fed: VecDeque<(Epoch, Input)>,
+    /// What has come after all of that, and has gone into the epoch that sealed it, as it would if the table were running.
+    passed: VecDeque<(Epoch, Input)>,
     waiting: VecDeque<Input>,
 }
 
 impl Held {
     /// Everything that must be kept in the store.
     pub fn inputs(&self) -> impl Iterator<Item = &Input> {
-        self.0.values().flat_map(|backlog| backlog.fed.iter().map(|(_, input)| input).chain(&backlog.waiting))
+        self.0.values().flat_map(|backlog| backlog.given().map(|(_, input)| input).chain(&backlog.waiting))
     }
 
-    /// Whether the pool's checkpoint has all of the table's input.
+    /// Whether the pool's checkpoint has all of the table's input up to its epoch.
     pub fn is_caught_up(&self, table: TableId) -> bool {
         self.0.get(&table).is_none_or(|backlog| backlog.fed.is_empty() && backlog.waiting.is_empty())
     }
@@ -44,9 +53,14 @@ impl Held {
         self.0.get(&table).is_some_and(|backlog| !backlog.waiting.is_empty())
     }
 
+    /// Whether no more of the table's input can be held.
+    pub fn is_full(&self, table: TableId) -> bool {
+        self.0.get(&table).is_some_and(|backlog| backlog.waiting.len() >= WAITING_SLICES_MAX)
+    }
+
     /// What is fed in this epoch.
     pub fn fed_in(&self, epoch: Epoch) -> impl Iterator<Item = Input> {
-        self.0.values().flat_map(|backlog| &backlog.fed).filter(move |(at, _)| *at == epoch).map(|(_, input)| *input)
+        self.0.values().flat_map(Backlog::given).filter(move |(at, _)| *at == epoch).map(|(_, input)| *input)
     }
 
     /// A generation begins with these stops. `replayed` are the epochs after its checkpoint.
@@ -71,6 +85,17 @@ impl Held {
         held
     }
 
+    /// Takes a new epoch's input to a stopped table. Call it before [`Held::feed`] for that epoch.
+    pub(super) fn hold(&mut self, table: TableId, work: &Work, is_resuming: bool) {
+        let Some(backlog) = self.0.get_mut(&table) else { return };
+        let inputs = work.inputs.iter().filter(|input| input.table == table);
+        if is_resuming && backlog.waiting.is_empty() {
+            backlog.passed.extend(inputs.map(|input| (work.epoch, *input)));
+        } else {
+            backlog.waiting.extend(inputs);
+        }
+    }
+
     /// Gives the next part of a table's input to this epoch.
     pub(super) fn feed(&mut self, table: TableId, epoch: Epoch) {
         let Some(backlog) = self.0.get_mut(&table) else { return };
@@ -86,6 +111,7 @@ impl Held {
     pub(super) fn saved(&mut self, checkpoint: Epoch) {
         for backlog in self.0.values_mut() {
             backlog.fed.retain(|(epoch, _)| *epoch > checkpoint);
+            backlog.passed.retain(|(epoch, _)| *epoch > checkpoint);
         }
     }
 
@@ -99,8 +125,13 @@ impl Held {
 }
 
 impl Backlog {
+    /// What epochs after the checkpoint have been given, in its order.
+    fn given(&self) -> impl Iterator<Item = &(Epoch, Input)> {
+        self.fed.iter().chain(&self.passed)
+    }
+
     fn take_back(&mut self) {
-        for (_, input) in self.fed.drain(..).rev() {
+        for (_, input) in self.fed.drain(..).chain(self.passed.drain(..)).rev() {
             self.waiting.push_front(input);
         }
     }

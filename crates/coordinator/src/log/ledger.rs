@@ -142,7 +142,7 @@ impl Ledger {
         if let Some(pools) = pools {
             self.set_pool_rules(pools, work);
         }
-        self.feed_held(resuming, work.epoch);
+        self.feed_held(resuming, work);
         for input in &work.inputs {
             self.ingested_rows += u64::from(input.slice.rows);
             self.tables.entry(input.table).and_modify(|table| table.rows += u64::from(input.slice.rows));

@@ -183,9 +183,12 @@ impl Ledger {
         pool.members.stopped.iter().any(|stop| rules.views.contains(stop.view) && !pool.computes(stop.view))
     }
 
-    /// Whether any pool has stopped the table. It then takes no batches.
+    /// Whether the table takes no batches: a pool has stopped it, and either holds producers back or can hold no more input.
     pub fn is_stopped(&self, table: TableId) -> bool {
-        self.pools().any(|pool| pool.members.has_stopped_table(table))
+        let refuses = |(name, pool): (&Name, &PoolState)| {
+            pool.members.has_stopped_table(table) && (self.settings_of(name).backpressure || pool.held.is_full(table))
+        };
+        self.default_pool.members.has_stopped_table(table) || self.other_pools.iter().any(refuses)
     }
 
     /// Whether `RESUME` has been said of a table since it was stopped.
@@ -200,12 +203,17 @@ impl Ledger {
         due.map(|(_, stop)| stop.table).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
-    /// Feeds an epoch some held input of these tables, and lets go of that of dropped tables.
-    pub(super) fn feed_held(&mut self, tables: &[TableId], epoch: Epoch) {
+    /// Holds an epoch's input to stopped tables, feeds it some held input of these tables, and lets go of that of dropped
+    /// tables.
+    pub(super) fn feed_held(&mut self, tables: &[TableId], work: &Work) {
         for pool in std::iter::once(&mut self.default_pool).chain(self.other_pools.values_mut()) {
             pool.held.retain_tables(|table| self.tables.contains_key(&table));
-            for table in tables {
-                pool.held.feed(*table, epoch);
+            for stop in pool.members.stopped_tables.iter().filter(|stop| stop.is_stopped()) {
+                let is_resuming = self.tables.get(&stop.table).is_some_and(|table| table.rules.resumed > stop.version);
+                pool.held.hold(stop.table, work, is_resuming);
+                if is_resuming && tables.contains(&stop.table) {
+                    pool.held.feed(stop.table, work.epoch);
+                }
             }
         }
     }
@@ -282,7 +290,12 @@ impl Ledger {
 
 #[cfg(test)]
 mod tests {
+    use freshet_protocol::gateway::TableRules;
+    use freshet_protocol::work::{Input, Operation, Slice};
+    use freshet_protocol::{Extent, Kind, ObjectKey};
+
     use super::*;
+    use crate::log::ledger::Table;
 
     #[test]
     fn a_pool_that_begins_again_does_not_compute_a_view_that_was_dropped_since_its_checkpoint() {
@@ -296,5 +309,83 @@ mod tests {
         ledger.apply_to_pool(&name, &PoolRecord::Opened(vec![Failure::stopped(ViewId(2), "pool_too_far_behind", "")]));
         let members = ledger.pool(&name).members;
         assert!(members.has_stopped(ViewId(1)) && members.has_stopped(ViewId(2)));
+    }
+
+    /// A ledger with one table, which the pool `west` has stopped after a batch of one slice in epoch 1.
+    struct Stopped(Ledger);
+
+    const TABLE: TableId = TableId(1);
+
+    impl Stopped {
+        fn new(backpressure: bool) -> Stopped {
+            let mut it = Stopped(Ledger::default());
+            let (altered, resumed) = Default::default();
+            let rules = TableRules { id: TABLE, retention: None, altered, watermark_delay: None, resumed };
+            it.0.tables.insert(TABLE, Table { rules, newest: None, expired: None, rows: 0 });
+            let settings = PoolSettings { backpressure, ..PoolSettings::default() };
+            it.0.pool_rules.push(PoolRules {
+                name: "west".into(),
+                settings,
+                views: Default::default(),
+                replicates: false,
+                builds: false,
+            });
+            it.apply(PoolRecord::Opened(Vec::new()));
+            it.write();
+            it.stop();
+            it
+        }
+
+        fn apply(&mut self, record: PoolRecord) {
+            self.0.apply_to_pool(&"west".into(), &record);
+        }
+
+        fn stop(&mut self) {
+            let (generation, version) = (self.0.generation.next(), self.0.tables[&TABLE].rules.resumed);
+            let (code, message) = Default::default();
+            let stopped_tables = vec![StoppedTable { table: TABLE, code, message, generation, version, resumed: None }];
+            let start = self.0.pool("west").checkpoint.epoch;
+            self.apply(PoolRecord::Members(Members { generation, stopped_tables, start, ..Members::default() }.into()));
+        }
+
+        fn resume(&mut self) {
+            let resumed = &mut self.0.tables.get_mut(&TABLE).unwrap().rules.resumed;
+            *resumed = resumed.next();
+        }
+
+        /// Seals an epoch with one slice, which has as many rows as the epoch's number. Gives the slices that the pool gets.
+        fn write(&mut self) -> Vec<u32> {
+            let epoch = Epoch(self.0.epochs.len() as u64 + 1);
+            let object = ObjectKey { kind: Kind::Segment, born: epoch, nonce: 0 };
+            let slice = Slice { extent: Extent { object, offset: 0, len: 1 }, rows: epoch.0 as u32 };
+            let input = Input { table: TABLE, operation: Operation::Insert, slice, position: 0, watermark: None };
+            let work = Work { epoch, inputs: vec![input], ..Work::default() };
+            self.0.feed_held(&self.0.tables_to_feed(), &work);
+            self.0.epochs.push_back(work.into());
+            self.0.pool("west").work(epoch).inputs.iter().map(|input| input.slice.rows).collect()
+        }
+
+        fn save(&mut self, epoch: u64) {
+            self.apply(PoolRecord::Checkpoint(Checkpoint { epoch: Epoch(epoch), ..Checkpoint::default() }.into()));
+        }
+    }
+
+    #[test]
+    fn idle_pool_stops_producers_no_more_and_catches_up_while_they_write() {
+        assert!(Stopped::new(true).0.is_stopped(TABLE));
+        let mut it = Stopped::new(false);
+        assert!(!it.0.is_stopped(TABLE));
+        assert_eq!(it.write(), [0; 0]);
+        it.resume();
+        assert_eq!([it.write(), it.write()], [vec![1, 2, 3], vec![4]]);
+
+        // If it is stopped again, all that is not in its checkpoint is held, in order.
+        it.stop();
+        assert_eq!(it.write(), [0; 0]);
+        it.resume();
+        assert_eq!([it.write(), it.write(), it.write()], [vec![1, 2, 3, 4, 5, 6], vec![7], vec![8]]);
+        assert!(!it.0.pool("west").state.held.is_caught_up(TABLE));
+        it.save(6);
+        assert!(it.0.pool("west").state.held.is_caught_up(TABLE));
     }
 }

@@ -14,7 +14,7 @@ use freshet_store::Block;
 
 use super::Running;
 use super::replan::Hindrance;
-use crate::{Error, Gateway, Result};
+use crate::{Error, Gateway, Kind, Result};
 
 /// Each conflict means that somebody else's change went through, so only a storm of DDL uses these up.
 const CONFLICTS_MAX: u32 = 200;
@@ -94,10 +94,14 @@ impl Gateway {
             self.until_resumed(&defined.resumed, epoch).await
         };
         // A refusal would say that none of the statements has taken effect.
-        settle.await.map_err(|error| match is_alone || !defined.has_changed {
-            true => error,
-            false => Error::unavailable(format!("the request was applied, but then {error}"))
-                .hint("Its other statements have taken effect, so send only the one that failed again."),
+        settle.await.map_err(|error| {
+            if is_alone || !defined.has_changed {
+                return error;
+            }
+            let kind = if error.kind == Kind::Invalid { Kind::PartlyApplied } else { Kind::Unavailable };
+            let (message, hint) =
+                (format!("the DDL was applied, but then {error}"), "Send only the statement that failed again.");
+            Error { kind, message, ..error }.hint(hint)
         })
     }
 

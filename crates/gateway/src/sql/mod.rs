@@ -266,7 +266,9 @@ impl Session {
         let defined = gateway.define(&running, statements).await;
         self.settle(match &defined {
             Ok(_) if before.is_none() || version().await != before => Effect::Changed,
-            Err(error) if matches!(error.kind, Kind::Unavailable | Kind::Internal) => Effect::Unknown,
+            Err(error) if matches!(error.kind, Kind::Unavailable | Kind::Internal | Kind::PartlyApplied) => {
+                Effect::Unknown
+            }
             _ => Effect::Nothing,
         });
         let epoch = defined?;
