@@ -136,6 +136,9 @@ pub struct Definition {
     pub column_names: Vec<String>,
     /// [`Catalog::next_id`] when its SQL was written. The SQL does not see the columns that were added later.
     pub next_id: u32,
+    /// The unqualified names in its subqueries that mean a column of an outer query, each with how many levels out that
+    /// is. They must keep their meaning when a view that it reads is replaced.
+    pub outer_names: Vec<(String, usize)>,
     /// The version in which the view got its current name.
     pub named: CatalogVersion,
 }

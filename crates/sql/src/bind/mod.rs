@@ -28,6 +28,7 @@ mod table_function;
 mod window;
 mod write;
 
+use std::cell::RefCell;
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::{AggregateCall, Catalog, Column, Expr, Op, Relation, SortKey, Type};
@@ -79,6 +80,8 @@ pub struct Binder<'a> {
     reads: BTreeSet<Relation>,
     /// Where the SQL names each relation that it reads.
     pub mentions: Vec<Mention>,
+    /// As [`freshet_plan::Definition::outer_names`].
+    pub outer_names: RefCell<Vec<(String, usize)>>,
     /// The view's [`freshet_plan::Definition::next_id`]. Columns that were added to a table after that are not visible.
     pub written_at: u32,
     depth: usize,
@@ -182,6 +185,7 @@ impl<'a> Binder<'a> {
             ctes: Vec::new(),
             reads: BTreeSet::new(),
             mentions: Vec::new(),
+            outer_names: RefCell::default(),
             written_at: u32::MAX,
             depth: 0,
             is_trying: false,

@@ -106,8 +106,12 @@ impl Binder<'_> {
     /// Resolves a column's name. The innermost query that has the column, or its table, decides.
     pub(super) fn column(&self, table: Option<&str>, name: &str) -> Result<Expr> {
         let scopes = || self.levels.iter().rev().map(|level| &level.scope);
-        for scope in scopes() {
+        for (distance, scope) in scopes().enumerate() {
             match (scope.find(table, name)?, table) {
+                (Some(var), None) if distance > 0 => {
+                    self.outer_names.borrow_mut().push((name.to_owned(), distance));
+                    return Ok(var.expr());
+                }
                 (Some(var), _) => return Ok(var.expr()),
                 (None, _) if let Some(oid) = scope.table_oid(table).filter(|_| name == "tableoid") => return Ok(oid),
                 (None, None) if let Some((_, var)) = scope.scalars.iter().find(|(function, _)| function == name) => {

@@ -59,6 +59,7 @@ struct Bound {
     columns: Vec<Column>,
     reads: Vec<Relation>,
     mentions: Vec<Mention>,
+    outer_names: Vec<(String, usize)>,
     optimized: Option<Optimized>,
 }
 
@@ -191,12 +192,13 @@ impl<'a> Definer<'a> {
         let predecessor = if let Some(Relation::View(old)) = replaced { self.catalog.views.get(&old) } else { None };
         let pools = pools::of_new_view(create, predecessor)?;
         let (column_names, next_id) = (create.column_names.clone(), self.catalog.next_id);
-        let definition = Definition { column_names, next_id, named: self.catalog.version };
-        let Bound { columns, reads, optimized, .. } = self.bind(&create.query, &definition, create.materialized)?;
+        let definition = Definition { column_names, next_id, outer_names: Vec::new(), named: self.catalog.version };
+        let Bound { columns, reads, optimized, outer_names, .. } =
+            self.bind(&create.query, &definition, create.materialized)?;
         let view = View {
             name: create.name.clone(),
             sql: create.query_text(statement).to_owned(),
-            definition,
+            definition: Definition { outer_names, ..definition },
             columns,
             reads,
             created: self.catalog.version,
@@ -221,9 +223,10 @@ impl<'a> Definer<'a> {
         let columns = query.columns();
         check_columns(&columns)?;
         let mentions = std::mem::take(&mut binder.mentions);
+        let outer_names = binder.outer_names.take();
         let reads = binder.into_reads();
         let optimized = plans.then(|| optimize(&context, query.rel, query.outputs)).transpose()?;
-        Ok(Bound { columns, reads, mentions, optimized })
+        Ok(Bound { columns, reads, mentions, outer_names, optimized })
     }
 
     fn add_view(&mut self, view: View) -> ViewId {

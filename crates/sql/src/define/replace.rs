@@ -80,6 +80,12 @@ impl Definer<'_> {
             return Ok(());
         }
         let bound = self.bind_again(id, old.materialized.is_some()).map_err(invalid)?;
+        let (before, after) = (&old.definition.outer_names, &bound.outer_names);
+        let count = |names: &[(String, usize)], name| names.iter().filter(|other| *other == name).count();
+        if let Some((name, _)) = before.iter().chain(after).find(|name| count(before, *name) != count(after, *name)) {
+            let message = format!("\"{name}\" in its subquery would mean a column of another table");
+            return Err(invalid(Condition::AMBIGUOUS_COLUMN.error(message)));
+        }
         let forgetful = bound.optimized.as_ref().and_then(|optimized| self.forgetful_table(&optimized.plan));
         if let Some(table) = forgetful.filter(|_| self.is_from_before(id)) {
             let (view, table) = (&old.name, &self.catalog.tables[&table].name);

@@ -180,3 +180,16 @@ fn a_former_name_outlasts_a_view_that_has_it_only_within_one_request() {
         assert!(scene.catalog.dropped.iter().all(|dropped| dropped.name != "v"));
     }
 }
+
+#[test]
+fn a_replacement_does_not_change_which_query_a_name_in_a_reader_refers_to() {
+    let replace = |columns| format!("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT {columns}");
+    for (before, after, is_refused) in
+        [("1 AS x", "1 AS y", true), ("1 AS y", "1 AS x", true), ("1 AS y", "2 AS z", false)]
+    {
+        let reader = "CREATE MATERIALIZED VIEW reader AS SELECT id FROM t WHERE EXISTS (SELECT FROM v WHERE x = 1)";
+        let mut scene = Scene::new(&format!("{SCHEMA}; {}; {reader}", replace(before)));
+        let refusal = scene.run(&replace(after)).err();
+        assert_eq!(refusal.is_some_and(|why| why.contains("\"x\" in its subquery")), is_refused, "{before}, {after}");
+    }
+}
