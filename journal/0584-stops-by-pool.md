@@ -7,6 +7,6 @@ In `swap_takes_stopped_view`, a running view was replaced by one that was stoppe
 
 **Fix.** A swap fails if a pool has stopped a staged view or its input, unless the view that it replaces was stopped there as well. A query that has to wait looks for stops twice a second.
 
-**Tests.** `resume_of_running_view_loses_nothing_as_a_table_is_stopped_only_in_one_pool`, `stopped_view_passes_for_served_no_more_where_another_pool_only_reads_it`, `refused_move_applies_the_rest_no_more` and `dead_pool_holds_swap_only_until_its_max_lag`.
+**Tests.** `resume_of_running_view_loses_nothing_as_a_table_is_stopped_only_in_one_pool`, `stopped_view_passes_for_served_no_more_where_another_pool_only_reads_it`, `refused_move_applies_the_rest_no_more` and `stopped_view_select_waits_no_more`.
 
 **Cost.** None.

@@ -120,18 +120,27 @@ async fn refused_move_applies_the_rest_no_more() {
     assert_eq!(scene.run("SELECT *, (SELECT count(*) FROM t) FROM one").await, json!([[1, 0]]));
 }
 
-/// It also covers `stopped_view_select_waits`.
 #[tokio::test(flavor = "multi_thread")]
-async fn dead_pool_holds_swap_only_until_its_max_lag() {
+async fn stopped_view_select_waits_no_more() {
     let keyed = "CREATE MATERIALIZED VIEW keyed WITH (pool = 'adhoc') AS SELECT n, count(*) FROM t GROUP BY n";
     let mut scene = Scene::new(&format!("{TOTAL}; {keyed}; {IMPATIENT}")).await;
+    scene.run("TABLE total").await;
+    scene.lose_pool().await;
+    for query in ["SELECT * FROM total", "SELECT * FROM keyed WHERE n = 1"] {
+        // The first would wait for an epoch, and the second for the rows of the pool's last one.
+        assert_eq!(scene.ask(query).await.unwrap_err(), "view_failed");
+        let refusal = soon(query, scene.client.sql(query)).await.unwrap_err();
+        assert!(matches!(&refusal, Error::Refused { refusal, .. } if refusal.code == "view_failed"), "{refusal}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn dead_pool_holds_swap_only_until_its_max_lag() {
+    let mut scene = Scene::new(&format!("{TOTAL}; {IMPATIENT}")).await;
     let request = scene.begin_in_frozen_pool("TRUNCATE t").await;
     scene.lose_pool().await;
     assert_eq!(soon("the reply", request).await.unwrap(), 400);
     assert_eq!(scene.run("CREATE MATERIALIZED VIEW v AS SELECT max(n) FROM t; TABLE v").await, json!([[100]]));
-    for query in ["SELECT * FROM total", "SELECT * FROM keyed WHERE n = 1"] {
-        assert_eq!(scene.ask(query).await.unwrap_err(), "view_failed");
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

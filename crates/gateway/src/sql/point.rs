@@ -278,16 +278,20 @@ impl Session {
         };
         let mut lookup = query.lookup.clone();
         lookup.conditions.extend(parts.conditions(columns, parameters)?);
-        let at = tokio::select! {
+        let find = async {
+            let least = self.min_epoch.max(version.since);
+            let at = gateway.delivery.until_readable(std::slice::from_ref(route), least).await;
+            // The reader chooses `min_epoch`, and that epoch may have policies that this catalog lacks.
+            if at.catalog.version > catalog.version {
+                return None;
+            }
+            Some((at, gateway.delivery.look_up(version, *source, &lookup, at).await?.ok()?))
+        };
+        let (at, found) = tokio::select! {
             biased;
-            at = gateway.delivery.until_readable(std::slice::from_ref(route), self.min_epoch.max(version.since)) => at,
+            found = find => found?,
             _ = gateway.until_stopped(catalog, std::slice::from_ref(source)) => return None,
         };
-        // The reader chooses `min_epoch`, and that epoch may have policies that this catalog lacks.
-        if at.catalog.version > catalog.version {
-            return None;
-        }
-        let found = gateway.delivery.look_up(version, *source, &lookup, at).await?.ok()?;
         let (is_small, template) = (found.rows.as_bytes().len() <= INLINE_BYTES_MAX, template.clone());
         let codec = Codec::rows(&select.plan.types);
         let finish = move || {

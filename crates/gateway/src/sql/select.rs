@@ -84,6 +84,21 @@ impl Running {
         version: &Arc<Version>,
         select: Select,
         min_epoch: Epoch,
+        pinned: Option<Sealed>,
+    ) -> Result<Rows> {
+        let read: Vec<Source> = sources(&select.plan).into_iter().map(|(source, _)| source).collect();
+        tokio::select! {
+            biased;
+            rows = self.first_rows(version, select, min_epoch, pinned) => rows,
+            error = self.gateway().until_stopped(&version.catalog, &read) => Err(error),
+        }
+    }
+
+    async fn first_rows(
+        &self,
+        version: &Arc<Version>,
+        select: Select,
+        min_epoch: Epoch,
         mut pinned: Option<Sealed>,
     ) -> Result<Rows> {
         let gateway = self.gateway();
@@ -93,16 +108,11 @@ impl Running {
         let routes_in =
             |version: &Version| sources.iter().map(|(source, _)| Route::of(&version.catalog, *source)).collect();
         let mut routes: Vec<Route> = routes_in(version);
-        let read: Vec<Source> = inputs.iter().map(|input| input.source).collect();
         let mut least = if sources.is_empty() { min_epoch } else { min_epoch.max(version.since) };
         loop {
-            let readable = || async {
-                let newest = patiently(format!("epoch {least}"), gateway.delivery.until_readable(&routes, least));
-                tokio::select! {
-                    biased;
-                    newest = newest => Ok(pinned.unwrap_or(newest?)),
-                    error = gateway.until_stopped(&version.catalog, &read) => Err::<_, Error>(error),
-                }
+            let readable = || {
+                let newest = gateway.delivery.until_readable(&routes, least);
+                patiently(format!("epoch {least}"), async move { pinned.unwrap_or(newest.await) })
             };
             let mut at = readable().await?;
             self.check_policies(version, &inputs, at).await?;
