@@ -52,7 +52,7 @@ impl std::str::FromStr for Format {
 }
 
 /// Encoded rows for one table. They apply whole or not at all.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Batch {
     pub table: String,
     pub format: Format,
@@ -97,44 +97,60 @@ pub struct Producer {
     client: Client,
     name: String,
     next_seq: u64,
+    /// The batch that may have used up `next_seq`. Another in its place would be taken for a duplicate, and lost.
+    in_doubt: Option<Batch>,
 }
 
 impl Producer {
     /// A producer that starts at batch 1. If the name was used before, the batches that were already stored under it
     /// are answered as duplicates, so an interrupted load can be repeated from its start.
     pub fn new(client: Client, name: impl Into<String>) -> Producer {
-        Producer { client, name: name.into(), next_seq: 1 }
+        Producer { client, name: name.into(), next_seq: 1, in_doubt: None }
     }
 
     /// Sends the batch until it is acknowledged or permanently refused, however long the cluster is unavailable.
     ///
     /// If the future is dropped, the outcome is unknown, and the next call must pass the same batch.
     pub async fn send(&mut self, batch: &Batch) -> Result<Ack, Error> {
-        let ack = self.send_as(self.next_seq, batch).await?;
-        self.next_seq += 1;
-        Ok(ack)
+        if self.in_doubt.as_ref().is_some_and(|earlier| earlier != batch) {
+            let message = "the last batch may or may not have arrived".into();
+            let hint = Some("Send it again first.".into());
+            let refusal = Refusal { code: "in_doubt".into(), message, hint, ..Refusal::default() };
+            return Err(Error::Refused { status: 409, refusal });
+        }
+        let (outcome, was_unanswered) = self.send_as(self.next_seq, batch).await;
+        match outcome {
+            Ok(_) => (self.next_seq, self.in_doubt) = (self.next_seq + 1, None),
+            // The gateway gives these only once it knows that the number is unused.
+            Err(Error::Refused { status: 400 | 404 | 409 | 413 | 415, .. }) => self.in_doubt = None,
+            Err(Error::Refused { .. }) if !was_unanswered => {}
+            Err(_) => self.in_doubt = Some(batch.clone()),
+        }
+        outcome
     }
 
     /// How many batches the cluster has stored under this producer's name. It asks by sending `table` an empty batch
     /// that skips ahead.
     pub async fn stored_batches(&self, table: &str) -> Result<u64, Error> {
-        match self.send_as(i64::MAX as u64, &Batch::new(table, Format::Ndjson, "")).await {
+        match self.send_as(i64::MAX as u64, &Batch::new(table, Format::Ndjson, "")).await.0 {
             Err(Error::Refused { refusal: Refusal { expected_seq: Some(next), .. }, .. }) => Ok(next - 1),
             other => other.map(|_| i64::MAX as u64),
         }
     }
 
-    async fn send_as(&self, seq: u64, batch: &Batch) -> Result<Ack, Error> {
-        let mut timeout = ACK_TIMEOUT;
+    /// Also tells whether an attempt on the way had no answer.
+    async fn send_as(&self, seq: u64, batch: &Batch) -> (Result<Ack, Error>, bool) {
+        let (mut timeout, mut was_unanswered) = (ACK_TIMEOUT, false);
         loop {
             let began = Instant::now();
             match self.client.ingest(&self.name, seq, batch, timeout).await {
                 Err(Error::Overloaded { retry_after }) => tokio::time::sleep(retry_after).await,
                 Err(Error::Unavailable { .. }) => {
+                    was_unanswered = true;
                     timeout = next_timeout(timeout, began.elapsed(), batch.body.len());
                     tokio::time::sleep(RETRY_PAUSE).await
                 }
-                outcome => return outcome,
+                outcome => return (outcome, was_unanswered),
             }
         }
     }
@@ -150,6 +166,28 @@ fn next_timeout(timeout: Duration, used: Duration, body_bytes: usize) -> Duratio
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test]
+    async fn producer_loses_next_batch() {
+        use std::io::{BufRead, BufReader, Write};
+        let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let client = Client::new(&[listener.local_addr().unwrap().to_string()], None).unwrap();
+        std::thread::spawn(move || {
+            for status in [503, 401, 200, 200] {
+                let (mut socket, _) = listener.accept().unwrap();
+                BufReader::new(&socket).lines().find(|line| line.as_ref().unwrap().is_empty());
+                let body = r#"{"epoch": 1, "rows": 0, "duplicate": true}"#;
+                write!(socket, "HTTP/1.1 {status} \r\nconnection: close\r\n\r\n{body}").unwrap();
+            }
+        });
+        let mut producer = Producer::new(client, "p");
+        let [first, second] = ["t", "u"].map(|table| Batch::new(table, Format::Csv, ""));
+        assert!(matches!(producer.send(&first).await, Err(Error::Refused { status: 401, .. })));
+        assert!(
+            matches!(producer.send(&second).await, Err(Error::Refused { refusal, .. }) if refusal.code == "in_doubt")
+        );
+        assert!(producer.send(&first).await.is_ok() && producer.send(&second).await.is_ok());
+    }
 
     #[test]
     fn ingest_never_ends_on_slow_link() {

@@ -217,6 +217,10 @@ impl Admission {
             }
             Verdict::Stopped(_) => Err(Error::table_stopped(format!("\"{}\" is stopped", self.destination.table))),
             Verdict::Overloaded => Err(Error::overloaded("the cluster is too far behind for more input")),
+            Verdict::TooManyProducers => {
+                Err(Error::new(Kind::Forbidden, "too_many_producers", "the token has used up its producer names")
+                    .hint("Go on under a name that it has used, or ask for a token with another name."))
+            }
             Verdict::Conflict => Err(Error::conflict("could not serialize access due to concurrent update")),
         }
     }

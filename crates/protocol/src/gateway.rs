@@ -121,6 +121,14 @@ pub struct Sequence {
     pub last: u64,
 }
 
+/// Begins the name of each producer of a token that is no administrator's. The token's name follows, and then `:` or `/`.
+pub const TOKEN_PREFIX: &str = "token:";
+
+/// The name of the token that a producer belongs to. Administrators' producers and sources have none.
+pub fn token_of(producer: &str) -> Option<&str> {
+    producer.strip_prefix(TOKEN_PREFIX)?.split([':', '/']).next()
+}
+
 /// The catalog is opaque to the coordinator. This is all that it must know of a new version.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct CatalogChange {
@@ -223,6 +231,8 @@ pub enum Verdict {
     Overloaded,
     /// It writes to this table, which is stopped.
     Stopped(TableId),
+    /// Its producer is new, and belongs to a token that has all the producers that it may.
+    TooManyProducers,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

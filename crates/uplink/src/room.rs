@@ -3,12 +3,17 @@
 //! While the buffer is full, room that comes free goes to the waiting producer that holds the least. So one that floods
 //! the gateway waits, and is refused, before one that sends a batch at a time. Large batches have a buffer
 //! of their own, or a few that are slow to arrive would shut out everybody else.
+//!
+//! A client makes up its producers' names, and holds room while its bytes are slow to come. So the tokens come first: room
+//! goes to the one that holds the least, and what one holds beyond half of a buffer does not count against the others. A
+//! token that is alone gets the whole buffer, and the total never exceeds it by more than half.
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use freshet_protocol::Name;
+use freshet_protocol::gateway::token_of;
 use tokio::sync::oneshot;
 use tokio::time::timeout;
 
@@ -24,7 +29,7 @@ const SMALL_BATCH_BYTES_MAX: usize = 8 * 1024 * 1024;
 const BATCH_BYTES_MIN: usize = 8 * 1024;
 /// Up to this long a full buffer shows as a slower acknowledgement, and then as a refusal.
 const ADMISSION_WAIT_MAX: Duration = Duration::from_secs(2);
-/// Any more are refused at once.
+/// For each token. Any more are refused at once.
 const WAITERS_MAX: usize = 1024;
 
 #[derive(Clone, Default)]
@@ -39,6 +44,8 @@ struct Ledger {
     limit: Option<usize>,
     total: usize,
     held: BTreeMap<Name, usize>,
+    /// The producers without a token count as one token, whose name is empty.
+    held_by_token: BTreeMap<Name, usize>,
     /// Oldest first.
     waiters: Vec<Waiter>,
 }
@@ -86,7 +93,8 @@ impl Buffer {
             if ledger.waiters.len() >= WAITERS_MAX {
                 ledger.waiters.retain(|waiter| !waiter.grant.is_closed());
             }
-            if ledger.waiters.len() >= WAITERS_MAX {
+            let is_sibling = |waiter: &&Waiter| token(&waiter.producer) == token(&producer);
+            if ledger.waiters.len() >= WAITERS_MAX && ledger.waiters.iter().filter(is_sibling).count() >= WAITERS_MAX {
                 return Err(Unanswered::Full);
             }
             let bytes = bytes.clamp(BATCH_BYTES_MIN, ledger.capacity());
@@ -114,12 +122,20 @@ impl Ledger {
         self.limit.unwrap_or(BUFFER_BYTES_MAX)
     }
 
+    fn fits(&self, producer: &str, more: usize) -> bool {
+        let excused = || {
+            let others = self.held_by_token.iter().filter(|(other, _)| &***other != token(producer));
+            others.map(|(_, held)| held.saturating_sub(self.capacity() / 2)).max().unwrap_or(0)
+        };
+        self.total + more <= self.capacity() || self.total + more <= self.capacity() + excused()
+    }
+
     /// Nobody overtakes the neediest, or small batches would starve a large one.
     fn admit_neediest(&mut self) -> Option<Waiter> {
         self.waiters.retain(|waiter| !waiter.grant.is_closed());
-        let held = |waiter: &Waiter| self.held.get(&waiter.producer).copied().unwrap_or(0);
+        let held = |waiter: &Waiter| (self.held_by_token.get(token(&waiter.producer)), self.held.get(&waiter.producer));
         let (index, waiter) = self.waiters.iter().enumerate().min_by_key(|(_, waiter)| held(waiter))?;
-        if self.total + waiter.bytes > self.capacity() {
+        if !self.fits(&waiter.producer, waiter.bytes) {
             return None;
         }
         let waiter = self.waiters.remove(index);
@@ -129,12 +145,18 @@ impl Ledger {
 
     fn adjust(&mut self, producer: &Name, from: usize, to: usize) {
         self.total = self.total - from + to;
-        let held = self.held.entry(producer.clone()).or_default();
-        *held = *held - from + to;
-        if *held == 0 {
-            self.held.remove(producer);
+        for (shares, name) in [(&mut self.held, producer.clone()), (&mut self.held_by_token, token(producer).into())] {
+            let held = shares.entry(name.clone()).or_default();
+            *held = *held - from + to;
+            if *held == 0 {
+                shares.remove(&name);
+            }
         }
     }
+}
+
+fn token(producer: &str) -> &str {
+    token_of(producer).unwrap_or_default()
 }
 
 impl Room {
@@ -146,7 +168,7 @@ impl Room {
         let moves = bytes > SMALL_BATCH_BYTES_MAX && !Arc::ptr_eq(&self.buffer, &self.large);
         let (buffer, held) = if moves { (&self.large, 0) } else { (&self.buffer, self.bytes) };
         let mut ledger = buffer.ledger();
-        if ledger.total - held + bytes > ledger.capacity() {
+        if bytes > ledger.capacity() || !ledger.fits(&self.producer, bytes - held) {
             return Err(Unanswered::Full);
         }
         ledger.adjust(&self.producer, held, bytes);
@@ -180,6 +202,20 @@ mod tests {
     use super::*;
 
     const QUARTER: usize = BUFFER_BYTES_MAX / 4;
+
+    #[tokio::test(start_paused = true)]
+    async fn empty_uploads_stop_ingestion() {
+        let (buffer, mut rooms) = (Buffers::default(), Vec::new());
+        let mut admit = async |token: &str| {
+            let producer = format!("token:{token}/{}", rooms.len());
+            buffer.admit(producer.into(), SMALL_BATCH_BYTES_MAX).await.map(|room| rooms.push(room)).is_ok()
+        };
+        while admit("weak").await {}
+        assert_eq!(buffer.held(), BUFFER_BYTES_MAX);
+        while admit("good").await {}
+        assert!(!admit("weak").await && !admit("third").await);
+        assert_eq!(buffer.held(), BUFFER_BYTES_MAX * 3 / 2);
+    }
 
     #[tokio::test(start_paused = true)]
     async fn room_goes_to_the_producer_that_holds_the_least_and_the_other_is_refused() {

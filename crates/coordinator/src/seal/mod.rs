@@ -6,6 +6,7 @@ mod admission;
 mod build;
 mod conflicts;
 mod fairness;
+mod names;
 mod pacing;
 mod row_cost;
 
@@ -24,6 +25,7 @@ pub use admission::{Admission, Restraint};
 pub use build::Builder;
 use conflicts::{Locks, Writes};
 use fairness::{Turn, Turns};
+use names::Names;
 pub use pacing::{Activity, Pacing};
 
 use crate::Config;
@@ -68,6 +70,7 @@ pub struct Sealer {
     early: Vec<Offer>,
     changes: VecDeque<(Asker, CatalogChange)>,
     writes: Writes,
+    names: Names,
     pub locks: Locks,
     last: Instant,
     epoch_interval: Duration,
@@ -98,6 +101,7 @@ impl Sealer {
             early: Vec::new(),
             changes: VecDeque::new(),
             writes: Writes::default(),
+            names: Names::default(),
             locks: Locks::default(),
             last: now,
             epoch_interval: config.epoch_interval,
@@ -291,6 +295,9 @@ impl Sealer {
                 None if let Some(table) = stopped => Verdict::Stopped(table),
                 None if batch.slices().any(|slice| self.is_too_old(slice.extent.object, ledger)) => Verdict::Overloaded,
                 None if self.writes.conflict_with(&batch) || self.locks.block(&batch) => Verdict::Conflict,
+                None if first == 1 && producer.as_ref().is_some_and(|new| !self.names.admit(new, ledger)) => {
+                    Verdict::TooManyProducers
+                }
                 None => {
                     let follows = |early: &Offer| {
                         let sequences = early.batch.sequence.as_ref().zip(batch.sequence.as_ref());

@@ -152,3 +152,22 @@ fn a_lock_holds_back_only_its_keys_and_the_batches_that_waited_go_before_the_nex
     bench.write(5, key(7), None);
     assert_eq!(bench.judge(), (vec![5], vec![]), "a gateway that falls silent loses its lock");
 }
+
+#[test]
+fn producer_names_fill_coordinator() {
+    let mut bench = Bench::new();
+    let name = |token: &str, number: u32| format!("token:{token}/{number}{}", "x".repeat(1 << 20));
+    let send = |bench: &mut Bench, producer: String, seq| {
+        let sequence = Some(Sequence { producer: producer.into(), first: seq, last: seq });
+        bench.sealer.offer(bench.now, (GATEWAY, 0), Batch { sequence, ..Batch::default() });
+        bench.seal(Timestamp(0));
+        bench.sealer.verdicts.pop().expect("it was judged").1
+    };
+    let refused = (0..100).find(|number| send(&mut bench, name("weak", *number), 1) == Verdict::TooManyProducers);
+    assert_eq!(refused, Some(32));
+    bench.sealer = Bench::new().sealer;
+    assert_eq!(send(&mut bench, name("weak", 32), 1), Verdict::TooManyProducers, "also under a new leader");
+    assert!(matches!(send(&mut bench, name("weak", 0), 1), Verdict::Duplicate(_)));
+    assert!(matches!(send(&mut bench, name("weak", 0), 2), Verdict::Applied(_)));
+    assert!(matches!(send(&mut bench, name("weaker", 0), 1), Verdict::Applied(_)));
+}

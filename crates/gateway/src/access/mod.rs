@@ -14,6 +14,7 @@ use std::time::{Duration, SystemTime};
 
 use freshet_delivery::Version;
 use freshet_plan::{Catalog, Expr, Reader, Relation, Rights, Token};
+use freshet_protocol::gateway::TOKEN_PREFIX;
 use freshet_protocol::results::Source;
 use freshet_protocol::{CatalogVersion, Epoch, Timestamp};
 use sha2::{Digest as _, Sha256};
@@ -314,11 +315,17 @@ impl Grant {
     /// Checks a batch's destination, and gives a limited token producers of its own. If it could use another's name, it
     /// could have that producer's batches taken for duplicates, in any table.
     pub fn scope(&self, destination: &mut Destination) -> Result<()> {
-        if let (Some(bearer), Some(sequence)) = (self.limited(), &mut destination.sequence) {
-            let subject = self.claims.as_ref().map_or(String::new(), |claims| format!(":{}", claims.subject));
-            sequence.producer = format!("token:{}{subject}/{}", bearer.name, sequence.producer).into();
+        if let Some(sequence) = &mut destination.sequence {
+            sequence.producer = self.qualify(&sequence.producer).into();
         }
         self.may_ingest(&destination.table)
+    }
+
+    /// Puts a producer's name, or the address of a client without one, in the token's namespace.
+    pub(crate) fn qualify(&self, name: &str) -> String {
+        let Some(bearer) = self.limited() else { return name.to_owned() };
+        let subject = self.claims.as_ref().map_or(String::new(), |claims| format!(":{}", claims.subject));
+        format!("{TOKEN_PREFIX}{}{subject}/{name}", bearer.name)
     }
 
     /// Who it is that policies apply to. `None` for an administrator, who sees all rows.

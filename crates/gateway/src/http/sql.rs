@@ -38,7 +38,8 @@ pub(super) async fn run(
         .read(&gateway, &grant, |bytes| hold_text(&mut claim, bytes))
         .await?;
     let not_text = |_| Error::new(Kind::Invalid, "character_not_in_repertoire", "the SQL is not UTF-8");
-    let mut session = gateway.session(client.to_string(), Epoch(parameters.number("min_epoch")?.unwrap_or(0)), grant);
+    let mut session =
+        gateway.session(grant.qualify(&client.to_string()), Epoch(parameters.number("min_epoch")?.unwrap_or(0)), grant);
     let (sql, values) = (String::from_utf8(sql.into()).map_err(not_text)?, parameters.values("params")?);
     respond(&gateway, &mut session, sql, &values).await.map_err(|error| session.explain_failure(error))
 }

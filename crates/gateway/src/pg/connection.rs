@@ -11,12 +11,13 @@ use std::time::Duration;
 use freshet_limits::Claim;
 use freshet_protocol::Epoch;
 use freshet_sql::Statement;
+use futures::FutureExt;
 use futures::future::select;
 use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::ParameterStatus;
 use tokio::sync::Notify;
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::execute::{Portal, State, gives_rows};
 use super::extended::Prepared;
@@ -26,9 +27,15 @@ use super::{Front, refusal};
 use crate::limits::{Memory, hold_text};
 use crate::{Error, Grant, Session};
 
-/// A query whose result is not read for this long is closed, since it occupies one of the gateway's few slots for
-/// running statements.
+/// A query whose result is not read for this long is closed, since it counts among its token's running
+/// statements.
 const IDLE_QUERY_MAX: Duration = Duration::from_secs(60);
+
+/// A connection is closed this long after its token was revoked or expired. Until then it is refused every statement, and
+/// can read why its subscriptions have ended.
+const REVOKED_GRACE: Duration = Duration::from_secs(10);
+/// How long a client has to take the error that ends its connection.
+const FAREWELL_MAX: Duration = Duration::from_secs(10);
 
 /// The bytes of prepared statements and portals that a connection may keep without charging the gateway's memory
 /// budget. It is enough for a driver's statement cache.
@@ -51,7 +58,8 @@ pub struct Connection {
 
 impl Connection {
     pub fn new(front: Arc<Front>, greeted: Greeted, client: IpAddr, cancel: Arc<Notify>) -> Connection {
-        let (Greeted { wire, grant, settings }, client) = (greeted, client.to_string());
+        let Greeted { wire, grant, settings } = greeted;
+        let client = grant.qualify(&client.to_string());
         let mut session = front.gateway.session(client.clone(), Epoch(0), grant.clone());
         let reported = settings.reported().map(|(_, value)| value.to_owned()).collect();
         session.settings = settings;
@@ -61,9 +69,17 @@ impl Connection {
     }
 
     pub async fn run(mut self) {
-        if let Err(Fault::Fatal(error) | Fault::Refused(error)) = self.converse().await {
-            self.wire.send_error("FATAL", &error).await.ok();
-            self.wire.flush().await.ok();
+        let grant = self.grant.clone();
+        let ended = tokio::select! {
+            ended = self.converse() => ended,
+            () = grant.revoked().then(|()| sleep(REVOKED_GRACE)) => grant.is_valid().map_err(Fault::Fatal),
+        };
+        if let Err(Fault::Fatal(error) | Fault::Refused(error)) = ended {
+            let farewell = async {
+                self.wire.send_error("FATAL", &error).await?;
+                self.wire.flush().await
+            };
+            timeout(FAREWELL_MAX, farewell).await.ok();
         }
     }
 

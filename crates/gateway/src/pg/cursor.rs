@@ -94,6 +94,10 @@ impl Cursor {
         self.ready.is_empty() && matches!(&self.source, Source::Feed(feed) if feed.message.is_none())
     }
 
+    pub fn is_query(&self) -> bool {
+        matches!(self.source, Source::Query(..))
+    }
+
     pub fn is_subscription(&self) -> bool {
         matches!(self.source, Source::Feed(_))
     }

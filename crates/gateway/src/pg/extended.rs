@@ -20,6 +20,8 @@ use crate::limits::hold_text;
 /// The most text in one connection's prepared statements, counting an extra kilobyte for each. Drivers keep about a
 /// hundred statements.
 const PREPARED_BYTES_MAX: usize = 10 * 1024 * 1024;
+/// Larger parameters are parsed on a statement's thread, since that would hold up the threads that serve sockets.
+const INLINE_PARAMETER_BYTES_MAX: usize = 16 * 1024;
 
 pub struct Prepared {
     /// `None` for an empty query string.
@@ -72,20 +74,23 @@ impl Connection {
             self.infer(&name).await?;
         }
         let (prepared, zone) = (&self.prepared[&name], self.session.settings.time_zone());
-        let parameter = |(at, bytes): (usize, &Option<bytes::Bytes>)| {
-            values::parameter(
-                bytes.as_deref(),
-                prepared.oids.get(at).copied().and_then(freshet_scalar::oid::type_of),
-                binary(at),
-                &zone,
-            )
+        let read = |(at, bytes): (usize, &Option<bytes::Bytes>)| {
+            (bytes.clone(), prepared.oids.get(at).copied().and_then(freshet_scalar::oid::type_of), binary(at))
         };
-        let parameters = bind.parameters.iter().enumerate().map(parameter).collect::<crate::Result<_>>()?;
+        let given: Vec<_> = bind.parameters.iter().enumerate().map(read).collect();
+        let parse = move || {
+            let parameters =
+                given.iter().map(|(bytes, ty, binary)| values::parameter(bytes.as_deref(), *ty, *binary, &zone));
+            parameters.collect::<crate::Result<Vec<_>>>()
+        };
+        let bytes: usize = bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum();
+        let parameters =
+            if bytes <= INLINE_PARAMETER_BYTES_MAX { parse()? } else { self.session.start()?.compute(parse).await? };
         let mut portal = match &prepared.statement {
             Some(statement) => Portal::bound(statement.clone(), parameters),
             None => Portal::new("", State::Empty),
         };
-        portal.bytes = prepared.size() + bind.parameters.iter().flatten().map(|bytes| bytes.len()).sum::<usize>();
+        portal.bytes = prepared.size() + bytes;
         portal.formats = bind.result_column_format_codes;
         portal.promised = prepared.promised.clone();
         self.add_portal(bind.portal_name.unwrap_or_default(), portal)?;

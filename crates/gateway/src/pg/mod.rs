@@ -38,6 +38,8 @@ const STARTUP_MAX: Duration = Duration::from_secs(10);
 /// may stay idle forever, and must not take those that a crowded gateway reserves for ingestion over HTTP.
 const SEATS_SHARE: usize = 64;
 const SEATS_MIN: usize = 8;
+/// Administrators have this many more, so that no other token can lock them out.
+const ADMINISTRATOR_SEATS: usize = 3;
 
 fn refusal(sqlstate: &'static str, message: impl Display) -> Error {
     Error { sqlstate, ..Error::new(Kind::Invalid, "protocol_error", message) }
@@ -56,6 +58,7 @@ struct Front {
     /// Each connection's signal for cancelling its statement, by the random key that a cancel request must present.
     cancels: Mutex<HashMap<u64, Weak<Notify>>>,
     seats: Arc<Semaphore>,
+    administrator_seats: Arc<Semaphore>,
     stopping: CancellationToken,
 }
 
@@ -66,6 +69,7 @@ impl Server {
             tls: options.tls.clone().map(TlsAcceptor::from),
             cancels: Mutex::default(),
             seats: Semaphore::new((options.connections_max / SEATS_SHARE).max(SEATS_MIN)).into(),
+            administrator_seats: Semaphore::new(ADMINISTRATOR_SEATS).into(),
             stopping: CancellationToken::new(),
         };
         Server { listener, front: front.into() }

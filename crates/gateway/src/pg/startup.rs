@@ -30,7 +30,9 @@ pub async fn greet(front: &Front, socket: TcpStream, cancel_key: u64) -> Option<
         let budget = Budget::new(0);
         let startup = startup(front, &mut wire, &budget).await?;
         let grant = authenticate(front, &mut wire, &startup, &budget).await?;
-        let seat = front.seats.clone().try_acquire_owned().map_err(|_| {
+        let reserved = grant.may_administer().ok().map(|()| &front.administrator_seats);
+        let seat = [&front.seats].into_iter().chain(reserved).find_map(|seats| seats.clone().try_acquire_owned().ok());
+        let seat = seat.ok_or_else(|| {
             refusal("53300", "this gateway has too many PostgreSQL clients")
                 .hint("Use another, or raise --max-connections.")
         })?;

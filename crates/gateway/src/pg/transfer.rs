@@ -46,6 +46,9 @@ impl Connection {
     /// Sends rows from the cursor, and returns how many.
     pub async fn send_rows(&mut self, cursor: &mut Cursor, encoding: Encoding<'_>, limit: Limit) -> Result<u64> {
         let (front, cancel, grant) = (self.front.clone(), self.cancel.clone(), self.grant.clone());
+        if cursor.is_query() {
+            grant.is_valid()?;
+        }
         let (mut cancel, mut sent) = (pin!(cancel.notified().fuse()), 0);
         let memory = &front.gateway.memory;
         let budget = if cursor.is_subscription() { &memory.delivery } else { &memory.statements };

@@ -163,7 +163,9 @@ impl Context {
             Verdict::Duplicate(_) | Verdict::Gap { .. } => Ok(false),
             Verdict::Unknown => Err(Error::unavailable("a table has been dropped or changed")),
             Verdict::Stopped(_) => Err(Error::table_stopped("a table that it feeds is stopped")),
-            Verdict::Overloaded | Verdict::Conflict => Err(Error::overloaded("the cluster is too far behind")),
+            Verdict::Overloaded | Verdict::Conflict | Verdict::TooManyProducers => {
+                Err(Error::overloaded("the cluster is too far behind"))
+            }
         }
     }
 

@@ -7,7 +7,6 @@ use freshet_limits::Claim;
 use freshet_plan::{Column, Type, Value};
 use freshet_protocol::Epoch;
 use freshet_rows::{BATCH_ROWS_MAX, Batch};
-use tokio::sync::OwnedSemaphorePermit;
 
 use super::scan::Scan;
 use super::select::Stop;
@@ -27,8 +26,7 @@ pub struct Rows {
     ready: VecDeque<Batch>,
     /// Covers `ready`, unless that is only a few lines of text.
     memory: Option<Claim>,
-    /// With its turn among the queries that read from the workers.
-    rest: Option<(Scan, OwnedSemaphorePermit)>,
+    rest: Option<Scan>,
 }
 
 impl Rows {
@@ -62,26 +60,23 @@ impl Rows {
         )
     }
 
-    pub(super) async fn streamed(
-        epoch: Epoch,
-        columns: Vec<Column>,
-        mut scan: Scan,
-        turn: OwnedSemaphorePermit,
-    ) -> Result<Rows, Stop> {
+    pub(super) async fn streamed(epoch: Epoch, columns: Vec<Column>, mut scan: Scan) -> Result<Rows, Stop> {
         let (mut rows, mut found) = (Rows::new(epoch, columns, Vec::new()).claiming(scan.claim()), 0);
         while rows.account() < LOOKAHEAD_BYTES && found < LOOKAHEAD_ROWS {
             let Some(batches) = scan.next().await? else { return Ok(rows) };
             found += batches.iter().map(Batch::len).sum::<usize>();
             rows.ready.extend(batches.into_iter().filter(|batch| !batch.is_empty()));
         }
-        Ok(Rows { rest: Some((scan, turn)), ..rows })
+        Ok(Rows { rest: Some(scan), ..rows })
     }
 
     /// The next few rows, each with a count of one, or `None` after the last.
     pub async fn next(&mut self) -> Result<Option<Batch>> {
         while self.ready.is_empty()
-            && let Some((scan, _)) = &mut self.rest
+            && let Some(scan) = &mut self.rest
         {
+            // It has a turn only while it reads, or clients who keep their cursors open could hold all turns.
+            let _turn = scan.gateway().take_turn().await?;
             match scan.next().await {
                 Ok(Some(batches)) => self.ready = batches.into(),
                 Ok(None) => self.rest = None,

@@ -22,7 +22,7 @@ use freshet_sql::Select;
 use super::Running;
 use super::reader::{Decoder, Keeper, Page, Reader, size_of_pages};
 use super::select::{Input, Stop, source};
-use crate::{Error, Result};
+use crate::{Error, Gateway, Result};
 
 /// Small pages are run together up to this size, since each run is a trip to another thread.
 const RUN_BYTES: usize = 128 * 1024;
@@ -86,6 +86,10 @@ impl Scan {
             pages: Vec::new(),
             pipeline: Pipeline { select, row_filter, decoder: Decoder::new(input), steps: OnceLock::new() }.into(),
         }))
+    }
+
+    pub fn gateway(&self) -> &Gateway {
+        self.running.gateway()
     }
 
     /// An empty claim on the budget that its rows belong to.

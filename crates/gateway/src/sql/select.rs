@@ -21,7 +21,7 @@ use freshet_rows::lookup::{Collected, Lookup};
 use freshet_rows::{Batch, Codec};
 use freshet_sql::Select;
 use freshet_uplink::Unread;
-use tokio::sync::mpsc;
+use tokio::sync::{OwnedSemaphorePermit, mpsc};
 use tokio::time::timeout;
 
 use super::order::sort;
@@ -66,6 +66,12 @@ impl From<Error> for Stop {
 }
 
 impl Gateway {
+    /// Waits for a turn among the queries that read from the workers.
+    pub(super) async fn take_turn(&self) -> Result<OwnedSemaphorePermit> {
+        let turn = patiently("a turn", self.sql.queries.clone().acquire_owned()).await?;
+        Ok(turn.expect("the semaphore is never closed"))
+    }
+
     /// One with all DDL up to this epoch, and with all that has been answered anywhere. In an older one a name might
     /// stand for something else without looking wrong.
     pub(super) async fn catalog_since(&self, min_epoch: Epoch) -> Result<Arc<Version>> {
@@ -123,13 +129,12 @@ impl Running {
             let started = match by_lookup.transpose() {
                 Some(started) => started,
                 None => {
-                    let turn = patiently("a turn", gateway.sql.queries.clone().acquire_owned()).await?;
-                    let turn = turn.expect("the semaphore is never closed");
+                    let _turn = gateway.take_turn().await?;
                     at = readable().await?;
                     self.check_policies(version, &inputs, at).await?;
                     match Scan::of(self, &select, &inputs, &routes, at.epoch).await {
                         Err(stop) => Err(stop),
-                        Ok(Some(scan)) => Rows::streamed(at.epoch, select.columns.clone(), scan, turn).await,
+                        Ok(Some(scan)) => Rows::streamed(at.epoch, select.columns.clone(), scan).await,
                         Ok(None) => self.run_whole(version, select.clone(), &inputs, &routes, at).await,
                     }
                 }

@@ -111,6 +111,30 @@ async fn parameter_takes_wrong_type() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn cursors_take_all_turns() {
+    psycopg_passes("cursors_take_all_turns").await;
+}
+
+/// Also `parameters_stall_gateway`.
+#[tokio::test(flavor = "multi_thread")]
+async fn revoked_token_keeps_seats() {
+    let mut cluster = Cluster::start("CREATE TABLE t (n INT)").await;
+    let epoch = cluster.sql("INSERT INTO t SELECT generate_series(1, 50000)").await;
+    let address = listen(&mut cluster, |options| options.token = Some(ROOT.into())).await;
+    let root = freshet_client::Client::new(&[cluster.gateways[2].to_string()], Some(ROOT.into())).unwrap();
+    root.select("SELECT 1", epoch).await.unwrap();
+    let token = Token { name: "weak".into(), subscribe: vec!["t".into()], max_queries: Some(1), ..Token::default() };
+    let secret = root.create_token(&token).await.unwrap();
+    let with = |password: &str| conninfo(address, &format!("password='{password}'"));
+
+    let mut client = psycopg("revoked_token_keeps_seats", &with(&secret));
+    BufReader::new(client.stdout.as_mut().unwrap()).read_line(&mut String::new()).await.unwrap();
+    assert!(psql(&with(ROOT), "SELECT 6 * 7").await.contains("42"));
+    root.revoke_token("weak").await.unwrap();
+    succeeds(client).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn the_password_is_a_token_with_its_rights_until_it_is_revoked() {
     let schema = "CREATE TABLE t (n INT); CREATE TABLE u (n INT);
                   CREATE MATERIALIZED VIEW mine AS TABLE t; CREATE MATERIALIZED VIEW theirs AS TABLE u";

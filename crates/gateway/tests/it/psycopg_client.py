@@ -1,6 +1,7 @@
 """Drives a gateway with psycopg. Run by postgres.rs, with the name of one check and a connection string."""
 
 import datetime as dt
+import select
 import sys
 import threading
 import uuid
@@ -206,6 +207,33 @@ def rights():
     print("subscribed", flush=True)
     assert list(rows)[-1][1:3] == ("end", "unauthorized")
     refused(errors.InvalidAuthorizationSpecification, db.execute, "TABLE mine")
+
+
+def cursors_take_all_turns():
+    """Open cursors hold no turn while nobody reads them."""
+    db, holders = connect(), [connect() for _ in range(5)]
+    db.execute("CREATE TABLE t (n INT); INSERT INTO t SELECT generate_series(1, 50000)")
+    db.execute("SELECT count(*) FROM t")
+    for holder in holders:
+        for number in range(15):
+            holder.execute(f"DECLARE c{number} CURSOR WITH HOLD FOR TABLE t")
+    assert db.execute("SELECT count(*) FROM t").fetchall() == [(50000,)]
+    assert all(holder.execute("FETCH 1 FROM c0").fetchone() for holder in holders)
+
+
+def revoked_token_keeps_seats():
+    """The token may read `t` with one statement at a time. It is revoked once this has printed a line."""
+    links = [connect() for _ in range(8)]
+    refused(psycopg.OperationalError, connect)
+    db = links[0]
+    db.pgconn.prepare(b"s", b"SELECT $1", [3802])
+    db.execute("DECLARE c CURSOR WITH HOLD FOR TABLE t")
+    # A large parameter is parsed as a statement, of which the token may run no more. So its mistake is not found.
+    assert db.pgconn.exec_prepared(b"s", [b"[" * 100_000]).error_field(ord("C")) == b"53300"
+    print("seated", flush=True)
+    for link in links:
+        assert select.select([link.pgconn.socket], [], [], 120)[0], "the connection stays open"
+        refused(psycopg.OperationalError, link.execute, "TABLE t")
 
 
 globals()[check]()
