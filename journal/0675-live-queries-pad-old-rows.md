@@ -8,6 +8,6 @@ their bytes.
 
 **Fix.** Every row is padded with NULLs as it enters the evaluator.
 
-**Test.** `index_revives_deleted_rows`, in `gateway/tests/it/live.rs`.
+**Test.** `index_revives_deleted_rows`, in `live/src/evaluator.rs`.
 
 **Cost.** A live query walks the fields of each selected row once more.

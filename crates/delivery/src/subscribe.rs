@@ -204,12 +204,23 @@ fn filter(shape: &Shape, filters: &[(String, String)]) -> Result<Filter, Refusal
             let value = freshet_scalar::parse(text, column.ty);
             values.push(value.map_err(|error| Refusal::BadValue { column: name.clone(), error })?);
             columns.push(index);
-            can_match &= !matches!(column.ty, Type::Numeric { scale, .. } if decimal_places(text) > scale.into());
+            can_match &= !would_be_rounded(text, column.ty);
         }
     }
     // The key of one or more columns is never empty.
     let values = if can_match { shape.key_codec(&columns).encode_values(&values) } else { Vec::new() };
     Ok(Filter { values: values.into(), columns: columns.into() })
+}
+
+/// Whether a valid value has a number with more decimal places than its type.
+fn would_be_rounded(text: &str, ty: Type) -> bool {
+    match ty {
+        Type::Numeric { scale, .. } => decimal_places(text) > scale.into(),
+        Type::Array(element) => {
+            text.split(['{', '}', '[', ']', ',', '"']).any(|item| would_be_rounded(item, element.ty()))
+        }
+        _ => false,
+    }
 }
 
 /// The least scale that holds a valid number without rounding. It may be negative.

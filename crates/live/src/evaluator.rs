@@ -117,3 +117,27 @@ impl Evaluator {
         state + self.errors.bytes()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use freshet_plan::{Column, Op, Plan, Type, Value};
+    use freshet_protocol::ViewId;
+    use freshet_protocol::results::Source;
+    use freshet_rows::Codec;
+
+    use super::*;
+
+    /// An index has the row with the column that was added, and the table retracts it as it was stored.
+    #[test]
+    fn index_revives_deleted_rows() {
+        let columns = ["id", "added"].map(|name| Column { name: name.into(), ty: Type::Int8 });
+        let plan = Plan { op: Op::View(ViewId(1)), inputs: Vec::new(), types: vec![Type::Int8; 2] };
+        let query = Query::new(&plan, Source::View(ViewId(1)), &columns, None);
+        let padded = Codec::rows(&[Type::Int8; 2]).encode_values(&[Value::Int(7), Value::Null]);
+        let stored = Codec::rows(&[Type::Int8]).encode_values(&[Value::Int(7)]);
+        let found = Collected { rows: [(&padded[..], 1)].into_iter().collect(), bound: None };
+        let mut evaluator = Evaluator::new(query.into(), found, Timestamp(0)).unwrap();
+        evaluator.apply([(&stored[..], -1)].into_iter().collect(), Timestamp(0)).unwrap();
+        assert!(evaluator.result().is_empty());
+    }
+}

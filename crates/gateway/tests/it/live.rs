@@ -207,7 +207,7 @@ async fn a_reader_resumes_from_before_an_error_that_still_lasts_and_gets_a_delta
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn index_revives_deleted_rows() {
+async fn a_live_query_over_an_index_follows_rows_from_before_a_column_was_added() {
     let cluster = Cluster::start("CREATE TABLE t (id INT PRIMARY KEY, desk INT, n INT)").await;
     cluster.sql("INSERT INTO t VALUES (1, 1, 1), (2, 1, 2), (3, 1, 3)").await;
     cluster.sql("CREATE INDEX ON t (desk)").await;
@@ -224,12 +224,16 @@ async fn index_revives_deleted_rows() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn filter_matches_other_values() {
-    let ddl = "CREATE TABLE t (amount NUMERIC(10, 2)); INSERT INTO t VALUES (1.01), (0);
+    let ddl = "CREATE TABLE t (amount NUMERIC(10, 2), amounts NUMERIC(10, 2)[]); INSERT INTO t VALUES (1.01, '{1,1.01}'), (0, NULL);
         CREATE MATERIALIZED VIEW v AS SELECT * FROM t";
     let cluster = Cluster::start(ddl).await;
     for (amount, rows) in [("1.005", 0), ("1005e-3", 0), ("0.001", 0), ("1.0100", 1), ("10100e-4", 1), ("0.000", 1)] {
         let (_, reply) = cluster.get(0, &format!("/v1/fetch?views=v&filter.amount={amount}")).await;
         assert_eq!(reply["messages"][0]["views"]["v"]["rows"].as_array().unwrap().len(), rows, "{amount}");
+    }
+    for (amounts, rows) in [("{1,1.005}", 0), ("{1,1.010}", 1)] {
+        let (_, reply) = cluster.get(0, &format!("/v1/fetch?views=v&filter.amounts={amounts}")).await;
+        assert_eq!(reply["messages"][0]["views"]["v"]["rows"].as_array().unwrap().len(), rows, "{amounts}");
     }
     assert!(freshet_sql::parse("SUBSCRIBE v WHERE name = 'null'").is_ok());
     assert!(freshet_sql::parse("SUBSCRIBE v WHERE name = NULL").is_err());
@@ -240,8 +244,9 @@ async fn repointed_plain_view_ends_stream() {
     let ddl = "CREATE TABLE t (id INT PRIMARY KEY); CREATE MATERIALIZED VIEW blue AS SELECT count(*) AS n FROM t;
         CREATE MATERIALIZED VIEW green AS SELECT count(*) + 1 AS n FROM t; CREATE VIEW board AS SELECT * FROM blue";
     let cluster = Cluster::start(ddl).await;
-    let (mut subscription, mut replica) =
-        (Subscription::new(cluster.client(0), &[""; 0]).query("q", "SELECT * FROM board"), Replica::default());
+    // She rests while both statements take effect, and so finds the two changes together.
+    let subscription = Subscription::new(cluster.client(0), &[""; 0]).every(Some(std::time::Duration::from_secs(2)));
+    let (mut subscription, mut replica) = (subscription.query("q", "SELECT * FROM board"), Replica::default());
     until_rows(&mut subscription, &mut replica, json!([[0]])).await;
     cluster.sql("CREATE OR REPLACE VIEW board AS SELECT * FROM green; DROP MATERIALIZED VIEW blue").await;
     until_rows(&mut subscription, &mut replica, json!([[1]])).await;
