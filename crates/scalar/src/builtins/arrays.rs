@@ -6,13 +6,14 @@
 use std::str::FromStr;
 
 use freshet_plan::{Comparison, Element, Type, Value};
+use freshet_rows::Codec;
 use freshet_rows::array::{self, List, NULL_ITEM};
 use regex::{Captures, Regex};
 
 use super::Builtin;
 use super::patterns::{Flags, Posix, matches};
 use super::strings::check_growth;
-use crate::eval::kernel::{Any, AnyArray, Bool, Int4, Int4Array, Parsed, Text, TextArray, Word};
+use crate::eval::kernel::{Any, AnyArray, Bool, Bytea, Int4, Int4Array, Parsed, Text, TextArray, Word};
 use crate::{Code, Error, Result, print};
 
 pub(super) const FUNCTIONS: &[Builtin] = builtins! {
@@ -27,6 +28,8 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     total "array any"(value: AnyArray, operator: Word<Operator>, list: AnyArray) -> Bool = any(value, operator.0, list);
     total "array subscripts"(list: AnyArray, first: Int4) -> Int4Array = integers((first..).take(list.items().count()));
     partial "array_to_string"(list: AnyArray, separator: Text, for_null: TextArray) -> Text = join(list, separator, for_null)?;
+
+    total "key bytes"(value: Any) -> Bytea = Codec::keys(&[value.1]).encode_values(&[value.0]);
 
     total "string_to_array"(s: Text, separator: TextArray) -> TextArray = texts(split(s, separator).into_iter().map(Some));
     partial "regexp_split_to_array"(s: Text, pattern: Parsed<Posix>, flags: Word<Flags>) -> TextArray =

@@ -1,10 +1,11 @@
 //! Rounding, powers, logarithms and trigonometry. Roots and logarithms of a `numeric` are computed as floats.
 
 use freshet_plan::{Expr, ExprKind, Value};
+use num_bigint::BigInt;
 
 use super::Builtin;
 use super::arithmetic::{Integer, in_range};
-use crate::decimal::{QUOTIENT_SCALE, scale_of};
+use crate::decimal::{QUOTIENT_SCALE, overflow, scale_of};
 use crate::eval::kernel::{Bool, Float8, Int4, Int8, Numeric};
 use crate::{Code, Decimal, Error, Result};
 
@@ -29,7 +30,7 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     partial "ln"(x: Float8) -> Float8 = positive(x)?.ln();
     partial "log10"(x: Float8) -> Float8 = positive(x)?.log10();
     partial "sqrt"(x: Numeric) -> Numeric[inexact] = decimal(sqrt(x.to_f64())?)?;
-    partial "power"(x: Numeric, y: Numeric) -> Numeric[inexact] = decimal(power(x.to_f64(), y.to_f64())?)?;
+    partial "power"(x: Numeric, y: Numeric) -> Numeric[inexact] = decimal_power(x, y)?;
     partial "exp"(x: Numeric) -> Numeric[inexact] = decimal(x.to_f64().exp())?;
     partial "ln"(x: Numeric) -> Numeric[inexact] = decimal(positive(x.to_f64())?.ln())?;
     partial "log10"(x: Numeric) -> Numeric[inexact] = decimal(positive(x.to_f64())?.log10())?;
@@ -93,6 +94,32 @@ fn power(x: f64, y: f64) -> Result<f64> {
     } else {
         in_range(x.powf(y), [x, y])
     }
+}
+
+/// With a whole exponent, all digits of the result are right. With any other it is computed as a float.
+fn decimal_power(x: Decimal, y: Decimal) -> Result<Decimal> {
+    /// So many that the rounding errors of all multiplications stay far below the result's last place.
+    const PLACES: u32 = 100;
+    // This fails for a result that is far too large, and so bounds the numbers below.
+    let estimate = decimal(power(x.to_f64(), y.to_f64())?)?;
+    let (whole, fraction) = y.divide_whole(Decimal::integer(1))?;
+    let (Ok(exponent), 0) = (i64::try_from(whole.units), fraction.units) else { return Ok(estimate) };
+    let ten_to_the = |places: u32| BigInt::from(10).pow(places);
+    let one = ten_to_the(PLACES);
+    let mut base = x.units * ten_to_the(PLACES - u32::from(x.scale));
+    if exponent < 0 {
+        base = &one * &one / base;
+    }
+    let (mut result, exponent) = (one.clone(), exponent.unsigned_abs());
+    for bit in (0..u64::BITS - exponent.leading_zeros()).rev() {
+        result = &result * &result / &one;
+        if exponent >> bit & 1 == 1 {
+            result = result * &base / &one;
+        }
+    }
+    let halves = result * 2 / ten_to_the(PLACES - u32::from(QUOTIENT_SCALE));
+    let units = i128::try_from(&halves - &halves / 2).map_err(|_| overflow())?;
+    Ok(Decimal { units, scale: QUOTIENT_SCALE })
 }
 
 fn positive(x: f64) -> Result<f64> {

@@ -1,7 +1,7 @@
 //! `LIKE`, `SIMILAR TO` and regular expressions. Matching takes time linear in the text, whatever the pattern.
 
 use std::borrow::Cow;
-use std::str::FromStr;
+use std::str::{Chars, FromStr};
 use std::sync::OnceLock;
 
 use memchr::memmem::Finder;
@@ -123,27 +123,48 @@ fn with_backslashes(pattern: &str, escape: &str) -> Result<String> {
     Ok(rewritten)
 }
 
+/// Copies `c` and returns `true` if it opens or closes a bracket expression, or begins a class such as `[:alpha:]` in one,
+/// which is copied whole. `class` is where in `out` the members of the open bracket expression begin.
+fn copy_bracket(c: char, rest: &mut Chars, class: &mut Option<usize>, out: &mut String) -> bool {
+    match (c, *class) {
+        ('[', None) => {
+            out.push(c);
+            *class = Some(out.len() + usize::from(rest.as_str().starts_with('^')));
+        }
+        ('[', Some(_)) if rest.as_str().starts_with(':') => {
+            out.push(c);
+            out.extend(rest.take_while(|c| *c != ']').chain([']']));
+        }
+        (']', Some(start)) if out.len() > start => {
+            out.push(c);
+            *class = None;
+        }
+        _ => return false,
+    }
+    true
+}
+
 fn similar_to_regex(pattern: &str) -> Result<String> {
-    let (mut regex, mut chars, mut in_class, mut markers) = (String::from("^(?:"), pattern.chars(), false, 0);
+    let (mut regex, mut chars, mut markers) = (String::from("^(?:"), pattern.chars(), 0);
+    // Where in `regex` the members of the open bracket expression begin.
+    let mut class: Option<usize> = None;
     while let Some(c) = chars.next() {
-        match c {
-            '\\' => match chars.next() {
+        match (c, class) {
+            ('\\', _) => match chars.next() {
                 // An escaped quote marks the part that `substring` is to yield, and matches nothing itself.
-                Some('"') if !in_class => {
+                Some('"') if class.is_none() => {
                     markers += 1;
                     regex.push_str(")(?:");
                 }
                 Some(escaped) => regex.extend([c, escaped]),
                 None => {}
             },
-            '%' if !in_class => regex.push_str(".*"),
-            '_' if !in_class => regex.push('.'),
-            '(' if !in_class => regex.push_str("(?:"),
-            '.' | '^' | '$' if !in_class => regex.extend(['\\', c]),
-            _ => {
-                in_class = c == '[' || in_class && c != ']';
-                regex.push(c);
-            }
+            ('%', None) => regex.push_str(".*"),
+            ('_', None) => regex.push('.'),
+            ('(', None) => regex.push_str("(?:"),
+            ('.' | '^' | '$', None) => regex.extend(['\\', c]),
+            _ if copy_bracket(c, &mut chars, &mut class, &mut regex) => {}
+            _ => regex.push(c),
         }
     }
     Code::InvalidEscape.unless(markers <= 2, "a pattern may not have more than two escaped double quotes")?;
@@ -212,18 +233,7 @@ fn respell(pattern: &str) -> Result<String> {
                 }
                 escaped => source.extend([c].into_iter().chain(escaped)),
             },
-            ('[', None) => {
-                source.push(c);
-                class = Some(source.len() + usize::from(chars.as_str().starts_with('^')));
-            }
-            ('[', Some(_)) if chars.as_str().starts_with(':') => {
-                source.push(c);
-                source.extend(chars.by_ref().take_while(|c| *c != ']').chain([']']));
-            }
-            (']', Some(start)) if source.len() > start => {
-                source.push(c);
-                class = None;
-            }
+            _ if copy_bracket(c, &mut chars, &mut class, &mut source) => {}
             ('[' | ']' | '&' | '~', Some(_)) => source.extend(['\\', c]),
             ('{', None) if !chars.as_str().starts_with(|c: char| c.is_ascii_digit()) => source.push_str(r"\{"),
             _ => source.push(c),

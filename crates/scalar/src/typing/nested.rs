@@ -244,6 +244,11 @@ pub fn quantified_over(value: Expr, op: &str, items: Vec<Expr>, all: bool) -> Re
     }
 }
 
+/// A value that has one spelling, and is equal for exactly the rows for which `value` is.
+pub fn with_one_form(value: Expr) -> Expr {
+    if value.ty.has_one_form() { value } else { call("key bytes", vec![value], Type::Bytea) }
+}
+
 fn to_json(value: Expr) -> Expr {
     if value.ty == Type::Json { value } else { call("to_json", vec![value, zone_argument()], Type::Json) }
 }

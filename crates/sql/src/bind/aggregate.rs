@@ -105,7 +105,7 @@ impl Binder<'_> {
     /// `count(table.*)`, which leaves out the rows that an outer join has padded with NULLs.
     fn count_of(&self, table: &str, call: &Call) -> Result<AggregateCall> {
         let fields: Vec<Expr> = self.wildcard(Some(table))?.into_iter().map(|(_, field)| field).collect();
-        let filter = Some(exprs::or(fields.iter().cloned().map(is_not_null).collect()));
+        let filter = self.row_marker(table).map(is_not_null);
         let arg = if call.distinct { row_as_text(fields)? } else { exprs::integer(1) };
         Ok(AggregateCall { filter, ..of_one("count", arg)? })
     }
@@ -305,11 +305,11 @@ fn of_one(name: &str, arg: Expr) -> Result<AggregateCall> {
     Ok(AggregateCall { ty, ..exprs::aggregate(function, arg) })
 }
 
-/// Encodes a row as text that differs whenever the rows differ, for `count(DISTINCT (a, b))`.
+/// Encodes a row as text that differs exactly if the rows differ, for `count(DISTINCT (a, b))`.
 fn row_as_text(fields: Vec<Expr>) -> Result<Expr> {
     let mut parts = Vec::new();
     for field in fields {
-        let field = scalar::cast(field, Type::Text)?;
+        let field = scalar::cast(nested::with_one_form(field), Type::Text)?;
         parts.extend([resolve("length", vec![field.clone()])?, text(":"), field]);
     }
     Ok(resolve("concat", parts)?)

@@ -8,7 +8,7 @@ use super::expr::row_fields;
 use super::function::Call;
 use super::{Binder, Clause, Query};
 use crate::error::refuse;
-use crate::rel::exprs::{self, and, as_literal, ascending, bigint, coalesce, if_else, integer, is_null, null, text};
+use crate::rel::exprs::{self, as_literal, ascending, bigint, coalesce, if_else, integer, is_null, null, text};
 use crate::rel::{Rel, Var};
 use crate::syntax::identifier;
 use crate::{Condition, Error, Result};
@@ -224,12 +224,14 @@ impl Binder<'_> {
         Ok(nested::quantified_over(value, &op, items, all)?)
     }
 
-    /// A row as a JSON object, or `None` if the expression is not a row. A table's row is NULL if all its columns are.
+    /// A row as a JSON object, or `None` if the expression is not a row.
     pub(super) fn row_as_json(&mut self, written: &ast::Expr) -> Result<Option<Expr>> {
         if let Some(table) = self.table_named(written) {
-            let fields = self.wildcard(Some(&table))?;
-            let is_missing = and(fields.iter().map(|(_, field)| is_null(field.clone())).collect());
-            return Ok(Some(if_else(is_missing, null(Type::Json), nested::row_to_json(fields)?)));
+            let row = nested::row_to_json(self.wildcard(Some(&table))?)?;
+            return Ok(Some(match self.row_marker(&table) {
+                Some(marker) => if_else(is_null(marker), null(Type::Json), row),
+                None => row,
+            }));
         }
         let fields = row_fields(written);
         if matches!(fields[..], [only] if std::ptr::eq(only, written)) {

@@ -134,6 +134,11 @@ impl Binder<'_> {
     }
 
     fn cast(&mut self, operand: &ast::Expr, written: &ast::DataType) -> Result<Expr> {
+        self.cast_if(operand, written, |_| Ok(()))
+    }
+
+    /// `check` may refuse the operand for its type.
+    fn cast_if(&mut self, operand: &ast::Expr, written: &ast::DataType, check: fn(Type) -> Result<()>) -> Result<Expr> {
         if literal::item_type(written).and_then(Object::of_type) == Some(Object::Type) {
             // There are no arrays of `regtype`. An array of the types' names prints the same, so it is used instead.
             let oids = scalar::coerce(self.expr(operand)?, Type::Array(Element::Oid))?;
@@ -145,11 +150,13 @@ impl Binder<'_> {
         }
         let ty = super::data_type(written)?.unwrap_or(scalar::QUOTIENT);
         if let (ast::Expr::Array(array), Some(item_type)) = (operand, literal::item_type(written)) {
+            // An item that is an array is a second dimension, which must not be cast to one text.
+            let is_no_array = |ty| refuse(matches!(ty, Type::Array(_)), "an array of arrays");
             // The cast gives the array its type, so the array may be empty.
             let items = array
                 .elem
                 .iter()
-                .map(|item| self.nested(|binder| binder.cast(item, item_type)))
+                .map(|item| self.nested(|binder| binder.cast_if(item, item_type, is_no_array)))
                 .collect::<Result<Vec<_>>>()?;
             return Ok(if items.is_empty() {
                 Expr::literal(Value::Bytes(Vec::new()), ty)
@@ -158,6 +165,7 @@ impl Binder<'_> {
             });
         }
         let operand = self.expr_near(operand, ty)?;
+        check(operand.ty)?;
         if self.is_trying
             && let Some(Value::Text(constant)) = exprs::as_literal(&operand)
             && scalar::parse(constant, ty).is_err()

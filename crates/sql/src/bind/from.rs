@@ -9,7 +9,7 @@ use super::query::alias_columns;
 use super::scope::{Named, Scope};
 use super::{Binder, Mention, Parameters, Query, find_late_rows};
 use crate::limits::check_depth;
-use crate::rel::exprs::{coalesce, reads_any};
+use crate::rel::exprs::{boolean, coalesce, reads_any};
 use crate::rel::{Rel, Var};
 use crate::syntax::{identifier, name_parts, parse_query, relation_name};
 use crate::{Condition, Error, Result};
@@ -155,7 +155,13 @@ impl Binder<'_> {
                 return Err(Error::unsupported("this kind of join"));
             }
         };
-        let ((mut left, left_scope), (mut right, right_scope)) = (left, right);
+        let ((mut left, mut left_scope), (mut right, mut right_scope)) = (left, right);
+        if mirrored || kind == JoinKind::Full {
+            self.mark_rows(&mut left, &mut left_scope);
+        }
+        if !mirrored && kind != JoinKind::Inner {
+            self.mark_rows(&mut right, &mut right_scope);
+        }
         if mirrored || kind == JoinKind::Full {
             let message = "the combining JOIN type must be INNER or LEFT for a LATERAL reference";
             Condition::INVALID_COLUMN_REFERENCE.unless(right.free().is_disjoint(&left.ids()), message)?;
@@ -192,6 +198,17 @@ impl Binder<'_> {
         let vars = self.context.name(&mut rel, merged);
         let [left_scope, right_scope] = scopes;
         Ok((rel, Scope::new(None, shared, &vars).beside(left_scope)?.beside(right_scope)?))
+    }
+
+    /// Gives a [`Named::row_marker`] to the columns of a side that an outer join will pad. A row whose columns are all NULL
+    /// could not be told from a missing one otherwise.
+    fn mark_rows(&self, rel: &mut Rel, scope: &mut Scope) {
+        let present = rel.present(self.context);
+        let never_null = scope.columns.iter().map(|column| column.var).find(|var| present.contains(&var.id));
+        let marker = never_null.unwrap_or_else(|| self.context.name(rel, [boolean(true)])[0]);
+        for column in &mut scope.columns {
+            column.row_marker.get_or_insert(marker);
+        }
     }
 
     fn join_on(&mut self, mut left: Rel, kind: JoinKind, mut right: Rel, written: &ast::Expr) -> Result<Rel> {

@@ -31,12 +31,19 @@ pub struct Named {
     pub var: Var,
     /// `USING` has merged the column with the other side's, so it can be found only with its table's name.
     pub merged: bool,
+    /// If an outer join may have padded the column's table with NULLs, a column that is NULL exactly in those rows.
+    pub row_marker: Option<Var>,
 }
 
 impl Scope {
     pub fn new(table: Option<&str>, names: impl IntoIterator<Item = String>, vars: &[Var]) -> Self {
-        let named =
-            |(name, var): (String, &Var)| Named { table: table.map(str::to_owned), name, var: *var, merged: false };
+        let named = |(name, var): (String, &Var)| Named {
+            table: table.map(str::to_owned),
+            name,
+            var: *var,
+            merged: false,
+            row_marker: None,
+        };
         Self { columns: names.into_iter().zip(vars).map(named).collect(), ..Self::default() }
     }
 
@@ -136,6 +143,12 @@ impl Binder<'_> {
         let columns = || self.levels.iter().flat_map(|level| &level.scope.columns);
         let is_table = columns().any(|column| column.table.as_ref() == Some(&name));
         (is_table && columns().all(|column| column.name != name) && self.column(None, &name).is_err()).then_some(name)
+    }
+
+    /// The [`Named::row_marker`] of a table.
+    pub(super) fn row_marker(&self, table: &str) -> Option<Expr> {
+        let column = self.levels.iter().rev().find_map(|level| level.scope.all(Some(table)).next())?;
+        column.row_marker.map(|marker| marker.expr())
     }
 
     pub(super) fn wildcard(&self, table: Option<&str>) -> Result<Vec<(String, Expr)>> {

@@ -2,6 +2,7 @@
 //! are read here, since they have clauses of their own.
 
 mod alter;
+mod comments;
 mod control;
 mod ddl;
 mod dialect;

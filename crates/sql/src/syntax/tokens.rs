@@ -26,7 +26,8 @@ pub fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>> {
     }
     let separators = sql.bytes().filter(|byte| !byte.is_ascii_alphanumeric()).count();
     freshet_limits::before_allocating(2 * separators * size_of::<TokenWithSpan>());
-    let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location().map_err(ParserError::from)?;
+    let sql = super::comments::blanked_if_after_operator(sql);
+    let mut tokens = Tokenizer::new(&PostgreSqlDialect {}, &sql).tokenize_with_location().map_err(ParserError::from)?;
     tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
     // The empty name is that of a dropped column, whose values are still in the old rows.
     let is_empty_name = |token: &TokenWithSpan| matches!(&token.token, Token::Word(word) if word.value.is_empty());
@@ -87,6 +88,16 @@ fn with_sign_apart(token: &Token) -> Option<String> {
     (is_usual && operator != symbol).then(|| format!("{operator} {}", &symbol[operator.len()..]))
 }
 
+/// The contents of a string constant in single quotes, and the prefix that it was written with.
+fn string_constant(token: &mut Token) -> Option<(&mut String, &'static str)> {
+    match token {
+        Token::SingleQuotedString(text) | Token::NationalStringLiteral(text) => Some((text, "")),
+        Token::EscapedStringLiteral(text) => Some((text, "E")),
+        Token::UnicodeStringLiteral(text) => Some((text, "U&")),
+        _ => None,
+    }
+}
+
 /// Makes two repairs around string constants. It joins constants that only line breaks separate, since the parser would
 /// take the second for an alias. And it moves the precision of `INTERVAL(p) 'text'`, which the parser would drop, to a
 /// place where the parser reads one.
@@ -97,13 +108,18 @@ fn join_constants(tokens: &[TokenWithSpan]) -> Result<Vec<TokenWithSpan>> {
             joined.push(token.clone());
             continue;
         };
-        match &mut joined[..] {
-            [.., TokenWithSpan { token: Token::SingleQuotedString(earlier), span }] => {
-                Condition::SYNTAX
-                    .unless(span.end.line < token.span.start.line, "syntax error: two strings in a row")?;
-                earlier.push_str(text);
-                span.end = token.span.end;
-            }
+        if let Some(TokenWithSpan { token: earlier, span }) = joined.last_mut()
+            && let Some((earlier, prefix)) = string_constant(earlier)
+        {
+            Condition::SYNTAX.unless(span.end.line < token.span.start.line, "syntax error: two strings in a row")?;
+            // The prefix of the first part says how to read all of them.
+            let mut later = tokenize(&format!("{prefix}'{}'", text.replace('\'', "''")))?;
+            let later = if let [only] = &mut later[..] { string_constant(&mut only.token) } else { None };
+            earlier.push_str(later.ok_or_else(|| Condition::SYNTAX.error("syntax error in a continued string"))?.0);
+            span.end = token.span.end;
+            continue;
+        }
+        match &joined[..] {
             [.., word, open, _, close]
                 if is_word(Some(word), &["interval"])
                     && open.token == Token::LParen
