@@ -65,6 +65,16 @@ fn empty<B: Default>(_: Type) -> B {
     B::default()
 }
 
+/// Parsing an array or `jsonb` holds all its items at once, each at many times the size of a short item's text.
+#[inline]
+fn announce_items(text: &str, ty: Type) {
+    const UNANNOUNCED_BYTES_MAX: usize = 64 * 1024;
+    if text.len() > UNANNOUNCED_BYTES_MAX && ty != Type::Json {
+        let item_bytes = if ty == Type::Jsonb { 24 } else { 64 };
+        freshet_limits::before_allocating(item_bytes * memchr::memchr_iter(b',', text.as_bytes()).count());
+    }
+}
+
 fn bytes_of(value: Value) -> Option<Vec<u8>> {
     if let Value::Bytes(bytes) = value { Some(bytes) } else { None }
 }
@@ -107,6 +117,7 @@ impl Builder {
 
     /// Reads a JSON value for which [`Self::reads_as_json`] holds. It must not be `null`.
     pub fn push_json(&mut self, json: &str) -> Result<()> {
+        announce_items(json, self.ty);
         match &mut self.values {
             Values::Timestamp(values) | Values::TimestampTz(values) => {
                 values.append_value(text::epoch_milliseconds(json)?)
@@ -133,7 +144,10 @@ impl Builder {
             }
             Values::Text(values) => values.append_value(value),
             Values::Bytea(_) if matches!(self.ty, Type::Array(_)) && value.starts_with('[') => self.push_json(value)?,
-            Values::Bytea(values) => values.append_option(bytes_of(text::parse(value, self.ty)?)),
+            Values::Bytea(values) => {
+                announce_items(value, self.ty);
+                values.append_option(bytes_of(text::parse(value, self.ty)?))
+            }
             Values::Uuid(values) => values.append_value(text::uuid(value)?).expect("a UUID has 16 bytes"),
             Values::Date(values) => values.append_value(text::date(value)?),
             Values::Time(values) => values.append_value(text::time(value)?),

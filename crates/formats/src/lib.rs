@@ -11,7 +11,6 @@ mod ipc;
 mod json;
 mod ndjson;
 mod parquet;
-mod parquet_types;
 mod target;
 
 use arrow::array::ArrayRef;
@@ -22,7 +21,7 @@ pub use freshet_scalar::type_name;
 pub use self::csv::CsvRowEnds;
 pub use self::error::RowError;
 pub use self::json::{JsonRows, write_value};
-pub use self::parquet_types::ParquetTypes;
+pub use self::parquet::ParquetTypes;
 use self::target::Target;
 
 /// The most rows in one *piece* of a decoded batch. Each piece is stored as one slice, which one worker reads.

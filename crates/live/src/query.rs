@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use freshet_plan::{Column, Counting, Expr, ExprKind, Function, Op, Plan, TopN, Type};
+use freshet_plan::{Column, Counting, Expr, ExprKind, Function, Op, Plan, TopN, Type, Value};
 use freshet_protocol::results::Source;
 use freshet_rows::Codec;
 use freshet_rows::lookup::{Condition, Lookup, RowLayout, SortColumn, Test};
@@ -14,6 +14,10 @@ use crate::stage::Stage;
 
 /// An expression with more nodes than this is not light.
 const LIGHT_NODES_MAX: usize = 100;
+
+/// Nor is a query whose steps have more than this together, counting a node for every 16 bytes of a constant. Each of them
+/// may be copied into every row.
+const LIGHT_QUERY_NODES_MAX: usize = 400;
 
 /// A plan that reads one view or keyed table, ready to be evaluated.
 pub struct Query {
@@ -99,6 +103,7 @@ impl Query {
             names: columns.iter().map(|column| column.name.clone()).collect(),
             origins: (0..columns.len()).map(Some).collect(),
             is_light: true,
+            nodes: 0,
             can_fail: false,
         };
         if let Some(rest) = row_filter.and_then(|it| conditions::split(&fold(it.clone()), &mut builder.conditions)) {
@@ -118,7 +123,9 @@ impl Query {
                 let paging = Paging::new(top, &below.types, &builder.names);
                 lookup.order = builder.window_order(top, &below.types);
                 lookup.limit = (!lookup.order.is_empty()).then(|| paging.window_rows());
-                builder.is_light &= top.order.iter().all(|key| is_light(&key.expr));
+                builder.nodes += top.order.iter().map(|key| weight(&key.expr)).sum::<usize>();
+                builder.is_light &=
+                    top.order.iter().all(|key| is_light(&key.expr)) && builder.nodes <= LIGHT_QUERY_NODES_MAX;
                 let bound_codec = Codec::new(layout.sort_fields(&lookup.order));
                 (first_stages, Body::Page { paging, last_stages: builder.add(&last_steps, source), bound_codec })
             }
@@ -178,6 +185,8 @@ struct Builder {
     /// For each of them, the source's column that has the same bytes.
     origins: Vec<Option<usize>>,
     is_light: bool,
+    /// Of the steps so far, as [`LIGHT_QUERY_NODES_MAX`] counts them.
+    nodes: usize,
     /// A step so far may fail on some row.
     can_fail: bool,
 }
@@ -207,7 +216,8 @@ impl Builder {
                 }
                 other => unreachable!("{other:?} is not a stateless step"),
             };
-            self.is_light &= exprs.iter().all(is_light);
+            self.nodes += exprs.iter().map(weight).sum::<usize>();
+            self.is_light &= exprs.iter().all(is_light) && self.nodes <= LIGHT_QUERY_NODES_MAX;
             self.can_fail |= exprs.iter().any(can_fail);
         }
         std::mem::take(&mut self.stages)
@@ -240,13 +250,22 @@ fn is_light(expr: &Expr) -> bool {
     fn visit(expr: &Expr, nodes: &mut usize) -> bool {
         *nodes += 1;
         let ExprKind::Call(function, args) = &expr.kind else {
-            return !matches!(&expr.kind, ExprKind::Literal(freshet_plan::Value::Text(text)) if text.len() > 1024);
+            return !matches!(&expr.kind, ExprKind::Literal(Value::Text(text)) if text.len() > 1024);
         };
         let is_sized = |expr: &Expr| freshet_rows::data_type(expr.ty).is_primitive() || expr.ty == Type::Bool;
         let is_bounded = !matches!(function, Function::Named(_)) || is_sized(expr) && args.iter().all(is_sized);
         is_bounded && *nodes <= LIGHT_NODES_MAX && args.iter().all(|arg| visit(arg, nodes))
     }
     visit(expr, &mut 0)
+}
+
+fn weight(expr: &Expr) -> usize {
+    1 + match &expr.kind {
+        ExprKind::Literal(Value::Text(text)) => text.len() / 16,
+        ExprKind::Literal(Value::Bytes(bytes)) => bytes.len() / 16,
+        ExprKind::Call(_, args) => args.iter().map(weight).sum(),
+        ExprKind::Literal(_) | ExprKind::Column(_) => 0,
+    }
 }
 
 fn follows_time(plan: &Plan) -> bool {
@@ -262,4 +281,23 @@ pub fn is_light_plan(plan: &Plan) -> bool {
         _ => plan.inputs.is_empty(),
     };
     is_light_step && plan.inputs.iter().all(is_light_plan)
+}
+
+#[cfg(test)]
+mod tests {
+    use freshet_protocol::ViewId;
+
+    use super::*;
+
+    #[test]
+    fn light_query_fills_memory() {
+        let is_light = |constants: usize| {
+            let (view, columns) = (ViewId(1), [Column { name: "id".into(), ty: Type::Int4 }]);
+            let source = Plan { op: Op::View(view), inputs: Vec::new(), types: vec![Type::Int4] };
+            let exprs = vec![Expr::literal(Value::Text("x".repeat(1000)), Type::Text); constants];
+            let plan = Plan { op: Op::Project(exprs), inputs: vec![source], types: vec![Type::Text; constants] };
+            Query::new(&plan, Source::View(view), &columns, None).is_light
+        };
+        assert!(is_light(1) && !is_light(100));
+    }
 }

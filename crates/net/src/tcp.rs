@@ -1,7 +1,7 @@
 //! The production transport. Each connection has one task, which keeps reading even while its writes are blocked, so
 //! that two nodes can't deadlock by writing to each other.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::io;
 use std::sync::{Arc, OnceLock};
 use std::task::{Context, Poll, ready};
@@ -11,7 +11,7 @@ use freshet_protocol::version::{Format, NEWEST};
 use freshet_protocol::{Message, Peer};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
-use tokio::task::AbortHandle;
+use tokio::task::{AbortHandle, JoinHandle};
 use tokio::time::timeout;
 use tokio_rustls::TlsStream;
 
@@ -35,7 +35,7 @@ const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 type Serial = u64;
 
 enum Incoming {
-    Accepted(TcpStream),
+    Accepted(Box<TlsStream<TcpStream>>),
     Event(Serial, Event),
 }
 
@@ -67,21 +67,20 @@ impl Tcp {
     pub fn new(listener: Option<TcpListener>, tls: Tls) -> Tcp {
         let (to_incoming, incoming) = mpsc::channel(INCOMING_MESSAGES_MAX);
         if let Some(listener) = listener {
-            tokio::spawn(accept(listener, to_incoming.clone()));
+            tokio::spawn(accept(listener, tls.clone(), handshakes_max(), to_incoming.clone()));
         }
         Tcp { tls, connections: HashMap::new(), last_serial: 0, incoming, to_incoming, overflowed: Vec::new() }
     }
 
-    fn open(&mut self, peer: Peer, stream: impl Future<Output = io::Result<TcpStream>> + Send + 'static) {
+    fn open(&mut self, peer: Peer, stream: impl Future<Output = io::Result<TlsStream<TcpStream>>> + Send + 'static) {
         self.last_serial += 1;
-        let (serial, tls, incoming, other) =
-            (self.last_serial, self.tls.clone(), self.to_incoming.clone(), peer.clone());
+        let (serial, incoming, other) = (self.last_serial, self.to_incoming.clone(), peer.clone());
         let (queue, mut outgoing) = mpsc::channel(OUTGOING_MESSAGES_MAX);
         let agreed = Arc::new(OnceLock::new());
         let format = Arc::clone(&agreed);
         let task = tokio::spawn(async move {
             let carry = async {
-                let stream = timeout(CONNECT_TIMEOUT, async { secure(stream.await?, &other, &tls).await }).await??;
+                let stream = timeout(CONNECT_TIMEOUT, stream).await??;
                 let format = agreed_format(&stream)?;
                 agreed.get_or_init(|| format);
                 let (reader, writer) = tokio::io::split(stream);
@@ -106,23 +105,46 @@ impl Tcp {
     }
 }
 
-async fn secure(stream: TcpStream, peer: &Peer, tls: &Tls) -> io::Result<TlsStream<TcpStream>> {
+fn configured(stream: TcpStream) -> io::Result<TcpStream> {
     stream.set_nodelay(true)?;
     let keepalive = socket2::TcpKeepalive::new().with_time(KEEPALIVE).with_interval(KEEPALIVE / 10);
     socket2::SockRef::from(&stream).set_tcp_keepalive(&keepalive)?;
-    match peer {
-        Peer::Dialed(_) => tls.connect(stream).await,
-        Peer::Accepted(_) => tls.accept(stream).await,
-    }
+    Ok(stream)
 }
 
-async fn accept(listener: TcpListener, incoming: mpsc::Sender<Incoming>) {
+/// How many accepted connections may be in their handshake. Anybody can open those, so they get only a quarter of the
+/// files that the process may have open.
+fn handshakes_max() -> usize {
+    const HANDSHAKES_MAX: u64 = 4096;
+    let files = rustix::process::getrlimit(rustix::process::Resource::Nofile).current;
+    files.map_or(HANDSHAKES_MAX, |files| (files / 4).clamp(1, HANDSHAKES_MAX)) as usize
+}
+
+/// Passes on the connections that complete their handshake. When too many have not, it closes the oldest, so that a real
+/// node still gets in among strangers who send nothing.
+async fn accept(listener: TcpListener, tls: Tls, handshakes_max: usize, incoming: mpsc::Sender<Incoming>) {
+    let mut handshakes: VecDeque<JoinHandle<()>> = VecDeque::new();
     loop {
         match listener.accept().await {
+            Ok(_) if incoming.is_closed() => return,
             Ok((stream, _)) => {
-                if incoming.send(Incoming::Accepted(stream)).await.is_err() {
-                    return;
+                if handshakes.len() >= handshakes_max {
+                    handshakes.retain(|handshake| !handshake.is_finished());
                 }
+                if handshakes.len() >= handshakes_max
+                    && let Some(oldest) = handshakes.pop_front()
+                {
+                    oldest.abort();
+                    _ = oldest.await;
+                }
+                let (tls, incoming) = (tls.clone(), incoming.clone());
+                handshakes.push_back(tokio::spawn(async move {
+                    let shake_hands = async { timeout(CONNECT_TIMEOUT, tls.accept(configured(stream)?)).await? };
+                    match shake_hands.await {
+                        Ok(stream) => _ = incoming.send(Incoming::Accepted(stream.into())).await,
+                        Err(error) => tracing::debug!(%error, "a handshake failed"),
+                    }
+                }));
             }
             Err(error) => {
                 tracing::warn!(%error, "can't accept a connection");
@@ -138,7 +160,8 @@ impl Transport for Tcp {
             return;
         }
         if let (Peer::Dialed(address), false) = (peer, self.connections.contains_key(peer)) {
-            self.open(peer.clone(), TcpStream::connect(address.to_string()));
+            let (tls, address) = (self.tls.clone(), address.to_string());
+            self.open(peer.clone(), async move { tls.connect(configured(TcpStream::connect(address).await?)?).await });
         }
         let Some(connection) = self.connections.get(peer) else { return };
         if let Err(mpsc::error::TrySendError::Full(_)) = connection.queue.try_send(message) {
@@ -161,7 +184,7 @@ impl Transport for Tcp {
         }
         loop {
             match ready!(self.incoming.poll_recv(cx)).expect("we hold a sender") {
-                Incoming::Accepted(stream) => self.open(Peer::Accepted(self.last_serial + 1), async { Ok(stream) }),
+                Incoming::Accepted(stream) => self.open(Peer::Accepted(self.last_serial + 1), async { Ok(*stream) }),
                 Incoming::Event(serial, event) => {
                     let (Event::Message(peer, _) | Event::Closed(peer)) = &event;
                     if self.connections.get(peer).is_some_and(|connection| connection.serial == serial) {
@@ -172,6 +195,31 @@ impl Transport for Tcp {
                     }
                 }
             }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::io::AsyncReadExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn strangers_stall_coordinator() {
+        let (listener, tls) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), Tls::new(&[7; 32]));
+        let (address, (to_incoming, mut incoming)) = (listener.local_addr().unwrap(), mpsc::channel(1));
+        tokio::spawn(accept(listener, tls.clone(), 2, to_incoming));
+        let mut strangers = Vec::new();
+        for _ in 0..10 {
+            strangers.push(TcpStream::connect(address).await.unwrap());
+        }
+        let _node = tls.connect(TcpStream::connect(address).await.unwrap()).await.unwrap();
+        assert!(matches!(incoming.recv().await, Some(Incoming::Accepted(_))));
+
+        // They were closed before the node got in, and so long before their time was up.
+        for stranger in &mut strangers[..9] {
+            assert_eq!(timeout(CONNECT_TIMEOUT / 2, stranger.read(&mut [0])).await.unwrap().unwrap(), 0);
         }
     }
 }

@@ -3,6 +3,8 @@
 //! Arrow's cast is used where it is known to be right, and preserves every value. Anything else is converted through
 //! text, one value at a time. That gives the same results as the text formats, and finds the row that is at fault.
 
+use std::collections::HashMap;
+
 use arrow::array::{Array, ArrayRef, AsArray, make_array, new_null_array};
 use arrow::compute::{cast, take};
 use arrow::datatypes::{
@@ -15,9 +17,9 @@ use freshet_rows::data_type;
 use freshet_scalar::{calendar, type_name};
 
 use super::malformed;
-use crate::RowError;
 use crate::builder::Builder;
 use crate::target::Target;
+use crate::{DECODED_BYTES_MAX, RowError};
 
 pub(super) fn is_readable(ty: &DataType) -> bool {
     match ty {
@@ -51,8 +53,8 @@ pub(super) fn convert(array: ArrayRef, column: usize, ty: Type, target: &mut Tar
     }
 }
 
-/// The number of bytes that the array's strings will take once each row has its own copy. In a dictionary or a view
-/// array, many rows can share one string, so this can be far more than the array's own size.
+/// The number of bytes that the array's strings and lists will take once each row has its own copy. In a dictionary or a view
+/// array, many rows can share one value, so this can be far more than the array's own size.
 pub(super) fn expansion(array: &dyn Array) -> usize {
     fn lengths(values: &dyn Array, rows: impl Iterator<Item = usize>) -> usize {
         match values.data_type() {
@@ -70,6 +72,16 @@ pub(super) fn expansion(array: &dyn Array) -> usize {
         rows.map(|row| length(array, row)).sum()
     }
     match array.as_any_dictionary_opt() {
+        Some(dictionary) if dictionary.values().data_type().is_nested() && !dictionary.values().is_empty() => {
+            let (values, mut sizes, mut total) = (dictionary.values(), HashMap::new(), 0_usize);
+            for key in dictionary.normalized_keys() {
+                total = total.saturating_add(*sizes.entry(key).or_insert_with(|| copied_bytes(&values.slice(key, 1))));
+                if total > DECODED_BYTES_MAX {
+                    break;
+                }
+            }
+            total
+        }
         Some(dictionary) if dictionary.values().is_empty() => lengths(dictionary.values(), std::iter::empty()),
         Some(dictionary) => lengths(dictionary.values(), dictionary.normalized_keys().into_iter()),
         None if matches!(array.data_type(), DataType::Utf8View | DataType::BinaryView) => {
@@ -77,6 +89,18 @@ pub(super) fn expansion(array: &dyn Array) -> usize {
         }
         None => 0,
     }
+}
+
+/// About how many bytes a copy of all the array's values takes, at any depth.
+fn copied_bytes(array: &dyn Array) -> usize {
+    const VALUE_BYTES: usize = 16;
+    let of_children = match (super::nested::items(array), array.as_struct_opt()) {
+        (Some((items, _)), _) => copied_bytes(&items),
+        (_, Some(rows)) => rows.columns().iter().map(|column| copied_bytes(column)).fold(0, usize::saturating_add),
+        _ if array.as_any_dictionary_opt().is_some() => expansion(array),
+        _ => array.to_data().get_slice_memory_size().unwrap_or(0).saturating_add(expansion(array)),
+    };
+    of_children.saturating_add(array.len().saturating_mul(VALUE_BYTES))
 }
 
 /// Expands a dictionary array, and removes a timestamp's time zone. That changes no value, since Arrow's zoned

@@ -41,7 +41,7 @@ pub(super) fn convert(array: &ArrayRef, column: usize, ty: Type, target: &mut Ta
 }
 
 /// The items of a list or the entries of a map, and where those of each row begin and end.
-fn items(array: &dyn Array) -> Option<(ArrayRef, Vec<usize>)> {
+pub(super) fn items(array: &dyn Array) -> Option<(ArrayRef, Vec<usize>)> {
     fn cut<T: ArrowNativeType>(items: &dyn Array, offsets: &[T]) -> (ArrayRef, Vec<usize>) {
         let (start, end) = (offsets[0].as_usize(), offsets[offsets.len() - 1].as_usize());
         (items.slice(start, end - start), offsets.iter().map(|offset| offset.as_usize() - start).collect())

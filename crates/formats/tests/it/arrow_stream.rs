@@ -106,3 +106,11 @@ fn arrow_bytes_poison_oid() {
     let refusal = read_as(Type::Oid, BinaryArray::from(vec![&[1, 2, 3][..]]));
     assert!(refusal.contains("these bytes are not valid as oid"), "{refusal}");
 }
+
+/// Arrow's part of that case: many rows that share one long list.
+#[test]
+fn batch_fills_memory() {
+    let list = ListArray::from_iter_primitive::<Int8Type, _, _>([Some(vec![Some(0); 100_000])]);
+    let shared = DictionaryArray::new(Int8Array::from(vec![0; 30_000]), Arc::new(list));
+    assert!(read_as(Type::Int4.array().unwrap(), shared).contains("once decoded"));
+}

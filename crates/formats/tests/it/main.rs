@@ -41,3 +41,9 @@ fn read(format: Format, ty: Type, body: impl AsRef<[u8]>) -> String {
 }
 
 const MONEY: Type = Type::Numeric { precision: 6, scale: 2 };
+
+/// Whether a batch that would take over 16 MiB says so before it takes them. Only what is announced counts here.
+fn is_refused_early(format: Format, ty: Type, body: &[u8]) -> bool {
+    let limit = |announced| if announced > 16 << 20 { Err(()) } else { Ok(()) };
+    freshet_limits::supervise(limit, || decode(format, body, &table(ty), Operation::Insert)).is_err()
+}

@@ -1,12 +1,16 @@
 use std::sync::Arc;
 
+use arrow::array::{Array, ArrayRef, Int64Array, ListBuilder, MapBuilder, RecordBatch, StringArray, StringBuilder};
 use freshet_formats::Format::Parquet;
 use freshet_plan::Type;
+use parquet::arrow::ArrowWriter;
+use parquet::basic::{Compression, Encoding};
 use parquet::data_type::{DataType, FixedLenByteArray, FixedLenByteArrayType, Int64Type, Int96, Int96Type};
+use parquet::file::properties::{WriterProperties, WriterPropertiesBuilder, WriterVersion};
 use parquet::file::writer::SerializedFileWriter;
 use parquet::schema::parser::parse_message_type;
 
-use crate::read;
+use crate::{is_refused_early, read};
 
 /// A file of one row without Arrow's schema, as Spark and DuckDB write them. `v` declares the column that has the value,
 /// which is a list's item if the `definition` level is 1.
@@ -48,4 +52,83 @@ fn parquet_interval_altered() {
     let (item, array) = ("required fixed_len_byte_array(12) element (INTERVAL);", Type::Interval.array().unwrap());
     let listed = file::<FixedLenByteArrayType>(&list_of(item), interval(), Some(1));
     assert_eq!(read(Parquet, array, listed), expected(array, "{14 months 3 days 700 hours}"));
+}
+
+/// The values as column `v`, written by Arrow without a dictionary.
+fn arrow_file(values: impl Array + 'static, encoding: Encoding, properties: WriterPropertiesBuilder) -> Vec<u8> {
+    let ids = Int64Array::from_iter_values(1..=values.len() as i64);
+    let batch = RecordBatch::try_from_iter([("v", Arc::new(values) as ArrayRef), ("id", Arc::new(ids))]).unwrap();
+    let properties = properties.set_dictionary_enabled(false).set_encoding(encoding);
+    let properties = properties.set_column_encoding("id".into(), Encoding::PLAIN).build();
+    let mut writer = ArrowWriter::try_new(Vec::new(), batch.schema(), Some(properties)).unwrap();
+    writer.write(&batch).unwrap();
+    writer.into_inner().unwrap()
+}
+
+#[test]
+fn sound_pages_pass_the_checks() {
+    let texts = || (0..700).map(|n| (n % 7 != 0).then(|| format!("{}{n}", "prefix".repeat(n % 40))));
+    let lists = || {
+        let mut lists = ListBuilder::new(StringBuilder::new());
+        lists.extend(texts().map(|text| text.map(|text| [Some(text), None])));
+        lists.finish()
+    };
+    let maps = || {
+        let mut maps = MapBuilder::new(None, StringBuilder::new(), StringBuilder::new());
+        maps.keys().append_value("key");
+        maps.values().append_value("value");
+        maps.append(true).unwrap();
+        maps.finish()
+    };
+    let read_all = |encoding, properties: WriterPropertiesBuilder| {
+        let nulls = StringArray::new_null(3);
+        [
+            read(Parquet, Type::Text, arrow_file(StringArray::from_iter(texts()), encoding, properties.clone())),
+            read(Parquet, Type::Text, arrow_file(nulls, encoding, properties.clone())),
+            read(Parquet, Type::Text.array().unwrap(), arrow_file(lists(), encoding, properties.clone())),
+            read(Parquet, Type::Jsonb, arrow_file(maps(), encoding, properties)),
+        ]
+    };
+    let plain = read_all(Encoding::PLAIN, WriterProperties::builder());
+    assert!(plain.iter().all(|rows| rows.starts_with("[1,")), "{plain:?}");
+    for version in [WriterVersion::PARQUET_1_0, WriterVersion::PARQUET_2_0] {
+        for encoding in [Encoding::DELTA_LENGTH_BYTE_ARRAY, Encoding::DELTA_BYTE_ARRAY] {
+            for compression in
+                [Compression::GZIP(Default::default()), Compression::BROTLI(Default::default()), Compression::LZ4]
+            {
+                let properties = WriterProperties::builder().set_writer_version(version).set_compression(compression);
+                assert_eq!(read_all(encoding, properties), plain, "{version:?}, {encoding}, {compression}");
+            }
+        }
+    }
+}
+
+#[test]
+fn parquet_aborts_gateway() {
+    // How a run of two lengths begins: 128 values in a block, 4 miniblocks, and the count.
+    const RUN: [u8; 4] = [0x80, 1, 4, 2];
+    for (encoding, run) in
+        [(Encoding::DELTA_LENGTH_BYTE_ARRAY, 0), (Encoding::DELTA_BYTE_ARRAY, 0), (Encoding::DELTA_BYTE_ARRAY, 1)]
+    {
+        let mut file =
+            arrow_file(StringArray::from(vec!["a long enough text"; 2]), encoding, WriterProperties::builder());
+        let count = 3 + (0..file.len()).filter(|at| file[*at..].starts_with(&RUN)).nth(run).unwrap();
+        // 2^49 values, and a first one of 0.
+        file[count..count + 9].copy_from_slice(&[0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 0x80, 1, 0]);
+        assert!(read(Parquet, Type::Text, file).contains("contradict its header"), "{encoding}");
+    }
+}
+
+/// Parquet's part of that case.
+#[test]
+fn batch_fills_memory() {
+    let long = "x".repeat(100_000);
+    let repeats = StringArray::from(vec![long.as_str(); 500]);
+    let small = arrow_file(repeats, Encoding::DELTA_BYTE_ARRAY, WriterProperties::builder());
+    assert!(is_refused_early(Parquet, Type::Text, &small));
+
+    let widest = format!("optional fixed_len_byte_array({}) v;", i32::MAX);
+    let schema = Arc::new(parse_message_type(&format!("message m {{ {widest} }}")).unwrap());
+    let empty = SerializedFileWriter::new(Vec::new(), schema, Default::default()).unwrap().into_inner().unwrap();
+    assert!(read(Parquet, Type::Bytea, empty).contains("too large"));
 }

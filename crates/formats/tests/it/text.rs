@@ -135,3 +135,10 @@ fn copy_drops_spaced_column() {
         assert_eq!(pieces[0][1].null_count(), 0, "{header:?}");
     }
 }
+
+/// The part of that case in which an array is sent as text.
+#[test]
+fn batch_fills_memory() {
+    let row = format!(r#"{{"id": 1, "v": "{{{}0}}"}}"#, "0,".repeat(500_000));
+    assert!(crate::is_refused_early(Ndjson, Type::Int4.array().unwrap(), row.as_bytes()));
+}

@@ -142,8 +142,8 @@ impl Connection {
     /// Charges the text of the prepared statements and portals to the gateway's memory budget. If it does not fit, the
     /// connection ends.
     fn account_for_statements(&mut self) -> Result<()> {
-        let portals = self.portals.values().map(|portal| portal.bytes);
-        let bytes: usize = self.prepared.values().map(Prepared::size).chain(portals).sum();
+        let portals = self.portals.iter().map(|(name, portal)| name.len() + portal.bytes);
+        let bytes: usize = self.prepared.iter().map(|(name, it)| name.len() + it.size()).chain(portals).sum();
         if let Err(error) = hold_text(&mut self.text_memory, bytes.saturating_sub(FREE_STATEMENT_BYTES)) {
             return Err(Fault::Fatal(error));
         }

@@ -7,6 +7,8 @@ use super::{Lookup, RowLayout, is_comparable, successor};
 
 /// A lookup that names more keys than this is cheaper as a scan.
 const KEYS_MAX: usize = 4096;
+/// So is one whose combinations of values take this many bytes more than the values themselves.
+const REPEATED_BYTES_MAX: usize = 1 << 20;
 
 /// The organization of a relation's rows. They are partitioned and looked up by their `key` columns, and the rows that
 /// share a key are sorted by the `sorted` columns.
@@ -72,10 +74,15 @@ impl IndexLayout {
     }
 
     /// The keys under which the lookup's rows can be. `None` if its conditions don't list the values of every key
-    /// column, or list more than `KEYS_MAX` combinations.
+    /// column, or list too many combinations or too large ones.
     pub fn keys(&self, lookup: &Lookup) -> Option<Vec<Vec<u8>>> {
         self.key.iter().try_fold(vec![Vec::new()], |keys, column| {
             let values = lookup.values(*column).filter(|values| keys.len() * values.len() <= KEYS_MAX)?;
+            let repeats =
+                |parts: &[Vec<u8>], times: usize| parts.iter().map(Vec::len).sum::<usize>() * times.saturating_sub(1);
+            if repeats(&keys, values.len()) + repeats(values, keys.len()) > REPEATED_BYTES_MAX {
+                return None;
+            }
             Some(keys.iter().flat_map(|key| values.iter().map(|value| [&key[..], value].concat())).collect())
         })
     }
@@ -107,5 +114,23 @@ impl IndexLayout {
         }
         range.columns_used += usize::from(bounds.is_some() || range.ordered_by.is_some());
         range
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::lookup::{Condition, Test};
+
+    #[test]
+    fn lookup_fills_workers() {
+        let layout =
+            IndexLayout { rows: RowLayout::new(&[Type::Text, Type::Int4]), key: vec![0, 1], sorted: Vec::new() };
+        let keys = |name_bytes: usize, numbers: u16| {
+            let values = [vec![vec![b'x'; name_bytes]], (0..numbers).map(|n| n.to_be_bytes().to_vec()).collect()];
+            let conditions = (0..).zip(values).map(|(column, values)| Condition { column, test: Test::OneOf(values) });
+            layout.keys(&Lookup { conditions: conditions.collect(), ..Lookup::default() }).map(|keys| keys.len())
+        };
+        assert_eq!([keys(100, 4096), keys(2_000_000, 1), keys(250_000, 4096)], [Some(4096), Some(1), None]);
     }
 }

@@ -34,7 +34,7 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
     total "string_to_array"(s: Text, separator: TextArray) -> TextArray = texts(split(s, separator).into_iter().map(Some));
     partial "regexp_split_to_array"(s: Text, pattern: Parsed<Posix>, flags: Word<Flags>) -> TextArray =
         texts(split_at_matches(s, pattern.with(flags)?).into_iter().map(Some));
-    partial "regexp_match"(s: Text, pattern: Parsed<Posix>, flags: Word<Flags>) -> TextArray = pattern.with(flags)?.captures(s).map(groups);
+    partial "regexp_match"(s: Text, pattern: Parsed<Posix>, flags: Word<Flags>) -> TextArray = pattern.with(flags)?.captures(s).map(groups).transpose()?;
     // The rows that `regexp_matches` returns. Each is an array, and is given here in its text form, since there are no
     // arrays of arrays.
     partial "regexp_matches rows"(s: Text, pattern: Parsed<Posix>, flags: Word<Flags>) -> TextArray = all_groups(s, &pattern, flags)?;
@@ -173,11 +173,16 @@ fn split_at_matches<'a>(s: &'a str, regex: &Regex) -> Vec<&'a str> {
 }
 
 /// What the parenthesised groups matched, or the whole match if the pattern has none.
-fn groups(found: Captures) -> Vec<u8> {
-    texts(found.iter().skip(usize::from(found.len() > 1)).map(|group| group.map(|group| group.as_str())))
+fn groups(found: Captures) -> Result<Vec<u8>> {
+    let groups = || found.iter().skip(usize::from(found.len() > 1)).map(|group| group.map(|group| group.as_str()));
+    // Groups may be nested, so each can be a copy of the whole match.
+    let bytes: usize = groups().flatten().map(str::len).sum();
+    check_growth(bytes.saturating_sub(2 * found.get_match().len()))?;
+    Ok(texts(groups()))
 }
 
 fn all_groups(s: &str, pattern: &Posix, flags: Flags) -> Result<Vec<u8>> {
     let found = matches(pattern.with(flags)?, s).take(if flags.is_global { usize::MAX } else { 1 });
-    Ok(texts(found.map(|found| Some(print(&Value::Bytes(groups(found)), Type::Array(Element::Text))))))
+    let rows = found.map(|found| Ok(Some(print(&Value::Bytes(groups(found)?), Type::Array(Element::Text)))));
+    Ok(texts(rows.collect::<Result<Vec<_>>>()?))
 }

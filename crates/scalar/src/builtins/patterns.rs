@@ -33,10 +33,37 @@ pub(super) const FUNCTIONS: &[Builtin] = builtins! {
 
 /// The largest size of one compiled regular expression. A larger one is refused.
 const REGEX_BYTES_MAX: usize = 1 << 20;
+/// Matching keeps the position of every group for every state, so the groups times the compiled size have a limit too.
+const GROUPS_TIMES_BYTES_MAX: usize = 64 << 20;
+
+/// Compiling can't be interrupted, and the `regex` crate applies its limit only after it has parsed the whole pattern and
+/// spelled out its classes. So a pattern is refused if that alone would take more than some 50 MB or a second.
+fn check_complexity(source: &str, ignore_case: bool) -> Result<()> {
+    const SOURCE_BYTES_MAX: usize = 256 * 1024;
+    /// Such as `\w`, which stands for hundreds of ranges of characters.
+    const NAMED_CLASSES_MAX: usize = 2000;
+    /// To ignore case, each character of a class is looked at, and a class can have a million.
+    const FOLDED_CLASSES_MAX: usize = 200;
+    let pairs = || source.as_bytes().windows(2);
+    let named = pairs().filter(|pair| pair[0] == b'\\' && b"dDsSwWpP".contains(&pair[1])).count();
+    let wide_ranges = pairs().filter(|pair| pair[0] == b'-' && (pair[1] == b'\\' || pair[1] >= 0xe0)).count();
+    let may_ignore_case = ignore_case || source.split("(?").skip(1).any(|rest| !rest.starts_with(':'));
+    let folded = if may_ignore_case {
+        wide_ranges + named.min(source.matches('[').count()) + source.matches("\\P").count()
+    } else {
+        0
+    };
+    let is_simple = source.len() <= SOURCE_BYTES_MAX && named <= NAMED_CLASSES_MAX && folded <= FOLDED_CLASSES_MAX;
+    Code::InvalidRegex.unless(is_simple, "regular expression is too complex")
+}
 
 fn compile(source: &str, ignore_case: bool) -> Result<Regex> {
+    check_complexity(source, ignore_case)?;
+    freshet_limits::interruption_point();
+    let groups = source.matches('(').count() - source.matches("(?:").count();
+    let bytes_max = REGEX_BYTES_MAX.min(GROUPS_TIMES_BYTES_MAX / groups.max(1));
     let mut builder = RegexBuilder::new(source);
-    builder.case_insensitive(ignore_case).dot_matches_new_line(true).size_limit(REGEX_BYTES_MAX);
+    builder.case_insensitive(ignore_case).dot_matches_new_line(true).size_limit(bytes_max);
     builder.build().map_err(|_| Code::InvalidRegex.error(format!("invalid regular expression: {}", quoted(source))))
 }
 

@@ -163,6 +163,10 @@ pub(crate) fn print_jsonb(value: Jsonb) -> String {
     // The containers around the next token, each with the number of its children that are still to come.
     let mut open: Vec<(Kind, usize)> = Vec::new();
     for token in value.tokens() {
+        // A number such as `1e999` is printed in full, so the text can be far larger than the value.
+        if out.capacity() - out.len() <= 2 * NUMBER_DIGITS_MAX as usize && out.len() > value.0.len() {
+            freshet_limits::before_allocating(out.capacity());
+        }
         if let Some((_, remaining)) = open.last_mut() {
             *remaining -= 1;
         }

@@ -82,6 +82,8 @@ trait Document<'a>: Copy {
     fn at_path(self, path: List) -> Result<Option<Self>> {
         let mut found = self;
         for step in texts_in(path) {
+            // Each step may read all the rest of the document.
+            freshet_limits::interruption_point();
             let next = match (step, found.kind()) {
                 (Some(key), Kind::Object) => found.member(&key)?,
                 (Some(index), Kind::Array) => {

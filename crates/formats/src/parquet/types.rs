@@ -82,7 +82,8 @@ fn map_leaves(fields: &Fields, mut map: impl FnMut(usize, &DataType) -> DataType
             DataType::LargeList(item) => DataType::LargeList(visit(item, map)),
             DataType::ListView(item) => DataType::ListView(visit(item, map)),
             DataType::LargeListView(item) => DataType::LargeListView(visit(item, map)),
-            DataType::FixedSizeList(item, width) => DataType::FixedSizeList(visit(item, map), *width),
+            // Each NULL list of a fixed size would take the room of all its items.
+            DataType::FixedSizeList(item, _) => DataType::List(visit(item, map)),
             DataType::Map(entries, is_sorted) => DataType::Map(visit(entries, map), *is_sorted),
             DataType::Struct(fields) => DataType::Struct(fields.iter().map(|field| visit(field, map)).collect()),
             leaf => map(leaf),

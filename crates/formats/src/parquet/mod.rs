@@ -1,0 +1,103 @@
+//! Reads a whole Parquet file. The `parquet` crate decodes it into Arrow arrays, which are then converted like those of
+//! an Arrow stream.
+//!
+//! That crate trusts the sizes that a file declares, and has no limits of its own. So we check each declaration that it
+//! allocates by: the fields of the schema and their widths here, a page's size in `stored`, and its values in `values`.
+
+mod stored;
+mod types;
+mod values;
+
+use std::panic::{AssertUnwindSafe, catch_unwind};
+
+use ::parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReader};
+use ::parquet::arrow::{ProjectionMask, parquet_to_arrow_field_levels};
+use ::parquet::errors::ParquetError;
+use arrow::datatypes::DataType;
+use bytes::Bytes;
+use freshet_rows::varint;
+
+use self::stored::{PAGE_BYTES_MAX, take_i32};
+pub use self::types::ParquetTypes;
+use self::values::{CheckedFile, value_bytes};
+use crate::RowError;
+use crate::ipc::Fields;
+use crate::target::Target;
+
+/// The most fields in a schema. This also limits how deeply a schema nests, and so how deeply the library recurses on
+/// its stack of [`STACK_BYTES`].
+const SCHEMA_FIELDS_MAX: u64 = 4096;
+const STACK_BYTES: usize = 64 * 1024 * 1024;
+/// How many rows are decoded at a time. It is small because rows are charged against the limit only after they are
+/// decoded.
+const STEP_ROWS: usize = 4096;
+/// A step has fewer rows if its values of a fixed width would take more than this.
+const STEP_BYTES_MAX: usize = 4 << 20;
+/// In Thrift's compact protocol, this starts the next field if it is a list.
+const NEXT_LIST: u8 = 0x19;
+
+fn malformed(reason: impl std::fmt::Display) -> RowError {
+    RowError::batch(format!("can't read the Parquet file: {reason}"))
+}
+
+fn too_large() -> ParquetError {
+    ParquetError::General("it is too large once decompressed; `freshet ingest` sends a file in parts".to_owned())
+}
+
+pub(crate) fn read(body: &[u8], target: &mut Target) -> Result<(), RowError> {
+    match schema_fields(body) {
+        None => return Err(malformed("it does not end in Parquet's footer")),
+        Some(fields) if fields > SCHEMA_FIELDS_MAX => return Err(malformed("its schema has too many fields")),
+        Some(_) => {}
+    }
+    // The library checks some of its input with assertions, so a malformed file can cause a panic. The caller discards
+    // `target` after any error.
+    let read = || stacker::grow(STACK_BYTES, || read_rows(Bytes::copy_from_slice(body), target));
+    catch_unwind(AssertUnwindSafe(read)).unwrap_or_else(|_| Err(malformed("its pages contradict its footer")))
+}
+
+fn read_rows(file: Bytes, target: &mut Target) -> Result<(), RowError> {
+    // Keep the Arrow schema that many files have in their footer, because nothing else gives a duration's unit.
+    let loaded = ArrowReaderMetadata::load(&file, ArrowReaderOptions::new()).map_err(malformed)?;
+    let types = ParquetTypes::new(&loaded, as_view).map_err(malformed)?;
+    let fields = Fields::new(types.metadata.schema(), target)?;
+    let schema = types.metadata.parquet_schema();
+    let projection = ProjectionMask::roots(schema, fields.positions.iter().copied());
+    let read_leaves = (0..schema.num_columns()).filter(|leaf| projection.leaf_included(*leaf));
+    let row_bytes: usize = read_leaves.map(|leaf| value_bytes(&schema.column(leaf))).sum();
+    if row_bytes > PAGE_BYTES_MAX {
+        return Err(malformed(too_large()));
+    }
+    freshet_limits::before_allocating(row_bytes);
+    let step_rows = (STEP_BYTES_MAX / row_bytes.max(1)).clamp(1, STEP_ROWS);
+    let levels = parquet_to_arrow_field_levels(schema, projection, Some(types.metadata.schema().fields()));
+    let file = CheckedFile::new(file, types.metadata.metadata().clone());
+    let reader = ParquetRecordBatchReader::try_new_with_row_groups(&levels.map_err(malformed)?, &file, step_rows, None);
+    for batch in reader.map_err(malformed)? {
+        let batch = batch.and_then(|batch| types.finish(batch, fields.positions.iter().copied())).map_err(malformed)?;
+        target.reserve_rows(batch.num_rows())?;
+        fields.append(&batch, target)?;
+    }
+    Ok(())
+}
+
+/// The type to read a column as. Strings are read as view arrays, so that a string which many rows share is not copied
+/// until the copies have been charged against the limit.
+fn as_view(ty: &DataType) -> &DataType {
+    match ty {
+        DataType::Dictionary(_, values) => as_view(values),
+        DataType::Utf8 | DataType::LargeUtf8 => &DataType::Utf8View,
+        DataType::Binary | DataType::LargeBinary => &DataType::BinaryView,
+        other => other,
+    }
+}
+
+/// The number of fields in the file's schema. It is read from the footer, which begins with a version and then the list
+/// of those fields.
+fn schema_fields(file: &[u8]) -> Option<u64> {
+    let (rest, length) = file.strip_suffix(b"PAR1")?.split_last_chunk()?;
+    let mut footer = rest.get(rest.len().checked_sub(u32::from_le_bytes(*length) as usize)?..)?;
+    take_i32(&mut footer)?;
+    let (head, mut rest) = footer.strip_prefix(&[NEXT_LIST])?.split_first()?;
+    if head >> 4 == 0xf { varint::take(&mut rest) } else { Some((head >> 4).into()) }
+}
