@@ -8,4 +8,4 @@
 
 **Tests.** `light_query_fills_memory` in `crates/live/src/query.rs`.
 
-**Cost.** A live query with over 400 nodes runs on the threads for heavy work.
+**Cost.** A live query with over some 250 nodes, or 8 KiB of constants, runs on the threads for heavy work.

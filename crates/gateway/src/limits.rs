@@ -22,7 +22,7 @@ pub(crate) struct Memory {
     pub delivery: Budget,
     /// What planning and running statements allocates, and results that have yet to be read.
     pub statements: Budget,
-    /// SQL that waits to be run, prepared statements, and long heads of requests.
+    /// SQL that waits to be run, prepared statements, large plans of live queries, and long heads of requests.
     pub text: Budget,
 }
 

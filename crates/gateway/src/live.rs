@@ -3,7 +3,8 @@
 use std::fmt;
 use std::sync::Arc;
 
-use freshet_delivery::{Definition, Interest, LivePlan, Planner, Refusal, Subscription, Version};
+use freshet_delivery::{Definition, Interest, LivePlan, PLAN_BYTES_FREE, Planner, Refusal, Subscription, Version};
+use freshet_limits::{Budget, Exhausted};
 use freshet_live::Query;
 use freshet_plan::{Catalog, Op, Plan, Relation};
 use freshet_protocol::ViewId;
@@ -98,14 +99,16 @@ impl Planner for Subscriber {
             if filtered.is_empty() && self.queries.is_empty() {
                 return Ok(Ok(Vec::new()));
             }
-            let (grant, queries) = (self.grant.clone(), self.queries.clone());
+            let (grant, queries, budget) = (self.grant.clone(), self.queries.clone(), self.gateway.memory.text.clone());
             // All who share a token may come at once, when their gateway has died. They wait rather than being refused.
             let running = self.gateway.start_statement_in_turn(&self.grant).await;
             let plan_all = move || {
                 let (catalog, mut plans) = (&version.catalog, Vec::new());
                 for (name, id) in filtered {
                     plans.extend(
-                        whole_view(catalog, id).map(|select| compile(&grant, catalog, name, select)).transpose()?,
+                        whole_view(catalog, id)
+                            .map(|select| compile(&grant, &budget, catalog, name, select))
+                            .transpose()?,
                     );
                 }
                 for LiveSql { name, sql, parameters } in queries.iter() {
@@ -122,7 +125,7 @@ impl Planner for Subscriber {
                         }
                     };
                     grant.may_read(catalog.describe(select.source.into()).0)?;
-                    plans.push(compile(&grant, catalog, name.clone(), select)?);
+                    plans.push(compile(&grant, &budget, catalog, name.clone(), select)?);
                 }
                 Ok(Ok(plans))
             };
@@ -150,9 +153,19 @@ fn whole_view(catalog: &Catalog, id: ViewId) -> Option<LiveSelect> {
     Some(LiveSelect { plan, source: Source::View(id), columns: view.columns.clone(), key, relations })
 }
 
-fn compile(grant: &Grant, catalog: &Catalog, name: String, select: LiveSelect) -> Result<LivePlan> {
+fn compile(grant: &Grant, budget: &Budget, catalog: &Catalog, name: String, select: LiveSelect) -> Result<LivePlan> {
     let LiveSelect { plan, source, columns, key, relations } = select;
     let row_filter = grant.row_filter(catalog, source);
     let query = Query::new(&plan, source, catalog.describe(source.into()).1, row_filter.as_ref());
-    Ok(LivePlan { definition: Definition { name, columns, key, plan, source, row_filter }, query, relations })
+    let mut memory = budget.claim();
+    memory.resize(query.bytes.saturating_sub(PLAN_BYTES_FREE)).map_err(|why| match why {
+        Exhausted::ForNow => Error::overloaded("the plans of other live queries hold this gateway's memory"),
+        Exhausted::ForGood => Error::new(Kind::Invalid, "query_too_costly", "the live query's plan is too large"),
+    })?;
+    Ok(LivePlan {
+        memory: Some(memory),
+        definition: Definition { name, columns, key, plan, source, row_filter },
+        query,
+        relations,
+    })
 }

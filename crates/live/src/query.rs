@@ -1,6 +1,7 @@
 //! Splits a plan into a lookup and the rest.
 
 use std::borrow::Cow;
+use std::hash::{Hash, Hasher};
 
 use freshet_plan::{Column, Counting, Expr, ExprKind, Function, Op, Plan, TopN, Type, Value};
 use freshet_protocol::results::Source;
@@ -15,9 +16,11 @@ use crate::stage::Stage;
 /// An expression with more nodes than this is not light.
 const LIGHT_NODES_MAX: usize = 100;
 
-/// Nor is a query whose steps have more than this together, counting a node for every 16 bytes of a constant. Each of them
-/// may be copied into every row.
-const LIGHT_QUERY_NODES_MAX: usize = 400;
+/// Nor is a query whose steps are larger than this together, by [`size_of_parts`]. Each of their constants may be copied
+/// into every row.
+const LIGHT_STEPS_BYTES_MAX: usize = 8 * 1024;
+/// A plan, and the programs and names that are made from it, take about so many times its [`size_of_parts`].
+const PLAN_COPIES: usize = 8;
 
 /// A plan that reads one view or keyed table, ready to be evaluated.
 pub struct Query {
@@ -29,6 +32,8 @@ pub struct Query {
     pub is_light: bool,
     /// It reads `now()`, so it may change in any epoch.
     pub follows_time: bool,
+    /// About how much memory it and its plan hold.
+    pub bytes: usize,
     /// What the lookup's rows pass first: the rest of the row filter, and then the plan's first stateless steps.
     pub(crate) first_stages: Vec<Stage>,
     pub(crate) body: Body,
@@ -103,7 +108,7 @@ impl Query {
             names: columns.iter().map(|column| column.name.clone()).collect(),
             origins: (0..columns.len()).map(Some).collect(),
             is_light: true,
-            nodes: 0,
+            steps_bytes: 0,
             can_fail: false,
         };
         if let Some(rest) = row_filter.and_then(|it| conditions::split(&fold(it.clone()), &mut builder.conditions)) {
@@ -123,9 +128,9 @@ impl Query {
                 let paging = Paging::new(top, &below.types, &builder.names);
                 lookup.order = builder.window_order(top, &below.types);
                 lookup.limit = (!lookup.order.is_empty()).then(|| paging.window_rows());
-                builder.nodes += top.order.iter().map(|key| weight(&key.expr)).sum::<usize>();
+                builder.steps_bytes += size_of_parts(&top.order);
                 builder.is_light &=
-                    top.order.iter().all(|key| is_light(&key.expr)) && builder.nodes <= LIGHT_QUERY_NODES_MAX;
+                    top.order.iter().all(|key| is_light(&key.expr)) && builder.steps_bytes <= LIGHT_STEPS_BYTES_MAX;
                 let bound_codec = Codec::new(layout.sort_fields(&lookup.order));
                 (first_stages, Body::Page { paging, last_stages: builder.add(&last_steps, source), bound_codec })
             }
@@ -136,7 +141,16 @@ impl Query {
             }
         };
         lookup.conditions = builder.conditions;
-        Query { layout, lookup, is_light: builder.is_light, follows_time: follows_time(plan), first_stages, body }
+        let bytes = PLAN_COPIES * size_of_parts(&(plan, row_filter));
+        Query {
+            layout,
+            lookup,
+            bytes,
+            is_light: builder.is_light,
+            follows_time: follows_time(plan),
+            first_stages,
+            body,
+        }
     }
 
     /// Whether its conditions alone say that it needs no rows.
@@ -185,8 +199,8 @@ struct Builder {
     /// For each of them, the source's column that has the same bytes.
     origins: Vec<Option<usize>>,
     is_light: bool,
-    /// Of the steps so far, as [`LIGHT_QUERY_NODES_MAX`] counts them.
-    nodes: usize,
+    /// Of the steps so far, by [`size_of_parts`].
+    steps_bytes: usize,
     /// A step so far may fail on some row.
     can_fail: bool,
 }
@@ -216,8 +230,8 @@ impl Builder {
                 }
                 other => unreachable!("{other:?} is not a stateless step"),
             };
-            self.nodes += exprs.iter().map(weight).sum::<usize>();
-            self.is_light &= exprs.iter().all(is_light) && self.nodes <= LIGHT_QUERY_NODES_MAX;
+            self.steps_bytes += size_of_parts(&exprs);
+            self.is_light &= exprs.iter().all(is_light) && self.steps_bytes <= LIGHT_STEPS_BYTES_MAX;
             self.can_fail |= exprs.iter().any(can_fail);
         }
         std::mem::take(&mut self.stages)
@@ -259,13 +273,22 @@ fn is_light(expr: &Expr) -> bool {
     visit(expr, &mut 0)
 }
 
-fn weight(expr: &Expr) -> usize {
-    1 + match &expr.kind {
-        ExprKind::Literal(Value::Text(text)) => text.len() / 16,
-        ExprKind::Literal(Value::Bytes(bytes)) => bytes.len() / 16,
-        ExprKind::Call(_, args) => args.iter().map(weight).sum(),
-        ExprKind::Literal(_) | ExprKind::Column(_) => 0,
+/// The bytes of all that a plan or an expression is made of: about 32 for a node, and a constant's own. They are counted as
+/// they would be hashed, which reaches every part.
+fn size_of_parts(whole: &impl Hash) -> usize {
+    struct Counter(usize);
+    impl Hasher for Counter {
+        fn write(&mut self, bytes: &[u8]) {
+            self.0 += bytes.len();
+        }
+
+        fn finish(&self) -> u64 {
+            self.0 as u64
+        }
     }
+    let mut counter = Counter(0);
+    whole.hash(&mut counter);
+    counter.0
 }
 
 fn follows_time(plan: &Plan) -> bool {

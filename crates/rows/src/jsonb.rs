@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | null, false, true | nothing |
 //! | string | its UTF-8, then a zero, which no string may contain |
-//! | number | its sign; its exponent in two bytes, its significant digits and a zero, all inverted if it is negative; its places in two bytes |
+//! | number | its sign; its exponent in two bytes, its significant digits and a zero, all inverted if it is negative; its places in two bytes; padding, if it prints as very many zeros |
 //! | array | its length, then its elements |
 //! | object | its length, then each key (a string) and its value, with shorter keys first |
 //!
@@ -73,15 +73,32 @@ impl<'a> Jsonb<'a> {
 
     /// The length in bytes of a scalar, or of a container's header, which ends where its first child begins.
     fn head_len(self) -> usize {
-        let end =
-            |from: usize, byte: u8| from + self.0[from..].iter().position(|it| *it == byte).expect("a whole value") + 1;
         match self.kind() {
             Kind::Null | Kind::False | Kind::True => 1,
-            Kind::String => end(1, 0),
-            Kind::Number => end(4, if self.0[1] == NEGATIVE { 0xff } else { 0 }) + 2,
+            Kind::String => self.position(1, 0) + 1,
+            Kind::Number => {
+                let (exponent, digits_end, places) = self.number_parts();
+                digits_end + 3 + padding_len(exponent, places)
+            }
             Kind::Array | Kind::Object if self.0[1] == LONG_LENGTH => 6,
             Kind::Array | Kind::Object => 2,
         }
+    }
+
+    fn position(self, from: usize, byte: u8) -> usize {
+        from + self.0[from..].iter().position(|it| *it == byte).expect("a whole value")
+    }
+
+    /// What a number's exponent and digits are inverted with.
+    fn mask(self) -> u8 {
+        if self.0[1] == NEGATIVE { 0xff } else { 0 }
+    }
+
+    /// A number's exponent, the position at which its digits end, and its places.
+    fn number_parts(self) -> (i16, usize, u16) {
+        let (mask, digits_end) = (self.mask(), self.position(4, self.mask()));
+        let exponent = i32::from(u16::from_be_bytes([self.0[2] ^ mask, self.0[3] ^ mask])) - EXPONENT_BIAS;
+        (exponent as i16, digits_end, u16::from_be_bytes([self.0[digits_end + 1], self.0[digits_end + 2]]))
     }
 
     /// The scalars and the containers' headers in this value, in the order in which they would be printed.
@@ -119,30 +136,43 @@ impl<'a> Jsonb<'a> {
 
     /// `None` unless it is a number.
     pub fn as_number(self) -> Option<Number> {
-        let (Kind::Number, &[_, sign, high, low, ref digits @ .., _, places_high, places_low]) = (self.kind(), self.0)
-        else {
-            return None;
-        };
-        let mask = if sign == NEGATIVE { 0xff } else { 0 };
-        Some(Number {
-            is_negative: sign == NEGATIVE,
-            digits: digits.iter().map(|digit| digit ^ mask).collect(),
-            exponent: (i32::from(u16::from_be_bytes([high ^ mask, low ^ mask])) - EXPONENT_BIAS) as i16,
-            places: u16::from_be_bytes([places_high, places_low]),
+        (self.kind() == Kind::Number).then(|| {
+            let (exponent, digits_end, places) = self.number_parts();
+            let digits = self.0[4..digits_end].iter().map(|digit| digit ^ self.mask()).collect();
+            Number { is_negative: self.0[1] == NEGATIVE, digits, exponent, places }
         })
     }
 
     /// The same value without trailing zeros in its numbers' fractions, so that equal values have equal bytes.
     pub fn canonical(self) -> Cow<'a, [u8]> {
-        let (mut canonical, mut end) = (Cow::Borrowed(self.0), 0);
+        let has_places = |token: &Jsonb| token.kind() == Kind::Number && token.number_parts().2 > 0;
+        if !self.tokens().any(|token| has_places(&token)) {
+            return self.0.into();
+        }
+        let mut canonical = Vec::with_capacity(self.0.len());
         for token in self.tokens() {
-            end += token.0.len();
-            if token.kind() == Kind::Number && !token.0.ends_with(&[0, 0]) {
-                canonical.to_mut()[end - 2..end].fill(0);
+            if has_places(&token) {
+                let (exponent, digits_end, _) = token.number_parts();
+                canonical.extend_from_slice(&token.0[..=digits_end]);
+                put_places(&mut canonical, exponent, 0);
+            } else {
+                canonical.extend_from_slice(token.0);
             }
         }
-        canonical
+        canonical.into()
     }
+}
+
+/// A number such as `1e999` is printed in full. Its padding keeps any value's text within about eight times its bytes, by
+/// which all memory is budgeted.
+fn padding_len(exponent: i16, places: u16) -> usize {
+    const UNPADDED_DIGITS_MAX: usize = 48;
+    (usize::from(exponent.unsigned_abs()) + usize::from(places)).saturating_sub(UNPADDED_DIGITS_MAX) / 8
+}
+
+fn put_places(out: &mut Vec<u8>, exponent: i16, places: u16) {
+    out.extend(places.to_be_bytes());
+    out.resize(out.len() + padding_len(exponent, places), 0);
 }
 
 /// Appends a string, which must have no zero byte.
@@ -161,9 +191,9 @@ pub fn put_number(out: &mut Vec<u8>, number: &Number) {
         Number { exponent, .. } => (POSITIVE, 0, *exponent),
     };
     out.extend([Kind::Number as u8, sign]);
-    let exponent = ((i32::from(exponent) + EXPONENT_BIAS) as u16).to_be_bytes();
-    out.extend(exponent.iter().chain(&number.digits).chain(&[0]).map(|byte| byte ^ mask));
-    out.extend(number.places.to_be_bytes());
+    let biased = ((i32::from(exponent) + EXPONENT_BIAS) as u16).to_be_bytes();
+    out.extend(biased.iter().chain(&number.digits).chain(&[0]).map(|byte| byte ^ mask));
+    put_places(out, exponent, number.places);
 }
 
 /// Appends the head of an array or an object. Its children must follow.

@@ -19,9 +19,9 @@ use freshet_uplink::Unread;
 use futures::future::Either;
 use tokio::time::Instant;
 
-use super::LiveQuery;
 use super::arrangements::SharedArrangement;
 use super::memory::{BLAMELESS_BYTES_MAX, QueryMemory, RETRY_PAUSE, ROOM_WAIT_MAX};
+use super::{LiveQuery, PLAN_BYTES_FREE};
 use crate::compute;
 use crate::ring::{Coverage, Run};
 
@@ -38,7 +38,7 @@ const CHANGE_OVERHEAD_BYTES: usize = 4;
 const STEP_TIME_MAX: Duration = Duration::from_secs(10);
 /// A query may use half of a thread. It is ended when it has used this much more than that.
 const TIME_DEBT_MAX: Duration = Duration::from_secs(10);
-/// What a query holds beside its rows: its plan, its programs and its channel.
+/// The least that a query holds beside its rows: its plan, its programs and its channel.
 const QUERY_BYTES: usize = 4096;
 /// When a window is too short as soon as it is loaded, the next is this many times as long.
 const WINDOW_GROWTH: u64 = 4;
@@ -216,7 +216,7 @@ impl Instance {
 
     /// Takes in an evaluator that has changed.
     async fn put_back(&mut self, live: &LiveQuery, mut evaluator: Box<Evaluator>) -> Result<(), Halt> {
-        let bytes = QUERY_BYTES + evaluator.bytes();
+        let bytes = live.query.bytes.clamp(QUERY_BYTES, PLAN_BYTES_FREE) + evaluator.bytes();
         self.memory.resize(bytes, ROOM_WAIT_MAX).await.map_err(|_| live.out_of_memory())?;
         if evaluator.bound().is_some() != self.probe.has_bound() {
             self.probe = Probe::new(&live.query.lookup, evaluator.bound().is_some()).into();

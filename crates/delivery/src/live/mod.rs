@@ -21,6 +21,7 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use freshet_limits::Budget;
+use freshet_limits::Claim;
 use freshet_live::Query;
 use freshet_plan::{Column, Expr, Plan, Relation};
 use freshet_protocol::results::{Failure, Source};
@@ -46,6 +47,9 @@ const LINGER: Duration = Duration::from_secs(10);
 /// For work that is not light. It leaves the other cores to those who write to subscribers.
 const HEAVY_THREADS: usize = 4;
 
+/// A live query claims the memory of its plan with that of its rows, up to this size.
+pub const PLAN_BYTES_FREE: usize = 16 * 1024;
+
 /// Plans one subscriber's live queries. Delivery knows neither SQL nor who may see what.
 pub trait Planner: Debug + Send + Sync {
     /// Whether policies apply to her. They do not to an administrator.
@@ -67,6 +71,8 @@ pub struct LivePlan {
     pub query: Query,
     /// All that it depends on, beginning with the relation that it names.
     pub relations: Vec<Relation>,
+    /// What has been claimed for the plan, beyond the [`PLAN_BYTES_FREE`] that are claimed when it starts.
+    pub memory: Option<Claim>,
 }
 
 /// All that decides what a live query's subscribers are sent. Those with equal definitions share everything.
@@ -128,6 +134,7 @@ pub(crate) struct LiveQuery {
     shared: Arc<Shared>,
     identity: Identity,
     query: Arc<Query>,
+    _plan_memory: Option<Claim>,
     source: Arc<Channel>,
     /// Its ring has the result's changes up to the instance's epoch. It is empty at epoch 0 until the query has started.
     pub output: Arc<Channel>,
@@ -179,8 +186,15 @@ impl LiveQuery {
         let (shape, route) = (Shape::new(name, columns, key.clone()), source.state().route.clone());
         let output = Channel::new(source.id, source.created, shape, route, shared.nothing, &shared.memory).into();
         let (query, source, slot) = (plan.query.into(), source.clone(), Slot::Unstarted.into());
-        let created =
-            Arc::new(LiveQuery { shared: shared.clone(), identity: identity.clone(), query, source, output, slot });
+        let created = Arc::new(LiveQuery {
+            shared: shared.clone(),
+            identity: identity.clone(),
+            query,
+            _plan_memory: plan.memory,
+            source,
+            output,
+            slot,
+        });
         lock(&shared.live.by_identity).insert(identity, Arc::downgrade(&created));
         created
     }

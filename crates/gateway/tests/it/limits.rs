@@ -169,3 +169,17 @@ async fn an_unknown_name_is_refused_with_the_nearest_known_one() {
     }
     assert_eq!(answer(post("/v1/tables/t/rows", r#"{"extra": 1, "port": 1}"#)).await.0, 200);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn idle_readers_fill_memory() {
+    let mut cluster = Cluster::start("CREATE TABLE t (id INT PRIMARY KEY)").await;
+    let small = cluster.add_gateway(|options| options.memory_bytes = freshet_gateway::MEMORY_BYTES_MIN).await;
+    let (mut open, mut statuses) = (Vec::new(), Vec::new());
+    for query in 10..20 {
+        let columns: Vec<String> = (0..200).map(|column| format!("repeat('{query}',1000)c{column}")).collect();
+        let request = format!("GET /v1/subscribe?query.q=SELECT+{}+FROM+t", columns.join(","));
+        open.push(unread(&cluster, small, &request, "", "").await);
+        statuses.push(status(open.last_mut().unwrap()).await);
+    }
+    assert_eq!((statuses[0], statuses[9]), (200, 429), "{statuses:?}");
+}

@@ -76,6 +76,7 @@ impl<'a> JsonText<'a> {
     /// Appends the value's `jsonb` encoding to `out`.
     fn encode(self, depth: usize, out: &mut Vec<u8>) -> Result<()> {
         Code::LimitExceeded.unless(depth <= DEPTH_MAX, "jsonb can be nested 100 levels deep")?;
+        announce_growth(out.len(), out.capacity());
         match self.kind() {
             Kind::String => jsonb::put_string(out, &self.unquoted()?),
             Kind::Number => jsonb::put_number(out, &number(self.0)?),
@@ -98,6 +99,16 @@ impl<'a> JsonText<'a> {
             constant => out.push(constant as u8),
         }
         Ok(())
+    }
+}
+
+/// To be called before each value is added to a buffer. Numbers such as `1e999` make it far larger than their source, so
+/// it announces when a large one is about to double.
+#[inline]
+fn announce_growth(len: usize, capacity: usize) {
+    const UNANNOUNCED_BYTES_MAX: usize = 1 << 20;
+    if len > UNANNOUNCED_BYTES_MAX && capacity - len <= 2 * NUMBER_DIGITS_MAX as usize {
+        freshet_limits::before_allocating(capacity);
     }
 }
 
@@ -163,10 +174,7 @@ pub(crate) fn print_jsonb(value: Jsonb) -> String {
     // The containers around the next token, each with the number of its children that are still to come.
     let mut open: Vec<(Kind, usize)> = Vec::new();
     for token in value.tokens() {
-        // A number such as `1e999` is printed in full, so the text can be far larger than the value.
-        if out.capacity() - out.len() <= 2 * NUMBER_DIGITS_MAX as usize && out.len() > value.0.len() {
-            freshet_limits::before_allocating(out.capacity());
-        }
+        announce_growth(out.len(), out.capacity());
         if let Some((_, remaining)) = open.last_mut() {
             *remaining -= 1;
         }
@@ -214,5 +222,22 @@ pub(crate) fn to_json(value: &Value, ty: Type, zone: &Zone) -> String {
             format!("\"{text}{}\"", if has_only_hours { ":00" } else { "" })
         }
         _ => quote(&text()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stored_row_fills_memory() {
+        for number in ["1e999", "-1e-999", "0e-999", &format!("1.{}", "0".repeat(999))] {
+            let stored = jsonb(&format!("[{number}, {number}, 7]")).unwrap();
+            let printed = print_jsonb(Jsonb(&stored));
+            assert!(printed.len() > 2000 && printed.len() < 8 * stored.len(), "{number}: {} bytes", stored.len());
+            assert!(printed.ends_with(", 7]") && jsonb(&printed).unwrap() == stored);
+        }
+        let long = jsonb(&format!("1.{}", "0".repeat(999))).unwrap();
+        assert_eq!(Jsonb(&long).canonical(), jsonb("1").unwrap());
     }
 }
