@@ -24,11 +24,11 @@ def load(cluster, events):
     """Sends each table in batches of 5,000 rows, the small tables first."""
     data = cluster.folder / "data"
     courier("generate.py", "--seed=11743", f"--events={events}", f"--out={data}")
-    for file in sorted(data.glob("*.parquet"), key=lambda file: file.stat().st_size):
+    for file in sorted(data.glob("data/*/*.parquet"), key=lambda file: file.stat().st_size):
         rows = pyarrow.parquet.read_table(file).drop_columns("_seq")
         for first in range(0, len(rows), 5000):
             pyarrow.parquet.write_table(rows.slice(first, 5000), body := io.BytesIO())
-            path = f"/v1/tables/{file.stem}/rows"
+            path = f"/v1/tables/{file.parent.name}/rows"
             assert until(lambda: cluster.ask("POST", path, body.getvalue(), "application/vnd.apache.parquet")[0] == 200, 60)
 
 
