@@ -17,5 +17,6 @@ a view, and the watchdog could take a long review for a stuck view. And a proces
 
 **Test.** `courier::replan_wedges` in `dataflow` carries all 1,200 views through a replan of over 5,000 operators, and edits every dimension row inside the backfill. The processor is
 simulated: each interruption point counts as 200 µs, and a review as that much for each site. It checks the share of the reviews, that nothing is stopped, and every view's rows.
+The two cases no longer came to a replan, so they now edit dimensions until one begins, and fail if none does.
 
 **Cost.** Each thread keeps a list of views for each operator that has several readers.

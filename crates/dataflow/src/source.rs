@@ -86,7 +86,9 @@ impl Run<'_> {
             let bytes = Batch::inserts(columns.clone(), reading.input.slice.rows as usize).bytes();
             // Each batch is credited with its rows when its turn comes.
             run.probe.credit.read(0, bytes);
-            if !reading.live {
+            if reading.live {
+                run.probe.credit.count_slice();
+            } else {
                 run.probe.credit.backfill(reading.input.slice.rows as usize);
             }
             Ok(columns)

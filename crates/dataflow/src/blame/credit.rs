@@ -39,10 +39,11 @@ const NANOS_PER_BLOCK_BYTE: u64 = 10;
 const MEMORY_PER_ROW: u64 = 1024;
 const COPIES_MAX: u64 = 8;
 
-/// A view whose rows have cost more than they earn may go on costing up to so many times that, for up to so many times the
-/// limit. It covers the fewest rows that admission and the dealing of input will give to one lane.
-const COSTLY_FACTOR_MAX: f64 = 20.0;
-const COSTLY_LIMITS_MAX: u32 = 4;
+/// A view whose rows have cost more than they earn may go on costing up to so many times that, which is 50 ms a row.
+const COSTLY_FACTOR_MAX: f64 = 500.0;
+/// In all it may take the limit once for each slice of input, since it is not its doing that they came in one epoch. And it
+/// may always take the limit so many times.
+const COSTLY_LIMITS_MIN: u64 = 4;
 
 /// Views that have taken long in an epoch and have finished it. If they take longer still only because they get more rows,
 /// that is overload.
@@ -60,7 +61,8 @@ impl CostlyViews {
     /// The CPU time that they may take in an epoch with this credit, which is twice as much for each row as before.
     pub fn cpu_allowance(&self, limit: Duration, credit: &Credit) -> Duration {
         let nanos = credit.earned.load(Relaxed) as f64 * (2.0 * self.factor).min(COSTLY_FACTOR_MAX);
-        Duration::from_nanos(nanos as u64).min(limit.saturating_mul(COSTLY_LIMITS_MAX))
+        let limits = credit.slices.load(Relaxed).max(COSTLY_LIMITS_MIN) as u32;
+        Duration::from_nanos(nanos as u64).min(limit.saturating_mul(limits))
     }
 }
 
@@ -82,6 +84,8 @@ pub struct Credit {
     /// Time that is allowed to the operator that is receiving, but not to its readers.
     advanced: AtomicU64,
     bytes: AtomicU64,
+    /// How many slices of new input have been read.
+    slices: AtomicU64,
 }
 
 fn add(counter: &AtomicU64, amount: u64) {
@@ -100,10 +104,19 @@ impl Credit {
         }
     }
 
-    fn counters(&self) -> [&AtomicU64; 8] {
-        let Credit { earned, earned_by_replay, earned_by_cheap_replay, spent, unspent, granted, advanced, bytes } =
-            self;
-        [earned, earned_by_replay, earned_by_cheap_replay, spent, unspent, granted, advanced, bytes]
+    fn counters(&self) -> [&AtomicU64; 9] {
+        let Credit {
+            earned,
+            earned_by_replay,
+            earned_by_cheap_replay,
+            spent,
+            unspent,
+            granted,
+            advanced,
+            bytes,
+            slices,
+        } = self;
+        [earned, earned_by_replay, earned_by_cheap_replay, spent, unspent, granted, advanced, bytes, slices]
     }
 
     /// The CPU time that a view may take in the epoch.
@@ -175,6 +188,11 @@ impl Credit {
         let covered = nanos.min(unspent);
         add(&self.spent, covered);
         self.unspent.store((unspent - covered).min(UNSPENT_NANOS_MAX), Relaxed);
+    }
+
+    /// A slice of the epoch's own input is being read.
+    pub fn count_slice(&self) {
+        add(&self.slices, 1);
     }
 
     /// So many rows are being read for a backfill. They earn this beside what [`Credit::read`] gives them, since the first

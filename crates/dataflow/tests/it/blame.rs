@@ -211,3 +211,26 @@ fn replay_holds_up_all() {
         assert!(!is_stopped(costly, "WITH (retention = '1 hour')", filter), "a view has lost what it covered");
     }
 }
+
+/// Each batch by itself is well within the limit, and the view has shown what a row costs.
+#[test]
+fn flood_stops_view() {
+    let mut local = Local::supervised(1, 0, LIMIT, Duration::from_millis(2));
+    local.define(
+        "CREATE TABLE t (n INT);
+         CREATE MATERIALIZED VIEW costly AS SELECT max(m # n) FROM t, generate_series(1, n) m",
+    );
+    local.settle();
+    let batch = [[4096]; 60];
+    local.insert("t", &batch);
+    local.seal();
+    (0..30).for_each(|_| local.insert("t", &batch));
+    local.seal();
+    assert_eq!(local.select("costly").unwrap(), [[8191]]);
+    assert!(local.simulated_cpu_time().0 > 6 * LIMIT);
+
+    // A row that costs far more than the others is still found.
+    local.insert("t", &[[1_000_000]]);
+    local.seal();
+    assert!(is_too_slow(&mut local, "costly"));
+}
