@@ -19,6 +19,9 @@ use super::records::Record;
 const ANSWER_WAIT_MAX: Duration = Duration::from_secs(5);
 /// About what the client allocates for each record that it holds, beside the record's bytes.
 const RECORD_OVERHEAD_BYTES: usize = 256;
+/// How much larger a fetch may become when the client decompresses it. The client does that at once, whatever it holds
+/// already, so fetches must be small. A broker sends a larger batch of records all the same.
+const FETCH_EXPANSION: usize = 64;
 
 const SETTINGS: &[(&str, &str)] = &[
     // The client insists on a group, although it only ever assigns itself partitions.
@@ -28,10 +31,6 @@ const SETTINGS: &[(&str, &str)] = &[
     ("auto.offset.reset", "error"),
     ("enable.partition.eof", "true"),
     ("check.crcs", "true"),
-    // The client decompresses a whole fetch at once, whatever it holds already, so fetches must be small. A broker sends
-    // a larger batch of records all the same. The second setting limits requests, and may not exceed the first.
-    ("fetch.max.bytes", "262144"),
-    ("message.max.bytes", "262144"),
     ("fetch.queue.backoff.ms", "10"),
     ("fetch.wait.max.ms", "100"),
     ("reconnect.backoff.max.ms", "2000"),
@@ -90,6 +89,10 @@ impl Broker {
         }
         config.set("queued.max.messages.kbytes", (ahead_bytes / 1024).to_string());
         config.set("queued.min.messages", (ahead_bytes / RECORD_OVERHEAD_BYTES).to_string());
+        // The second setting limits only requests, but may not exceed the first.
+        for setting in ["fetch.max.bytes", "message.max.bytes"] {
+            config.set(setting, (ahead_bytes / FETCH_EXPANSION).to_string());
+        }
         if config.get("ssl.ca.pem").is_none() {
             // OpenSSL is built in, so it does not know where this machine keeps its certificates.
             config.set("ssl.ca.location", "probe");
