@@ -78,7 +78,7 @@ async fn follow(
     let (ledger, mut is_vacant) = match &mut memory.ledger {
         Some(ledger) => (ledger, false),
         unknown @ None => {
-            let ledger = unknown.insert(log.load().await?);
+            let ledger = unknown.insert(log.load_to_continue().await?);
             let is_vacant = ledger.next_entry == 0 || ledger.leader == config.name;
             (ledger, is_vacant)
         }

@@ -17,6 +17,7 @@ mod pool;
 #[cfg(test)]
 mod tests;
 
+use freshet_protocol::Kind;
 use freshet_store::{Store, StoreError};
 use futures::{StreamExt, join, stream};
 
@@ -148,6 +149,20 @@ impl Log {
             if self.numbers(SNAPSHOTS).await.last().copied() == snapshot {
                 return Err(StoreError::Missing(format!("{SNAPSHOTS}/* that covers entry {first}")));
             }
+        }
+    }
+
+    /// As [`Log::load`], for a coordinator that is to continue the log. It also fails if the log has lost its end, as
+    /// far as the store shows that: an object is born in an epoch that is in the log already or, if it is
+    /// a merge's, in the next. Segments are too many to list for this, and a checkpoint follows them soon.
+    pub async fn load_to_continue(&self) -> Result<Ledger, StoreError> {
+        let (state, catalogs) = join!(self.store.list_objects(Kind::State), self.store.list_objects(Kind::Catalog));
+        let newest = state.iter().chain(&catalogs).map(|key| key.born).max();
+        let ledger = self.load().await?;
+        if newest > Some(ledger.sealed().epoch.next()) {
+            Err(self.missing_entry(ledger.next_entry))
+        } else {
+            Ok(ledger)
         }
     }
 

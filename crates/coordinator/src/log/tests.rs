@@ -144,6 +144,17 @@ async fn missing_log_is_not_noticed() {
 }
 
 #[tokio::test]
+async fn a_log_that_ends_before_a_checkpoint_is_not_continued() {
+    let mut writer = Writer::over(in_memory()).await;
+    writer.seal(3).await;
+    let store = &writer.log.store;
+    store.put(store.object(Kind::State, writer.ledger.sealed().epoch.next())).await;
+    assert_eq!(writer.log.load_to_continue().await.unwrap(), writer.ledger);
+    store.delete((2..writer.ledger.next_entry).map(|number| path(ENTRIES, number)).collect()).await;
+    assert_eq!(writer.log.load_to_continue().await, Err(StoreError::Missing(path(ENTRIES, 2))));
+}
+
+#[tokio::test]
 async fn a_log_does_not_go_on_in_an_older_copy() {
     let mut writer = Writer::over(in_memory()).await;
     writer.seal(3).await;
