@@ -15,6 +15,7 @@ use freshet_protocol::engine::{ConcurrentReader, Engine, Halt, Layout, Load, Met
 use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
 use freshet_protocol::samples::Samples;
+use freshet_protocol::stop::Trial;
 use freshet_protocol::trace::{Hotspot, VnodeLoad};
 use freshet_protocol::work::Work;
 use freshet_protocol::{DEFAULT_POOL, Epoch, Level, Name, ObjectKey, Vnode};
@@ -31,6 +32,9 @@ use crate::{answer, lookup, meter};
 const STACK_BYTES: usize = 64 << 20;
 /// A level may allocate this much beyond the budget, so that an ordinary epoch fits even the smallest worker.
 const LEVEL_SLACK_BYTES: u64 = 96 << 20;
+/// The views' recent changes can't be spilled. They are cut short when they take more than this fraction of the budget.
+const HISTORY_SHARE: u64 = 5;
+const HISTORY_BYTES_MIN: u64 = 1 << 20;
 
 pub struct Dataflow {
     /// The pool of workers whose part of the catalog it computes.
@@ -73,17 +77,20 @@ impl Dataflow {
     /// Without this, all state stays in memory. Call it before anything is loaded.
     pub fn spill_beyond(&mut self, budget: u64, reader: Arc<dyn RunReader>) {
         let share = budget / self.lanes.len() as u64;
+        let history_bytes = (budget / HISTORY_SHARE).max(HISTORY_BYTES_MIN) / self.lanes.len() as u64;
         for lane in &mut self.lanes {
-            lane.spill_beyond(share, Arc::clone(&reader));
+            lane.spill_beyond(share, history_bytes, Arc::clone(&reader));
         }
     }
 
     /// Has the engine measure what its views really use, and halt for one that takes more than `cpu_limit` in an epoch
     /// or outgrows the budget. Memory is counted only under a [`freshet_limits::CountingAllocator`], and CPU time only
     /// while somebody inspects the [`Engine::watchdog`].
+    ///
+    /// An epoch can't be divided, so one that is merely large may pass the budget by up to `overdraft` bytes.
     #[must_use]
-    pub fn supervised(self, cpu_limit: Duration) -> Self {
-        let limits = Limits::new(cpu_limit, self.lanes.len());
+    pub fn supervised(self, cpu_limit: Duration, overdraft: u64) -> Self {
+        let limits = Limits::new(cpu_limit, self.lanes.len()).with_overdraft(overdraft);
         self.under(limits)
     }
 
@@ -116,8 +123,10 @@ impl Dataflow {
     ) -> Result<Step, Halt> {
         let limits = self.lanes[0].limits.clone();
         if let Some(limits) = &limits {
-            let room = room_beside(self.meter.resident_bytes, self.memory_budget);
-            limits.begin_level(room.saturating_add(LEVEL_SLACK_BYTES));
+            let trial = self.lanes[0].trial(epoch);
+            let limits_each_step = trial.is_some_and(Trial::limits_each_step);
+            let held = if limits_each_step { 0 } else { self.meter.resident_bytes };
+            limits.begin_level(room_beside(held, self.memory_budget).saturating_add(LEVEL_SLACK_BYTES), trial);
         }
         let mut steps = self.each(|index, lane| {
             let step = task(index, lane);
@@ -351,5 +360,13 @@ mod tests {
         };
         assert!(awaited_with_hot_lane(2) > WORK / 2);
         assert_eq!(awaited_with_hot_lane(0), Duration::ZERO);
+    }
+
+    #[test]
+    fn threads_stop_view_never_since_they_share_the_memory_for_recent_changes() {
+        let (budget, mut engine) = (32 << 20, Dataflow::new(32, 32 << 20));
+        engine.spill_beyond(budget, Arc::new(freshet_state::MemoryStore::default()));
+        let history_bytes: usize = engine.lanes.iter().filter_map(|lane| lane.history.bytes_max).sum();
+        assert!(history_bytes as u64 <= budget / HISTORY_SHARE);
     }
 }

@@ -53,7 +53,7 @@ impl Run<'_> {
                 run.probe.credit.read(0, contents.as_bytes().len());
                 contents.batches(&Codec::rows(&this.outputs[0].types)).try_for_each(|rows| {
                     run.probe.credit.backfill(rows.len());
-                    run.earning(rows.len(), 0, |run| run.emit(Port { vertex, index: 0 }, &rows))
+                    run.take_input(&rows, |run, rows| run.emit(Port { vertex, index: 0 }, rows))
                 })
             })?;
         }

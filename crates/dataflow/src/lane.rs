@@ -14,7 +14,7 @@ use freshet_plan::Catalog;
 use freshet_protocol::engine::{Halt, Layout, Step};
 use freshet_protocol::results::{Failure, Source};
 use freshet_protocol::runs::{Capture, RunChange, RunJob, RunReader};
-use freshet_protocol::stop::{Culprit, StoppedTable};
+use freshet_protocol::stop::{Culprit, StoppedTable, Trial};
 use freshet_protocol::trace::VnodeLoad;
 use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogVersion, Epoch, ObjectKey, TableId, Timestamp, ViewId, ViewSet, Vnode};
@@ -32,9 +32,6 @@ use crate::source::Reading;
 const OPEN_SHARE_MIN: u64 = 4;
 /// No operator may emit more rows in one call than would fit the budget at this size.
 const ROW_BYTES_MIN: u64 = 4;
-/// The views' recent changes can't be spilled. They are cut short when they take more than this fraction of the budget.
-const HISTORY_SHARE: u64 = 5;
-const HISTORY_BYTES_MIN: u64 = 1 << 20;
 /// How a section ends that has no recent changes.
 const NO_HISTORY: [u8; 4] = [0; 4];
 
@@ -180,6 +177,11 @@ impl Lane {
         self.catalog.stopped_views(&stops, &layout.stopped_tables).into_keys().chain(others).collect()
     }
 
+    /// The trial that this epoch is in.
+    pub fn trial(&self, epoch: Epoch) -> Option<&Trial> {
+        self.layout.as_ref()?.trial.as_ref().filter(|trial| epoch <= trial.upto)
+    }
+
     /// Does some of an open epoch's work.
     pub fn run(
         &mut self,
@@ -243,10 +245,11 @@ impl Lane {
         Ok(Step::Done { late_rows })
     }
 
-    /// From now on, state that would take the lane past `budget` bytes goes to sorted runs.
-    pub fn spill_beyond(&mut self, budget: u64, reader: Arc<dyn RunReader>) {
+    /// From now on, state that would take the lane past `budget` bytes goes to sorted runs. The views' recent changes
+    /// may take `history_bytes` of that.
+    pub fn spill_beyond(&mut self, budget: u64, history_bytes: u64, reader: Arc<dyn RunReader>) {
         self.state.spill_beyond(budget, Arc::new(CreditedReader { reader, probe: self.probe.clone() }));
-        self.history.bytes_max = Some((budget / HISTORY_SHARE).max(HISTORY_BYTES_MIN) as usize);
+        self.history.bytes_max = Some(history_bytes as usize);
     }
 
     pub fn save(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode]) -> Vec<(Vnode, Bytes)> {

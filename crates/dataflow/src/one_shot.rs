@@ -50,6 +50,7 @@ impl OneShot {
             stopped_since: Default::default(),
             stopped: Vec::new(),
             stopped_tables: Vec::new(),
+            trial: None,
             built: catalog.version,
         };
         let mut lane = Lane::new(BUDGET_BYTES);

@@ -57,7 +57,9 @@ impl Run<'_> {
             if entrance.keyed {
                 let writes = keyed::writes(input, columns);
                 for writes in writes.chunks() {
-                    self.earning(writes.len(), 0, |run| run.push(Port { vertex: entrance.vertex, index: 0 }, &writes))?;
+                    self.take_input(&writes, |run, writes| {
+                        run.push(Port { vertex: entrance.vertex, index: 0 }, writes)
+                    })?;
                 }
             } else {
                 // Every batch costs something in each operator that reads the table, so small slices go in together.
@@ -73,7 +75,7 @@ impl Run<'_> {
                 }
                 let rows = Batch::inserts(concatenate(&pieces), rows);
                 for rows in rows.chunks() {
-                    self.earning(rows.len(), 0, |run| run.append(entrance, rows, input.watermark, *live))?;
+                    self.take_input(&rows, |run, rows| run.append(entrance, rows.clone(), input.watermark, *live))?;
                 }
             }
         }

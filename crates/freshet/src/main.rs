@@ -28,11 +28,10 @@ use std::io::Write;
 use std::process::ExitCode;
 
 use clap::{Arg, CommandFactory, FromArgMatches, Parser, Subcommand};
-use freshet_limits::{CountingAllocator, SwappingAllocator};
+use freshet_limits::CountingAllocator;
 
 #[global_allocator]
-static ALLOCATOR: CountingAllocator<SwappingAllocator<freshet_allocator::Allocator>> =
-    CountingAllocator(SwappingAllocator(freshet_allocator::Allocator));
+static ALLOCATOR: CountingAllocator<freshet_allocator::Allocator> = CountingAllocator(freshet_allocator::Allocator);
 
 /// Keeps many standing SQL queries exact and fresh.
 #[derive(Parser)]

@@ -34,9 +34,6 @@ pub struct Flags {
     /// Keep --cache out of the kernel's page cache. Use it if the machine has little memory beyond --memory (Linux only)
     #[arg(long)]
     direct_io: bool,
-    /// Use no swap file, which has no checksums. An epoch that does not fit in --memory then stops its views or its table
-    #[arg(long)]
-    no_swap: bool,
     /// For tests: how much state to keep in memory, in place of what --memory allows
     #[arg(long, value_name = "SIZE", hide = true)]
     spill_beyond: Option<ByteSize>,
@@ -64,9 +61,12 @@ pub async fn run(flags: Flags) -> Result<()> {
     let memory = flags.memory.map_or_else(|| freshet_net::machine_memory() / 2, |size| size.as_u64());
     let cache_bytes = flags.cache_size.map_or(u64::MAX, |size| size.as_u64());
     let cache = DiskCache::open(&flags.node.cache_root(), cache_bytes, flags.direct_io, store.clone())?;
-    crate::allocator::keep_within(memory, cache.clone(), !flags.no_swap)?;
+    crate::allocator::become_frugal_at(memory)?;
     freshet_dataflow::catch_aborts();
-    let mut engine = Dataflow::new(threads.into(), memory).in_pool(flags.pool.clone()).supervised(flags.view_cpu_limit);
+    // What an epoch makes must end up on the disk, and the machine has other work too.
+    let overdraft = cache_bytes.min(freshet_net::machine_memory().saturating_sub(memory) / 2);
+    let mut engine =
+        Dataflow::new(threads.into(), memory).in_pool(flags.pool.clone()).supervised(flags.view_cpu_limit, overdraft);
     engine.spill_beyond(flags.spill_beyond.map_or(memory, |size| size.as_u64()), cache.clone());
     let compute = ComputeThread::spawn(engine, Some(cache.clone()))?;
     tracing::info!(%address, threads, memory = %ByteSize(memory), "looking for the leader");

@@ -3,14 +3,11 @@
 //! - A [`Budget`] is a number of bytes that its holders share. Each holds a [`Claim`].
 //! - [`supervise`] runs a computation that can be stopped from outside, at any [`interruption_point`] in it.
 //! - [`CountingAllocator`] tells the supervisor how much memory the computation holds, whatever code allocated it.
-//! - [`SwappingAllocator`] and [`Swap`] keep the whole process within a limit, by allocating the excess in a file.
 
 mod allocator;
 mod budget;
 mod interrupt;
-mod swap;
 
 pub use allocator::{CountingAllocator, adjust_held_bytes, held_bytes};
 pub use budget::{Budget, Claim, Exhausted};
 pub use interrupt::{before_allocating, interruption_point, note_stored_rows, supervise, take_stored_rows};
-pub use swap::{Swap, SwappingAllocator, check_swap_file, swap_bytes, swap_capacity};

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use crate::results::Failure;
 use crate::status::FailingView;
 use crate::status::Usage;
-use crate::stop::{Culprit, StoppedTable, Suspect};
+use crate::stop::{Culprit, StoppedTable, Suspect, Trial};
 use crate::trace::{Span, VnodeLoad};
 use crate::work::Work;
 use crate::{
@@ -133,6 +133,14 @@ pub struct Vitals {
     pub stored_bytes: u64,
     /// Its local disk has no room for all of its own sorted runs.
     pub is_cache_full: bool,
+    /// Why its local disk takes no files, if that is not for lack of room.
+    pub disk_error: Option<String>,
+    /// The age of its oldest unfinished read of that disk.
+    pub disk_wait_ms: u32,
+    /// The share of the time in which it lately waited for that disk.
+    pub disk_wait_share: f32,
+    /// How long it lately waited for each block that it read from there, if it has read any.
+    pub disk_read_micros: Option<u32>,
     /// It would have no room for them twice.
     pub is_cache_half_full: bool,
     /// As [`crate::engine::Meter::wants_checkpoint`].
@@ -229,6 +237,7 @@ pub struct Assignment {
     pub stopped_since: crate::stop::StoppedSince,
     pub stopped: Vec<Failure>,
     pub stopped_tables: Vec<StoppedTable>,
+    pub trial: Option<Trial>,
     /// Where the vnodes that it owns are, [`Vnode::SHARED`] among them.
     pub checkpoint: Sources,
     /// Its own part of that checkpoint, if it wrote one.

@@ -143,6 +143,7 @@ pub struct Layout {
     pub stopped: Vec<Failure>,
     /// The tables that are stopped or once were. The views that have missed their input are stopped too.
     pub stopped_tables: Vec<StoppedTable>,
+    pub trial: Option<crate::stop::Trial>,
     /// As [`Work::ready`] of the checkpoint's epoch.
     pub built: CatalogVersion,
 }

@@ -154,6 +154,15 @@ pub struct PoolRules {
     pub replicates: bool,
     /// Whether it takes part in the build that this version starts. Other pools see nothing of that build.
     pub builds: bool,
+    /// What it can't stop without losing acknowledged rows.
+    pub irreplaceable: Irreplaceable,
+}
+
+/// The views that can't be built again, because a retention deletes their input, and all that they read.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Irreplaceable {
+    pub views: ViewSet,
+    pub tables: std::collections::BTreeSet<TableId>,
 }
 
 /// What `ALTER POOL` sets. Neither setting applies to the default pool, which always holds producers back.

@@ -25,6 +25,11 @@ pub trait RunReader: Send + Sync {
     /// `accept` verifies the checksum and returns false if it is wrong. That extent is then read from the store, and
     /// only if that copy is refused too is it an error.
     fn read(&self, extents: &[Extent], accept: &mut dyn FnMut(usize, &[u8]) -> bool) -> Result<(), RunError>;
+
+    /// Whether the disk has no room for all runs, so that even a little garbage is worth removing.
+    fn is_disk_full(&self) -> bool {
+        false
+    }
 }
 
 /// Takes the bytes of new runs. All are durable by the time the job's result is used.

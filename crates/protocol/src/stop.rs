@@ -5,6 +5,8 @@
 
 use std::collections::BTreeMap;
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 use crate::results::Failure;
@@ -50,6 +52,25 @@ pub enum Culprit {
     Views(Vec<ViewId>),
     /// Keeping the rows of a keyed table, or the late rows of an append-only one.
     Table(TableId),
+}
+
+/// A second attempt at epochs that have failed, to find out whether the failure is really their suspects' own.
+///
+/// These epochs run one at a time, and their rows go through the operators in small steps.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Trial {
+    /// The last epoch that it applies to.
+    pub upto: Epoch,
+    /// The suspects whose stop would lose acknowledged rows. If there are any, each step is given the limits of a whole
+    /// epoch on an empty worker.
+    pub irreplaceable: BTreeSet<Culprit>,
+}
+
+impl Trial {
+    /// Whether the limits apply to each small step, and not to the whole epoch.
+    pub fn limits_each_step(&self) -> bool {
+        !self.irreplaceable.is_empty()
+    }
 }
 
 /// What a worker tells the coordinator in advance, because a process that is killed has no last words.

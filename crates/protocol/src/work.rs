@@ -25,6 +25,8 @@ pub enum Operation {
 pub struct Slice {
     pub extent: Extent,
     pub rows: u32,
+    /// Its size before compression.
+    pub bytes: u32,
 }
 
 /// A slice, as the log sealed it into an epoch.

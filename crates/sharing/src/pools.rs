@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use freshet_plan::{Build, Catalog, Op, Plan, PoolDataflow, Purpose, Relation, Replica, View};
-use freshet_protocol::gateway::{BuildChange, PoolRules};
+use freshet_protocol::gateway::{BuildChange, Irreplaceable, PoolRules};
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Name, TableId, ViewId};
 
 use crate::update;
@@ -152,6 +152,23 @@ fn forgetful_table(catalog: &Catalog, plan: &Plan) -> Option<TableId> {
     }
 }
 
+/// These views, and all that they read, directly or not.
+fn irreplaceable(catalog: &Catalog, views: impl Iterator<Item = ViewId>) -> Irreplaceable {
+    let (mut views, mut tables) = (views.collect::<BTreeSet<_>>(), BTreeSet::new());
+    // A view has a higher id than the views that it reads.
+    for (id, view) in catalog.views.iter().rev() {
+        if views.contains(id) {
+            for read in &view.reads {
+                match read {
+                    Relation::View(view) => views.insert(*view),
+                    Relation::Table(table) => tables.insert(*table),
+                };
+            }
+        }
+    }
+    Irreplaceable { views: views.into_iter().collect(), tables }
+}
+
 fn rules(catalog: &Catalog, change: &BuildChange) -> Vec<PoolRules> {
     // For each pool its views, and whether another pool serves one that it serves too.
     let mut pools: BTreeMap<Name, (Vec<ViewId>, bool)> = BTreeMap::new();
@@ -168,6 +185,9 @@ fn rules(catalog: &Catalog, change: &BuildChange) -> Vec<PoolRules> {
             *replicates |= is_replicated && serves(&replica);
         }
     }
+    let forgets = |read: &Relation| matches!(read, Relation::Table(table) if catalog.tables.get(table).is_some_and(|table| table.retention.is_some()));
+    let readers = catalog.views.iter().filter(|(_, view)| view.reads.iter().any(forgets));
+    let forgetful = catalog.with_readers(&readers.map(|(id, _)| *id).collect::<Vec<_>>());
     let rules = |(name, (views, replicates)): (Name, (Vec<ViewId>, bool))| {
         let build = match &*name {
             DEFAULT_POOL => catalog.build.as_ref(),
@@ -176,6 +196,7 @@ fn rules(catalog: &Catalog, change: &BuildChange) -> Vec<PoolRules> {
         let starts = matches!(change, BuildChange::Start { .. });
         PoolRules {
             settings: catalog.pools.settings.get(&name).copied().unwrap_or_default(),
+            irreplaceable: irreplaceable(catalog, views.iter().copied().filter(|view| forgetful.contains(view))),
             views: views.into_iter().collect(),
             replicates,
             builds: starts && build.is_some_and(|build| build.version == catalog.version),

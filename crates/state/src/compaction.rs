@@ -23,6 +23,8 @@ const NEWER_RATIO_MIN: u64 = 4;
 const RUNS_MAX: usize = 24;
 /// A vnode is merged whole when this share of it is garbage, in percent.
 const GARBAGE_PERCENT_MAX: u64 = 40;
+/// While the disk is full, this share is enough for a flush and a merge. Producers are waiting for the space.
+pub(crate) const FULL_DISK_GARBAGE_PERCENT: u64 = 1;
 /// A job takes on no further vnode after this many bytes, so that its results come within seconds.
 const JOB_BYTES: u64 = 256 << 20;
 /// One plan looks for dropped and expired tables in about this many tables of runs. The next goes on from there.
@@ -44,6 +46,8 @@ impl State {
             return None;
         }
         let (live, mut inspected, mut merges) = (self.live_tables(), 0, Vec::new());
+        let garbage_percent =
+            if self.vnodes.disk.reader.is_disk_full() { FULL_DISK_GARBAGE_PERCENT } else { GARBAGE_PERCENT_MAX };
         for vnode in (self.next_inspected..stacks.len()).chain(0..self.next_inspected) {
             let runs = &stacks[vnode].runs;
             if runs.is_empty() || !self.vnodes.owned[vnode] {
@@ -54,7 +58,7 @@ impl State {
                 inspected += runs.iter().map(|run| run.tables().count()).sum::<usize>();
                 self.next_inspected = vnode + 1;
             }
-            merges.extend(due(Vnode(vnode as u16), runs, is_inspected.then_some(&live), sparse));
+            merges.extend(due(Vnode(vnode as u16), runs, is_inspected.then_some(&live), sparse, garbage_percent));
         }
         merges.sort_by_key(|merge| Reverse(stacks[merge.vnode.index()].runs.len()));
         let mut bytes = 0;
@@ -80,10 +84,11 @@ fn due(
     runs: &[Arc<SortedRun>],
     live: Option<&LiveTables>,
     sparse: &BTreeSet<ObjectKey>,
+    garbage_percent: u64,
 ) -> Option<Merge> {
     let sizes: Vec<u64> = runs.iter().map(|run| run.bytes).collect();
     let garbage: u64 = runs.iter().map(|run| run.garbage_bytes + live.map_or(0, |live| live.dead_bytes(run))).sum();
-    let is_wasteful = garbage * 100 >= sizes.iter().sum::<u64>() * GARBAGE_PERCENT_MAX;
+    let is_wasteful = garbage * 100 >= sizes.iter().sum::<u64>() * garbage_percent;
     let merged = match if is_wasteful { Some(0) } else { oldest_due(&sizes) } {
         Some(start) => start..runs.len(),
         None => {

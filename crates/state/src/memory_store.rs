@@ -22,6 +22,7 @@ struct Shared {
     open: Option<ObjectKey>,
     nonces: u64,
     reads: u64,
+    is_disk_full: bool,
 }
 
 impl MemoryStore {
@@ -35,6 +36,11 @@ impl MemoryStore {
             (live.into_iter().map(|extent| extent.object).collect(), self.lock());
         shared.objects.retain(|key, _| live.contains(key));
         shared.open = None;
+    }
+
+    /// From now on it says that the disk is full.
+    pub fn fill_disk(&self) {
+        self.lock().is_disk_full = true;
     }
 
     /// How many extents have been read.
@@ -62,6 +68,10 @@ impl RunReader for MemoryStore {
             }
         }
         Ok(())
+    }
+
+    fn is_disk_full(&self) -> bool {
+        self.lock().is_disk_full
     }
 }
 

@@ -10,6 +10,7 @@ use std::sync::Arc;
 use freshet_protocol::runs::{Capture, RunJob, RunReader};
 use freshet_protocol::{Epoch, VNODES, Vnode};
 
+use crate::compaction::FULL_DISK_GARBAGE_PERCENT;
 use crate::disk::Disk;
 use crate::record::Reader;
 use crate::sorted::jobs::{Flush, LiveTables};
@@ -146,7 +147,7 @@ impl State {
     /// The vnodes to flush, in order.
     fn plan_flush(&self, survey: &Survey) -> Vec<Vnode> {
         let ration = self.share(FLUSH_PERCENT_MAX).min(survey.journal_bytes.max(FLUSH_BYTES_ALLOWED));
-        // What is beyond the budget is in the swap file, and holds producers back until it has been flushed.
+        // What is beyond the budget holds producers back until it has been flushed.
         let overflow = survey.pinned_bytes.saturating_sub(self.share(100)).min(FLUSH_BYTES_ALLOWED);
         let mut wanted = self.excess(survey).min(ration.max(overflow).max(FLUSH_BYTES_MIN));
         let is_small = wanted < self.share(FLUSH_PERCENT_MIN).min(FLUSH_BYTES_ALLOWED / 2);
@@ -175,10 +176,12 @@ impl State {
 
     /// The vnodes whose runs are largely hidden by what is in memory, in order.
     fn superseded_vnodes(&self) -> Vec<Vnode> {
+        let percent =
+            if self.vnodes.disk.reader.is_disk_full() { FULL_DISK_GARBAGE_PERCENT } else { SUPERSEDED_PERCENT_MAX };
         let is_superseded = |vnode: &Vnode| {
             let Some(stack) = self.vnodes.disk.stacks.get(vnode.index()) else { return false };
             let (hidden, all) = (stack.superseded_bytes.get(), stack.runs.iter().map(|run| run.bytes).sum::<u64>());
-            self.vnodes.owned[vnode.index()] && hidden > 0 && hidden * 100 >= all * SUPERSEDED_PERCENT_MAX
+            self.vnodes.owned[vnode.index()] && hidden > 0 && hidden * 100 >= all * percent
         };
         Vnode::all().filter(is_superseded).collect()
     }

@@ -50,6 +50,11 @@ impl Block {
         self.0.len()
     }
 
+    /// The number of bytes that it holds, before compression.
+    pub fn unpacked_size(&self) -> u32 {
+        u32::from_le_bytes(self.0[1..5].try_into().expect("the header has the length"))
+    }
+
     /// Returns the bytes to store at `offset` in the object `path`. The location is mixed into the checksum, so that an
     /// intact block that is read from the wrong place counts as damaged too.
     pub fn place(mut self, path: &str, offset: u64) -> Vec<u8> {

@@ -56,7 +56,9 @@ impl Upload {
     pub(crate) fn place(self, segment: &mut Object) -> Batch {
         let Upload { mut batch, writes } = self;
         for Write { table, altered, operation, slices, newest } in writes {
-            let slices = slices.into_iter().map(|(block, rows)| Slice { extent: segment.push(block), rows }).collect();
+            let place =
+                |(block, rows): (Block, u32)| Slice { bytes: block.unpacked_size(), extent: segment.push(block), rows };
+            let slices = slices.into_iter().map(place).collect();
             batch.writes.push(Write { table, altered, operation, slices, newest });
         }
         batch

@@ -85,10 +85,11 @@ impl Member {
     pub fn new(assignment: Assignment, before: Option<&Member>, budget: Budget, store: &Store) -> Member {
         let checkpoint = assignment.checkpoint.epoch;
         let route = Route::new(&assignment.topology);
+        let trial = assignment.trial.as_ref().map(|trial| trial.upto);
         let mut member = Member {
             phase: Phase::Starting,
             began: Instant::now(),
-            pipeline: Pipeline::new(checkpoint, assignment.catalog.version, assignment.built),
+            pipeline: Pipeline::new(checkpoint, assignment.catalog.version, assignment.built, trial),
             exchange: Exchange::new(assignment.me, route, budget),
             peers: Peers::new(&assignment, before.map(|member| &member.peers)),
             io: FuturesUnordered::new(),

@@ -172,8 +172,6 @@ pub async fn run(
             leader.send(&mut worker.network, Message::Report(report));
         }
         if worker.progress != reported {
-            // An epoch or a checkpoint counts once it is reported, and must not come from memory that a disk has spoiled.
-            freshet_limits::check_swap_file();
             reported = worker.progress.clone();
             leader.send(&mut worker.network, Message::Report(Report::Progress(reported.clone())));
         }

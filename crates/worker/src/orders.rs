@@ -62,6 +62,7 @@ impl Worker {
             stopped_since: assignment.stopped_since.clone(),
             stopped: assignment.stopped.clone(),
             stopped_tables: assignment.stopped_tables.clone(),
+            trial: assignment.trial.clone(),
             built,
         };
         self.chores = [Chore::Restart(layout, self.holdings.start(&assignment))].into();
@@ -149,6 +150,7 @@ impl Chore {
             stopped_since: Default::default(),
             stopped: Vec::new(),
             stopped_tables: Vec::new(),
+            trial: None,
             built: CatalogVersion(0),
         };
         Chore::Restart(layout, Vec::new())

@@ -75,12 +75,20 @@ pub struct Pipeline {
     dataflow: (CatalogVersion, CatalogVersion),
     /// The late rows of the generation so far, at each finished epoch that may yet be saved.
     late_rows: VecDeque<(Epoch, u64)>,
+    /// The last epoch of the generation's trial. No other epoch runs beside one that is on trial.
+    trial: Option<Epoch>,
 }
 
 impl Pipeline {
-    pub fn new(checkpoint: Epoch, catalog: CatalogVersion, built: CatalogVersion) -> Pipeline {
+    pub fn new(checkpoint: Epoch, catalog: CatalogVersion, built: CatalogVersion, trial: Option<Epoch>) -> Pipeline {
         // Whether the checkpoint's epoch ended a build is unknown, but the first epoch runs alone anyway.
-        Pipeline { done: checkpoint, open: VecDeque::new(), dataflow: (catalog, built), late_rows: VecDeque::new() }
+        Pipeline {
+            done: checkpoint,
+            open: VecDeque::new(),
+            dataflow: (catalog, built),
+            late_rows: VecDeque::new(),
+            trial,
+        }
     }
 
     pub fn done(&self) -> Epoch {
@@ -109,7 +117,8 @@ impl Pipeline {
         }
         let before = std::mem::replace(&mut self.dataflow, (work.catalog.version, work.built));
         let new_catalog = before.0 != self.dataflow.0;
-        let alone = before != self.dataflow || work.builds_on_finished_epochs();
+        let meets_trial = self.trial.is_some_and(|last| work.epoch <= last.next());
+        let alone = before != self.dataflow || meets_trial || work.builds_on_finished_epochs();
         self.open.push_back(Open { work, new_catalog, alone, stage: Stage::Unfetched });
     }
 

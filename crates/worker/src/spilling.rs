@@ -154,6 +154,11 @@ impl Worker {
         let Some(cache) = self.config.cache.clone() else { return };
         self.vitals.disk_bytes = cache.bytes();
         self.vitals.is_cache_full = cache.is_full();
+        self.vitals.disk_error = cache.error();
+        let waits = cache.disk_waits.report(std::time::Instant::now());
+        self.vitals.disk_wait_ms = waits.longest.as_millis() as u32;
+        self.vitals.disk_wait_share = waits.share;
+        self.vitals.disk_read_micros = waits.per_block.map(|wait| wait.as_micros() as u32);
         self.vitals.is_cache_half_full = cache.is_half_full();
         if let Some(problem) = cache.take_problem() {
             self.complain(&problem);
@@ -205,6 +210,7 @@ mod tests {
             stopped_since: Default::default(),
             stopped: Vec::new(),
             stopped_tables: Vec::new(),
+            trial: None,
             checkpoint: Sources::default(),
             part: None,
             catalog: CatalogRef::default(),

@@ -75,6 +75,13 @@ impl Leader {
         let is_short = |pool: &Pool| pool.admission.short_of_memory.is_some() || pool.admission.needs_checkpoint();
         self.sealer.builder.short_of_memory = building().any(is_short);
         self.sealer.builder.rows_that_fit = building().map(|pool| pool.admission.rows_that_fit() as u64).min();
+        // A build's first step is made before it is known which pools take part.
+        let sized = || {
+            self.pools.values().filter(|pool| self.ledger.build.is_none() || self.ledger.pool(&pool.name).is_building())
+        };
+        let state_bytes = |pool: &Pool| pool.steering.roster.iter().map(|known| known.vitals.state_bytes).sum();
+        self.sealer.builder.bytes_that_fit = sized().map(|pool| pool.admission.bytes_that_fit()).min();
+        self.sealer.builder.state_bytes = sized().map(state_bytes).max().unwrap_or(0);
 
         let replicates = |pool: &&Pool| self.ledger.rules_of(&pool.name).is_some_and(|rules| rules.replicates);
         let replicas = self.pools.values().filter(replicates);

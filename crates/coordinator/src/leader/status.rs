@@ -30,7 +30,7 @@ impl Leader {
             workers.extend(own);
         }
         let of_workers = self.connected_workers();
-        let of_workers = of_workers.filter_map(|known| known.vitals.problem.clone());
+        let of_workers = of_workers.flat_map(|known| [known.vitals.problem.clone(), known.disk_problem()]).flatten();
         let shortages = self.open_pools().filter_map(|pool| pool.steering.shortage().cloned());
         let of_workers = of_workers.chain(self.connected_workers().filter_map(|known| known.address_problem(now)));
         let problems: BTreeSet<_> =

@@ -261,7 +261,8 @@ impl Ledger {
             pool.held = pool.held.fork();
             pool.dropped.iter_mut().for_each(|(epoch, _)| *epoch = renumber(*epoch));
             let Members { workers, owners, topology, .. } = Members::default();
-            pool.members = Arc::new(Members { workers, owners, topology, ..Members::clone(&pool.members) });
+            pool.members =
+                Arc::new(Members { workers, owners, topology, trial: None, ..Members::clone(&pool.members) });
         }
         (self.next_entry, self.last_nonce, self.yielded) = (RESTORED_NEXT_ENTRY, None, None);
     }

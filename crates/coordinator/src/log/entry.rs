@@ -7,7 +7,7 @@ use freshet_protocol::control::{Identity, Topology};
 use freshet_protocol::gateway::{PoolRules, Sequence, TableRules};
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::Rebalance;
-use freshet_protocol::stop::StoppedTable;
+use freshet_protocol::stop::{StoppedTable, Trial};
 use freshet_protocol::work::Work;
 use freshet_protocol::{
     CatalogRef, CatalogVersion, Epoch, Extent, Generation, Name, Owners, TableId, Term, Timestamp, ViewId,
@@ -129,6 +129,7 @@ pub struct Members {
     /// In the order of their views.
     pub stopped: Vec<Failure>,
     pub stopped_tables: Vec<StoppedTable>,
+    pub trial: Option<Trial>,
     /// The checkpoint that it started from, and the late rows up to it.
     pub start: Epoch,
     pub late_rows: u64,

@@ -14,9 +14,9 @@ use freshet_protocol::work::{Input, Work};
 use freshet_protocol::{Epoch, Generation, TableId};
 use serde::{Deserialize, Serialize};
 
-/// An epoch is fed slices of one table until it has this many rows, or this many stored bytes.
+/// An epoch is fed slices of one table until it has this many rows, or this many bytes before compression.
 const FEED_ROWS: u64 = 64 * 1024;
-const FEED_BYTES: u64 = 256 * 1024;
+const FEED_BYTES: u64 = 2 << 20;
 
 /// A table with this many slices waiting takes no more batches, even for a pool without backpressure. Each slice takes about
 /// 100 bytes of the ledger.
@@ -103,7 +103,7 @@ impl Held {
         while let Some(input) = backlog.waiting.pop_front_if(|_| rows < FEED_ROWS && bytes < FEED_BYTES) {
             backlog.fed.push_back((epoch, Input { position: rows, ..input }));
             rows += u64::from(input.slice.rows);
-            bytes += u64::from(input.slice.extent.len);
+            bytes += u64::from(input.slice.bytes);
         }
     }
 

@@ -10,10 +10,10 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Deref;
 use std::sync::Arc;
 
-use freshet_protocol::gateway::{PoolRules, PoolSettings};
+use freshet_protocol::gateway::{Irreplaceable, PoolRules, PoolSettings};
 use freshet_protocol::results::Failure;
 use freshet_protocol::status::Rebalance;
-use freshet_protocol::stop::StoppedTable;
+use freshet_protocol::stop::{Culprit, StoppedTable};
 use freshet_protocol::work::Work;
 use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Name, TableId, ViewId};
 use serde::{Deserialize, Serialize};
@@ -96,6 +96,16 @@ impl<'a> PoolLedger<'a> {
     /// Whether the newest catalog gives the pool this view.
     pub fn computes(&self, view: ViewId) -> bool {
         self.rules_of(self.name).is_some_and(|rules| rules.views.contains(view))
+    }
+
+    /// Whether stopping it could lose acknowledged rows.
+    pub fn is_irreplaceable(&self, culprit: &Culprit) -> bool {
+        self.rules_of(self.name).is_some_and(|PoolRules { irreplaceable, .. }| match culprit {
+            Culprit::Views(views) => {
+                views.iter().any(|view| self.computes(*view) && irreplaceable.views.contains(*view))
+            }
+            Culprit::Table(table) => self.tables.contains_key(table) && irreplaceable.tables.contains(table),
+        })
     }
 
     /// Whether only other pools have the view, and this pool has not had it since its checkpoint.
@@ -225,6 +235,21 @@ impl Ledger {
     /// Takes on the rules of the catalog version that begins with this epoch.
     pub(super) fn set_pool_rules(&mut self, rules: &[PoolRules], work: &Work) {
         let before = std::mem::replace(&mut self.pool_rules, rules.to_vec());
+        for new in &mut self.pool_rules {
+            // Taking a retention away brings no row back, so a view stays irreplaceable for as long as it exists.
+            let Some(Irreplaceable { views, tables }) =
+                before.iter().find(|old| old.name == new.name).map(|old| &old.irreplaceable)
+            else {
+                continue;
+            };
+            let kept: Vec<_> =
+                views.difference(&new.irreplaceable.views).filter(|view| new.views.contains(*view)).collect();
+            if !kept.is_empty() {
+                let all: BTreeSet<_> = new.irreplaceable.views.iter().chain(kept).collect();
+                new.irreplaceable.views = all.into_iter().collect();
+                new.irreplaceable.tables.extend(tables);
+            }
+        }
         for old in before.iter().filter(|old| !old.views.is_empty()) {
             let left = self.rules_of(&old.name).map(|rules| rules.views.clone()).unwrap_or_default();
             let dropped = old.views.difference(&left).map(|view| (work.epoch, view));
@@ -303,7 +328,14 @@ mod tests {
         ledger.apply_to_pool(&name, &PoolRecord::Opened(Vec::new()));
         for (epoch, views) in [(5, &[1, 2][..]), (9, &[2])] {
             let (views, settings) = (views.iter().copied().map(ViewId).collect(), PoolSettings::default());
-            let rules = PoolRules { name: name.clone(), settings, views, replicates: false, builds: false };
+            let rules = PoolRules {
+                name: name.clone(),
+                settings,
+                views,
+                replicates: false,
+                builds: false,
+                irreplaceable: Default::default(),
+            };
             ledger.set_pool_rules(&[rules], &Work { epoch: Epoch(epoch), ..Work::default() });
         }
         ledger.apply_to_pool(&name, &PoolRecord::Opened(vec![Failure::stopped(ViewId(2), "pool_too_far_behind", "")]));
@@ -324,6 +356,7 @@ mod tests {
             it.0.tables.insert(TABLE, Table { rules, newest: None, expired: None, rows: 0 });
             let settings = PoolSettings { backpressure, ..PoolSettings::default() };
             it.0.pool_rules.push(PoolRules {
+                irreplaceable: Irreplaceable::default(),
                 name: "west".into(),
                 settings,
                 views: Default::default(),
@@ -357,7 +390,7 @@ mod tests {
         fn write(&mut self) -> Vec<u32> {
             let epoch = Epoch(self.0.epochs.len() as u64 + 1);
             let object = ObjectKey { kind: Kind::Segment, born: epoch, nonce: 0 };
-            let slice = Slice { extent: Extent { object, offset: 0, len: 1 }, rows: epoch.0 as u32 };
+            let slice = Slice { extent: Extent { object, offset: 0, len: 1 }, rows: epoch.0 as u32, bytes: 0 };
             let input = Input { table: TABLE, operation: Operation::Insert, slice, position: 0, watermark: None };
             let work = Work { epoch, inputs: vec![input], ..Work::default() };
             self.0.feed_held(&self.0.tables_to_feed(), &work);

@@ -58,7 +58,7 @@ impl Writer {
         let (mut keys, built) = (BTreeSet::new(), CatalogVersion(0));
         for _ in 0..epochs {
             let (epoch, catalog) = (self.ledger.sealed().epoch.next(), self.ledger.sealed().catalog);
-            let slice = Slice { extent: self.segment(self.ledger.sealed().epoch).await, rows: 1 };
+            let slice = Slice { extent: self.segment(self.ledger.sealed().epoch).await, rows: 1, bytes: 0 };
             keys.insert(slice.extent.object);
             let inputs =
                 vec![Input { table: TABLE, operation: Operation::Insert, slice, position: 0, watermark: None }];

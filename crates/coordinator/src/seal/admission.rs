@@ -45,6 +45,8 @@ const EPOCH_SECONDS_MAX: f64 = 2.5;
 /// When memory limits the unsaved rows, a checkpoint is ordered at this share of the limit. The rest is for the rows that
 /// come while it is written. An epoch holds no more than this either.
 const CHECKPOINT_SHARE: f64 = 0.35;
+/// The rows that wait for the workers may take the bytes of this many full epochs.
+const BACKLOG_EPOCHS_BY_BYTES: u64 = 2;
 
 /// Why batches are held back.
 #[derive(Clone, Debug, PartialEq)]
@@ -59,6 +61,8 @@ pub enum Restraint {
 struct Admitted {
     epoch: Epoch,
     rows: u64,
+    /// Of those rows, before compression.
+    bytes: u64,
     /// Those that a backfill took from keyed tables and views. They are no input, but their changes take memory too.
     scanned_rows: u64,
     sealed: Instant,
@@ -175,9 +179,10 @@ impl Admission {
             row_cost.note_catalog(work.catalog.version);
         }
         let rows = work.all_inputs().map(|input| u64::from(input.slice.rows)).sum();
+        let bytes = work.all_inputs().map(|input| u64::from(input.slice.bytes)).sum();
         let scanned_rows = work.build.as_ref().map_or(0, |step| step.scanned_rows);
         if rows > 0 || work.build.is_some() {
-            self.unsaved.push_back(Admitted { epoch: work.epoch, rows, scanned_rows, sealed: now });
+            self.unsaved.push_back(Admitted { epoch: work.epoch, rows, bytes, scanned_rows, sealed: now });
         }
     }
 
@@ -195,6 +200,11 @@ impl Admission {
     /// The most rows that one epoch should have, for the sake of the workers' memory.
     pub fn rows_that_fit(&self) -> f64 {
         self.unsaved_limit.rows_max() * CHECKPOINT_SHARE
+    }
+
+    /// The most bytes of input that one epoch should have, however few rows they are.
+    pub fn bytes_that_fit(&self) -> u64 {
+        self.unsaved_limit.allowance.map_or(u64::MAX, |bytes| bytes as u64)
     }
 
     /// Whether producers would soon be held back for lack of a checkpoint.
@@ -300,7 +310,11 @@ impl Admission {
 
     /// What holds back even the batches that [`Admission::has_memory_for`].
     fn restraint_on_all(&self, now: Instant) -> Option<Restraint> {
-        if self.backlog_rows() as f64 >= self.backlog_rows_max() || self.backlog_age(now) > BACKLOG_AGE_MAX {
+        let backlog_bytes: u64 = self.backlog().map(|admitted| admitted.bytes).sum();
+        if self.backlog_rows() as f64 >= self.backlog_rows_max()
+            || backlog_bytes / BACKLOG_EPOCHS_BY_BYTES >= self.bytes_that_fit()
+            || self.backlog_age(now) > BACKLOG_AGE_MAX
+        {
             Some(Restraint::Compute)
         } else if self.unsaved_rows() as f64 >= self.unsaved_limit.rows_max() {
             Some(Restraint::Unsaved)
@@ -338,6 +352,23 @@ mod tests {
         assert!(admission.rows_that_fit() > 100_000.0);
     }
 
+    #[test]
+    fn flood_stops_table_never_since_a_few_wide_rows_fill_the_backlog() {
+        let (now, mut admission) = (Instant::now(), admission_after(&[], 0.0));
+        admission.unsaved_limit.allowance = Some(20e6);
+        let batches = (1..100).take_while(|epoch| {
+            admission.unsaved.push_back(Admitted {
+                epoch: Epoch(*epoch),
+                rows: 100,
+                bytes: 10_000_000,
+                scanned_rows: 0,
+                sealed: now,
+            });
+            admission.room(now) > 0
+        });
+        assert_eq!(batches.count(), 3);
+    }
+
     /// The window after two workers have had these epochs to compute. Each is its rows, and the seconds at which it is
     /// sealed and finished.
     fn window_after(epochs: &[(u64, f64, f64)], busy: f32) -> f64 {
@@ -348,8 +379,13 @@ mod tests {
         let start = Instant::now();
         let at = |seconds| start + Duration::from_secs_f64(seconds);
         let mut admission = Admission::new(start, Epoch(0), 0);
-        let admitted =
-            |(epoch, &(rows, sealed, _))| Admitted { epoch: Epoch(epoch), rows, scanned_rows: 0, sealed: at(sealed) };
+        let admitted = |(epoch, &(rows, sealed, _))| Admitted {
+            epoch: Epoch(epoch),
+            rows,
+            bytes: 0,
+            scanned_rows: 0,
+            sealed: at(sealed),
+        };
         admission.unsaved.extend((1..).zip(epochs).map(admitted));
         for elapsed in (1..2000).map(|tick| f64::from(tick) / 100.0) {
             let computed = epochs.iter().filter(|(.., finished)| *finished <= elapsed).count();
@@ -368,7 +404,13 @@ mod tests {
     fn a_new_leader_does_not_take_what_was_computed_before_it_for_speed() {
         let (now, mut admission) = (Instant::now(), Admission::new(Instant::now(), Epoch(10), 6_000));
         admission.inherit(now, &Work { epoch: Epoch(11), ..Work::default() });
-        admission.unsaved.push_back(Admitted { epoch: Epoch(11), rows: 15_000, scanned_rows: 0, sealed: now });
+        admission.unsaved.push_back(Admitted {
+            epoch: Epoch(11),
+            rows: 15_000,
+            bytes: 0,
+            scanned_rows: 0,
+            sealed: now,
+        });
         admission.observe(now + Duration::from_millis(10), Epoch(11), 3, Some(1.0));
         assert!(admission.window() <= 6_000, "{}", admission.window());
     }
@@ -390,7 +432,13 @@ mod tests {
             let (start, mut admission) = (Instant::now(), admission_after(&[], 0.0));
             for epoch in 1..200 {
                 let now = start + Duration::from_secs(20) + Duration::from_millis(100 * epoch);
-                admission.unsaved.push_back(Admitted { epoch: Epoch(epoch), rows: 10, scanned_rows: 0, sealed: now });
+                admission.unsaved.push_back(Admitted {
+                    epoch: Epoch(epoch),
+                    rows: 10,
+                    bytes: 0,
+                    scanned_rows: 0,
+                    sealed: now,
+                });
                 admission.observe_costliest_view(now, Epoch(epoch), share);
                 admission.observe(now, Epoch(epoch), 2, Some(share));
             }

@@ -14,6 +14,8 @@ const FIRST_STEP_ROWS: u64 = 10_000;
 const STEP_ROWS_MIN: u64 = 2_000;
 /// A step also has this many rows for each worker. A smaller one would keep only a few of them busy, for just as long.
 const STEP_ROWS_PER_WORKER_MIN: u64 = 250;
+/// A build may scan only a small part of a pool's state, so the size of that makes a step no smaller than this.
+const STEP_VNODES_BY_BYTES_MIN: u64 = 64;
 /// Steps grow until an epoch with one takes about this much longer than epochs did before the build. Measured against a fixed
 /// time, they would stay at their least on a large cluster, where even an empty epoch is slow.
 const STEP_TIME: Duration = Duration::from_millis(350);
@@ -38,6 +40,22 @@ pub struct Builder {
     pub short_of_memory: bool,
     /// The most rows whose changes such workers have the memory for in one epoch.
     pub rows_that_fit: Option<u64>,
+    /// The same in bytes.
+    pub bytes_that_fit: Option<u64>,
+    /// All the state of the largest such pool. The tables and views that a build scans are part of it.
+    pub state_bytes: u64,
+}
+
+/// What a step still has room for.
+struct Room {
+    rows: u64,
+    bytes: u64,
+}
+
+impl Room {
+    fn is_used_up(&self) -> bool {
+        self.rows == 0 || self.bytes == 0
+    }
 }
 
 impl Build {
@@ -63,12 +81,12 @@ impl Build {
     }
 
     /// Moves inputs from one epoch into the step, and says whether there is room for more.
-    fn feed(&mut self, ledger: &Ledger, past: &PastEpoch, step: &mut Vec<Input>, room: &mut u64) -> bool {
+    fn feed(&mut self, ledger: &Ledger, past: &PastEpoch, step: &mut Vec<Input>, room: &mut Room) -> bool {
         for input in past.inputs.iter().filter(|_| past.epoch < self.since) {
             if (past.epoch, input.position) < self.cursor || !self.needs(ledger, input.table, past.time) {
                 continue;
             }
-            if *room == 0 {
+            if room.is_used_up() {
                 return false;
             }
             let rows = u64::from(input.slice.rows);
@@ -77,7 +95,8 @@ impl Build {
             }
             step.push(*input);
             (self.cursor, self.fed_rows) = ((past.epoch, input.position + rows), self.fed_rows + rows);
-            *room = room.saturating_sub(rows);
+            room.rows = room.rows.saturating_sub(rows);
+            room.bytes = room.bytes.saturating_sub(input.slice.bytes.into());
         }
         true
     }
@@ -92,8 +111,8 @@ impl Builder {
         replay: &[TableId],
         scan: &[TableId],
     ) -> Build {
-        *self =
-            Builder { short_of_memory: self.short_of_memory, usual_latency: self.usual_latency, ..Builder::default() };
+        let Builder { short_of_memory, usual_latency, bytes_that_fit, state_bytes, .. } = *self;
+        *self = Builder { short_of_memory, usual_latency, bytes_that_fit, state_bytes, ..Builder::default() };
         let rows = |tables: &[TableId]| tables.iter().filter_map(|id| ledger.tables.get(id)).map(|t| t.rows).sum();
         let scan_rows = rows(scan);
         Build {
@@ -155,13 +174,18 @@ impl Builder {
             }
             self.step_rows = self.step_rows.max(self.workers * STEP_ROWS_PER_WORKER_MIN);
             self.step_rows = self.step_rows.min(self.rows_that_fit.unwrap_or(u64::MAX));
-            let mut room = self.step_rows;
+            let mut room = Room { rows: self.step_rows, bytes: self.bytes_that_fit.unwrap_or(u64::MAX) };
             // Keyed tables go first: a small one fed last would meet all the history that joins it in a single epoch.
-            let vnodes = (room * VNODES as u64 / build.scan_rows.max(1)).clamp(1, VNODES as u64) as u16;
+            let by_rows = room.rows * VNODES as u64 / build.scan_rows.max(1);
+            // The tables' rows say nothing of how wide they are, or of how many rows a view has made from them.
+            let scan_bytes = if build.scan_rows == 0 { 0 } else { self.state_bytes };
+            let by_bytes = room.bytes.saturating_mul(VNODES as u64) / scan_bytes.max(1);
+            let vnodes = by_rows.min(by_bytes.max(STEP_VNODES_BY_BYTES_MIN)).clamp(1, VNODES as u64) as u16;
             build.next_vnode = (first_vnode + vnodes).min(VNODES as u16);
             scanned_rows = build.scan_rows * u64::from(build.next_vnode - first_vnode) / VNODES as u64;
             build.fed_rows += scanned_rows;
-            room = if usize::from(build.next_vnode) == VNODES { room.saturating_sub(scanned_rows) } else { 0 };
+            room.rows =
+                if usize::from(build.next_vnode) == VNODES { room.rows.saturating_sub(scanned_rows) } else { 0 };
             let is_all_fed =
                 usize::from(build.next_vnode) == VNODES && self.feed_history(ledger, build, &mut inputs, &mut room);
             if scanned_rows > 0 || !inputs.is_empty() {
@@ -169,7 +193,7 @@ impl Builder {
             }
             last = is_all_fed && self.uncomputed.is_none();
             // A step that was cut short by the end of a page says nothing about how large one may be.
-            if room == 0 {
+            if room.is_used_up() {
                 self.feeding = Some((ledger.sealed().epoch.next(), now));
             }
         }
@@ -177,7 +201,7 @@ impl Builder {
     }
 
     /// Whether all of it has been fed.
-    fn feed_history(&self, ledger: &Ledger, build: &mut Build, step: &mut Vec<Input>, room: &mut u64) -> bool {
+    fn feed_history(&self, ledger: &Ledger, build: &mut Build, step: &mut Vec<Input>, room: &mut Room) -> bool {
         while let Some(wanted) = build.next_page(ledger) {
             let Some((_, page)) = self.page.as_ref().filter(|(extent, _)| *extent == wanted.extent) else {
                 return false;
@@ -234,6 +258,16 @@ mod tests {
         assert!(!successor.step(now, &ledger, &mut build).last);
         successor.observe(now, ledger.sealed().epoch.next());
         assert!(successor.step(now, &ledger, &mut build).last);
+    }
+
+    /// It also covers `backfill_of_large_view`, whose table has few rows and whose view has many.
+    #[test]
+    fn backfill_stops_view_never_since_its_steps_are_sized_in_bytes() {
+        let (now, ledger) = (Instant::now(), Ledger::default());
+        let mut builder = Builder { bytes_that_fit: Some(10 << 20), state_bytes: 160 << 20, ..Builder::default() };
+        let mut build =
+            Build { scan_rows: 100, ..builder.start(&ledger, CatalogRef::default(), Timestamp(0), &[], &[]) };
+        assert_eq!(builder.step(now, &ledger, &mut build).vnodes.len(), VNODES / 16);
     }
 
     #[test]

@@ -88,6 +88,7 @@ pub struct Sealer {
 struct Intake {
     inputs: Vec<Input>,
     rows: u64,
+    bytes: u64,
     sequences: BTreeMap<Arc<str>, Sequence>,
     newest: BTreeMap<TableId, Timestamp>,
 }
@@ -257,6 +258,7 @@ impl Sealer {
         // A producer's batches keep their order, so one that waits for memory or a lock keeps the later ones waiting too.
         let (mut waiting, mut waiting_producers) = (Vec::new(), BTreeSet::new());
         while intake.rows < room
+            && intake.bytes < admission.bytes_that_fit()
             && let Some(offer) = self.next_offer(now)
         {
             let producer = offer.batch.sequence.as_ref().map(|sequence| sequence.producer.clone());
@@ -381,6 +383,7 @@ impl Intake {
         for slice in slices {
             self.inputs.push(Input { table, operation, slice, position: self.rows, watermark });
             self.rows += u64::from(slice.rows);
+            self.bytes += u64::from(slice.bytes);
         }
         if let Some(time) = newest {
             self.newest.entry(table).and_modify(|newest| *newest = time.max(*newest)).or_insert(time);

@@ -84,7 +84,7 @@ impl Bench {
     /// Offers a batch of one row. `read` is the epoch that its statement has read, and its lock.
     fn write(&mut self, ticket: Ticket, keys: Keys, read: Option<(u64, Option<LockId>)>) {
         let extent = Extent { object: ObjectKey { kind: Kind::Segment, born: Epoch(0), nonce: 0 }, offset: 0, len: 0 };
-        let (slices, operation) = (vec![Slice { extent, rows: 1 }], Operation::Insert);
+        let (slices, operation) = (vec![Slice { extent, rows: 1, bytes: 0 }], Operation::Insert);
         let writes = vec![Write { table: TABLE, altered: Default::default(), operation, slices, newest: None }];
         let read = read.map(|(epoch, lock)| Read { epoch: Epoch(epoch), lock });
         self.sealer.offer(self.now, (GATEWAY, ticket), Batch { writes, keys, read, ..Batch::default() });

@@ -39,6 +39,7 @@ pub fn assignment(members: &Members, checkpoint: &Checkpoint, me: Rank) -> Assig
         stopped_since: members.stopped_since.clone(),
         stopped: members.stopped.clone(),
         stopped_tables: members.stopped_tables.clone(),
+        trial: members.trial.clone(),
         checkpoint: checkpoint.sources(owned),
         part: checkpoint.parts.iter().find(|(writer, _)| writer == name).map(|(_, part)| *part),
         catalog: checkpoint.catalog,

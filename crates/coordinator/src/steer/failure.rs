@@ -86,6 +86,8 @@ pub struct Doctor {
     pub essential_bytes: u64,
     /// Why no generation can begin although there are workers.
     pub shortage: Option<String>,
+    /// Why some members that have asked to leave are still there.
+    pub delayed_leave: Option<String>,
 }
 
 impl Doctor {
@@ -100,6 +102,7 @@ impl Doctor {
             second_opinion: None,
             essential_bytes: checkpoint.essential_bytes,
             shortage: None,
+            delayed_leave: None,
         }
     }
 
@@ -136,6 +139,7 @@ impl Doctor {
         let faults: Vec<(Rank, Fault)> = faults.collect();
         let mut storeless = self.store_waits.review(now, &store_waits(roster, members));
         storeless.extend(self.misreader(now, roster, members));
+        storeless.extend(self.hung_members(roster, members));
         let stops = self.warden.review(now, roster, ledger, standstill);
         if !members.workers.is_empty()
             && lost.is_empty()
@@ -253,6 +257,36 @@ impl Doctor {
             wanted.extend(needed);
         }
         wanted
+    }
+
+    /// Adds to the `wanted` workers as many of the members that are leaving as the state needs for now. The others then
+    /// move some of it to disk, which lets more go.
+    pub fn retain_leavers(&mut self, now: Instant, wanted: &mut Vec<Identity>, roster: &Roster, members: &Members) {
+        let is_leaving = |known: &&Known| known.progress.draining && roster.is_alive(now, known);
+        let mut kept = Vec::new();
+        for known in members.workers.iter().filter_map(|worker| roster.process(worker)).filter(is_leaving) {
+            if !wanted.is_empty() && !self.fits(wanted, members) {
+                wanted.push(known.identity.clone());
+                kept.push(&*known.identity.name);
+            }
+        }
+        self.delayed_leave = (!kept.is_empty()).then(|| {
+            format!(
+                "{} can't leave until the other workers have the memory for the state; add workers",
+                kept.join(", ")
+            )
+        });
+    }
+
+    /// The members whose disks have hung, if the others can do without them. They can't take part in a planned move.
+    fn hung_members(&self, roster: &Roster, members: &Members) -> Vec<Rank> {
+        let is_hung = |worker: &Identity| roster.process(worker).is_some_and(Known::has_hung_disk);
+        let hung: Vec<Rank> = ranks(members).filter(|(_, worker)| is_hung(worker)).map(|(rank, _)| rank).collect();
+        if hung.is_empty() || 2 * hung.len() > members.workers.len() {
+            return Vec::new();
+        }
+        let others: Vec<Identity> = members.workers.iter().filter(|worker| !is_hung(worker)).cloned().collect();
+        if self.fits(&others, members) { hung } else { Vec::new() }
     }
 
     /// Whether these workers can take the state over from the members.

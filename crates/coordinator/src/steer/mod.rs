@@ -9,11 +9,14 @@ mod failure;
 mod guests;
 mod mirrors;
 mod moving;
+mod proof;
 mod roster;
 mod skew;
 mod slow;
 mod storeless;
 mod target;
+#[cfg(test)]
+mod tests_of_room;
 mod traffic;
 mod warden;
 
@@ -129,7 +132,7 @@ impl Steering {
 
     /// Why the workers that are left are not given the state, if they are not.
     pub fn shortage(&self) -> Option<&String> {
-        self.doctor.shortage.as_ref()
+        self.doctor.shortage.as_ref().or(self.doctor.delayed_leave.as_ref())
     }
 
     /// Whether most members are out of reach, which may well be this coordinator's own fault.
@@ -168,7 +171,7 @@ impl Steering {
         records.extend(checkpoint.clone().map(PoolRecord::Checkpoint));
         let checkpoint = checkpoint.unwrap_or_else(|| Arc::clone(ledger.checkpoint));
 
-        let (mut tables, mut lifted) = (TableChanges::default(), Vec::new());
+        let (mut tables, mut lifted, mut trial) = (TableChanges::default(), Vec::new(), None);
         let (target, began, after_failure) =
             match self.doctor.examine(now, &mut self.roster, ledger, admission.standstill(now)) {
                 Diagnosis::Unclear => return records,
@@ -176,7 +179,10 @@ impl Steering {
                     for failure in &stops.views {
                         tracing::warn!(view = %failure.view, code = %failure.code, "stopping a view");
                     }
-                    (tables, lifted) = (stops.tables, stops.lifted);
+                    if let Some(trial) = &stops.trial {
+                        tracing::warn!(?trial, "an epoch has failed; trying it again in small steps");
+                    }
+                    (tables, lifted, trial) = (stops.tables, stops.lifted, stops.trial);
                     (Target::new(ledger.members, workers, stops.views, |_| Cause::Crash, &self.roster), since, true)
                 }
                 Diagnosis::Sound => {
@@ -204,6 +210,7 @@ impl Steering {
         let stuck = unfinished.map_or(ledger.sealed().catalog, |work| work.catalog).version;
         let (mut members, rebalances) = target.into_members(unused, ledger.members, &checkpoint, stuck, &self.traffic);
         tables.apply(&mut members, ledger);
+        members.trial = trial.or(members.trial);
         members.stopped.retain(|stop| !lifted.contains(&stop.view));
         tracing::info!(
             pool = %members.workers[0].pool,
@@ -273,8 +280,9 @@ impl Steering {
 
     /// `may_pause` says whether a move that could wait is welcome now.
     fn consider_move(&mut self, now: Instant, ledger: &PoolLedger, may_pause: bool) {
-        let wanted = self.doctor.wanted(now, &self.roster, ledger.members);
+        let mut wanted = self.doctor.wanted(now, &self.roster, ledger.members);
         self.roster.dismiss(ledger.members, wanted.is_empty());
+        self.doctor.retain_leavers(now, &mut wanted, &self.roster, ledger.members);
         let is_well_routed = ledger.members.routing == self.traffic.routing(&target::machines(&wanted));
         if wanted.is_empty() || (is_well_routed || !may_pause) && Target::is_met(ledger.members, &wanted) {
             self.unbalanced = None;

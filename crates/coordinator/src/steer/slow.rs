@@ -35,6 +35,10 @@ const BUSY: f32 = 0.4;
 const ROUND_TRIP_SLACK: Duration = Duration::from_millis(40);
 /// A longer one counts as this, so that one hiccup has faded well before [`SLOW_FOR`].
 const ROUND_TRIP_MAX: Duration = Duration::from_millis(300);
+/// A disk that has not answered a read for this long has hung.
+const DISK_WAIT_MAX: Duration = Duration::from_secs(5);
+/// Reads of the disk count as this much longer than they are, so that a cold page cache over a good disk does not stand out.
+const DISK_READ_SLACK_MICROS: f32 = 300.0;
 /// Of a longer gap between two reviews nothing is known.
 const REVIEW_GAP_MAX: Duration = Duration::from_millis(200);
 
@@ -74,8 +78,30 @@ impl Speed {
     }
 }
 
+impl Known {
+    pub fn has_hung_disk(&self) -> bool {
+        Duration::from_millis(self.vitals.disk_wait_ms.into()) > DISK_WAIT_MAX
+    }
+
+    /// What is wrong with its local disk, in an operator's words.
+    pub fn disk_problem(&self) -> Option<String> {
+        let name = &self.identity.name;
+        match &self.vitals.disk_error {
+            _ if self.has_hung_disk() => Some(format!("the disk under --cache of {name} does not answer")),
+            Some(error) => {
+                Some(format!("{name} can't write under --cache, so it reads its state from the store: {error}"))
+            }
+            None => None,
+        }
+    }
+}
+
 fn stretch(known: &Known) -> f32 {
     (1.0 - known.vitals.frozen).max(0.01).recip()
+}
+
+fn disk_latency(known: &Known) -> Option<f32> {
+    Some(known.vitals.disk_read_micros? as f32 + DISK_READ_SLACK_MICROS)
 }
 
 fn distance(known: &Known) -> f32 {
@@ -93,22 +119,26 @@ pub fn review(now: Instant, roster: &mut Roster, backlog_age: Duration) {
     let Some(usual_effort) = median(reporting().map(|known| known.vitals.pace.effort).collect()) else { return };
     let usual_stretch = median(reporting().map(stretch).collect()).unwrap_or(1.0);
     let usual_distance = median(reporting().map(distance).collect()).unwrap_or(1.0);
+    let usual_latency = median(reporting().filter_map(disk_latency).collect());
     let is_stalled = backlog_age > STALLED && reporting().all(|known| known.vitals.pace.busy <= BUSY);
     let timeout = roster.failure_timeout;
     for known in roster.iter_mut().filter(|known| now - known.heard < timeout) {
         let pace = known.vitals.pace;
         let effort = if pace.busy > BUSY { pace.effort / usual_effort } else { 1.0 };
+        let latencies = disk_latency(known).zip(usual_latency).filter(|_| known.vitals.disk_wait_share > BUSY);
+        let disk = latencies.map_or(1.0, |(own, usual)| own / usual);
         let remoteness = distance(known) / usual_distance;
         let stutter = stretch(known) / usual_stretch;
-        let slowness = effort.max(stutter).max(remoteness);
+        let slowness = effort.max(stutter).max(remoteness).max(disk);
+        let has_bad_disk = known.disk_problem().is_some();
         let speed = &mut known.speed;
         let distant_for = speed.note_distance(now, remoteness > SLOW);
         let is_distant = remoteness > SLOW && distant_for >= if is_stalled { DISTANT_FOR } else { SLOW_FOR };
         let (contradicts, patience) = match speed.slow {
-            true => (slowness < WELL, WELL_FOR * (1 << (speed.spells - 1).min(DOUBLINGS_MAX))),
-            false if is_distant => (true, Duration::ZERO),
+            true => (slowness < WELL && !has_bad_disk, WELL_FOR * (1 << (speed.spells - 1).min(DOUBLINGS_MAX))),
+            false if is_distant || has_bad_disk => (true, Duration::ZERO),
             false if backlog_age > HELD_UP && (stutter > CRAWLING || effort > STUCK) => (true, CRAWLING_FOR),
-            false => (effort.max(stutter) > SLOW, SLOW_FOR),
+            false => (effort.max(stutter).max(disk) > SLOW, SLOW_FOR),
         };
         if !contradicts {
             speed.contradicted = None;

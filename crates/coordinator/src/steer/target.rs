@@ -182,6 +182,7 @@ impl Target {
             stopped_since,
             stopped: BTreeMap::from_iter(stopped).into_values().collect(),
             stopped_tables: before.stopped_tables.clone(),
+            trial: before.trial.clone().filter(|trial| trial.upto > start.epoch),
             start: start.epoch,
             late_rows: start.late_rows,
         };

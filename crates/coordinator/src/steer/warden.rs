@@ -6,6 +6,8 @@
 //! 3. Something has been dropped, and an older epoch, which still has it, is stuck.
 //! 4. A view keeps a worker's memory or disk full, although its input is held back and checkpoints go on.
 //!
+//! Whichever it is, the stop must then get past [`super::proof`].
+//!
 //! A stop lasts until somebody resumes the view, so a shortage of memory just after workers were lost is first put down to
 //! that. But it is excused for long only where results stay fresh meanwhile.
 
@@ -14,11 +16,11 @@ use std::time::Duration;
 
 use freshet_protocol::control::Fault;
 use freshet_protocol::results::Failure;
-use freshet_protocol::stop::{Culprit, Evidence, StoppedTable, Suspect};
+use freshet_protocol::stop::{Culprit, Evidence, StoppedTable, Suspect, Trial};
 use freshet_protocol::{Epoch, Generation, TableId, ViewId};
 use tokio::time::Instant;
 
-use super::{Known, Roster};
+use super::{Known, Roster, proof};
 use crate::log::{Members, PoolLedger};
 
 /// Batches are withheld from a worker that has used this share of its memory budget.
@@ -54,9 +56,9 @@ const STUCK_AFTER: Duration = Duration::from_secs(1);
 const STUCK_ON_OTHERS_AFTER: Duration = Duration::from_secs(5);
 
 /// The interface's error code, and a message that follows "was stopped:".
-type Reason = (&'static str, &'static str);
+pub(super) type Reason = (&'static str, &'static str);
 
-const OUT_OF_MEMORY: Reason = ("out_of_memory", "an epoch's input to it did not fit in a worker's memory");
+pub(super) const OUT_OF_MEMORY: Reason = ("out_of_memory", "an epoch's input to it did not fit in a worker's memory");
 const KILLS_WORKERS: Reason =
     ("worker_died", "workers kept dying while they computed it, most likely for lack of memory");
 const BUG: Reason = ("internal_error", "its input met a bug, which a worker has logged");
@@ -86,12 +88,14 @@ pub struct Stops {
     pub tables: TableChanges,
     /// The stops to lift, because their views have moved to other pools. Such a view is built afresh if it comes back.
     pub lifted: Vec<ViewId>,
+    /// It takes the place of the stops that have yet to be proven.
+    pub trial: Option<Trial>,
 }
 
 /// The tables to stop, and those that have caught up after `RESUME` and are to run again.
 #[derive(Default)]
 pub struct TableChanges {
-    stopped: BTreeMap<TableId, Reason>,
+    pub(super) stopped: BTreeMap<TableId, Reason>,
     resumed: BTreeSet<TableId>,
 }
 
@@ -99,11 +103,12 @@ impl Stops {
     pub fn is_empty(&self) -> bool {
         self.views.is_empty()
             && self.lifted.is_empty()
+            && self.trial.is_none()
             && self.tables.stopped.is_empty()
             && self.tables.resumed.is_empty()
     }
 
-    fn add(&mut self, culprit: &Culprit, reason: Reason) {
+    pub(super) fn add(&mut self, culprit: &Culprit, reason: Reason) {
         match culprit {
             Culprit::Views(views) if reason == OUT_OF_MEMORY => {
                 self.views.extend(views.iter().copied().map(Failure::out_of_memory));
@@ -194,6 +199,11 @@ pub struct Warden {
     /// How many members there were before the last loss, and when that was.
     before_loss: Option<(usize, Instant)>,
     shortage: Option<Shortage>,
+    /// How many members there were at the last review, and when that number last fell, for whatever reason.
+    members: usize,
+    shrunk: Option<Instant>,
+    /// The last epoch of the [`Trial`] that `deaths` have been counted in.
+    trial: Option<Epoch>,
     /// What the members that died were busy with, once for each generation and culprit.
     deaths: Vec<(Generation, Suspect)>,
     /// The generations in which a member has died, since an epoch last finished.
@@ -240,7 +250,8 @@ impl Warden {
         if standstill > STUCK_AFTER && (suspects.any(may_be_the_cause) || is_blocked) {
             stop_dropped(ledger, &mut stops);
         }
-        stops.add(&Culprit::Views(self.hogs(now, roster, ledger)), OUT_OF_MEMORY);
+        let hogs = self.hogs(now, roster, ledger);
+        let mut stops = proof::require(stops, hogs, proof::failed_epoch(roster, members), ledger);
         let caught_up = |stop: &&StoppedTable| ledger.is_resuming(stop) && ledger.state.held.is_caught_up(stop.table);
         stops.tables.resumed.extend(members.stopped_tables.iter().filter(caught_up).map(|stop| stop.table));
         stops.lifted.extend(members.stopped.iter().map(|stop| stop.view).filter(|view| ledger.has_moved_away(*view)));
@@ -250,6 +261,11 @@ impl Warden {
     fn note_deaths(&mut self, roster: &Roster, ledger: &PoolLedger, standstill: Duration) {
         let generation = ledger.members.generation;
         self.deaths.retain(|(_, suspect)| suspect.epoch > ledger.checkpoint.epoch);
+        // Workers may have died by chance during a large epoch. Only deaths within small steps are proof.
+        let trial = ledger.members.trial.as_ref().filter(|trial| trial.limits_each_step()).map(|trial| trial.upto);
+        if std::mem::replace(&mut self.trial, trial) != trial && trial.is_some() {
+            self.deaths.clear();
+        }
         if standstill < STUCK_AFTER / 4 {
             self.fatal_generations.clear();
         }
@@ -291,13 +307,26 @@ impl Warden {
             |known: &&Known| known.vitals.hogs.iter().copied().filter(|it| !members.has_stopped(*it)).collect();
         // A worker names none while a long read holds its memory, and that time must not count against any view.
         let hogs: Vec<ViewId> = short.iter().map(running).find(|hogs: &Vec<_>| !hogs.is_empty()).unwrap_or_default();
-        let is_to_blame = !hogs.is_empty() && !self.had(now, members.workers.len() + 1, SHORT_HANDED_FOR);
+        if std::mem::replace(&mut self.members, members.workers.len()) > members.workers.len() {
+            self.shrunk = Some(now);
+        }
+        // A worker that is joining, or that has been relieved for being slow, will take its share again.
+        let may_help = |known: &Known| {
+            roster.is_alive(now, known) && !known.progress.draining && !members.workers.contains(&known.identity)
+        };
+        let is_to_blame = !hogs.is_empty()
+            && self.shrunk.is_none_or(|shrunk| now - shrunk > SHORT_HANDED_FOR)
+            && !roster.iter().any(may_help);
         self.shortage.take_if(|shortage| !is_to_blame || shortage.generation != members.generation);
         if !is_to_blame {
             return Vec::new();
         }
         let sizes = std::array::from_fn(|figure| short.iter().map(|known| known.sizes()[figure]).max().unwrap_or(0));
         let shortage = self.shortage.get_or_insert_with(|| Shortage::new(now, ledger, sizes));
+        // The space that a merge frees shows only once a checkpoint has it.
+        if short.iter().any(|known| known.vitals.is_merging) {
+            shortage.checkpoints = 0;
+        }
         if shortage.is_lasting(now, ledger.checkpoint.epoch, ledger.is_building(), sizes) { hogs } else { Vec::new() }
     }
 }
@@ -364,7 +393,14 @@ mod tests {
     #[test]
     fn a_view_that_is_merely_slow_gets_no_dropped_view_stopped() {
         let (name, views) = (DEFAULT_POOL.into(), [ViewId(1)].into_iter().collect());
-        let rules = PoolRules { name, settings: Default::default(), views, replicates: false, builds: false };
+        let rules = PoolRules {
+            name,
+            settings: Default::default(),
+            views,
+            replicates: false,
+            builds: false,
+            irreplaceable: Default::default(),
+        };
         let ledger = Ledger { pool_rules: vec![rules], ..Ledger::default() };
         let calls_for_stops = |view, evidence| {
             let suspect = Suspect { epoch: Epoch(1), culprit: Culprit::Views(vec![ViewId(view)]), evidence };

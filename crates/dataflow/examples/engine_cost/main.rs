@@ -190,6 +190,7 @@ impl Bench {
                     stopped_since: Default::default(),
                     stopped,
                     stopped_tables: Vec::new(),
+                    trial: None,
                     built,
                 },
                 &[],
@@ -248,7 +249,7 @@ impl Bench {
                 let columns: Vec<_> = columns.iter().map(|column| column.slice(start, rows)).collect();
                 let extent =
                     Extent { object: ObjectKey { kind: Kind::Segment, born: work.epoch, nonce: 0 }, offset: 0, len: 0 };
-                let slice = Slice { extent, rows: rows as u32 };
+                let slice = Slice { extent, rows: rows as u32, bytes: 0 };
                 work.inputs.push(Input {
                     table,
                     operation: Operation::Insert,

@@ -253,6 +253,10 @@ impl RunReader for CreditedReader {
         }
         self.reader.read(extents, accept)
     }
+
+    fn is_disk_full(&self) -> bool {
+        self.reader.is_disk_full()
+    }
 }
 
 #[cfg(test)]

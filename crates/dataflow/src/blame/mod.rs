@@ -21,7 +21,7 @@ use std::sync::atomic::{AtomicBool, AtomicI32, AtomicI64, AtomicU64, AtomicUsize
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::Duration;
 
-use freshet_protocol::stop::{Culprit, Suspect};
+use freshet_protocol::stop::{Culprit, Suspect, Trial};
 use freshet_protocol::{Epoch, ViewId};
 use freshet_rows::Batch;
 
@@ -62,9 +62,12 @@ pub struct Limits {
     simulated_step: Option<Duration>,
     /// How many lanes there are.
     lanes: u64,
-    /// The bytes that the running level can have in memory, and those that were in the swap file when it began.
+    /// The bytes that the running level can have in memory, and how far a level that is merely large may pass that.
     memory_room: AtomicU64,
-    swapped_before: AtomicU64,
+    overdraft: u64,
+    /// The running level is in a [`Trial`], and that [`Trial::limits_each_step`].
+    is_on_trial: AtomicBool,
+    limits_each_step: AtomicBool,
     /// The bytes that the lanes together have allocated in the running level, and the part of those that has no credit.
     allocated: AtomicI64,
     unearned: AtomicI64,
@@ -86,6 +89,8 @@ pub struct Probe {
     mark: AtomicU64,
     /// One more than the join that is making far more pairs than it has rows, or zero.
     exploding: AtomicUsize,
+    /// A step of a [`Trial`] has begun, and the supervisor has yet to notice.
+    has_new_step: AtomicBool,
     /// Of the running epoch.
     pub credit: Credit,
     /// In nanoseconds: all CPU time that the watchdog has seen, or that was charged in advance.
@@ -132,6 +137,9 @@ impl Limits {
     /// The runaways of one epoch are found one after another, and the other views wait for them all. So those after the
     /// first get half of the limit. A view that is known to be slow and yet to finish keeps all of it.
     fn cpu_limit(&self, epoch: Epoch, culprit: &Culprit) -> Duration {
+        if self.limits_each_step.load(Relaxed) {
+            return self.cpu;
+        }
         let is_known_slow = || match culprit {
             Culprit::Views(views) => views.iter().any(|view| lock(&self.slow_views).contains(view)),
             Culprit::Table(_) => false,
@@ -139,10 +147,16 @@ impl Limits {
         if epoch.0 <= self.delayed_upto.load(Relaxed) && !is_known_slow() { self.cpu / 2 } else { self.cpu }
     }
 
+    /// Lets a level that is merely large take so many bytes more than are left.
+    pub fn with_overdraft(self, overdraft: u64) -> Limits {
+        Limits { overdraft, ..self }
+    }
+
     /// A level begins, for which so many bytes of memory are left.
-    pub fn begin_level(&self, memory_room: u64) {
+    pub fn begin_level(&self, memory_room: u64, trial: Option<&Trial>) {
         self.memory_room.store(memory_room, Relaxed);
-        self.swapped_before.store(freshet_limits::swap_bytes(), Relaxed);
+        self.is_on_trial.store(trial.is_some(), Relaxed);
+        self.limits_each_step.store(trial.is_some_and(Trial::limits_each_step), Relaxed);
         self.allocated.store(0, Relaxed);
         self.unearned.store(0, Relaxed);
     }
@@ -157,6 +171,7 @@ impl Probe {
     pub fn reset(&self) {
         self.restore(Mark::default());
         self.calm();
+        self.has_new_step.store(false, Relaxed);
         self.credit.copy_from(&Credit::default());
         self.uncharged.store(0, Relaxed);
         self.is_reviewing.store(false, Relaxed);
@@ -215,6 +230,12 @@ impl Probe {
     pub fn charge_in_advance(&self, nanos: u64) {
         self.cpu_nanos.fetch_add(nanos, Relaxed);
         self.uncharged.fetch_add(nanos, Relaxed);
+    }
+
+    /// A step begins that has the limits to itself.
+    pub fn begin_step(&self) {
+        freshet_limits::interruption_point();
+        self.has_new_step.store(true, Relaxed);
     }
 
     /// Notes that a join has made these pairs of stored rows that it had read before.

@@ -42,11 +42,11 @@ const OUTLIER_FACTOR: u64 = 4;
 /// A level that does not fit is blamed on a culprit that has allocated at least one part in so many. Without one, the
 /// epoch is too large for all views together, and admission makes the next ones smaller.
 const MEMORY_PARTS: u64 = 16;
-/// A level may allocate this much beyond its credit however little memory the worker has, since the swap file takes what
-/// does not fit. It is about what a thread can write there in a second.
-const UNEARNED_BYTES_ALLOWED: u64 = 512 << 20;
 /// A runaway has by itself allocated this many times the credit, which leaves room for its rows as columns and as records.
 const CREDIT_FACTOR: u64 = 2;
+/// It is given this much beyond its credit however little memory the worker has, unless it is so many times past the credit.
+const UNEARNED_BYTES_ALLOWED: u64 = 512 << 20;
+const FLAGRANT_CREDIT_FACTOR: u64 = 8;
 /// An operator that more views than this share, such as a star join, may take a multiple of the room. Stopping them all
 /// costs more than one slow epoch.
 const WIDELY_SHARED_VIEWS: usize = 8;
@@ -80,9 +80,14 @@ struct Supervisor {
     /// Of this level alone. What earlier ones have kept is in the meter.
     memory: Charges,
     allocated: i64,
-    /// The part of that which has no credit, and so is in [`Limits::unearned`].
+    /// The same for the running step of a trial, and what had been allocated before it. Otherwise the level is one step.
+    step_memory: Charges,
+    allocated_before_step: i64,
+    /// The part of the step's memory that has no credit, and so is in [`Limits::unearned`].
     unearned_bytes: i64,
     reviewed_bytes: i64,
+    /// The level has been seen to take more than its room, which brings one review forward.
+    has_passed_room: bool,
     /// The views that had taken the most CPU time at the last review, if that was long and no exploding join's doing.
     slowest: Option<(Culprit, Duration)>,
     /// For the joins that have been judged, what [`Wiring::wanted_pairs`] and [`Wiring::narrower`] gave.
@@ -96,6 +101,14 @@ struct Leader {
     culprit: Culprit,
     /// The join whose pairs it is blamed for, if any.
     join: Option<usize>,
+}
+
+/// How many times the room of a level it may take.
+fn rooms(leader: &Leader) -> u64 {
+    let is_widely_shared = leader.join.is_none()
+        && matches!(&leader.culprit, Culprit::Views(views)
+            if views.len() > WIDELY_SHARED_VIEWS || views.iter().any(|view| view.is_replan()));
+    if is_widely_shared { WIDELY_SHARED_ROOMS } else { 1 }
 }
 
 /// Runs a part of an epoch, unless it is interrupted or a culprit passes a limit.
@@ -121,8 +134,11 @@ pub fn supervise<T>(
         cpu: account,
         memory: Charges::new(),
         allocated: 0,
+        step_memory: Charges::new(),
+        allocated_before_step: 0,
         unearned_bytes: 0,
         reviewed_bytes: 0,
+        has_passed_room: false,
         slowest: None,
         wanted_pairs: RefCell::default(),
         narrower: RefCell::default(),
@@ -152,6 +168,9 @@ impl Supervisor {
             return Err(Halt::Interrupted);
         }
         self.simulate_work(1);
+        if self.probe.has_new_step.load(Relaxed) {
+            self.begin_step();
+        }
         let stored_rows = freshet_limits::take_stored_rows();
         if stored_rows > 0 {
             self.probe.credit.extend_advance(stored_rows);
@@ -214,16 +233,31 @@ impl Supervisor {
         }
     }
 
+    /// Forgets what earlier steps have used.
+    #[cold]
+    fn begin_step(&mut self) {
+        self.probe.has_new_step.store(false, Relaxed);
+        self.cpu.charges.clear();
+        (self.cpu.total, self.cpu.reviewed) = Default::default();
+        self.step_memory.clear();
+        self.allocated_before_step = self.allocated;
+        self.limits.unearned.fetch_sub(std::mem::take(&mut self.unearned_bytes), Relaxed);
+    }
+
     #[cold]
     fn charge_memory(&mut self, growth: i64) -> Result<(), Halt> {
         self.allocated += growth;
         Self::charge(&self.probe, &mut self.memory, growth);
+        Self::charge(&self.probe, &mut self.step_memory, growth);
         let add = |sum: &AtomicI64, change: i64| (sum.fetch_add(change, Relaxed) + change).max(0) as u64;
         let total = add(&self.limits.allocated, growth);
-        let own_unearned = (self.allocated - self.probe.credit.bytes() as i64).max(0);
+        let (in_step, credit) = (self.allocated - self.allocated_before_step, self.probe.credit.bytes());
+        let own_unearned = (in_step - credit as i64).max(0);
         let unearned = add(&self.limits.unearned, own_unearned - self.unearned_bytes);
         self.unearned_bytes = own_unearned;
-        if self.allocated < self.reviewed_bytes + REVIEW_BYTES {
+        let passes_room =
+            total > self.limits.memory_room.load(Relaxed) && !std::mem::replace(&mut self.has_passed_room, true);
+        if !passes_room && self.allocated < self.reviewed_bytes + REVIEW_BYTES {
             return Ok(());
         }
         let (verdict, took) = self.review(|this| this.review_memory(total, unearned));
@@ -233,25 +267,30 @@ impl Supervisor {
 
     /// `total` and `unearned` are as [`Limits::allocated`] and [`Limits::unearned`].
     fn review_memory(&self, total: u64, unearned: u64) -> Result<(), Halt> {
-        let Some(leader) = self.leader(&self.memory, |_| true) else { return Ok(()) };
-        let is_widely_shared = leader.join.is_none()
-            && matches!(&leader.culprit, Culprit::Views(views)
-                if views.len() > WIDELY_SHARED_VIEWS || views.iter().any(|view| view.is_replan()));
-        let rooms = if is_widely_shared { WIDELY_SHARED_ROOMS } else { 1 };
-        let memory_room = self.limits.memory_room.load(Relaxed).saturating_mul(rooms);
-        // The swap file's capacity falls while the disk fills, so it is asked for each time.
-        let swap_room = freshet_limits::swap_capacity().saturating_sub(self.limits.swapped_before.load(Relaxed));
-        let outgrows_disk = total > memory_room.saturating_add(swap_room);
-        // Many views that each keep near the credit may be far beyond it together. That is overload.
-        let is_beyond_credit = leader.amount > CREDIT_FACTOR * self.probe.credit.bytes();
-        let runs_away = is_beyond_credit && unearned > memory_room.max(UNEARNED_BYTES_ALLOWED * rooms);
-        // The leader's amount is only this lane's, and a runaway may be spread evenly over all lanes.
+        let (in_step, credit) = (self.allocated - self.allocated_before_step, self.probe.credit.bytes());
+        // A leader's amount is only this lane's, and a runaway may be spread evenly over all lanes.
         let parts = MEMORY_PARTS.max(2 * self.limits.lanes);
-        if (outgrows_disk || runs_away) && leader.amount >= total / parts {
-            return Err(self.out_of_memory(leader, &self.memory));
+        let memory_room = self.limits.memory_room.load(Relaxed);
+        if total > memory_room
+            && let Some(leader) = self.leader(&self.memory, |_| true).filter(|leader| leader.amount >= total / parts)
+        {
+            // A stopped table loses nothing and can take its batches in parts, so it gets the overdraft only in a trial.
+            let is_table_too_large = matches!(leader.culprit, Culprit::Table(_))
+                && leader.amount.saturating_mul(self.limits.lanes) > memory_room
+                && !self.limits.is_on_trial.load(Relaxed);
+            if is_table_too_large || total > (memory_room * rooms(&leader)).saturating_add(self.limits.overdraft) {
+                return Err(self.out_of_memory(leader, &self.memory));
+            }
         }
-        if 2 * leader.amount >= self.allocated as u64 {
-            self.suspect(self.without_bystanders(leader, &self.memory), Evidence::Growing);
+        let Some(leader) = self.leader(&self.step_memory, |_| true) else { return Ok(()) };
+        // Many views that each keep near the credit may be far beyond it together. That is overload.
+        let allowed = if leader.amount > FLAGRANT_CREDIT_FACTOR * credit { 0 } else { UNEARNED_BYTES_ALLOWED };
+        let runs_away = leader.amount > CREDIT_FACTOR * credit && unearned > memory_room.max(allowed) * rooms(&leader);
+        if runs_away && leader.amount >= unearned / parts {
+            return Err(self.out_of_memory(leader, &self.step_memory));
+        }
+        if in_step >= REVIEW_BYTES && 2 * leader.amount >= in_step as u64 {
+            self.suspect(self.without_bystanders(leader, &self.step_memory), Evidence::Growing);
         }
         Ok(())
     }

@@ -305,6 +305,7 @@ impl Cluster {
                     stopped_since: StoppedSince::default(),
                     stopped,
                     stopped_tables: Vec::new(),
+                    trial: None,
                     built,
                 },
                 &[],
@@ -339,6 +340,7 @@ impl Cluster {
                 stopped_since: self.stopped_since.clone(),
                 stopped,
                 stopped_tables: Vec::new(),
+                trial: None,
                 built: next.built,
             };
             engine.restart(layout, &keep);

@@ -93,7 +93,11 @@ impl Log {
         while start < rows {
             let len = self.rng.random_range(1..=rows).min(rows - start);
             let object = ObjectKey { kind: Kind::Segment, born: self.next.epoch, nonce: 0 };
-            let slice = Slice { extent: Extent { object, offset: self.slices.len() as u64, len: 0 }, rows: len as u32 };
+            let slice = Slice {
+                extent: Extent { object, offset: self.slices.len() as u64, len: 0 },
+                rows: len as u32,
+                bytes: 0,
+            };
             let position = self.next.inputs.last().map_or(0, |last| last.position + u64::from(last.slice.rows));
             self.next.inputs.push(Input { table, operation, slice, position, watermark });
             self.slices

@@ -1,7 +1,4 @@
 //! Divides the records of a very large epoch by their vnodes, so that they can be worked on piece by piece.
-//!
-//! They arrive in the order in which they were made, and may be in the swap file. An operator that sorted or hashed them
-//! where they lie would meet a page fault at every step. Copying them into groups reads and writes them in order.
 
 use freshet_limits::interruption_point;
 use freshet_operators::Records;
@@ -12,7 +9,7 @@ use super::Run;
 
 /// About how large a group is. A table or a sink needs many times this much while it works on one.
 pub const GROUP_BYTES: usize = 4 << 20;
-/// Each group has a page that is being written to, and all of those should stay mapped.
+/// More groups would make copying into them slow.
 const GROUPS_MAX: usize = 256;
 
 impl Run<'_> {

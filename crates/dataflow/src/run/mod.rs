@@ -4,13 +4,14 @@
 mod flight;
 mod grouping;
 mod limits;
+mod steps;
 mod watermarks;
 
 use std::collections::BTreeMap;
 use std::time::Instant;
 
 use bytes::Bytes;
-use freshet_limits::{interruption_point, swap_bytes};
+use freshet_limits::interruption_point;
 use freshet_operators::{Context, Emit, Errors, Outbox, OverBudget, Pairing, Record, Records, Wake, Watermarks};
 use freshet_protocol::engine::Layout;
 use freshet_rows::{Batch, Malformed};
@@ -54,6 +55,8 @@ pub struct Run<'a> {
     is_table_receiving: bool,
     /// What storing the records that were sent will cost, as far as that has not been charged.
     storing_nanos: u64,
+    /// In a trial, how many more pairs the receiving operator may make in steps of their own, if it is an exploding join.
+    pairs_left: usize,
 }
 
 impl<'a> Run<'a> {
@@ -77,6 +80,7 @@ impl<'a> Run<'a> {
             settled_nanos: probe.cpu_nanos(),
             is_table_receiving: false,
             storing_nanos: 0,
+            pairs_left: 0,
         }
     }
 
@@ -109,23 +113,18 @@ impl<'a> Run<'a> {
             let (this, bytes) = (&circuit.vertices[vertex], runs().map(|run| run.bytes()).sum::<usize>());
             let (node, followed_table) = (this.node, this.history.filter(|_| this.owner.is_some()));
             self.is_table_receiving = this.owner.is_some();
-            let takes_parts = this.owner.is_some() || this.view.is_some();
-            // A star join's records all stay on one vnode, and it reads them in order.
-            let is_grouped = bytes > GROUP_BYTES && (takes_parts || this.kind != Kind::StarJoin && swap_bytes() > 0);
+            // Any other operator must get all of an epoch's records in one call.
+            let is_grouped = bytes > GROUP_BYTES && (this.owner.is_some() || this.view.is_some());
             self.timed(vertex, |this| {
                 if !is_grouped {
                     records.clear();
                     runs().try_for_each(|run| this.read_records(run, &mut records))?;
                     this.receive(vertex, &mut records, state, history, &mut watermarks)?;
                 } else {
-                    let mut groups = this.group_by_vnode(&runs().collect::<Vec<_>>())?;
-                    // Any other operator must get all of an epoch's records in one call.
-                    let groups_per_call = if takes_parts { 1 } else { groups.len() };
-                    for groups in groups.chunks_mut(groups_per_call) {
+                    for group in this.group_by_vnode(&runs().collect::<Vec<_>>())? {
                         let mut records = Vec::new();
-                        groups.iter().try_for_each(|group| this.read_records(Records::new(group), &mut records))?;
+                        this.read_records(Records::new(&group), &mut records)?;
                         this.receive(vertex, &mut records, state, history, &mut watermarks)?;
-                        groups.fill(Vec::new());
                     }
                 }
                 if let Some(name) = followed_table {
@@ -175,6 +174,8 @@ impl<'a> Run<'a> {
         known: &mut watermarks::Known,
     ) -> Result<(), OverBudget> {
         self.begin_receiving(records.len(), records.iter().map(|record| record.bytes.len()).sum());
+        self.pairs_left = records.len() * steps::PAIRS_PER_RECORD;
+        self.begin_step();
         let began = Instant::now();
         self.apply(vertex, records, state, history, known)?;
         self.end_receiving();
@@ -391,6 +392,9 @@ impl Emit for Emitter<'_, '_> {
         let this = &self.run.circuit.vertices[self.vertex];
         let port = Port { vertex: self.vertex, index: output as usize };
         interruption_point();
+        if self.is_exploding() {
+            self.run.begin_pairs(batch.len());
+        }
         if !self.is_receiving || self.is_exploding() {
             return self.run.emit(port, &batch);
         }
@@ -404,7 +408,7 @@ impl Emit for Emitter<'_, '_> {
             self.replayed_rows -= replayed;
             credit.replay_joined_facts(replayed, batch.bytes());
         }
-        self.run.earning(rows, stored_bytes, |run| run.emit(port, &batch))?;
+        self.run.earning(rows, stored_bytes, |run| run.in_steps(&batch, |run, rows| run.emit(port, rows)))?;
         if this.kind == Kind::FactIndex {
             credit.sent_facts(rows, stored_bytes, self.run.settled_nanos - unsettled_since);
         }

@@ -209,6 +209,23 @@ async fn a_full_cache_holds_producers_back_and_says_why() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_lost_disk_is_named_and_does_not_count_as_full() {
+    let directory = tempfile::tempdir().unwrap();
+    let cache = directory.path().join("cache");
+    // Nothing can be made under it, as on a device that has gone.
+    fs::write(&cache, "").unwrap();
+    let (_directory, cluster) = spilling_cluster(&cache, 1, &[]).await;
+    let mut shop = Shop::open(&cluster).await;
+    shop.trade(12).await;
+    crate::support::until_problem(&cluster, &["w1 can't write under --cache"]).await;
+    shop.trade(1).await;
+    shop.check(&cluster).await;
+
+    fs::remove_file(&cache).unwrap();
+    until_status(&cluster, "the disk is used", |it| it.problems.is_empty() && it.workers[0].disk_bytes > 0).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_starting_node_removes_the_files_of_stopped_clusters_only() {
     let cache = tempfile::tempdir().unwrap();
     fs::write(cache.path().join("notes"), "not ours").unwrap();

@@ -92,6 +92,11 @@ pub(super) async fn alter(
             views: views().map(|view| view.id).collect(),
             replicates: views().any(|view| view.pools.count_ones() > 1),
             builds: views().any(|view| view.created == version),
+            irreplaceable: freshet_protocol::gateway::Irreplaceable {
+                // A greedy view would then hold its producers back for good.
+                views: views().filter(|view| view.id.0 % 2 == 0 && !view.greedy).map(|view| view.id).collect(),
+                tables: Default::default(),
+            },
         }
     };
     let pools = world.scenario.pools.iter().enumerate().map(rules).collect();

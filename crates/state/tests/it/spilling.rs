@@ -281,6 +281,42 @@ fn overwritten_expired_and_dropped_state_gives_its_space_back() {
     assert_eq!(host.runs, []);
 }
 
+/// 16,000 keys, and a fifth as many of another node, on a disk that is full.
+fn host_with_full_disk() -> Host {
+    let mut host = Host::new(256 << 10);
+    put_serials(&mut host.state, 1, 0..16_000);
+    for serial in 0..3200u16 {
+        host.state.tables(INDEX, Epoch(1)).map(0).put(Key::new(Vnode(serial % 16), &serial.to_be_bytes()), &[0; 46]);
+    }
+    (1..20).for_each(|epoch| host.commit(epoch));
+    host.store.fill_disk();
+    host
+}
+
+#[test]
+fn deletes_free_no_disk_no_longer_once_it_is_full() {
+    let mut host = host_with_full_disk();
+    let before = host.stored_bytes();
+    for serial in 0..3200u64 {
+        let (mut map, bytes) = (host.state.tables(MAP, Epoch(20)).map(0), serial.to_be_bytes());
+        let key = Key::new(Vnode(serial as u16 % 16), &bytes);
+        assert!(map.get(key).is_some());
+        map.remove(key);
+    }
+    (20..30).for_each(|epoch| host.commit(epoch));
+    assert!(host.stored_bytes() < before * 9 / 10, "{} of {before} bytes are left", host.stored_bytes());
+}
+
+#[test]
+fn stop_frees_no_disk_no_longer_once_it_is_full() {
+    let mut host = host_with_full_disk();
+    let runs = host.runs.clone();
+    host.state.retain_nodes(Epoch(20), |node| node != INDEX);
+    (20..30).for_each(|epoch| host.commit(epoch));
+    let bytes = |runs: &[Extent]| runs.iter().map(|run| run.len).sum::<u32>();
+    assert!(bytes(&host.runs) < bytes(&runs) * 19 / 20, "{} of {} bytes are left", bytes(&host.runs), bytes(&runs));
+}
+
 /// A pool that is opened again begins at the default pool's checkpoint, which may be earlier than its own last one.
 #[test]
 fn rows_that_had_expired_are_kept_after_a_restart_at_an_earlier_checkpoint() {

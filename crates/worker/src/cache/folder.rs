@@ -154,9 +154,9 @@ impl Folder {
         Ok(())
     }
 
-    pub fn anonymous_file(&self) -> io::Result<File> {
-        self.create()?;
-        tempfile::tempfile_in(&self.path)
+    /// Fails if the folder is gone and can't be made again.
+    pub fn check(&self) -> io::Result<()> {
+        self.create()
     }
 
     fn files(&self) -> MutexGuard<'_, BTreeMap<ObjectKey, Arc<CachedFile>>> {

@@ -2,6 +2,7 @@
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
+use std::io::ErrorKind;
 use std::path::PathBuf;
 use std::sync::{Arc, Weak};
 use std::time::{Duration, Instant};
@@ -109,14 +110,20 @@ impl Keeper {
 
         let outcome = self.download(cache, &own);
         let is_done = own.is_empty() || outcome.is_err();
-        let is_full = matches!(outcome, Err(Obstacle::Disk(_)));
+        let obstacle = match outcome {
+            Err(Obstacle::Disk(error)) => Some(cache.folder.check().err().unwrap_or(error)),
+            // A worker that has been relieved of its runs must not seem cured for that.
+            _ if cache.error().is_some() => cache.folder.check().err(),
+            _ => None,
+        };
+        let is_lack_of_room =
+            |error: &std::io::Error| matches!(error.kind(), ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
         let mut shared = cache.shared();
-        if let Err(Obstacle::Disk(error)) = outcome
-            && !shared.is_full
-        {
-            tracing::warn!(path = %cache.folder.path().display(), %error, "the cache has no room for the state");
+        if let Some(error) = obstacle.as_ref().filter(|_| !shared.is_full && shared.error.is_none()) {
+            tracing::warn!(path = %cache.folder.path().display(), %error, "can't write the state to the cache");
         }
-        shared.is_full = is_full;
+        shared.is_full = obstacle.as_ref().is_some_and(is_lack_of_room);
+        shared.error = obstacle.filter(|error| !is_lack_of_room(error)).map(|error| error.to_string());
         shared.is_half_full = bytes_of(&wanted.own) > capacity / 2;
         if is_done {
             shared.copied_version = version;
@@ -177,7 +184,7 @@ impl Keeper {
             }
             if bytes + u64::from(extent.len) > cache.folder.room() {
                 if taken == 0 {
-                    return Err(Obstacle::Disk(std::io::ErrorKind::StorageFull.into()));
+                    return Err(Obstacle::Disk(ErrorKind::StorageFull.into()));
                 }
                 break;
             }

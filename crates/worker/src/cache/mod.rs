@@ -10,6 +10,7 @@
 mod direct;
 mod folder;
 mod keeper;
+mod waits;
 
 use std::cell::Cell;
 use std::path::Path;
@@ -30,6 +31,8 @@ pub(crate) use keeper::Wanted;
 /// A read that goes to the store takes at least so many aligned bytes, and leaves them on the disk. The request costs
 /// far more than its bytes, and the neighbours are likely to be wanted soon.
 const STORE_READ_BYTES: u64 = 64 * 1024;
+/// Direct reads are waited for in groups of this many, so that a long wait means a hung disk.
+const DIRECT_READS_MAX: usize = 256;
 /// A thread that waits for the store says so this often.
 const WAIT_TICK: Duration = Duration::from_millis(50);
 
@@ -48,6 +51,7 @@ pub struct DiskCache {
     changed: Condvar,
     /// How long the engine's threads have waited for reads, since this was last taken.
     waited_nanos: AtomicU64,
+    pub(crate) disk_waits: waits::Waits,
 }
 
 #[derive(Default)]
@@ -59,6 +63,8 @@ struct Shared {
     copied_version: u64,
     is_full: bool,
     is_half_full: bool,
+    /// Why the disk takes no files, if runs have been wanted on it and that is not for lack of room.
+    error: Option<String>,
     /// Why a run could not be read, until somebody has been told.
     problem: Option<String>,
 }
@@ -85,6 +91,7 @@ impl DiskCache {
             shared: Mutex::default(),
             changed: Condvar::new(),
             waited_nanos: AtomicU64::new(0),
+            disk_waits: waits::Waits::default(),
         });
         let weak = Arc::downgrade(&cache);
         std::thread::Builder::new().name("cache".into()).spawn(move || keeper::run(&weak))?;
@@ -130,14 +137,17 @@ impl DiskCache {
         self.folder.bytes()
     }
 
-    /// Makes a file without a name on the cache's disk. It goes away with the process.
-    pub fn anonymous_file(&self) -> std::io::Result<std::fs::File> {
-        self.folder.anonymous_file()
+    /// Why the disk takes no files, if that is not for lack of room.
+    pub(crate) fn error(&self) -> Option<String> {
+        self.shared().error.clone()
     }
 
-    /// The disk space that is free, and that the cache's size allows beside the sorted runs.
-    pub fn room(&self) -> u64 {
-        self.folder.room()
+    /// Runs a call that may wait for the disk, and that never returns if the disk hangs.
+    fn waiting<T>(&self, call: impl FnOnce() -> T) -> T {
+        let since = Instant::now();
+        let result = self.disk_waits.during(0, call);
+        self.note_wait(since);
+        result
     }
 
     pub(crate) fn take_problem(&self) -> Option<String> {
@@ -187,10 +197,8 @@ impl DiskCache {
         let mut is_accepted = vec![false; extents.len()];
         let direct = |number: usize| Some((number, (files[number].as_ref()?.direct()?, extents[number])));
         let (numbers, reads): (Vec<_>, Vec<_>) = (0..extents.len()).filter_map(direct).unzip();
-        if !reads.is_empty() {
-            let since = Instant::now();
-            direct::read(&reads, |at, bytes| is_accepted[numbers[at]] = accept(numbers[at], bytes));
-            self.note_wait(since);
+        for (numbers, reads) in numbers.chunks(DIRECT_READS_MAX).zip(reads.chunks(DIRECT_READS_MAX)) {
+            self.waiting(|| direct::read(reads, |at, bytes| is_accepted[numbers[at]] = accept(numbers[at], bytes)));
         }
         is_accepted
     }
@@ -198,7 +206,9 @@ impl DiskCache {
     /// Returns the positions of the extents that the disk lacks, or has wrong.
     fn read_from_disk(&self, extents: &[Extent], accept: &mut dyn FnMut(usize, &[u8]) -> bool) -> Vec<usize> {
         let (mut buffer, mut slow, mut lacking) = (Vec::new(), Vec::new(), Vec::new());
-        let files: Vec<_> = extents.iter().map(|extent| self.folder.file(extent.object)).collect();
+        let files: Vec<_> = self
+            .disk_waits
+            .during(extents.len(), || extents.iter().map(|extent| self.folder.file(extent.object)).collect());
         let is_accepted = self.read_directly(extents, &files, accept);
         for (number, file) in files.into_iter().enumerate().filter(|(number, _)| !is_accepted[*number]) {
             match file {
@@ -208,15 +218,13 @@ impl DiskCache {
             }
         }
         for (number, file) in slow {
-            let since = Instant::now();
-            let is_read = file.read(extents[number], &mut buffer);
-            self.note_wait(since);
-            if is_read && accept(number, &buffer) {
+            let read = |buffer: &mut Vec<u8>| self.waiting(|| file.read(extents[number], buffer));
+            if read(&mut buffer) && accept(number, &buffer) {
                 continue;
             }
             // It may have been downloaded just now. Only what is wrong after it was seen to be there is damage.
             let is_there = file.has(extents[number]);
-            if !(is_there && file.read(extents[number], &mut buffer) && accept(number, &buffer)) {
+            if !(is_there && read(&mut buffer) && accept(number, &buffer)) {
                 file.distrust(is_there);
                 lacking.push(number);
             }
@@ -260,5 +268,9 @@ impl RunReader for DiskCache {
             self.shared().problem = Some(problem.clone());
         }
         outcome
+    }
+
+    fn is_disk_full(&self) -> bool {
+        self.is_full()
     }
 }

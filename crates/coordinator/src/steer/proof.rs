@@ -1,0 +1,136 @@
+//! Decides whether a failure is proof enough to stop a view or a table. Every stop that the warden asks for passes here.
+//!
+//! A view over a table with a retention is *irreplaceable*: once it is stopped, nothing can bring back the rows that it
+//! covered. So is whatever it reads. For those a first failure only starts a [`Trial`]. They are stopped only if
+//! - they fail again in that trial, where one small step of one epoch has the limits of a whole epoch on an empty worker,
+//! - and nothing that can be built again is suspected with them.
+//!
+//! A worker that stays full proves nothing about one step, so it never stops them. Their producers wait instead.
+//!
+//! Any other view gets a trial only for lack of memory, since that depends on how many rows are worked on at once.
+
+use std::collections::BTreeSet;
+
+use freshet_protocol::control::Progress;
+use freshet_protocol::stop::{Culprit, Trial};
+use freshet_protocol::{Epoch, TableId, ViewId};
+
+use super::Roster;
+use super::warden::{OUT_OF_MEMORY, Stops};
+use crate::log::{Members, PoolLedger};
+
+/// The newest epoch in which a member has halted or died, provided that it was running one epoch at a time.
+pub fn failed_epoch(roster: &Roster, members: &Members) -> Option<Epoch> {
+    let of_halt = |progress: &Progress| {
+        progress.fault.as_ref().filter(|fault| fault.has_halted_the_engine())?;
+        Some(progress.done.unwrap_or(members.start).next())
+    };
+    let of_death = |progress: &Progress| of_halt(progress).or(progress.suspect.as_ref().map(|suspect| suspect.epoch));
+    let halts = roster.progress(members).flatten().filter_map(of_halt);
+    halts.chain(roster.last_words(members).filter_map(of_death)).max()
+}
+
+/// Keeps the stops that are proven or lose nothing, and asks for a trial of the others.
+///
+/// `suspects` are blamed for the failure of the epoch `failed`, and `hogs` for keeping a worker full.
+pub fn require(mut suspects: Stops, hogs: Vec<ViewId>, failed: Option<Epoch>, ledger: &PoolLedger) -> Stops {
+    let running = ledger.members.trial.as_ref().filter(|trial| failed.is_some_and(|failed| failed <= trial.upto));
+    // A stopped table keeps its batches, and `RESUME` is its trial in small steps. That must not fail by mistake.
+    let is_resuming = |table: TableId| {
+        ledger.members.stopped_tables.iter().any(|stop| stop.table == table && ledger.is_resuming(stop))
+    };
+    let depends_on_step = |culprit: &Culprit| match culprit {
+        Culprit::Views(views) => views.iter().all(|view| ledger.computes(*view)),
+        Culprit::Table(table) => is_resuming(*table) || ledger.is_building(),
+    };
+    let views = suspects.views.iter().map(|failure| (Culprit::Views(vec![failure.view]), &*failure.code));
+    let tables = suspects.tables.stopped.iter().map(|(table, (code, _))| (Culprit::Table(*table), *code));
+
+    let (mut irreplaceable, mut untried, mut guilty) = (BTreeSet::new(), false, BTreeSet::new());
+    for (culprit, code) in views.chain(tables) {
+        if ledger.is_irreplaceable(&culprit) {
+            irreplaceable.insert(culprit);
+        } else if code == OUT_OF_MEMORY.0 && running.is_none() && depends_on_step(&culprit) {
+            untried = true;
+        } else {
+            guilty.insert(culprit);
+        }
+    }
+    if let Some(trial) = running.filter(|_| guilty.is_empty()) {
+        guilty.extend(irreplaceable.extract_if(.., |culprit| trial.irreplaceable.contains(culprit)));
+    }
+    suspects.views.retain(|failure| guilty.contains(&Culprit::Views(vec![failure.view])));
+    suspects.tables.stopped.retain(|table, _| guilty.contains(&Culprit::Table(*table)));
+    if untried || !irreplaceable.is_empty() {
+        irreplaceable.extend(running.iter().flat_map(|trial| trial.irreplaceable.iter().cloned()));
+        suspects.trial = Some(Trial { upto: running.map_or(ledger.sealed().epoch, |trial| trial.upto), irreplaceable });
+    }
+    // They share their state, so stopping only some of them would free nothing.
+    let hogs = Culprit::Views(hogs);
+    if !ledger.is_irreplaceable(&hogs) {
+        suspects.add(&hogs, OUT_OF_MEMORY);
+    }
+    suspects
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use freshet_protocol::DEFAULT_POOL;
+    use freshet_protocol::gateway::{Irreplaceable, PoolRules};
+
+    use super::super::warden::Reason;
+    use super::*;
+    use crate::log::Ledger;
+
+    const SLOW: Reason = ("cpu_limit_exceeded", "");
+    const REASONS: [Reason; 4] = [SLOW, OUT_OF_MEMORY, ("worker_died", ""), ("internal_error", "")];
+
+    /// A pool with the views 1 to 3, of which only the first can be built again.
+    fn ledger() -> Ledger {
+        let irreplaceable = Irreplaceable { views: [2, 3].map(ViewId).into_iter().collect(), tables: BTreeSet::new() };
+        let (name, views) = (DEFAULT_POOL.into(), [1, 2, 3].map(ViewId).into_iter().collect());
+        let settings = Default::default();
+        let rules = PoolRules { name, settings, views, replicates: false, builds: false, irreplaceable };
+        Ledger { pool_rules: vec![rules], ..Ledger::default() }
+    }
+
+    /// Blames views for a failure of the newest epoch or a later one. Returns those that are stopped for it.
+    fn blame(ledger: &mut Ledger, views: &[u32], reason: Reason, is_later: bool) -> Vec<u32> {
+        let mut suspects = Stops::default();
+        suspects.add(&Culprit::Views(views.iter().copied().map(ViewId).collect()), reason);
+        let stops = require(suspects, Vec::new(), Some(Epoch(is_later.into())), &ledger.pool(DEFAULT_POOL));
+        assert!(!stops.is_empty(), "the generation must end");
+        let members = Arc::make_mut(&mut ledger.default_pool.members);
+        members.trial = stops.trial.or(members.trial.take());
+        stops.views.iter().map(|failure| failure.view.0).collect()
+    }
+
+    #[test]
+    fn an_irreplaceable_view_is_stopped_only_if_it_fails_again_alone_in_its_trial() {
+        for reason in REASONS {
+            let mut ledger = ledger();
+            assert!(blame(&mut ledger, &[2], reason, false).is_empty());
+            assert!(blame(&mut ledger, &[2], reason, true).is_empty(), "that epoch was not in the trial");
+            assert!(blame(&mut ledger, &[3], reason, false).is_empty(), "it was not on trial");
+            assert_eq!(blame(&mut ledger, &[1, 2], reason, false), [1]);
+            assert_eq!(blame(&mut ledger, &[2, 3], reason, false), [2, 3]);
+        }
+    }
+
+    #[test]
+    fn a_view_that_can_be_built_again_gets_a_trial_only_for_memory() {
+        assert_eq!(blame(&mut ledger(), &[1], SLOW, false), [1]);
+        let mut ledger = ledger();
+        assert!(blame(&mut ledger, &[1], OUT_OF_MEMORY, false).is_empty());
+        assert_eq!(blame(&mut ledger, &[1], OUT_OF_MEMORY, false), [1]);
+    }
+
+    #[test]
+    fn a_full_worker_stops_no_irreplaceable_view() {
+        let stops = |hogs: &[ViewId]| require(Stops::default(), hogs.to_vec(), None, &ledger().pool(DEFAULT_POOL));
+        assert!(stops(&[ViewId(2)]).is_empty() && stops(&[ViewId(1), ViewId(2)]).is_empty());
+        assert_eq!(stops(&[ViewId(1)]).views.len(), 1);
+    }
+}

@@ -1,0 +1,129 @@
+//! What is done about workers whose memory or disk is full, or whose disk fails.
+
+use freshet_protocol::control::{Identity, Pace, Progress, Vitals};
+use freshet_protocol::{DEFAULT_POOL, Peer, ViewId};
+
+use super::*;
+use crate::log::Ledger;
+
+const MEMORY: u64 = 256 << 20;
+const TICK: Duration = Duration::from_millis(200);
+
+/// A pool whose workers say the same in each heartbeat, and write a checkpoint after each.
+struct Bench {
+    now: Instant,
+    roster: Roster,
+    doctor: Doctor,
+    ledger: Ledger,
+    vitals: Vec<Vitals>,
+}
+
+impl Bench {
+    fn new(workers: u64) -> Bench {
+        let now = Instant::now();
+        let (mut roster, mut ledger) = (Roster::new(Duration::from_secs(1), now), Ledger::default());
+        for number in 0..workers {
+            let (name, address, pool) = (format!("w{number}").into(), "host:1".into(), DEFAULT_POOL.into());
+            let identity = Identity { name, address, pool, incarnation: number, threads: 1, memory_budget: MEMORY };
+            let progress = Progress { done: Some(Epoch(0)), ..Progress::default() };
+            roster.hello(now, Peer::Accepted(number), identity.clone(), progress);
+            Arc::make_mut(&mut ledger.default_pool.members).workers.push(identity);
+        }
+        let vitals = Vitals { pace: Pace { busy: 0.9, effort: 1.0 }, disk_read_micros: Some(5), ..Vitals::default() };
+        Bench {
+            now,
+            roster,
+            doctor: Doctor::new(now, &ledger.default_pool.checkpoint),
+            ledger,
+            vitals: vec![vitals; workers as usize],
+        }
+    }
+
+    /// The first restart within so many seconds: how many workers it keeps, and how many views it stops.
+    fn run(&mut self, seconds: u32) -> Option<(usize, usize)> {
+        (0..seconds * 5).find_map(|_| {
+            self.now += TICK;
+            for (vitals, number) in self.vitals.iter().zip(0..) {
+                self.roster.heartbeat(self.now, &Peer::Accepted(number), vitals.clone());
+            }
+            Arc::make_mut(&mut self.ledger.default_pool.checkpoint).epoch.0 += 1;
+            slow::review(self.now, &mut self.roster, Duration::ZERO);
+            match self.doctor.examine(self.now, &mut self.roster, &self.ledger.pool(DEFAULT_POOL), Duration::ZERO) {
+                Diagnosis::Restart { workers, stops, .. } => Some((workers.len(), stops.views.len())),
+                _ => None,
+            }
+        })
+    }
+
+    fn fill_first_disk(&mut self) {
+        (self.vitals[0].is_cache_full, self.vitals[0].hogs) = (true, vec![ViewId(1)]);
+    }
+
+    fn drop_last_member(&mut self) {
+        Arc::make_mut(&mut self.ledger.default_pool.members).workers.pop();
+    }
+}
+
+#[test]
+fn a_hung_disk_gets_its_worker_given_up_until_it_answers() {
+    let mut bench = Bench::new(3);
+    bench.vitals[2].disk_wait_ms = 6000;
+    assert_eq!(bench.run(1), Some((2, 0)));
+    bench.drop_last_member();
+    assert_eq!((bench.run(100), bench.roster.wanted(bench.now).len()), (None, 2));
+    bench.vitals[2].disk_wait_ms = 0;
+    assert_eq!((bench.run(10), bench.roster.wanted(bench.now).len()), (None, 3));
+}
+
+#[test]
+fn a_slow_disk_gets_its_worker_relieved_unless_all_disks_are_like_it() {
+    for (slow_disks, wanted) in [(1, 2), (3, 3)] {
+        let mut bench = Bench::new(3);
+        bench.vitals[0].disk_wait_share = 0.9;
+        bench.vitals[..slow_disks].iter_mut().for_each(|vitals| vitals.disk_read_micros = Some(2000));
+        assert_eq!((bench.run(5), bench.roster.wanted(bench.now).len()), (None, wanted));
+    }
+}
+
+#[test]
+fn slow_worker_stops_view_never_since_that_worker_will_take_its_share_again() {
+    let mut bench = Bench::new(2);
+    bench.run(1);
+    bench.drop_last_member();
+    bench.fill_first_disk();
+    assert_eq!(bench.run(300), None);
+}
+
+#[test]
+fn leave_stops_view_only_if_the_rest_stay_full_for_over_a_minute() {
+    let mut bench = Bench::new(2);
+    bench.run(1);
+    bench.drop_last_member();
+    bench.roster.closed(&Peer::Accepted(1));
+    bench.fill_first_disk();
+    assert_eq!(bench.run(60), None);
+    assert_eq!(bench.run(20), Some((1, 1)));
+}
+
+#[test]
+fn no_view_is_stopped_while_a_merge_may_yet_free_the_disk() {
+    let mut bench = Bench::new(1);
+    bench.fill_first_disk();
+    bench.vitals[0].is_merging = true;
+    assert_eq!(bench.run(100), None);
+    bench.vitals[0].is_merging = false;
+    assert_eq!(bench.run(20), Some((1, 1)));
+}
+
+#[test]
+fn leaves_overfill_survivor_never_since_they_wait_until_the_state_fits() {
+    let mut bench = Bench::new(6);
+    bench.roster.iter_mut().skip(1).for_each(|known| known.progress.draining = true);
+    for (mebibytes, staying) in [(100, 2), (40, 1)] {
+        bench.vitals.iter_mut().for_each(|vitals| vitals.essential_bytes = mebibytes << 20);
+        bench.run(5);
+        let mut wanted = bench.roster.wanted(bench.now);
+        bench.doctor.retain_leavers(bench.now, &mut wanted, &bench.roster, &bench.ledger.default_pool.members);
+        assert_eq!((wanted.len(), bench.doctor.delayed_leave.is_some()), (staying, staying > 1));
+    }
+}

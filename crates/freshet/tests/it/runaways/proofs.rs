@@ -1,0 +1,80 @@
+//! A failure that comes from the size of an epoch is no proof against a view, and costs no acknowledged row.
+
+use super::*;
+
+const BRIEF: &str = "CREATE TABLE t (id INT, n INT) WITH (retention = '1 second')";
+
+/// Each row takes many times the CPU time that it earns, and the batch many times the limit.
+#[tokio::test]
+async fn a_batch_of_costly_rows_stops_no_view_over_a_retention() {
+    let mut scene = Scene::new(1, "1GiB", "1s").await;
+    let view = "CREATE MATERIALIZED VIEW v AS SELECT sum(length(md5(repeat(md5(id::text), n))))::bigint FROM t";
+    scene.run(&format!("{BRIEF}; {view}")).await;
+    scene.run("INSERT INTO t SELECT generate_series(1, 8000), 6000").await;
+    assert_eq!(scene.stops().await, [""; 0]);
+    assert_eq!(scene.run("SELECT * FROM v").await, json!([[32 * 8000]]));
+}
+
+/// Each row makes forty times the bytes that it earns.
+#[tokio::test]
+async fn a_batch_of_rows_that_grow_wide_stops_no_view_over_a_retention() {
+    let mut scene = Scene::with_disk(1, "32MiB", "4GiB", "1h").await;
+    scene.run(&format!("{BRIEF}; CREATE MATERIALIZED VIEW v AS SELECT repeat('x', n) AS text FROM t")).await;
+    scene.run("INSERT INTO t SELECT generate_series(1, 4000), 40000").await;
+    assert_eq!(scene.stops().await, [""; 0]);
+}
+
+#[tokio::test]
+async fn a_view_over_a_retention_is_stopped_if_one_row_is_too_much_for_it() {
+    let mut scene = Scene::with_disk(2, "64MiB", "4GiB", "500ms").await;
+    scene
+        .run(&format!(
+            "{BRIEF}; CREATE MATERIALIZED VIEW slow AS SELECT sum({SLOW}) FROM t;
+             CREATE MATERIALIZED VIEW counted AS SELECT count(*) FROM t"
+        ))
+        .await;
+    scene.run("INSERT INTO t SELECT 1, CASE n WHEN 5000 THEN 900000 ELSE 1 END FROM generate_series(1, 9999) n").await;
+    assert_eq!(scene.stops().await, ["slow cpu_limit_exceeded"]);
+    assert_eq!(scene.run("SELECT * FROM counted").await, json!([[9999]]));
+}
+
+#[tokio::test]
+async fn so_it_is_if_one_row_takes_too_much_memory() {
+    let mut scene = Scene::with_disk(1, "64MiB", "4GiB", "1h").await;
+    let view = "CREATE MATERIALIZED VIEW v AS SELECT copy, repeat('x', n) FROM t, generate_series(1, id) copy";
+    scene.run(&format!("{BRIEF}; {view}")).await;
+    scene.run("INSERT INTO t VALUES (200000, 10000)").await;
+    assert_eq!(scene.stops().await, ["v out_of_memory"]);
+}
+
+/// The text of one batch does not fit in the worker, although the view keeps none of it.
+#[tokio::test]
+async fn flood_stops_small_view_never_since_it_is_tried_in_small_steps() {
+    let mut scene = Scene::new(1, "32MiB", "1h").await;
+    let view = "CREATE MATERIALIZED VIEW v AS SELECT sum(length(md5(repeat('x', n))))::bigint FROM t";
+    scene.run(&format!("CREATE TABLE t (id INT, n INT); {view}")).await;
+    scene.run("INSERT INTO t SELECT n, 60000 + n FROM generate_series(1, 4000) n").await;
+    assert_eq!(scene.stops().await, [""; 0]);
+    assert_eq!(scene.run("SELECT * FROM v").await, json!([[32 * 4000]]));
+}
+
+#[tokio::test]
+async fn delete_stops_table_at_most_until_it_is_resumed_and_never_under_a_view_over_a_retention() {
+    let mut scene = Scene::with_disk(1, "32MiB", "4GiB", "1h").await;
+    let joined = "CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t JOIN joined USING (id)";
+    let table = |name| format!("CREATE TABLE {name} (id INT PRIMARY KEY, body TEXT)");
+    scene.run(&format!("{BRIEF}; {}; {}; {joined}", table("joined"), table("alone"))).await;
+    scene.run("INSERT INTO t VALUES (0, 0), (1, 0)").await;
+    for table in ["joined", "alone"] {
+        for part in 0..16 {
+            let ids = format!("generate_series({part} * 500, {part} * 500 + 499) id");
+            scene.run(&format!("INSERT INTO {table} SELECT id, repeat(md5(id::text), 600) FROM {ids}")).await;
+        }
+        let keys: String = (1..8000).map(|id| format!("{id}\n")).collect();
+        let batch = Batch { delete: true, ..Batch::new(table, Format::Csv, format!("id\n{keys}")) };
+        scene.epoch = scene.client.ingest(table, 1, &batch, WAIT_MAX).await.unwrap().epoch;
+        assert!(scene.stops().await.iter().all(|stop| stop == "alone out_of_memory"));
+    }
+    scene.run("ALTER TABLE alone RESUME").await;
+    assert_eq!(scene.run("SELECT (SELECT count(*) FROM alone), * FROM v").await, json!([[1, 1]]));
+}
