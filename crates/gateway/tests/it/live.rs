@@ -249,7 +249,11 @@ async fn repointed_plain_view_ends_stream() {
     let (mut subscription, mut replica) = (subscription.query("q", "SELECT * FROM board"), Replica::default());
     until_rows(&mut subscription, &mut replica, json!([[0]])).await;
     cluster.sql("CREATE OR REPLACE VIEW board AS SELECT * FROM green; DROP MATERIALIZED VIEW blue").await;
-    until_rows(&mut subscription, &mut replica, json!([[1]])).await;
+    while replica.views()["q"].rows().all(|row| row[0] != 1) {
+        let message = subscription.next().await.unwrap();
+        assert!(!matches!(message, Message::End { .. }), "{message:?}");
+        replica.apply(&message).unwrap();
+    }
     cluster.sql("DROP MATERIALIZED VIEW green CASCADE").await;
     while !matches!(subscription.next().await.unwrap(), Message::End { reason, .. } if reason == "view_dropped") {}
 }
