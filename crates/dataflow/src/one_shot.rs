@@ -216,6 +216,7 @@ fn table_of(types: &[Type]) -> Table {
         columns,
         key: None,
         required: Vec::new(),
+        padded: Vec::new(),
         watermark: None,
         retention: None,
         alterations: Default::default(),

@@ -24,6 +24,7 @@ fn main() {
         columns,
         key: None,
         required: vec![],
+        padded: Vec::new(),
         watermark: None,
         retention: None,
         alterations: Default::default(),

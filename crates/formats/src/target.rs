@@ -2,8 +2,9 @@
 //! on a batch's size.
 
 use std::fmt::Display;
+use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef};
+use arrow::array::{Array, ArrayRef, AsArray, StringArray};
 use arrow::compute::concat;
 use foldhash::HashMap;
 use freshet_plan::{Table, Type};
@@ -227,7 +228,9 @@ impl<'a> Target<'a> {
         let runs = std::mem::take(&mut self.runs);
         let piece = self.slots.iter_mut().enumerate().map(|(column, slot)| {
             let parts: Vec<_> = runs.iter().map(|run| run[column].as_ref()).collect();
-            if parts.is_empty() { slot.builder.finish() } else { concat(&parts).expect("a batch fits an array") }
+            let values =
+                if parts.is_empty() { slot.builder.finish() } else { concat(&parts).expect("a batch fits an array") };
+            if self.table.padded.contains(&column) { without_padding(&values) } else { values }
         });
         (self.take)(piece.collect());
         self.open_text_bytes = 0;
@@ -240,4 +243,9 @@ impl<'a> Target<'a> {
             self.close_piece();
         }
     }
+}
+
+fn without_padding(texts: &ArrayRef) -> ArrayRef {
+    let trimmed = texts.as_string::<i32>().iter().map(|text| Some(text?.trim_end_matches(' ')));
+    Arc::new(trimmed.collect::<StringArray>())
 }

@@ -75,6 +75,8 @@ pub struct Table {
     pub key: Option<Vec<usize>>,
     /// The positions of the `NOT NULL` columns, which include the key's.
     pub required: Vec<usize>,
+    /// The positions of the `char(n)` columns. They are texts, whose trailing spaces are removed when they are written.
+    pub padded: Vec<usize>,
     pub watermark: Option<Watermark>,
     pub retention: Option<Duration>,
     pub alterations: Alterations,
@@ -139,6 +141,8 @@ pub struct Definition {
     /// The unqualified names in its subqueries that mean a column of an outer query, each with how many levels out that
     /// is. They must keep their meaning when a view that it reads is replaced.
     pub outer_names: Vec<(String, usize)>,
+    /// The positions of its columns that are copies of `char(n)` columns.
+    pub padded: Vec<usize>,
     /// The version in which the view got its current name.
     pub named: CatalogVersion,
 }

@@ -14,6 +14,7 @@ fn table(ty: Type) -> Table {
         columns,
         key: Some(vec![0]),
         required: vec![0],
+        padded: Vec::new(),
         watermark: None,
         retention: None,
         alterations: Default::default(),

@@ -142,3 +142,11 @@ fn batch_fills_memory() {
     let row = format!(r#"{{"id": 1, "v": "{{{}0}}"}}"#, "0,".repeat(500_000));
     assert!(crate::is_refused_early(Ndjson, Type::Int4.array().unwrap(), row.as_bytes()));
 }
+
+#[test]
+fn column_type_not_kept() {
+    let table = freshet_plan::Table { padded: vec![1], ..crate::table(Type::Text) };
+    let insert = freshet_protocol::work::Operation::Insert;
+    let pieces = freshet_formats::decode(Csv, b"id,v\n1, ab  \n", &table, insert).unwrap();
+    assert_eq!(freshet_rows::value_at(&pieces[0][1], 0), freshet_plan::Value::Text(" ab".into()));
+}

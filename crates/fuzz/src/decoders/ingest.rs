@@ -62,6 +62,7 @@ impl Sample {
                 columns,
                 key: Some(vec![0]),
                 required,
+                padded: Vec::new(),
                 watermark: None,
                 retention: None,
                 alterations: Default::default(),

@@ -154,7 +154,9 @@ impl<'a> Parts<'a> {
                     Parameter::Typed(value, given) => (*given == ty && *value != Value::Null).then(|| value.clone()),
                 },
             };
-            Some(Condition { column, test: Test::OneOf(vec![Codec::keys(&[ty]).encode_values(&[value?])]) })
+            // Whether trailing spaces count depends on how the column was declared.
+            let value = value.filter(|value| !matches!(value, Value::Text(text) if text.ends_with(' ')))?;
+            Some(Condition { column, test: Test::OneOf(vec![Codec::keys(&[ty]).encode_values(&[value])]) })
         };
         self.conditions.iter().zip(columns).map(condition).collect()
     }

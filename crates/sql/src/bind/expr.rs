@@ -18,7 +18,8 @@ use crate::{Condition, Error, Result};
 
 impl Binder<'_> {
     pub(super) fn expr(&mut self, written: &ast::Expr) -> Result<Expr> {
-        let expr = self.nested(|binder| binder.expr_unchecked(written))?;
+        let mut expr = self.nested(|binder| binder.expr_unchecked(written))?;
+        self.context.trim_compared_constants(&mut expr);
         self.charge(expr)
     }
 

@@ -91,6 +91,7 @@ impl Binder<'_> {
         query.rename(&alias.map(alias_columns).unwrap_or_default())?;
         let name = alias.map(|alias| identifier(&alias.name)).or(name);
         let vars = self.context.name(&mut query.rel, query.outputs);
+        self.context.note_padded_copies(&query.rel);
         Ok((query.rel, Scope { order: query.order, ..Scope::new(name.as_deref(), query.names, &vars) }))
     }
 
@@ -141,6 +142,12 @@ impl Binder<'_> {
         self.context.budget.spend(8 * columns.len())?;
         let vars: Vec<Var> = columns.iter().map(|column| self.context.var(column.ty)).collect();
         let scope = Scope::new(None, columns.iter().map(|column| column.name.clone()), &vars);
+        let padded = match op {
+            Op::Table(id) | Op::Late(id) => &self.context.catalog.tables[&id].padded[..],
+            Op::View(id) => &self.context.catalog.views[&id].definition.padded,
+            _ => &[],
+        };
+        self.context.padded.borrow_mut().extend(padded.iter().map(|at| vars[*at].id));
         Ok(scope.into_query(Rel::source(op, vars)))
     }
 

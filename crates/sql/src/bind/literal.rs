@@ -88,7 +88,7 @@ pub fn cast(expr: Expr, written: &DataType) -> Result<Expr> {
     }
     let first =
         |expr: Expr, length: u64| scalar::resolve("left", vec![expr, integer(length.try_into().unwrap_or(i32::MAX))]);
-    Ok(match *written {
+    let cast = match *written {
         D::Char(None) | D::Character(None) => first(expr, 1)?,
         D::Varchar(length)
         | D::CharacterVarying(length)
@@ -105,7 +105,8 @@ pub fn cast(expr: Expr, written: &DataType) -> Result<Expr> {
             return Err(Error::unsupported(format_args!("a cast to {written}")).hint("Leave out the length."));
         }
         _ => expr,
-    })
+    };
+    if super::is_padded(written) { super::padding::trimmed(cast) } else { Ok(cast) }
 }
 
 /// Rounds the seconds of a time, a timestamp or an interval to this many decimal places.

@@ -13,6 +13,7 @@ mod function;
 mod grouping;
 mod literal;
 mod names;
+mod padding;
 mod parameter;
 mod policy;
 mod query;
@@ -38,6 +39,7 @@ use sqlparser::tokenizer::Span;
 
 use array::Unnesting;
 pub use literal::{data_type, literal, named_type};
+pub use padding::is_padded;
 pub use parameter::with_either_typing;
 pub use policy::{any_policy, policy_condition};
 use query::Cte;

@@ -218,7 +218,8 @@ impl<'a> Binder<'a> {
 fn assign(value: Expr, table: &Table, at: usize) -> Result<Expr> {
     let column = &table.columns[at];
     let assigned = scalar::assign(value, column.ty).map_err(Error::from);
-    assigned.map_err(|error| Error { message: format!("column \"{}\": {}", column.name, error.message), ..error })
+    let named = |error: Error| Error { message: format!("column \"{}\": {}", column.name, error.message), ..error };
+    if table.padded.contains(&at) { super::padding::trimmed(assigned.map_err(named)?) } else { assigned.map_err(named) }
 }
 
 fn positions<'a>(table: &Table, names: impl Iterator<Item = &'a ast::ObjectName>) -> Result<Vec<usize>> {

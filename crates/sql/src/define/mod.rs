@@ -60,6 +60,7 @@ struct Bound {
     reads: Vec<Relation>,
     mentions: Vec<Mention>,
     outer_names: Vec<(String, usize)>,
+    padded: Vec<usize>,
     optimized: Option<Optimized>,
 }
 
@@ -192,13 +193,13 @@ impl<'a> Definer<'a> {
         let predecessor = if let Some(Relation::View(old)) = replaced { self.catalog.views.get(&old) } else { None };
         let pools = pools::of_new_view(create, predecessor)?;
         let (column_names, next_id) = (create.column_names.clone(), self.catalog.next_id);
-        let definition = Definition { column_names, next_id, outer_names: Vec::new(), named: self.catalog.version };
-        let Bound { columns, reads, optimized, outer_names, .. } =
+        let definition = Definition { column_names, next_id, named: self.catalog.version, ..Definition::default() };
+        let Bound { columns, reads, optimized, outer_names, padded, .. } =
             self.bind(&create.query, &definition, create.materialized)?;
         let view = View {
             name: create.name.clone(),
             sql: create.query_text(statement).to_owned(),
-            definition: Definition { outer_names, ..definition },
+            definition: Definition { outer_names, padded, ..definition },
             columns,
             reads,
             created: self.catalog.version,
@@ -225,8 +226,10 @@ impl<'a> Definer<'a> {
         let mentions = std::mem::take(&mut binder.mentions);
         let outer_names = binder.outer_names.take();
         let reads = binder.into_reads();
+        context.note_padded_copies(&query.rel);
+        let padded = (0..columns.len()).filter(|at| context.is_padded(&query.outputs[*at])).collect();
         let optimized = plans.then(|| optimize(&context, query.rel, query.outputs)).transpose()?;
-        Ok(Bound { columns, reads, mentions, outer_names, optimized })
+        Ok(Bound { columns, reads, mentions, outer_names, padded, optimized })
     }
 
     fn add_view(&mut self, view: View) -> ViewId {

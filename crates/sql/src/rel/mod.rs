@@ -14,7 +14,7 @@ mod nulls;
 mod ties;
 mod visit;
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 
 use freshet_plan::{Aggregate, AggregateCall, Counting, Expr, Join, JoinKind, Op, SortKey, Type, Window, WindowCall};
@@ -51,12 +51,21 @@ pub struct Context<'a> {
     /// The reader's identity, or `None` while a view is being defined, since a view is the same for everybody.
     pub reader: Option<freshet_plan::Reader<'a>>,
     pub budget: Budget,
+    /// The variables whose type was declared as `char(n)`.
+    pub padded: RefCell<Ids>,
     next_id: Cell<usize>,
 }
 
 impl<'a> Context<'a> {
     pub fn new(catalog: &'a freshet_plan::Catalog) -> Self {
-        Self { catalog, environment: None, reader: None, budget: Budget::new(), next_id: Cell::new(0) }
+        Self {
+            catalog,
+            environment: None,
+            reader: None,
+            budget: Budget::new(),
+            padded: RefCell::default(),
+            next_id: Cell::new(0),
+        }
     }
 
     pub fn var(&self, ty: Type) -> Var {
