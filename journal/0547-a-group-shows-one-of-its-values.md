@@ -9,3 +9,5 @@
 **Test.** The records under these names in `sql/tests/slt/consistency.slt`, whose answers are PostgreSQL's.
 
 **Cost.** A group by an interval, a `jsonb` or an array of those or of floats keeps its value twice.
+
+A correlated subquery saw `-0` as `0` for the same reason. An outer float that it does more with than compare is now passed in as it is spelled.

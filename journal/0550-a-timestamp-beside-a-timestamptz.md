@@ -9,3 +9,5 @@
 **Test.** `session_zone_arithmetic`, in `sql`.
 
 **Cost.** None.
+
+The fuzzer's new mode `sessions` calls functions in other zones, and with parameters. It found that `to_timestamp('09:05', 'HH24:MI')::time` was refused outside UTC, which is fixed too.

@@ -3,11 +3,13 @@
 //! Both systems must give the same type and value, or fail with the same SQLSTATE. The values keep within the limits
 //! that are documented to differ, such as 38 digits, and the years 1 to 99,999.
 
+use std::ops::Range;
+
 use freshet_dataflow::OneShot;
 use freshet_plan::{Catalog, Type};
 use freshet_protocol::Timestamp;
 use freshet_rows::value_at;
-use freshet_sql::Command;
+use freshet_sql::{Command, Environment, Parameter};
 use rand::prelude::*;
 
 use crate::campaign::{Campaign, Report, Tally, catch};
@@ -17,6 +19,7 @@ use crate::postgres::{Refusal, Server, Session};
 /// Lines of `name: a ¦ b ¦ c`. Each `{name}` in an alternative stands for any alternative of that name. Braces
 /// that are meant as such are written `⦃` and `⦄`.
 const GRAMMAR: &str = include_str!("expressions.txt");
+const ZONES: [&str; 3] = ["Europe/Oslo", "America/New_York", "Asia/Kolkata"];
 
 pub(crate) fn query(rng: &mut SmallRng) -> String {
     format!("SELECT {}", expand("call", rng)).replace('⦃', "{").replace('⦄', "}")
@@ -31,20 +34,59 @@ fn expand(name: &str, rng: &mut SmallRng) -> String {
 }
 
 pub fn run(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
+    run_calls(campaign, server, |rng| Call { sql: query(rng), zone: "UTC", parameter: None })
+}
+
+/// The same calls as drivers send them: in a session with another time zone, and with a parameter in place of a literal.
+pub fn run_in_sessions(campaign: &Campaign, server: &Server) -> anyhow::Result<Report> {
+    run_calls(campaign, server, |rng| {
+        let sql = if rng.random_bool(0.3) { format!("SELECT {}", expand("mixed", rng)) } else { query(rng) };
+        let quotes: Vec<usize> = sql.match_indices('\'').map(|(at, _)| at).collect();
+        let is_bare = |literal: &Range<usize>| {
+            !sql[..literal.start].trim_end().ends_with(|c: char| c.is_alphanumeric() || "')".contains(c))
+                && !sql[literal.end..].starts_with('\'')
+        };
+        let parameter = quotes.chunks_exact(2).map(|ends| ends[0]..ends[1] + 1).filter(is_bare).choose(rng);
+        // Editions of the time zone database differ about the years before 1970.
+        let is_old = ["1066", "1900"].iter().any(|year| sql.contains(year));
+        Call { zone: if is_old { "UTC" } else { ZONES.choose(rng).expect("there are zones") }, parameter, sql }
+    })
+}
+
+struct Call {
+    sql: String,
+    zone: &'static str,
+    /// The quoted literal that Freshet is given as a parameter of unknown type, which must come to the same.
+    parameter: Option<Range<usize>>,
+}
+
+fn run_calls(campaign: &Campaign, server: &Server, generate: fn(&mut SmallRng) -> Call) -> anyhow::Result<Report> {
     campaign.run(|| {
         let mut session = server.connect()?;
         Ok(move |seed, tally: &mut Tally| {
-            let sql = query(&mut SmallRng::seed_from_u64(seed));
-            let difference = catch(|| compare(&sql, &mut session, tally)).unwrap_or_else(Some);
-            Ok(difference.map(|difference| format!("{sql};\n-- {difference}")))
+            let call = generate(&mut SmallRng::seed_from_u64(seed));
+            session.query(&format!("SET timezone = '{}'", call.zone))?;
+            tally.add("calls with a parameter", call.parameter.is_some().into());
+            let difference = catch(|| compare(&call, &mut session, tally)).unwrap_or_else(Some);
+            let Call { sql, zone, parameter } = call;
+            let parameter =
+                parameter.map_or(String::new(), |literal| format!(", with {} as a parameter", &sql[literal]));
+            Ok(difference.map(|difference| format!("{sql};\n-- in {zone}{parameter}: {difference}")))
         })
     })
 }
 
-fn compare(sql: &str, session: &mut Session, tally: &mut Tally) -> Option<String> {
+fn compare(call: &Call, session: &mut Session, tally: &mut Tally) -> Option<String> {
+    let sql = &call.sql;
     let theirs =
         session.types(sql).and_then(|mut types| Ok((session.query(sql)?.remove(0).remove(0), types.remove(0))));
-    let outcome = match (ours(sql), theirs) {
+    let outcome = match (ours(call), theirs) {
+        // An offset with seconds, as zones had before 1900, can't be read back.
+        (Ok((_, Type::TimestampTz)), Ok((Some(value), _)))
+            if call.zone != "UTC" && freshet_scalar::parse(&value, Type::TimestampTz).is_err() =>
+        {
+            "results beyond our limits"
+        }
         (Ok((value, ty)), Ok((their_value, their_type))) => {
             let [a, b] = [&value, &their_value].map(|value| match value {
                 Some(value) if ty != Type::Interval => cells::canonical(value, ty),
@@ -74,10 +116,16 @@ fn is_beyond_our_limits(ours: &Refusal, value: &str, ty: &str) -> bool {
     !ours.sqlstate.starts_with("42") && freshet_scalar::parse(value, ty).is_err()
 }
 
-fn ours(sql: &str) -> Result<(Option<String>, Type), Refusal> {
+fn ours(call: &Call) -> Result<(Option<String>, Type), Refusal> {
     let refusal = |sqlstate: &str, message: String| Refusal { sqlstate: sqlstate.to_owned(), message };
-    let command =
-        freshet_sql::parse(sql).and_then(|statements| freshet_sql::bind(&Catalog::default(), &statements[0], &[]));
+    let (mut sql, environment) = (call.sql.clone(), Environment::default());
+    environment.settings.borrow_mut().start_with("timezone", call.zone).expect("it is a zone");
+    let parameters = Vec::from_iter(call.parameter.clone().map(|literal| {
+        sql.replace_range(literal.clone(), "$1");
+        Parameter::Unknown(Some(call.sql[literal.start + 1..literal.end - 1].to_owned()))
+    }));
+    let command = freshet_sql::parse(&sql)
+        .and_then(|statements| environment.bind(&Catalog::default(), &statements[0], &parameters));
     let Command::Select(select) = command.map_err(|error| refusal(error.condition.sqlstate, error.message))? else {
         unreachable!("it is a query")
     };

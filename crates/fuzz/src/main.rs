@@ -21,6 +21,8 @@ enum Command {
     Large(Seeds),
     /// Scalar functions, against PostgreSQL.
     Expressions(Seeds),
+    /// Scalar functions in other time zones than UTC and with parameters, against PostgreSQL.
+    Sessions(Seeds),
     /// Every decoder side by side, each on one thread.
     Decoders {
         #[command(flatten)]
@@ -92,6 +94,7 @@ fn main() -> anyhow::Result<ExitCode> {
         Command::Dashboards(seeds) => queries::run_dashboards(&seeds.campaign(), &Server::start()?),
         Command::Truncations(seeds) => queries::run_truncations(&seeds.campaign(), &Server::start()?),
         Command::Large(seeds) => queries::run_large(&seeds.campaign(), &Server::start()?),
+        Command::Sessions(seeds) => expressions::run_in_sessions(&seeds.campaign(), &Server::start()?),
         Command::Expressions(seeds) => expressions::run(&seeds.campaign(), &Server::start()?),
         Command::Decoders { seeds, only } => decoders::run(&seeds.campaign(), only.as_deref()),
         Command::Answers { script, cluster } => {

@@ -87,6 +87,13 @@ fn scalar_functions_equal_postgres() -> anyhow::Result<()> {
 }
 
 #[test]
+fn scalar_functions_equal_postgres_in_other_zones_and_with_parameters() -> anyhow::Result<()> {
+    let report = expressions::run_in_sessions(&seeds(5000), &Server::start()?)?;
+    assert_clean(&report, &[("equal values", 4000), ("calls with a parameter", 1000)]);
+    Ok(())
+}
+
+#[test]
 fn decoders_survive_damage() -> anyhow::Result<()> {
     let report = decoders::run(&seeds(500), None)?;
     assert_clean(&report, &[("arrow: accepted", 10), ("sql: accepted", 10), ("block: accepted", 10)]);

@@ -134,11 +134,10 @@ fn convert(expr: Expr, ty: Type, allowed: Context) -> Option<Result<Expr>> {
         return None;
     }
     if let (ExprKind::Call(Function::Named(name), args), Type::Time) = (&expr.kind, ty)
-        && name == "to_timestamp"
-        && args.len() == 2
-        && is_in_utc()
+        && (name == "to_timestamp" && args.len() == 2 && is_in_utc()
+            || name == "to_timestamp in zone" && is_time_of_day(&args[1]))
     {
-        return Some(Ok(Expr::call(Function::Named("to_time".to_owned()), args.clone(), ty)));
+        return Some(Ok(Expr::call(Function::Named("to_time".to_owned()), args[..2].to_vec(), ty)));
     }
     let cast = zoned_cast(&expr, ty).unwrap_or_else(|| Expr::call(Function::Cast, vec![expr], ty));
     Some(match literal.then(|| constant(&cast)) {
@@ -215,4 +214,10 @@ pub(super) fn exactly_as(literal: &Expr, ty: Type) -> Option<Expr> {
     }
     let converted = cast(literal.clone(), ty).ok().filter(is_literal)?;
     (cast(converted.clone(), literal.ty).ok()? == *literal).then_some(converted)
+}
+
+/// Whether a template has neither a year nor an offset, so that the time which it reads is the same in every zone.
+fn is_time_of_day(template: &Expr) -> bool {
+    matches!(&template.kind, ExprKind::Literal(Value::Text(template))
+        if !["Y", "TZ", "OF"].iter().any(|pattern| template.to_uppercase().contains(pattern)))
 }

@@ -200,7 +200,7 @@ impl Binder<'_> {
         let in_group = |arg: &Expr| group.columns[..written].iter().any(|(_, expr)| expr == arg);
         let message = "arguments to GROUPING must be grouping expressions of the associated query level";
         Condition::GROUPING.unless(groupings.iter().flat_map(|(_, args)| args).all(in_group), message)?;
-        self.attach(&mut rel, sets.iter().flatten().chain(calls.iter().flat_map(|(_, call)| call.exprs())))?;
+        self.attach_last(&mut rel, sets.iter().flatten().chain(calls.iter().flat_map(|(_, call)| call.exprs())))?;
         self.level().attachments = later;
 
         let mask = |args: &[Expr], set: &[Expr]| {

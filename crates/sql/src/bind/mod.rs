@@ -11,6 +11,7 @@ mod expr;
 mod from;
 mod function;
 mod grouping;
+mod guards;
 mod literal;
 mod names;
 mod padding;

@@ -93,7 +93,7 @@ impl Binder<'_> {
         let is_settled =
             yielded.is_empty() || distinct_on.is_empty() || distinct_on.iter().any(|key| reads_any(key, &yielded));
         refuse(!is_settled, "DISTINCT ON with a function that yields rows in the select list")?;
-        self.attach(&mut rel, outputs.iter().chain(&distinct_on).chain(order.iter().map(|key| &key.expr)))?;
+        self.attach_last(&mut rel, outputs.iter().chain(&distinct_on).chain(order.iter().map(|key| &key.expr)))?;
 
         let query = Query { rel, names, outputs, order };
         match select.distinct {

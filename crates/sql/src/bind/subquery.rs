@@ -155,7 +155,9 @@ impl Binder<'_> {
                     if !guards.is_empty() && scalar::can_fail(&predicate) {
                         predicate = if_else(and(guards.clone()), predicate, boolean(false));
                     }
-                    self.attach(&mut rel, [&predicate])?;
+                    // `HAVING` may share its subqueries with the select list.
+                    let is_last = self.level().subqueries.is_empty();
+                    self.join_attachments(&mut rel, &[&predicate], is_last)?;
                     rel.filter(vec![predicate])
                 }
                 Conjunct::Join { kind, rel: right, on } => {
@@ -170,18 +172,32 @@ impl Binder<'_> {
 
     /// Joins the attachments that these expressions read and `rel` lacks.
     pub(super) fn attach<'e>(&mut self, rel: &mut Rel, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<()> {
+        self.join_attachments(rel, &Vec::from_iter(exprs), false)
+    }
+
+    /// As [`Self::attach`], for the last expressions that can read these attachments. Their guards then apply to them.
+    pub(super) fn attach_last<'e>(&mut self, rel: &mut Rel, exprs: impl IntoIterator<Item = &'e Expr>) -> Result<()> {
+        self.join_attachments(rel, &Vec::from_iter(exprs), true)
+    }
+
+    fn join_attachments(&mut self, rel: &mut Rel, exprs: &[&Expr], is_last: bool) -> Result<()> {
         let context = self.context;
         let attachments = &self.level().attachments;
         if attachments.is_empty() {
             return Ok(());
         }
         let present = rel.ids();
-        let mut missing = &exprs.into_iter().flat_map(Expr::columns).collect() - &present;
-        let mut wanted = Vec::new();
+        let mut missing = &exprs.iter().flat_map(|expr| expr.columns()).collect() - &present;
+        let (mut wanted, mut read_by_others) = (Vec::new(), Ids::new());
         for attachment in attachments.iter().rev() {
             if !attachment.ids().is_disjoint(&missing) {
                 missing.extend(&attachment.free() - &present);
-                wanted.push(context.copy(attachment)?);
+                let mut attachment = context.copy(attachment)?;
+                if is_last && attachment.ids().is_disjoint(&read_by_others) {
+                    super::guards::guard(context, &mut attachment, exprs, &present)?;
+                }
+                read_by_others.extend(attachment.free());
+                wanted.push(attachment);
             }
         }
         check_depth(rel.depth() + wanted.len())?;

@@ -3,13 +3,13 @@
 //! The cheap ways come first: operators of the right side move above the join, or its correlated conjuncts move into
 //! the join's condition. What is left is for [`super::unnest`], which always succeeds.
 
-use freshet_plan::{Expr, Function, JoinKind, Op, Type};
+use freshet_plan::{Expr, ExprKind, Function, JoinKind, Op, Type};
 
 use super::as_of::{extreme_as_of, rewrite_as_of};
 use super::push_down::inline;
 use super::unnest::{Unnester, group_by_outer};
 use crate::Result;
-use crate::rel::exprs::{equalities, is_over, reads_any, replace};
+use crate::rel::exprs::{args, equalities, is_over, reads_any, replace};
 use crate::rel::{Context, Ids, Rel};
 
 /// Works from the innermost subquery outwards. A nested join treats the variables of the queries further out as
@@ -181,11 +181,22 @@ fn name_keys(context: &Context, mut left: Rel, mut right: Rel) -> (Rel, Rel) {
 /// `30 days`, and JSON's `1.50` equals `1.5`, but a subquery can tell them apart.
 fn keep_forms(context: &Context, mut left: Rel, mut right: Rel) -> (Rel, Rel) {
     let free = right.free();
-    for var in left.columns().into_iter().filter(|var| free.contains(&var.id) && var.ty.changes_as_key()) {
-        let text = context.name(&mut left, [Expr::call(Function::Cast, vec![var.expr()], Type::Text)])[0];
+    for var in left.columns().into_iter().filter(|var| free.contains(&var.id) && !var.ty.has_one_form()) {
+        let text = context.var(Type::Text);
         let restored = Expr::call(Function::Cast, vec![text.expr()], var.ty);
+        // A float that is only compared stays a key, since `-0` equals `0`.
+        let is_compared = |part: &Expr| {
+            matches!(part.kind, ExprKind::Call(Function::Compare(_) | Function::IsNotDistinctFrom, _))
+                && args(part).iter().all(|side| *side == var.expr() || !side.columns().contains(&var.id))
+        };
         for expr in right.all_exprs_mut() {
-            *expr = replace(expr, &mut |part| (*part == var.expr()).then(|| restored.clone()));
+            *expr = replace(expr, &mut |part| match *part == var.expr() {
+                true => Some(restored.clone()),
+                false => (!var.ty.changes_as_key() && is_compared(part)).then(|| part.clone()),
+            });
+        }
+        if right.free().contains(&text.id) {
+            left = left.map(vec![(text, Expr::call(Function::Cast, vec![var.expr()], Type::Text))]);
         }
     }
     (left, right)

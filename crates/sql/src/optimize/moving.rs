@@ -108,9 +108,9 @@ fn mark_comparisons(context: &Context, rel: &mut Rel, value: &Rel) -> Result<boo
     Ok(rel.reads().is_disjoint(&moving))
 }
 
-/// Whether one side of a comparison can fail, but for a shift of a time, which every sliding window has.
-pub fn can_overflow(side: &Expr) -> bool {
-    can_fail(side) && !matches!(side.ty, Type::Timestamp | Type::TimestampTz | Type::Date)
+/// Whether an expression can fail, unless it is a time, such as the bound that every sliding window has.
+pub fn can_overflow(expr: &Expr) -> bool {
+    can_fail(expr) && !matches!(expr.ty, Type::Timestamp | Type::TimestampTz | Type::Date)
 }
 
 /// Whether `part` occurs in `expr` in a place that only some rows reach, or whose errors are caught.

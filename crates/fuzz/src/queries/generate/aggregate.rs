@@ -109,7 +109,8 @@ impl Generator {
             return atom;
         }
         let subqueries = std::mem::take(&mut self.subqueries);
-        let sql = self.fill(&template.replacen(&hole, &atom.sql, 1), Scope::of(atoms), 0);
+        // The atom goes in last, since it may have braces of its own.
+        let sql = self.fill(&template.replacen(&hole, "$atom", 1), Scope::of(atoms), 0).replacen("$atom", &atom.sql, 1);
         self.subqueries = subqueries;
         Atom { sql, ..atom }
     }
