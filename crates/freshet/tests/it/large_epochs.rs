@@ -60,6 +60,7 @@ async fn set_width(client: &Client, width: usize) -> Epoch {
     client.sql(&format!("UPDATE t SET width = {width}")).await.unwrap().epoch
 }
 
+/// The cases `large_epoch_outgrows_gateway`, `big_epoch_outgrows_gateway` and `resuming_outgrows_gateway`.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_gateway_keeps_to_its_memory_whatever_one_epoch_changes() {
     // A layout's flags reach only the first gateway.
@@ -119,6 +120,7 @@ async fn a_gateway_keeps_to_its_memory_whatever_one_epoch_changes() {
 }
 
 /// Each of these readers needs a copy of her own of the epoch's changes.
+/// The case is `live_queries_outgrow_gateway`.
 #[tokio::test(flavor = "multi_thread")]
 async fn readers_who_each_want_all_of_a_large_epoch_share_the_gateways_memory() {
     let small_gateway = |layout| Layout { gateways: 1, gateway_flags: vec!["--memory=256MiB".into()], ..layout };
@@ -207,6 +209,7 @@ async fn a_gateway_keeps_to_its_memory_although_json_is_far_larger_than_the_rows
     assert_kept_to_memory(&mut cluster, "g1");
 }
 
+/// The case is `strangers_fill_memory`.
 #[tokio::test(flavor = "multi_thread")]
 async fn unfinished_heads_of_requests_can_not_fill_a_gateway() {
     let small_gateway = |layout| Layout { gateways: 1, gateway_flags: vec!["--memory=256MiB".into()], ..layout };
