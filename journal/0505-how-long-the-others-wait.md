@@ -8,12 +8,10 @@ Cases: `workers.replay_holds_up_all`, `workers.culprits_one_by_one`.
 
 **Fix.** After its first 4 s, a replay earns 12 µs a row and 20 ns a byte. That applies only to work for at most eight views, all of which can be built again.
 The runaways after an epoch's first already got half of the limit ([0225](0225-new-attacks-on-the-limits.md)), which makes 6 s for five. A view over a table with a retention now always keeps the whole limit.
-It may also use all that the epoch's rows have earned. An operator may gather 64,000 rows before it works, which stopped such a view at 30 µs a row.
 
 **Tests.** `blame::replay_holds_up_all` and `blame::tests::culprits_one_by_one` in `dataflow`.
 
-**Cost.** A view that takes between 12 and 100 µs a row is now stopped by an edit that keeps it busy for more than 4 s. Over a table with a retention,
-an endless row in an epoch of 100,000 is found after 10 s and not after 2.
+**Cost.** A view that takes between 12 and 100 µs a row is now stopped by an edit that keeps it busy for more than 4 s.
 
 **What remains.** Each further runaway in one epoch adds a second, or two if it reads a table with a retention. One allowance for all of them would bound that, but would stop harmless views
 that take a fraction of a second. A cheap view, or one with a retention, still makes the others wait for as long as its replay takes.

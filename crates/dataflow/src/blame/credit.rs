@@ -133,12 +133,6 @@ impl Credit {
         self.cpu_allowance_for(self.earned.load(Relaxed).saturating_sub(excess), limit)
     }
 
-    /// As [`Credit::cpu_allowance`], for a view that can't be built again. It may use all that the rows have earned, since an
-    /// operator may gather very many of them before it shows any progress.
-    pub fn lenient_cpu_allowance(&self, limit: Duration) -> Duration {
-        self.cpu_allowance(limit.max(Duration::from_nanos(self.earned.load(Relaxed))))
-    }
-
     fn cpu_allowance_for(&self, earned_nanos: u64, limit: Duration) -> Duration {
         let time = |counter: &AtomicU64| Duration::from_nanos(counter.load(Relaxed));
         let for_rows = Duration::from_nanos(earned_nanos).clamp(limit, limit.saturating_add(time(&self.spent)));

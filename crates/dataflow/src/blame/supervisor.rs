@@ -338,10 +338,7 @@ impl Supervisor {
     fn cpu_allowance(&self, leader: &Leader) -> Duration {
         let (credit, limit) = (&self.probe.credit, self.limits.cpu_limit(self.epoch, &leader.culprit));
         let allowance = match &leader.culprit {
-            Culprit::Views(views) if !self.wiring.can_rebuild(views) => match leader.join {
-                Some(_) => credit.cpu_allowance(self.limits.cpu),
-                None => credit.lenient_cpu_allowance(self.limits.cpu),
-            },
+            Culprit::Views(views) if !self.wiring.can_rebuild(views) => credit.cpu_allowance(self.limits.cpu),
             Culprit::Views(views) if views.len() <= WIDELY_SHARED_VIEWS && leader.join.is_none() => {
                 credit.strict_cpu_allowance(limit)
             }

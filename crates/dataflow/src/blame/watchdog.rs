@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed};
 use std::time::Duration;
 
-use freshet_protocol::ViewId;
 use freshet_protocol::engine::{Halt, Inspection, Watchdog};
 use freshet_protocol::stop::{Culprit, Evidence, Suspect};
 
@@ -93,20 +92,13 @@ impl Watchdog for LaneWatchdog {
             };
             let culprit = site.map(|site| wiring.culprit(&site));
             let is_interrupted = self.limits.interrupted.load(Relaxed);
-            let allowance = |views: &[ViewId]| {
-                if wiring.can_rebuild(views) {
-                    probe.allowance(&self.limits)
-                } else {
-                    probe.credit.lenient_cpu_allowance(self.limits.cpu)
-                }
-            };
             match culprit {
                 Some(culprit) if has_aborted => inspection.lost = Some(bug(culprit)),
                 None if has_aborted => inspection.lost = Some(Halt::Interrupted),
                 Some(Culprit::Views(_)) if is_interrupted && stuck_for > INTERRUPTION_WAIT_MAX => {
                     inspection.lost.get_or_insert(Halt::Interrupted);
                 }
-                Some(Culprit::Views(views)) if stuck_for > allowance(&views) => {
+                Some(Culprit::Views(views)) if stuck_for > probe.allowance(&self.limits) => {
                     inspection.lost = Some(broken(views, TOO_SLOW));
                 }
                 Some(culprit) => {

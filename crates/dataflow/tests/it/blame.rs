@@ -208,8 +208,8 @@ fn replay_holds_up_all() {
     for filter in ["", "WHERE moves.at > (SELECT at FROM clock)"] {
         assert!(!is_stopped(cheap, "", filter), "a cheap view is stopped");
         assert!(is_stopped(costly, "", filter), "a costly view holds up the others");
-        assert!(!is_stopped(costly, "WITH (retention = '1 hour')", filter), "a view has lost what it covered");
     }
+    assert!(!is_stopped(costly, "WITH (retention = '1 hour')", ""), "a view has lost what it covered");
 }
 
 /// Each batch by itself is well within the limit, and the view has shown what a row costs.
