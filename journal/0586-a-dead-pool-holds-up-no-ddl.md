@@ -5,6 +5,7 @@
 **Cause.** The build kept the pace of the dead pool, and the swap waited for that pool before it looked for stops.
 
 **Fix.** A pool without members whose views are all stopped paces no build, and no statement waits for it. A swap looks for stops while it waits.
+A pool that paces a build is held to its `max_lag` even if none of its views runs.
 
 **Tests.** `dead_pool_holds_build_only_until_its_max_lag` and `dead_pool_holds_swap_only_until_its_max_lag`.
 

@@ -161,10 +161,8 @@ impl Leader {
         {
             return Some(PoolRecord::Opened(Vec::new()));
         }
-        // A pool with nothing left to stop only has to let go of the log in the end. It needs time to load its state.
-        let mut views = self.ledger.rules_of(name).into_iter().flat_map(|rules| rules.views.iter());
-        let has_running_views = views.any(|view| !ledger.members.has_stopped(view));
-        let settings = if has_running_views { self.ledger.settings_of(name) } else { PoolSettings::default() };
+        // A pool for which nothing waits only has to let go of the log in the end. It needs time to load its state.
+        let settings = if ledger.is_awaited() { self.ledger.settings_of(name) } else { PoolSettings::default() };
         // A new leader must hear from the workers before it can know how far they have come.
         let is_known = now - self.leading_since > CLOSE_AFTER;
         let is_lost = || is_behind_by(&self.ledger, pool.furthest, settings.max_lag);

@@ -86,11 +86,18 @@ impl<'a> PoolLedger<'a> {
     /// Whether the running build must keep this pool's pace. It need not once the pool has no members, and all of its views
     /// are stopped. To wait for such a pool would hold up every later build.
     pub fn paces_build(&self) -> bool {
-        let mut views = self.rules_of(self.name).into_iter().flat_map(|rules| rules.views.iter());
-        let is_given_up = self.name != DEFAULT_POOL
-            && self.members.workers.is_empty()
-            && views.all(|view| self.members.has_stopped(view));
+        let is_given_up = self.name != DEFAULT_POOL && self.members.workers.is_empty() && !self.has_running_views();
         self.is_building() && !is_given_up
+    }
+
+    /// Whether a view or a build waits when the pool falls behind.
+    pub fn is_awaited(&self) -> bool {
+        self.has_running_views() || self.paces_build()
+    }
+
+    fn has_running_views(&self) -> bool {
+        let mut views = self.rules_of(self.name).into_iter().flat_map(|rules| rules.views.iter());
+        views.any(|view| !self.members.has_stopped(view))
     }
 
     /// Whether the newest catalog gives the pool this view.
@@ -315,12 +322,14 @@ impl Ledger {
 
 #[cfg(test)]
 mod tests {
+    use freshet_protocol::control::Identity;
     use freshet_protocol::gateway::TableRules;
     use freshet_protocol::work::{Input, Operation, Slice};
     use freshet_protocol::{Extent, Kind, ObjectKey};
 
     use super::*;
     use crate::log::ledger::Table;
+    use crate::seal::Builder;
 
     #[test]
     fn a_pool_that_begins_again_does_not_compute_a_view_that_was_dropped_since_its_checkpoint() {
@@ -341,6 +350,28 @@ mod tests {
         ledger.apply_to_pool(&name, &PoolRecord::Opened(vec![Failure::stopped(ViewId(2), "pool_too_far_behind", "")]));
         let members = ledger.pool(&name).members;
         assert!(members.has_stopped(ViewId(1)) && members.has_stopped(ViewId(2)));
+    }
+
+    #[test]
+    fn dead_pool_holds_build_only_until_its_max_lag_even_if_no_view_of_it_runs() {
+        let (mut ledger, name) = (Ledger::default(), Name::from("west"));
+        ledger.apply_to_pool(&name, &PoolRecord::Opened(Vec::new()));
+        let pool = ledger.other_pools.get_mut(&name).unwrap();
+        pool.builds.push(CatalogVersion(0));
+        let worker = Identity {
+            name: "w".into(),
+            address: "w".into(),
+            pool: name.clone(),
+            incarnation: 1,
+            threads: 1,
+            memory_budget: 0,
+        };
+        Arc::make_mut(&mut pool.members).workers.push(worker);
+        assert!(!ledger.pool(&name).is_awaited());
+        ledger.build = Some(Builder::default().start(&ledger, Default::default(), Default::default(), &[], &[]));
+        assert!(ledger.pool(&name).is_awaited());
+        ledger.apply_to_pool(&name, &PoolRecord::Opened(Vec::new()));
+        assert!(!ledger.pool(&name).paces_build());
     }
 
     /// A ledger with one table, which the pool `west` has stopped after a batch of one slice in epoch 1.
