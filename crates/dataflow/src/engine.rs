@@ -301,6 +301,7 @@ impl Engine for Dataflow {
                 self.lanes.iter().for_each(|lane| lane.circuit.samples.borrow().add_to(&mut samples));
                 Reply::Samples(samples)
             }
+            Question::Keep { .. } => Reply::Kept,
             Question::Profile { .. } => Reply::Profile(meter::profile(&self.lanes)),
         })
         .unwrap_or(Reply::TooOld)

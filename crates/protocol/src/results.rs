@@ -38,6 +38,8 @@ pub enum Question {
     Samples { epoch: Epoch },
     /// What each operator has done here, once `epoch` has finished.
     Profile { epoch: Epoch },
+    /// Keeps `epoch` readable for a while, as the page of a read that has more to come does.
+    Keep { epoch: Epoch },
 }
 
 impl Question {
@@ -45,7 +47,7 @@ impl Question {
     pub fn epoch(&self) -> Epoch {
         match *self {
             Question::Changes { upto, .. } | Question::ChangesPage { upto, .. } => upto,
-            Question::Samples { epoch } | Question::Profile { epoch } => epoch,
+            Question::Samples { epoch } | Question::Profile { epoch } | Question::Keep { epoch } => epoch,
             Question::Contents { epoch, .. } | Question::SmallViews { epoch, .. } | Question::Lookups { epoch, .. } => {
                 epoch
             }
@@ -133,6 +135,7 @@ pub enum Reply {
     Lookups(Vec<(u32, Found)>),
     Samples(Samples),
     Profile(Vec<OperatorProfile>),
+    Kept,
     /// That is no longer retained. Ask about a later epoch.
     TooOld,
     /// This worker has left that generation. Ask the members of the next.
@@ -172,7 +175,7 @@ impl Reply {
             Reply::Changes { failures, .. } => failures.iter().map(of).max().unwrap_or(Shortfall::Nothing),
             Reply::Contents { failure, .. } => failure.as_ref().map_or(Shortfall::Nothing, of),
             Reply::InError(_) | Reply::Lookups(_) | Reply::SmallViews { .. } => Shortfall::Nothing,
-            Reply::ChangesPage { .. } | Reply::Samples(_) | Reply::Profile(_) => Shortfall::Nothing,
+            Reply::ChangesPage { .. } | Reply::Samples(_) | Reply::Profile(_) | Reply::Kept => Shortfall::Nothing,
             Reply::TooOld | Reply::Superseded => Shortfall::TooOld,
         }
     }

@@ -143,6 +143,11 @@ impl Worker {
 
     /// A lookup at a finished epoch is tried beside the engine's jobs. All other questions wait for one.
     pub(crate) fn take_question(&mut self, peer: Peer, query: Query) {
+        if let Question::Keep { epoch } = query.question
+            && self.member.as_ref().is_some_and(|member| epoch >= member.readable)
+        {
+            self.questions.pin(Instant::now(), epoch);
+        }
         let is_due = self.done_in(query.generation).is_some_and(|done| query.question.epoch() <= done);
         if is_due
             && self.member.as_ref().is_some_and(|member| member.peers.me() == query.to)

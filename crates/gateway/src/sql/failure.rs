@@ -43,6 +43,7 @@ impl Session {
     pub fn end_exchange(&mut self) {
         self.changes = 0;
         self.settings.end_exchange();
+        self.snapshot_keeper.take_if(|_| self.settings.snapshot().is_none());
     }
 
     /// Adds to an error what the request has changed all the same. Each front end must pass every error through this.

@@ -28,6 +28,7 @@ use freshet_protocol::{Epoch, Timestamp};
 use freshet_rows::Batch;
 use freshet_sql::{Command, Condition, Description, Environment, Explain, Parameter, Settings, Statement};
 use tokio::sync::{Mutex, Semaphore};
+use tokio_util::sync::DropGuard;
 
 pub(crate) use define::Planner;
 use failure::{Created, Effect};
@@ -79,6 +80,8 @@ pub struct Session {
     changes: u64,
     /// Whether a change has been handed over, and its outcome is not known yet.
     is_in_doubt: bool,
+    /// While it is held, the workers are asked to keep the transaction's snapshot.
+    snapshot_keeper: Option<DropGuard>,
 }
 
 /// How far a script has come.
@@ -111,6 +114,7 @@ impl Gateway {
             settings: Settings::default(),
             changes: 0,
             is_in_doubt: false,
+            snapshot_keeper: None,
         }
     }
 }
@@ -283,6 +287,9 @@ impl Session {
         statement: &Statement,
         parameters: &[Parameter],
     ) -> Result<Outcome> {
+        if statement.tag() == "SELECT" {
+            self.take_snapshot(version).await?;
+        }
         let (gateway, epoch) = (self.gateway.clone(), self.gateway.delivery.visible().epoch);
         let (catalog, statement, parameters) = (version.clone(), statement.clone(), parameters.to_vec());
         let (grant, settings, tag) = (self.grant.clone(), self.settings.clone(), statement.tag());

@@ -1,22 +1,65 @@
 //! `REPEATABLE READ`: all queries of a transaction see the epoch of its first one, and its own writes.
 //!
-//! A query reads that very epoch while the workers keep it. Afterwards, or to see the transaction's writes, it reads a
+//! A query reads that very epoch while the workers keep it, which the session asks them to. Afterwards, or to see the transaction's writes, it reads a
 //! newer one. That is as good only if nobody else has written its tables in between, and otherwise it fails with 40001.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use freshet_delivery::Version;
 use freshet_plan::Relation;
 use freshet_protocol::gateway::Sealed;
+use freshet_protocol::results::{Question, Reply};
 use freshet_protocol::{Epoch, TableId};
 use freshet_sql::{Select, Snapshot};
+use freshet_uplink::Uplink;
+use futures::future::{join, join_all};
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
 
-use super::select::sources;
+use super::select::{patiently, sources};
 use super::write::tables_behind;
 use super::{Rows, Running, Session};
 use crate::{Error, Result};
 
+/// How often the workers are asked to keep a snapshot. One whose memory is full lets go of it sooner than this.
+const KEEP_INTERVAL: Duration = Duration::from_secs(5);
+
+/// Has every pool keep this epoch readable, for as long as it runs and they are willing to.
+async fn keep(uplink: Uplink, epoch: Epoch) {
+    loop {
+        let status = uplink.cluster().status().cloned().unwrap_or_default();
+        let pools: Vec<_> = status.pools.iter().map(|pool| uplink.among([pool.name.clone()])).collect();
+        let asked = join_all(pools.iter().map(|pool| pool.ask(Question::Keep { epoch })));
+        _ = join(timeout(KEEP_INTERVAL, asked), sleep(KEEP_INTERVAL)).await;
+    }
+}
+
 impl Session {
+    /// Takes the transaction's snapshot, if it is to have one and has none yet.
+    pub(super) async fn take_snapshot(&mut self, version: &Version) -> Result<()> {
+        let settings = &self.settings;
+        if !settings.is_in_transaction() || !settings.is_repeatable_read() || settings.snapshot().is_some() {
+            return Ok(());
+        }
+        let (gateway, mut least) = (&self.gateway, self.min_epoch.max(version.since));
+        let kept = async {
+            loop {
+                let epoch = gateway.delivery.until_readable(&[], least).await.epoch;
+                let answers = gateway.uplink.ask(Question::Keep { epoch }).await.answers;
+                if answers.iter().all(|answer| answer.reply == Reply::Kept) {
+                    return epoch;
+                }
+                least = epoch.next();
+            }
+        };
+        let (epoch, ended) = (patiently("a snapshot", kept).await?, CancellationToken::new());
+        tokio::spawn(ended.clone().run_until_cancelled_owned(keep(gateway.uplink.clone(), epoch)));
+        self.snapshot_keeper = Some(ended.drop_guard());
+        self.settings.note_query(epoch);
+        Ok(())
+    }
+
     /// Starts a query at an epoch that the transaction's isolation level allows, and that is at least `min_epoch` unless
     /// the transaction has a snapshot.
     pub(super) async fn select(

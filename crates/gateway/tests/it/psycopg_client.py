@@ -4,6 +4,7 @@ import datetime as dt
 import select
 import sys
 import threading
+import time
 import uuid
 from decimal import Decimal
 
@@ -105,6 +106,10 @@ def repeatable_read_is_not():
     db.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
     first = read()
     other.execute("INSERT INTO t VALUES (1, 5), (2, 5); INSERT INTO log VALUES (1); TABLE t")
+    # Unless they are asked to, the workers keep an epoch for only two checkpoints, which come each second.
+    for _ in range(8):
+        other.execute("INSERT INTO t VALUES (2, 5)")
+        time.sleep(0.5)
     assert read() == first
     refused(errors.SerializationFailure, db.execute, "UPDATE t SET n = 2 WHERE id = 1")
     db.execute("INSERT INTO own VALUES (1)")

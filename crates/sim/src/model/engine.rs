@@ -414,6 +414,7 @@ impl Engine for Model {
             Question::ChangesPage { .. }
             | Question::Lookups { .. }
             | Question::Samples { .. }
+            | Question::Keep { .. }
             | Question::Profile { .. } => {
                 unreachable!("no simulated client asks that")
             }
