@@ -8,10 +8,10 @@ An `INSERT` that was answered with `query_canceled` was stored (`cancelled_write
 **Fix.** It now records whether each write or DDL changed something, changed nothing, or is still with the coordinator, and every error passes through `Session::explain_failure`.
 
 - `ROLLBACK` and `ROLLBACK TO` fail with 2D000 if a change lies behind them. Over HTTP such a script is refused before it runs.
-- A request that fails after a change gets 409, and its message says how far it came. If later DDL was left out, and the earlier DDL had only made views and tables that are still empty, those are dropped again.
-  Other DDL stays, and is reported. We did not refuse scripts that mix DDL and writes, since migrations do that.
+- A request that fails after a change gets 409, and its message says how far it came. If later DDL was left out, what the earlier DDL had made is dropped again, unless another client has written to it.
+  A script whose earlier DDL could not be undone in that way, and which has more to follow, is refused before it runs.
 - A cancellation that comes too late is 40003, or 503 over HTTP, and so is a write whose verdict was lost.
 
 **Tests.** Those named after the cases, in the gateway's `writes.rs` and `postgres.rs`.
 
-**Cost.** A client that rolled back its writes, and never noticed that they stayed, now gets an error.
+**Cost.** A client that rolled back its writes, and never noticed that they stayed, now gets an error. A script such as `ALTER ..; UPDATE ..; ALTER ..` must be sent over HTTP as two requests.

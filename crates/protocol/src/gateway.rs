@@ -31,6 +31,8 @@ pub enum Request {
     Unlock(LockId),
     /// The verdict is `Applied` with an epoch after which nothing has been written to these tables.
     LastWrite(Ticket, Vec<TableId>),
+    /// The verdict is `Applied` if exactly this many rows have ever been written to the table, and otherwise `Conflict`.
+    CheckRows(Ticket, TableId, u64),
     /// All problems that this gateway's sources have now. The coordinator passes them on, as a [`Notice::Problems`].
     Problems(Name, Vec<String>),
 }

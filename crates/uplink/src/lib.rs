@@ -214,6 +214,12 @@ impl Uplink {
         }
     }
 
+    /// Whether exactly this many rows have ever been written to the table.
+    pub async fn has_had_rows(&self, table: TableId, rows: u64) -> Result<bool, Unanswered> {
+        let verdict = self.request(move |ticket| Request::CheckRows(ticket, table, rows)).await?;
+        Ok(matches!(verdict, Verdict::Applied(_)))
+    }
+
     /// A handle whose questions go to these pools, in place of the default pool. Each of them must be able to answer.
     pub fn among(&self, pools: impl IntoIterator<Item = Name>) -> Uplink {
         let pools: Arc<[Name]> = pools.into_iter().collect();

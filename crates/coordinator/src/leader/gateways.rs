@@ -33,6 +33,11 @@ impl Leader {
                 let last = self.sealer.last_write(&tables, &self.ledger);
                 self.sealer.verdicts.push(((peer.clone(), ticket), Verdict::Applied(last)));
             }
+            Request::CheckRows(ticket, table, rows) => {
+                let agrees = self.ledger.tables.get(&table).is_some_and(|table| table.rows == rows);
+                let verdict = if agrees { Verdict::Applied(sealed) } else { Verdict::Conflict };
+                self.sealer.verdicts.push(((peer.clone(), ticket), verdict));
+            }
             // The ledger is durable, so even a deposed leader's answer is right for the epochs that it covers.
             Request::Retained(ticket, table) => {
                 self.notify([peer], &Notice::Retained(ticket, self.ledger.retained(table).map(Arc::new)));

@@ -11,7 +11,7 @@ use freshet_protocol::gateway::Keys;
 use freshet_scalar::text::quote_identifier;
 use freshet_sql::Statement;
 
-use super::{Outcome, Session};
+use super::Session;
 use crate::error::OUTCOME_UNKNOWN;
 use crate::{Error, Kind, Result};
 
@@ -23,7 +23,14 @@ pub(super) enum Effect {
     Changed,
 }
 
-/// A table or view that a request has made.
+/// What a request has written to one table.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Written {
+    pub statements: u64,
+    pub rows: u64,
+}
+
+/// A table, view or index that a request has made.
 pub(super) struct Created {
     name: String,
     /// As in `DROP`.
@@ -42,6 +49,7 @@ impl Session {
     /// Begins the client's next request.
     pub fn end_exchange(&mut self) {
         self.changes = 0;
+        self.written.clear();
         self.settings.end_exchange();
         self.snapshot_keeper.take_if(|_| self.settings.snapshot().is_none());
     }
@@ -69,15 +77,8 @@ impl Session {
         }
     }
 
-    /// What these statements would make, newest first, if they do nothing but make tables and views.
-    pub(super) async fn creations(&self, statements: Arc<[Statement]>) -> Result<Option<Vec<Created>>> {
-        let makes_relation = |statement: &Statement| {
-            statement.only_creates()
-                && matches!(statement.tag(), "CREATE TABLE" | "CREATE VIEW" | "CREATE MATERIALIZED VIEW")
-        };
-        if !statements.iter().all(makes_relation) {
-            return Ok(None);
-        }
+    /// What these statements would make, newest first. Each must be one that [`can_be_undone`].
+    pub(super) async fn creations(&self, statements: Arc<[Statement]>) -> Result<Vec<Created>> {
         let old = self.gateway.delivery.catalogs().certain().await?;
         let compare = move || {
             let mut new = old.catalog.clone();
@@ -86,35 +87,45 @@ impl Session {
             let views = new.views.iter().rev().filter(|(id, _)| !old.catalog.views.contains_key(id));
             let views = views.map(|(_, view)| Created {
                 name: view.name.clone(),
-                kind: if view.materialized.is_some() { "MATERIALIZED VIEW" } else { "VIEW" },
+                kind: match (&view.index, &view.materialized) {
+                    (Some(_), _) => "INDEX",
+                    (None, Some(_)) => "MATERIALIZED VIEW",
+                    (None, None) => "VIEW",
+                },
             });
             let tables = new.tables.iter().filter(|(id, _)| !old.catalog.tables.contains_key(id));
             let tables = tables.map(|(_, table)| Created { name: table.name.clone(), kind: "TABLE" });
-            Ok(Some(views.chain(tables).collect()))
+            Ok(views.chain(tables).collect())
         };
         self.start()?.compute(compare).await
     }
 
-    /// Drops what a failed request has made, and tells whether it did. It leaves all of it if a table has rows, since
-    /// another client may have had those acknowledged.
-    pub(super) async fn undo(&self, created: &[Created]) -> Result<bool> {
+    /// Drops what a failed request has made, with the rows that it wrote there, and tells whether it did. It leaves all of
+    /// it if another client has had rows for one of the tables acknowledged.
+    pub(super) async fn undo(&mut self, created: &[Created]) -> Result<bool> {
         let mut session = self.gateway.session(self.client.clone(), self.min_epoch, self.grant.clone());
         let (version, mut locks) = (self.gateway.delivery.catalogs().certain().await?, Vec::new());
+        let mut undone = 1;
         for Created { name, .. } in created {
             let Some(Relation::Table(table)) = version.find(name) else { continue };
-            let Some((lock, epoch)) = self.gateway.lock(table, Keys::Any).await else { return Ok(false) };
+            let Some(lock) = self.gateway.lock(table, Keys::Any).await else { return Ok(false) };
             locks.push(lock);
-            session.follow(epoch);
-            let query = session.parse(format!("SELECT 1 FROM {} LIMIT 1", quote_identifier(name))).await?;
-            let Outcome::Rows(mut rows) = session.run(&query[0], &[]).await? else { return Ok(false) };
-            while let Some(batch) = rows.next().await? {
-                if !batch.is_empty() {
-                    return Ok(false);
-                }
+            let written = self.written.get(&table).copied().unwrap_or_default();
+            if !self.gateway.uplink.has_had_rows(table, written.rows).await? {
+                return Ok(false);
             }
+            undone += written.statements;
         }
         let drop = |Created { name, kind }: &Created| format!("DROP {kind} IF EXISTS {};", quote_identifier(name));
         let drops = session.parse(created.iter().map(drop).collect()).await?;
-        session.define(drops.into()).await.map(|_| true)
+        session.define(drops.into()).await?;
+        self.changes = self.changes.saturating_sub(undone);
+        Ok(true)
     }
+}
+
+/// Whether [`Session::undo`] can take this DDL back.
+pub(super) fn can_be_undone(statement: &Statement) -> bool {
+    statement.only_creates()
+        && matches!(statement.tag(), "CREATE TABLE" | "CREATE VIEW" | "CREATE MATERIALIZED VIEW" | "CREATE INDEX")
 }

@@ -18,20 +18,21 @@ mod threads;
 mod visible;
 mod write;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_dataflow::OneShot;
 use freshet_delivery::Version;
 use freshet_plan::{Plan, Type, Value};
-use freshet_protocol::{Epoch, Timestamp};
+use freshet_protocol::{Epoch, TableId, Timestamp};
 use freshet_rows::Batch;
 use freshet_sql::{Command, Condition, Description, Environment, Explain, Parameter, Settings, Statement};
 use tokio::sync::{Mutex, Semaphore};
 use tokio_util::sync::DropGuard;
 
 pub(crate) use define::Planner;
-use failure::{Created, Effect};
+use failure::{Created, Effect, Written, can_be_undone};
 use rights::{permit, refuse_blind_insert};
 pub use rows::Rows;
 pub(crate) use threads::{Running, StatementThreads};
@@ -78,6 +79,7 @@ pub struct Session {
     pub settings: Settings,
     /// How many statements of the present request have changed something.
     changes: u64,
+    written: BTreeMap<TableId, Written>,
     /// Whether a change has been handed over, and its outcome is not known yet.
     is_in_doubt: bool,
     /// While it is held, the workers are asked to keep the transaction's snapshot.
@@ -91,8 +93,8 @@ struct Progress {
     running: usize,
     /// The DDL among this many statements has been applied.
     defined: usize,
-    /// What that DDL has made, if it did nothing else and more DDL is to follow.
-    created: Option<Vec<Created>>,
+    /// What that DDL has made, if more DDL is to follow.
+    created: Vec<Created>,
 }
 
 pub enum Outcome {
@@ -113,6 +115,7 @@ impl Gateway {
             grant,
             settings: Settings::default(),
             changes: 0,
+            written: BTreeMap::new(),
             is_in_doubt: false,
             snapshot_keeper: None,
         }
@@ -133,7 +136,8 @@ impl Session {
     /// Runs a request's statements, and gives the last one's outcome.
     ///
     /// Its DDL is one change of the catalog, made where the first such statement stands. A statement that drops or changes
-    /// something can't be moved ahead of a query or a write, so one that follows them starts another change. Either way nothing runs unless
+    /// something can't be moved ahead of a query or a write, so one that follows them starts a second change, and
+    /// the first must then be one that can be undone. Either way nothing runs unless
     /// every statement is valid.
     pub async fn run_script(&mut self, statements: Vec<Statement>) -> Result<Outcome> {
         if statements.iter().any(Statement::is_ddl) {
@@ -141,6 +145,7 @@ impl Session {
         }
         if statements.len() > 1 && !statements.iter().all(Statement::is_ddl) {
             self.rehearse(statements.clone()).await?;
+            check_ddl_is_atomic(&statements)?;
         }
         let mut progress = Progress::default();
         let error = match self.run_in_order(&statements, &mut progress).await {
@@ -150,10 +155,7 @@ impl Session {
         // A request's DDL is to apply whole or not at all.
         let Progress { running, defined, created } = progress;
         let mut note = String::new();
-        if let Some(created) = created.filter(|created| !created.is_empty() && error.kind != Kind::Unavailable)
-            && self.undo(&created).await.unwrap_or(false)
-        {
-            self.changes -= 1;
+        if !created.is_empty() && error.kind != Kind::Unavailable && self.undo(&created).await.unwrap_or(false) {
             note = ", and the request's DDL was undone".into();
         } else if statements[running..defined.max(running)].iter().any(Statement::is_ddl) {
             note = format!(" after the DDL up to statement {defined} was applied");
@@ -179,8 +181,8 @@ impl Session {
             } else {
                 let end = index + one_change(&statements[index..]);
                 let change: Arc<[_]> = statements[index..end].iter().filter(|other| other.is_ddl()).cloned().collect();
-                let may_be_undone = progress.defined == 0 && statements[end..].iter().any(Statement::is_ddl);
-                let created = if may_be_undone { self.creations(change.clone()).await? } else { None };
+                let is_last = !statements[end..].iter().any(Statement::is_ddl);
+                let created = if is_last { Vec::new() } else { self.creations(change.clone()).await? };
                 let outcome = self.define(change).await?;
                 (progress.defined, progress.created) = (end, created);
                 outcome
@@ -337,6 +339,7 @@ impl Session {
             catalog.version = catalog.version.next();
             for run in statements.chunk_by(|a, b| a.is_ddl() && b.is_ddl()) {
                 if run[0].is_ddl() {
+                    settings.check_writable(run[0].tag())?;
                     if freshet_sql::define(&mut catalog, run)? {
                         settings.note_change();
                     }
@@ -362,9 +365,22 @@ impl Session {
 
 /// How many of these statements, of which the first is DDL, have their DDL applied together.
 fn one_change(statements: &[Statement]) -> usize {
-    let leading = statements.iter().take_while(|statement| statement.is_ddl()).count();
+    let leading = statements.iter().take_while(|statement| statement.is_ddl() || statement.control().is_some()).count();
     leading
         + statements[leading..].iter().take_while(|statement| !statement.is_ddl() || statement.only_creates()).count()
+}
+
+/// Refuses a script whose DDL would be left half applied if a query or a write in the middle of it failed.
+fn check_ddl_is_atomic(statements: &[Statement]) -> Result<()> {
+    let Some(start) = statements.iter().position(Statement::is_ddl) else { return Ok(()) };
+    let (first, rest) = statements[start..].split_at(one_change(&statements[start..]));
+    let is_undoable = first.iter().filter(|statement| statement.is_ddl()).all(can_be_undone);
+    if rest.is_empty() || is_undoable && one_change(rest) == rest.len() {
+        return Ok(());
+    }
+    let message = "the request's DDL can't apply as a whole, since a query or a write stands between two changes";
+    Err(Error { sqlstate: "0A000", ..Error::new(Kind::Invalid, "feature_not_supported", message) }
+        .hint("No statement was run. Split the request before the DDL that follows the query or the write."))
 }
 
 /// Plans as a session with this token and these settings. Also gives the settings as the planning left them.

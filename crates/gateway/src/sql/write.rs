@@ -141,6 +141,11 @@ impl Session {
             Kind::Unavailable => error.hint("Nothing was applied. Try again, on any gateway."),
             _ => error,
         })?;
+        if effect == Effect::Changed {
+            let total = self.written.entry(table).or_default();
+            total.statements += 1;
+            total.rows += written.rows;
+        }
         self.min_epoch = self.min_epoch.max(written.epoch);
         Ok(written)
     }

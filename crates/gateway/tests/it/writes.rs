@@ -123,20 +123,26 @@ async fn failed_request_half_applied() {
     let (make, bad) = ("CREATE TABLE \"New\" (n INT)", "INSERT INTO t SELECT 1 / n FROM old");
     let alone = run(&cluster, 0, bad).await;
     assert_eq!(alone.0, 400);
-    let script = format!("{make}; CREATE MATERIALIZED VIEW v AS TABLE \"New\"; {bad}; DROP TABLE old");
-    assert_eq!(run(&cluster, 0, &script).await, alone);
-    assert_eq!(
-        newest(&cluster, "SELECT count(*) FROM pg_class WHERE relname IN ('old', 'New', 'v')").await,
-        json!([[1]])
-    );
+    for more in [
+        "CREATE MATERIALIZED VIEW v AS TABLE \"New\"; CREATE INDEX i ON v (n)",
+        "INSERT INTO \"New\" VALUES (1), (2); INSERT INTO \"New\" SELECT n FROM old",
+    ] {
+        assert_eq!(run(&cluster, 0, &format!("{make}; {more}; {bad}; DROP TABLE old")).await, alone);
+    }
+    for script in ["DROP TABLE marks; {}; DROP TABLE old", "CREATE TABLE v (n INT); {}; TRUNCATE t; {}; DROP TABLE old"]
+    {
+        assert_eq!(run(&cluster, 0, &script.replace("{}", bad)).await.1["error"]["code"], "feature_not_supported");
+    }
+    let names = "SELECT relname FROM pg_class WHERE relname IN ('old', 'New', 'v', 'i')";
+    assert_eq!(newest(&cluster, names).await, json!([["old"]]));
 
-    let filled = format!("{make}; INSERT INTO \"New\" VALUES (1)");
-    for (first, number) in [("INSERT INTO t VALUES (1)", 2), ("TRUNCATE t", 2), (&filled, 3)] {
-        let (status, reply) = run(&cluster, 0, &format!("{first}; {bad}; DROP TABLE old")).await;
-        let message = format!("statement {number} failed: division by zero; the statements before it took effect");
+    for first in ["INSERT INTO t VALUES (1)", "TRUNCATE t"] {
+        let (status, reply) = run(&cluster, 0, &format!("{first}; {bad}")).await;
+        let message = "statement 2 failed: division by zero; the statements before it took effect";
         assert_eq!((status, &reply["error"]["message"]), (409, &json!(message)));
     }
-    assert_eq!(newest(&cluster, "TABLE \"New\"").await, json!([[1]]));
+    cluster.sql(&format!("TRUNCATE t; BEGIN; DROP TABLE marks; {make}; INSERT INTO t VALUES (1); COMMIT")).await;
+    cluster.sql("CREATE TABLE copy (n INT); INSERT INTO copy SELECT n FROM old; DROP TABLE old").await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
