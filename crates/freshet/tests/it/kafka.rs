@@ -227,26 +227,27 @@ async fn kafka_backlog_stops_the_table() {
 #[cfg(target_os = "linux")]
 #[tokio::test(flavor = "multi_thread")]
 async fn kafka_backlog_outgrows_memory() {
-    const PARTITIONS: i32 = 64;
-    // Each partition has 8 MB, which are about 300 kB when they are compressed.
+    const PARTITIONS: i32 = 200;
+    const EACH: i32 = 400;
+    // Each partition has 3 MB, which are about 100 kB when they are compressed.
     let broker = Mock::start(PARTITIONS);
     let settings = [("compression.type", "zstd"), ("batch.size", "16000000"), ("message.max.bytes", "16000000")];
     let producer = Producer::new(broker.address(), &[&settings[..], &[("linger.ms", "500")]].concat());
     let padding = "x".repeat(7500);
     let record = |id: i32| {
         let noise: String = (0..32).map(|part| format!("{:x}", RandomState::new().hash_one(part))).collect();
-        (id / 1000, String::new(), Some(format!(r#"{{"id": {id}, "ignored": "{noise}{padding}"}}"#)))
+        (id / EACH, String::new(), Some(format!(r#"{{"id": {id}, "ignored": "{noise}{padding}"}}"#)))
     };
-    producer.send((0..PARTITIONS * 1000).map(record)).await;
+    producer.send((0..PARTITIONS * EACH).map(record)).await;
     let gateway_flags = vec!["--memory=256MiB".to_owned()];
     let (_directory, mut cluster) = cluster(|layout| Layout { gateways: 1, gateway_flags, ..layout }).await;
     cluster.client().sql(&format!("CREATE TABLE t (id INT) WITH ({})", source(broker.address()))).await.unwrap();
-    until_rows(&cluster, "SELECT count(*) FROM t", json!([[PARTITIONS * 1000]])).await;
+    until_rows(&cluster, "SELECT count(*) FROM t", json!([[PARTITIONS * EACH]])).await;
 
     let status = std::fs::read_to_string(format!("/proc/{}/status", cluster.process_id("g1").unwrap())).unwrap();
     let peak = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
     let peak_mib = peak.trim_end_matches("kB").trim().parse::<u64>().unwrap() / 1024;
-    assert!(peak_mib < 256 + 200, "the gateway took {peak_mib} MiB");
+    assert!(peak_mib < 256 + 128, "the gateway took {peak_mib} MiB");
 }
 
 #[tokio::test(flavor = "multi_thread")]

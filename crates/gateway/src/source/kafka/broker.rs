@@ -1,7 +1,6 @@
 //! Reads one topic through librdkafka. Its blocking calls are kept off the gateway's async threads.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -67,7 +66,7 @@ pub(super) struct Broker {
 
 struct Clients {
     consumer: StreamConsumer<Complaint>,
-    /// A second client, which asks for the topic's id and ends. On the consumer's connections those requests would wait
+    /// A second client, which asks for the topic's id and offsets. On the consumer's connections those requests would wait
     /// behind a fetch.
     witness: BaseConsumer<Complaint>,
 }
@@ -129,13 +128,15 @@ impl Broker {
         answer.map(|answer| answer.unwrap_or_else(|error| Err(error.to_string())))
     }
 
-    pub fn partitions(&self) -> impl Future<Output = Result<Vec<i32>, String>> + use<> {
+    /// The topic's partitions, each with the id of the broker that leads it.
+    pub fn partitions(&self) -> impl Future<Output = Result<Vec<(i32, i32)>, String>> + use<> {
         self.ask(|Clients { consumer, .. }, topic| {
             let metadata = consumer.fetch_metadata(Some(topic), ANSWER_WAIT_MAX)?;
             if let Some(error) = metadata.topics().iter().find_map(|topic| topic.error()) {
                 return Err(KafkaError::MetadataFetch(error.into()));
             }
-            Ok(metadata.topics().iter().flat_map(|topic| topic.partitions()).map(|partition| partition.id()).collect())
+            let partitions = metadata.topics().iter().flat_map(|topic| topic.partitions());
+            Ok(partitions.map(|partition| (partition.id(), partition.leader())).collect())
         })
     }
 
@@ -147,27 +148,28 @@ impl Broker {
         })
     }
 
-    /// The range of offsets that the broker still has for a partition.
-    pub fn offsets(&self, partition: i32) -> impl Future<Output = Result<Range<u64>, String>> + use<> {
-        self.ask(move |Clients { consumer, .. }, topic| {
-            consumer.fetch_watermarks(topic, partition, ANSWER_WAIT_MAX).map(|(low, high)| low as u64..high as u64)
-        })
-    }
-
-    /// The offset at which each of these partitions ends now.
-    pub fn ends(&self, partitions: Vec<i32>) -> impl Future<Output = Result<BTreeMap<i32, u64>, String>> + use<> {
+    /// The offset of the `Beginning` or the `End` of each of these partitions. It fails if any of them does.
+    pub fn offsets(
+        &self,
+        partitions: &[i32],
+        which: Offset,
+    ) -> impl Future<Output = Result<BTreeMap<i32, u64>, String>> + use<> {
+        let partitions = partitions.to_vec();
         self.ask(move |Clients { witness, .. }, topic| {
+            if partitions.is_empty() {
+                return Ok(BTreeMap::new());
+            }
             let mut list = TopicPartitionList::new();
-            partitions.iter().try_for_each(|partition| list.add_partition_offset(topic, *partition, Offset::End))?;
-            let mut ends = BTreeMap::new();
+            partitions.iter().try_for_each(|partition| list.add_partition_offset(topic, *partition, which))?;
+            let mut offsets = BTreeMap::new();
             for found in witness.offsets_for_times(list, ANSWER_WAIT_MAX)?.elements() {
                 found.error()?;
-                let Offset::Offset(end) = found.offset() else {
+                let Offset::Offset(offset) = found.offset() else {
                     return Err(KafkaError::OffsetFetch(RDKafkaErrorCode::OffsetNotAvailable));
                 };
-                ends.insert(found.partition(), end as u64);
+                offsets.insert(found.partition(), offset as u64);
             }
-            Ok(ends)
+            Ok(offsets)
         })
     }
 

@@ -1,15 +1,17 @@
 //! One gateway's task for feeding one table from Kafka: it waits for its turn, finds out where each partition stands,
 //! and runs a [`Reader`].
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::fmt::Display;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use freshet_protocol::gateway::Sequence;
 use freshet_uplink::Upload;
-use futures::future::{join_all, try_join};
+use futures::future::{join_all, try_join, try_join_all};
+use rdkafka::Offset;
 use tokio::sync::OnceCell;
 use tokio::time::{Instant, sleep};
 
@@ -32,6 +34,7 @@ const TOPIC_ID: &str = "topic";
 const FIRST_PARTITIONS: &str = "partitions";
 
 /// What a survey found out about a partition that is not being read.
+#[derive(Clone)]
 pub(super) enum Finding {
     /// It can be read from this position. Unless the log has that already, it must be sealed first.
     Readable { position: Position, is_sealed: bool },
@@ -45,6 +48,24 @@ pub(super) enum Finding {
 
 pub(super) fn truncation(offset: u64) -> String {
     format!("it has been truncated: what is left of the records that were read ends before offset {offset}")
+}
+
+/// Compares a partition's progress with the `offsets` that its broker has. If it `was_added` after the topic was first
+/// seen, all of its records were written while the table existed, so none may be missing.
+fn judge(progress: Progress, offsets: Range<u64>, was_added: bool) -> Finding {
+    let Position { offset, last } = match progress {
+        Progress::Truncated(offset) => return Finding::Broken(truncation(offset)),
+        Progress::At(position) => position,
+        Progress::Unseen => Position { offset: if was_added { 0 } else { offsets.start }, last: None },
+    };
+    if offset < offsets.start {
+        Finding::Broken(format!("the broker has dropped its records from offset {offset}, which were never read"))
+    } else if offset > offsets.end {
+        Finding::Truncated(offset)
+    } else {
+        let position = Position { offset, last: last.filter(|last| last.offset >= offsets.start) };
+        Finding::Readable { position, is_sealed: progress != Progress::Unseen }
+    }
 }
 
 pub(super) struct Feed {
@@ -106,41 +127,42 @@ impl Feed {
     pub async fn survey(self: Arc<Self>, read: BTreeSet<i32>) -> Result<Vec<(i32, Finding)>, String> {
         let partitions = self.broker.partitions().await?;
         self.check_topic().await?;
-        let (this, count) = (&self, partitions.len() as u64);
-        let examine = |partition| async move {
-            (partition, this.examine(partition, count).await.unwrap_or_else(Finding::Unreachable))
-        };
-        Ok(join_all(partitions.into_iter().filter(|partition| !read.contains(partition)).map(examine)).await)
+        // Each request takes a thread, so there is one for each broker, and not for each partition.
+        let mut by_leader = BTreeMap::<i32, Vec<i32>>::new();
+        for (partition, leader) in partitions.iter().filter(|(partition, _)| !read.contains(partition)) {
+            by_leader.entry(*leader).or_default().push(*partition);
+        }
+        let outcomes = join_all(by_leader.values().map(|group| self.examine(group, partitions.len() as u64))).await;
+        let mut findings = Vec::new();
+        for (group, outcome) in by_leader.into_values().zip(outcomes) {
+            let found = outcome.unwrap_or_else(|why| vec![Finding::Unreachable(why); group.len()]);
+            findings.extend(group.into_iter().zip(found));
+        }
+        Ok(findings)
     }
 
-    async fn examine(&self, partition: i32, partitions: u64) -> Result<Finding, String> {
-        let first_partitions = self.first_partitions.get_or_try_init(|| self.pin(FIRST_PARTITIONS, partitions));
-        let marks = try_join(self.mark(partition), self.mark(format!("{partition}:record")));
-        let (first_partitions, marks) = try_join(first_partitions, marks).await.map_err(|error| error.to_string())?;
-        let progress = Progress::from_marks(marks.into());
-        let offsets = self.broker.offsets(partition).await?;
-        let Position { offset, last } = match progress {
-            Progress::Truncated(offset) => return Ok(Finding::Broken(truncation(offset))),
-            Progress::At(position) => position,
-            Progress::Unseen if (partition as u64) < *first_partitions => {
-                Position { offset: offsets.start, last: None }
-            }
-            // All records of a partition that was added later were written while the table existed.
-            Progress::Unseen => Position { offset: 0, last: None },
+    /// Examines some of the topic's `count` partitions.
+    async fn examine(&self, partitions: &[i32], count: u64) -> Result<Vec<Finding>, String> {
+        let first_count = self.first_partitions.get_or_try_init(|| self.pin(FIRST_PARTITIONS, count));
+        let progress = try_join_all(partitions.iter().map(|partition| self.progress(*partition)));
+        let (first_count, progress) = try_join(first_count, progress).await.map_err(|error| error.to_string())?;
+        let starts = self.broker.offsets(partitions, Offset::Beginning).await?;
+        let find = |ends: BTreeMap<i32, u64>| -> Vec<Finding> {
+            let each = partitions.iter().zip(&progress);
+            each.map(|(id, progress)| judge(*progress, starts[id]..ends[id], *id as u64 >= *first_count)).collect()
         };
-        if offset < offsets.start {
-            let why = format!("the broker has dropped its records from offset {offset}, which were never read");
-            return Ok(Finding::Broken(why));
+        let findings = find(self.broker.offsets(partitions, Offset::End).await?);
+        if !findings.iter().any(|finding| matches!(finding, Finding::Truncated(_))) {
+            return Ok(findings);
         }
-        if offset > offsets.end {
-            // The finding is final, and a broker that has just become the leader may be a moment behind.
-            sleep(SURVEY_INTERVAL).await;
-            if offset > self.broker.offsets(partition).await?.end {
-                return Ok(Finding::Truncated(offset));
-            }
-        }
-        let position = Position { offset, last: last.filter(|last| last.offset >= offsets.start) };
-        Ok(Finding::Readable { position, is_sealed: progress != Progress::Unseen })
+        // That finding is final, and a broker that has just become the leader may be a moment behind.
+        sleep(SURVEY_INTERVAL).await;
+        Ok(find(self.broker.offsets(partitions, Offset::End).await?))
+    }
+
+    async fn progress(&self, partition: i32) -> Result<Progress> {
+        let marks = try_join(self.mark(partition), self.mark(format!("{partition}:record"))).await?;
+        Ok(Progress::from_marks(marks.into()))
     }
 
     /// Fails unless the topic is the one that the table was first fed from.

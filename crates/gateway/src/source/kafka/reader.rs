@@ -10,6 +10,7 @@ use freshet_protocol::work::Operation;
 use freshet_rows::Batch;
 use freshet_uplink::{UnstoredWrite, Upload};
 use futures::{StreamExt, TryStreamExt, stream};
+use rdkafka::Offset;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -147,7 +148,8 @@ impl Reader {
             return Ok(());
         }
         if self.buffer.needs_sweep() {
-            self.buffer.begin_sweep(&self.feed.broker.ends(self.buffer.queues.keys().copied().collect()).await?);
+            let partitions: Vec<_> = self.buffer.queues.keys().copied().collect();
+            self.buffer.begin_sweep(&self.feed.broker.offsets(&partitions, Offset::End).await?);
             self.receive().await?;
         }
         self.check_awaited()?;
