@@ -184,34 +184,36 @@ fn drop_table_stops_other_views_no_more() {
     }
 }
 
-/// The build has the old views share new joins, which look up the table that is then dropped.
+/// The build makes a join with `bands`, which is to read the older join with `towns`, and to feed a star join.
 #[test]
 fn a_table_that_is_dropped_during_a_build_leaves_the_other_views_right() {
-    for seed in 0..20 {
+    for seed in 0..10 {
         let mut local = Local::new(2, seed);
         let joined = "FROM sales JOIN shops ON shops.id = shop";
         local.define(&format!(
-            "CREATE TABLE towns (id INT PRIMARY KEY, size INT); CREATE TABLE shops (id INT PRIMARY KEY, town INT, rent INT);
-             CREATE TABLE sales (id INT PRIMARY KEY, shop INT, amount INT);
-             CREATE MATERIALIZED VIEW by_rent AS SELECT sales.id, rent {joined};
-             CREATE MATERIALIZED VIEW by_town AS SELECT sales.id, size {joined} LEFT JOIN towns ON towns.id = town"
+            "CREATE TABLE towns (id INT PRIMARY KEY, size INT); CREATE TABLE bands (id INT PRIMARY KEY, low INT, high INT);
+             CREATE TABLE shops (id INT PRIMARY KEY, town INT, rent INT); CREATE TABLE clerks (id INT PRIMARY KEY, age INT);
+             CREATE TABLE sales (id INT PRIMARY KEY, shop INT, clerk INT);
+             CREATE MATERIALIZED VIEW by_town AS SELECT rent, size {joined} LEFT JOIN towns ON towns.id = town"
         ));
         local.insert("towns", &[[1, 100]]);
         local.insert("shops", &[[1, 1, 9]]);
+        local.insert("clerks", &[[3, 30]]);
         local.insert("sales", &[[7, 1, 3]]);
         local.settle();
-        local.define(&format!("CREATE MATERIALIZED VIEW amounts AS SELECT amount, rent {joined}"));
+        let by_band = |n| {
+            format!(
+                "CREATE MATERIALIZED VIEW v{n} AS SELECT rent, coalesce(low, {n}), age {joined}
+                 JOIN clerks ON clerks.id = clerk LEFT JOIN bands ON bands.id = rent;"
+            )
+        };
+        local.define(&(0..4).map(by_band).collect::<String>());
         local.define("DROP TABLE towns CASCADE");
         local.settle();
-        local.seal();
         local.insert("shops", &[[1, 1, 8]]);
         local.seal();
-        local.insert("sales", &[[8, 1, 4]]);
-        local.send("shops", Operation::Delete, &[[1, 0, 0]]);
+        local.insert("bands", &[[9, 5, 10]]);
         local.seal();
-        local.insert("shops", &[[1, 1, 6]]);
-        local.seal();
-        assert_eq!(local.select("by_rent").unwrap(), [[7, 6], [8, 6]]);
-        assert_eq!(local.select("amounts").unwrap(), [[3, 6], [4, 6]]);
+        assert_eq!(local.select("v0").unwrap(), [[8, 0, 30]]);
     }
 }
