@@ -170,7 +170,10 @@ impl Leader {
             return None;
         }
         tracing::warn!(pool = %name, max_lag = ?settings.max_lag, "a pool is too far behind; stopping its views");
-        let message = format!("pool {name} fell further behind than its max_lag of {:?}", settings.max_lag);
+        let message = format!(
+            "the view was stopped, because pool {name} fell further behind than its max_lag of {:?}",
+            settings.max_lag
+        );
         let views = self.ledger.rules_of(name).into_iter().flat_map(|rules| rules.views.iter());
         // The replay still has the views that were dropped since, and the new checkpoint has no state for them either.
         let views: BTreeSet<_> = views.chain(ledger.state.dropped.iter().map(|(_, view)| *view)).collect();

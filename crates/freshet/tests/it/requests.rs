@@ -131,6 +131,7 @@ async fn stopped_view_select_waits_no_more() {
         assert_eq!(scene.ask(query).await.unwrap_err(), "view_failed");
         let refusal = soon(query, scene.client.sql(query)).await.unwrap_err();
         assert!(matches!(&refusal, Error::Refused { refusal, .. } if refusal.code == "view_failed"), "{refusal}");
+        assert!(refusal.to_string().contains("was stopped"), "{refusal}");
     }
 }
 
