@@ -11,6 +11,9 @@
 Other views get a trial only for memory, with small steps but the usual limits. That mends `flood_stops_small_view`, whose temporary text outgrew the worker in a large batch.
 A table that is being resumed gets one too, so `delete_stops_table` no longer stops a table again and again.
 
+Three things still add up over a trial's steps: memory beyond the bound of [0520](0520-the-swap-file-is-gone.md), the pairs of a join beyond 256 for each record, and an operator's own work on one epoch's records.
+Otherwise the trial of a true runaway would never end.
+
 We did not make a stop keep the view's state. Its operators are shared, and would have to be forked together with all later input.
 
 **Tests.** Those in `steer/proof.rs` and `runaways/proofs.rs`, among them `flood_stops_small_view_never_since_it_is_tried_in_small_steps` and `delete_stops_table_at_most_until_it_is_resumed_..`.

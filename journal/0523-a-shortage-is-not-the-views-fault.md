@@ -6,8 +6,8 @@ And five of six workers could leave all their state to the last (`leaves_overfil
 **Cause.** Only a crash excused a shortage, and only after a crash was it checked that the state fits. Each thread could keep 1 MiB of recent changes, so 32 threads could fill 32 MiB.
 
 **Fix.** Any loss of a member excuses a shortage for a minute, and a live worker that is no member excuses it for as long as it is there. The threads share one allowance.
-Workers leave only as far as the others have the memory, and the rest follow once those have spilled. `problems` names the workers that wait.
+Workers whose state would fill the others' memory are told to flush it first, and leave once it fits. Leaving in instalments was tried first, and still took the last worker to 881 MiB. `problems` names the workers that wait.
 
 **Tests.** Those in `steer/tests_of_room.rs` that are named after the cases, and `threads_stop_view_never_since_they_share_the_memory_for_recent_changes`.
 
-**Price.** Producers wait for longer in those cases. A leave may take several moves, or wait until workers are added.
+**Price.** Producers wait for longer in those cases. A leave may take seconds longer, or wait until workers are added.

@@ -30,8 +30,13 @@ use crate::{answer, lookup, meter};
 
 /// Expressions and chains of stateless nodes are evaluated by recursion.
 const STACK_BYTES: usize = 64 << 20;
-/// A level may allocate this much beyond the budget, so that an ordinary epoch fits even the smallest worker.
-const LEVEL_SLACK_BYTES: u64 = 96 << 20;
+/// A level may allocate this much beyond the budget. The rest of what the process may take is for finding out that it has.
+const LEVEL_SLACK_BYTES: u64 = 32 << 20;
+/// But it may always have a quarter of the budget and this much, so that an ordinary epoch fits even the smallest worker.
+const SMALL_WORKER_SLACK_BYTES: u64 = 96 << 20;
+/// A level's input takes from its room as far as it is larger than this, but leaves it the second amount.
+const UNCOUNTED_INPUT_BYTES: u64 = 32 << 20;
+const LEVEL_ROOM_BYTES_MIN: u64 = 32 << 20;
 /// The views' recent changes can't be spilled. They are cut short when they take more than this fraction of the budget.
 const HISTORY_SHARE: u64 = 5;
 const HISTORY_BYTES_MIN: u64 = 1 << 20;
@@ -115,10 +120,11 @@ impl Dataflow {
         self
     }
 
-    /// Runs a level of an epoch on every lane. One that halts interrupts the others.
+    /// Runs a level of an epoch on every lane. One that halts interrupts the others. `input_bytes` are its slices or payloads.
     fn run_level(
         &mut self,
         epoch: Epoch,
+        input_bytes: usize,
         task: impl Fn(usize, &mut Lane) -> Result<Step, Halt> + Sync,
     ) -> Result<Step, Halt> {
         let limits = self.lanes[0].limits.clone();
@@ -126,7 +132,11 @@ impl Dataflow {
             let trial = self.lanes[0].trial(epoch);
             let limits_each_step = trial.is_some_and(Trial::limits_each_step);
             let held = if limits_each_step { 0 } else { self.meter.resident_bytes };
-            limits.begin_level(room_beside(held, self.memory_budget).saturating_add(LEVEL_SLACK_BYTES), trial);
+            let room = room_beside(held, self.memory_budget)
+                .saturating_add(LEVEL_SLACK_BYTES)
+                .max(self.memory_budget / 4 + SMALL_WORKER_SLACK_BYTES);
+            let input_bytes = if trial.is_some() { 0 } else { input_bytes as u64 };
+            limits.begin_level(room_beside_input(room, input_bytes), trial);
         }
         let mut steps = self.each(|index, lane| {
             let step = task(index, lane);
@@ -170,6 +180,11 @@ impl Dataflow {
         self.awaited_cpu_time += times.iter().max().map_or(Duration::ZERO, |busiest| *busiest - times[0]);
         results
     }
+}
+
+/// What is left of a level's room, given that its input is in memory too.
+fn room_beside_input(room: u64, input_bytes: u64) -> u64 {
+    room.saturating_sub(input_bytes.saturating_sub(UNCOUNTED_INPUT_BYTES)).max(LEVEL_ROOM_BYTES_MIN)
 }
 
 /// Runs something that reads state, and fails if a sorted run that it needs is gone or damaged in the store too.
@@ -224,13 +239,15 @@ impl Engine for Dataflow {
             .map(|(index, (input, bytes))| Reading { input: *input, bytes, live: index < work.inputs.len() })
             .collect();
         let lanes = self.lanes.len();
-        self.run_level(work.epoch, |index, lane| {
+        self.run_level(work.epoch, readings.iter().map(|reading| reading.bytes.len()).sum(), |index, lane| {
             reading(|| lane.begin(work, readings.iter().skip(index).step_by(lanes)))?
         })
     }
 
     fn resume(&mut self, epoch: Epoch, level: Level, payloads: Vec<Bytes>) -> Result<Step, Halt> {
-        self.run_level(epoch, |_, lane| reading(|| lane.resume(epoch, level.0.into(), &payloads))?)
+        self.run_level(epoch, payloads.iter().map(Bytes::len).sum(), |_, lane| {
+            reading(|| lane.resume(epoch, level.0.into(), &payloads))?
+        })
     }
 
     fn save(&mut self, after: Epoch, upto: Epoch, whole: &[Vnode]) -> Vec<(Vnode, Bytes)> {
@@ -272,6 +289,13 @@ impl Engine for Dataflow {
             own.try_for_each(|load| lane.load(load.vnode, load.fresh, &load.sections))
         });
         outcomes.into_iter().collect()
+    }
+
+    fn spill_most(&mut self) {
+        for lane in &mut self.lanes {
+            lane.state.spill_most();
+            lane.stirred = true;
+        }
     }
 
     fn forget(&mut self, before: Epoch) {

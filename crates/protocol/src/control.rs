@@ -204,6 +204,8 @@ pub enum Order {
     Trace(Epoch, Duration),
     /// Behave as on SIGTERM.
     Drain,
+    /// The others lack the memory for your state, so flush most of it before you leave.
+    Spill,
     /// You hold nothing that anybody needs.
     Exit,
     /// What you have written since the last checkpoint may not be in the store. Start afresh, as a new incarnation.

@@ -48,6 +48,8 @@ const SUPERSEDED_PERCENT_MAX: u64 = 50;
 const FLUSH_BYTES_ALLOWED: u64 = 32 << 20;
 /// But it may always flush this much.
 const FLUSH_BYTES_MIN: u64 = 1 << 20;
+/// A state that others are to take over keeps one part in so many of its budget.
+const LEAVING_BUDGET_PARTS: u64 = 16;
 
 /// How much memory a state holds.
 #[derive(Clone, Copy, Debug, Default)]
@@ -83,6 +85,11 @@ impl State {
         assert!(self.vnodes.disk.stacks.is_empty(), "spilling is set up before anything is loaded");
         self.budget = Some(budget);
         self.vnodes.disk = Disk::new(reader, self.share(CACHE_PERCENT_MIN) as usize);
+    }
+
+    /// Cuts the budget for good, so that the next checkpoints flush nearly everything.
+    pub fn spill_most(&mut self) {
+        self.budget = self.budget.map(|budget| budget / LEAVING_BUDGET_PARTS);
     }
 
     fn share(&self, percent: u64) -> u64 {

@@ -39,6 +39,13 @@ pub(crate) enum Chore {
     Background,
 }
 
+/// How far an [`freshet_protocol::control::Order::Spill`] has come. It may be repeated, and the engine gets it once.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum SpillOrder {
+    Pending,
+    Obeyed,
+}
+
 pub(crate) enum Outcome {
     Done(Result<(), Halt>),
     Metered(Meter),
@@ -104,7 +111,12 @@ impl Worker {
             }),
             Some(Chore::Meter) => {
                 let forget = self.forgettable();
+                let spills = self.spill_order == Some(SpillOrder::Pending);
+                self.spill_order = self.spill_order.and(Some(SpillOrder::Obeyed));
                 task(move |engine| {
+                    if spills {
+                        engine.spill_most();
+                    }
                     forget.into_iter().for_each(|before| engine.forget(before));
                     Outcome::Metered(engine.meter())
                 })

@@ -24,7 +24,7 @@ use crate::checkpoint::{Arrangement, Waste};
 use crate::courier::Courier;
 use crate::holdings::Holdings;
 use crate::housekeeping::{self, Housekeeping};
-use crate::jobs::{Chore, Finished};
+use crate::jobs::{Chore, Finished, SpillOrder};
 use crate::loader::Loader;
 use crate::member::{DAMAGE_RETRY, Io, Member};
 use crate::questions::Questions;
@@ -81,6 +81,7 @@ pub(crate) struct Worker {
     /// When the store last gave us something, or we last needed nothing of it.
     pub store_served: Instant,
     pub exit: bool,
+    pub spill_order: Option<SpillOrder>,
     /// Since when the engine has been lost.
     pub lost_since: Option<Instant>,
 }
@@ -238,6 +239,7 @@ impl Worker {
             metered: now,
             store_served: now,
             exit: false,
+            spill_order: None,
             lost_since: None,
         }
     }

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use freshet_protocol::control::{Fault, Identity};
+use freshet_protocol::control::{Fault, Identity, Order};
 use freshet_protocol::{Generation, Name, Rank};
 use tokio::time::Instant;
 
@@ -28,6 +28,10 @@ const DYING_MAX: Duration = Duration::from_secs(1);
 /// Survivors are given state that needs at most this multiple of their memory budgets. They move the excess to disk within
 /// a few checkpoints. With more they would be killed, or views would be stopped that have done nothing wrong.
 const OVERCOMMIT_MAX: f64 = 1.25;
+/// A planned leave can wait until the state needs only this share of the others' memory, since loading it takes more. After
+/// this long it is taken that the state shrinks no further.
+const LEAVE_SHARE_MAX: f64 = 0.75;
+const LEAVE_PATIENCE: Duration = Duration::from_secs(15);
 /// For this long after they have loaded their vnodes, members may still report the size of those that they had before.
 const METERING_LAG: Duration = Duration::from_secs(3);
 /// Complaints about peers are collected for this long, so that the one whom most of them name can be told.
@@ -72,6 +76,12 @@ struct Misreading {
     last: Instant,
 }
 
+/// Some members have asked to leave, and are kept because the others lack the memory.
+pub struct DelayedLeave {
+    since: Instant,
+    pub problem: String,
+}
+
 pub struct Doctor {
     leading_since: Instant,
     case: Case,
@@ -86,8 +96,7 @@ pub struct Doctor {
     pub essential_bytes: u64,
     /// Why no generation can begin although there are workers.
     pub shortage: Option<String>,
-    /// Why some members that have asked to leave are still there.
-    pub delayed_leave: Option<String>,
+    pub delayed_leave: Option<DelayedLeave>,
 }
 
 impl Doctor {
@@ -259,23 +268,28 @@ impl Doctor {
         wanted
     }
 
-    /// Adds to the `wanted` workers as many of the members that are leaving as the state needs for now. The others then
-    /// move some of it to disk, which lets more go.
-    pub fn retain_leavers(&mut self, now: Instant, wanted: &mut Vec<Identity>, roster: &Roster, members: &Members) {
-        let is_leaving = |known: &&Known| known.progress.draining && roster.is_alive(now, known);
-        let mut kept = Vec::new();
-        for known in members.workers.iter().filter_map(|worker| roster.process(worker)).filter(is_leaving) {
-            if !wanted.is_empty() && !self.fits(wanted, members) {
-                wanted.push(known.identity.clone());
-                kept.push(&*known.identity.name);
-            }
+    /// Adds the members that are leaving to the `wanted` workers, if those lack the memory for the state. They are told to
+    /// move it to disk, which then lets them go.
+    pub fn retain_leavers(&mut self, now: Instant, wanted: &mut Vec<Identity>, roster: &mut Roster, members: &Members) {
+        let is_leaving = |worker: &&Identity| {
+            roster.process(worker).is_some_and(|known| known.progress.draining && roster.is_alive(now, known))
+        };
+        let leavers: Vec<Identity> = members.workers.iter().filter(is_leaving).cloned().collect();
+        let is_patient = self.delayed_leave.as_ref().is_none_or(|leave| now - leave.since < LEAVE_PATIENCE);
+        let is_roomy = budget(wanted) >= budget(&members.workers)
+            || self.essential_bytes as f64 <= budget(wanted) as f64 * LEAVE_SHARE_MAX;
+        if leavers.is_empty() || wanted.is_empty() || is_roomy || !is_patient && self.fits(wanted, members) {
+            self.delayed_leave = None;
+            return;
         }
-        self.delayed_leave = (!kept.is_empty()).then(|| {
-            format!(
-                "{} can't leave until the other workers have the memory for the state; add workers",
-                kept.join(", ")
-            )
-        });
+        let names = leavers.iter().map(|worker| &*worker.name).collect::<Vec<_>>().join(", ");
+        let problem = format!("{names} can't leave until the other workers have the memory for the state; add workers");
+        let leave = self.delayed_leave.get_or_insert(DelayedLeave { since: now, problem: String::new() });
+        if leave.problem != problem {
+            leave.problem = problem;
+            leavers.iter().for_each(|worker| roster.order_member(worker, Order::Spill));
+        }
+        wanted.extend(leavers);
     }
 
     /// The members whose disks have hung, if the others can do without them. They can't take part in a planned move.

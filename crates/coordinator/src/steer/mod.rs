@@ -132,7 +132,7 @@ impl Steering {
 
     /// Why the workers that are left are not given the state, if they are not.
     pub fn shortage(&self) -> Option<&String> {
-        self.doctor.shortage.as_ref().or(self.doctor.delayed_leave.as_ref())
+        self.doctor.shortage.as_ref().or(self.doctor.delayed_leave.as_ref().map(|leave| &leave.problem))
     }
 
     /// Whether most members are out of reach, which may well be this coordinator's own fault.
@@ -282,7 +282,7 @@ impl Steering {
     fn consider_move(&mut self, now: Instant, ledger: &PoolLedger, may_pause: bool) {
         let mut wanted = self.doctor.wanted(now, &self.roster, ledger.members);
         self.roster.dismiss(ledger.members, wanted.is_empty());
-        self.doctor.retain_leavers(now, &mut wanted, &self.roster, ledger.members);
+        self.doctor.retain_leavers(now, &mut wanted, &mut self.roster, ledger.members);
         let is_well_routed = ledger.members.routing == self.traffic.routing(&target::machines(&wanted));
         if wanted.is_empty() || (is_well_routed || !may_pause) && Target::is_met(ledger.members, &wanted) {
             self.unbalanced = None;

@@ -27,6 +27,7 @@ impl Bench {
             let identity = Identity { name, address, pool, incarnation: number, threads: 1, memory_budget: MEMORY };
             let progress = Progress { done: Some(Epoch(0)), ..Progress::default() };
             roster.hello(now, Peer::Accepted(number), identity.clone(), progress);
+            roster.note_reached(now, number);
             Arc::make_mut(&mut ledger.default_pool.members).workers.push(identity);
         }
         let vitals = Vitals { pace: Pace { busy: 0.9, effort: 1.0 }, disk_read_micros: Some(5), ..Vitals::default() };
@@ -119,11 +120,12 @@ fn no_view_is_stopped_while_a_merge_may_yet_free_the_disk() {
 fn leaves_overfill_survivor_never_since_they_wait_until_the_state_fits() {
     let mut bench = Bench::new(6);
     bench.roster.iter_mut().skip(1).for_each(|known| known.progress.draining = true);
-    for (mebibytes, staying) in [(100, 2), (40, 1)] {
+    for (mebibytes, staying) in [(100, 6), (40, 6), (30, 1)] {
         bench.vitals.iter_mut().for_each(|vitals| vitals.essential_bytes = mebibytes << 20);
         bench.run(5);
         let mut wanted = bench.roster.wanted(bench.now);
-        bench.doctor.retain_leavers(bench.now, &mut wanted, &bench.roster, &bench.ledger.default_pool.members);
+        bench.doctor.retain_leavers(bench.now, &mut wanted, &mut bench.roster, &bench.ledger.default_pool.members);
         assert_eq!((wanted.len(), bench.doctor.delayed_leave.is_some()), (staying, staying > 1));
     }
+    assert_eq!(bench.roster.outbox.iter().filter(|(_, order)| *order == Order::Spill).count(), 5);
 }

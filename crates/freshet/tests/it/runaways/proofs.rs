@@ -78,3 +78,15 @@ async fn delete_stops_table_at_most_until_it_is_resumed_and_never_under_a_view_o
     scene.run("ALTER TABLE alone RESUME").await;
     assert_eq!(scene.run("SELECT (SELECT count(*) FROM alone), * FROM v").await, json!([[1, 1]]));
 }
+
+#[tokio::test]
+async fn batch_outgrows_worker_never_since_its_table_is_stopped_in_time() {
+    let mut scene = Scene::with_disk(1, "48MiB", "4GiB", "1h").await;
+    scene.run("CREATE TABLE t (id INT PRIMARY KEY, a INT, b INT)").await;
+    let rows: String = (0..5_000_000).map(|id| format!("{id},0,0\n")).collect();
+    within_budget(scene.cluster.process_id("w1").unwrap(), 48, async {
+        scene.send("t", format!("id,a,b\n{rows}"), WAIT_MAX).await.unwrap();
+        assert_eq!(scene.stops().await, ["t out_of_memory"]);
+    })
+    .await;
+}
