@@ -273,7 +273,9 @@ async fn what_would_lose_rows_or_names_no_pool_is_refused() {
 fn falsify(store: &Path, from: &[u8; 4], to: &[u8; 4]) {
     let falsified = std::fs::read_dir(store.join("segments")).unwrap().filter(|file| {
         let path = file.as_ref().unwrap().path();
-        let (name, stored) = (path.strip_prefix(store).unwrap().to_str().unwrap(), std::fs::read(&path).unwrap());
+        // A checksum covers the object's name without the cluster's id, which ends the file's name.
+        let name = path.strip_prefix(store).unwrap().to_str().unwrap().rsplit_once('.').unwrap().0;
+        let stored = std::fs::read(&path).unwrap();
         let unpack = |end: usize| Block::unpack(&stored[..end].to_vec().into(), name, 0).ok().map(|rows| (end, rows));
         let (end, rows) = (1..=stored.len()).find_map(unpack).expect("a segment begins with a block");
         let Some(position) = rows.windows(4).position(|word| word == from) else { return false };
