@@ -121,3 +121,138 @@ Older pages use some names of Freshet's own for standard terms, such as *build* 
 - [0400](0400-earlier-benchmarks.md) Earlier benchmarks on one machine
 - [0401](0401-earlier-runs-on-many-machines.md) Earlier runs on many machines
 - [0402](0402-what-the-audit-found.md) What the audit found, and what it missed
+
+## Bugs
+
+Each of these pages is about one bug: how it showed, its cause, its fix, its test and what the fix cost. The names in them are those of [the cases](../audit/cases).
+
+- [0500](0500-the-search-for-a-runaway-ran-away.md) The search for a runaway ran away
+- [0501](0501-a-view-answers-for-its-own-pairs.md) A view answers only for its own pairs of a shared join
+- [0502](0502-readers-hid-a-runaway.md) A runaway's readers hid it
+- [0503](0503-a-stop-begins-with-the-stuck-catalog.md) A stop begins with the catalog of the stuck epoch
+- [0504](0504-a-hot-key-is-no-slow-worker.md) A hot key is no slow worker
+- [0505](0505-how-long-the-others-wait.md) How long the other views wait for a costly one
+- [0506](0506-a-flood-into-a-costly-view.md) A flood into a costly view
+- [0520](0520-the-swap-file-is-gone.md) The swap file is gone
+- [0521](0521-a-stop-needs-proof.md) A view that can't be built again is stopped only on proof
+- [0522](0522-epochs-are-sized-in-bytes.md) Epochs, backfill steps and feeds are sized in bytes
+- [0523](0523-a-shortage-is-not-the-views-fault.md) A shortage that the cluster has caused stops no view
+- [0524](0524-a-full-disk-is-compacted.md) A full disk is compacted at once
+- [0525](0525-a-failing-disk.md) A worker with a failing disk is relieved
+- [0540](0540-a-shifted-timestamp-can-fail.md) A shifted timestamp can fail
+- [0541](0541-a-graph-that-reads-a-dropped-table.md) A graph that reads a dropped table
+- [0542](0542-late-rows-keep-their-arrival-time.md) Late rows keep their arrival time
+- [0543](0543-errors-follow-a-new-plan.md) A view's errors follow its plan
+- [0544](0544-an-error-without-a-value.md) An error without a value
+- [0545](0545-the-decade-of-the-year-one.md) The decade of the year 1
+- [0546](0546-copies-break-ties-alike.md) Copies of a subquery break ties alike
+- [0547](0547-a-group-shows-one-of-its-values.md) A group shows one of its own values
+- [0548](0548-the-median-of-intervals.md) The median of intervals
+- [0549](0549-an-exact-covariance.md) An exact covariance
+- [0550](0550-a-timestamp-beside-a-timestamptz.md) A timestamp beside a timestamptz
+- [0551](0551-collecting-aggregates-in-step.md) Collecting aggregates stay in step
+- [0552](0552-windows-over-equal-rows.md) Windows over equal rows
+- [0553](0553-range-frames-near-the-ends.md) RANGE frames near the ends of a type
+- [0554](0554-the-order-of-yielded-rows.md) The order of an array, a series or a sorted subquery
+- [0555](0555-guards-around-subqueries.md) Guards around a comparison with a subquery
+- [0556](0556-three-bugs-fixed-in-passing.md) Three bugs that were fixed without a page
+- [0580](0580-a-refused-request-is-no-longer-pending.md) A staged request is answered from its recorded outcome
+- [0581](0581-a-swap-does-what-was-staged.md) A swap does exactly what was staged, or nothing
+- [0582](0582-a-failed-move-changes-nothing.md) A move that fails changes nothing
+- [0583](0583-resume-by-id.md) RESUME decides by id, and rebuilds nothing that would lose rows unasked
+- [0584](0584-stops-by-pool.md) What is stopped is judged for each pool, with all that a view reads
+- [0585](0585-former-names.md) A former name lasts until a materialized view takes it
+- [0586](0586-a-dead-pool-holds-up-no-ddl.md) A dead pool holds up DDL only until its max_lag
+- [0587](0587-downtime-is-not-lag.md) Downtime does not count against max_lag
+- [0588](0588-drop-passes-damage.md) DROP gets a backfill past a damaged batch
+- [0589](0589-a-view-returns-after-its-stop-is-lifted.md) A view returns to a pool only after its old stop is lifted
+- [0590](0590-no-delta-across-a-table-stop.md) No delta leads across the stop of a table
+- [0591](0591-a-pool-without-backpressure-refuses-no-batch.md) A pool without backpressure does not stop a table's producers
+- [0592](0592-a-reader-keeps-the-meaning-of-its-names.md) A replacement does not change what a reader's names mean
+- [0600](0600-statements-undid-each-other.md) Statements undid each other
+- [0601](0601-a-resent-batch-freed-its-seq.md) A resent batch freed its seq
+- [0602](0602-a-refusal-for-what-had-happened.md) A refusal for what had happened
+- [0603](0603-conflict-clauses-were-not-obeyed.md) Conflict clauses were not obeyed
+- [0604](0604-repeatable-read-was-not.md) REPEATABLE READ was not repeatable
+- [0605](0605-parameters-took-the-wrong-type.md) Parameters took the wrong type
+- [0606](0606-settings-were-not-obeyed.md) Settings were not obeyed
+- [0607](0607-clients-altered-values.md) The clients altered values
+- [0608](0608-producer-names-filled-the-coordinator.md) Producer names filled the coordinator
+- [0609](0609-one-client-held-up-a-gateway.md) One client held up a whole gateway
+- [0620](0620-a-page-of-history-begins-where-the-last-ended.md) A page of history begins where the last one ended
+- [0621](0621-a-file-counts-once-its-name-is-synced.md) A file counts only once its name is synced
+- [0622](0622-a-store-is-known-by-its-identity.md) A store is known by its identity, and a log by its last entry
+- [0623](0623-a-store-that-lacks-its-log-or-identity.md) A store that lacks its log or its identity is refused
+- [0624](0624-the-first-restore-to-finish-counts.md) The first restore to finish counts
+- [0625](0625-collection-in-bounded-memory.md) Garbage is collected in bounded memory, and apart from paging
+- [0626](0626-a-backup-verifies-what-it-keeps.md) A backup verifies what it keeps
+- [0627](0627-restored-epochs-leave-a-gap.md) A restored cluster's epochs leave a gap, whatever the clock says
+- [0628](0628-a-launcher-knows-its-own-gateway.md) A launcher knows its own gateway
+- [0629](0629-a-slow-upload-gets-more-time.md) A slow upload gets more time
+- [0630](0630-rare-checkpoints-hold-nothing-back.md) Rare checkpoints hold nothing back
+- [0631](0631-a-node-outlives-its-log.md) A node goes on when it can't log
+- [0632](0632-a-waiting-node-can-be-stopped.md) A node that waits for its store can be stopped
+- [0633](0633-draining-the-last-worker-ends.md) Draining the last worker ends
+- [0634](0634-batches-leave-room-in-a-directory.md) Batches leave room in a directory
+- [0640](0640-a-large-read-from-kafka.md) A large read from Kafka stopped the table
+- [0641](0641-kafka-records-outgrow-memory.md) Kafka records outgrew the gateway's memory
+- [0642](0642-gaps-in-a-kafka-partition.md) Gaps in a Kafka partition went unnoticed
+- [0643](0643-a-kafka-backlog-went-late.md) A Kafka backlog went to the table of late rows
+- [0644](0644-another-history-of-postgresql.md) PostgreSQL went back in time, and the tables did not
+- [0645](0645-partitions-and-keys-in-postgresql.md) Changes to partitions and keys in PostgreSQL were missed
+- [0646](0646-publishing-through-the-root.md) Publishing through the root table hid changes
+- [0647](0647-values-that-changed-on-the-way.md) Values from PostgreSQL changed their meaning
+- [0648](0648-a-restored-cluster-forgot-its-copies.md) A restored cluster forgot which tables had rows
+- [0649](0649-debezium-unavailable-values-and-not-null.md) An unavailable value broke NOT NULL
+- [0650](0650-debezium-arrays.md) The items of Debezium's arrays were not converted
+- [0651](0651-a-404-from-a-proxy.md) A proxy's 404 sent good records to the table of errors
+- [0652](0652-copies-that-never-finished.md) Copies from PostgreSQL were begun again for ever
+- [0653](0653-failed-copies-filled-the-store.md) Failed copies filled the store
+- [0654](0654-a-problem-on-one-gateway.md) A source's problem showed on one gateway only
+- [0670](0670-an-unwanted-worker-is-better-than-none.md) An unwanted worker is better than no results
+- [0671](0671-the-default-pool-is-sent-a-bounded-backlog.md) The default pool is sent a bounded backlog
+- [0672](0672-a-new-generation-starts-from-its-own-progress.md) A new generation starts from its own progress
+- [0673](0673-a-query-that-is-ahead-of-its-ring.md) A live query that is ahead of its ring
+- [0674](0674-messages-name-their-addressee.md) Messages name their addressee
+- [0675](0675-live-queries-pad-old-rows.md) Live queries pad the rows from before a column was added
+- [0676](0676-a-filter-matches-only-its-value.md) A filter matches only its own value
+- [0677](0677-no-rest-before-catching-up.md) A subscriber rests only when she has caught up
+- [0678](0678-a-resumer-keeps-her-epoch.md) One who resumes keeps her epoch until she has her snapshot
+- [0679](0679-an-ended-channel-is-not-reused.md) An ended channel is not reused
+- [0680](0680-dropped-only-if-the-catalog-says-so.md) A replaced view is not called dropped
+- [0681](0681-drops-are-judged-by-the-requests-names.md) Drops are judged by the names in the request
+- [0682](0682-a-live-query-waits-for-memory.md) A live query waits for memory that others hold
+- [0683](0683-a-snapshot-waits-or-is-refused.md) A snapshot waits for room, or is refused for its own size
+- [0684](0684-a-joiner-is-dialed-first.md) A joiner is dialed before it is admitted
+- [0685](0685-a-store-that-serves-some-members.md) A store that serves some members is not at fault
+- [0686](0686-a-lagging-pool-takes-workers.md) A lagging pool takes new workers
+- [0687](0687-checkpoints-record-the-memory-needed.md) Checkpoints record the memory that the state needs
+- [0689](0689-a-dead-replica-is-not-awaited.md) A dead replica is not awaited for changes that are too old
+- [0690](0690-a-live-query-follows-a-move.md) A live query that is starting follows a move
+- [0691](0691-an-index-claims-its-true-size.md) A snapshot's index claims its true size
+- [0692](0692-every-pool-is-checked-for-lag.md) A gateway checks every pool's lag
+- [0700](0700-hidden-rows-and-memory.md) Hidden rows count towards no limit on memory
+- [0701](0701-dropped-columns-in-on-conflict.md) A dropped column can't be read in ON CONFLICT
+- [0702](0702-pages-that-name-no-origin.md) A page that names no origin is refused too
+- [0703](0703-a-body-that-outlives-its-token.md) A request's body does not outlive its token
+- [0704](0704-secrets-in-the-url-of-the-keys.md) The status shows no secret from the URL of the keys
+- [0705](0705-a-load-is-tied-to-its-files.md) A named load is tied to its table and its files
+- [0706](0706-one-grammar-for-csv.md) `freshet ingest` cuts CSV by the gateway's grammar
+- [0707](0707-spaces-in-a-csv-header.md) A CSV header can name a column whose name has spaces around it
+- [0708](0708-int96-and-interval-in-parquet.md) Parquet's INT96 and INTERVAL keep their values
+- [0709](0709-bytes-for-an-oid.md) A client's bytes are trusted only as `bytea`
+- [0710](0710-a-producer-on-a-slow-link.md) A producer on a slow link gets more time
+- [0711](0711-comments-and-continued-strings.md) Comments after operators, and continued strings, are read as PostgreSQL reads them
+- [0712](0712-brackets-in-similar-to.md) SIMILAR TO finds the end of a bracket expression
+- [0713](0713-whole-powers-of-a-numeric.md) A whole power of a numeric has all its digits
+- [0714](0714-whole-rows-and-nested-arrays.md) Whole rows, and arrays of arrays
+- [0715](0715-decoders-announce-what-they-allocate.md) The decoders announce what they will allocate
+- [0716](0716-one-call-of-a-function.md) One call of a function takes neither gigabytes nor minutes
+- [0717](0717-the-keys-of-a-lookup.md) A lookup's keys are bounded in bytes
+- [0718](0718-a-light-query-is-light-as-a-whole.md) A live query is light only if all of it is
+- [0719](0719-strangers-on-the-port-of-a-node.md) Strangers can't use up a node's open files
+- [0720](0720-jsonb-is-as-large-as-it-prints.md) A `jsonb` is stored about as large as it prints
+- [0721](0721-what-an-idle-reader-holds.md) What an idle reader holds is counted
+- [0722](0722-the-spaces-of-a-char.md) The trailing spaces of a `char(n)` mean nothing
+- [0723](0723-changes-that-outgrew-a-gateway.md) Changes that outgrew a gateway
+- [0724](0724-unfinished-heads.md) Unfinished heads of requests are counted
