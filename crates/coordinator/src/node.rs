@@ -16,7 +16,7 @@ use tokio::time::{Instant, MissedTickBehavior, interval, sleep};
 use crate::Config;
 use crate::leader::{Leader, TICK};
 use crate::log::{Collector, Entry, Ledger, Log, Page, write_page};
-use crate::standby::{Memory, stand_by};
+use crate::standby::{Memory, Refutation, stand_by};
 
 /// The leader's address is written again this often, in case a deposed leader's write of its own has landed late.
 const HINT_INTERVAL: Duration = Duration::from_secs(3);
@@ -104,6 +104,7 @@ impl Node {
         let (mut collect_began, mut collect_at) = (Instant::now(), Instant::now() + collect_interval);
         let (mut peers, mut ticks) = (BTreeSet::<Peer>::new(), interval(TICK));
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let (inherited, mut has_spoken, mut memory) = (leader.ledger().sealed().epoch, false, Memory::default());
         let error = loop {
             tokio::select! {
                 biased;
@@ -159,6 +160,17 @@ impl Node {
                             peers.insert(peer);
                             break None;
                         }
+                        Event::Message(peer, Message::Witness(term, epoch)) => {
+                            let ledger = leader.ledger();
+                            // The real log may have had a term of the same number.
+                            let may_have_heard_us = term >= ledger.term && has_spoken;
+                            if epoch > if may_have_heard_us { ledger.sealed().epoch } else { inherited } {
+                                peers.insert(peer);
+                                memory.refutation = Some(Refutation { epoch, nonce: ledger.last_nonce });
+                                break None;
+                            }
+                            (peer, true)
+                        }
                         Event::Message(peer, message) => (peer.clone(), leader.receive(Instant::now(), &peer, message)),
                         Event::Closed(peer) => (peer, false),
                     };
@@ -175,11 +187,13 @@ impl Node {
                 self.network.close(&peer);
                 peers.remove(&peer);
             }
-            leader.take_messages().into_iter().for_each(|(peer, message)| self.network.send(&peer, message));
+            for (peer, message) in leader.take_messages() {
+                has_spoken |= matches!(message, Message::Order(..) | Message::Notice(..));
+                self.network.send(&peer, message);
+            }
         };
         peers.iter().for_each(|peer| self.network.close(peer));
-        let mut memory = Memory::default();
-        memory.ledger = Some(leader.into_ledger());
+        memory.ledger = memory.refutation.is_none().then(|| leader.into_ledger());
         error.iter().for_each(|error| memory.note(error));
         memory
     }

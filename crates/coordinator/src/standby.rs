@@ -30,12 +30,24 @@ pub struct Memory {
     /// If it has found the store replaced: the ledger's `trusted_since` at that time, which changes once any
     /// coordinator has logged the interruption.
     interruption: Option<Epoch>,
+    /// Whether it has found the log incomplete before it had a ledger. That may have been another store too.
+    has_missed_entries: bool,
+    pub refutation: Option<Refutation>,
+}
+
+/// The log that this coordinator led, under `nonce`, has lost an `epoch` that a running node has seen.
+#[derive(Clone, Copy)]
+pub struct Refutation {
+    pub epoch: Epoch,
+    pub nonce: Option<u64>,
 }
 
 impl Memory {
     pub fn note(&mut self, error: &StoreError) {
-        if let (StoreError::Replaced(_), Some(ledger)) = (error, &self.ledger) {
-            self.interruption = Some(ledger.trusted_since);
+        match (error, &self.ledger) {
+            (StoreError::Replaced(_), Some(ledger)) => self.interruption = Some(ledger.trusted_since),
+            (StoreError::Missing(_), None) => self.has_missed_entries = true,
+            _ => {}
         }
     }
 }
@@ -78,7 +90,16 @@ async fn follow(
     let (ledger, mut is_vacant) = match &mut memory.ledger {
         Some(ledger) => (ledger, false),
         unknown @ None => {
-            let ledger = unknown.insert(log.load_to_continue().await?);
+            let loaded = log.load_to_continue().await?;
+            if let Some(Refutation { epoch, nonce }) = memory.refutation
+                && (loaded.sealed().epoch < epoch || loaded.last_nonce == nonce)
+            {
+                return Err(StoreError::Behind(epoch));
+            }
+            if memory.has_missed_entries || memory.refutation.is_some() {
+                memory.interruption = Some(loaded.trusted_since);
+            }
+            let ledger = unknown.insert(loaded);
             let is_vacant = ledger.next_entry == 0 || ledger.leader == config.name;
             (ledger, is_vacant)
         }

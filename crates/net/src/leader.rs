@@ -9,7 +9,7 @@ use std::time::Duration;
 use freshet_protocol::control::Order;
 use freshet_protocol::gateway::Notice;
 use freshet_protocol::status::ClusterState;
-use freshet_protocol::{Message, Peer, Term};
+use freshet_protocol::{Epoch, Message, Peer, Term};
 use freshet_store::{LeaderHint, Store};
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -43,8 +43,10 @@ pub enum LinkEvent {
 pub struct LeaderLink {
     store: Store,
     peer: Option<Peer>,
-    /// The highest term seen so far. A coordinator with a lower term has been replaced, and its messages are ignored.
+    /// The presumed leader's term. A coordinator with a lower term has been replaced, and its messages are ignored.
     term: Term,
+    /// The last term that was heard from, and the newest epoch. See [`Message::Witness`].
+    witnessed: (Term, Epoch),
     /// When the leader was last heard from.
     heard: Instant,
     /// Whether the leader has said that it can't write to the store. Another coordinator may then have taken over.
@@ -57,7 +59,8 @@ impl LeaderLink {
     /// A link that is not connected yet. The first call of [`LeaderLink::recv`] looks for the leader.
     pub fn new(store: Store) -> LeaderLink {
         let silence = Box::pin(sleep(Duration::ZERO));
-        LeaderLink { store, peer: None, term: Term(0), heard: Instant::now(), doubtful: false, silence, lookup: None }
+        let (term, witnessed, heard) = (Term(0), (Term(0), Epoch(0)), Instant::now());
+        LeaderLink { store, peer: None, term, witnessed, heard, doubtful: false, silence, lookup: None }
     }
 
     /// Sends a message to the leader. If there is no connection, the message is dropped, so the caller must send its
@@ -105,7 +108,9 @@ impl LeaderLink {
     /// missing or silent.
     fn follow(&mut self, hint: LeaderHint, network: &mut Network) -> Option<LinkEvent> {
         let stuck = self.peer.is_none() || self.heard.elapsed() > REDIAL_AFTER;
-        if hint.term < self.term || hint.term == self.term && !stuck {
+        // A term that was never heard from may be that of an older copy of the store, which has been taken away again.
+        let (term, epoch) = self.witnessed;
+        if hint.term < if stuck { term } else { self.term.next() } {
             return None;
         }
         if let Some(old) = self.peer.replace(Peer::Dialed(hint.address)) {
@@ -113,6 +118,9 @@ impl LeaderLink {
         }
         self.term = hint.term;
         self.heard = Instant::now();
+        if epoch > Epoch(0) {
+            self.send(network, Message::Witness(term, epoch));
+        }
         Some(LinkEvent::Connecting)
     }
 
@@ -123,9 +131,13 @@ impl LeaderLink {
                 if self.peer != Some(peer) || term < self.term {
                     return None;
                 }
-                self.term = term;
+                (self.term, self.witnessed.0) = (term, term);
                 self.heard = Instant::now();
                 match &message {
+                    Message::Order(_, Order::Run(work)) => self.witnessed.1 = self.witnessed.1.max(work.epoch),
+                    Message::Notice(_, Notice::Sealed(epochs)) if let Some(newest) = epochs.last() => {
+                        self.witnessed.1 = self.witnessed.1.max(newest.epoch);
+                    }
                     Message::Order(_, Order::Tick { sure, .. }) => self.doubtful = !sure,
                     Message::Notice(_, Notice::Status(status)) => {
                         self.doubtful = status.state == ClusterState::Unavailable;

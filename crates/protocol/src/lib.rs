@@ -54,4 +54,7 @@ pub enum Message {
     Vigil(Term),
     /// Coordinator to the address that a worker advertises, with that worker's incarnation. Only it sends this back.
     Knock(u64),
+    /// Worker or gateway to coordinator, first on each connection: the last term that it has heard from, and the newest
+    /// epoch. A leader whose log lacks that epoch is on an older copy of the store.
+    Witness(Term, Epoch),
 }

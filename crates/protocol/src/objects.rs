@@ -42,6 +42,12 @@ pub struct ObjectKey {
     pub nonce: u64,
 }
 
+impl ObjectKey {
+    /// A staged segment is named as if it were born this many epochs from now, so that the collector spares it and the log
+    /// still accepts it. That is two hours of the shortest epochs, which is how long a batch may take to be staged.
+    pub const STAGED_EPOCHS: u64 = 72_000;
+}
+
 impl fmt::Display for ObjectKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}/{:016}-{:016x}", self.kind.folder(), self.born.0, self.nonce)

@@ -8,7 +8,8 @@
 //!   cure. To give up, drop the future. [`Store::trouble`] says why requests are failing.
 //! - A write that was given up may still take effect, at any later time.
 //! - An object's stored name ends with its cluster's id. So if another cluster takes over the location, the nodes of
-//!   the first can't replace or delete any of its objects, however late their requests arrive.
+//!   the first can't replace or delete any of its objects, however late their requests arrive. Nor does the new
+//!   cluster delete what the first has left.
 
 mod block;
 mod directory;
@@ -23,6 +24,7 @@ mod persist;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, OnceLock};
 
+use freshet_protocol::Epoch;
 use freshet_protocol::status::Usage;
 use freshet_protocol::version::{Format, Unreadable};
 use object_store::ObjectStore;
@@ -32,7 +34,7 @@ use rand::{Rng, SeedableRng};
 pub use block::Block;
 pub use identity::{ClusterId, Identity, Place};
 pub use named::LeaderHint;
-pub use objects::{Listed, Object};
+pub use objects::Object;
 pub use open::bucket_from_environment;
 pub use open::{Found, OpenError};
 
@@ -50,6 +52,16 @@ pub enum StoreError {
          The cluster goes on once its own store is back"
     )]
     Replaced(String),
+    #[error(
+        "the log lacks epoch {0}, which running nodes have seen, so the store has lost objects or is an older copy. \
+         Put the right store back, or stop all nodes and start them again to go on without what it lacks"
+    )]
+    Behind(Epoch),
+    #[error(
+        "the store holds {0}, so its object identity is another cluster's. \
+         Put the right one back, or delete it and run `freshet restore`"
+    )]
+    OtherIdentity(String),
 }
 
 impl StoreError {

@@ -11,6 +11,7 @@ use object_store::list::{PaginatedListOptions, PaginatedListStore};
 use object_store::path::Path;
 
 use crate::Store;
+use crate::identity::split_stored_name;
 
 /// A request's time limits grow with its size in bytes, but a page's size is not known beforehand. So it is treated as
 /// a read of this many bytes.
@@ -33,6 +34,18 @@ impl Store {
         names.sort_unstable();
         names.dedup();
         names
+    }
+
+    /// The stored path of some object of another cluster in this folder whose name begins with `prefix`.
+    pub async fn find_foreign(&self, folder: &str, prefix: &str) -> Option<String> {
+        let mut found = None;
+        let visit = |stored: &str| {
+            if stored.starts_with(prefix) && split_stored_name(stored).1.is_some_and(|id| id != self.cluster_id()) {
+                found = Some(format!("{folder}/{stored}"));
+            }
+        };
+        self.scan(folder, visit).await;
+        found
     }
 
     /// Calls `visit` with each name in a folder, as it is stored, in no particular order. After a failure, a name may

@@ -86,11 +86,7 @@ impl Store {
 
     /// Tries once to delete these objects. Any that remain are found again by the next garbage collection.
     pub async fn delete(&self, paths: Vec<String>) {
-        self.delete_stored(paths.iter().map(|path| self.stored_name(path)).collect()).await;
-    }
-
-    /// Like [`Store::delete`], for objects of any cluster, by the names under which they are stored.
-    pub async fn delete_stored(&self, paths: Vec<String>) {
+        let paths: Vec<_> = paths.iter().map(|path| self.stored_name(path)).collect();
         let paths = stream::iter(paths).map(|path| Ok(Path::from(path))).boxed();
         let failed = self.0.backend.delete_stream(paths).filter(|outcome| std::future::ready(outcome.is_err()));
         let failed = failed.count().await;

@@ -15,7 +15,6 @@ use object_store::{GetOptions, ObjectStoreExt, PutPayload, PutPayloadMut};
 use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-use crate::identity::split_stored_name;
 use crate::{Block, Store, StoreError};
 
 /// Blocks this close are read in one request, since a request costs more than the bytes between them.
@@ -78,13 +77,6 @@ impl Object {
         self.payload.extend_from_slice(bytes);
         extent
     }
-}
-
-/// An object that a listing has found.
-pub enum Listed {
-    Own(ObjectKey),
-    /// The stored name of one that another cluster's node has left here.
-    Stray(String),
 }
 
 /// One ranged read, and the positions of the extents that it serves.
@@ -258,25 +250,19 @@ impl Store {
         }
     }
 
-    /// Calls `visit` for each object of one kind, in no particular order, and after a failure perhaps again.
-    pub async fn scan_objects(&self, kind: Kind, mut visit: impl FnMut(Listed)) {
+    /// Calls `visit` for each of this cluster's objects of one kind, in no particular order, and after a failure perhaps again.
+    pub async fn scan_objects(&self, kind: Kind, mut visit: impl FnMut(ObjectKey)) {
         let parse = |name: &str| {
             let (born, nonce) = name.split_once('-')?;
             Some(ObjectKey { kind, born: Epoch(born.parse().ok()?), nonce: u64::from_str_radix(nonce, 16).ok()? })
         };
-        let sort = |stored: &str| match parse(split_stored_name(stored).0) {
-            Some(key) if self.own_name(stored).is_some() => visit(Listed::Own(key)),
-            Some(_) => visit(Listed::Stray(format!("{}/{stored}", kind.folder()))),
-            None => {}
-        };
-        self.scan(kind.folder(), sort).await;
+        self.scan(kind.folder(), |stored| self.own_name(stored).and_then(parse).into_iter().for_each(&mut visit)).await;
     }
 
     /// The keys of all of this cluster's objects of one kind.
     pub async fn list_objects(&self, kind: Kind) -> Vec<ObjectKey> {
         let mut keys = BTreeSet::new();
-        self.scan_objects(kind, |listed| keys.extend(if let Listed::Own(key) = listed { Some(key) } else { None }))
-            .await;
+        self.scan_objects(kind, |key| _ = keys.insert(key)).await;
         keys.into_iter().collect()
     }
 }

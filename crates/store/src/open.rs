@@ -25,8 +25,9 @@ const UPGRADE_CHECK_INTERVAL: Duration = Duration::from_secs(2);
 const PROBE: &str = "probe";
 /// The objects whose names do not end with a cluster's id.
 pub(crate) const COMMON_OBJECTS: [&str; 3] = [MARKER, IDENTITY, PROBE];
-/// A store that has anything in one of these folders has had an identity.
-const FOLDERS_IN_USE: [&str; 4] = ["log", "snapshots", "catalogs", "state"];
+/// A store that has anything in one of these folders has had an identity. The first that has something says whose. The
+/// log comes second, since the leader of an earlier cluster at the same place may have left an entry in it.
+const FOLDERS_IN_USE: [&str; 4] = ["snapshots", "log", "catalogs", "state"];
 /// How often a node logs that it is still waiting for its store.
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(5);
 /// Parts of error messages which mean that the store is reachable, but that our configuration or credentials are wrong.

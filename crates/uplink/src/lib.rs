@@ -27,7 +27,9 @@ use freshet_protocol::gateway::{
     BuildChange, CatalogChange, Lock, LockId, PoolRules, Request, TableRules, Ticket, Verdict, Write,
 };
 use freshet_protocol::results::{Answer, Question, Shortfall, Source};
-use freshet_protocol::{CatalogVersion, DEFAULT_POOL, Epoch, Generation, Kind, Name, Rank, TableId, Timestamp, Vnode};
+use freshet_protocol::{
+    CatalogVersion, DEFAULT_POOL, Epoch, Generation, Kind, Name, ObjectKey, Rank, TableId, Timestamp, Vnode,
+};
 use freshet_store::{Block, Store};
 use futures::StreamExt;
 use futures::future::select_ok;
@@ -48,10 +50,6 @@ use time::ClusterClock;
 
 /// Longer than a coordinator holds a batch back, so it passes only when the store or the leader hangs.
 const VERDICT_WAIT_MAX: Duration = Duration::from_secs(20);
-
-/// A staged segment is named as if it were born this many epochs from now, so that the collector spares it and the log
-/// still accepts it. That is two hours of the shortest epochs, which is how long a batch may take to be staged.
-const STAGED_EPOCHS: u64 = 72_000;
 
 /// A paged read stays with the pool that gave its first pages. If another pool could serve it, it waits only this long.
 const REPLICA_WAIT_MAX: Duration = Duration::from_secs(5);
@@ -154,7 +152,7 @@ impl Uplink {
 
     /// Stores a part of a batch that is too large to hold. It has no effect until a batch names the returned writes.
     pub async fn stage(&self, writes: Vec<UnstoredWrite>) -> Vec<Write> {
-        let born = Epoch(self.until(Cluster::sealed_epoch).await.0 + STAGED_EPOCHS);
+        let born = Epoch(self.until(Cluster::sealed_epoch).await.0 + ObjectKey::STAGED_EPOCHS);
         let mut segment = self.store.object(Kind::Segment, born);
         let batch = Upload { writes, ..Upload::default() }.place(&mut segment);
         if segment.size() > 0 {

@@ -51,7 +51,7 @@ fn flaw(error: &StoreError) -> String {
     match error {
         StoreError::Missing(path) => format!("it lacks the object {path}"),
         StoreError::Damaged { path, reason } => format!("its object {path} is damaged ({reason})"),
-        StoreError::OtherFormat { .. } | StoreError::Replaced(_) => error.to_string(),
+        other => other.to_string(),
     }
 }
 
@@ -136,6 +136,8 @@ pub async fn restore(from: &str, to: &str, now: Timestamp) -> Result<Copied, Bac
 
     // What an earlier attempt left may be of another backup, but an object's key names its contents for good.
     let (present, _) = sound_objects(&restored.store).await;
+    // The new epochs must be beyond those objects too, or the log would seem to have lost its end.
+    let now = present.iter().map(|key| Timestamp(key.born.0 as i64 * 1000)).fold(now, Timestamp::max);
     let copy = async |key| source.store.copy_object(key, &restored.store).await;
     let (mut ledger, copied) = visit_live_objects(&config, &source.store, present, copy).await?;
     ledger.begin_new_cluster(now);

@@ -13,7 +13,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use freshet_protocol::index::Index;
 use freshet_protocol::{Epoch, Extent, Kind, ObjectKey};
-use freshet_store::{Listed, StoreError};
+use freshet_store::StoreError;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use super::{Ledger, Log, Page, PageRef, Position};
@@ -36,7 +36,6 @@ pub struct Collector {
     cursor: Option<ObjectKey>,
     /// Found in the last round, by a ledger that ended at `judged_at`.
     garbage: Vec<ObjectKey>,
-    strays: Vec<String>,
     judged_at: Option<Position>,
 }
 
@@ -78,8 +77,8 @@ fn retention_digests(ledger: &Ledger, windows: impl Iterator<Item = u64>) -> BTr
 
 impl Collector {
     pub fn new(log: Log, orphan_epochs: u64) -> Collector {
-        let (settled, cursor, garbage, strays, judged_at) = Default::default();
-        Collector { log, orphan_epochs, candidates_max: CANDIDATES_MAX, settled, cursor, garbage, strays, judged_at }
+        let (settled, cursor, garbage, judged_at) = Default::default();
+        Collector { log, orphan_epochs, candidates_max: CANDIDATES_MAX, settled, cursor, garbage, judged_at }
     }
 
     /// Deletes what the last round found, and looks for more. It writes nothing, so it also works in a full store.
@@ -104,21 +103,17 @@ impl Collector {
         let (cursor, mut cuts) = (self.cursor.filter(|cursor| cursor.kind == kind), [None; 2]);
         // The windows with an object that this round does not compare with the pages, or that is garbage.
         let mut unsettled = BTreeSet::new();
-        let sort = |listed| match listed {
-            Listed::Stray(name) if self.strays.len() < self.candidates_max => self.strays.push(name),
-            Listed::Stray(_) => {}
-            Listed::Own(key) => {
-                let window = window_of(key.born);
-                *counts.entry(window).or_default() += 1;
-                if can_still_be_named(key.born) || live.objects.contains(&key) {
-                    unsettled.insert(window);
-                } else if kind != Kind::Segment || !self.settled.contains_key(&window) {
-                    let half = usize::from(Some(key) < cursor);
-                    halves[half].insert(key);
-                    if halves[half].len() > self.candidates_max / 2 {
-                        unsettled.extend(halves[half].pop_first().map(|oldest| window_of(oldest.born)));
-                        cuts[half] = halves[half].first().copied();
-                    }
+        let sort = |key: ObjectKey| {
+            let window = window_of(key.born);
+            *counts.entry(window).or_default() += 1;
+            if can_still_be_named(key.born) || live.objects.contains(&key) {
+                unsettled.insert(window);
+            } else if kind != Kind::Segment || !self.settled.contains_key(&window) {
+                let half = usize::from(Some(key) < cursor);
+                halves[half].insert(key);
+                if halves[half].len() > self.candidates_max / 2 {
+                    unsettled.extend(halves[half].pop_first().map(|oldest| window_of(oldest.born)));
+                    cuts[half] = halves[half].first().copied();
                 }
             }
         };
@@ -149,12 +144,10 @@ impl Collector {
 
     /// Deletes what the last call of [`Collector::collect`] found, unless the store has been replaced.
     pub async fn delete_garbage(&mut self) -> Result<(), StoreError> {
-        let (garbage, strays) = (std::mem::take(&mut self.garbage), std::mem::take(&mut self.strays));
-        let store = &self.log.store;
-        let mut names = garbage.into_iter().map(|key| store.stored_name(key)).chain(strays).peekable();
-        while let Some(position) = self.judged_at.filter(|_| names.peek().is_some()) {
+        let Some(position) = self.judged_at else { return Ok(()) };
+        for keys in std::mem::take(&mut self.garbage).chunks(DELETIONS_MAX) {
             self.log.check(position).await?;
-            store.delete_stored(names.by_ref().take(DELETIONS_MAX).collect()).await;
+            self.log.store.delete(keys.iter().map(ObjectKey::to_string).collect()).await;
         }
         Ok(())
     }

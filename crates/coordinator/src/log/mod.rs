@@ -159,6 +159,15 @@ impl Log {
         let (state, catalogs) = join!(self.store.list_objects(Kind::State), self.store.list_objects(Kind::Catalog));
         let newest = state.iter().chain(&catalogs).map(|key| key.born).max();
         let ledger = self.load().await?;
+        if ledger.next_entry == 0 {
+            // An earlier cluster's leader may have left some entry here, but only a whole log has one of these.
+            let first = format!("{:016}", 0);
+            let (snapshot, entry) =
+                join!(self.store.find_foreign(SNAPSHOTS, ""), self.store.find_foreign(ENTRIES, &first));
+            if let Some(foreign) = snapshot.or(entry) {
+                return Err(StoreError::OtherIdentity(foreign));
+            }
+        }
         if newest > Some(ledger.sealed().epoch.next()) {
             Err(self.missing_entry(ledger.next_entry))
         } else {

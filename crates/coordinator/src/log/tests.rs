@@ -182,6 +182,8 @@ async fn old_leader_deletes_new_cluster() {
     let mut new = Writer::at(folder.path()).await;
     let acknowledged = new.seal(2).await;
 
+    // An orphan gives it something to delete.
+    old.segment(Epoch(0)).await;
     let mut collector = Collector::new(old.log.clone(), ORPHAN_EPOCHS);
     collector.collect(&old.ledger).await.unwrap();
     assert!(matches!(collector.delete_garbage().await, Err(StoreError::Replaced(_))));
@@ -333,4 +335,54 @@ async fn slow_listing_ends_retention() {
     let leading = crate::run(config, store, network, freshet_net::Clock::System, Store::usage, std::future::pending());
     timeout(Duration::from_secs(200), leading).await.unwrap_err();
     assert!(!writer.log.load().await.unwrap().pages.is_empty());
+}
+
+#[tokio::test]
+async fn another_clusters_identity_destroys_nothing() {
+    for has_snapshot in [false, true] {
+        let folder = tempfile::tempdir().unwrap();
+        let identity = folder.path().join("identity");
+        Writer::at(folder.path()).await;
+        let earlier = fs::read(&identity).unwrap();
+        fs::remove_dir_all(folder.path()).unwrap();
+        let mut owner = Writer::at(folder.path()).await;
+        let acknowledged = owner.seal(5).await;
+        if has_snapshot {
+            owner.log.compact(&owner.ledger).await;
+            owner.log.store.delete(vec![path(ENTRIES, 0)]).await;
+        }
+        let own = fs::read(&identity).unwrap();
+
+        fs::write(&identity, earlier).unwrap();
+        let intruder = Writer::at(folder.path()).await;
+        assert!(matches!(intruder.log.load_to_continue().await, Err(StoreError::OtherIdentity(_))));
+        let mut collector = Collector::new(intruder.log, ORPHAN_EPOCHS);
+        collector.collect(&intruder.ledger).await.unwrap();
+        collector.delete_garbage().await.unwrap();
+        fs::write(&identity, own).unwrap();
+        assert_eq!(owner.segments().await, acknowledged);
+    }
+}
+
+#[tokio::test]
+async fn what_an_interrupted_restore_left_does_not_look_like_a_lost_log() {
+    let folder = tempfile::tempdir().unwrap();
+    let [store, restored] = ["store", "restored"].map(|name| folder.path().join(name));
+    Writer::at(&store).await.seal(1).await;
+    let attempt = Found::at(text(&restored)).await.unwrap();
+    attempt.claim(Identity::of_new_restore(attempt.place.clone())).await.unwrap();
+    attempt.store.put(attempt.store.object(Kind::State, Epoch(1 << 41))).await;
+    restore(text(&store), text(&restored), Timestamp(0)).await.unwrap();
+    Writer::at(&restored).await.log.load_to_continue().await.unwrap();
+}
+
+#[tokio::test]
+async fn a_segment_that_was_staged_before_an_interruption_is_refused() {
+    let mut writer = Writer::over(in_memory()).await;
+    writer.seal(3).await;
+    writer.append(vec![Record::Interrupted]).await.unwrap();
+    writer.seal(1).await;
+    let sealer = crate::seal::Sealer::new(&config(), Instant::now());
+    let staged = |at| ObjectKey { kind: Kind::Segment, born: Epoch(at + ObjectKey::STAGED_EPOCHS), nonce: 0 };
+    assert!(sealer.is_too_old(staged(3), &writer.ledger) && !sealer.is_too_old(staged(4), &writer.ledger));
 }

@@ -141,7 +141,9 @@ impl Sealer {
 
     /// Whether the collector may already have taken it for an orphan, or it may have been written to another store.
     pub fn is_too_old(&self, object: ObjectKey, ledger: &Ledger) -> bool {
-        object.born.0 + self.orphan_epochs < ledger.sealed().epoch.0 || object.born < ledger.trusted_since
+        let (born, sealed) = (object.born.0, ledger.sealed().epoch.0);
+        let written = if born > sealed { born.saturating_sub(ObjectKey::STAGED_EPOCHS) } else { born };
+        born + self.orphan_epochs < sealed || written < ledger.trusted_since.0
     }
 
     /// The next epoch, if it is time for one. `admission` is that of the pool that holds producers back the most.

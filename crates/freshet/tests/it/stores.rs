@@ -51,3 +51,33 @@ async fn nothing_is_acknowledged_into_an_older_copy_of_the_store() {
     until_rows(&cluster, "SELECT * FROM v", json!([[3]])).await;
     until_rows(&cluster, "SELECT count(*) FROM t", json!([[3]])).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_coordinator_that_starts_on_an_older_copy_waits_for_the_real_store() {
+    let (directory, mut cluster) = cluster(|layout| layout).await;
+    let [store, older, real] = ["store", "older", "real"].map(|name| directory.path().join(name));
+    let client = cluster.client();
+    client.sql("CREATE TABLE t (n INT); CREATE MATERIALIZED VIEW v AS SELECT count(*) FROM t").await.unwrap();
+    cluster.kill_all();
+    succeeds(Command::new("cp").arg("-R").args([&store, &older]));
+    ["c1", "w1", "g1"].iter().for_each(|name| cluster.restart(name).unwrap());
+    until_rows(&cluster, "SELECT * FROM v", json!([[0]])).await;
+    let send = async |seq| {
+        let batch = Batch::new("t", Format::Csv, "n\n1\n");
+        let is_taken = async || client.ingest("p", seq, &batch, Duration::from_secs(10)).await.is_ok();
+        until("the batch is acknowledged", is_taken).await;
+    };
+    send(1).await;
+    until_rows(&cluster, "SELECT * FROM v", json!([[1]])).await;
+
+    cluster.kill("c1").unwrap();
+    fs::rename(&store, &real).and_then(|()| fs::rename(&older, &store)).unwrap();
+    cluster.restart("c1").unwrap();
+    let put_back = async {
+        until_problem(&cluster, &["can't read the log"]).await;
+        fs::rename(&store, &older).and_then(|()| fs::rename(&real, &store)).unwrap();
+    };
+    tokio::join!(send(2), put_back);
+    until_rows(&cluster, "SELECT * FROM v", json!([[2]])).await;
+    until_rows(&cluster, "SELECT count(*) FROM t", json!([[2]])).await;
+}
